@@ -1,0 +1,140 @@
+//! The bodies of a gateway's public API. A gateway is untrusted: clients verify what these carry.
+//!
+//! | Route | Takes | Gives |
+//! |---|---|---|
+//! | `GET /v1/network` | | [`Genesis`](crate::Genesis) |
+//! | `POST /v1/transfers` | [`SignedTransfer`] | [`Receipt`], or 202 with a [`Problem`] while pending |
+//! | `GET /v1/stream` | WebSocket of [`Submit`] | [`Outcome`]s; both as binary messages |
+//! | `POST /v1/receipts` | [`Receipt`] | [`Delivered`] |
+//! | `GET /v1/accounts/{address}` | | [`AccountView`] |
+//! | `GET /v1/accounts/{address}/receipts/{sequence}` | | [`Receipt`] |
+//! | `GET /v1/accounts/{address}/payments?cursor=` | | server-sent [`PaymentEvent`]s |
+//! | `POST /v1/reads` | [`Query`] | [`ReadProof`](crate::ReadProof) |
+//! | `POST /v1/reads/undecided` | [`UndecidedQuery`] | a quorum of signed [`UndecidedPage`](crate::UndecidedPage)s |
+//!
+//! Every error is a [`Problem`], sent as `application/problem+json`.
+
+#[cfg(doc)]
+use crate::Receipt;
+use crate::{Address, Bundle, Equivocation, Query, SignedTransfer, Slot, decimal, wire::Delivery};
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+/// Why there is no receipt, or no answer. These names never change.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum Code {
+    /// The outcome is unknown. Send the same bytes again, here or elsewhere.
+    Pending,
+    /// Pending: an earlier transfer of the sender has not settled.
+    MissingPredecessor,
+    /// Pending: the balance does not cover it. It stays valid, and can go through once money arrives.
+    InsufficientFunds,
+    /// Pending: the recipient does not exist, and the amount is less than the reserve.
+    RecipientUnopened,
+    /// The sender signed another transfer for this slot.
+    Conflict,
+    /// The slot is settled, but its receipt is no longer kept.
+    ReceiptExpired,
+    /// The request is malformed, or a signature or proof in it is wrong.
+    Invalid,
+    /// The request is too large.
+    TooLarge,
+    /// There is no such thing, or not yet.
+    NotFound,
+    /// The gateway has too much to do, and has not taken the request.
+    Overloaded,
+    /// The gateway cannot reach enough validators.
+    Unavailable,
+}
+
+/// An error, in the form of RFC 9457.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Problem {
+    /// What programs should match on.
+    pub code: Code,
+    /// The HTTP status.
+    pub status: u16,
+    /// What happened, in a few words.
+    pub title: String,
+    /// What happened this time.
+    pub detail: String,
+    /// What to do next.
+    pub next: String,
+    /// Whether sending the same request again can help.
+    pub retry: bool,
+    /// How long to wait before that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub retry_after_ms: Option<u32>,
+    /// With a conflict: the two signed transfers, if the gateway has both.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub proof: Option<Box<Equivocation>>,
+}
+
+/// One message from a client on the stream: at most [`MAX_BATCH`](crate::MAX_BATCH) transfers.
+pub type Submit = Vec<SignedTransfer>;
+
+/// One message from a gateway on the stream. Each transfer submitted ends in one.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Outcome {
+    /// These transfers are confirmed.
+    Confirmed(Bundle),
+    /// The gateway has let go of these transfers, without a receipt.
+    Unconfirmed {
+        /// Their slots.
+        slots: Vec<Slot>,
+        /// Why.
+        code: Code,
+        /// How long to wait before sending them again, if that can help.
+        retry_after_ms: Option<u32>,
+    },
+}
+
+/// What became of a receipt that was delivered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Delivered {
+    /// The state that a quorum of validators has at least reached.
+    pub state: Delivery,
+}
+
+/// A cheap look at an account, on one validator's word. Use a quorum read for anything that matters.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AccountView {
+    /// Always false: nothing here is proved, except what is signed by the account itself.
+    pub verified: bool,
+    /// The account.
+    pub address: Address,
+    /// Whether it has ever been paid.
+    pub exists: bool,
+    /// Its next sequence.
+    pub next: u64,
+    /// Its balance.
+    #[serde(with = "decimal")]
+    pub balance: u64,
+    /// Its transfers that are locked but not settled.
+    pub pending: Vec<SignedTransfer>,
+    /// The proof that it equivocated, if the slot is still unsettled.
+    pub proof: Option<Equivocation>,
+}
+
+/// Asks for one page of an account's undecided transfers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UndecidedQuery {
+    /// The account, and a new nonce.
+    pub query: Query,
+    /// The page starts after this slot.
+    pub after: Option<Slot>,
+}
+
+/// One event of a payment feed. A payment may come more than once, so keep the slots already seen.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PaymentEvent {
+    /// Receipts of payments to the account. An event with none only moves the cursor.
+    pub bundles: Vec<Bundle>,
+    /// Where to resume, at this gateway or any other, once the receipts are stored.
+    pub cursor: String,
+    /// Whether payments before this event may have been missed, because they are no longer kept.
+    pub gap: bool,
+}

@@ -1,0 +1,159 @@
+//! Batches: what a validator signs once, in place of a thousand transfers.
+//!
+//! A batch lists transfers by sender, then by sequence. One sender's transfers are consecutive, and
+//! make up its *run*. Each leaf commits to a running hash of its run, so whoever proves one transfer
+//! also proves all that come before it in the run.
+
+use crate::{
+    Digest, Invalid, Millis, Network, Signature, SignedTransfer, Transfer, TransferId, Verify,
+    crypto::tag,
+    merkle::{self, Tree},
+    transfer::verify_senders,
+    verify::require,
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use std::{io, sync::Arc};
+
+/// The most transfers in a batch.
+pub const MAX_BATCH: usize = 8192;
+
+/// The most transfers in a run, and so the most that one account can have open at once.
+pub const MAX_RUN: usize = 4096;
+
+/// What names a batch, and what votes sign.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+pub struct Header {
+    /// When the batch was issued. Fences are measured against this.
+    pub issued: Millis,
+    /// How many transfers it holds.
+    pub leaves: u32,
+    /// The root of the tree over them.
+    pub root: Digest,
+}
+
+/// Well-formed runs that match their header. Decoding checks both, so no other kind exists.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
+pub struct Batch {
+    header: Header,
+    transfers: Vec<Transfer>,
+}
+
+impl Batch {
+    /// The batch of `transfers`, which are already in order.
+    pub fn new(issued: Millis, transfers: Vec<Transfer>) -> Result<Self, Invalid> {
+        require((1..=MAX_BATCH).contains(&transfers.len()), Invalid::Size)?;
+        transfers.iter().try_for_each(Transfer::check_fields)?;
+        let in_order = |a: &Transfer, b: &Transfer| a.sender < b.sender || b.follows(a);
+        require(transfers.is_sorted_by(in_order), Invalid::Order)?;
+        require(runs(&transfers).all(|run| run.len() <= MAX_RUN), Invalid::Size)?;
+        let root = Tree::new(leaves(&transfers).map(|leaf| leaf.hash).collect()).root();
+        Ok(Self { header: Header { issued, leaves: transfers.len() as u32, root }, transfers })
+    }
+
+    /// Its header.
+    pub fn header(&self) -> Header {
+        self.header
+    }
+
+    /// Its transfers, one for each leaf.
+    pub fn transfers(&self) -> &[Transfer] {
+        &self.transfers
+    }
+
+    /// Its runs, each as the range of its leaves.
+    pub fn runs(&self) -> impl Iterator<Item = std::ops::Range<usize>> {
+        runs(&self.transfers).scan(0, |end, run| {
+            *end += run.len();
+            Some(*end - run.len()..*end)
+        })
+    }
+}
+
+impl BorshDeserialize for Batch {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (header, transfers): (Header, _) = BorshDeserialize::deserialize_reader(reader)?;
+        let batch = Self::new(header.issued, transfers).map_err(io::Error::other)?;
+        require(batch.header == header, Invalid::Root).map_err(io::Error::other)?;
+        Ok(batch)
+    }
+}
+
+fn runs(transfers: &[Transfer]) -> impl Iterator<Item = &[Transfer]> {
+    transfers.chunk_by(|a, b| a.sender == b.sender)
+}
+
+/// Extends a run's running hash, which starts as zeros, by the transfers that have `ids`.
+pub fn running_hash(start: Digest, ids: impl IntoIterator<Item = TransferId>) -> Digest {
+    ids.into_iter().fold(start, |prior, id| Digest::of(&[tag::RUN, &prior.0, &id.0]))
+}
+
+/// One leaf of a batch's tree.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Leaf {
+    pub run: u16,
+    pub offset: u16,
+    pub prior: Digest,
+    pub hash: Digest,
+}
+
+pub(crate) fn leaf_hash(run: u16, offset: u16, running: &Digest) -> Digest {
+    let mut data = [0; 36];
+    borsh::to_writer(&mut data[..], &(run, offset, running)).expect("a leaf fills its size exactly");
+    merkle::leaf(&data)
+}
+
+pub(crate) fn leaves(transfers: &[Transfer]) -> impl Iterator<Item = Leaf> {
+    runs(transfers).zip(0..).flat_map(|(transfers, run)| {
+        transfers.iter().zip(0..).scan(Digest::default(), move |running, (transfer, offset)| {
+            let prior = std::mem::replace(running, running_hash(*running, [transfer.id()]));
+            Some(Leaf { run, offset, prior, hash: leaf_hash(run, offset, running) })
+        })
+    })
+}
+
+/// A batch with each sender's signature. Only voting needs those: a certificate speaks for them later.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SignedBatch {
+    /// The batch.
+    pub batch: Arc<Batch>,
+    /// One signature for each of its transfers.
+    pub signatures: Arc<[Signature]>,
+}
+
+impl SignedBatch {
+    /// The batch of `signed`, given in any order. Each sender's transfers must be consecutive.
+    pub fn new(issued: Millis, mut signed: Vec<SignedTransfer>) -> Result<Self, Invalid> {
+        signed.sort_unstable_by_key(|signed| signed.transfer.slot());
+        let batch = Batch::new(issued, signed.iter().map(|signed| signed.transfer).collect())?;
+        Ok(Self {
+            batch: Arc::new(batch),
+            signatures: signed.iter().map(|signed| signed.signature).collect(),
+        })
+    }
+
+    /// The signed transfer at `leaf`.
+    pub fn get(&self, leaf: usize) -> SignedTransfer {
+        SignedTransfer { transfer: self.batch.transfers[leaf], signature: self.signatures[leaf] }
+    }
+}
+
+impl Verify for SignedBatch {
+    fn verify(&self, network: &Network) -> Result<(), Invalid> {
+        require(self.signatures.len() == self.batch.transfers.len(), Invalid::Size)?;
+        verify_senders(network, self.batch.transfers.iter().zip(self.signatures.iter()))
+    }
+}

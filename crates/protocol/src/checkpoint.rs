@@ -1,0 +1,189 @@
+//! States, and the checkpoints that certify them.
+//!
+//! A state is every account in order of address, cut into chunks. A chunk, and the manifest that lists
+//! the chunks, are *blobs*: each is named by the plain SHA-256 of its bytes, so anyone can serve one.
+
+use crate::{
+    Address, Digest, EntryId, Invalid, Millis, Network, Position, Signature, Slot, Statement, ValidatorId,
+    Verify, encode,
+    verify::{require, verify_distinct},
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+/// One account of the ledger.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Account {
+    /// Its owner's key.
+    pub address: Address,
+    /// How many transfers it has sent.
+    pub next: u64,
+    /// What it holds.
+    pub balance: u64,
+    /// All that it ever sent.
+    pub debited: u128,
+}
+
+impl Account {
+    /// All that it ever received, its opening balance included.
+    pub fn credited(&self) -> u128 {
+        self.debited + u128::from(self.balance)
+    }
+}
+
+/// Names the ledger that one set of transfers leads to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct State {
+    /// How many transfers the set has. Checkpoints form a chain, so the greater contains the lesser.
+    pub transfers: u64,
+    /// How many accounts exist.
+    pub accounts: u64,
+    /// The name of the [`Manifest`].
+    pub manifest: Digest,
+}
+
+/// The names of a state's chunks, in order.
+pub type Manifest = Vec<Digest>;
+
+/// Turns accounts, given in order of address, into the blobs of a state.
+#[derive(Debug, Default)]
+pub struct ChunkWriter {
+    chunk_accounts: u64,
+    chunk: Vec<u8>,
+    manifest: Manifest,
+    last: Option<Address>,
+    transfers: u64,
+    accounts: u64,
+    supply: u128,
+}
+
+impl ChunkWriter {
+    /// A writer of chunks of `chunk_accounts` accounts.
+    pub fn new(chunk_accounts: u32) -> Self {
+        Self { chunk_accounts: chunk_accounts.into(), ..Self::default() }
+    }
+
+    /// Adds the next account, and hands a full chunk to `put`.
+    pub fn push(&mut self, account: &Account, put: &mut impl FnMut(Digest, &[u8])) {
+        assert!(self.last.replace(account.address) < Some(account.address), "accounts come in order");
+        self.chunk.extend_from_slice(&account.address.0);
+        for number in [account.next.into(), account.balance.into(), account.debited] {
+            write_varint(&mut self.chunk, number);
+        }
+        self.transfers += account.next;
+        self.supply += u128::from(account.balance);
+        self.accounts += 1;
+        if self.accounts.is_multiple_of(self.chunk_accounts) {
+            self.end_chunk(put);
+        }
+    }
+
+    /// The sum of the balances so far.
+    pub fn supply(&self) -> u128 {
+        self.supply
+    }
+
+    /// Hands the last chunk and the manifest to `put`.
+    pub fn finish(mut self, put: &mut impl FnMut(Digest, &[u8])) -> State {
+        if !self.chunk.is_empty() {
+            self.end_chunk(put);
+        }
+        let bytes = encode(&self.manifest);
+        let manifest = Digest::of(&[&bytes]);
+        put(manifest, &bytes);
+        State { transfers: self.transfers, accounts: self.accounts, manifest }
+    }
+
+    fn end_chunk(&mut self, put: &mut impl FnMut(Digest, &[u8])) {
+        let name = Digest::of(&[&self.chunk]);
+        put(name, &self.chunk);
+        self.manifest.push(name);
+        self.chunk.clear();
+    }
+}
+
+/// The accounts in a chunk.
+pub fn decode_chunk(mut bytes: &[u8]) -> Result<Vec<Account>, Invalid> {
+    let mut accounts = Vec::with_capacity(bytes.len() / 35);
+    while !bytes.is_empty() {
+        let address;
+        (address, bytes) = bytes.split_first_chunk().ok_or(Invalid::Encoding)?;
+        let (next, balance) = (read_varint(&mut bytes)?, read_varint(&mut bytes)?);
+        accounts.push(Account {
+            address: Address(*address),
+            next,
+            balance,
+            debited: read_varint(&mut bytes)?,
+        });
+    }
+    Ok(accounts)
+}
+
+// LEB128. Most counters are small, and this takes 40 million accounts from 2.6 GB to 1.6.
+fn write_varint(bytes: &mut Vec<u8>, mut number: u128) {
+    while number >= 0x80 {
+        bytes.push(number as u8 | 0x80);
+        number >>= 7;
+    }
+    bytes.push(number as u8);
+}
+
+fn read_varint<T: TryFrom<u128>>(bytes: &mut &[u8]) -> Result<T, Invalid> {
+    let mut number = 0;
+    // Eighteen bytes hold 126 bits, more than 2^53 transfers of the whole supply can add up to.
+    for shift in (0..126).step_by(7) {
+        let byte = *bytes.split_off_first().ok_or(Invalid::Encoding)?;
+        number |= u128::from(byte & 0x7f) << shift;
+        if byte < 0x80 {
+            return T::try_from(number).map_err(|_| Invalid::Encoding);
+        }
+    }
+    Err(Invalid::Encoding)
+}
+
+/// A proposer's description of all that it has settled, by the edge of that set alone.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Cut {
+    /// When the proposer's turn began.
+    pub time: Millis,
+    /// Where its feed stood.
+    pub position: Position,
+    /// The entries from which it lately settled anything.
+    pub entries: Vec<EntryId>,
+    /// The next slot of each account on which it has something parked. The cut stops short of these.
+    pub parked: Vec<Slot>,
+}
+
+impl Statement for Cut {
+    const DOMAIN: &'static str = "lantern/cut";
+}
+
+/// "I settled this state, I hold its blobs, and it contains every state that I signed before."
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct StateClaim {
+    /// The cut's time. Fences are measured against this.
+    pub time: Millis,
+    /// The state at the cut.
+    pub state: State,
+}
+
+impl Statement for StateClaim {
+    const DOMAIN: &'static str = "lantern/checkpoint";
+}
+
+/// A state that a quorum signed.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Checkpoint {
+    /// What was signed.
+    pub claim: StateClaim,
+    /// The signatures, in rising order of signer.
+    pub signatures: Vec<(ValidatorId, Signature)>,
+}
+
+impl Verify for Checkpoint {
+    fn verify(&self, network: &Network) -> Result<(), Invalid> {
+        require(self.signatures.len() >= network.quorum(), Invalid::Quorum)?;
+        let signatures = self.signatures.iter();
+        verify_distinct(network, signatures.map(|&(signer, signature)| (signer, self.claim, signature)))
+    }
+}

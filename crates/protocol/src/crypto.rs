@@ -1,0 +1,180 @@
+//! SHA-256, and Ed25519 under the rules of ZIP-215.
+//!
+//! ZIP-215 makes single and batch checks agree on every input, so no signature can split the
+//! committee. Every signature is plain Ed25519 over `length(domain) || domain || message`, so nothing
+//! signed for one purpose is valid for another.
+
+use crate::text::{ParseError, as_text, hex_bytes};
+use bech32::{Bech32m, Hrp, primitives::decode::CheckedHrpstring};
+use borsh::{BorshDeserialize, BorshSerialize};
+use commonware_codec::DecodeExt as _;
+use commonware_cryptography::{BatchEntry, BatchVerifier as _};
+use commonware_cryptography_curve25519::signing as fast;
+use serde::{Deserialize, Serialize};
+use sha2::{Digest as _, Sha256};
+use std::{fmt, str::FromStr};
+
+hex_bytes! {
+    /// A SHA-256 hash.
+    Digest, 32
+}
+
+hex_bytes! {
+    /// An Ed25519 signature.
+    Signature, 64
+}
+
+impl Digest {
+    /// The hash of `parts`, joined.
+    pub fn of(parts: &[&[u8]]) -> Self {
+        let mut hasher = Sha256::new();
+        parts.iter().for_each(|part| hasher.update(part));
+        Self(hasher.finalize().into())
+    }
+}
+
+/// The first byte of everything hashed, so that no hash can stand in for one of another kind.
+pub(crate) mod tag {
+    pub const LEAF: &[u8] = &[0];
+    pub const NODE: &[u8] = &[1];
+    pub const TRANSFER: &[u8] = &[2];
+    pub const RUN: &[u8] = &[3];
+    pub const GENESIS: &[u8] = &[4];
+    pub const ENTRY: &[u8] = &[5];
+    pub const READ: &[u8] = &[6];
+}
+
+/// An Ed25519 public key: the name of an account or of a validator.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Address(pub [u8; 32]);
+
+const ADDRESS_PREFIX: Hrp = Hrp::parse_unchecked("lp");
+
+impl Address {
+    /// Whether this encodes a point of small order, for which anyone can sign.
+    pub fn is_weak(&self) -> bool {
+        const ORDER_EIGHT: [[u8; 32]; 2] = [
+            *b"\x26\xe8\x95\x8f\xc2\xb2\x27\xb0\x45\xc3\xf4\x89\xf2\xef\x98\xf0\
+               \xd5\xdf\xac\x05\xd3\xc6\x33\x39\xb1\x38\x02\x88\x6d\x53\xfc\x05",
+            *b"\xc7\x17\x6a\x70\x3d\x4d\xd8\x4f\xba\x3c\x0b\x76\x0d\x10\x67\x0f\
+               \x2a\x20\x53\xfa\x2c\x39\xcc\xc6\x4e\xc7\xfd\x77\x92\xac\x03\x7a",
+        ];
+        let mut y = self.0;
+        y[31] &= 0x7f;
+        let zero_or_one = y[0] <= 1 && y[1..] == [0; 31];
+        // p - 1, and the two encodings that wrap round to zero and one.
+        let near_p = (0xec..=0xee).contains(&y[0]) && y[1..31] == [0xff; 30] && y[31] == 0x7f;
+        zero_or_one || near_p || ORDER_EIGHT.contains(&y)
+    }
+}
+
+impl fmt::Display for Address {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        bech32::encode_to_fmt::<Bech32m, _>(f, ADDRESS_PREFIX, &self.0).map_err(|_| fmt::Error)
+    }
+}
+
+impl FromStr for Address {
+    type Err = ParseError;
+
+    fn from_str(text: &str) -> Result<Self, ParseError> {
+        let checked = CheckedHrpstring::new::<Bech32m>(text).map_err(|_| ParseError::Address)?;
+        let bytes: Vec<u8> = checked.byte_iter().collect();
+        let address = Self(bytes.try_into().map_err(|_| ParseError::Address)?);
+        // Writing it back checks the prefix and the padding at once.
+        address.to_string().eq_ignore_ascii_case(text).then_some(address).ok_or(ParseError::Address)
+    }
+}
+
+as_text!(Address);
+
+/// An Ed25519 secret key. It is wiped when dropped, and cannot be printed or serialised.
+#[derive(Clone)]
+pub struct SecretKey(fast::SigningKey);
+
+impl SecretKey {
+    /// The key for an RFC 8032 seed.
+    pub fn from_seed(seed: &[u8; 32]) -> Self {
+        Self(from_bytes(seed))
+    }
+
+    /// The public half.
+    pub fn address(&self) -> Address {
+        Address(self.0.verifying_key().as_ref().try_into().expect("a public key is 32 bytes"))
+    }
+
+    /// Signs `message` under `domain`, which is shorter than 128 bytes.
+    pub fn sign(&self, domain: &str, message: &[u8]) -> Signature {
+        let signature = self.0.sign(domain.as_bytes(), message);
+        Signature(signature.as_ref().try_into().expect("a signature is 64 bytes"))
+    }
+}
+
+impl fmt::Debug for SecretKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "SecretKey({})", self.address())
+    }
+}
+
+fn from_bytes<T: commonware_codec::Read<Cfg = ()>>(bytes: &[u8]) -> T {
+    T::decode(commonware_codec::Copying(bytes)).expect("any bytes of the right length decode")
+}
+
+/// The claim that `signer` signed `message`.
+#[derive(Clone, Copy, Debug)]
+pub struct Claim<'a> {
+    /// Who is said to have signed.
+    pub signer: &'a Address,
+    /// What was signed, without its domain.
+    pub message: &'a [u8],
+    /// The signature.
+    pub signature: &'a Signature,
+}
+
+/// Which implementation of ZIP-215 checks signatures. Both give the same verdicts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Backend {
+    /// Commonware's, which uses AVX-512 IFMA where the processor has it.
+    #[default]
+    Fast,
+    /// Zcash's `ed25519-zebra`: older, more widely used, and about three times slower.
+    Conservative,
+}
+
+impl Backend {
+    /// Whether every one of `claims` holds under `domain`.
+    pub fn verify(self, domain: &str, claims: &[Claim<'_>]) -> bool {
+        match self {
+            _ if claims.is_empty() => true,
+            Self::Fast => verify_fast(domain.as_bytes(), claims),
+            Self::Conservative => verify_conservative(domain.as_bytes(), claims),
+        }
+    }
+}
+
+fn verify_fast(namespace: &[u8], claims: &[Claim<'_>]) -> bool {
+    let items: Vec<(fast::VerifyingKey, fast::Signature, &[u8])> = claims
+        .iter()
+        .map(|claim| (from_bytes(&claim.signer.0), from_bytes(&claim.signature.0), claim.message))
+        .collect();
+    if let [(key, signature, message)] = &items[..] {
+        return key.verify(namespace, message, signature);
+    }
+    fast::VerifyingKey::verify_batch(
+        &mut rand::rng(),
+        &items,
+        |_, (public_key, signature, message)| BatchEntry { namespace, message, public_key, signature },
+        &commonware_parallel::Sequential,
+    )
+}
+
+fn verify_conservative(domain: &[u8], claims: &[Claim<'_>]) -> bool {
+    let mut batch = ed25519_zebra::batch::Verifier::new();
+    for claim in claims {
+        let key = ed25519_zebra::VerificationKeyBytes::from(claim.signer.0);
+        let signature = ed25519_zebra::Signature::from_bytes(&claim.signature.0);
+        batch.queue((key, signature, &[&[domain.len() as u8], domain, claim.message].concat()));
+    }
+    batch.verify(rand::rng()).is_ok()
+}

@@ -1,0 +1,131 @@
+//! Entries: what validators learn, number in their feeds, and pass on. Each proves itself, so it does
+//! not matter who brings one.
+
+use crate::{
+    Batch, Certificate, Digest, Equivocation, Invalid, MAX_RUN, Millis, Network, Receipt, Statement,
+    Transfer, Verify, crypto::tag, encode, running_hash, verify::require,
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use std::{ops::Range, sync::Arc};
+
+/// A point in one validator's feed: all that it had recorded before `index`.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+pub struct Position {
+    /// When the validator last recovered, or zero. Indexes of different incarnations are unrelated.
+    pub incarnation: Millis,
+    /// How many records its log had held, votes included.
+    pub index: u64,
+}
+
+impl Statement for Position {
+    const DOMAIN: &'static str = "lantern/position";
+}
+
+/// A receipt, with transfers from earlier in its run, which its running hash certifies too.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Excerpt {
+    /// The running hash before the first of `transfers`.
+    pub start: Digest,
+    /// Consecutive transfers of the run, ending with the receipt's.
+    pub transfers: Vec<Transfer>,
+    /// The receipt.
+    pub receipt: Receipt,
+}
+
+impl From<Receipt> for Excerpt {
+    fn from(receipt: Receipt) -> Self {
+        Self { start: receipt.inclusion.prior, transfers: vec![*receipt.transfer()], receipt }
+    }
+}
+
+impl Verify for Excerpt {
+    fn verify(&self, network: &Network) -> Result<(), Invalid> {
+        let (last, earlier) = self.transfers.split_last().ok_or(Invalid::Size)?;
+        require(earlier.len() < MAX_RUN, Invalid::Size)?;
+        let prior = running_hash(self.start, earlier.iter().map(Transfer::id));
+        require(last == self.receipt.transfer() && prior == self.receipt.inclusion.prior, Invalid::Root)?;
+        self.receipt.verify(network)
+    }
+}
+
+/// Names what an entry proves, not how: two certificates that cover the same transfers share an id.
+pub type EntryId = Digest;
+
+/// One thing that a validator has learnt.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Entry {
+    /// The transfers of a batch that a certificate covers are final.
+    Batch(Arc<Batch>, Certificate),
+    /// A part of one run is final.
+    Excerpt(Box<Excerpt>),
+    /// A slot is contested.
+    Equivocation(Box<Equivocation>),
+}
+
+impl From<Receipt> for Entry {
+    fn from(receipt: Receipt) -> Self {
+        Self::Excerpt(Box::new(receipt.into()))
+    }
+}
+
+impl Entry {
+    /// The id of a valid entry.
+    pub fn id(&self, network: &Network) -> EntryId {
+        let what = match self {
+            Self::Batch(_, certificate) => {
+                encode(&(0u8, certificate.header, certificate.shortfalls(network)))
+            }
+            Self::Excerpt(excerpt) => encode(&(1u8, &excerpt.transfers)),
+            Self::Equivocation(proof) => encode(&(2u8, proof.slot())),
+        };
+        Digest::of(&[tag::ENTRY, &what])
+    }
+
+    /// The transfers that it carries, certified or not.
+    pub fn transfers(&self) -> &[Transfer] {
+        match self {
+            Self::Batch(batch, _) => batch.transfers(),
+            Self::Excerpt(excerpt) => &excerpt.transfers,
+            Self::Equivocation(_) => &[],
+        }
+    }
+
+    /// Which of [`Self::transfers`] a valid entry certifies: for each sender, one range that is not empty.
+    pub fn certified(&self, network: &Network) -> Vec<Range<usize>> {
+        match self {
+            Self::Batch(batch, certificate) => {
+                batch.prefixes(&certificate.shortfalls(network)).filter(|run| !run.is_empty()).collect()
+            }
+            Self::Excerpt(excerpt) => std::iter::once(0..excerpt.transfers.len()).collect(),
+            Self::Equivocation(_) => Vec::new(),
+        }
+    }
+}
+
+impl Verify for Entry {
+    fn verify(&self, network: &Network) -> Result<(), Invalid> {
+        match self {
+            Self::Batch(batch, certificate) => {
+                require(batch.header() == certificate.header, Invalid::Root)?;
+                certificate.verify(network)
+            }
+            Self::Excerpt(excerpt) => excerpt.verify(network),
+            Self::Equivocation(proof) => proof.verify(network),
+        }
+    }
+}

@@ -1,0 +1,166 @@
+//! The genesis: the committee, the opening balances and the parameters. Its hash is the network's id.
+//!
+//! With `n` validators, `f = (n - 1) / 3` may lie and a quorum is `n - f`. Any two quorums then share
+//! at least `f + 1` validators, so at least one honest one. Every promise rests on that.
+
+use crate::{
+    Address, Backend, Digest, Invalid, Millis, State, crypto::tag, decimal, encode, verify::require,
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+
+/// A validator's index in the committee.
+pub type ValidatorId = u16;
+
+/// One validator of the committee. Where to reach it is configuration, and may change.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Member {
+    /// Its operator's name, for people.
+    pub name: String,
+    /// The key that signs its votes and its TLS handshakes.
+    pub key: Address,
+}
+
+/// What all validators must agree on, apart from the committee and the balances.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Parameters {
+    /// Δ: how far ahead of a validator's clock a batch may be issued.
+    pub skew_ms: Millis,
+    /// W: how long a batch may take to arrive. No fence is raised over anything younger.
+    pub delay_ms: Millis,
+    /// How long each validator's turn to propose a cut lasts.
+    pub checkpoint_turn_ms: Millis,
+    /// How much log makes a new checkpoint due.
+    pub checkpoint_bytes: u64,
+    /// How many accounts each chunk of a state holds.
+    pub chunk_accounts: u32,
+    /// What it takes to open an account, and what an account can never spend. Unless it is zero,
+    /// payments can open at most `supply / reserve` accounts.
+    #[serde(with = "decimal")]
+    pub reserve: u64,
+}
+
+impl Default for Parameters {
+    fn default() -> Self {
+        Self {
+            skew_ms: 2_000,
+            delay_ms: 3_000,
+            checkpoint_turn_ms: 10_000,
+            checkpoint_bytes: 1536 << 20,
+            chunk_accounts: 32_768,
+            reserve: 0,
+        }
+    }
+}
+
+/// The founding document of a network.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Genesis {
+    /// The version of the formats: [`Genesis::VERSION`].
+    pub version: u16,
+    /// The network's name, for people.
+    pub name: String,
+    /// Whether this network's money is worthless, so that test keys may be used on it.
+    pub test: bool,
+    /// How many of an amount's digits people write after the point.
+    pub decimals: u8,
+    /// The committee's epoch. Votes sign it, so that a later committee can be told from this one.
+    pub epoch: u64,
+    /// The committee. A validator's index here is its id.
+    pub validators: Vec<Member>,
+    /// The parameters.
+    pub parameters: Parameters,
+    /// The sum of all balances, now and for ever.
+    #[serde(with = "decimal")]
+    pub supply: u64,
+    /// The opening balances.
+    pub state: State,
+}
+
+impl Genesis {
+    /// The only version that this build understands.
+    pub const VERSION: u16 = 1;
+}
+
+/// A valid genesis and its id: all that it takes to verify anything.
+#[derive(Clone, Debug)]
+pub struct Network {
+    genesis: Genesis,
+    id: Digest,
+    backend: Backend,
+}
+
+impl Network {
+    /// Checks `genesis`, and derives its id.
+    pub fn new(genesis: Genesis) -> Result<Self, Invalid> {
+        require(genesis.version == Genesis::VERSION, Invalid::Version)?;
+        require((4..=1024).contains(&genesis.validators.len()), Invalid::Size)?;
+        let keys: BTreeSet<_> = genesis.validators.iter().map(|member| member.key).collect();
+        require(keys.len() == genesis.validators.len(), Invalid::Order)?;
+        require(!keys.iter().any(Address::is_weak), Invalid::WeakKey)?;
+        let Parameters { skew_ms, delay_ms, checkpoint_turn_ms, chunk_accounts, .. } = genesis.parameters;
+        let spans = [skew_ms, delay_ms, checkpoint_turn_ms];
+        require(spans.iter().all(|span| (1..=3_600_000).contains(span)), Invalid::Parameter)?;
+        require((1..=65_536).contains(&chunk_accounts) && genesis.decimals <= 18, Invalid::Parameter)?;
+        Ok(Self { id: Digest::of(&[tag::GENESIS, &encode(&genesis)]), genesis, backend: Backend::default() })
+    }
+
+    /// The same network, with signatures checked by `backend`.
+    pub fn with_backend(self, backend: Backend) -> Self {
+        Self { backend, ..self }
+    }
+
+    /// The hash of the genesis. Every signature covers it.
+    pub fn id(&self) -> Digest {
+        self.id
+    }
+
+    /// The founding document.
+    pub fn genesis(&self) -> &Genesis {
+        &self.genesis
+    }
+
+    /// The parameters.
+    pub fn parameters(&self) -> &Parameters {
+        &self.genesis.parameters
+    }
+
+    /// What checks signatures.
+    pub fn backend(&self) -> Backend {
+        self.backend
+    }
+
+    /// `n`, the number of validators.
+    pub fn size(&self) -> usize {
+        self.genesis.validators.len()
+    }
+
+    /// `f`, how many validators may lie.
+    pub fn faults(&self) -> usize {
+        (self.size() - 1) / 3
+    }
+
+    /// `n - f`, how many signatures are final.
+    pub fn quorum(&self) -> usize {
+        self.size() - self.faults()
+    }
+
+    /// Every validator's id.
+    pub fn validators(&self) -> std::ops::Range<ValidatorId> {
+        0..self.size() as ValidatorId
+    }
+
+    /// The key of `validator`, if there is one.
+    pub fn key(&self, validator: ValidatorId) -> Option<&Address> {
+        self.genesis.validators.get(usize::from(validator)).map(|member| &member.key)
+    }
+
+    /// The validator that has `key`, if there is one.
+    pub fn validator(&self, key: &Address) -> Option<ValidatorId> {
+        self.validators().find(|&validator| self.key(validator) == Some(key))
+    }
+}

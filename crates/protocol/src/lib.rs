@@ -1,0 +1,51 @@
+//! What Lantern Pay signs, and how it is checked.
+//!
+//! A sender signs a [`Transfer`]. A gateway puts it in a [`Batch`]. Each validator signs one [`Vote`]
+//! on the whole batch. A quorum of votes is a [`Certificate`], and a [`Receipt`] shows, offline, that
+//! a certificate covers one transfer.
+//!
+//! Everything here is a pure function of its arguments and the [`Network`]. Bytes are
+//! [Borsh](https://borsh.io); `docs/protocol.md` spells them out.
+
+pub mod api;
+mod batch;
+mod checkpoint;
+mod crypto;
+mod entry;
+mod genesis;
+pub mod merkle;
+mod read;
+mod receipt;
+mod text;
+mod transfer;
+mod verify;
+mod vote;
+pub mod wire;
+
+pub use batch::{Batch, Header, MAX_BATCH, MAX_RUN, SignedBatch, running_hash};
+pub use checkpoint::{Account, Checkpoint, ChunkWriter, Cut, Manifest, State, StateClaim, decode_chunk};
+pub use crypto::{Address, Backend, Claim, Digest, SecretKey, Signature};
+pub use entry::{Entry, EntryId, Excerpt, Position};
+pub use genesis::{Genesis, Member, Network, Parameters, ValidatorId};
+pub use read::{
+    Balance, Counters, MAX_QUERIES, Mark, Nonce, Query, Read, ReadProof, Readout, Undecided, UndecidedPage,
+    Witness,
+};
+pub use receipt::{Bundle, Inclusion, Prover, Receipt};
+pub use text::{ParseError, decimal};
+pub use transfer::{Equivocation, Reference, SignedTransfer, Slot, Transfer, TransferId};
+pub use verify::{Invalid, Signed, Statement, Verified, Verify};
+pub use vote::{Certificate, Shortfall, Vote};
+
+/// A time of day, in milliseconds since the Unix epoch, or a span in milliseconds.
+pub type Millis = u64;
+
+/// The canonical bytes of `value`.
+pub fn encode(value: &impl borsh::BorshSerialize) -> Vec<u8> {
+    borsh::to_vec(value).expect("writing to a vector cannot fail")
+}
+
+/// The value whose canonical bytes are exactly `bytes`. Checks no signature.
+pub fn decode<T: borsh::BorshDeserialize>(bytes: &[u8]) -> Result<T, Invalid> {
+    borsh::from_slice(bytes).map_err(|_| Invalid::Encoding)
+}

@@ -1,0 +1,202 @@
+//! Quorum reads: finish, then meet.
+//!
+//! In round one each validator finishes the locks that touch the accounts, and signs a [`Mark`]. In
+//! round two each follows a quorum of marks, and signs a [`Readout`]. Every honest readout is then
+//! fresh, and the median of a quorum lies between two honest ones.
+
+use crate::{
+    Address, Digest, Equivocation, Invalid, Network, Position, Signature, SignedTransfer, Slot, Statement,
+    ValidatorId, Verify,
+    crypto::tag,
+    decimal, encode,
+    merkle::{self, Tree},
+    text::hex_bytes,
+    verify::{require, verify_distinct},
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+/// The most queries in a read.
+pub const MAX_QUERIES: usize = 1024;
+
+hex_bytes! {
+    /// Random bytes, new for each query. Whatever is signed over them was signed after the read began.
+    Nonce, 16
+}
+
+/// One reader's question about one account.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+pub struct Query {
+    /// The reader's nonce.
+    pub nonce: Nonce,
+    /// The account.
+    pub account: Address,
+}
+
+/// Queries that share their signatures, as a batch's transfers do.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Read {
+    /// Between one and [`MAX_QUERIES`] queries.
+    pub queries: Vec<Query>,
+}
+
+impl Read {
+    /// Its hash, which covers every nonce.
+    pub fn id(&self) -> Digest {
+        Digest::of(&[tag::READ, &encode(self)])
+    }
+
+    /// The tree over the queries, each with its `counters`.
+    pub fn tree(&self, counters: &[Counters]) -> Tree {
+        assert_eq!(counters.len(), self.queries.len(), "each query has its counters");
+        Tree::new(self.queries.iter().zip(counters).map(|pair| merkle::leaf(&encode(&pair))).collect())
+    }
+}
+
+/// Round one: all that this validator knew about the accounts lies before `position` in its feed.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Mark {
+    /// The read's id.
+    pub read: Digest,
+    /// The position.
+    pub position: Position,
+    /// The queries, by index, for which it skipped a lock as contested.
+    pub skipped: Vec<u16>,
+}
+
+impl Statement for Mark {
+    const DOMAIN: &'static str = "lantern/mark";
+}
+
+/// What one validator says of one account. The three counters only grow, so medians of them make sense.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+pub struct Counters {
+    /// The account's next sequence.
+    pub next: u64,
+    /// All that it ever received, its opening balance included.
+    #[serde(with = "decimal")]
+    pub credited: u128,
+    /// All that it ever sent.
+    #[serde(with = "decimal")]
+    pub debited: u128,
+    /// Whether round one skipped a contested transfer from or to it.
+    pub undecided: bool,
+}
+
+/// Round two: the root of [`Read::tree`] over this validator's counters.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Readout {
+    /// How many queries the read has.
+    pub leaves: u32,
+    /// The root.
+    pub root: Digest,
+}
+
+impl Statement for Readout {
+    const DOMAIN: &'static str = "lantern/readout";
+}
+
+/// One validator's readout, cut down to one query.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Witness {
+    /// Who signed.
+    pub signer: ValidatorId,
+    /// What it says of the account.
+    pub counters: Counters,
+    /// The Merkle path to the root that it signed.
+    pub path: Vec<Digest>,
+    /// Its signature on the [`Readout`].
+    pub signature: Signature,
+}
+
+/// A quorum's answer to one query.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct ReadProof {
+    /// The query's index in its read.
+    pub leaf: u32,
+    /// How many queries the read had.
+    pub leaves: u32,
+    /// At least a quorum of witnesses, in rising order of signer.
+    pub witnesses: Vec<Witness>,
+}
+
+/// What a read proved: each counter is at least what was certified before the read began, and at most
+/// what was certified by its end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Balance {
+    /// The median of each counter. `undecided` is set if any witness set it.
+    pub counters: Counters,
+    /// Credited less debited.
+    pub amount: u128,
+}
+
+impl ReadProof {
+    /// Checks that this answers the reader's own `query`, and works out the balance.
+    pub fn verify(&self, network: &Network, query: &Query) -> Result<Balance, Invalid> {
+        require((network.quorum()..=network.size()).contains(&self.witnesses.len()), Invalid::Quorum)?;
+        let mut readouts = Vec::new();
+        for witness in &self.witnesses {
+            let leaf = merkle::leaf(&encode(&(query, witness.counters)));
+            let root = merkle::climb(leaf, self.leaf, self.leaves, &witness.path).ok_or(Invalid::Root)?;
+            readouts.push((witness.signer, Readout { leaves: self.leaves, root }, witness.signature));
+        }
+        verify_distinct(network, readouts.into_iter())?;
+
+        let debited = self.median(|counters| counters.debited);
+        // Medians can come from different moments. Whatever was spent must have been received.
+        let credited = self.median(|counters| counters.credited).max(debited);
+        let next = self.median(|counters| counters.next);
+        let undecided = self.witnesses.iter().any(|witness| witness.counters.undecided);
+        Ok(Balance { counters: Counters { next, credited, debited, undecided }, amount: credited - debited })
+    }
+
+    fn median<T: Ord + Copy>(&self, counter: impl Fn(&Counters) -> T) -> T {
+        let mut values: Vec<T> = self.witnesses.iter().map(|witness| counter(&witness.counters)).collect();
+        values.sort_unstable();
+        values[values.len() / 2]
+    }
+}
+
+/// A transfer that no quorum can call certified or not: its sender equivocated at or before its slot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Undecided {
+    /// The transfer.
+    pub transfer: SignedTransfer,
+    /// The proof against its sender.
+    pub proof: Equivocation,
+}
+
+impl Verify for Undecided {
+    fn verify(&self, network: &Network) -> Result<(), Invalid> {
+        let (slot, contested) = (self.transfer.transfer.slot(), self.proof.slot());
+        require(slot.sender == contested.sender && slot >= contested, Invalid::NoConflict)?;
+        self.transfer.verify(network)?;
+        self.proof.verify(network)
+    }
+}
+
+/// One page of the undecided transfers from or to an account that one validator holds.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct UndecidedPage {
+    /// The question.
+    pub query: Query,
+    /// The page starts after this slot.
+    pub after: Option<Slot>,
+    /// At most [`UndecidedPage::LIMIT`] transfers, in order of slot.
+    pub transfers: Vec<Undecided>,
+    /// Whether more follow.
+    pub more: bool,
+}
+
+impl UndecidedPage {
+    /// The most transfers on a page.
+    pub const LIMIT: usize = 64;
+}
+
+impl Statement for UndecidedPage {
+    const DOMAIN: &'static str = "lantern/undecided";
+}

@@ -1,0 +1,112 @@
+//! Receipts: what a merchant hands goods over on. One verifies offline, against the committee alone.
+
+use crate::{
+    Batch, Certificate, Digest, Invalid, Network, Transfer, Verified, Verify,
+    batch::{Leaf, leaf_hash, leaves},
+    merkle::{self, Tree},
+    running_hash,
+    verify::require,
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+/// A transfer, and where it lies in a batch.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Inclusion {
+    /// The transfer.
+    pub transfer: Transfer,
+    /// Its run's index in the batch.
+    pub run: u16,
+    /// Its index in the run.
+    pub offset: u16,
+    /// The running hash of the run before it.
+    pub prior: Digest,
+    /// Its index in the batch.
+    pub leaf: u32,
+    /// The Merkle path from that leaf to the header's root.
+    pub path: Vec<Digest>,
+}
+
+impl Inclusion {
+    /// Checks that `certificate` certifies the transfer. Many can share one certificate's cost this way.
+    pub fn verify_in(&self, network: &Network, certificate: &Verified<Certificate>) -> Result<(), Invalid> {
+        self.check(network, certificate)
+    }
+
+    fn check(&self, network: &Network, certificate: &Certificate) -> Result<(), Invalid> {
+        let leaf = leaf_hash(self.run, self.offset, &running_hash(self.prior, [self.transfer.id()]));
+        let root = merkle::climb(leaf, self.leaf, certificate.header.leaves, &self.path);
+        require(root == Some(certificate.header.root), Invalid::Root)?;
+        require(certificate.covers(network, self.run, self.offset), Invalid::Quorum)
+    }
+}
+
+/// The proof that one transfer is certified, and so final.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Receipt {
+    /// The transfer, and its place in the batch.
+    pub inclusion: Inclusion,
+    /// The votes on the batch.
+    pub certificate: Certificate,
+}
+
+impl Receipt {
+    /// The transfer that it proves.
+    pub fn transfer(&self) -> &Transfer {
+        &self.inclusion.transfer
+    }
+}
+
+impl Verify for Receipt {
+    fn verify(&self, network: &Network) -> Result<(), Invalid> {
+        self.inclusion.check(network, &self.certificate)?;
+        self.certificate.verify(network)
+    }
+}
+
+/// Receipts from one batch, with their certificate written once.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Bundle {
+    /// The transfers.
+    pub inclusions: Vec<Inclusion>,
+    /// The votes on the batch.
+    pub certificate: Certificate,
+}
+
+impl Bundle {
+    /// Each receipt on its own.
+    pub fn receipts(&self) -> impl Iterator<Item = Receipt> {
+        let inclusions = self.inclusions.iter().cloned();
+        inclusions.map(|inclusion| Receipt { inclusion, certificate: self.certificate.clone() })
+    }
+}
+
+impl Verify for Bundle {
+    fn verify(&self, network: &Network) -> Result<(), Invalid> {
+        self.inclusions.iter().try_for_each(|inclusion| inclusion.check(network, &self.certificate))?;
+        self.certificate.verify(network)
+    }
+}
+
+/// A batch's tree, built once to place any number of its transfers.
+#[derive(Debug)]
+pub struct Prover<'a> {
+    batch: &'a Batch,
+    leaves: Vec<Leaf>,
+    tree: Tree,
+}
+
+impl<'a> Prover<'a> {
+    /// Builds the tree of `batch`.
+    pub fn new(batch: &'a Batch) -> Self {
+        let leaves: Vec<_> = leaves(batch.transfers()).collect();
+        Self { batch, tree: Tree::new(leaves.iter().map(|leaf| leaf.hash).collect()), leaves }
+    }
+
+    /// Places the transfer at `leaf`.
+    pub fn inclusion(&self, leaf: usize) -> Inclusion {
+        let Leaf { run, offset, prior, .. } = self.leaves[leaf];
+        let transfer = self.batch.transfers()[leaf];
+        Inclusion { transfer, run, offset, prior, leaf: leaf as u32, path: self.tree.path(leaf) }
+    }
+}

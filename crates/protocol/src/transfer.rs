@@ -1,0 +1,168 @@
+//! Transfers, and the proof that a sender signed two for one slot.
+
+use crate::{
+    Address, Claim, Digest, Invalid, Network, SecretKey, Signature, Verify, crypto::tag, decimal,
+    text::hex_bytes, verify::require,
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+const DOMAIN: &str = "lantern/transfer";
+
+hex_bytes! {
+    /// Names the order that a transfer pays for. The sender's signature covers it.
+    Reference, 16
+}
+
+/// The hash of a transfer's fields. A signature is no part of it, since a sender can make many.
+pub type TransferId = Digest;
+
+/// A place in an account's order. At most one transfer is ever certified for it.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+pub struct Slot {
+    /// The account.
+    pub sender: Address,
+    /// How many transfers it sent before.
+    pub sequence: u64,
+}
+
+/// An order to move money.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(deny_unknown_fields)]
+pub struct Transfer {
+    /// Who pays.
+    pub sender: Address,
+    /// How many transfers the sender sent before this one.
+    pub sequence: u64,
+    /// Who is paid.
+    pub recipient: Address,
+    /// How much, in the smallest unit.
+    #[serde(with = "decimal")]
+    pub amount: u64,
+    /// What for.
+    pub reference: Reference,
+}
+
+impl Transfer {
+    /// The length of a transfer's bytes.
+    pub const SIZE: usize = 96;
+
+    /// The slot that it takes.
+    pub fn slot(&self) -> Slot {
+        Slot { sender: self.sender, sequence: self.sequence }
+    }
+
+    /// Its id.
+    pub fn id(&self) -> TransferId {
+        Digest::of(&[tag::TRANSFER, &self.to_bytes()])
+    }
+
+    /// Its canonical bytes, without allocating.
+    pub fn to_bytes(&self) -> [u8; Self::SIZE] {
+        let mut bytes = [0; Self::SIZE];
+        borsh::to_writer(&mut bytes[..], self).expect("a transfer fills its size exactly");
+        bytes
+    }
+
+    /// Signs it. An honest sender stores the result before sending it, and signs nothing else for the
+    /// slot, ever.
+    pub fn sign(self, network: &Network, key: &SecretKey) -> SignedTransfer {
+        SignedTransfer { transfer: self, signature: key.sign(DOMAIN, &self.message(network)) }
+    }
+
+    /// Checks all that needs neither a signature nor a ledger.
+    pub fn check_fields(&self) -> Result<(), Invalid> {
+        require(self.amount > 0, Invalid::ZeroAmount)?;
+        // Leaves room to add a run's length, and is exact as a JSON number in any language.
+        require(self.sequence < 1 << 53, Invalid::Sequence)?;
+        require(!self.sender.is_weak() && !self.recipient.is_weak(), Invalid::WeakKey)
+    }
+
+    /// Whether `self` is the same sender's next transfer after `previous`.
+    pub fn follows(&self, previous: &Self) -> bool {
+        self.sender == previous.sender && self.sequence.checked_sub(1) == Some(previous.sequence)
+    }
+
+    fn message(&self, network: &Network) -> [u8; 32 + Self::SIZE] {
+        let mut message = [0; 32 + Self::SIZE];
+        message[..32].copy_from_slice(&network.id().0);
+        message[32..].copy_from_slice(&self.to_bytes());
+        message
+    }
+}
+
+/// A transfer with its sender's signature. Anyone who holds one can finish it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SignedTransfer {
+    /// The transfer.
+    pub transfer: Transfer,
+    /// The sender's signature.
+    pub signature: Signature,
+}
+
+impl SignedTransfer {
+    /// Checks many at once, several times faster than one by one. Does not say which one is bad.
+    pub fn verify_all<'a>(network: &Network, all: impl IntoIterator<Item = &'a Self>) -> Result<(), Invalid> {
+        verify_senders(network, all.into_iter().map(|signed| (&signed.transfer, &signed.signature)))
+    }
+}
+
+pub(crate) fn verify_senders<'a>(
+    network: &Network,
+    signed: impl Iterator<Item = (&'a Transfer, &'a Signature)>,
+) -> Result<(), Invalid> {
+    let parts: Vec<_> =
+        signed.map(|(transfer, signature)| (transfer, transfer.message(network), signature)).collect();
+    parts.iter().try_for_each(|(transfer, ..)| transfer.check_fields())?;
+    let claims: Vec<_> = parts
+        .iter()
+        .map(|(transfer, message, signature)| Claim { signer: &transfer.sender, message, signature })
+        .collect();
+    require(network.backend().verify(DOMAIN, &claims), Invalid::Signature)
+}
+
+impl Verify for SignedTransfer {
+    fn verify(&self, network: &Network) -> Result<(), Invalid> {
+        Self::verify_all(network, [self])
+    }
+}
+
+/// Two different signed transfers for one slot. It makes the slot contested.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Equivocation {
+    /// One transfer.
+    pub first: SignedTransfer,
+    /// The other.
+    pub second: SignedTransfer,
+}
+
+impl Equivocation {
+    /// The contested slot.
+    pub fn slot(&self) -> Slot {
+        self.first.transfer.slot()
+    }
+}
+
+impl Verify for Equivocation {
+    fn verify(&self, network: &Network) -> Result<(), Invalid> {
+        let (first, second) = (self.first.transfer, self.second.transfer);
+        require(first.slot() == second.slot() && first != second, Invalid::NoConflict)?;
+        SignedTransfer::verify_all(network, [&self.first, &self.second])
+    }
+}

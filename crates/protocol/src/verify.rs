@@ -1,0 +1,140 @@
+//! Verification, and the type that proves it happened.
+//!
+//! The rules accept only [`Verified`] input, and only [`Verify::verified`] makes one. So the costly
+//! checks can run on any thread, and none can be forgotten.
+
+use crate::{Claim, Network, SecretKey, Signature, ValidatorId, encode};
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+/// Why something can never be valid, whatever the state of the ledger.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+#[expect(missing_docs, reason = "each variant's message says it")]
+pub enum Invalid {
+    #[error("the bytes are malformed")]
+    Encoding,
+    #[error("a signature is wrong, or was made for another network")]
+    Signature,
+    #[error("the amount is zero")]
+    ZeroAmount,
+    #[error("the sequence number is out of range")]
+    Sequence,
+    #[error("a key has small order, so anyone could sign for it")]
+    WeakKey,
+    #[error("a list is empty or too long")]
+    Size,
+    #[error("a list is out of order, or repeats itself")]
+    Order,
+    #[error("the contents do not match the hash that was signed")]
+    Root,
+    #[error("a signer is not in the committee")]
+    Signer,
+    #[error("fewer than a quorum of validators signed this")]
+    Quorum,
+    #[error("the two transfers do not conflict")]
+    NoConflict,
+    #[error("the balances do not add up to the supply")]
+    Supply,
+    #[error("this version of the format is unknown; upgrade")]
+    Version,
+    #[error("a parameter of the network is out of range")]
+    Parameter,
+}
+
+/// Fails with `error` unless `condition` holds.
+pub(crate) fn require(condition: bool, error: Invalid) -> Result<(), Invalid> {
+    if condition { Ok(()) } else { Err(error) }
+}
+
+/// Something that can be checked against the committee alone.
+pub trait Verify: Sized {
+    /// Checks the shape of `self`, and every signature in it.
+    fn verify(&self, network: &Network) -> Result<(), Invalid>;
+
+    /// Checks `self`, and returns it with the proof that this was done.
+    fn verified(self, network: &Network) -> Result<Verified<Self>, Invalid> {
+        self.verify(network).map(|()| Verified(self))
+    }
+}
+
+/// A value that passed [`Verify::verify`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Verified<T>(T);
+
+impl<T> Verified<T> {
+    /// Gives up the proof, and returns the value.
+    pub fn into_inner(self) -> T {
+        self.0
+    }
+}
+
+impl<T> std::ops::Deref for Verified<T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        &self.0
+    }
+}
+
+/// Something that a validator signs.
+pub trait Statement: BorshSerialize {
+    /// The domain that keeps it apart from every other kind of statement.
+    const DOMAIN: &'static str;
+
+    /// The bytes that are signed under the domain: the network's id, then the statement.
+    fn message(&self, network: &Network) -> Vec<u8> {
+        encode(&(network.id(), self))
+    }
+}
+
+/// A statement with one validator's signature.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Signed<T> {
+    /// Who signed.
+    pub signer: ValidatorId,
+    /// What was signed.
+    pub statement: T,
+    /// The signature.
+    pub signature: Signature,
+}
+
+impl<T: Statement> Signed<T> {
+    /// Signs `statement` as `signer`.
+    pub fn new(network: &Network, signer: ValidatorId, key: &SecretKey, statement: T) -> Self {
+        Self { signer, signature: key.sign(T::DOMAIN, &statement.message(network)), statement }
+    }
+
+    /// Checks the signatures of several distinct validators together.
+    pub(crate) fn verify_all(network: &Network, all: &[Self]) -> Result<(), Invalid> {
+        verify_distinct(
+            network,
+            all.iter().map(|signed| (signed.signer, &signed.statement, signed.signature)),
+        )
+    }
+}
+
+impl<T: Statement> Verify for Signed<T> {
+    fn verify(&self, network: &Network) -> Result<(), Invalid> {
+        Self::verify_all(network, std::slice::from_ref(self))
+    }
+}
+
+impl<T: Statement> Statement for &T {
+    const DOMAIN: &'static str = T::DOMAIN;
+}
+
+/// Checks statements by members of the committee, in rising order, so that none can count twice.
+pub(crate) fn verify_distinct<T: Statement>(
+    network: &Network,
+    signed: impl Iterator<Item = (ValidatorId, T, Signature)>,
+) -> Result<(), Invalid> {
+    let mut parts = Vec::new();
+    let mut previous = None;
+    for (signer, statement, signature) in signed {
+        require(previous.replace(signer) < Some(signer), Invalid::Order)?;
+        parts.push((network.key(signer).ok_or(Invalid::Signer)?, statement.message(network), signature));
+    }
+    let claims: Vec<_> =
+        parts.iter().map(|(signer, message, signature)| Claim { signer, message, signature }).collect();
+    require(network.backend().verify(T::DOMAIN, &claims), Invalid::Signature)
+}

@@ -1,0 +1,121 @@
+//! Votes and certificates.
+//!
+//! A vote accepts a *prefix* of each run, and lists only the runs that it accepted in part or not at
+//! all. A transfer is certified once a quorum of votes on one batch covers it. The votes need not match,
+//! so no pattern of refusals can force a second round. A prefix, unlike a bit for each transfer, cannot
+//! certify a transfer without those before it.
+
+use crate::{
+    Batch, Header, Invalid, Network, SecretKey, Signature, Statement, ValidatorId, Verify,
+    verify::{require, verify_distinct},
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use std::ops::Range;
+
+/// A run that a vote did not accept whole.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Shortfall {
+    /// The run's index in its batch.
+    pub run: u16,
+    /// The length of the prefix that was accepted.
+    pub accepted: u16,
+}
+
+/// One validator's signature on a batch. The header travels beside it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Vote {
+    /// Who voted.
+    pub voter: ValidatorId,
+    /// What it did not accept, in rising order of run.
+    pub shortfalls: Vec<Shortfall>,
+    /// Its signature over the network, the epoch, the header and the shortfalls.
+    pub signature: Signature,
+}
+
+#[derive(BorshSerialize)]
+struct Ballot<'a> {
+    epoch: u64,
+    header: &'a Header,
+    shortfalls: &'a [Shortfall],
+}
+
+impl Statement for Ballot<'_> {
+    const DOMAIN: &'static str = "lantern/vote";
+}
+
+impl Vote {
+    /// Signs a vote on the batch that has `header`.
+    pub fn new(
+        network: &Network,
+        voter: ValidatorId,
+        key: &SecretKey,
+        header: &Header,
+        shortfalls: Vec<Shortfall>,
+    ) -> Self {
+        let ballot = Ballot { epoch: network.genesis().epoch, header, shortfalls: &shortfalls };
+        Self { voter, signature: key.sign(Ballot::DOMAIN, &ballot.message(network)), shortfalls }
+    }
+
+    /// Whether it accepts the transfer at `offset` in `run`.
+    pub fn covers(&self, run: u16, offset: u16) -> bool {
+        let found = self.shortfalls.binary_search_by_key(&run, |shortfall| shortfall.run);
+        found.ok().is_none_or(|at| offset < self.shortfalls[at].accepted)
+    }
+
+    /// Checks `votes`, in rising order of voter, against the batch that has `header`.
+    pub fn verify_all(network: &Network, header: &Header, votes: &[Self]) -> Result<(), Invalid> {
+        for Self { shortfalls, .. } in votes {
+            require(shortfalls.is_sorted_by(|a, b| a.run < b.run), Invalid::Order)?;
+            require(shortfalls.last().is_none_or(|last| u32::from(last.run) < header.leaves), Invalid::Size)?;
+        }
+        let epoch = network.genesis().epoch;
+        let ballots = votes
+            .iter()
+            .map(|vote| (vote.voter, Ballot { epoch, header, shortfalls: &vote.shortfalls }, vote.signature));
+        verify_distinct(network, ballots)
+    }
+}
+
+/// At least a quorum of votes on one batch.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Certificate {
+    /// The batch.
+    pub header: Header,
+    /// The votes, in rising order of voter.
+    pub votes: Vec<Vote>,
+}
+
+impl Certificate {
+    /// Whether a quorum of the votes accepts the transfer at `offset` in `run`.
+    pub fn covers(&self, network: &Network, run: u16, offset: u16) -> bool {
+        self.votes.iter().filter(|vote| vote.covers(run, offset)).count() >= network.quorum()
+    }
+
+    /// What the votes, at least a quorum of them, fail to certify: the shortfalls of the quorum as a whole.
+    pub fn shortfalls(&self, network: &Network) -> Vec<Shortfall> {
+        let spare = self.votes.len() - network.quorum();
+        let mut all: Vec<_> = self.votes.iter().flat_map(|vote| &vote.shortfalls).copied().collect();
+        all.sort_unstable_by_key(|shortfall| (shortfall.run, shortfall.accepted));
+        // A quorum remains after the `spare` stingiest votes are set aside, and no more can be.
+        all.chunk_by(|a, b| a.run == b.run).filter_map(|run| run.get(spare).copied()).collect()
+    }
+}
+
+impl Verify for Certificate {
+    fn verify(&self, network: &Network) -> Result<(), Invalid> {
+        require(self.votes.len() >= network.quorum(), Invalid::Quorum)?;
+        Vote::verify_all(network, &self.header, &self.votes)
+    }
+}
+
+impl Batch {
+    /// For each run, the leaves that remain after `shortfalls`. Some of the ranges may be empty.
+    pub fn prefixes(&self, shortfalls: &[Shortfall]) -> impl Iterator<Item = Range<usize>> {
+        let mut shortfalls = shortfalls.iter().peekable();
+        self.runs().zip(0..).map(move |(leaves, run)| match shortfalls.next_if(|short| short.run == run) {
+            Some(short) => leaves.start..leaves.end.min(leaves.start + usize::from(short.accepted)),
+            None => leaves,
+        })
+    }
+}

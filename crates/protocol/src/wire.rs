@@ -1,0 +1,159 @@
+//! What is said to a validator, and what it says back.
+//!
+//! Whoever dials a validator, be it a gateway, a wallet or another validator, sends [`Ask`]s and gets
+//! [`Answer`]s. Each travels as a frame: a little-endian `u32` length, then its bytes. Every request is
+//! safe to repeat, and any may go unanswered.
+
+mod check;
+mod parts;
+
+pub use parts::{
+    Delivery, Export, Held, Letter, Look, Mail, Page, Payments, Phase, Refusal, Rejection, Report, Status,
+    Trail,
+};
+
+use crate::{
+    Address, Certificate, Checkpoint, Counters, Cut, Digest, Entry, EntryId, Header, Mark, Millis, Position,
+    Query, Read, Readout, Receipt, Signed, SignedBatch, Slot, StateClaim, UndecidedPage, Vote,
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+/// The version of these messages, agreed by ALPN in the TLS handshake.
+pub const ALPN: &[u8] = b"lantern/1";
+
+/// The longest frame, in bytes.
+pub const MAX_FRAME: usize = 8 << 20;
+
+/// The most entries in a [`Page`], a [`Request::Fetch`] or an [`Export`].
+pub const MAX_PAGE: usize = 1024;
+
+/// The most accounts in a [`Request::Payments`].
+pub const MAX_WATCHED: usize = 4096;
+
+/// A request, with a number of the asker's choice.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Ask {
+    /// Comes back on each answer.
+    pub id: u64,
+    /// The request.
+    pub request: Request,
+}
+
+/// A reply to the [`Ask`] with the same id.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Answer {
+    /// The ask's id.
+    pub id: u64,
+    /// The reply.
+    pub reply: Reply,
+}
+
+/// What can be asked of a validator. Any request may get a [`Reply::Rejected`].
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Request {
+    /// Vote on a batch. Gets [`Reply::Vote`].
+    Vote(SignedBatch),
+    /// Settle a batch that was lately sent for a vote. Gets no reply.
+    Certify(Certificate),
+    /// Take a receipt, a certified batch or a proof. Gets [`Reply::Delivered`].
+    Deliver(Entry),
+    /// Find the receipt for a slot. Gets [`Reply::Receipt`].
+    Receipt(Slot),
+    /// Show an account, on this validator's word alone. Gets [`Reply::Look`].
+    Look(Address),
+    /// Begin a quorum read. Gets [`Reply::Mark`] and, after enough [`Request::Meet`], [`Reply::Readout`].
+    Read(Read),
+    /// Pass on marks, in rising order of signer, for a read begun on this connection. Gets no reply.
+    Meet(Vec<Signed<Mark>>),
+    /// List undecided transfers, after a slot. Gets [`Reply::Undecided`].
+    Undecided(Query, Option<Slot>),
+    /// List payments to some accounts. Gets [`Reply::Payments`].
+    Payments {
+        /// At most [`MAX_WATCHED`] recipients.
+        accounts: Vec<Address>,
+        /// Where to resume. A position of another incarnation starts from the oldest that is kept.
+        from: Position,
+    },
+    /// List whole entries, from a position as above. Gets [`Reply::Export`].
+    Export(Position),
+    /// Say how things stand. Gets [`Reply::Status`].
+    Status,
+    /// Show the newest checkpoint held. Gets [`Reply::Checkpoint`].
+    Checkpoint,
+    /// Send a manifest or a chunk. Gets [`Reply::Blob`].
+    Blob(Digest),
+    /// Offers, for a few seconds, to carry letters. Gets any number of [`Reply::Letter`].
+    Relay,
+    /// A letter from another validator. One that asks gets a [`Reply::Letter`] to carry back.
+    Letter(Signed<Letter>),
+    /// Validators only: list the feed. Gets [`Reply::Page`].
+    Follow {
+        /// The asker's cursor.
+        from: Position,
+        /// How many transfers the asker's own checkpoint holds.
+        checkpoint: u64,
+    },
+    /// Validators only: send these entries, or as many as fit. Gets [`Reply::Entries`].
+    Fetch(Vec<EntryId>),
+    /// Validators only: report what binds your votes. Gets [`Reply::Report`].
+    Report {
+        /// Only locks from batches issued up to this time matter.
+        through: Millis,
+        /// Whether to fence at `through` first.
+        fence: bool,
+        /// Resume after this account.
+        after: Option<Address>,
+    },
+    /// Validators only: it is your turn to finish these overdue transfers. Gets no reply.
+    Finish(SignedBatch),
+    /// Validators only: a cut for the next checkpoint. Gets no reply.
+    Propose(Signed<Cut>),
+    /// Validators only: a signature on the state at a cut. Gets no reply.
+    Endorse(Signed<StateClaim>),
+}
+
+/// What a validator says. It says nothing that its disk does not yet hold.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Reply {
+    /// A vote.
+    Vote {
+        /// The batch voted on.
+        header: Header,
+        /// The vote.
+        vote: Vote,
+        /// The reason for each of its shortfalls. These are hints: only a conflict proves itself.
+        refusals: Vec<Refusal>,
+    },
+    /// What became of a delivery.
+    Delivered(Delivery),
+    /// The receipt asked for.
+    Receipt(Box<Receipt>),
+    /// An account.
+    Look(Box<Look>),
+    /// Round one of a read.
+    Mark(Signed<Mark>),
+    /// Round two of a read: the counters for each query, and the signed root over them.
+    Readout(Vec<Counters>, Signed<Readout>),
+    /// Undecided transfers.
+    Undecided(Signed<UndecidedPage>),
+    /// Payments.
+    Payments(Payments),
+    /// Whole entries.
+    Export(Export),
+    /// How things stand.
+    Status(Status),
+    /// The newest checkpoint held, unless that is the genesis.
+    Checkpoint(Option<Checkpoint>),
+    /// A blob. The asker checks its hash.
+    Blob(Vec<u8>),
+    /// Please hand this to its addressee as a [`Request::Letter`].
+    Letter(Signed<Letter>),
+    /// A page of the feed.
+    Page(Box<Page>),
+    /// Entries.
+    Entries(Vec<Entry>),
+    /// A page of a report.
+    Report(Box<Report>),
+    /// The whole request was turned down, and changed nothing.
+    Rejected(Rejection),
+}

@@ -1,0 +1,110 @@
+//! All the checks on a message that need no state: its sizes, and every signature that will be relied on.
+
+use super::{Answer, Ask, Held, Letter, MAX_PAGE, MAX_WATCHED, Mail, Refusal, Reply, Report, Request};
+use crate::{
+    Invalid, MAX_QUERIES, MAX_RUN, Network, Signed, SignedTransfer, UndecidedPage, Verify, Vote, decode,
+    verify::require,
+};
+
+impl Verify for Ask {
+    fn verify(&self, network: &Network) -> Result<(), Invalid> {
+        match &self.request {
+            Request::Vote(batch) | Request::Finish(batch) => batch.verify(network),
+            Request::Certify(certificate) => certificate.verify(network),
+            Request::Deliver(entry) => entry.verify(network),
+            Request::Read(read) => require((1..=MAX_QUERIES).contains(&read.queries.len()), Invalid::Size),
+            Request::Meet(marks) => {
+                require(marks.iter().all(|mark| mark.statement.skipped.len() <= MAX_QUERIES), Invalid::Size)?;
+                Signed::verify_all(network, marks)
+            }
+            Request::Payments { accounts, .. } => require(accounts.len() <= MAX_WATCHED, Invalid::Size),
+            Request::Letter(letter) => verify_letter(letter, network),
+            Request::Fetch(ids) => require(ids.len() <= MAX_PAGE, Invalid::Size),
+            Request::Propose(cut) => cut.verify(network),
+            Request::Endorse(claim) => claim.verify(network),
+            Request::Receipt(_)
+            | Request::Look(_)
+            | Request::Undecided(..)
+            | Request::Export(_)
+            | Request::Status
+            | Request::Checkpoint
+            | Request::Blob(_)
+            | Request::Relay
+            | Request::Follow { .. }
+            | Request::Report { .. } => Ok(()),
+        }
+    }
+}
+
+impl Verify for Answer {
+    fn verify(&self, network: &Network) -> Result<(), Invalid> {
+        match &self.reply {
+            Reply::Vote { header, vote, refusals } => {
+                require(refusals.len() == vote.shortfalls.len(), Invalid::Size)?;
+                Vote::verify_all(network, header, std::slice::from_ref(vote))?;
+                SignedTransfer::verify_all(network, refusals.iter().filter_map(conflict))
+            }
+            Reply::Receipt(receipt) => receipt.verify(network),
+            Reply::Look(look) => {
+                require(look.locks.len() <= MAX_RUN, Invalid::Size)?;
+                SignedTransfer::verify_all(network, &look.locks)?;
+                look.proof.iter().try_for_each(|proof| proof.verify(network))
+            }
+            Reply::Mark(mark) => {
+                require(mark.statement.skipped.len() <= MAX_QUERIES, Invalid::Size)?;
+                mark.verify(network)
+            }
+            // Only the reader knows the queries, so it must match the counters to the root itself.
+            Reply::Readout(_, readout) => readout.verify(network),
+            Reply::Undecided(page) => {
+                require(page.statement.transfers.len() <= UndecidedPage::LIMIT, Invalid::Size)?;
+                page.verify(network)?;
+                page.statement.transfers.iter().try_for_each(|undecided| undecided.verify(network))
+            }
+            Reply::Payments(page) => page.bundles.iter().try_for_each(|bundle| bundle.verify(network)),
+            Reply::Export(page) => page.entries.iter().try_for_each(|entry| entry.verify(network)),
+            Reply::Entries(entries) => {
+                require(entries.len() <= MAX_PAGE, Invalid::Size)?;
+                entries.iter().try_for_each(|entry| entry.verify(network))
+            }
+            Reply::Checkpoint(checkpoint) => checkpoint.iter().try_for_each(|it| it.verify(network)),
+            Reply::Letter(letter) => letter.verify(network),
+            // A page's `end` is only ever shown back to its signer, which checks it then.
+            Reply::Page(page) => {
+                require(page.entries.len() <= MAX_PAGE, Invalid::Size)?;
+                page.checkpoint.iter().try_for_each(|checkpoint| checkpoint.verify(network))
+            }
+            Reply::Report(report) => report.verify(network),
+            Reply::Delivered(_) | Reply::Status(_) | Reply::Blob(_) | Reply::Rejected(_) => Ok(()),
+        }
+    }
+}
+
+fn conflict(refusal: &Refusal) -> Option<&SignedTransfer> {
+    if let Refusal::Conflict(other) = refusal { Some(other) } else { None }
+}
+
+fn verify_letter(letter: &Signed<Letter>, network: &Network) -> Result<(), Invalid> {
+    letter.verify(network)?;
+    match decode(&letter.statement.mail)? {
+        Mail::Ask(Ask { request: Request::Letter(_), .. })
+        | Mail::Answer(Answer { reply: Reply::Letter(_), .. }) => Err(Invalid::Encoding),
+        Mail::Ask(ask) => ask.verify(network),
+        Mail::Answer(answer) => answer.verify(network),
+    }
+}
+
+impl Verify for Report {
+    fn verify(&self, network: &Network) -> Result<(), Invalid> {
+        for Held { locks, trails } in &self.held {
+            require((1..=2 * MAX_RUN).contains(&locks.len()), Invalid::Size)?;
+            require(
+                locks.iter().all(|lock| lock.transfer.sender == locks[0].transfer.sender),
+                Invalid::Order,
+            )?;
+            require(trails.iter().all(|trail| trail.ids.len() <= 2 * MAX_RUN), Invalid::Size)?;
+            require(trails.iter().all(|trail| trail.first < 1 << 53), Invalid::Sequence)?;
+        }
+        SignedTransfer::verify_all(network, self.held.iter().flat_map(|held| &held.locks))
+    }
+}

@@ -1,0 +1,206 @@
+//! The parts of which messages are made.
+
+use super::{Answer, Ask};
+use crate::{
+    Account, Bundle, Checkpoint, Entry, EntryId, Equivocation, Invalid, Millis, Position, Signed,
+    SignedTransfer, Statement, TransferId, ValidatorId,
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+/// Why a vote stopped short of a transfer. The first three mean "not yet", and are never final.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Refusal {
+    /// An earlier transfer has not settled here. Deliver or finish it.
+    Gap {
+        /// The account's next sequence.
+        next: u64,
+    },
+    /// The settled balance does not cover it. Deliver the credit, or wait for one.
+    Unfunded {
+        /// What the account could still spend at this point of its run.
+        available: u64,
+    },
+    /// The recipient does not exist, and the amount is less than the reserve that opens an account.
+    Unopened,
+    /// The slot is locked to this other transfer.
+    Conflict(Box<SignedTransfer>),
+    /// The slot is settled, by this transfer or another. Ask for its receipt.
+    Settled,
+}
+
+/// Why a whole request was turned down.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+#[expect(missing_docs, reason = "each variant's message says it")]
+pub enum Rejection {
+    #[error("the request is invalid: {0}")]
+    Invalid(Invalid),
+    #[error("only validators may ask this")]
+    Forbidden,
+    #[error("the validator is still catching up; ask again soon")]
+    NotReady,
+    #[error("the validator is busy; ask again soon")]
+    Busy,
+    #[error("the time is too far ahead of the validator's clock; check both clocks")]
+    Early,
+    #[error("the batch was issued before the validator's fence; issue a new one")]
+    Fenced,
+    #[error("the validator has not settled that slot")]
+    Unsettled,
+    #[error("the validator does not keep that, or keeps it no longer")]
+    NotKept,
+}
+
+/// What became of a delivery. Either way it is on the validator's disk and in its feed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Delivery {
+    /// It has been applied.
+    Settled,
+    /// It waits for a predecessor or a credit, which the validator will fetch by itself.
+    Parked,
+}
+
+/// One validator's unsigned word on an account.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Look {
+    /// The account, if it exists.
+    pub account: Option<Account>,
+    /// Its locks, in order.
+    pub locks: Vec<SignedTransfer>,
+    /// The proof that it equivocated, if the slot is still unsettled.
+    pub proof: Option<Equivocation>,
+}
+
+/// A stretch of one validator's feed, filtered by recipient. A transfer may appear more than once.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Payments {
+    /// The receipts.
+    pub bundles: Vec<Bundle>,
+    /// Where to resume.
+    pub until: Position,
+    /// Where the feed ends now.
+    pub end: Position,
+    /// Whether something before this stretch is no longer kept, and so was skipped.
+    pub gap: bool,
+}
+
+/// A stretch of one validator's feed, whole.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Export {
+    /// The entries.
+    pub entries: Vec<Entry>,
+    /// Where to resume.
+    pub until: Position,
+    /// Where the feed ends now.
+    pub end: Position,
+    /// Whether something before this stretch is no longer kept, and so was skipped.
+    pub gap: bool,
+}
+
+/// Whether a validator may vote and answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Phase {
+    /// It started with its own disk, and is catching up with a quorum.
+    Joining,
+    /// Its disk was old, empty or damaged. It is fencing, and catching up with a quorum of others.
+    Recovering,
+    /// It votes and answers.
+    Voting,
+}
+
+/// One validator's unsigned word on itself.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Status {
+    /// Whether it votes.
+    pub phase: Phase,
+    /// Its clock.
+    pub clock: Millis,
+    /// Where its feed ends.
+    pub position: Position,
+    /// How many transfers have settled since the genesis.
+    pub settled: u64,
+    /// How many accounts exist.
+    pub accounts: u64,
+    /// How many accounts have an open lock.
+    pub locked: u64,
+    /// How many certified transfers are parked.
+    pub parked: u64,
+    /// How many accounts have a contested slot.
+    pub contested: u64,
+    /// How many transfers its checkpoint holds.
+    pub checkpoint: u64,
+    /// While it fetches a checkpoint: how many chunks it has, and how many there are.
+    pub fetching: Option<(u32, u32)>,
+    /// How many peers have answered lately.
+    pub peers: u16,
+}
+
+/// A page of one validator's feed.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Page {
+    /// The entries after the asker's cursor, each with its index.
+    pub entries: Vec<(u64, EntryId)>,
+    /// Whoever holds those, and a checkpoint of `needs` transfers, has followed this position.
+    pub until: Position,
+    /// How many transfers the asker's checkpoint must hold to make up for what the feed does not list.
+    pub needs: u64,
+    /// The validator's checkpoint, if it is newer than the asker's.
+    pub checkpoint: Option<Checkpoint>,
+    /// Where the feed ends, to be shown to the validator if it comes back with an older disk.
+    pub end: Option<Signed<Position>>,
+}
+
+/// The ids of consecutive transfers of one account, from runs that a validator voted on.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Trail {
+    /// The sequence of the first.
+    pub first: u64,
+    /// The ids.
+    pub ids: Vec<TransferId>,
+}
+
+/// What binds a validator's votes on one account.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Held {
+    /// Its locks, all from one sender. Where it votes for neither of two, both are here.
+    pub locks: Vec<SignedTransfer>,
+    /// What came before them in their runs.
+    pub trails: Vec<Trail>,
+}
+
+/// One page of what binds a validator's votes.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Report {
+    /// Where its feed ends. Locks that have since settled are found there.
+    pub position: Position,
+    /// Its open locks, in order of account.
+    pub held: Vec<Held>,
+    /// Whether more accounts follow.
+    pub more: bool,
+    /// The latest position that it has seen the asker sign.
+    pub yours: Option<Signed<Position>>,
+}
+
+/// A message between validators that cannot reach each other. Signed, so anyone may carry it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Letter {
+    /// The addressee.
+    pub to: ValidatorId,
+    /// The bytes of a [`Mail`]. A carrier need not read them, and decoding cannot be made to recurse.
+    pub mail: Vec<u8>,
+}
+
+impl Statement for Letter {
+    const DOMAIN: &'static str = "lantern/letter";
+}
+
+/// What a letter holds.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Mail {
+    /// A request, other than a letter.
+    Ask(Ask),
+    /// A reply, other than a letter.
+    Answer(Answer),
+}
