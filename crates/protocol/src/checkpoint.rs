@@ -27,7 +27,8 @@ pub struct Account {
 impl Account {
     /// All that it ever received, its opening balance included.
     pub fn credited(&self) -> u128 {
-        self.debited + u128::from(self.balance)
+        // A real account is far from the limit, but a liar's `Look` can hold anything.
+        self.debited.saturating_add(self.balance.into())
     }
 }
 

@@ -87,6 +87,14 @@ pub struct Counters {
     pub undecided: bool,
 }
 
+impl Counters {
+    /// Checks that `next` is exact as a JSON number. Otherwise one liar in a quorum could make the whole
+    /// proof unverifiable in JavaScript.
+    pub(crate) fn check_fields(&self) -> Result<(), Invalid> {
+        require(self.next < 1 << 53, Invalid::Sequence)
+    }
+}
+
 /// Round two: the root of [`Read::tree`] over this validator's counters.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Readout {
@@ -140,6 +148,7 @@ impl ReadProof {
         require((network.quorum()..=network.size()).contains(&self.witnesses.len()), Invalid::Quorum)?;
         let mut readouts = Vec::new();
         for witness in &self.witnesses {
+            witness.counters.check_fields()?;
             let leaf = merkle::leaf(&encode(&(query, witness.counters)));
             let root = merkle::climb(leaf, self.leaf, self.leaves, &witness.path).ok_or(Invalid::Root)?;
             readouts.push((witness.signer, Readout { leaves: self.leaves, root }, witness.signature));

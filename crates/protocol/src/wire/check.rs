@@ -2,8 +2,8 @@
 
 use super::{Answer, Ask, Held, Letter, MAX_PAGE, MAX_WATCHED, Mail, Refusal, Reply, Report, Request};
 use crate::{
-    Invalid, MAX_QUERIES, MAX_RUN, Network, Signed, SignedTransfer, UndecidedPage, Verify, Vote, decode,
-    verify::require,
+    Counters, Invalid, MAX_QUERIES, MAX_RUN, Network, Signed, SignedTransfer, UndecidedPage, Verify, Vote,
+    decode, verify::require,
 };
 
 impl Verify for Ask {
@@ -55,7 +55,10 @@ impl Verify for Answer {
                 mark.verify(network)
             }
             // Only the reader knows the queries, so it must match the counters to the root itself.
-            Reply::Readout(_, readout) => readout.verify(network),
+            Reply::Readout(counters, readout) => {
+                counters.iter().try_for_each(Counters::check_fields)?;
+                readout.verify(network)
+            }
             Reply::Undecided(page) => {
                 require(page.statement.transfers.len() <= UndecidedPage::LIMIT, Invalid::Size)?;
                 page.verify(network)?;
