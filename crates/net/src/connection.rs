@@ -1,0 +1,135 @@
+//! One connection, from either end. Both ends prove a key: a caller that has none makes one up.
+
+use crate::{Reader, Writer, tls};
+use lantern_protocol::{
+    Address, SecretKey,
+    wire::{ALPN, MAX_FRAME},
+};
+use rustls::{AlertDescription, CertificateError, pki_types::ServerName};
+use std::{io, sync::Arc, time::Duration};
+use tokio::{io::BufReader, net::TcpStream, time::timeout};
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+
+/// Long enough for one lost SYN. Starting again is quicker than waiting for the kernel's third.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// rustls asks the socket for 4 KiB at a time. This much beneath it makes a batch two reads, not thirty.
+const READ_BUFFER: usize = 64 << 10;
+
+/// How much rustls may encrypt before it writes: a usual batch is then one system call.
+const WRITE_BUFFER: usize = 256 << 10;
+
+pub(crate) type Stream = TlsStream<BufReader<TcpStream>>;
+
+/// Why a connection could not be made, or ended.
+#[derive(Debug, thiserror::Error)]
+#[expect(missing_docs, reason = "each variant's message says it")]
+pub enum Error {
+    #[error("the other side does not speak {}; upgrade the older of the two", ALPN.escape_ascii())]
+    Version,
+    #[error("the other side does not hold the key that the genesis names; check peers.toml")]
+    WrongKey,
+    #[error("the other side went silent")]
+    Silent,
+    #[error("the other side closed the connection")]
+    Closed,
+    #[error("a frame of {0} bytes is over the limit of {MAX_FRAME}")]
+    Oversized(usize),
+    #[error(transparent)]
+    Io(io::Error),
+}
+
+impl From<io::Error> for Error {
+    fn from(error: io::Error) -> Self {
+        use rustls::Error::{AlertReceived, InvalidCertificate, NoApplicationProtocol};
+        match error.get_ref().and_then(|inner| inner.downcast_ref()) {
+            Some(NoApplicationProtocol | AlertReceived(AlertDescription::NoApplicationProtocol)) => {
+                Self::Version
+            }
+            Some(InvalidCertificate(CertificateError::ApplicationVerificationFailure)) => Self::WrongKey,
+            _ if error.kind() == io::ErrorKind::UnexpectedEof => Self::Closed,
+            _ => Self::Io(error),
+        }
+    }
+}
+
+/// Waits for `step`, unless the other side stays silent for `limit`.
+pub(crate) async fn within<T>(
+    limit: Duration,
+    step: impl Future<Output = io::Result<T>>,
+) -> Result<T, Error> {
+    Ok(timeout(limit, step).await.map_err(|_| Error::Silent)??)
+}
+
+/// An open connection.
+pub struct Connection {
+    /// The key that the other side proved.
+    pub key: Address,
+    /// What it says.
+    pub reader: Reader,
+    /// What is said to it. Unless [`Writer::drain`] runs, the other side soon takes this one for dead.
+    pub writer: Writer,
+}
+
+impl Connection {
+    fn new(mut stream: Stream) -> Result<Self, Error> {
+        let (_, session) = stream.get_ref();
+        if session.alpn_protocol() != Some(ALPN) {
+            return Err(Error::Version);
+        }
+        let presented = session.peer_certificates().and_then(<[_]>::first);
+        let key = presented.and_then(|key| tls::key_of(key).ok()).ok_or(Error::WrongKey)?;
+        match &mut stream {
+            TlsStream::Client(stream) => stream.get_mut().1.set_buffer_limit(Some(WRITE_BUFFER)),
+            TlsStream::Server(stream) => stream.get_mut().1.set_buffer_limit(Some(WRITE_BUFFER)),
+        }
+        let (read, write) = tokio::io::split(stream);
+        Ok(Self { key, reader: Reader::new(read), writer: Writer::new(write) })
+    }
+}
+
+// The socket's buffers are left to the kernel: it grows them to suit a long link, unless they are set.
+fn prepare(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
+    socket.set_nodelay(true)?;
+    Ok(BufReader::with_capacity(READ_BUFFER, socket))
+}
+
+/// The calling end.
+#[derive(Clone)]
+pub struct Dialer {
+    endpoint: String,
+    connector: TlsConnector,
+}
+
+impl Dialer {
+    /// Calls the holder of `server` at `endpoint` (`host:port`), as `identity` or as a stranger.
+    pub fn new(endpoint: impl Into<String>, server: Address, identity: Option<&SecretKey>) -> Self {
+        let identity = identity.cloned().unwrap_or_else(|| SecretKey::from_seed(&rand::random()));
+        Self { endpoint: endpoint.into(), connector: Arc::new(tls::client(&identity, server)).into() }
+    }
+
+    /// Tries once. The host's name is looked up afresh, so a validator can move.
+    pub async fn connect(&self) -> Result<Connection, Error> {
+        let socket = within(CONNECT_TIMEOUT, TcpStream::connect(&self.endpoint)).await?;
+        let name = ServerName::from(socket.peer_addr()?.ip());
+        let stream = within(HANDSHAKE_TIMEOUT, self.connector.connect(name, prepare(socket)?)).await?;
+        Connection::new(stream.into())
+    }
+}
+
+/// The answering end.
+#[derive(Clone)]
+pub struct Acceptor(TlsAcceptor);
+
+impl Acceptor {
+    /// Answers as the holder of `identity`.
+    pub fn new(identity: &SecretKey) -> Self {
+        Self(Arc::new(tls::server(identity)).into())
+    }
+
+    /// Shakes hands with whoever opened `socket`.
+    pub async fn accept(&self, socket: TcpStream) -> Result<Connection, Error> {
+        Connection::new(within(HANDSHAKE_TIMEOUT, self.0.accept(prepare(socket)?)).await?.into())
+    }
+}

@@ -1,0 +1,110 @@
+//! The network folder: all that is public about a network.
+//!
+//! `genesis.json` says who the validators are, and is trusted. `peers.toml` says where they are, and
+//! need not be: a wrong address fails the handshake. `state/` holds the blobs of the opening balances.
+
+use crate::Dialer;
+use lantern_protocol::{Genesis, Network, SecretKey, ValidatorId};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use std::{
+    fmt::Display,
+    fs,
+    path::{Path, PathBuf},
+};
+
+const GENESIS: &str = "genesis.json";
+const PEERS: &str = "peers.toml";
+
+/// A file could not be read, understood or written.
+#[derive(Debug, thiserror::Error)]
+#[error("{}: {problem}", path.display())]
+pub struct FileError {
+    /// The file.
+    pub path: PathBuf,
+    /// What is wrong, and on which line if one is at fault.
+    pub problem: String,
+}
+
+impl FileError {
+    /// Says that `path` has `problem`.
+    pub fn new(path: &Path, problem: impl Display) -> Self {
+        Self { path: path.to_owned(), problem: problem.to_string() }
+    }
+}
+
+/// Reads a TOML file that holds no secret: an error quotes the line at fault.
+pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
+    toml::from_str(&read(path)?).map_err(|error| FileError::new(path, error))
+}
+
+fn read(path: &Path) -> Result<String, FileError> {
+    fs::read_to_string(path).map_err(|error| FileError::new(path, error))
+}
+
+/// Where a network's servers are. This may change without a new genesis.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Peers {
+    /// Each validator's `host:port`, in order of id.
+    pub validators: Vec<String>,
+    /// The URLs of some gateways.
+    #[serde(default)]
+    pub gateways: Vec<String>,
+}
+
+/// The contents of a network folder.
+#[derive(Clone, Debug)]
+pub struct NetworkFolder {
+    /// The genesis.
+    pub network: Network,
+    /// The addresses: one for each validator.
+    pub peers: Peers,
+}
+
+impl NetworkFolder {
+    /// Reads and checks the folder at `path`.
+    pub fn load(path: &Path) -> Result<Self, FileError> {
+        let network = Self::load_genesis(path)?;
+        let path = path.join(PEERS);
+        let peers: Peers = read_toml(&path)?;
+        let (listed, size) = (peers.validators.len(), network.size());
+        if listed != size {
+            return Err(FileError::new(&path, format!("lists {listed} validators; the genesis has {size}")));
+        }
+        let has_port = |it: &str| it.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
+        if let Some(endpoint) = peers.validators.iter().find(|endpoint| !has_port(endpoint)) {
+            return Err(FileError::new(&path, format!("\"{endpoint}\" is not of the form host:port")));
+        }
+        Ok(Self { network, peers })
+    }
+
+    /// Reads only the genesis of the folder at `path`: enough to verify anything offline.
+    pub fn load_genesis(path: &Path) -> Result<Network, FileError> {
+        let path = &path.join(GENESIS);
+        let genesis: Genesis =
+            serde_json::from_str(&read(path)?).map_err(|error| FileError::new(path, error))?;
+        Network::new(genesis).map_err(|error| FileError::new(path, error))
+    }
+
+    /// Writes the genesis and the addresses to the folder at `path`, which is made if it is missing.
+    pub fn save(&self, path: &Path) -> Result<(), FileError> {
+        fs::create_dir_all(path).map_err(|error| FileError::new(path, error))?;
+        let genesis = serde_json::to_string_pretty(self.network.genesis()).expect("a genesis is JSON");
+        let peers = toml::to_string_pretty(&self.peers).expect("lists of strings are TOML");
+        [(GENESIS, genesis + "\n"), (PEERS, peers)].into_iter().try_for_each(|(name, text)| {
+            let path = path.join(name);
+            fs::write(&path, text).map_err(|error| FileError::new(&path, error))
+        })
+    }
+
+    /// Where the folder at `path` keeps the blobs of the genesis state, each named by its hash in hex.
+    pub fn state(path: &Path) -> PathBuf {
+        path.join("state")
+    }
+
+    /// A dialer for `validator`, who must be in the committee.
+    pub fn dialer(&self, validator: ValidatorId, identity: Option<&SecretKey>) -> Dialer {
+        let key = self.network.key(validator).expect("the validator is in the committee");
+        Dialer::new(&self.peers.validators[usize::from(validator)], *key, identity)
+    }
+}

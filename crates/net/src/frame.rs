@@ -1,0 +1,130 @@
+//! Frames: a little-endian `u32` length, then that many bytes.
+//!
+//! An empty frame is a heartbeat. Each side sends one when it has had nothing to say for a second, so
+//! silence means that the connection is dead, and nobody waits for TCP to find that out.
+
+use crate::{
+    Error,
+    connection::{Stream, within},
+};
+use borsh::BorshSerialize;
+use bytes::{BufMut as _, Bytes};
+use lantern_protocol::wire::MAX_FRAME;
+use std::{sync::Arc, time::Duration};
+use tokio::{
+    io::{AsyncReadExt as _, ReadHalf},
+    sync::{OwnedSemaphorePermit, Semaphore},
+};
+
+pub(crate) const HEARTBEAT_AFTER: Duration = Duration::from_secs(1);
+const DEAD_AFTER: Duration = Duration::from_secs(4);
+
+/// The most memory that a length alone can claim. Beyond this, it grows with the bytes that arrive.
+const FIRST_ALLOCATION: usize = 128 << 10;
+
+/// A message, ready to send. Clones share the bytes, so a broadcast is encoded once.
+#[derive(Clone, Debug)]
+pub struct Frame(pub(crate) Bytes);
+
+impl Frame {
+    pub(crate) const HEARTBEAT: Self = Self(Bytes::from_static(&[0; 4]));
+
+    /// Encodes `message`. The receiver hangs up on one that is longer than [`MAX_FRAME`].
+    pub fn new(message: &impl BorshSerialize) -> Self {
+        let length = borsh::object_length(message).expect("counting cannot fail");
+        let mut bytes = Vec::with_capacity(4 + length);
+        bytes.put_u32_le(length.try_into().unwrap_or(u32::MAX));
+        message.serialize(&mut bytes).expect("writing to a vector cannot fail");
+        Self(bytes.into())
+    }
+
+    /// Sends `bytes` as they are, with no length before them. Only a test of the receiver wants this.
+    pub fn raw(bytes: Vec<u8>) -> Self {
+        Self(bytes.into())
+    }
+
+    /// Its size on the wire.
+    pub fn size(&self) -> usize {
+        self.0.len()
+    }
+}
+
+/// The receiving half of a connection. After an error or a cancelled call, it is of no more use.
+pub struct Reader(ReadHalf<Stream>);
+
+impl Reader {
+    pub(crate) fn new(half: ReadHalf<Stream>) -> Self {
+        Self(half)
+    }
+
+    /// The bytes of the next message.
+    pub async fn next(&mut self) -> Result<Vec<u8>, Error> {
+        let length = self.length().await?;
+        self.body(length).await
+    }
+
+    /// The length of the next message, for a caller that must make room before [`Self::body`].
+    pub async fn length(&mut self) -> Result<usize, Error> {
+        loop {
+            match within(DEAD_AFTER, self.0.read_u32_le()).await? as usize {
+                // An honest side sends one a second, so the pause only slows a flood of them.
+                0 => tokio::time::sleep(Duration::from_millis(1)).await,
+                length @ ..=MAX_FRAME => return Ok(length),
+                length => return Err(Error::Oversized(length)),
+            }
+        }
+    }
+
+    /// The message whose `length` was just read.
+    pub async fn body(&mut self, length: usize) -> Result<Vec<u8>, Error> {
+        let mut bytes = Vec::new();
+        while bytes.len() < length {
+            let missing = length - bytes.len();
+            if bytes.len() == bytes.capacity() {
+                bytes.reserve_exact(missing.min(FIRST_ALLOCATION.max(3 * bytes.len())));
+            }
+            if within(DEAD_AFTER, self.0.read_buf(&mut (&mut bytes).limit(missing))).await? == 0 {
+                return Err(Error::Closed);
+            }
+        }
+        Ok(bytes)
+    }
+}
+
+/// A bound on the bytes that have been received and not yet dealt with. Clones share it.
+#[derive(Clone)]
+pub struct Budget {
+    free: Arc<Semaphore>,
+    bytes: usize,
+}
+
+/// A part of a [`Budget`], given back when dropped.
+#[derive(Debug)]
+pub struct Share {
+    _permit: OwnedSemaphorePermit,
+}
+
+impl Budget {
+    /// What a message costs beyond its bytes, so that tiny ones are bounded in number too.
+    const OVERHEAD: usize = 4 << 10;
+
+    /// A budget of `bytes`.
+    pub fn new(bytes: usize) -> Self {
+        Self { free: Arc::new(Semaphore::new(bytes)), bytes }
+    }
+
+    /// Waits for room for a message of `length`. One that is larger than the budget takes all of it.
+    pub async fn take(&self, length: usize) -> Share {
+        let cost = (length + Self::OVERHEAD).min(self.bytes) as u32;
+        Share { _permit: self.free.clone().acquire_many_owned(cost).await.expect("it is never closed") }
+    }
+}
+
+/// A message that arrived. Its link reads on only while the shares that are held leave room.
+#[derive(Debug)]
+pub struct Received {
+    /// The message, not yet decoded.
+    pub bytes: Vec<u8>,
+    /// Keep this for as long as the message, or what was decoded from it, waits in a queue.
+    pub share: Share,
+}

@@ -1,0 +1,23 @@
+//! How Lantern Pay's processes find and reach validators.
+//!
+//! A [`NetworkFolder`] says who the validators are and where. A [`Link`] dials one and keeps dialling,
+//! and an [`Acceptor`] is the other end. Both speak TLS 1.3, in which a validator proves that it holds
+//! its committee key, and then exchange [`Frame`]s.
+//!
+//! Nothing here promises delivery. Every request is safe to repeat, so a frame may be dropped, and in
+//! return no peer, however slow, can make a sender wait or grow its memory.
+
+mod connection;
+mod folder;
+mod frame;
+mod key_file;
+mod link;
+mod outbox;
+mod tls;
+
+pub use connection::{Acceptor, Connection, Dialer, Error};
+pub use folder::{FileError, NetworkFolder, Peers, read_toml};
+pub use frame::{Budget, Frame, Reader, Received, Share};
+pub use key_file::KeyFile;
+pub use link::{Link, LinkEvent, LinkLimits};
+pub use outbox::{Outbox, Writer};

@@ -1,0 +1,116 @@
+//! A link: a connection to one validator that mends itself.
+//!
+//! What was in flight when a connection broke is lost. [`LinkEvent::Up`] is the cue to ask again.
+
+use crate::{Budget, Connection, Dialer, Error, Frame, Outbox, Reader, Received};
+use std::{
+    convert::Infallible,
+    time::{Duration, Instant},
+};
+use tokio::task::JoinHandle;
+
+const FIRST_PAUSE: Duration = Duration::from_millis(25);
+const LONGEST_PAUSE: Duration = Duration::from_millis(500);
+
+/// A frame that has waited this long for a connection would only delay the fresh ones behind it.
+const STALE_AFTER: Duration = Duration::from_secs(1);
+
+/// How much memory a link may hold.
+#[derive(Clone, Copy, Debug)]
+pub struct LinkLimits {
+    /// Bytes that wait to be sent. Beyond this, the oldest frames are dropped.
+    pub send_bytes: usize,
+    /// Bytes in [`Received`] messages that are still held. Beyond this, the link stops reading.
+    pub receive_bytes: usize,
+}
+
+impl Default for LinkLimits {
+    fn default() -> Self {
+        Self { send_bytes: 8 << 20, receive_bytes: 4 << 20 }
+    }
+}
+
+/// What happens on a link.
+#[derive(Debug)]
+pub enum LinkEvent {
+    /// A new connection is open.
+    Up,
+    /// A message arrived.
+    Received(Received),
+    /// The connection ended, or an attempt at one failed. The link keeps trying.
+    Down(Error),
+}
+
+/// A connection to one validator that is dialled again whenever it breaks. Dropping it hangs up.
+pub struct Link {
+    outbox: Outbox,
+    task: JoinHandle<()>,
+}
+
+impl Link {
+    /// Starts dialling, on the current tokio runtime. `on_event` must not block. It may push to a
+    /// channel without a bound of its own, since `limits` bounds the messages that are held.
+    pub fn spawn(
+        dialer: Dialer,
+        limits: LinkLimits,
+        on_event: impl FnMut(LinkEvent) + Send + 'static,
+    ) -> Self {
+        let outbox = Outbox::new(limits.send_bytes);
+        let task = tokio::spawn(keep_up(dialer, outbox.clone(), Budget::new(limits.receive_bytes), on_event));
+        Self { outbox, task }
+    }
+
+    /// Queues `frame`, from any thread, without waiting. While the link is down, it keeps for a second.
+    pub fn send(&self, frame: Frame) {
+        self.outbox.send(frame);
+    }
+
+    /// The frames that wait.
+    pub fn outbox(&self) -> &Outbox {
+        &self.outbox
+    }
+}
+
+impl Drop for Link {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+async fn keep_up(dialer: Dialer, outbox: Outbox, budget: Budget, mut on_event: impl FnMut(LinkEvent)) {
+    let mut pause = FIRST_PAUSE;
+    loop {
+        outbox.drop_older_than(STALE_AFTER);
+        let error = match dialer.connect().await {
+            Ok(Connection { reader, writer, .. }) => {
+                let opened = Instant::now();
+                on_event(LinkEvent::Up);
+                let Err(error) = tokio::select! {
+                    ended = writer.drain(&outbox) => ended,
+                    ended = receive(reader, &budget, &mut on_event) => ended,
+                };
+                // A server that accepts and hangs up at once must not be dialled in a tight loop.
+                if opened.elapsed() > LONGEST_PAUSE {
+                    pause = FIRST_PAUSE;
+                }
+                error
+            }
+            Err(error) => error,
+        };
+        on_event(LinkEvent::Down(error));
+        tokio::time::sleep(pause.mul_f64(rand::random_range(0.5..1.0))).await;
+        pause = LONGEST_PAUSE.min(2 * pause);
+    }
+}
+
+async fn receive(
+    mut reader: Reader,
+    budget: &Budget,
+    on_event: &mut impl FnMut(LinkEvent),
+) -> Result<Infallible, Error> {
+    loop {
+        let length = reader.length().await?;
+        let share = budget.take(length).await;
+        on_event(LinkEvent::Received(Received { bytes: reader.body(length).await?, share }));
+    }
+}

@@ -1,0 +1,78 @@
+//! Links and acceptors, over real sockets.
+
+use lantern_net::{Acceptor, Connection, Dialer, Error, Frame, Link, LinkEvent, LinkLimits, Outbox};
+use lantern_protocol::{SecretKey, decode, wire::MAX_FRAME};
+use tokio::{net::TcpListener, sync::mpsc};
+
+fn key(number: u8) -> SecretKey {
+    SecretKey::from_seed(&[number; 32])
+}
+
+/// A listener for key 1, and a dialer that holds key 2 and expects key `expected`.
+async fn pair(expected: u8) -> (TcpListener, Dialer) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let endpoint = listener.local_addr().unwrap().to_string();
+    (listener, Dialer::new(endpoint, key(expected).address(), Some(&key(2))))
+}
+
+async fn accept(listener: &TcpListener) -> Result<Connection, Error> {
+    Acceptor::new(&key(1)).accept(listener.accept().await.unwrap().0).await
+}
+
+#[tokio::test]
+async fn both_sides_learn_the_others_key_and_frames_of_any_size_arrive_whole() {
+    let (listener, dialer) = pair(1).await;
+    let (server, client) = tokio::join!(accept(&listener), dialer.connect());
+    let (mut server, mut client) = (server.unwrap(), client.unwrap());
+    assert_eq!((client.key, server.key), (key(1).address(), key(2).address()));
+    let messages = [0, 1, 16_380, 200_000, MAX_FRAME - 4].map(|size| vec![size as u8; size]);
+    let frames = messages.each_ref().map(Frame::new);
+    let receive = async {
+        for message in &messages {
+            assert!(&decode::<Vec<u8>>(&server.reader.next().await.unwrap()).unwrap() == message);
+        }
+    };
+    tokio::join!(client.writer.write(&frames), receive).0.unwrap();
+}
+
+#[tokio::test]
+async fn an_impostor_is_refused() {
+    let (listener, dialer) = pair(3).await;
+    let (server, client) = tokio::join!(accept(&listener), dialer.connect());
+    assert!(server.is_err());
+    assert!(matches!(client, Err(Error::WrongKey)));
+}
+
+#[tokio::test]
+async fn an_oversized_frame_is_refused_by_its_length_alone() {
+    let (listener, dialer) = pair(1).await;
+    let (server, client) = tokio::join!(accept(&listener), dialer.connect());
+    let length = (MAX_FRAME as u32 + 1).to_le_bytes();
+    client.unwrap().writer.write(&[Frame::raw(length.to_vec())]).await.unwrap();
+    assert!(matches!(server.unwrap().reader.next().await, Err(Error::Oversized(_))));
+}
+
+#[tokio::test]
+async fn a_link_gives_up_on_a_silent_connection_and_dials_again() {
+    let (listener, dialer) = pair(1).await;
+    let (sender, mut events) = mpsc::unbounded_channel();
+    let link = Link::spawn(dialer, LinkLimits::default(), move |event| drop(sender.send(event)));
+    let _silent = accept(&listener).await.unwrap();
+    assert!(matches!(events.recv().await, Some(LinkEvent::Up)));
+    assert!(matches!(events.recv().await, Some(LinkEvent::Down(Error::Silent))));
+    let mut second = accept(&listener).await.unwrap();
+    assert!(matches!(events.recv().await, Some(LinkEvent::Up)));
+    link.send(Frame::new(&7u8));
+    assert_eq!(second.reader.next().await.unwrap(), [7]);
+}
+
+#[tokio::test]
+async fn a_full_outbox_keeps_the_newest_frames() {
+    let outbox = Outbox::new(10_000);
+    (0..100u8).for_each(|number| outbox.send(Frame::new(&[number; 3_000])));
+    assert_eq!(outbox.dropped(), 97);
+    let (listener, dialer) = pair(1).await;
+    let (server, client) = tokio::join!(accept(&listener), dialer.connect());
+    tokio::spawn(async move { client.unwrap().writer.drain(&outbox).await });
+    assert_eq!(server.unwrap().reader.next().await.unwrap()[0], 97);
+}

@@ -1,0 +1,76 @@
+//! A validator's settings. `deploy/validator.toml` explains each to an operator.
+
+use lantern_net::{FileError, read_toml};
+use lantern_protocol::{Address, Backend};
+use serde::{Deserialize, Serialize};
+use std::{
+    net::{Ipv4Addr, SocketAddr},
+    num::{NonZeroU16, NonZeroU32},
+    path::{Path, PathBuf},
+};
+
+/// A validator's settings. In a file, a relative path starts from that file's folder.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Config {
+    /// The network folder.
+    pub network: PathBuf,
+    /// The key file. Its key says which validator this is.
+    pub key: PathBuf,
+    /// The store's folder.
+    pub store: PathBuf,
+    /// Where peers, gateways and wallets connect.
+    pub listen: SocketAddr,
+    /// Where metrics, health and the account dump are served, to anyone who can reach it.
+    pub admin: SocketAddr,
+    /// The most disk that the store may use.
+    pub disk_budget_mib: NonZeroU32,
+    /// Whether to keep the whole log for ever. The budget is then ignored.
+    pub archive: bool,
+    /// What checks signatures.
+    pub signatures: Backend,
+    /// The keys of gateways that go before strangers when the validator is busy.
+    pub gateways: Vec<Address>,
+    /// The most connections from strangers at once.
+    pub max_strangers: NonZeroU16,
+    /// How many threads move bytes. By default, one for every four cores, and at most four.
+    pub io_threads: Option<NonZeroU16>,
+    /// How many threads check signatures. By default, one for each core.
+    pub verify_threads: Option<NonZeroU16>,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            network: "network".into(),
+            key: "validator.key".into(),
+            store: "store".into(),
+            listen: (Ipv4Addr::UNSPECIFIED, 7400).into(),
+            admin: (Ipv4Addr::LOCALHOST, 7401).into(),
+            disk_budget_mib: const { NonZeroU32::new(10 << 10).unwrap() },
+            archive: false,
+            signatures: Backend::default(),
+            gateways: Vec::new(),
+            max_strangers: const { NonZeroU16::new(512).unwrap() },
+            io_threads: None,
+            verify_threads: None,
+        }
+    }
+}
+
+impl Config {
+    /// Reads the file at `path`.
+    pub fn load(path: &Path) -> Result<Self, FileError> {
+        let mut config: Self = read_toml(path)?;
+        for named in [&mut config.network, &mut config.key, &mut config.store] {
+            *named = path.with_file_name("").join(&*named);
+        }
+        Ok(config)
+    }
+
+    /// Writes the file at `path`.
+    pub fn save(&self, path: &Path) -> Result<(), FileError> {
+        let text = toml::to_string(self).map_err(|error| FileError::new(path, error))?;
+        std::fs::write(path, text).map_err(|error| FileError::new(path, error))
+    }
+}
