@@ -1,0 +1,29 @@
+// Addresses: Ed25519 public keys in bech32m, whose checksum catches any four mistyped characters.
+
+import { bech32m } from "@scure/base";
+import { isWeak } from "./crypto.ts";
+import { LanternError } from "./errors.ts";
+
+/** An account or a validator: `lp1…`, in lower case. */
+export type Address = string;
+
+export function toAddress(key: Uint8Array): Address {
+  return bech32m.encode("lp", bech32m.toWords(key));
+}
+
+export function addressBytes(address: Address): Uint8Array {
+  const decoded = bech32m.decodeUnsafe(address);
+  const key = decoded && bech32m.fromWordsUnsafe(decoded.words);
+  // Writing it back checks the prefix and the case at once.
+  if (!key || key.length !== 32 || toAddress(key) !== address) throw new LanternError("address");
+  return key;
+}
+
+/** Checks an address that a person gave, and returns its one spelling. */
+export function parseAddress(input: string): Address {
+  const typed = input.trim();
+  // QR codes use capitals. Mixed case is an error in bech32m.
+  const address = /^[0-9A-Z]+$/.test(typed) ? typed.toLowerCase() : typed;
+  if (isWeak(addressBytes(address))) throw new LanternError("address");
+  return address;
+}

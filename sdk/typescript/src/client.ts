@@ -1,0 +1,142 @@
+// The gateways' API, with every answer verified. A client holds no key and keeps no state.
+
+import { parseAddress, type Address } from "./address.ts";
+import { demand, LanternError } from "./errors.ts";
+import { follow, type FeedOptions, type PaymentEvent } from "./feed.ts";
+import { Gateways, Problem, problemsIn, request } from "./gateways.ts";
+import type { Network } from "./network.ts";
+import { newQuery, verifyRead, verifyUndecided } from "./read.ts";
+import type { Balance, ReadProof, SignedPage, Undecided } from "./read.ts";
+import { verifyReceipt, type Receipt } from "./receipt.ts";
+import { within } from "./time.ts";
+import { compareSlots, verifyEquivocation, verifyTransfer } from "./transfer.ts";
+import type { SignedTransfer, Slot, Transfer } from "./transfer.ts";
+
+/** How long each gateway has to say what it knows of an account. */
+const LOOK_MS = 5000;
+
+export interface ClientOptions {
+  /** How long each call keeps trying. The default is 20 seconds. */
+  timeoutMs?: number;
+}
+
+export class Client {
+  readonly network: Network;
+  readonly #gateways: Gateways;
+  readonly #timeoutMs: number;
+
+  constructor(network: Network, gateways: string[], { timeoutMs = 20_000 }: ClientOptions = {}) {
+    this.network = network;
+    this.#gateways = new Gateways(gateways);
+    this.#timeoutMs = timeoutMs;
+  }
+
+  /** A quorum read: it reflects every transfer from or to `account` that was certified before it began. */
+  async balance(account: Address): Promise<Balance> {
+    const query = newQuery(parseAddress(account));
+    return this.#first(async (gateway, signal) =>
+      verifyRead(this.network, query, await request<ReadProof>(`${gateway}/v1/reads`, signal, query)),
+    );
+  }
+
+  /** The undecided transfers from or to `account`, in order of slot. Anyone can make this list long. */
+  async *undecided(account: Address): AsyncGenerator<Undecided> {
+    const query = newQuery(parseAddress(account));
+    const page = (after: Slot | null) =>
+      this.#first(async (gateway, signal) => {
+        const pages = await request<SignedPage[]>(`${gateway}/v1/reads/undecided`, signal, { query, after });
+        return verifyUndecided(this.network, query, after, pages);
+      });
+    let after: Slot | null = null;
+    do {
+      const { transfers, resume } = await page(after);
+      yield* transfers;
+      after = resume;
+    } while (after);
+  }
+
+  /**
+   * Sends `signed` until its slot is certified, and returns the slot's receipt. That is for another
+   * transfer only if the sender signed two. Sending again never pays twice.
+   */
+  async submit(signed: SignedTransfer): Promise<Receipt> {
+    const slot = verifyTransfer(this.network, signed);
+    try {
+      return await this.#first(async (gateway, signal) => {
+        const receipt = await request<Receipt>(`${gateway}/v1/transfers`, signal, signed).catch((problem) => {
+          if (!(problem instanceof Problem && problem.code === "conflict")) throw problem;
+          return request<Receipt>(receiptUrl(gateway, slot), signal).catch(() => Promise.reject(problem));
+        });
+        return this.#receiptFor(slot, receipt);
+      });
+    } catch (cause) {
+      // No refusal is proof of failure: the transfer is signed, and someone may still finish it.
+      const contested = problemsIn(cause).some((problem) => this.#contests(problem, slot));
+      throw new LanternError(contested ? "contested" : "pending", { cause });
+    }
+  }
+
+  /** The receipt for `slot`, if a gateway can find one now. */
+  async receipt(slot: Slot): Promise<Receipt> {
+    const wanted = { sender: parseAddress(slot.sender), sequence: slot.sequence };
+    const receipts = this.#each(async (gateway, signal) =>
+      this.#receiptFor(wanted, await request(receiptUrl(gateway, wanted), signal)),
+    );
+    return Promise.any(receipts).catch((cause: AggregateError) => {
+      const absent = (it: unknown) =>
+        it instanceof Problem && ["not_found", "receipt_expired"].includes(it.code);
+      throw new LanternError(cause.errors.some(absent) ? "not_found" : "unreachable", { cause });
+    });
+  }
+
+  /** Hands `receipt` to the validators, so that they settle it. A balance read shows that they have. */
+  async deliver(receipt: Receipt): Promise<void> {
+    verifyReceipt(this.network, receipt);
+    await this.#first((gateway, signal) => request(`${gateway}/v1/receipts`, signal, receipt));
+  }
+
+  /** Every unsettled transfer that any gateway can show `account` to have signed. */
+  async locks(account: Address): Promise<Transfer[]> {
+    const sender = parseAddress(account);
+    const look = async (gateway: string, signal: AbortSignal) => {
+      const view = await request<{ pending: SignedTransfer[] }>(`${gateway}/v1/accounts/${sender}`, signal);
+      demand(view.pending.length <= 4096, "an account has too many locks");
+      return view.pending.map((signed) => verifyTransfer(this.network, signed));
+    };
+    const views = await Promise.allSettled(this.#each(look));
+    const seen = views.flatMap((view) => (view.status === "fulfilled" ? [view.value] : []));
+    if (seen.length === 0) seen.push(await this.#first(look));
+    return seen.flat().filter((transfer) => transfer.sender === sender);
+  }
+
+  /** The payments to `account`, without end. It moves to another gateway and resumes by itself. */
+  subscribe(account: Address, options: FeedOptions = {}): AsyncGenerator<PaymentEvent> {
+    return follow(this.network, this.#gateways.urls, parseAddress(account), options);
+  }
+
+  #first<T>(attempt: (gateway: string, signal: AbortSignal) => Promise<T>): Promise<T> {
+    return within(this.#timeoutMs, undefined, (signal) => this.#gateways.first(signal, attempt));
+  }
+
+  #each<T>(attempt: (gateway: string, signal: AbortSignal) => Promise<T>): Promise<T>[] {
+    const ms = Math.min(LOOK_MS, this.#timeoutMs);
+    return this.#gateways.urls.map((gateway) => within(ms, undefined, (signal) => attempt(gateway, signal)));
+  }
+
+  #receiptFor(slot: Slot, receipt: Receipt): Receipt {
+    demand(compareSlots(verifyReceipt(this.network, receipt), slot) === 0, "the receipt is for another slot");
+    return receipt;
+  }
+
+  #contests({ proof }: Problem, slot: Slot): boolean {
+    try {
+      return proof !== undefined && compareSlots(verifyEquivocation(this.network, proof), slot) === 0;
+    } catch {
+      return false;
+    }
+  }
+}
+
+function receiptUrl(gateway: string, { sender, sequence }: Slot): string {
+  return `${gateway}/v1/accounts/${sender}/receipts/${sequence}`;
+}

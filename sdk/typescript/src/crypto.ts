@@ -1,0 +1,46 @@
+// SHA-256 under a tag, Merkle paths of RFC 6962, and Ed25519 under the rules of ZIP-215.
+
+import { ed25519 } from "@noble/curves/ed25519.js";
+import { sha256 } from "@noble/hashes/sha2.js";
+import { utf8ToBytes } from "@noble/hashes/utils.js";
+import { hex, join, u8, u32, type Hex } from "./bytes.ts";
+import { demand } from "./errors.ts";
+
+const TAGS = { leaf: 0, node: 1, transfer: 2, run: 3, genesis: 4 } as const;
+
+export function hash(tag: keyof typeof TAGS, ...parts: Uint8Array[]): Uint8Array {
+  return sha256(join(u8(TAGS[tag]), ...parts));
+}
+
+/** The root that `path` leads to from the leaf that holds `data`, at `index` of `leaves`. */
+export function climb(data: Uint8Array, index: number, leaves: number, path: Hex[]): Uint8Array {
+  [index, leaves].forEach(u32);
+  demand(index < leaves, "a leaf lies outside its tree");
+  let node = hash("leaf", data);
+  let used = 0;
+  const sibling = () => {
+    demand(used < path.length, "a Merkle path is too short");
+    return hex(path[used++]!, 32);
+  };
+  for (; leaves > 1; index = Math.floor(index / 2), leaves = Math.ceil(leaves / 2)) {
+    if (index % 2 === 1) node = hash("node", sibling(), node);
+    else if (index + 1 < leaves) node = hash("node", node, sibling());
+  }
+  demand(used === path.length, "a Merkle path is too long");
+  return node;
+}
+
+/** What Ed25519 itself signs. */
+export function underDomain(domain: string, message: Uint8Array): Uint8Array {
+  return join(u8(domain.length), utf8ToBytes(domain), message);
+}
+
+/** Gives the same verdict as every validator, on every input. WebCrypto does not promise that. */
+export function isSigned(key: Uint8Array, domain: string, message: Uint8Array, signature: Hex): boolean {
+  return ed25519.verify(hex(signature, 64), underDomain(domain, message), key, { zip215: true });
+}
+
+/** Whether `key` encodes a point of small order, for which anyone can sign. */
+export function isWeak(key: Uint8Array): boolean {
+  return ed25519.utils.isValidPublicKey(key, true) && ed25519.Point.fromBytes(key, true).isSmallOrder();
+}

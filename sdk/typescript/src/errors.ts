@@ -1,0 +1,55 @@
+// Every failure is a LanternError: a code for programs, and a message that tells a person what to do.
+
+const MESSAGES = {
+  invalid: "This does not verify. Do not rely on it.",
+  address: "This is not a Lantern Pay address, or it is mistyped. Copy it again from its owner.",
+  amount: "This is not an amount that can be paid.",
+  link: "This is not a payment link, or part of it is missing. Copy it again.",
+  expired: "This payment link has expired. Nothing was paid. Ask for a new one.",
+  foreign_network:
+    "This payment link is for another network. Nothing was paid. Use a wallet on that network.",
+  phrase: "This is not a valid recovery phrase. Check the spelling and the order of the words.",
+  passphrase: "That passphrase is wrong. Try again, or restore the wallet from its recovery phrase.",
+  insufficient_funds: "There is not enough in this wallet. Nothing was paid. Add funds, then try again.",
+  unopened: "This is too little to open the recipient's account. Nothing was paid. Send more.",
+  unreachable: "The network cannot be reached. Nothing was lost. Check your connection, then try again.",
+  not_found: "No gateway has this receipt. It may not exist yet, or may no longer be kept.",
+  pending: "This payment is saved, but not confirmed yet. Do not pay again: the wallet will finish it.",
+  blocked: "An earlier payment has to finish first. Nothing new was paid. Try again later.",
+  beaten: "Another wallet with the same key paid at the same moment. This payment did not happen.",
+  contested:
+    "This key signed two payments with one sequence number, so the account cannot send until one of " +
+    "them is confirmed. It can still receive. Use each key in one wallet at a time.",
+} as const;
+
+/** What went wrong. Only after `pending` and `contested` can the payment still happen. */
+export type ErrorCode = keyof typeof MESSAGES;
+
+export class LanternError extends Error {
+  override readonly name = "LanternError";
+  readonly code: ErrorCode;
+
+  constructor(code: ErrorCode, options: { message?: string; cause?: unknown } = {}) {
+    super(options.message ?? MESSAGES[code], { cause: options.cause });
+    this.code = code;
+  }
+}
+
+/** Whether `error` is a LanternError with one of `codes`. */
+export function hasCode(error: unknown, ...codes: ErrorCode[]): error is LanternError {
+  return error instanceof LanternError && codes.includes(error.code);
+}
+
+/** Refuses input that can never be valid. */
+export function demand(condition: unknown, reason: string): asserts condition {
+  if (!condition) throw new LanternError("invalid", { message: `This does not verify: ${reason}.` });
+}
+
+/** Runs `verify` on JSON from a stranger, where even a missing field just means "invalid". */
+export function judge<T>(verify: () => T): T {
+  try {
+    return verify();
+  } catch (cause) {
+    throw hasCode(cause, "invalid") ? cause : new LanternError("invalid", { cause });
+  }
+}

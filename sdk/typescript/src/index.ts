@@ -1,0 +1,16 @@
+// Lantern Pay for Node and browsers. The stores are in "lantern-pay/node" and "lantern-pay/browser".
+
+export { parseAddress, type Address } from "./address.ts";
+export type { Decimal, Hex } from "./bytes.ts";
+export { Client, type ClientOptions } from "./client.ts";
+export { hasCode, LanternError, type ErrorCode } from "./errors.ts";
+export type { FeedOptions, PaymentEvent } from "./feed.ts";
+export { Key, newPhrase, type SealedKey } from "./key.ts";
+export { formatLink, hasExpired, parseLink, type Link } from "./link.ts";
+export { Network, type Genesis } from "./network.ts";
+export type { Store } from "./outbox.ts";
+export type { Balance, Undecided } from "./read.ts";
+export { verifyReceipt, type Receipt } from "./receipt.ts";
+export { NO_REFERENCE, signTransfer, transferId, verifyTransfer } from "./transfer.ts";
+export type { Equivocation, SignedTransfer, Slot, Transfer } from "./transfer.ts";
+export { Wallet, type Payment, type Sent } from "./wallet.ts";

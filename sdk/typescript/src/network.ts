@@ -1,0 +1,126 @@
+// A genesis and its id: all that it takes to verify anything.
+//
+// The genesis is the one thing that a client trusts. Ship it with your program, or pin its id.
+
+import { bytesToHex } from "@noble/hashes/utils.js";
+import { addressBytes, type Address } from "./address.ts";
+import { bool, decimal, hex, join, list, text, u8, u16, u32, u64, type Decimal, type Hex } from "./bytes.ts";
+import { hash, isSigned, isWeak } from "./crypto.ts";
+import { demand, judge, LanternError } from "./errors.ts";
+
+/** The contents of `genesis.json`. */
+export interface Genesis {
+  version: number;
+  name: string;
+  test: boolean;
+  decimals: number;
+  epoch: number;
+  validators: { name: string; key: Address }[];
+  parameters: {
+    skew_ms: number;
+    delay_ms: number;
+    checkpoint_turn_ms: number;
+    checkpoint_bytes: number;
+    chunk_accounts: number;
+    reserve: Decimal;
+  };
+  supply: Decimal;
+  state: { transfers: number; accounts: number; manifest: Hex };
+}
+
+/** One validator's signature on the bytes of a statement. */
+export interface Claim {
+  signer: number;
+  statement: Uint8Array;
+  signature: Hex;
+}
+
+export class Network {
+  readonly genesis: Genesis;
+  /** The hash of the genesis. Every signature covers it. */
+  readonly id: Hex;
+  /** How many signatures are final. */
+  readonly quorum: number;
+  readonly #keys: Uint8Array[];
+
+  /** Checks `genesis` and, if `id` is given, that it is the genesis of that network. */
+  constructor(genesis: Genesis, id?: Hex) {
+    demand(genesis?.version === 1, "this version of the genesis is unknown");
+    this.genesis = genesis;
+    this.id = judge(() => bytesToHex(hash("genesis", genesisBytes(genesis))));
+    demand(id === undefined || id === this.id, "this is the genesis of another network");
+    const addresses = genesis.validators.map(({ key }) => key);
+    this.#keys = addresses.map(addressBytes);
+    demand(addresses.length >= 4 && addresses.length <= 1024, "a committee has 4 to 1,024 validators");
+    demand(new Set(addresses).size === addresses.length, "a validator is listed twice");
+    demand(!this.#keys.some(isWeak), "a validator's key has small order");
+    demand(genesis.decimals <= 18, "amounts have at most 18 decimals");
+    this.quorum = addresses.length - Math.floor((addresses.length - 1) / 3);
+  }
+
+  /** What is signed for `statement`, on this network and no other. */
+  message(statement: Uint8Array): Uint8Array {
+    return join(hex(this.id, 32), statement);
+  }
+
+  /** Checks a quorum of claims. Signers come in rising order, so that none can count twice. */
+  verifyQuorum(domain: string, claims: Claim[]): void {
+    demand(claims.length >= this.quorum, "fewer than a quorum of validators signed it");
+    let previous = -1;
+    for (const { signer, statement, signature } of claims) {
+      const key = Number.isInteger(signer) && this.#keys[signer];
+      demand(key, "a signer is not in the committee");
+      demand(signer > previous, "the signers are out of order, or one is repeated");
+      const signed = isSigned(key, domain, this.message(statement), signature);
+      demand(signed, "a signature is wrong, or was made for another network");
+      previous = signer;
+    }
+  }
+
+  /** From what a person wrote, such as "12.50", to the smallest unit. Never rounds. */
+  parseAmount(input: string): bigint {
+    const { decimals } = this.genesis;
+    const [, whole, fraction = ""] = /^(\d+)(?:\.(\d+))?$/.exec(input.trim()) ?? [];
+    if (whole === undefined || fraction.length > decimals) {
+      const message = `Write the amount in digits, with at most ${decimals} after the point.`;
+      throw new LanternError("amount", { message });
+    }
+    return checkAmount(BigInt(whole + fraction.padEnd(decimals, "0")));
+  }
+
+  /** From the smallest unit to what a person reads. Zeros after the second decimal are left out. */
+  formatAmount(amount: bigint | Decimal): string {
+    const { decimals } = this.genesis;
+    const digits = String(amount).padStart(decimals + 1, "0");
+    const fraction = digits.slice(digits.length - decimals).replace(/^(\d\d\d*?)0*$/, "$1");
+    return decimals === 0 ? digits : `${digits.slice(0, -decimals)}.${fraction}`;
+  }
+}
+
+export function checkAmount(amount: bigint): bigint {
+  if (typeof amount === "bigint" && amount > 0n && amount < 1n << 64n) return amount;
+  const message = amount > 0n ? undefined : "The amount must be more than zero.";
+  throw new LanternError("amount", { message });
+}
+
+function genesisBytes(genesis: Genesis): Uint8Array {
+  const { parameters, state } = genesis;
+  return join(
+    u16(genesis.version),
+    text(genesis.name),
+    bool(genesis.test),
+    u8(genesis.decimals),
+    u64(genesis.epoch),
+    list(genesis.validators, ({ name, key }) => join(text(name), addressBytes(key))),
+    u64(parameters.skew_ms),
+    u64(parameters.delay_ms),
+    u64(parameters.checkpoint_turn_ms),
+    u64(parameters.checkpoint_bytes),
+    u32(parameters.chunk_accounts),
+    decimal(parameters.reserve, 8),
+    decimal(genesis.supply, 8),
+    u64(state.transfers),
+    u64(state.accounts),
+    hex(state.manifest, 32),
+  );
+}

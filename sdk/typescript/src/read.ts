@@ -1,0 +1,139 @@
+// Quorum reads. Each witness signs over the reader's nonce, so none can be replayed, and the median of a
+// quorum lies between two honest answers.
+
+import { bytesToHex, randomBytes } from "@noble/hashes/utils.js";
+import { addressBytes, type Address } from "./address.ts";
+import { bool, decimal, hex, join, list, u8, u32, u64, type Decimal, type Hex } from "./bytes.ts";
+import { climb } from "./crypto.ts";
+import { demand, judge } from "./errors.ts";
+import type { Network } from "./network.ts";
+import { compareSlots, slotBytes, transferBytes, transferId } from "./transfer.ts";
+import { verifyEquivocation, verifyTransfer } from "./transfer.ts";
+import type { Equivocation, SignedTransfer, Slot } from "./transfer.ts";
+
+export interface Query {
+  nonce: Hex;
+  account: Address;
+}
+
+interface Counters {
+  next: number;
+  credited: Decimal;
+  debited: Decimal;
+  undecided: boolean;
+}
+
+export interface ReadProof {
+  leaf: number;
+  leaves: number;
+  witnesses: { signer: number; counters: Counters; path: Hex[]; signature: Hex }[];
+}
+
+/** Each counter is at least what was certified before the read began, and at most what was by its end. */
+export interface Balance {
+  /** Credited less debited, in the smallest unit. */
+  amount: bigint;
+  credited: bigint;
+  debited: bigint;
+  /** The account's next sequence. */
+  next: number;
+  /** Whether the account may have undecided transfers, which the counters leave out. */
+  undecided: boolean;
+}
+
+/** A transfer that no quorum can call certified or not: its sender equivocated at or before its slot. */
+export interface Undecided {
+  transfer: SignedTransfer;
+  proof: Equivocation;
+}
+
+export interface SignedPage {
+  signer: number;
+  statement: { query: Query; after: Slot | null; transfers: Undecided[]; more: boolean };
+  signature: Hex;
+}
+
+export function newQuery(account: Address): Query {
+  return { nonce: bytesToHex(randomBytes(16)), account };
+}
+
+function queryBytes({ nonce, account }: Query): Uint8Array {
+  return join(hex(nonce, 16), addressBytes(account));
+}
+
+/** Checks that `proof` answers the reader's own `query`, and works out the balance. */
+export function verifyRead(network: Network, query: Query, proof: ReadProof): Balance {
+  return judge(() => {
+    const claims = proof.witnesses.map(({ signer, counters, path, signature }) => {
+      const { next, credited, debited, undecided } = counters;
+      const leaf = join(
+        queryBytes(query),
+        u64(next),
+        decimal(credited, 16),
+        decimal(debited, 16),
+        bool(undecided),
+      );
+      const root = climb(leaf, proof.leaf, proof.leaves, path);
+      return { signer, statement: join(u32(proof.leaves), root), signature };
+    });
+    network.verifyQuorum("lantern/readout", claims);
+
+    const all = proof.witnesses.map(({ counters }) => counters);
+    const median = (counter: "next" | "credited" | "debited") =>
+      all.map((it) => BigInt(it[counter])).sort((a, b) => Number(a - b))[all.length >> 1]!;
+    const debited = median("debited");
+    // Medians can come from different moments. Whatever was spent must have been received.
+    const credited = median("credited") > debited ? median("credited") : debited;
+    const undecided = all.some((it) => it.undecided);
+    return { amount: credited - debited, credited, debited, next: Number(median("next")), undecided };
+  });
+}
+
+/**
+ * Checks a quorum of pages, and returns their union as far as every page reaches. The next page starts
+ * after `resume`, unless that is null.
+ */
+export function verifyUndecided(network: Network, query: Query, after: Slot | null, pages: SignedPage[]) {
+  return judge(() => {
+    const claims = pages.map(({ signer, statement: { transfers, more }, signature }) => {
+      demand(transfers.length <= 64, "a page is too long");
+      const start = after ? join(u8(1), slotBytes(after)) : u8(0);
+      return {
+        signer,
+        statement: join(queryBytes(query), start, list(transfers, undecidedBytes), bool(more)),
+        signature,
+      };
+    });
+    network.verifyQuorum(
+      "lantern/undecided",
+      claims.sort((a, b) => a.signer - b.signer),
+    );
+
+    const slot = (it: Undecided) => it.transfer.transfer;
+    const union = new Map<Hex, Undecided>();
+    const ends: Slot[] = [];
+    for (const { transfers, more } of pages.map(({ statement }) => statement)) {
+      // What a liar pads its page with is dropped, so that it cannot spoil the honest pages.
+      const asked = transfers
+        .filter((it) => [slot(it).sender, slot(it).recipient].includes(query.account))
+        .filter((it) => !after || compareSlots(slot(it), after) > 0);
+      asked.forEach((it) => union.set(transferId(slot(it)), it));
+      if (more) ends.push(...asked.slice(-1).map(slot));
+    }
+    const [end] = ends.sort(compareSlots);
+    const transfers = [...union.values()].filter((it) => !end || compareSlots(slot(it), end) <= 0);
+    transfers.sort((a, b) => compareSlots(slot(a), slot(b))).forEach((it) => checkUndecided(network, it));
+    return { transfers, resume: end ? { sender: end.sender, sequence: end.sequence } : null };
+  });
+}
+
+function undecidedBytes({ transfer, proof }: Undecided): Uint8Array {
+  const all = [transfer, proof.first, proof.second];
+  return join(...all.flatMap((signed) => [transferBytes(signed.transfer), hex(signed.signature, 64)]));
+}
+
+function checkUndecided(network: Network, { transfer, proof }: Undecided): void {
+  const { sender, sequence } = verifyTransfer(network, transfer);
+  const contested = verifyEquivocation(network, proof);
+  demand(sender === contested.sender && sequence >= contested.sequence, "a proof is about another slot");
+}

@@ -1,0 +1,182 @@
+// A wallet: one key, its outbox, and a client.
+//
+// It signs only what has claimed a slot in the outbox, and claims a slot only when a quorum read shows
+// that the slot is next and the money is there. An unfunded transfer would not fail. It would wait, hold
+// up the account, and go through whenever money arrived.
+
+import { parseAddress, type Address } from "./address.ts";
+import { hex } from "./bytes.ts";
+import type { Client } from "./client.ts";
+import { hasCode, LanternError } from "./errors.ts";
+import type { Key } from "./key.ts";
+import { hasExpired, parseLink, type Link } from "./link.ts";
+import { checkAmount } from "./network.ts";
+import { Outbox, type Store } from "./outbox.ts";
+import type { Balance } from "./read.ts";
+import type { Receipt } from "./receipt.ts";
+import { NO_REFERENCE, signTransfer, transferId, type Transfer } from "./transfer.ts";
+
+/** How many of the latest slots `sync` fetches missing receipts for. */
+const RECALL = 20;
+
+export interface Payment extends Link {
+  amount: bigint;
+  /** Pay even if this wallet has already paid the same recipient, amount and reference. */
+  again?: boolean;
+}
+
+/**
+ * One outgoing transfer. It is `beaten` if another wallet with the same key took its slot, and `unproved`
+ * if its slot is settled but no gateway has shown the receipt.
+ */
+export type Sent =
+  | { state: "confirmed"; transfer: Transfer; receipt: Receipt }
+  | { state: "pending" | "beaten" | "unproved"; transfer: Transfer };
+
+export class Wallet {
+  readonly address: Address;
+  readonly #client: Client;
+  readonly #key: Key;
+  readonly #outbox: Outbox;
+  /** Every slot before this is known to be certified. Undefined until the first read. */
+  #next: number | undefined;
+  #queue: Promise<unknown> = Promise.resolve();
+
+  /** Wallets with one key must share one store, or else never be used at the same time. */
+  constructor(client: Client, key: Key, store: Store) {
+    this.address = key.address;
+    this.#client = client;
+    this.#key = key;
+    this.#outbox = new Outbox(store, client.network.id, key.address);
+  }
+
+  /**
+   * Pays, and returns the verified receipt. With a reference it is safe to call again, even after a
+   * crash: the same recipient, amount and reference are paid once.
+   */
+  async pay(payment: Payment): Promise<Receipt> {
+    const recipient = parseAddress(payment.recipient);
+    const amount = `${checkAmount(payment.amount)}`;
+    const reference = payment.reference?.toLowerCase() ?? NO_REFERENCE;
+    hex(reference, 16);
+    const once = reference !== NO_REFERENCE && !payment.again;
+    const same = (it: Transfer) =>
+      it.recipient === recipient && it.amount === amount && it.reference === reference;
+    const earlier = async (claims: Transfer[]) => {
+      const all = await Promise.all(claims.filter((it) => once && same(it)).map((it) => this.#sent(it)));
+      return all.find(({ state }) => state !== "beaten")?.transfer;
+    };
+
+    return this.#inTurn(async () => {
+      for (;;) {
+        const started = await earlier(await this.#outbox.claims());
+        if (started) return this.#confirm(started);
+        if (hasExpired(payment)) throw new LanternError("expired");
+        const balance = await this.#catchUp().catch((cause) => {
+          throw hasCode(cause, "pending") ? new LanternError("blocked", { cause }) : cause;
+        });
+        // Catching up takes time, in which this very payment may have turned up.
+        if (await earlier(await this.#outbox.claims())) continue;
+        await this.#checkFunds(balance, recipient, payment.amount);
+        const transfer = { sender: this.address, sequence: balance.next, recipient, amount, reference };
+        if (await this.#outbox.claim(transfer)) return this.#confirm(transfer);
+      }
+    });
+  }
+
+  /** Pays a payment link that names its amount. */
+  async payLink(input: string): Promise<Receipt> {
+    const { amount, ...link } = parseLink(this.#client.network, input);
+    if (amount === undefined)
+      throw new LanternError("amount", { message: "This link names no amount. Choose one." });
+    return this.pay({ ...link, amount });
+  }
+
+  /** Finishes every pending transfer, and returns the verified balance. Call it at start. */
+  sync(): Promise<Balance> {
+    return this.#inTurn(() => this.#catchUp());
+  }
+
+  /** The latest outgoing transfers in the outbox, newest first. It needs no network. */
+  async history(limit = 100): Promise<Sent[]> {
+    const claims = await this.#outbox.claims();
+    return Promise.all(
+      claims
+        .reverse()
+        .slice(0, limit)
+        .map((transfer) => this.#sent(transfer)),
+    );
+  }
+
+  /** Finishes what is pending, and returns a balance whose next slot is unclaimed. */
+  async #catchUp(): Promise<Balance> {
+    for (;;) {
+      const balance = await this.#client.balance(this.address);
+      if (balance.next !== this.#next) {
+        // This wallet is new, or another has used the key. The counters are separate medians, so the
+        // balance is sure to include the latest debit only in a read that begins after it.
+        await this.#adopt(balance.next);
+        this.#next = balance.next;
+        continue;
+      }
+      const claims = await this.#outbox.claims();
+      const pending = claims.find(({ sequence }) => sequence === balance.next);
+      if (!pending) return balance;
+      await this.#finish(pending);
+    }
+  }
+
+  /** Takes into the outbox what the key has signed elsewhere, so that nothing new can conflict with it. */
+  async #adopt(next: number): Promise<void> {
+    for (const transfer of await this.#client.locks(this.address)) await this.#outbox.claim(transfer);
+    const latest = Array.from({ length: Math.min(next, RECALL) }, (_, back) => next - 1 - back);
+    await Promise.all(latest.map((sequence) => this.#recall(sequence)));
+  }
+
+  async #recall(sequence: number): Promise<void> {
+    if (await this.#outbox.receipt(sequence)) return;
+    // The slot is settled, so its receipt is only for the record.
+    const receipt = await this.#client.receipt({ sender: this.address, sequence }).catch(() => undefined);
+    if (!receipt) return;
+    const { sender, recipient, amount, reference } = receipt.inclusion.transfer;
+    await this.#outbox.claim({ sender, sequence, recipient, amount, reference });
+    await this.#outbox.close(receipt);
+  }
+
+  async #checkFunds(balance: Balance, recipient: Address, amount: bigint): Promise<void> {
+    const reserve = BigInt(this.#client.network.genesis.parameters.reserve);
+    if (amount + reserve > balance.amount) throw new LanternError("insufficient_funds");
+    if (amount < reserve && (await this.#client.balance(recipient)).credited === 0n)
+      throw new LanternError("unopened");
+  }
+
+  /** The receipt for the slot that `transfer` has claimed. Ed25519 gives the same signature each time. */
+  async #finish(transfer: Transfer): Promise<Receipt> {
+    const kept = await this.#outbox.receipt(transfer.sequence);
+    const receipt =
+      kept ?? (await this.#client.submit(signTransfer(this.#client.network, this.#key, transfer)));
+    if (!kept) await this.#outbox.close(receipt);
+    if (this.#next === transfer.sequence) this.#next++;
+    return receipt;
+  }
+
+  async #confirm(transfer: Transfer): Promise<Receipt> {
+    const receipt = await this.#finish(transfer);
+    if (transferId(receipt.inclusion.transfer) !== transferId(transfer)) throw new LanternError("beaten");
+    return receipt;
+  }
+
+  async #sent(transfer: Transfer): Promise<Sent> {
+    const receipt = await this.#outbox.receipt(transfer.sequence);
+    if (!receipt) return { state: transfer.sequence < (this.#next ?? 0) ? "unproved" : "pending", transfer };
+    const won = transferId(receipt.inclusion.transfer) === transferId(transfer);
+    return won ? { state: "confirmed", transfer, receipt } : { state: "beaten", transfer };
+  }
+
+  /** Safety does not rest on this. It spares concurrent calls from racing each other for every slot. */
+  #inTurn<T>(work: () => Promise<T>): Promise<T> {
+    const result = this.#queue.then(work);
+    this.#queue = result.catch(() => {});
+    return result;
+  }
+}

@@ -1,0 +1,68 @@
+// The few pieces that every screen is made of. Text only ever enters the page as text, never as markup.
+
+import { LanternError } from "../../src/index.ts";
+
+type Child = Node | string | false | undefined;
+type Elements = HTMLElementTagNameMap;
+
+export function h<T extends keyof Elements>(
+  tag: T,
+  properties: Partial<Elements[T]> = {},
+  ...children: Child[]
+) {
+  const element = Object.assign(document.createElement(tag), properties);
+  element.append(...children.filter((child) => child !== false && child !== undefined));
+  return element;
+}
+
+/** Replaces the screen, and moves the focus to it. */
+export function show(screen: HTMLElement): void {
+  document.querySelector("main")!.replaceChildren(screen);
+  (screen.querySelector<HTMLElement>("input, textarea") ?? screen.querySelector("h1"))?.focus();
+}
+
+export const title = (text: string) => h("h1", { tabIndex: -1 }, text);
+
+export const warning = () => h("p", { className: "alert", role: "alert" });
+
+/** A message for a person, which already says what to do. */
+export class Plain extends Error {}
+
+export function explain(error: unknown): string {
+  if (error instanceof LanternError || error instanceof Plain) return error.message;
+  console.error(error);
+  return `Something went wrong (${error}). Reload the page, and look at your activity before you pay again.`;
+}
+
+/** A button that runs `action` once at a time, and puts its failure in `alert`. */
+export function button(label: string, className: string, action: () => unknown, alert?: HTMLElement) {
+  const element = h("button", { className, type: className === "primary" ? "submit" : "button" }, label);
+  element.onclick = async (event) => {
+    event.preventDefault();
+    if (element.ariaBusy === "true") return;
+    element.ariaBusy = "true";
+    alert?.replaceChildren();
+    try {
+      await action();
+    } catch (error) {
+      alert?.replaceChildren(explain(error));
+    } finally {
+      element.ariaBusy = null;
+    }
+  };
+  return element;
+}
+
+/** A screen with one purpose. Enter presses its primary button. */
+export function card(heading: string, ...children: Child[]): HTMLElement {
+  return h("form", { className: "card", onsubmit: () => false }, title(heading), ...children);
+}
+
+export function facts(rows: Record<string, Child>): HTMLElement {
+  const present = Object.entries(rows).filter(([, value]) => value);
+  return h("dl", {}, ...present.flatMap(([name, value]) => [h("dt", {}, name), h("dd", {}, value)]));
+}
+
+export function time(ms: number): string {
+  return new Date(ms).toLocaleString(undefined, { dateStyle: "medium", timeStyle: "short" });
+}

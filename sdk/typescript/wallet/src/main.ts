@@ -1,0 +1,35 @@
+// The browser wallet. It trusts the genesis in its config.json, and verifies everything else.
+
+import { Account } from "./account.ts";
+import { loadConfig } from "./config.ts";
+import { button, card, explain, h, show } from "./dom.ts";
+import { showHome } from "./home.ts";
+import { openLink } from "./pay.ts";
+import { obtainKey } from "./unlock.ts";
+
+try {
+  const config = await loadConfig();
+  const { name, test } = config.client.network.genesis;
+  Object.assign(document.getElementById("network")!, {
+    hidden: false,
+    textContent: test ? `Test money · ${name}` : name,
+  });
+  const account = await Account.open(config, await obtainKey());
+  const route = () => {
+    const link = location.hash.slice(1);
+    // Once a link is open, a reload must not offer it again.
+    history.replaceState(null, "", location.pathname + location.search);
+    if (link) openLink(account, link);
+    else showHome(account);
+  };
+  addEventListener("hashchange", route);
+  route();
+} catch (error) {
+  show(
+    card(
+      "The wallet cannot start",
+      h("p", { role: "alert" }, explain(error)),
+      button("Reload", "primary", () => location.reload()),
+    ),
+  );
+}

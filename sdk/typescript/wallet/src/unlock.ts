@@ -1,0 +1,97 @@
+// The screens that end with a key. Only the sealed key is ever stored.
+
+import { Key, newPhrase, type SealedKey } from "../../src/index.ts";
+import { button, card, h, Plain, show, warning } from "./dom.ts";
+
+const STORED = "lantern-pay/key";
+
+type Done = (key: Key) => void;
+
+export function obtainKey(): Promise<Key> {
+  return new Promise(start);
+}
+
+function start(done: Done): void {
+  const stored = localStorage.getItem(STORED);
+  show(stored ? unlock(JSON.parse(stored), done) : create(done));
+}
+
+function unlock(sealed: SealedKey, done: Done): HTMLElement {
+  const [alert, passphrase] = [warning(), h("input", { type: "password", autocomplete: "current-password" })];
+  return card(
+    "Welcome back",
+    h("label", {}, "Passphrase", passphrase),
+    alert,
+    button("Unlock", "primary", async () => done(await Key.unseal(sealed, passphrase.value)), alert),
+    button("Restore from a recovery phrase", "quiet", () => show(restore(done))),
+  );
+}
+
+function create(done: Done): HTMLElement {
+  const [alert, passphrase] = [warning(), h("input", { type: "password", autocomplete: "new-password" })];
+  const make = async () => {
+    const phrase = newPhrase(12);
+    const key = Key.fromPhrase(phrase);
+    const sealed = await seal(key, passphrase.value);
+    // Stored only after the phrase was seen, so that no wallet exists without its backup.
+    show(backUp(phrase, () => keep(sealed, key, done)));
+  };
+  return card(
+    "Make a wallet",
+    h("p", {}, "Your key stays in this browser, locked with a passphrase of eight characters or more."),
+    h("label", {}, "Passphrase", passphrase),
+    alert,
+    button("Create wallet", "primary", make, alert),
+    button("Restore from a recovery phrase", "quiet", () => show(restore(done))),
+  );
+}
+
+function backUp(phrase: string, next: () => void): HTMLElement {
+  return card(
+    "Your recovery phrase",
+    h(
+      "p",
+      {},
+      "Write these words down, in order. They are the only way back in if you lose this browser or your passphrase. Whoever has them has your money.",
+    ),
+    h("ol", { className: "words" }, ...phrase.split(" ").map((word) => h("li", {}, word))),
+    button("I have written them down", "primary", next),
+  );
+}
+
+function restore(done: Done): HTMLElement {
+  const [alert, passphrase] = [warning(), h("input", { type: "password", autocomplete: "new-password" })];
+  const phrase = h("textarea", { rows: 3, autocomplete: "off", autocapitalize: "off", spellcheck: false });
+  const submit = async () => {
+    const key = Key.fromPhrase(phrase.value);
+    keep(await seal(key, passphrase.value), key, done);
+  };
+  return card(
+    "Restore a wallet",
+    h(
+      "p",
+      {},
+      "Stop using the old copy first. Two copies that pay at the same moment can freeze the account.",
+    ),
+    h("label", {}, "Recovery phrase", phrase),
+    h("label", {}, "New passphrase", passphrase),
+    alert,
+    button("Restore", "primary", submit, alert),
+    button("Back", "quiet", () => start(done)),
+  );
+}
+
+function seal(key: Key, passphrase: string): Promise<SealedKey> {
+  if (passphrase.length < 8) throw new Plain("Choose a passphrase of eight characters or more.");
+  return key.seal(passphrase);
+}
+
+function keep(sealed: SealedKey, key: Key, done: Done): void {
+  const other: SealedKey | null = JSON.parse(localStorage.getItem(STORED) ?? "null");
+  const question = `This replaces the wallet ${other?.address} in this browser. Only its own recovery phrase can bring it back. Go on?`;
+  if (other && other.address !== key.address && !confirm(question)) return start(done);
+  localStorage.setItem(STORED, JSON.stringify(sealed));
+  // Asks the browser not to evict the outbox when its disk is full.
+  void navigator.storage?.persist();
+  done(key);
+}
