@@ -1,0 +1,84 @@
+//! Blobs: files named by their own hash, and checked against it whenever they are read.
+//!
+//! Each is synced as it is written. A state written whole and synced once held up the log for 226 ms.
+
+use crate::{Error, error::At as _, file};
+use lantern_protocol::Digest;
+use parking_lot::Mutex;
+use std::{
+    collections::HashMap,
+    fs, io,
+    path::{Path, PathBuf},
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+};
+
+/// The blobs of the states that a validator holds. Any thread may use it.
+pub struct Blobs {
+    folder: PathBuf,
+    genesis: PathBuf,
+    sizes: Mutex<HashMap<Digest, u64>>,
+    drafts: AtomicU64,
+}
+
+impl Blobs {
+    /// Opens `folder`, and clears out drafts. What it lacks is looked for in `genesis`, which is only read.
+    pub(crate) fn open(folder: PathBuf, genesis: &Path) -> Result<Self, Error> {
+        fs::create_dir_all(&folder).at(&folder)?;
+        let mut sizes = HashMap::new();
+        for (name, size) in file::list(&folder)? {
+            match name.parse() {
+                Ok(name) => drop(sizes.insert(name, size)),
+                Err(_) => fs::remove_file(folder.join(name)).at(&folder)?,
+            }
+        }
+        Ok(Self { folder, genesis: genesis.to_owned(), sizes: sizes.into(), drafts: 0.into() })
+    }
+
+    /// The blob with this name, unless it is missing or damaged. A damaged one is removed.
+    pub fn get(&self, name: &Digest) -> Result<Option<Vec<u8>>, Error> {
+        for folder in [&self.folder, &self.genesis] {
+            let path = folder.join(name.to_string());
+            match fs::read(&path) {
+                Ok(bytes) if Digest::of(&[&bytes]) == *name => return Ok(Some(bytes)),
+                Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error).at(&path),
+                Ok(_) if *folder == self.folder => self.remove(name)?,
+                _ => {}
+            }
+        }
+        Ok(None)
+    }
+
+    /// Writes `bytes`, whose hash is `name`. They are sure to last only after [`Self::sync`].
+    pub fn put(&self, name: &Digest, bytes: &[u8]) -> Result<(), Error> {
+        let path = self.folder.join(name.to_string());
+        if self.sizes.lock().contains_key(name) && fs::read(&path).is_ok_and(|held| held == bytes) {
+            return Ok(());
+        }
+        let draft = self.folder.join(format!("{}.draft", self.drafts.fetch_add(1, Relaxed)));
+        file::uncache(&file::put(&path, &draft, bytes)?);
+        self.sizes.lock().insert(*name, bytes.len() as u64);
+        Ok(())
+    }
+
+    /// Makes every blob written so far durable.
+    pub fn sync(&self) -> Result<(), Error> {
+        file::sync_folder(&self.folder)
+    }
+
+    /// Removes every blob that is not to be kept.
+    pub fn retain(&self, keep: impl Fn(&Digest) -> bool) -> Result<(), Error> {
+        let unwanted: Vec<_> = self.sizes.lock().keys().filter(|name| !keep(name)).copied().collect();
+        unwanted.iter().try_for_each(|name| self.remove(name))
+    }
+
+    /// How much disk they take.
+    pub fn bytes(&self) -> u64 {
+        self.sizes.lock().values().sum()
+    }
+
+    fn remove(&self, name: &Digest) -> Result<(), Error> {
+        let path = self.folder.join(name.to_string());
+        self.sizes.lock().remove(name);
+        file::gone(fs::remove_file(&path)).at(&path)
+    }
+}

@@ -1,0 +1,49 @@
+//! What can go wrong with a disk.
+
+use std::{
+    io,
+    path::{Path, PathBuf},
+};
+
+/// Why the store cannot go on. Only [`Error::Damaged`] is mended by recovery: the rest need an operator.
+#[derive(Debug, thiserror::Error)]
+#[expect(missing_docs, reason = "each variant's message says it")]
+pub enum Error {
+    #[error("{} is missing or damaged: {problem}", path.display())]
+    Damaged { path: PathBuf, problem: &'static str },
+    #[error("the disk is full at {}; free some space and start again: nothing was lost", .0.display())]
+    Full(PathBuf),
+    #[error("the disk failed at {}: {error}; check the disk before starting again", path.display())]
+    Io { path: PathBuf, error: io::Error },
+    #[error("another process has the store at {} open", .0.display())]
+    Locked(PathBuf),
+    #[error("{} is not empty, and a store is created only once; to use it, just start", .0.display())]
+    Exists(PathBuf),
+    #[error("the store at {} has version {version}, which this build cannot read; upgrade", path.display())]
+    Version { path: PathBuf, version: u8 },
+    #[error("the store at {} belongs to another network or another validator", .0.display())]
+    Foreign(PathBuf),
+}
+
+impl Error {
+    /// Says that the file at `path` is not as it was synced.
+    pub fn damaged(path: &Path, problem: &'static str) -> Self {
+        Self::Damaged { path: path.to_owned(), problem }
+    }
+}
+
+/// Names the file that an operation was on.
+pub(crate) trait At<T> {
+    fn at(self, path: &Path) -> Result<T, Error>;
+}
+
+impl<T> At<T> for io::Result<T> {
+    fn at(self, path: &Path) -> Result<T, Error> {
+        self.map_err(|error| match error.kind() {
+            io::ErrorKind::NotFound => Error::damaged(path, "it is not there"),
+            io::ErrorKind::UnexpectedEof => Error::damaged(path, "it is cut short"),
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Error::Full(path.to_owned()),
+            _ => Error::Io { path: path.to_owned(), error },
+        })
+    }
+}

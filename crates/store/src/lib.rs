@@ -1,0 +1,150 @@
+//! A validator's disk.
+//!
+//! ```text
+//! label    the version, whose store this is, and whether it must recover
+//! base     where a restart begins: small, and replaced whole
+//! log/     every record since, and older ones as far as the disk allows
+//! blobs/   the states that the base names
+//! ```
+//!
+//! The store knows nothing of what the bytes mean. It keeps one promise: what was synced is either read
+//! back exactly, or reported as [`Error::Damaged`]. A validator that forgot a vote in silence would be
+//! one liar too many, so only [`Store::create`] makes a store that is both empty and trusted.
+
+mod blobs;
+mod error;
+mod file;
+mod log;
+
+pub use blobs::Blobs;
+pub use error::Error;
+pub use log::{Log, LogReader};
+
+use error::At as _;
+use lantern_protocol::Digest;
+use std::{
+    fs::{self, File, TryLockError},
+    path::PathBuf,
+};
+
+/// The version of this layout, and of the records in it.
+const VERSION: u8 = 1;
+
+const LABEL: &str = "label";
+const BASE: &str = "base";
+const LOG: &str = "log";
+const BLOBS: &str = "blobs";
+
+/// Which store to open.
+#[derive(Clone, Debug)]
+pub struct Setup {
+    /// Its folder.
+    pub folder: PathBuf,
+    /// Names the network and the validator, so that neither can be given another's store by mistake.
+    pub owner: Digest,
+    /// The folder that holds the blobs of the genesis state.
+    pub genesis_state: PathBuf,
+    /// How large a segment of the log grows before the next is begun.
+    pub segment_bytes: u32,
+}
+
+/// A store, locked against other processes until it is dropped.
+pub struct Store {
+    setup: Setup,
+    blobs: Blobs,
+    _lock: File,
+}
+
+impl Store {
+    /// Makes a new store, for a validator that has never signed anything.
+    pub fn create(setup: Setup) -> Result<Self, Error> {
+        let files = file::list(&setup.folder).unwrap_or_default();
+        if files.iter().any(|(name, _)| name != "lost+found") {
+            return Err(Error::Exists(setup.folder));
+        }
+        let store = Self::lock(setup)?;
+        store.start_empty()?;
+        store.set_must_recover(false)?;
+        Ok(store)
+    }
+
+    /// Takes the store's lock. Whether its contents are sound shows only as they are read.
+    pub fn lock(mut setup: Setup) -> Result<Self, Error> {
+        setup.folder = std::path::absolute(&setup.folder).at(&setup.folder)?;
+        let folder = &setup.folder;
+        let lock = fs::create_dir_all(folder).and_then(|()| File::open(folder)).at(folder)?;
+        match lock.try_lock() {
+            Ok(()) => {}
+            Err(TryLockError::WouldBlock) => return Err(Error::Locked(setup.folder)),
+            Err(TryLockError::Error(error)) => return Err(error).at(folder),
+        }
+        let blobs = Blobs::open(folder.join(BLOBS), &setup.genesis_state)?;
+        // A process that was killed may have left names that only the page cache knows.
+        folder.ancestors().take(2).try_for_each(file::sync_folder)?;
+        blobs.sync()?;
+        Ok(Self { setup, blobs, _lock: lock })
+    }
+
+    /// Whether the store may have forgotten a vote. Read this first: it checks the version and the owner.
+    pub fn must_recover(&self) -> Result<bool, Error> {
+        let folder = &self.setup.folder;
+        match file::read_checked(&folder.join(LABEL))?[..] {
+            [VERSION, recover, ref owner @ ..] if owner == self.setup.owner.0 => Ok(recover != 0),
+            [VERSION, ..] | [] => Err(Error::Foreign(folder.clone())),
+            [version, ..] => Err(Error::Version { path: folder.clone(), version }),
+        }
+    }
+
+    /// Durably says whether the store may have forgotten a vote.
+    pub fn set_must_recover(&self, recover: bool) -> Result<(), Error> {
+        let label = [&[VERSION, recover.into()][..], &self.setup.owner.0].concat();
+        file::replace(&self.setup.folder.join(LABEL), &label)
+    }
+
+    /// Gives up on a damaged store, and leaves an empty one that must recover. The blobs stay, since each
+    /// proves itself. The old log is removed, or renamed to `keep_as`.
+    pub fn wipe(&self, keep_as: Option<&str>) -> Result<(), Error> {
+        let folder = &self.setup.folder;
+        // Without a base the store is damaged, so a crash from here on leads back here.
+        file::gone(fs::remove_file(folder.join(BASE))).at(folder)?;
+        self.set_must_recover(true)?;
+        let log = folder.join(LOG);
+        let moved = keep_as.map_or_else(|| fs::remove_dir_all(&log), |it| fs::rename(&log, folder.join(it)));
+        file::gone(moved).at(&log)?;
+        self.start_empty()
+    }
+
+    fn start_empty(&self) -> Result<(), Error> {
+        Log::create(&self.setup.folder.join(LOG))?;
+        file::sync_folder(&self.setup.folder)?;
+        self.set_base(&[])
+    }
+
+    /// Opens the log. Only one may be open at a time.
+    pub fn open_log(&self) -> Result<Log, Error> {
+        Log::open(self.setup.folder.join(LOG), self.setup.segment_bytes.into())
+    }
+
+    /// The base. It is empty until it is first set.
+    pub fn base(&self) -> Result<Vec<u8>, Error> {
+        file::read_checked(&self.setup.folder.join(BASE))
+    }
+
+    /// Durably replaces the base, once the blobs that it may name are durable too.
+    pub fn set_base(&self, base: &[u8]) -> Result<(), Error> {
+        self.blobs.sync()?;
+        file::replace(&self.setup.folder.join(BASE), base)
+    }
+
+    /// The blobs.
+    pub fn blobs(&self) -> &Blobs {
+        &self.blobs
+    }
+
+    /// How many more bytes its file system will take.
+    pub fn free_bytes(&self) -> Result<u64, Error> {
+        let folder = &self.setup.folder;
+        let space = rustix::fs::statvfs(folder).map_err(Into::into).at(folder)?;
+        Ok(space.f_bavail.saturating_mul(space.f_frsize))
+    }
+}

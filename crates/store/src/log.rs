@@ -1,0 +1,163 @@
+//! The log: records with consecutive indexes, in segments.
+//!
+//! A record that was being written at a crash may be torn, and is dropped. One that was synced must
+//! never be dropped in silence, since a vote may rest on it. The bytes cannot tell the two apart, so
+//! a second file holds the *watermark*: how many records have been synced. A log that ends above it
+//! was torn, and one that ends below it is damaged.
+//!
+//! The watermark is raised after each sync and never before, so a crash cannot look like damage. It
+//! is itself synced a little later, so after a power cut, and only then, it may be that much behind.
+
+mod reader;
+mod segment;
+
+pub use reader::LogReader;
+
+use crate::{Error, error::At as _, file};
+use reader::Layout;
+use segment::Segment;
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    os::unix::fs::FileExt as _,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+const WATERMARK: &str = "watermark";
+
+/// How many full segments stay in the page cache, for followers that are a little behind.
+const CACHED_SEGMENTS: usize = 4;
+
+/// The writing end of a log. After any error it must not be used again: a failed sync cannot be retried,
+/// as the kernel may have dropped the pages.
+pub struct Log {
+    reader: Arc<LogReader>,
+    segment_bytes: u64,
+    segment: File,
+    path: PathBuf,
+    watermark: File,
+    /// Records that are appended and not yet written, and where in it each ends.
+    buffer: Vec<u8>,
+    ends: Vec<usize>,
+    end: u64,
+    synced: u64,
+}
+
+impl Log {
+    pub(crate) fn create(folder: &Path) -> Result<(), Error> {
+        fs::create_dir(folder).at(folder)?;
+        File::create_new(segment::path(folder, 0)).and_then(|segment| segment.sync_all()).at(folder)?;
+        file::replace(&folder.join(WATERMARK), &0u64.to_le_bytes())
+    }
+
+    /// Opens the log, and drops a torn tail. The records of full segments are checked when they are read.
+    pub(crate) fn open(folder: PathBuf, segment_bytes: u64) -> Result<Self, Error> {
+        let watermark = folder.join(WATERMARK);
+        let synced = file::read_checked(&watermark)?.try_into().map(u64::from_le_bytes);
+        let synced = synced.map_err(|_| Error::damaged(&watermark, "its length is wrong"))?;
+        let watermark = File::options().write(true).open(&watermark).at(&watermark)?;
+
+        let files = file::list(&folder)?.into_iter();
+        let mut full: BTreeMap<_, _> =
+            files.filter_map(|(name, size)| Some((segment::first(&name)?, size))).collect();
+        for (&first, &next) in full.keys().zip(full.keys().skip(1)) {
+            Segment::open(&folder, first)?.check_ends_at(next)?;
+        }
+        let (open, _) = full.pop_last().ok_or_else(|| Error::damaged(&folder, "it has no segment"))?;
+        let path = segment::path(&folder, open);
+        let (segment, offsets) = mend_tail(&path, open, synced)?;
+        file::sync_folder(&folder)?;
+
+        let layout = Layout { full, open, offsets };
+        let end = layout.held().end;
+        let reader = Arc::new(LogReader { folder, layout: layout.into() });
+        let (buffer, ends) = (Vec::new(), Vec::new());
+        let mut log = Self { reader, segment_bytes, segment, path, watermark, buffer, ends, end, synced };
+        log.sync()?;
+        Ok(log)
+    }
+
+    /// The end that other threads use.
+    pub fn reader(&self) -> &Arc<LogReader> {
+        &self.reader
+    }
+
+    /// The index that the next record gets.
+    pub fn end(&self) -> u64 {
+        self.end
+    }
+
+    /// How many records are durable.
+    pub fn synced(&self) -> u64 {
+        self.synced
+    }
+
+    /// How many bytes the next sync will write.
+    pub fn unsynced_bytes(&self) -> usize {
+        self.buffer.len()
+    }
+
+    /// Adds the record whose bytes `write` appends. It stays in memory until [`Self::sync`].
+    pub fn append(&mut self, write: impl FnOnce(&mut Vec<u8>)) {
+        segment::encode(&mut self.buffer, self.end, write);
+        self.ends.push(self.buffer.len());
+        self.end += 1;
+    }
+
+    /// Makes every record durable and readable, with one write and one sync.
+    pub fn sync(&mut self) -> Result<(), Error> {
+        if self.reader.layout.read().open_bytes() >= self.segment_bytes {
+            self.start_segment()?;
+        }
+        let start = self.reader.layout.read().open_bytes();
+        self.segment.write_all_at(&self.buffer, start).at(&self.path)?;
+        self.segment.sync_data().at(&self.path)?;
+        self.watermark.write_all_at(&file::checked(&self.end.to_le_bytes()), 0).at(&self.reader.folder)?;
+        let offset = |end| u32::try_from(start + end as u64).expect("no segment nears 4 GiB");
+        self.reader.layout.write().offsets.extend(self.ends.drain(..).map(offset));
+        self.buffer.clear();
+        self.synced = self.end;
+        Ok(())
+    }
+
+    /// Makes the watermark last through a power cut. No vote need wait for this.
+    pub fn sync_watermark(&self) -> Result<(), Error> {
+        self.watermark.sync_data().at(&self.reader.folder)
+    }
+
+    fn start_segment(&mut self) -> Result<(), Error> {
+        let (folder, layout) = (&self.reader.folder, self.reader.layout.read());
+        let (table, start) = (segment::table(&layout.offsets), layout.open_bytes());
+        let (first, next) = (layout.open, layout.held().end);
+        let cold = layout.full.keys().nth_back(CACHED_SEGMENTS).copied();
+        drop(layout);
+        // The table is durable before the next segment exists, so only the last segment can be torn.
+        self.segment.write_all_at(&table, start).and_then(|()| self.segment.sync_data()).at(&self.path)?;
+        self.path = segment::path(folder, next);
+        self.segment = File::create_new(&self.path).at(&self.path)?;
+        file::sync_folder(folder)?;
+        if let Some(Ok(cold)) = cold.map(|cold| File::open(segment::path(folder, cold))) {
+            file::uncache(&cold);
+        }
+        let mut layout = self.reader.layout.write();
+        layout.full.insert(first, start + table.len() as u64);
+        (layout.open, layout.offsets) = (next, vec![0]);
+        Ok(())
+    }
+}
+
+/// Cuts the last segment after its last whole record, and returns it with the offsets of its records.
+fn mend_tail(path: &Path, first: u64, synced: u64) -> Result<(File, Vec<u32>), Error> {
+    let bytes = fs::read(path).at(path)?;
+    let offsets: Vec<_> = [0].into_iter().chain(segment::decode(&bytes, first).map(|(_, end)| end)).collect();
+    let Some(&start) = offsets.get(synced.saturating_sub(first) as usize) else {
+        return Err(Error::damaged(path, "records that were synced are gone"));
+    };
+    let end = offsets[offsets.len() - 1];
+    let segment = File::options().write(true).open(path).at(path)?;
+    // After a failed sync, what lies above the watermark may be in the page cache alone, and marked clean.
+    segment.write_all_at(&bytes[start..end], start as u64).at(path)?;
+    segment.set_len(end as u64).at(path)?;
+    Ok((segment, offsets.into_iter().map(|offset| offset as u32).collect()))
+}

@@ -1,0 +1,105 @@
+//! The log as other threads see it: they read records, and prune old ones, while it grows.
+
+use super::segment::{self, Segment};
+use crate::{Error, error::At as _, file};
+use parking_lot::RwLock;
+use std::{collections::BTreeMap, fs, ops::Range, path::PathBuf};
+
+/// Reads and prunes a log.
+pub struct LogReader {
+    pub(super) folder: PathBuf,
+    pub(super) layout: RwLock<Layout>,
+}
+
+/// Where the written records are.
+pub(super) struct Layout {
+    /// The size of each full segment, by its first index.
+    pub full: BTreeMap<u64, u64>,
+    /// The first index of the segment being written.
+    pub open: u64,
+    /// Where each of its records starts, and the last one ends.
+    pub offsets: Vec<u32>,
+}
+
+impl Layout {
+    pub fn held(&self) -> Range<u64> {
+        *self.full.keys().next().unwrap_or(&self.open)..self.open + self.offsets.len() as u64 - 1
+    }
+
+    pub fn open_bytes(&self) -> u64 {
+        self.offsets[self.offsets.len() - 1].into()
+    }
+
+    /// The indexes in the segment that has `index`.
+    fn around(&self, index: u64) -> Range<u64> {
+        match self.full.range(..=index).next_back() {
+            Some((&first, _)) if index < self.open => {
+                first..self.full.range(index + 1..).next().map_or(self.open, |(&next, _)| next)
+            }
+            _ => self.open..self.held().end,
+        }
+    }
+}
+
+impl LogReader {
+    /// The indexes of the records that are written and not pruned.
+    pub fn held(&self) -> Range<u64> {
+        self.layout.read().held()
+    }
+
+    /// How much disk the log takes.
+    pub fn bytes(&self) -> u64 {
+        let layout = self.layout.read();
+        layout.full.values().sum::<u64>() + layout.open_bytes()
+    }
+
+    /// The records with these indexes, up to the first that is not held.
+    pub fn read(&self, mut wanted: Range<u64>) -> Result<Vec<Vec<u8>>, Error> {
+        let mut records = Vec::new();
+        while !wanted.is_empty() && self.held().contains(&wanted.start) {
+            match self.read_from_one_segment(&wanted) {
+                Ok(found) => {
+                    wanted.start += found.len() as u64;
+                    records.extend(found);
+                }
+                // It was pruned as it was being read.
+                Err(_) if wanted.start < self.held().start => break,
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(records)
+    }
+
+    fn read_from_one_segment(&self, wanted: &Range<u64>) -> Result<Vec<Vec<u8>>, Error> {
+        let layout = self.layout.read();
+        if wanted.start < layout.held().start {
+            return Ok(Vec::new());
+        }
+        let indexes = layout.around(wanted.start);
+        let records = wanted.start..wanted.end.min(indexes.end);
+        let offset = |index| layout.offsets[(index - layout.open) as usize].into();
+        let place = (indexes.start == layout.open).then(|| offset(records.start)..offset(records.end));
+        drop(layout);
+        let segment = Segment::open(&self.folder, indexes.start)?;
+        let place = place.map_or_else(|| segment.locate(&records, indexes.end), Ok)?;
+        segment.read(records, place)
+    }
+
+    /// Where the log would start without its oldest segment, if that one is full.
+    pub fn next_start(&self) -> Option<u64> {
+        let layout = self.layout.read();
+        layout.full.keys().next().map(|&first| layout.around(first).end)
+    }
+
+    /// Removes the full segments that lie wholly below `index`. For one thread at a time.
+    pub fn prune(&self, index: u64) -> Result<(), Error> {
+        while self.next_start().is_some_and(|start| start <= index) {
+            let (first, _) = self.layout.write().full.pop_first().expect("there is a full segment");
+            let path = segment::path(&self.folder, first);
+            fs::remove_file(&path).at(&path)?;
+            // One at a time, so that a crash cannot leave a hole.
+            file::sync_folder(&self.folder)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,211 @@
+//! What was synced is read back exactly or reported as damage, and a torn tail is never taken for damage.
+
+use lantern_protocol::Digest;
+use lantern_store::{Error, Log, Setup, Store};
+use std::{collections::BTreeMap, fs, path::PathBuf};
+use tempfile::TempDir;
+
+type Files = BTreeMap<PathBuf, Vec<u8>>;
+
+struct Disk(TempDir);
+
+fn record(index: u64) -> Vec<u8> {
+    vec![index as u8 + 1; index as usize * 7 % 23]
+}
+
+fn records(indexes: std::ops::Range<u64>) -> Vec<Vec<u8>> {
+    indexes.map(record).collect()
+}
+
+fn commit(log: &mut Log, count: u64) {
+    for index in log.end()..log.end() + count {
+        log.append(|bytes| bytes.extend(record(index)));
+    }
+    log.sync().unwrap();
+}
+
+impl Disk {
+    /// A store with `commits` of two records each. A segment takes about three.
+    fn new(commits: u64) -> Self {
+        // Thousands of syncs are quicker in memory, and these tests do their own damage.
+        let disk = Self(TempDir::new_in("/dev/shm").or_else(|_| TempDir::new()).unwrap());
+        let mut log = Store::create(disk.setup()).unwrap().open_log().unwrap();
+        (0..commits).for_each(|_| commit(&mut log, 2));
+        disk
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    fn setup(&self) -> Setup {
+        let (folder, genesis_state) = (self.path("store"), self.path("state"));
+        Setup { folder, genesis_state, owner: Digest([1; 32]), segment_bytes: 100 }
+    }
+
+    fn store(&self) -> Store {
+        Store::lock(self.setup()).unwrap()
+    }
+
+    fn files(&self) -> Files {
+        let paths = ["store", "store/log"].map(|name| fs::read_dir(self.path(name)).unwrap());
+        let paths = paths.into_iter().flatten().map(|entry| entry.unwrap().path());
+        paths.filter_map(|path| Some((path.clone(), fs::read(path).ok()?))).collect()
+    }
+
+    /// What a start reads from `files`: every record, or `None` for damage.
+    fn start_from(&self, files: &Files) -> Option<Vec<Vec<u8>>> {
+        self.files().keys().for_each(|path| fs::remove_file(path).unwrap());
+        files.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+        let store = self.store();
+        match store.must_recover().and(store.base()).and(store.open_log()).and_then(|log| {
+            // Reading one by one uses every word of the tables.
+            (0..log.end()).map(|index| Ok(log.reader().read(index..index + 1)?.pop())).collect()
+        }) {
+            Ok(records) => records,
+            Err(Error::Damaged { .. }) => None,
+            Err(error) => panic!("{error}"),
+        }
+    }
+
+    /// Harms each byte of each file in turn, and expects a start to notice.
+    fn assert_noticed(&self, harm: impl Fn(&mut Vec<u8>, usize)) {
+        let sound = self.files();
+        assert!(sound.len() >= 6 && self.start_from(&sound).is_some());
+        for (path, bytes) in &sound {
+            for offset in 0..bytes.len() {
+                let mut files = sound.clone();
+                harm(files.get_mut(path).unwrap(), offset);
+                assert!(files == sound || self.start_from(&files).is_none(), "{path:?} at {offset}");
+            }
+        }
+    }
+}
+
+#[test]
+fn every_truncation_of_synced_data_is_noticed() {
+    Disk::new(10).assert_noticed(|bytes, offset| bytes.truncate(offset));
+}
+
+#[test]
+fn every_flipped_bit_is_noticed() {
+    let disk = Disk::new(10);
+    let sound = disk.files();
+    for bit in 0..8 {
+        disk.start_from(&sound);
+        disk.assert_noticed(|bytes, offset| bytes[offset] ^= 1 << bit);
+    }
+}
+
+#[test]
+fn every_zeroed_stretch_is_noticed() {
+    for length in [16, 4096] {
+        Disk::new(10)
+            .assert_noticed(|bytes, offset| bytes[offset..].iter_mut().take(length).for_each(|it| *it = 0));
+    }
+}
+
+#[test]
+fn every_missing_file_is_noticed() {
+    let disk = Disk::new(10);
+    let sound = disk.files();
+    for path in sound.keys() {
+        let mut files = sound.clone();
+        files.remove(path);
+        assert_eq!(disk.start_from(&files), None, "{path:?}");
+    }
+}
+
+#[test]
+fn a_crash_at_any_byte_of_any_commit_loses_only_that_commit() {
+    for commits in 0..8 {
+        let disk = Disk::new(commits);
+        let before = disk.files();
+        commit(&mut disk.store().open_log().unwrap(), 2);
+        let mut files = before.clone();
+        // The segments are written in order of name, and the watermark last.
+        for (path, bytes) in disk.files().into_iter().filter(|(path, _)| path.extension().is_some()) {
+            for cut in before.get(&path).map_or(0, Vec::len)..=bytes.len() {
+                let hole = [&bytes[..cut], &vec![0; bytes.len() - cut]].concat();
+                for torn in [hole, bytes[..cut].to_vec()] {
+                    files.insert(path.clone(), torn);
+                    let kept = disk.start_from(&files).expect("a torn tail is not damage").len() as u64;
+                    assert!(kept >= 2 * commits);
+                    commit(&mut disk.store().open_log().unwrap(), 3);
+                    assert_eq!(disk.start_from(&disk.files()), Some(records(0..kept + 3)));
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn pruning_removes_whole_segments_and_only_below_the_index() {
+    let disk = Disk::new(20);
+    for index in 0..=40 {
+        let log = disk.store().open_log().unwrap();
+        log.reader().prune(index).unwrap();
+        let held = log.reader().held();
+        assert!(held.start <= index && index < held.start + 10);
+        assert_eq!(log.reader().read(held.start..99).unwrap(), records(held.start..40));
+        assert_eq!(log.reader().read(0..99).unwrap().is_empty(), held.start > 0);
+    }
+}
+
+#[test]
+fn a_reader_sees_only_whole_records_while_the_log_grows_and_is_pruned() {
+    let disk = Disk::new(1);
+    let mut log = disk.store().open_log().unwrap();
+    let reader = log.reader().clone();
+    let writer = std::thread::spawn(move || {
+        for _ in 0..120 {
+            commit(&mut log, 2);
+            log.reader().prune(log.end().saturating_sub(10)).unwrap();
+        }
+    });
+    while !writer.is_finished() {
+        let held = reader.held();
+        let found = reader.read(held.clone()).unwrap();
+        assert_eq!(found, records(held.start..held.start + found.len() as u64));
+    }
+    writer.join().unwrap();
+}
+
+#[test]
+fn a_wiped_store_must_recover_and_cannot_be_created_again() {
+    let disk = Disk::new(3);
+    assert!(!disk.store().must_recover().unwrap());
+    disk.store().wipe(None).unwrap();
+    assert!(disk.store().must_recover().unwrap());
+    assert_eq!(disk.store().open_log().unwrap().end(), 0);
+    assert!(matches!(Store::create(disk.setup()), Err(Error::Exists(_))));
+}
+
+#[test]
+fn a_store_is_refused_when_in_use_or_anothers_or_of_a_later_version() {
+    let disk = Disk::new(0);
+    let store = disk.store();
+    assert!(matches!(Store::lock(disk.setup()), Err(Error::Locked(_))));
+    store.set_base(&[2]).unwrap();
+    drop(store);
+    let foreign = Store::lock(Setup { owner: Digest([2; 32]), ..disk.setup() }).unwrap().must_recover();
+    assert!(matches!(foreign, Err(Error::Foreign(_))));
+    // The base was just given the bytes of a label of version 2.
+    fs::copy(disk.path("store/base"), disk.path("store/label")).unwrap();
+    assert!(matches!(disk.store().must_recover(), Err(Error::Version { version: 2, .. })));
+}
+
+#[test]
+fn blobs_are_checked_by_hash_and_fall_back_to_the_genesis() {
+    let disk = Disk::new(0);
+    let store = disk.store();
+    let (blobs, name) = (store.blobs(), Digest::of(&[b"chunk"]));
+    blobs.put(&name, b"chunk").unwrap();
+    assert_eq!((blobs.get(&name).unwrap().unwrap(), blobs.bytes()), (b"chunk".to_vec(), 5));
+    fs::write(disk.path(&format!("store/blobs/{name}")), b"chunq").unwrap();
+    assert_eq!((blobs.get(&name).unwrap(), blobs.bytes()), (None, 0));
+    fs::create_dir(disk.path("state")).unwrap();
+    fs::write(disk.path(&format!("state/{name}")), b"chunk").unwrap();
+    blobs.retain(|_| false).unwrap();
+    assert_eq!(blobs.get(&name).unwrap().unwrap(), b"chunk");
+}
