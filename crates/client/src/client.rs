@@ -1,0 +1,132 @@
+//! The client: believe what is proved, and ask someone else otherwise.
+//!
+//! A gateway can only delay. A receipt counts once it verifies and holds the very transfer that was sent.
+//! A refusal counts only if it proves itself. Anything else is a reason to ask the next gateway, which is
+//! always safe, since every request can be repeated.
+
+mod gateway;
+mod payments;
+mod race;
+mod read;
+mod stream;
+
+pub use payments::{Paid, Payments};
+pub use read::UndecidedList;
+
+use crate::Error;
+use gateway::{Gateway, Miss};
+use lantern_protocol::{
+    Equivocation, Network, Receipt, SignedTransfer, Slot, Transfer, Verified, Verify as _,
+    api::{Code, Delivered},
+    wire::Delivery,
+};
+use std::{
+    sync::{Arc, atomic::AtomicUsize},
+    time::Duration,
+};
+
+/// A connection to a network, through any number of untrusted gateways. Clones share it.
+#[derive(Clone, Debug)]
+pub struct Client {
+    network: Arc<Network>,
+    gateways: Arc<[Gateway]>,
+    /// The gateway that last won a race. The next one starts there.
+    favourite: Arc<AtomicUsize>,
+    hedge: Duration,
+    patience: Duration,
+}
+
+impl Client {
+    /// A client of `network`, which asks `gateways` in the order given. It connects when first used.
+    pub fn new(network: impl Into<Arc<Network>>, gateways: &[impl AsRef<str>]) -> Result<Self, Error> {
+        Ok(Self {
+            network: network.into(),
+            gateways: Gateway::all(gateways)?.into(),
+            favourite: Arc::default(),
+            hedge: Duration::from_millis(400),
+            patience: Duration::from_secs(30),
+        })
+    }
+
+    /// Sets how long a gateway may take before the next is asked as well. The default is 400 ms.
+    pub fn with_hedge(self, hedge: Duration) -> Self {
+        Self { hedge, ..self }
+    }
+
+    /// Sets how long a request is tried before it is reported as pending or unanswered. The default is 30 s.
+    pub fn with_patience(self, patience: Duration) -> Self {
+        Self { patience, ..self }
+    }
+
+    /// What everything is verified against.
+    pub fn network(&self) -> &Arc<Network> {
+        &self.network
+    }
+
+    /// How long a request is tried.
+    pub fn patience(&self) -> Duration {
+        self.patience
+    }
+
+    /// Gets the receipt for a signed transfer, be it one's own or anyone else's. Repeating this never pays
+    /// twice.
+    pub async fn pay(&self, signed: &SignedTransfer) -> Result<Verified<Receipt>, Error> {
+        signed.verify(&self.network)?;
+        let attempt = |gateway: Gateway| async move {
+            let receipt = match gateway.post("/v1/transfers", signed).await {
+                Err(miss) if miss.hint.code == Some(Code::Conflict) => {
+                    // One of the two may have won already, and then its receipt says which.
+                    match (self.receipt_at(&gateway, signed.transfer.slot()).await, &miss.proof) {
+                        (Ok(receipt), _) => receipt,
+                        (_, Some(proof)) if self.contests(proof, &signed.transfer) => {
+                            return Ok(Err(Error::Contested(proof.clone())));
+                        }
+                        _ => return Err(miss),
+                    }
+                }
+                answer => self.check_receipt(&gateway, answer?, signed.transfer.slot())?,
+            };
+            let ours = *receipt.transfer() == signed.transfer;
+            Ok(if ours { Ok(receipt) } else { Err(Error::Beaten(Box::new(receipt.into_inner()))) })
+        };
+        self.race(self.hedge, attempt).await.map_err(Error::Pending)?
+    }
+
+    /// Fetches the receipt for `slot`. That none is found does not prove that none exists.
+    pub async fn receipt(&self, slot: Slot) -> Result<Verified<Receipt>, Error> {
+        let attempt = |gateway| async move { self.receipt_at(&gateway, slot).await };
+        self.race(self.hedge, attempt).await.map_err(Error::Unanswered)
+    }
+
+    /// Hands a receipt to the validators. The answer is the gateway's word; a quorum read is the proof.
+    pub async fn deliver(&self, receipt: &Receipt) -> Result<Delivery, Error> {
+        receipt.verify(&self.network)?;
+        let attempt =
+            |gateway: Gateway| async move { gateway.post::<Delivered>("/v1/receipts", receipt).await };
+        Ok(self.race(self.hedge, attempt).await.map_err(Error::Unanswered)?.state)
+    }
+
+    async fn receipt_at(&self, gateway: &Gateway, slot: Slot) -> Result<Verified<Receipt>, Miss> {
+        match gateway.get(&format!("/v1/accounts/{}/receipts/{}", slot.sender, slot.sequence)).await {
+            Err(miss) if miss.hint.code == Some(Code::NotFound) => Err(Miss { retry: None, ..miss }),
+            answer => self.check_receipt(gateway, answer?, slot),
+        }
+    }
+
+    fn check_receipt(
+        &self,
+        gateway: &Gateway,
+        receipt: Receipt,
+        slot: Slot,
+    ) -> Result<Verified<Receipt>, Miss> {
+        if receipt.transfer().slot() != slot {
+            return Err(gateway.lied("the receipt is for another slot"));
+        }
+        receipt.verified(&self.network).map_err(|invalid| gateway.lied(invalid))
+    }
+
+    /// Whether `proof` shows that the slot of `transfer` is contested.
+    fn contests(&self, proof: &Equivocation, transfer: &Transfer) -> bool {
+        proof.slot() == transfer.slot() && proof.verify(&self.network).is_ok()
+    }
+}

@@ -1,0 +1,55 @@
+//! Hedging. One gateway is asked first. Another joins whenever one misses, or when the hedge passes with
+//! no answer. None is cancelled until one wins, so a slow gateway costs the hedge and no more.
+
+use super::{
+    Client,
+    gateway::{Gateway, Miss},
+};
+use crate::Hint;
+use futures_util::{StreamExt as _, stream::FuturesUnordered};
+use std::{sync::atomic::Ordering::Relaxed, time::Duration};
+use tokio::time::{sleep, timeout};
+
+impl Client {
+    /// The first success of `attempt` at any gateway. Fails once the patience is spent, or once no gateway
+    /// is worth asking again.
+    pub(super) async fn race<T, F: Future<Output = Result<T, Miss>>>(
+        &self,
+        hedge: Duration,
+        attempt: impl Fn(Gateway) -> F,
+    ) -> Result<T, Hint> {
+        let (count, first) = (self.gateways.len(), self.favourite.load(Relaxed));
+        let start = |index: usize, pause: Duration| {
+            let attempt = attempt(self.gateways[index].clone());
+            async move {
+                if !pause.is_zero() {
+                    sleep(pause).await;
+                }
+                (index, attempt.await)
+            }
+        };
+        let mut waiting = (0..count).map(|turn| (first + turn) % count);
+        let mut running = FuturesUnordered::new();
+        let mut hint = self.gateways[first].miss("it did not answer in time").hint;
+        let race = async {
+            loop {
+                running.extend(waiting.next().map(|index| start(index, Duration::ZERO)));
+                let Ok(finished) = timeout(hedge, running.next()).await else { continue };
+                match finished? {
+                    (index, Ok(answer)) => {
+                        self.favourite.store(index, Relaxed);
+                        return Some(answer);
+                    }
+                    (index, Err(miss)) => {
+                        running.extend(miss.retry.map(|pause| start(index, pause)));
+                        // A reason from a live gateway says more than the silence of a dead one.
+                        if miss.hint.code.is_some() || hint.code.is_none() {
+                            hint = miss.hint;
+                        }
+                    }
+                }
+            }
+        };
+        timeout(self.patience, race).await.ok().flatten().ok_or(hint)
+    }
+}

@@ -1,0 +1,109 @@
+//! Reading an account: a quorum read, which is proved, or a look, which is not.
+//!
+//! Each read has a nonce of the client's own, so no gateway can replay an old answer.
+
+use super::{
+    Client,
+    gateway::{Gateway, Miss},
+};
+use crate::Error;
+use futures_util::future::join_all;
+use lantern_protocol::{
+    Address, Balance, Nonce, Query, ReadProof, Signed, SignedTransfer, Slot, Undecided, UndecidedPage,
+    Verify as _,
+    api::{AccountView, UndecidedQuery},
+};
+use std::collections::{BTreeMap, BTreeSet};
+use tokio::time::timeout;
+
+/// A stretch of an account's undecided transfers.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct UndecidedList {
+    /// The transfers, in order of slot, each with the proof against its sender.
+    pub transfers: Vec<Undecided>,
+    /// Where to go on from, if there are more.
+    pub after: Option<Slot>,
+}
+
+impl Client {
+    /// A quorum read. It reflects every transfer from or to `account` that was certified before the call,
+    /// except those that are [undecided](Self::undecided).
+    pub async fn read(&self, account: Address) -> Result<Balance, Error> {
+        let attempt = |gateway: Gateway| async move {
+            let query = Query { nonce: Nonce(rand::random()), account };
+            let proof: ReadProof = gateway.post("/v1/reads", &query).await?;
+            proof.verify(&self.network, &query).map_err(|invalid| gateway.lied(invalid))
+        };
+        self.race(2 * self.hedge, attempt).await.map_err(Error::Unanswered)
+    }
+
+    /// The transfers from or to `account`, past the slot `after`, that no quorum can call certified or not.
+    pub async fn undecided(&self, account: Address, after: Option<Slot>) -> Result<UndecidedList, Error> {
+        let attempt = |gateway: Gateway| async move {
+            let asked = UndecidedQuery { query: Query { nonce: Nonce(rand::random()), account }, after };
+            let pages: Vec<Signed<UndecidedPage>> = gateway.post("/v1/reads/undecided", &asked).await?;
+            self.merge(&asked, &pages).ok_or_else(|| gateway.lied("it is not a quorum's answer"))
+        };
+        self.race(self.hedge, attempt).await.map_err(Error::Unanswered)
+    }
+
+    /// The union of a quorum's pages, as far as all of them reach.
+    fn merge(&self, asked: &UndecidedQuery, pages: &[Signed<UndecidedPage>]) -> Option<UndecidedList> {
+        let signers: BTreeSet<_> = pages.iter().map(|page| page.signer).collect();
+        let answers = |page: &Signed<UndecidedPage>| {
+            (page.statement.query, page.statement.after) == (asked.query, asked.after)
+                && page.verify(&self.network).is_ok()
+        };
+        if signers.len() < self.network.quorum() || signers.len() < pages.len() || !pages.iter().all(answers)
+        {
+            return None;
+        }
+        let mut union = BTreeMap::new();
+        let mut ends = Vec::new();
+        for Signed { statement: page, .. } in pages {
+            let mut last = None;
+            for item in page.transfers.iter().take(UndecidedPage::LIMIT) {
+                let transfer = item.transfer.transfer;
+                let key = (transfer.slot(), transfer.id());
+                let belongs = [transfer.sender, transfer.recipient].contains(&asked.query.account)
+                    && Some(transfer.slot()) > asked.after;
+                // A lying validator's additions are dropped, and spoil nothing else.
+                if belongs && (union.contains_key(&key) || item.verify(&self.network).is_ok()) {
+                    union.entry(key).or_insert(*item);
+                    last = Some(transfer.slot());
+                }
+            }
+            ends.extend(last.filter(|_| page.more));
+        }
+        let after = ends.into_iter().min();
+        let reached = union.into_iter().filter(|((slot, _), _)| after.is_none_or(|end| *slot <= end));
+        Some(UndecidedList { transfers: reached.map(|(_, item)| item).collect(), after })
+    }
+
+    /// A cheap look at `account`, on one validator's word. **Its balance and sequence are unverified.**
+    /// Its pending transfers and its proof are signed by the account, and have been checked.
+    pub async fn look(&self, account: Address) -> Result<AccountView, Error> {
+        let attempt = |gateway| async move { self.look_at(&gateway, account).await };
+        self.race(self.hedge, attempt).await.map_err(Error::Unanswered)
+    }
+
+    /// Looks through every gateway, since any one may hide what the account has signed.
+    pub(crate) async fn survey(&self, account: Address) -> Result<Vec<AccountView>, Error> {
+        let others =
+            self.gateways.iter().map(|gateway| timeout(5 * self.hedge, self.look_at(gateway, account)));
+        let (first, others) = tokio::join!(self.look(account), join_all(others));
+        Ok(others.into_iter().flatten().flatten().chain([first?]).collect())
+    }
+
+    async fn look_at(&self, gateway: &Gateway, account: Address) -> Result<AccountView, Miss> {
+        let view: AccountView = gateway.get(&format!("/v1/accounts/{account}")).await?;
+        let signed = || view.pending.iter().chain(view.proof.iter().map(|proof| &proof.first));
+        if view.address != account || signed().any(|signed| signed.transfer.sender != account) {
+            return Err(gateway.lied("it is about another account"));
+        }
+        SignedTransfer::verify_all(&self.network, &view.pending)
+            .and_then(|()| view.proof.map_or(Ok(()), |proof| proof.verify(&self.network)))
+            .map_err(|invalid| gateway.lied(invalid))?;
+        Ok(AccountView { verified: false, ..view })
+    }
+}

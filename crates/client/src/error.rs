@@ -1,0 +1,90 @@
+//! What can go wrong. An unknown outcome is *pending*, never failed.
+
+use lantern_protocol::{Address, Equivocation, Invalid, Receipt, api::Code};
+use std::{fmt, io, path::PathBuf};
+
+/// Why a gateway did not deliver, in its own words or ours. It proves nothing.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Hint {
+    /// The gateway's URL.
+    pub gateway: String,
+    /// The code that it gave, if it answered at all.
+    pub code: Option<Code>,
+    /// What happened.
+    pub detail: String,
+}
+
+impl fmt::Display for Hint {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}: {}", self.gateway, self.detail)
+    }
+}
+
+/// Why a client or a wallet did not do what was asked.
+#[derive(Debug, thiserror::Error)]
+#[expect(missing_docs, reason = "each variant's message says it")]
+pub enum Error {
+    // The transfer is signed, and may yet go through or already have.
+    #[error("the payment is pending: it is signed, and may still go through, so do not pay again ({0})")]
+    Pending(Hint),
+    #[error(
+        "{} signed two different transfers with sequence {}, so it cannot send until one of them is \
+         certified; it keeps its funds, and can still receive",
+        .0.slot().sender, .0.slot().sequence
+    )]
+    Contested(Box<Equivocation>),
+    #[error("the payment's slot is settled, but its receipt is no longer kept; do not pay again")]
+    ReceiptExpired,
+
+    // The transfer is signed, and can never go through.
+    #[error(
+        "another transfer from this key was certified with sequence {}, so this one moved no money and \
+         never will; use each key in one wallet only",
+        .0.transfer().sequence
+    )]
+    Beaten(Box<Receipt>),
+
+    // Nothing was signed.
+    #[error("no gateway gave an answer that could be verified; check the connection and try again ({0})")]
+    Unanswered(Hint),
+    #[error(transparent)]
+    Invalid(#[from] Invalid),
+    #[error("this needs {needed}, but the account can spend only {available}; nothing was signed")]
+    InsufficientFunds { needed: String, available: String },
+    #[error("{recipient} is a new account, which takes at least {reserve} to open; nothing was signed")]
+    RecipientUnopened { recipient: Address, reserve: String },
+    #[error("the key `{0}` already names a different payment; nothing was signed")]
+    KeyReused(String),
+    #[error("`{0}` is not a gateway's URL, such as https://gateway.example")]
+    Url(String),
+    #[error("no gateway is known; name at least one")]
+    NoGateway,
+
+    // The wallet's folder.
+    #[error("the passphrase is wrong; try again, or restore the wallet from its recovery phrase")]
+    Passphrase,
+    #[error("the wallet is locked; give its passphrase")]
+    Locked,
+    #[error("this is not a recovery phrase ({0}); check each word, and their order")]
+    Phrase(bip39::Error),
+    #[error("this is a test key, which anyone may know, and it works only on a test network; make a new one")]
+    TestKey,
+    #[error("{0} already holds a wallet, and nothing was changed; choose another folder")]
+    WalletExists(PathBuf),
+    #[error("{0} holds no wallet; create one, or restore one from its recovery phrase")]
+    NoWallet(PathBuf),
+    #[error(
+        "{0} is damaged or from a newer version; upgrade, or restore the wallet from its recovery phrase"
+    )]
+    Damaged(PathBuf),
+    #[error("cannot use {0}: {1}")]
+    File(PathBuf, io::Error),
+    #[error("cannot use the wallet's outbox: {0}")]
+    Outbox(rusqlite::Error),
+}
+
+impl From<rusqlite::Error> for Error {
+    fn from(error: rusqlite::Error) -> Self {
+        Self::Outbox(error)
+    }
+}

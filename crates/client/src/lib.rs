@@ -1,0 +1,16 @@
+//! The Rust SDK of Lantern Pay.
+//!
+//! A [`Client`] talks to gateways, and believes only what they prove. A [`Wallet`] adds a key and a
+//! durable outbox, so that it never signs twice for one slot. `docs/wallets.md` is the guide.
+
+mod amount;
+mod client;
+mod error;
+mod link;
+mod wallet;
+
+pub use amount::{AmountError, format_amount, parse_amount};
+pub use client::{Client, Paid, Payments, UndecidedList};
+pub use error::{Error, Hint};
+pub use link::{LinkError, PaymentLink};
+pub use wallet::{Fate, KeyFile, Payment, Phrase, Received, Sent, Wallet, slip10};

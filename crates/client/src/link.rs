@@ -1,0 +1,101 @@
+//! Payment links: `lantern:<address>?amount=12.50&reference=<hex>&network=<hex>&label=Tea&expires=<seconds>`.
+//!
+//! Every parameter is optional, and unknown ones are ignored. Nobody signs a link, so its label proves
+//! nothing. Expiry binds only the wallet: were validators to enforce it, a signed transfer could become
+//! impossible to finish.
+
+use crate::{AmountError, format_amount, parse_amount};
+use lantern_protocol::{Address, Digest, Network, ParseError, Reference};
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use std::{
+    collections::BTreeMap,
+    time::{SystemTime, UNIX_EPOCH},
+};
+
+/// A request to be paid.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct PaymentLink {
+    /// Whom to pay.
+    pub recipient: Address,
+    /// How much, in the smallest unit. Without it, the payer chooses.
+    pub amount: Option<u64>,
+    /// The order that it pays for.
+    pub reference: Option<Reference>,
+    /// What to show the payer.
+    pub label: Option<String>,
+    /// When the offer ends, in seconds since the Unix epoch.
+    pub expires: Option<u64>,
+}
+
+/// Why a piece of text is not a link that can be paid.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[expect(missing_docs, reason = "each variant's message says it")]
+pub enum LinkError {
+    #[error("this is not a payment link; one starts with `lantern:`")]
+    Scheme,
+    #[error("the link's `{0}` is malformed or repeated; copy the link again")]
+    Parameter(String),
+    #[error("the link is for another network ({0}); pay it from a wallet on that network")]
+    Network(Digest),
+    #[error(transparent)]
+    Address(#[from] ParseError),
+    #[error(transparent)]
+    Amount(#[from] AmountError),
+}
+
+impl PaymentLink {
+    /// What every link starts with.
+    pub const SCHEME: &str = "lantern:";
+
+    /// Reads a link, and refuses one made for another network.
+    pub fn parse(text: &str, network: &Network) -> Result<Self, LinkError> {
+        let rest = text.strip_prefix(Self::SCHEME).ok_or(LinkError::Scheme)?;
+        let (address, query) = rest.split_once('?').unwrap_or((rest, ""));
+        let mut parameters = BTreeMap::new();
+        for (name, value) in form_urlencoded::parse(query.as_bytes()).into_owned() {
+            // Two readers of one link must never see two amounts.
+            if parameters.insert(name.clone(), value).is_some() {
+                return Err(LinkError::Parameter(name));
+            }
+        }
+        if let Some(other) = parameter::<Digest>(&parameters, "network")?.filter(|id| *id != network.id()) {
+            return Err(LinkError::Network(other));
+        }
+        let amount = parameters.get("amount").map(|text| parse_amount(text, network.genesis().decimals));
+        Ok(Self {
+            recipient: address.parse()?,
+            amount: amount.transpose()?,
+            reference: parameter(&parameters, "reference")?,
+            label: parameters.get("label").cloned(),
+            expires: parameter(&parameters, "expires")?,
+        })
+    }
+
+    /// Writes the link, for `network` alone.
+    pub fn to_uri(&self, network: &Network) -> String {
+        let parameters = [
+            self.amount.map(|amount| format!("amount={}", format_amount(amount, network.genesis().decimals))),
+            self.reference.map(|reference| format!("reference={reference}")),
+            Some(format!("network={}", network.id())),
+            self.label
+                .as_ref()
+                .map(|label| format!("label={}", utf8_percent_encode(label, NON_ALPHANUMERIC))),
+            self.expires.map(|expires| format!("expires={expires}")),
+        ];
+        let query: Vec<_> = parameters.into_iter().flatten().collect();
+        format!("{}{}?{}", Self::SCHEME, self.recipient, query.join("&"))
+    }
+
+    /// Whether the offer has ended, by this machine's clock.
+    pub fn has_expired(&self) -> bool {
+        let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
+        self.expires.is_some_and(|expires| expires <= now)
+    }
+}
+
+fn parameter<T: std::str::FromStr>(
+    all: &BTreeMap<String, String>,
+    name: &str,
+) -> Result<Option<T>, LinkError> {
+    all.get(name).map(|text| text.parse().map_err(|_| LinkError::Parameter(name.to_owned()))).transpose()
+}

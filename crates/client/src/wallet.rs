@@ -1,0 +1,177 @@
+//! The wallet: sign once, store, then send the same bytes until the slot is decided.
+//!
+//! Two signed transfers for one slot can freeze an account for good, and honest people do it by retrying.
+//! So a wallet never takes a signature back. It checks all that it can before it signs (`sign.rs`), keeps
+//! what it signed in a durable outbox (`outbox.rs`), and sends only from there (`send.rs`).
+
+mod key_file;
+mod outbox;
+mod phrase;
+mod send;
+mod sign;
+
+pub use key_file::KeyFile;
+pub use phrase::{Phrase, slip10};
+
+use crate::{Client, Error};
+use lantern_protocol::{Address, Receipt, Reference, SecretKey, SignedTransfer};
+use outbox::{Books, Outbox};
+use serde::Serialize;
+use std::{
+    path::Path,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+use tokio::time::{Instant, timeout_at};
+
+/// What someone wants paid.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Payment {
+    /// Whom to pay.
+    pub recipient: Address,
+    /// How much, in the smallest unit.
+    pub amount: u64,
+    /// What for.
+    pub reference: Reference,
+    /// The caller's own name for this payment. The wallet signs one transfer for each key, however often it
+    /// is asked. Without a key, every call is a new payment.
+    pub key: Option<String>,
+}
+
+/// What has become of a transfer that the wallet signed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Fate {
+    /// Unknown. The wallet sends it again with its next payment, or when told to finish.
+    Pending,
+    /// The wallet holds its receipt.
+    Confirmed,
+    /// A quorum read showed its slot settled, after the network had let go of the receipt.
+    Settled,
+    /// Another transfer, signed with the same key somewhere else, was certified for its slot.
+    Beaten,
+}
+
+/// A transfer in the outbox.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Sent {
+    /// The transfer. Anyone who is given this can finish it.
+    pub signed: SignedTransfer,
+    /// The key of its [`Payment`].
+    pub key: Option<String>,
+    /// When it entered the outbox, in seconds since the Unix epoch.
+    pub time: u64,
+    /// What has become of it.
+    pub fate: Fate,
+}
+
+/// A payment to the wallet.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Received {
+    /// Its receipt, which was verified when it came.
+    pub receipt: Receipt,
+    /// When its batch was issued, in seconds since the Unix epoch.
+    pub time: u64,
+}
+
+/// One account on one network. Any number of tasks and processes may use the same folder at once.
+#[derive(Clone)]
+pub struct Wallet {
+    client: Client,
+    file: Arc<KeyFile>,
+    key: Option<Arc<SecretKey>>,
+    outbox: Arc<Mutex<Outbox>>,
+    /// Held while sending, so that payments made meanwhile go out together as the next run.
+    sending: Arc<tokio::sync::Mutex<()>>,
+}
+
+impl Wallet {
+    /// Opens the wallet that [`KeyFile::create`] made in `folder`. Unless its key is a test key, it can do
+    /// all but sign until it is [unlocked](Self::unlock).
+    pub fn open(folder: &Path, client: Client) -> Result<Self, Error> {
+        let file = KeyFile::load(folder)?;
+        if file.is_test() && !client.network().genesis().test {
+            return Err(Error::TestKey);
+        }
+        let key = file.is_test().then(|| file.key("")).transpose()?.map(Arc::new);
+        let outbox = Outbox::open(&folder.join(format!("outbox-{}.sqlite", client.network().id())))?;
+        Ok(Self {
+            client,
+            file: file.into(),
+            key,
+            outbox: Mutex::new(outbox).into(),
+            sending: Arc::default(),
+        })
+    }
+
+    /// Decrypts the key.
+    pub fn unlock(self, passphrase: &str) -> Result<Self, Error> {
+        Ok(Self { key: Some(self.file.key(passphrase)?.into()), ..self })
+    }
+
+    /// Whether it needs its passphrase to sign.
+    pub fn is_locked(&self) -> bool {
+        self.key.is_none()
+    }
+
+    /// Its address.
+    pub fn address(&self) -> Address {
+        self.file.address()
+    }
+
+    /// Its connection to the network.
+    pub fn client(&self) -> &Client {
+        &self.client
+    }
+
+    /// The transfer that was signed for a [`Payment::key`], if one was.
+    pub async fn find(&self, key: &str) -> Result<Option<Sent>, Error> {
+        let key = key.to_owned();
+        self.transact(move |books| Ok(books.by_key(&key)?)).await
+    }
+
+    /// Its oldest `limit` pending transfers, in order.
+    pub async fn pending(&self, limit: usize) -> Result<Vec<Sent>, Error> {
+        self.transact(move |books| Ok(books.pending(limit)?)).await
+    }
+
+    /// Its last `limit` transfers, newest first.
+    pub async fn sent(&self, limit: usize) -> Result<Vec<Sent>, Error> {
+        self.transact(move |books| Ok(books.sent(limit)?)).await
+    }
+
+    /// The last `limit` payments that it has [collected](Self::collect), newest first.
+    pub async fn received(&self, limit: usize) -> Result<Vec<Received>, Error> {
+        self.transact(move |books| Ok(books.received(limit)?)).await
+    }
+
+    /// The receipt that it holds for one of its own slots.
+    pub async fn receipt(&self, sequence: u64) -> Result<Option<Receipt>, Error> {
+        self.transact(move |books| Ok(books.receipt(sequence)?)).await
+    }
+
+    /// Follows the payment feed for `time`, from where it last stopped, and stores the receipts. Returns
+    /// whether some were missed because the network no longer keeps them.
+    pub async fn collect(&self, time: Duration) -> Result<bool, Error> {
+        let mut payments =
+            self.client.payments(self.address(), self.transact(|books| Ok(books.cursor()?)).await?);
+        let (deadline, mut gap) = (Instant::now() + time, false);
+        while let Ok(paid) = timeout_at(deadline, payments.try_next()).await {
+            let paid = paid.map_err(Error::Unanswered)?;
+            gap |= paid.gap;
+            self.transact(move |books| Ok(books.receive(&paid)?)).await?;
+        }
+        Ok(gap)
+    }
+
+    /// Runs a transaction where waiting for the disk, or for another process, holds up no other task.
+    async fn transact<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(Books<'_>) -> Result<T, Error> + Send + 'static,
+    ) -> Result<T, Error> {
+        let outbox = self.outbox.clone();
+        let task =
+            tokio::task::spawn_blocking(move || outbox.lock().expect("no holder panics").transact(work));
+        task.await.expect("a transaction does not panic")
+    }
+}

@@ -1,0 +1,132 @@
+//! A wallet's key at rest: its phrase, sealed by XChaCha20-Poly1305 under an Argon2id hash of a passphrase.
+//!
+//! A key without a passphrase is a *test key*, and no wallet uses one on a network whose money is real.
+
+use super::Phrase;
+use crate::Error;
+use argon2::{Algorithm, Argon2, Params, Version};
+use chacha20poly1305::{KeyInit as _, XChaCha20Poly1305, aead::Aead as _};
+use lantern_protocol::{Address, SecretKey};
+use serde::{Deserialize, Serialize};
+use std::{
+    fs::{self, DirBuilder, File},
+    io::{self, Write as _},
+    os::unix::fs::DirBuilderExt as _,
+    path::Path,
+};
+use zeroize::Zeroizing;
+
+const NAME: &str = "key.json";
+const VERSION: u16 = 1;
+
+/// What a wallet's folder says of its key. The address can be read without the passphrase.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct KeyFile {
+    version: u16,
+    address: Address,
+    account: u32,
+    secret: Secret,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Secret {
+    TestPhrase(String),
+    Sealed {
+        #[serde(with = "hex")]
+        salt: [u8; 16],
+        #[serde(with = "hex")]
+        nonce: [u8; 24],
+        #[serde(with = "hex")]
+        ciphertext: Vec<u8>,
+    },
+}
+
+impl KeyFile {
+    /// Makes `folder` the wallet for one `account` of `phrase`. Without a passphrase, its key is a test
+    /// key. Never replaces a key.
+    pub fn create(
+        folder: &Path,
+        phrase: &Phrase,
+        account: u32,
+        passphrase: Option<&str>,
+    ) -> Result<Self, Error> {
+        let secret = match passphrase {
+            None => Secret::TestPhrase(phrase.reveal().to_string()),
+            Some(_) if phrase.is_well_known() => return Err(Error::TestKey),
+            Some(passphrase) => {
+                let (salt, nonce): ([u8; 16], [u8; 24]) = rand::random();
+                let sealed = cipher(passphrase, &salt).encrypt(&nonce.into(), phrase.reveal().as_bytes());
+                Secret::Sealed { salt, nonce, ciphertext: sealed.expect("a phrase is short enough to seal") }
+            }
+        };
+        let file = Self { version: VERSION, address: phrase.key(account).address(), account, secret };
+        match file.write(folder) {
+            Ok(()) => Ok(file),
+            Err(_) if folder.join(NAME).exists() => Err(Error::WalletExists(folder.into())),
+            Err(error) => Err(Error::File(folder.into(), error)),
+        }
+    }
+
+    /// The key appears whole or not at all, readable by its owner alone, and is on disk on return.
+    fn write(&self, folder: &Path) -> io::Result<()> {
+        DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+        let mut draft = tempfile::NamedTempFile::new_in(folder)?;
+        draft.write_all(&serde_json::to_vec_pretty(self)?)?;
+        draft.as_file().sync_all()?;
+        draft.persist_noclobber(folder.join(NAME))?;
+        File::open(folder)?.sync_all()
+    }
+
+    /// Reads the key file in `folder`.
+    pub fn load(folder: &Path) -> Result<Self, Error> {
+        let path = folder.join(NAME);
+        let bytes = fs::read(&path).map_err(|error| match error.kind() {
+            io::ErrorKind::NotFound => Error::NoWallet(folder.into()),
+            _ => Error::File(path.clone(), error),
+        })?;
+        serde_json::from_slice(&bytes)
+            .ok()
+            .filter(|file: &Self| file.version == VERSION)
+            .ok_or(Error::Damaged(path))
+    }
+
+    /// The wallet's address.
+    pub fn address(&self) -> Address {
+        self.address
+    }
+
+    /// Whether this is a test key, which needs no passphrase.
+    pub fn is_test(&self) -> bool {
+        matches!(self.secret, Secret::TestPhrase(_))
+    }
+
+    /// The recovery phrase. A test key ignores `passphrase`.
+    pub fn phrase(&self, passphrase: &str) -> Result<Phrase, Error> {
+        match &self.secret {
+            Secret::TestPhrase(words) => Phrase::parse(words),
+            Secret::Sealed { salt, nonce, ciphertext } => {
+                let words = cipher(passphrase, salt).decrypt(nonce.into(), &ciphertext[..]);
+                Phrase::parse(&String::from_utf8_lossy(&Zeroizing::new(
+                    words.map_err(|_| Error::Passphrase)?,
+                )))
+            }
+        }
+    }
+
+    pub(super) fn key(&self, passphrase: &str) -> Result<SecretKey, Error> {
+        let key = self.phrase(passphrase)?.key(self.account);
+        (key.address() == self.address).then_some(key).ok_or(Error::Damaged(NAME.into()))
+    }
+}
+
+/// The costs are RFC 9106's second recommendation. Changing them takes a new [`VERSION`].
+fn cipher(passphrase: &str, salt: &[u8; 16]) -> XChaCha20Poly1305 {
+    let costs = Params::new(64 << 10, 3, 4, None).expect("these costs are in range");
+    let mut key = Zeroizing::new([0; 32]);
+    Argon2::new(Algorithm::Argon2id, Version::V0x13, costs)
+        .hash_password_into(passphrase.as_bytes(), salt, &mut *key)
+        .expect("these lengths are in range");
+    XChaCha20Poly1305::new((&*key).into())
+}

@@ -1,0 +1,196 @@
+//! The outbox: every transfer that the wallet ever signed, on disk before anyone else sees it.
+//!
+//! A sequence is taken, and its transfer stored, in one SQLite transaction, which holds the write lock
+//! across processes and ends with an fsync. So a crash leaves either the transfer or no trace of it, and no
+//! two transfers share a slot. Rows are never deleted, and no signed transfer in one is ever changed.
+
+use super::{Fate, Received, Sent};
+use crate::{Error, Paid};
+use borsh::BorshDeserialize;
+use lantern_protocol::{Bundle, Certificate, Inclusion, Receipt, SignedTransfer, decode, encode};
+use rusqlite::{Connection, OptionalExtension as _, Result, Row, TransactionBehavior, params, types::Type};
+use std::{path::Path, time::Duration};
+
+const VERSION: u32 = 1;
+
+const SCHEMA: &str = "
+    CREATE TABLE account (tally BLOB, cursor TEXT);
+    INSERT INTO account VALUES (NULL, NULL);
+    CREATE TABLE certificates (id INTEGER PRIMARY KEY, certificate BLOB NOT NULL);
+    CREATE TABLE sent (
+        sequence INTEGER PRIMARY KEY,
+        key TEXT UNIQUE,
+        signed BLOB NOT NULL,
+        time INTEGER NOT NULL DEFAULT (unixepoch()),
+        fate TEXT NOT NULL DEFAULT 'pending',
+        inclusion BLOB,
+        certificate INTEGER REFERENCES certificates
+    );
+    CREATE INDEX pending ON sent (sequence) WHERE fate = 'pending';
+    CREATE TABLE received (
+        slot BLOB PRIMARY KEY,
+        time INTEGER NOT NULL,
+        inclusion BLOB NOT NULL,
+        certificate INTEGER NOT NULL REFERENCES certificates
+    );";
+
+/// What the account's counters will be once all that it has signed has settled.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, borsh::BorshSerialize, BorshDeserialize)]
+pub struct Tally {
+    pub next: u64,
+    pub debited: u128,
+}
+
+pub struct Outbox(Connection);
+
+/// The outbox, inside a transaction.
+pub struct Books<'a>(&'a Connection);
+
+impl Outbox {
+    pub fn open(path: &Path) -> Result<Self, Error> {
+        let connection = Connection::open(path)?;
+        connection.busy_timeout(Duration::from_secs(60))?;
+        // EXTRA also syncs the folder once the journal is gone, or a power cut could undo a commit.
+        connection.execute_batch("PRAGMA synchronous = EXTRA; PRAGMA fullfsync = ON;")?;
+        let mut outbox = Self(connection);
+        outbox.transact(|Books(db)| {
+            match db.pragma_query_value(None, "user_version", |row| row.get(0))? {
+                0 => Ok(db.execute_batch(&format!("{SCHEMA} PRAGMA user_version = {VERSION};"))?),
+                VERSION => Ok(()),
+                _ => Err(Error::Damaged(path.into())),
+            }
+        })?;
+        Ok(outbox)
+    }
+
+    /// Runs `work` alone. Either all that it wrote is on disk when this returns, or none of it is.
+    pub fn transact<T>(&mut self, work: impl FnOnce(Books<'_>) -> Result<T, Error>) -> Result<T, Error> {
+        let transaction = self.0.transaction_with_behavior(TransactionBehavior::Immediate)?;
+        let result = work(Books(&transaction))?;
+        transaction.commit()?;
+        Ok(result)
+    }
+}
+
+impl Books<'_> {
+    /// There is none until the wallet has asked the network what its key signed before.
+    pub fn tally(&self) -> Result<Option<Tally>> {
+        self.0.query_row("SELECT tally FROM account WHERE tally NOTNULL", [], |row| column(row, 0)).optional()
+    }
+
+    pub fn set_tally(&self, tally: Tally) -> Result<()> {
+        self.0.execute("UPDATE account SET tally = ?", [encode(&tally)]).map(drop)
+    }
+
+    /// Fails if the slot is taken: the last defence against signing twice.
+    pub fn insert(&self, key: Option<&str>, signed: &SignedTransfer) -> Result<()> {
+        let mut insert =
+            self.0.prepare_cached("INSERT INTO sent (sequence, key, signed) VALUES (?, ?, ?)")?;
+        insert.execute(params![signed.transfer.sequence, key, encode(signed)]).map(drop)
+    }
+
+    pub fn by_key(&self, key: &str) -> Result<Option<Sent>> {
+        Ok(self.select("WHERE key = ?", key)?.pop())
+    }
+
+    pub fn by_sequence(&self, sequence: u64) -> Result<Option<Sent>> {
+        Ok(self.select("WHERE sequence = ?", sequence)?.pop())
+    }
+
+    /// The oldest pending transfers, in order.
+    pub fn pending(&self, limit: usize) -> Result<Vec<Sent>> {
+        self.select("WHERE fate = 'pending' ORDER BY sequence LIMIT ?", limit)
+    }
+
+    /// The newest transfers, newest first.
+    pub fn sent(&self, limit: usize) -> Result<Vec<Sent>> {
+        self.select("ORDER BY sequence DESC LIMIT ?", limit)
+    }
+
+    fn select(&self, clause: &str, parameter: impl rusqlite::ToSql) -> Result<Vec<Sent>> {
+        let mut select =
+            self.0.prepare_cached(&format!("SELECT signed, key, time, fate FROM sent {clause}"))?;
+        let rows = select.query_map([parameter], |row| {
+            let fate = match row.get_ref(3)?.as_str()? {
+                "confirmed" => Fate::Confirmed,
+                "settled" => Fate::Settled,
+                "beaten" => Fate::Beaten,
+                _ => Fate::Pending,
+            };
+            Ok(Sent { signed: column(row, 0)?, key: row.get(1)?, time: row.get(2)?, fate })
+        })?;
+        rows.collect()
+    }
+
+    /// Stores verified receipts for the account's own slots. One for another transfer beats ours.
+    pub fn decide(&self, bundle: &Bundle) -> Result<()> {
+        let certificate = self.store(&bundle.certificate)?;
+        let mut update = self.0.prepare_cached(
+            "UPDATE sent SET inclusion = ?, certificate = ?,
+                 fate = iif(substr(signed, 1, length(?3)) = ?3, 'confirmed', 'beaten')
+             WHERE sequence = ?4",
+        )?;
+        for inclusion @ Inclusion { transfer, .. } in &bundle.inclusions {
+            update.execute(params![encode(inclusion), certificate, encode(transfer), transfer.sequence])?;
+        }
+        Ok(())
+    }
+
+    /// Stops waiting for receipts before `next`. Returns how many transfers that concerned.
+    pub fn settle_before(&self, next: u64) -> Result<usize> {
+        self.0.execute("UPDATE sent SET fate = 'settled' WHERE fate = 'pending' AND sequence < ?", [next])
+    }
+
+    /// The receipt for one of the account's slots, whichever transfer won it.
+    pub fn receipt(&self, sequence: u64) -> Result<Option<Receipt>> {
+        let select = "SELECT inclusion, certificates.certificate FROM sent
+                      JOIN certificates ON id = sent.certificate WHERE sequence = ?";
+        self.0.query_row(select, [sequence], receipt).optional()
+    }
+
+    pub fn cursor(&self) -> Result<Option<String>> {
+        self.0.query_row("SELECT cursor FROM account", [], |row| row.get(0))
+    }
+
+    /// Stores payments to the account, and the cursor past them.
+    pub fn receive(&self, paid: &Paid) -> Result<()> {
+        let mut insert = self.0.prepare_cached("INSERT OR IGNORE INTO received VALUES (?, ?, ?, ?)")?;
+        for bundle in &paid.bundles {
+            let (certificate, time) =
+                (self.store(&bundle.certificate)?, bundle.certificate.header.issued / 1000);
+            for inclusion in &bundle.inclusions {
+                insert.execute(params![
+                    encode(&inclusion.transfer.slot()),
+                    time,
+                    encode(inclusion),
+                    certificate
+                ])?;
+            }
+        }
+        self.0.execute("UPDATE account SET cursor = ?", [&paid.cursor]).map(drop)
+    }
+
+    /// The newest payments to the account, newest first.
+    pub fn received(&self, limit: usize) -> Result<Vec<Received>> {
+        let mut select = self.0.prepare(
+            "SELECT inclusion, certificates.certificate, time FROM received
+             JOIN certificates ON id = received.certificate ORDER BY received.rowid DESC LIMIT ?",
+        )?;
+        select.query_map([limit], |row| Ok(Received { receipt: receipt(row)?, time: row.get(2)? }))?.collect()
+    }
+
+    fn store(&self, certificate: &Certificate) -> Result<i64> {
+        self.0
+            .prepare_cached("INSERT INTO certificates (certificate) VALUES (?)")?
+            .insert([encode(certificate)])
+    }
+}
+
+fn receipt(row: &Row<'_>) -> Result<Receipt> {
+    Ok(Receipt { inclusion: column(row, 0)?, certificate: column(row, 1)? })
+}
+
+fn column<T: BorshDeserialize>(row: &Row<'_>, index: usize) -> Result<T> {
+    decode(row.get_ref(index)?.as_blob()?)
+        .map_err(|invalid| rusqlite::Error::FromSqlConversionFailure(index, Type::Blob, invalid.into()))
+}
