@@ -1,0 +1,238 @@
+//! The protocol's formats, read by hand. Malformed bytes give `None`.
+
+use crate::{Address, ValidatorId};
+use borsh::{BorshDeserialize, BorshSerialize};
+use sha2::{Digest as _, Sha256};
+use std::fmt;
+
+pub type Hash = [u8; 32];
+
+pub fn hash(parts: &[&[u8]]) -> Hash {
+    parts.iter().fold(Sha256::new(), |hasher, part| hasher.chain_update(part)).finalize().into()
+}
+
+/// The first `N` of `bytes`.
+pub fn prefix<const N: usize>(bytes: &[u8]) -> [u8; N] {
+    *bytes.first_chunk().expect("the prefix is shorter than the whole")
+}
+
+/// Enough of an address to find it in a log.
+pub fn name(address: &Address) -> String {
+    hex::encode(&address[..6])
+}
+
+/// The bytes not yet read.
+pub struct Reader<'a>(&'a [u8]);
+
+/// What `read` makes of `bytes`, if it uses them all.
+pub fn parse<'a, T>(bytes: &'a [u8], read: impl FnOnce(&mut Reader<'a>) -> Option<T>) -> Option<T> {
+    let mut reader = Reader(bytes);
+    read(&mut reader).filter(|_| reader.0.is_empty())
+}
+
+impl<'a> Reader<'a> {
+    pub fn take(&mut self, length: usize) -> Option<&'a [u8]> {
+        self.0.split_off(..length)
+    }
+
+    pub fn array<const N: usize>(&mut self) -> Option<[u8; N]> {
+        self.take(N).map(prefix)
+    }
+
+    pub fn u16(&mut self) -> Option<u16> {
+        self.array().map(u16::from_le_bytes)
+    }
+
+    pub fn u32(&mut self) -> Option<u32> {
+        self.array().map(u32::from_le_bytes)
+    }
+
+    pub fn u64(&mut self) -> Option<u64> {
+        self.array().map(u64::from_le_bytes)
+    }
+
+    pub fn u128(&mut self) -> Option<u128> {
+        self.array().map(u128::from_le_bytes)
+    }
+
+    pub fn list<T>(&mut self, mut read: impl FnMut(&mut Self) -> Option<T>) -> Option<Vec<T>> {
+        (0..self.u32()?).map(|_| read(self)).collect()
+    }
+}
+
+/// A sender and a sequence.
+pub type Slot = (Address, u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Transfer {
+    pub sender: Address,
+    pub sequence: u64,
+    pub recipient: Address,
+    pub amount: u64,
+    pub id: Hash,
+}
+
+impl Transfer {
+    pub fn new(bytes: &[u8; 96]) -> Self {
+        Self {
+            sender: prefix(bytes),
+            sequence: u64::from_le_bytes(prefix(&bytes[32..])),
+            recipient: prefix(&bytes[40..]),
+            amount: u64::from_le_bytes(prefix(&bytes[72..])),
+            id: hash(&[&[2], bytes]),
+        }
+    }
+
+    pub fn read(reader: &mut Reader) -> Option<Self> {
+        Some(Self::new(&reader.array()?))
+    }
+
+    pub fn slot(&self) -> Slot {
+        (self.sender, self.sequence)
+    }
+}
+
+impl fmt::Display for Transfer {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}#{} ({} to {})", name(&self.sender), self.sequence, self.amount, name(&self.recipient))
+    }
+}
+
+/// The time of issue, the number of leaves and the root, as they are signed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Header(pub [u8; 44]);
+
+impl Header {
+    pub fn read(reader: &mut Reader) -> Option<Self> {
+        reader.array().map(Self)
+    }
+
+    pub fn leaves(&self) -> u32 {
+        u32::from_le_bytes(prefix(&self.0[8..]))
+    }
+
+    pub fn root(&self) -> Hash {
+        prefix(&self.0[12..])
+    }
+}
+
+/// A transfer, and where a batch holds it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Placed {
+    pub transfer: Transfer,
+    pub run: u16,
+    pub offset: u16,
+}
+
+impl Placed {
+    /// The running hash after this transfer, and its leaf.
+    fn hashes(&self, prior: &Hash) -> (Hash, Hash) {
+        let running = hash(&[&[3], prior, &self.transfer.id]);
+        (running, hash(&[&[0], &self.run.to_le_bytes(), &self.offset.to_le_bytes(), &running]))
+    }
+}
+
+/// Reads a batch, unless it does not match its header.
+pub fn read_batch(reader: &mut Reader) -> Option<(Header, Vec<Placed>)> {
+    let (header, transfers) = (Header::read(reader)?, reader.list(Transfer::read)?);
+    let (mut placed, mut leaves) = (Vec::new(), Vec::new());
+    for (transfers, run) in transfers.chunk_by(|a, b| a.sender == b.sender).zip(0..u16::MAX) {
+        let mut running = [0; 32];
+        for (&transfer, offset) in transfers.iter().zip(0..u16::MAX) {
+            let (place, leaf) = (Placed { transfer, run, offset }, &mut [0; 32]);
+            (running, *leaf) = place.hashes(&running);
+            placed.push(place);
+            leaves.push(*leaf);
+        }
+    }
+    (root(&leaves)? == header.root()).then_some((header, placed))
+}
+
+// RFC 6962 as it is written, top down, where the system builds its trees bottom up.
+fn root(leaves: &[Hash]) -> Option<Hash> {
+    if leaves.len() < 2 {
+        return leaves.first().copied();
+    }
+    let (left, right) = leaves.split_at(leaves.len().next_power_of_two() / 2);
+    Some(hash(&[&[1], &root(left)?, &root(right)?]))
+}
+
+/// The root that `path` gives for leaf `index` of `leaves`.
+pub fn climb(leaf: Hash, index: u64, leaves: u64, path: &[Hash]) -> Option<Hash> {
+    let Some((sibling, below)) = path.split_last() else {
+        return (index == 0 && leaves == 1).then_some(leaf);
+    };
+    let half = (leaves > 1).then(|| leaves.next_power_of_two() / 2)?;
+    Some(if index < half {
+        hash(&[&[1], &climb(leaf, index, half, below)?, sibling])
+    } else {
+        hash(&[&[1], sibling, &climb(leaf, index - half, leaves - half, below)?])
+    })
+}
+
+pub struct Inclusion {
+    pub placed: Placed,
+    prior: Hash,
+    leaf: u32,
+    path: Vec<Hash>,
+}
+
+impl Inclusion {
+    pub fn read(reader: &mut Reader) -> Option<Self> {
+        let placed = Placed { transfer: Transfer::read(reader)?, run: reader.u16()?, offset: reader.u16()? };
+        Some(Self { placed, prior: reader.array()?, leaf: reader.u32()?, path: reader.list(Reader::array)? })
+    }
+
+    pub fn is_in(&self, header: &Header) -> bool {
+        let (_, leaf) = self.placed.hashes(&self.prior);
+        climb(leaf, self.leaf.into(), header.leaves().into(), &self.path) == Some(header.root())
+    }
+}
+
+pub struct Vote<'a> {
+    pub voter: ValidatorId,
+    /// Four bytes for each: the run, and how much of it was accepted.
+    pub shortfalls: &'a [u8],
+    pub signature: [u8; 64],
+}
+
+impl<'a> Vote<'a> {
+    pub fn read(reader: &mut Reader<'a>) -> Option<Self> {
+        let (voter, count) = (reader.u16()?, reader.u32()?);
+        Some(Self { voter, shortfalls: reader.take(4 * count as usize)?, signature: reader.array()? })
+    }
+
+    pub fn covers(&self, placed: &Placed) -> bool {
+        self.shortfalls.chunks_exact(4).all(|shortfall| {
+            prefix(shortfall) != placed.run.to_le_bytes()
+                || placed.offset < u16::from_le_bytes(prefix(&shortfall[2..]))
+        })
+    }
+}
+
+/// An account's next sequence, all that it received, and all that it sent.
+pub type Counters = [u128; 3];
+pub const NEXT: usize = 0;
+pub const CREDITED: usize = 1;
+pub const DEBITED: usize = 2;
+
+pub struct Witness {
+    pub signer: ValidatorId,
+    pub counters: Counters,
+    pub undecided: bool,
+    /// The leaf that holds the query and these counters.
+    pub leaf: Hash,
+    pub path: Vec<Hash>,
+    pub signature: [u8; 64],
+}
+
+impl Witness {
+    pub fn read(reader: &mut Reader, query: &[u8]) -> Option<Self> {
+        let (signer, said) = (reader.u16()?, reader.take(41)?);
+        let (counters, undecided) = parse(said, |said| {
+            Some(([said.u64()?.into(), said.u128()?, said.u128()?], said.array()? != [0]))
+        })?;
+        let (leaf, path) = (hash(&[&[0], query, said]), reader.list(Reader::array)?);
+        Some(Self { signer, counters, undecided, leaf, path, signature: reader.array()? })
+    }
+}
