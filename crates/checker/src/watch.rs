@@ -23,11 +23,19 @@ pub struct Sample {
     pub credited: u128,
 }
 
+/// For each watched account, the credits certified and those sent, as they stood between two events.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+struct Row {
+    from: Micros,
+    until: Micros,
+    figures: Vec<(u128, u128)>,
+}
+
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct Watch {
     shard: Shard,
-    /// At each time, for each watched account: the credits certified, and those sent.
-    rows: Vec<(Micros, Vec<(u128, u128)>)>,
+    latest_event: Micros,
+    rows: Vec<Row>,
     row_gap: Micros,
     samples: Vec<Sample>,
     reads: u64,
@@ -46,9 +54,10 @@ impl Watch {
 
     /// Adds a row if one is due. Call it before the event of time `at`.
     pub fn tick(&mut self, at: Micros, books: &Books) {
-        let watched = &self.shard.watched;
+        let (watched, from) = (&self.shard.watched, self.latest_event);
+        self.latest_event = from.max(at);
         if watched.is_empty()
-            || self.rows.last().is_some_and(|(last, _)| at < last.saturating_add(self.row_gap))
+            || self.rows.last().is_some_and(|last| at < last.until.saturating_add(self.row_gap))
         {
             return;
         }
@@ -56,7 +65,7 @@ impl Watch {
             thin(&mut self.rows, &mut self.row_gap);
         }
         let figures = watched.iter().map(|account| books.credits(account)).map(|sums| (sums.firm, sums.sent));
-        self.rows.push((at, figures.collect()));
+        self.rows.push(Row { from, until: at, figures: figures.collect() });
     }
 
     pub fn sample(&mut self, sample: Sample) {
@@ -88,10 +97,10 @@ impl Watch {
     fn bounds(&self, sample: &Sample) -> Option<(u128, u128)> {
         let column = self.shard.watched.iter().position(|account| *account == sample.account)?;
         let error = self.shard.clock_error;
-        let before = self.rows.partition_point(|(at, _)| at.saturating_add(error) < sample.began);
-        let after = self.rows.partition_point(|(at, _)| *at <= sample.ended.saturating_add(error));
-        let least = self.rows[..before].last().map_or(0, |(_, figures)| figures[column].0);
-        Some((least, self.rows.get(after)?.1[column].1))
+        let before = self.rows.partition_point(|row| row.from.saturating_add(error) < sample.began);
+        let after = self.rows.partition_point(|row| row.until <= sample.ended.saturating_add(error));
+        let least = self.rows[..before].last().map_or(0, |row| row.figures[column].0);
+        Some((least, self.rows.get(after)?.figures[column].1))
     }
 }
 
