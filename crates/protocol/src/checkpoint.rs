@@ -145,7 +145,7 @@ fn read_varint<T: TryFrom<u128>>(bytes: &mut &[u8]) -> Result<T, Invalid> {
 /// A proposer's description of all that it has settled, by the edge of that set alone.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Cut {
-    /// When the proposer's turn began.
+    /// When it was proposed, which is within the proposer's turn.
     pub time: Millis,
     /// Where its feed stood.
     pub position: Position,

@@ -1,0 +1,17 @@
+//! Lantern Pay's rules, as state machines: inputs in, effects out.
+//!
+//! Nothing here touches a socket, a file, a clock or a source of randomness. The real processes and the
+//! simulator drive the same code, so what is tested is what ships.
+
+pub mod validator;
+
+use lantern_protocol::Millis;
+
+/// The moment at which an input is handled.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Time {
+    /// The time of day. It may step. Only issue times, fences and turns use it.
+    pub wall: Millis,
+    /// A clock that never goes back, from any origin. Every timeout uses it.
+    pub steady: Millis,
+}

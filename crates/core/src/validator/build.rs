@@ -1,0 +1,144 @@
+//! Computing the state at a cut, off the validator's thread, while its ledger moves on.
+//!
+//! The builder gets the ledger a few shards at a time, each with all that has settled since the last.
+//! It undoes that, and whatever had settled before but lies beyond the cut. What remains is the ledger of
+//! one set of certified transfers. If that leaves a balance negative, the cut was not closed.
+
+use super::{
+    Disk, Hasher, Map,
+    ledger::{SHARDS, shard_of},
+    recent::Step,
+};
+use lantern_protocol::{Account, Address, ChunkWriter, Digest, Entry, Network, Slot, State, Transfer};
+use std::sync::Arc;
+
+/// One side of a transfer that is to be undone.
+#[derive(Clone, Copy, Debug)]
+struct Undo {
+    address: Address,
+    amount: u64,
+    is_debit: bool,
+}
+
+/// A cut, with the entries that it names.
+#[derive(Debug)]
+struct Hint {
+    undoable: Vec<Step>,
+    listed: Vec<Arc<Entry>>,
+    parked: Vec<Slot>,
+}
+
+#[derive(Debug)]
+pub(super) struct Builder {
+    network: Arc<Network>,
+    hasher: Hasher,
+    hint: Option<Hint>,
+    undo: Vec<Vec<Undo>>,
+    next_shard: usize,
+    writer: ChunkWriter,
+}
+
+#[derive(Debug)]
+pub(super) enum Built {
+    Partly(Box<Builder>),
+    /// The state, with its blobs durable, unless the cut was not closed.
+    Wholly(Option<State>),
+}
+
+impl Builder {
+    pub fn new(
+        network: Arc<Network>,
+        hasher: Hasher,
+        undoable: Vec<Step>,
+        listed: Vec<Arc<Entry>>,
+        parked: Vec<Slot>,
+    ) -> Self {
+        let writer = ChunkWriter::new(network.parameters().chunk_accounts);
+        let hint = Some(Hint { undoable, listed, parked });
+        Self { network, hasher, hint, undo: vec![Vec::new(); SHARDS], next_shard: 0, writer }
+    }
+
+    pub fn next_shard(&self) -> usize {
+        self.next_shard
+    }
+
+    /// Writes out `accounts`, the shards up to `end` as they were after `steps`.
+    pub fn build(
+        mut self: Box<Self>,
+        steps: &[Step],
+        mut accounts: Vec<Account>,
+        end: usize,
+        disk: &dyn Disk,
+    ) -> Built {
+        if let Some(hint) = self.hint.take() {
+            self.undo_beyond(&hint);
+        }
+        steps.iter().flat_map(Step::settled).for_each(|transfer| self.undo(transfer));
+
+        // A stable sort is quick here: all but the accounts opened since the start are in order already.
+        accounts.sort_by_key(|account| account.address);
+        let mut undo: Vec<_> = self.undo[self.next_shard..end].iter_mut().flat_map(std::mem::take).collect();
+        undo.sort_unstable_by_key(|undo| undo.address);
+        let mut undo = undo.into_iter().peekable();
+        let put = &mut |name: Digest, bytes: &[u8]| disk.put_blob(&name, bytes);
+        for mut account in accounts {
+            let mut balance = i128::from(account.balance);
+            while let Some(Undo { amount, is_debit, .. }) =
+                undo.next_if(|undo| undo.address == account.address)
+            {
+                if is_debit {
+                    account.next -= 1;
+                    account.debited -= u128::from(amount);
+                }
+                balance += if is_debit { i128::from(amount) } else { -i128::from(amount) };
+            }
+            let Ok(balance) = balance.try_into() else { return Built::Wholly(None) };
+            account.balance = balance;
+            // An account exists once it has been paid.
+            if account.credited() > 0 {
+                self.writer.push(&account, put);
+            }
+        }
+        assert!(undo.next().is_none(), "both sides of a settled transfer have accounts");
+
+        self.next_shard = end;
+        if end < SHARDS {
+            return Built::Partly(self);
+        }
+        assert_eq!(self.writer.supply(), self.network.genesis().supply.into(), "the supply never changes");
+        let state = self.writer.finish(put);
+        disk.sync_blobs();
+        Built::Wholly(Some(state))
+    }
+
+    /// The cut holds each account's transfers up to the last that a listed entry certifies, short of any
+    /// that the proposer had parked.
+    fn undo_beyond(&mut self, hint: &Hint) {
+        let mut frontier: Map<Address, u64> = Map::with_hasher(self.hasher.clone());
+        for entry in &hint.listed {
+            for run in entry.certified(&self.network) {
+                let last = &entry.transfers()[run.end - 1];
+                let next = frontier.entry(last.sender).or_default();
+                *next = (last.sequence + 1).max(*next);
+            }
+        }
+        for slot in &hint.parked {
+            frontier.entry(slot.sender).and_modify(|next| *next = slot.sequence.min(*next));
+        }
+        let is_beyond = |it: &&Transfer| frontier.get(&it.sender).is_none_or(|next| it.sequence >= *next);
+        hint.undoable
+            .iter()
+            .flat_map(Step::settled)
+            .filter(is_beyond)
+            .for_each(|transfer| self.undo(transfer));
+    }
+
+    fn undo(&mut self, transfer: &Transfer) {
+        for (address, is_debit) in [(transfer.sender, true), (transfer.recipient, false)] {
+            // A shard that was copied before the transfer settled never saw it.
+            if shard_of(&address) >= self.next_shard {
+                self.undo[shard_of(&address)].push(Undo { address, amount: transfer.amount, is_debit });
+            }
+        }
+    }
+}

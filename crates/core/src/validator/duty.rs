@@ -1,0 +1,102 @@
+//! On duty: a validator gathers the overdue transfers that holders send it, and does a gateway's job.
+//!
+//! It first accepts them as it would any batch, so it issues only what it would vote for. Where it meets
+//! a conflict, that leaves a proof in its feed, and the holders learn that the slot is contested.
+
+use super::{Audience, Event, Validator};
+use lantern_protocol::{
+    Address, Certificate, Header, MAX_BATCH, Millis, Shortfall, SignedBatch, ValidatorId, Vote, wire::Request,
+};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Long enough for the farthest holder's transfers to arrive, and share one batch with the nearest's.
+const GATHER: Millis = 120;
+/// How long to wait for votes that may cover more, before sending a certificate that covers a part.
+const LINGER: Millis = 200;
+
+#[derive(Debug, Default)]
+struct Tally {
+    votes: BTreeMap<ValidatorId, Vote>,
+    issued_at: Millis,
+    /// When to send a certificate that is not complete.
+    send_at: Option<Millis>,
+    /// What the last certificate sent fell short by.
+    sent: Option<Vec<Shortfall>>,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Duty {
+    senders: BTreeSet<Address>,
+    issue_at: Millis,
+    tallies: BTreeMap<Header, Tally>,
+}
+
+impl Validator {
+    pub(super) fn on_finish(&mut self, signed: &SignedBatch) {
+        if self.accept(signed).is_ok() {
+            self.gather(signed);
+        }
+    }
+
+    pub(super) fn gather(&mut self, signed: &SignedBatch) {
+        let duty = &mut self.finisher.duty;
+        if duty.senders.is_empty() {
+            duty.issue_at = self.now.steady + GATHER;
+        }
+        let senders = signed.batch.transfers().iter().map(|transfer| transfer.sender);
+        let room = MAX_BATCH.saturating_sub(duty.senders.len());
+        duty.senders.extend(senders.filter(|sender| self.locks.of(sender).is_some()).take(room));
+    }
+
+    pub(super) fn do_duty(&mut self) {
+        let (now, timeout) = (self.now.steady, 2 * self.network.parameters().delay_ms);
+        let duty = &mut self.finisher.duty;
+        duty.tallies.retain(|_, tally| now < tally.issued_at + timeout);
+        let lingering = duty.tallies.iter().filter(|(_, tally)| tally.send_at.is_some_and(|at| at <= now));
+        for header in lingering.map(|(header, _)| *header).collect::<Vec<_>>() {
+            self.certify(header);
+        }
+        if now >= self.finisher.duty.issue_at {
+            self.issue();
+        }
+    }
+
+    fn issue(&mut self) {
+        let senders = std::mem::take(&mut self.finisher.duty.senders);
+        let stuck = senders.iter().flat_map(|sender| self.live_locks(sender)).take(MAX_BATCH).collect();
+        let Ok(signed) = SignedBatch::new(self.now.wall, stuck) else { return };
+        let Ok((vote, _)) = self.vote(&signed) else { return };
+        let tally = Tally { votes: [(self.me, vote)].into(), issued_at: self.now.steady, ..Tally::default() };
+        self.finisher.duty.tallies.insert(signed.batch.header(), tally);
+        self.tell(Audience::All, Request::Vote(signed));
+    }
+
+    pub(super) fn on_vote(&mut self, header: Header, vote: Vote) {
+        let Some(tally) = self.finisher.duty.tallies.get_mut(&header) else { return };
+        tally.votes.entry(vote.voter).or_insert(vote);
+        let whole = tally.votes.values().filter(|vote| vote.shortfalls.is_empty()).count();
+        if whole >= self.network.quorum() {
+            tally.votes.retain(|_, vote| vote.shortfalls.is_empty());
+            self.certify(header);
+        } else if tally.votes.len() >= self.network.quorum() {
+            tally.send_at.get_or_insert(self.now.steady + LINGER);
+        }
+    }
+
+    fn certify(&mut self, header: Header) {
+        let tallies = &mut self.finisher.duty.tallies;
+        let tally = tallies.get_mut(&header).expect("the batch is being tallied");
+        let certificate = Certificate { header, votes: tally.votes.values().cloned().collect() };
+        let shortfalls = certificate.shortfalls(&self.network);
+        tally.send_at = None;
+        if tally.sent.replace(shortfalls.clone()).as_ref() == Some(&shortfalls) {
+            return;
+        }
+        if shortfalls.is_empty() {
+            tallies.remove(&header);
+        }
+        self.outbox.count(Event::Finished);
+        self.tell(Audience::All, Request::Certify(certificate.clone()));
+        self.on_certificate(certificate);
+    }
+}

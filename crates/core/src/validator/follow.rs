@@ -1,0 +1,226 @@
+//! Catching up: every validator follows every other's feed, and fetches only the entries that it lacks.
+//!
+//! Each entry proves itself, so no peer is trusted (P9). A peer that lists what it cannot deliver only
+//! holds back our cursor in its own feed. What it was asked for is soon asked of another, and it rests.
+
+use super::{Audience, Event, Record, Validator, record::entry_weight, source::Source};
+use lantern_protocol::{
+    Checkpoint, Entry, EntryId, Millis, Position, Signed, ValidatorId,
+    wire::{MAX_PAGE, Page, Request},
+};
+use std::collections::{BTreeSet, VecDeque};
+
+/// How often each feed is polled: as a rule, when a reader or a backlog waits, and when a poll is lost.
+const POLL: Millis = 250;
+const POLL_IN_HASTE: Millis = 40;
+const POLL_AGAIN: Millis = 1_000;
+/// An entry that a peer lists is most often on its way from a gateway. Wait this long before fetching it.
+const GRACE: Millis = 300;
+/// So many fetches at once fill far links, and still leave time for votes.
+const MAX_FETCHES: usize = 8;
+/// All peers together may waste this many bytes a millisecond on entries that hold no news.
+const WASTE: usize = 32 << 10;
+/// A peer whose entries crowd the parked ones gets one fetch, of one entry, this often.
+const CROWDING_PAUSE: Millis = 2_000;
+const SAVE_CURSORS: Millis = 5_000;
+
+/// One peer's feed, as far as we have read it.
+#[derive(Debug, Default)]
+pub(super) struct Peer {
+    /// We have seen the list of entries up to here, and hold all but `lacking`.
+    listed: Position,
+    /// Each with its index, and the time from which to fetch it.
+    lacking: VecDeque<(u64, EntryId, Millis)>,
+    /// The id of the poll under way. A poll that is sent again keeps it, so a slow answer still counts.
+    poll: Option<u64>,
+    polled_at: Millis,
+    in_haste: bool,
+    pub source: Source,
+    /// The latest position that it signed.
+    pub end: Option<Signed<Position>>,
+    /// Its checkpoint, if that was newer than ours.
+    pub checkpoint: Option<Checkpoint>,
+    /// Since when its feed has been of no use without that checkpoint.
+    pub blocked_since: Option<Millis>,
+}
+
+impl Peer {
+    pub fn resume(listed: Position, end: Option<Signed<Position>>) -> Self {
+        Self { listed, end, ..Self::default() }
+    }
+
+    /// We hold all that came before this.
+    pub fn cursor(&self) -> Position {
+        Position { index: self.lacking.front().map_or(self.listed.index, |it| it.0), ..self.listed }
+    }
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Follower {
+    pub peers: Vec<Peer>,
+    /// Who is first in line to be fetched from.
+    turn: usize,
+    saved_at: Millis,
+    saved_with: u64,
+}
+
+impl Follower {
+    pub fn new(peers: usize) -> Self {
+        Self { peers: (0..peers).map(|_| Peer::default()).collect(), ..Self::default() }
+    }
+
+    pub fn peer(&mut self, peer: ValidatorId) -> &mut Peer {
+        &mut self.peers[usize::from(peer)]
+    }
+
+    pub fn record(&self) -> Record {
+        Record::Cursors(self.peers.iter().map(|peer| (peer.cursor(), peer.end.clone())).collect())
+    }
+}
+
+impl Validator {
+    /// Whether we hold all that `peer` held at `position`. If not, its feed is polled sooner.
+    pub(super) fn follow_to(&mut self, peer: ValidatorId, position: Position) -> bool {
+        let own = self.position();
+        let feed = self.follower.peer(peer);
+        let cursor = if peer == self.me { own } else { feed.cursor() };
+        feed.in_haste |= feed.listed < position;
+        cursor.incarnation == position.incarnation && cursor.index >= position.index
+    }
+
+    pub(super) fn follow(&mut self) {
+        for peer in self.others() {
+            self.poll_feed(peer);
+        }
+        self.fetch_lacking();
+        // Only when entries were learnt, or idle validators would keep each other's logs growing.
+        let Follower { saved_at, saved_with, .. } = self.follower;
+        if self.now.steady >= saved_at + SAVE_CURSORS && self.ledger.transfers() != saved_with {
+            (self.follower.saved_at, self.follower.saved_with) = (self.now.steady, self.ledger.transfers());
+            self.outbox.append(self.follower.record());
+        }
+    }
+
+    fn poll_feed(&mut self, peer: ValidatorId) {
+        let (now, checkpoint) = (self.now.steady, self.checkpoint_transfers());
+        let feed = self.follower.peer(peer);
+        while feed.lacking.pop_front_if(|(_, id, _)| self.feed.knows(id)).is_some() {}
+        let pause = match (feed.poll, feed.in_haste) {
+            (Some(_), _) => POLL_AGAIN,
+            (None, true) => POLL_IN_HASTE,
+            (None, false) => POLL,
+        };
+        let is_first = feed.polled_at == 0;
+        if (is_first || now >= feed.polled_at + pause) && feed.lacking.len() < MAX_PAGE {
+            (feed.polled_at, feed.in_haste) = (now.max(1), false);
+            let (id, from) = (*feed.poll.get_or_insert_with(|| self.post.new_id()), feed.listed);
+            self.ask(Audience::One(peer), id, Request::Follow { from, checkpoint });
+        }
+    }
+
+    pub(super) fn on_page(&mut self, peer: ValidatorId, id: u64, page: Page) {
+        let (now, ours) = (self.now.steady, self.checkpoint_transfers());
+        let fetch_at = now + GRACE.max(self.finisher.round_trip());
+        let feed = self.follower.peer(peer);
+        if feed.poll.take_if(|poll| *poll == id).is_none() {
+            return;
+        }
+        if page.end.as_ref().map(|it| it.statement) > feed.end.as_ref().map(|it| it.statement) {
+            feed.end = page.end;
+        }
+        feed.checkpoint = page.checkpoint;
+        if page.needs > ours {
+            feed.blocked_since.get_or_insert(now);
+            return;
+        }
+        feed.blocked_since = None;
+        if page.until.incarnation != feed.listed.incarnation {
+            feed.lacking.clear();
+        }
+        feed.listed = page.until;
+        feed.in_haste |= page.entries.len() == MAX_PAGE;
+        let lacking = page.entries.into_iter().filter(|(_, id)| !self.feed.knows(id));
+        feed.lacking.extend(lacking.map(|(index, id)| (index, id, fetch_at)));
+    }
+
+    fn fetch_lacking(&mut self) {
+        let now = self.now.steady;
+        for peer in self.others() {
+            if self.follower.peer(peer).source.expire(now) {
+                self.outbox.count(Event::Stalled);
+                self.list_again(peer);
+            }
+        }
+        let peers = &self.follower.peers;
+        let is_due =
+            |peer: &Peer| peer.source.is_free(now) && peer.lacking.front().is_some_and(|it| it.2 <= now);
+        let mut room = MAX_FETCHES.saturating_sub(peers.iter().filter(|it| it.source.is_prompt(now)).count());
+        if room == 0 || self.is_installing() || !peers.iter().any(is_due) {
+            return;
+        }
+        let mut claimed: BTreeSet<_> = peers.iter().flat_map(|peer| peer.source.claimed()).copied().collect();
+        for _ in 0..self.network.size() {
+            self.follower.turn = (self.follower.turn + 1) % self.network.size();
+            let peer = self.follower.turn as ValidatorId;
+            if is_due(self.follower.peer(peer)) && self.fetch_from(peer, &mut claimed) {
+                room -= 1;
+                if room == 0 {
+                    break;
+                }
+            }
+        }
+    }
+
+    fn fetch_from(&mut self, peer: ValidatorId, claimed: &mut BTreeSet<EntryId>) -> bool {
+        let (now, is_crowding) = (self.now.steady, self.parked.is_crowded_by(peer));
+        let feed = self.follower.peer(peer);
+        let due = feed.lacking.iter().take_while(|it| it.2 <= now).map(|it| it.1);
+        let window = if is_crowding { 1 } else { feed.source.window() };
+        let ids: Vec<_> = due.filter(|id| !self.feed.knows(id) && claimed.insert(*id)).take(window).collect();
+        if ids.is_empty() {
+            return false;
+        }
+        let id = self.post.new_id();
+        feed.source.begin(id, ids.clone(), now);
+        if is_crowding {
+            feed.source.rest(now + CROWDING_PAUSE);
+        }
+        self.ask(Audience::One(peer), id, Request::Fetch(ids));
+        true
+    }
+
+    pub(super) fn on_entries(&mut self, peer: ValidatorId, id: u64, entries: Vec<Entry>) {
+        let Some(asked) = self.follower.peer(peer).source.answered(id) else { return };
+        let (mut delivered, mut wasted) = (0, 0);
+        for entry in entries {
+            let id = entry.id(&self.network);
+            if !asked.contains(&id) {
+                break;
+            }
+            delivered += 1;
+            let (weight, was_lacking) = (entry_weight(&entry), !self.feed.knows(&id));
+            if self.learn(entry, Some(peer)) {
+                self.outbox.count(Event::Fetched);
+            } else if was_lacking {
+                wasted += weight;
+            }
+        }
+        let (now, pause) = (self.now.steady, (wasted * self.network.size() / WASTE) as Millis);
+        let source = &mut self.follower.peer(peer).source;
+        source.rest(now + pause);
+        source.judge(asked.len(), delivered, now);
+        if delivered == 0 {
+            self.outbox.count(Event::Stalled);
+            self.list_again(peer);
+        }
+        self.fetch_lacking();
+    }
+
+    /// The peer may have pruned what it listed, or lost its disk. A new page will say so.
+    fn list_again(&mut self, peer: ValidatorId) {
+        let feed = self.follower.peer(peer);
+        feed.listed = feed.cursor();
+        feed.lacking.clear();
+        feed.poll = None;
+    }
+}

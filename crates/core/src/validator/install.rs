@@ -1,0 +1,186 @@
+//! Installing a checkpoint: for a validator that is far behind, or whose peers have pruned what it lacks.
+//!
+//! A quorum signed the state, and each blob is checked against its name, so no peer is trusted. Only a
+//! checkpoint with more transfers than our own is installed, and by the chain it contains ours. The log is
+//! then replayed on top, so no lock and no settled transfer is lost. Until that moment we keep voting.
+
+use super::{Audience, Base, Effect, Event, Job, Validator, job::Stored, record::Installed, source::Source};
+use lantern_protocol::{
+    Checkpoint, Digest, Millis, Transfer, ValidatorId,
+    wire::{Phase, Request},
+};
+use std::collections::BTreeSet;
+
+const MAX_FETCHES: usize = 12;
+/// With no new blob for this long, look for another checkpoint.
+const STALL: Millis = 6_000;
+/// About what one account takes in a chunk.
+const ACCOUNT_BYTES: u64 = 40;
+
+#[derive(Debug)]
+pub(super) struct Installer {
+    checkpoint: Checkpoint,
+    /// Whether more than `f` peers hold it, so that an honest one does.
+    is_backed: bool,
+    /// The blobs still to fetch: the manifest, and then its chunks.
+    missing: BTreeSet<Digest>,
+    /// Those of them that are being checked and written.
+    storing: BTreeSet<Digest>,
+    chunks: Option<usize>,
+    sources: Vec<Source>,
+    turn: usize,
+    progressed_at: Millis,
+    is_adopting: bool,
+}
+
+impl Installer {
+    pub fn progress(&self) -> (u32, u32) {
+        self.chunks.map_or((0, 0), |chunks| ((chunks - self.missing.len()) as u32, chunks as u32))
+    }
+}
+
+impl Validator {
+    /// Whether a checkpoint is on its way that will make fetching entries needless.
+    pub(super) fn is_installing(&self) -> bool {
+        self.installer.as_ref().is_some_and(|it| it.is_backed && self.is_far_behind(&it.checkpoint))
+    }
+
+    /// Whether the state is fewer bytes than the transfers that we lack. Installing has a fixed cost too.
+    fn is_far_behind(&self, checkpoint: &Checkpoint) -> bool {
+        let state = checkpoint.claim.state;
+        let lacking = state.transfers.saturating_sub(self.ledger.transfers()) * Transfer::SIZE as u64;
+        lacking > (state.accounts * ACCOUNT_BYTES).max(self.network.parameters().checkpoint_bytes / 4)
+    }
+
+    fn is_worth_installing(&self, checkpoint: &Checkpoint) -> bool {
+        let parameters = self.network.parameters();
+        let blocked = self.follower.peers.iter().filter_map(|peer| peer.blocked_since);
+        // A liar can claim to have pruned. If only a few do, our own next checkpoint may come first.
+        let patience = if self.phase() == Phase::Voting { parameters.checkpoint_turn_ms } else { 0 };
+        self.is_far_behind(checkpoint)
+            || blocked.clone().count() > self.network.faults()
+            || blocked.min().is_some_and(|since| self.now.steady >= since + patience)
+            || self.growth() / 2 > parameters.checkpoint_bytes
+    }
+
+    /// The newest checkpoint that an honest peer must hold. Failing that, each peer's in turn.
+    fn best_checkpoint(&self) -> Option<(&Checkpoint, bool)> {
+        let transfers = |checkpoint: &Checkpoint| checkpoint.claim.state.transfers;
+        let shown = self.follower.peers.iter().filter_map(|peer| peer.checkpoint.as_ref());
+        let mut shown: Vec<_> = shown.filter(|it| transfers(it) > self.checkpoint_transfers()).collect();
+        shown.sort_by_key(|checkpoint| transfers(checkpoint));
+        let mut groups = shown.chunk_by(|a, b| transfers(a) == transfers(b));
+        match groups.rfind(|holders| holders.len() > self.network.faults()) {
+            Some(holders) => Some((holders[0], true)),
+            None => Some((shown[((self.now.steady / STALL) as usize).checked_rem(shown.len())?], false)),
+        }
+    }
+
+    pub(super) fn install(&mut self) {
+        let now = self.now.steady;
+        self.installer
+            .take_if(|it| now >= it.progressed_at + STALL && it.storing.is_empty() && !it.is_adopting);
+        let is_open = self.installer.as_ref().is_none_or(|it| !it.is_backed && !it.is_adopting);
+        if is_open
+            && self.checkpointer.is_idle()
+            && let Some((checkpoint, is_backed)) = self.best_checkpoint()
+            && (is_backed || self.installer.is_none())
+            && self.is_worth_installing(checkpoint)
+        {
+            self.installer = Some(Installer {
+                missing: [checkpoint.claim.state.manifest].into(),
+                checkpoint: checkpoint.clone(),
+                is_backed,
+                storing: BTreeSet::new(),
+                chunks: None,
+                sources: self.network.validators().map(|_| Source::default()).collect(),
+                turn: usize::from(self.me),
+                progressed_at: now,
+                is_adopting: false,
+            });
+            self.checkpointer.drop_draft();
+            self.outbox.count(Event::Installing);
+        }
+        self.fetch_blobs();
+    }
+
+    fn fetch_blobs(&mut self) {
+        let (now, peers) = (self.now.steady, self.network.size());
+        let Some(installer) = &mut self.installer else { return };
+        for source in &mut installer.sources {
+            if source.expire(now) {
+                self.outbox.count(Event::Stalled);
+            }
+        }
+        let busy =
+            installer.sources.iter().filter(|source| source.is_prompt(now)).count() + installer.storing.len();
+        let claimed: BTreeSet<_> = installer.sources.iter().flat_map(Source::claimed).copied().collect();
+        let unclaimed =
+            installer.missing.iter().filter(|it| !claimed.contains(it) && !installer.storing.contains(it));
+        let mut wanted: Vec<_> = unclaimed.take(MAX_FETCHES.saturating_sub(busy)).copied().collect();
+        let mut asks = Vec::new();
+        for peer in (1..=peers).map(|step| (installer.turn + step) % peers).collect::<Vec<_>>() {
+            // A peer keeps its last checkpoint but one until it starts on the next.
+            let theirs = self.follower.peers[peer].checkpoint.as_ref().map(|it| it.claim.state.transfers);
+            if theirs >= Some(installer.checkpoint.claim.state.transfers)
+                && installer.sources[peer].is_free(now)
+                && let Some(name) = wanted.pop()
+            {
+                let id = self.post.new_id();
+                installer.sources[peer].begin(id, vec![name], now);
+                installer.turn = peer;
+                asks.push((peer as ValidatorId, id, name));
+            }
+        }
+        for (peer, id, name) in asks {
+            self.ask(Audience::One(peer), id, Request::Blob(name));
+        }
+    }
+
+    /// Takes a peer's answer to a request for a blob: its bytes, or nothing if it refused.
+    pub(super) fn on_blob(&mut self, peer: ValidatorId, id: u64, bytes: Option<Vec<u8>>) {
+        let base = self.state().manifest;
+        let Some(installer) = &mut self.installer else { return };
+        let source = &mut installer.sources[usize::from(peer)];
+        let Some(&[name]) = source.answered(id).as_deref() else { return };
+        let Some(bytes) = bytes else { return source.judge(1, 0, self.now.steady) };
+        if installer.missing.contains(&name) && installer.storing.insert(name) {
+            let job = match installer.chunks {
+                None => Job::survey(peer, name, bytes, base),
+                Some(_) => Job::store(peer, name, bytes),
+            };
+            self.outbox.at_once(Effect::Job(job));
+        }
+        self.fetch_blobs();
+    }
+
+    /// A blob was checked, and stored if it was right. A manifest also says what to fetch next.
+    pub(super) fn on_stored(&mut self, peer: ValidatorId, name: Digest, stored: Stored) {
+        let Some(installer) = &mut self.installer else { return };
+        if !installer.storing.remove(&name) {
+            return;
+        }
+        let is_right = !matches!(stored, Stored::Wrong);
+        installer.sources[usize::from(peer)].judge(1, is_right.into(), self.now.steady);
+        if is_right {
+            installer.missing.remove(&name);
+            installer.progressed_at = self.now.steady;
+        }
+        if let Stored::Manifest { chunks, missing } = stored {
+            (installer.chunks, installer.missing) = (Some(chunks), missing.into_iter().collect());
+        }
+        if !installer.missing.is_empty() {
+            return self.fetch_blobs();
+        }
+        installer.is_adopting = true;
+        let checkpoint = installer.checkpoint.clone();
+        let installed = Installed { transfers: checkpoint.claim.state.transfers, index: self.outbox.end() };
+        let (covered, keep_from) = self.base.as_ref().map_or((0, 0), |base| (base.covered, base.keep_from));
+        self.start_job(Job::install(Base { checkpoint, covered, keep_from, installed }));
+    }
+
+    pub(super) fn on_installed(&mut self) {
+        self.outbox.count(Event::Installed);
+        self.outbox.after_sync(Effect::Reload);
+    }
+}

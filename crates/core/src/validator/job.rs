@@ -1,0 +1,138 @@
+//! Work that needs the disk, or takes too long for the validator's own thread.
+
+use super::{
+    Base, Disk,
+    build::{Builder, Built},
+    lookup::Lookup,
+    post::Return,
+    recent::Step,
+};
+use lantern_protocol::{Account, Digest, Manifest, Network, ValidatorId, decode, wire::Reply};
+
+/// Something for the driver to run on another thread.
+#[derive(Debug)]
+pub struct Job(Work);
+
+/// The result of a [`Job`].
+#[derive(Debug)]
+pub struct Done(pub(super) Outcome);
+
+#[derive(Debug)]
+enum Work {
+    Lookup(Return, Lookup),
+    Build(Box<Builder>, Vec<Step>, Vec<Account>, usize),
+    Retain(Digest),
+    Survey(ValidatorId, Digest, Vec<u8>, Digest),
+    Store(ValidatorId, Digest, Vec<u8>),
+    Adopt(Base),
+    Install(Base),
+}
+
+#[derive(Debug)]
+pub(super) enum Outcome {
+    Nothing,
+    Reply(Return, Reply),
+    Built(Built),
+    Stored(ValidatorId, Digest, Stored),
+    Adopted(Base),
+    Installed,
+}
+
+#[derive(Debug)]
+pub(super) enum Stored {
+    Wrong,
+    Chunk,
+    Manifest { chunks: usize, missing: Vec<Digest> },
+}
+
+impl Job {
+    pub(super) fn lookup(to: Return, lookup: Lookup) -> Self {
+        Self(Work::Lookup(to, lookup))
+    }
+
+    /// Writes `accounts`, the shards up to `end` as they were after `steps`, into a state.
+    pub(super) fn build(builder: Box<Builder>, steps: Vec<Step>, accounts: Vec<Account>, end: usize) -> Self {
+        Self(Work::Build(builder, steps, accounts, end))
+    }
+
+    /// Deletes every blob but those of the state with this manifest.
+    pub(super) fn retain(manifest: Digest) -> Self {
+        Self(Work::Retain(manifest))
+    }
+
+    /// Stores a manifest from `peer`, makes room for its chunks beside those of `base`, and finds which
+    /// are missing.
+    pub(super) fn survey(peer: ValidatorId, name: Digest, bytes: Vec<u8>, base: Digest) -> Self {
+        Self(Work::Survey(peer, name, bytes, base))
+    }
+
+    pub(super) fn store(peer: ValidatorId, name: Digest, bytes: Vec<u8>) -> Self {
+        Self(Work::Store(peer, name, bytes))
+    }
+
+    pub(super) fn adopt(base: Base) -> Self {
+        Self(Work::Adopt(base))
+    }
+
+    pub(super) fn install(base: Base) -> Self {
+        Self(Work::Install(base))
+    }
+
+    /// The connection that a lookup is for. Lookups only read: they may run side by side, and be dropped.
+    /// Every other job must run, one at a time and in order, and can have a low priority.
+    pub fn lookup_for(&self) -> Option<super::Connection> {
+        if let Work::Lookup(to, _) = &self.0 { Some(to.connection) } else { None }
+    }
+
+    /// Does the work.
+    pub fn run(self, network: &Network, disk: &dyn Disk) -> Done {
+        Done(match self.0 {
+            Work::Lookup(to, lookup) => Outcome::Reply(to, lookup.run(network, disk)),
+            Work::Build(builder, steps, accounts, end) => {
+                Outcome::Built(builder.build(&steps, accounts, end, disk))
+            }
+            Work::Retain(manifest) => {
+                retain(disk, &[manifest]);
+                Outcome::Nothing
+            }
+            Work::Survey(peer, name, bytes, _) | Work::Store(peer, name, bytes)
+                if Digest::of(&[&bytes]) != name =>
+            {
+                Outcome::Stored(peer, name, Stored::Wrong)
+            }
+            Work::Survey(peer, name, bytes, base) => {
+                disk.put_blob(&name, &bytes);
+                retain(disk, &[base, name]);
+                let mut missing = chunks(disk, &name);
+                let chunks = missing.len();
+                missing.retain(|chunk| disk.blob(chunk).is_none());
+                Outcome::Stored(peer, name, Stored::Manifest { chunks, missing })
+            }
+            Work::Store(peer, name, bytes) => {
+                disk.put_blob(&name, &bytes);
+                Outcome::Stored(peer, name, Stored::Chunk)
+            }
+            Work::Adopt(base) => {
+                disk.set_base(&base);
+                Outcome::Adopted(base)
+            }
+            Work::Install(base) => {
+                disk.sync_blobs();
+                disk.set_base(&base);
+                Outcome::Installed
+            }
+        })
+    }
+}
+
+fn chunks(disk: &dyn Disk, manifest: &Digest) -> Manifest {
+    let bytes = disk.blob(manifest).expect("the manifest of a state that we hold is on the disk");
+    decode(&bytes).expect("a manifest that a quorum signed decodes")
+}
+
+fn retain(disk: &dyn Disk, manifests: &[Digest]) {
+    let mut keep: Vec<_> = manifests.iter().flat_map(|manifest| chunks(disk, manifest)).collect();
+    keep.extend(manifests);
+    keep.sort_unstable();
+    disk.retain_blobs(&keep);
+}

@@ -1,0 +1,122 @@
+//! The accounts. Supply never changes, and no balance goes below zero (P4): [`Ledger::apply`] is the
+//! only way to change one, and it debits and credits in one step.
+//!
+//! Accounts are split into shards by their first bits. Growing an index then never stalls a vote, and a
+//! checkpoint can walk the accounts in order of address, a shard at a time.
+
+use super::Hasher;
+use hashbrown::HashTable;
+use lantern_protocol::{Account, Address, Transfer};
+
+pub(super) const SHARDS: usize = 1024;
+
+pub(super) fn shard_of(address: &Address) -> usize {
+    usize::from(u16::from_be_bytes([address.0[0], address.0[1]]) >> 6)
+}
+
+/// A dense list and an index into it take two thirds of the memory of one table of accounts.
+#[derive(Clone, Debug, Default)]
+struct Shard {
+    accounts: Vec<Account>,
+    index: HashTable<u32>,
+}
+
+#[derive(Debug)]
+pub(super) struct Ledger {
+    hasher: Hasher,
+    shards: Vec<Shard>,
+    accounts: u64,
+    transfers: u64,
+}
+
+/// What became of a certified transfer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Applied {
+    Now,
+    Before,
+    /// It lacks a predecessor or a credit.
+    NotYet,
+}
+
+impl Ledger {
+    /// An empty ledger, with room for about `accounts`.
+    pub fn new(hasher: Hasher, accounts: u64) -> Self {
+        let room = accounts as usize / SHARDS * 33 / 32;
+        let shard = |_| Shard { accounts: Vec::with_capacity(room), index: HashTable::with_capacity(room) };
+        Self { hasher, shards: (0..SHARDS).map(shard).collect(), accounts: 0, transfers: 0 }
+    }
+
+    /// How many accounts exist.
+    pub fn len(&self) -> u64 {
+        self.accounts
+    }
+
+    /// How many transfers have settled since the genesis.
+    pub fn transfers(&self) -> u64 {
+        self.transfers
+    }
+
+    pub fn shard(&self, shard: usize) -> &[Account] {
+        &self.shards[shard].accounts
+    }
+
+    pub fn get(&self, address: &Address) -> Option<&Account> {
+        self.find(address).map(|at| &self.shards[shard_of(address)].accounts[at])
+    }
+
+    /// The account's next sequence.
+    pub fn next(&self, address: &Address) -> u64 {
+        self.get(address).map_or(0, |account| account.next)
+    }
+
+    /// Adds an account that does not exist yet.
+    pub fn insert(&mut self, account: Account) {
+        let Shard { accounts, index } = &mut self.shards[shard_of(&account.address)];
+        if accounts.len() == accounts.capacity() {
+            // Doubling would waste gigabytes.
+            accounts.reserve_exact(accounts.len() / 8 + 1);
+        }
+        let rehash = |&at: &u32| self.hasher.hash_one(accounts[at as usize].address);
+        let at = u32::try_from(accounts.len()).expect("a shard holds fewer than 2^32 accounts");
+        index.insert_unique(self.hasher.hash_one(account.address), at, rehash);
+        accounts.push(account);
+        self.accounts += 1;
+        self.transfers += account.next;
+    }
+
+    /// Applies a certified transfer, if it is next in its account and the balance covers it.
+    pub fn apply(&mut self, transfer: &Transfer) -> Applied {
+        let Some(sender) = self.get_mut(&transfer.sender) else { return Applied::NotYet };
+        if transfer.sequence < sender.next {
+            return Applied::Before;
+        }
+        if transfer.sequence > sender.next || transfer.amount > sender.balance {
+            return Applied::NotYet;
+        }
+        sender.next += 1;
+        sender.balance -= transfer.amount;
+        sender.debited += u128::from(transfer.amount);
+        self.transfers += 1;
+        match self.get_mut(&transfer.recipient) {
+            // No balance exceeds the supply, which fits.
+            Some(recipient) => recipient.balance += transfer.amount,
+            None => self.insert(Account {
+                address: transfer.recipient,
+                balance: transfer.amount,
+                next: 0,
+                debited: 0,
+            }),
+        }
+        Applied::Now
+    }
+
+    fn get_mut(&mut self, address: &Address) -> Option<&mut Account> {
+        self.find(address).map(|at| &mut self.shards[shard_of(address)].accounts[at])
+    }
+
+    fn find(&self, address: &Address) -> Option<usize> {
+        let Shard { accounts, index } = &self.shards[shard_of(address)];
+        let is_it = |&at: &u32| accounts[at as usize].address == *address;
+        index.find(self.hasher.hash_one(address), is_it).map(|&at| at as usize)
+    }
+}

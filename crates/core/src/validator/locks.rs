@@ -1,0 +1,136 @@
+//! Locks: the transfers that this validator has voted for and not yet seen settled.
+//!
+//! A slot's lock is never replaced, and goes only when the slot settles (P3). Even a contested slot stays
+//! locked: one honest vote in sight may belong to a certificate that a merchant already holds.
+
+use super::{Hasher, Map, trail};
+use borsh::{BorshDeserialize, BorshSerialize};
+use lantern_protocol::{
+    Address, Millis, SignedTransfer, Transfer,
+    wire::{Held, Trail},
+};
+use std::collections::VecDeque;
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(super) struct Lock {
+    pub signed: SignedTransfer,
+    /// A second transfer that a forgotten vote may have been for. Then neither gets a vote.
+    pub rival: Option<Box<SignedTransfer>>,
+    /// No later than the issue of any batch in which it got a vote. A recovering peer needs only old locks.
+    pub issued: Millis,
+    /// Whether it came from a peer's report, and has had no vote from this validator since.
+    pub adopted: bool,
+}
+
+impl Lock {
+    pub fn sequence(&self) -> u64 {
+        self.signed.transfer.sequence
+    }
+
+    /// The locked transfer, and its rival.
+    pub fn candidates(&self) -> impl Iterator<Item = &SignedTransfer> {
+        std::iter::once(&self.signed).chain(self.rival.as_deref())
+    }
+
+    /// What stops `transfer` from getting a vote.
+    pub fn against(&self, transfer: &Transfer) -> Option<&SignedTransfer> {
+        self.candidates().find(|candidate| candidate.transfer != *transfer)
+    }
+}
+
+/// One account's open locks, in order of sequence.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct Locked {
+    pub(super) locks: VecDeque<Lock>,
+    pub(super) trails: Vec<Trail>,
+}
+
+impl Locked {
+    pub(super) fn get(&self, sequence: u64) -> Option<&Lock> {
+        self.search(sequence).ok().map(|at| &self.locks[at])
+    }
+
+    /// The lock on the slot of `new`, which becomes that lock if there was none. Also says whether it did.
+    pub(super) fn get_or_insert(&mut self, new: Lock) -> (&mut Lock, bool) {
+        match self.search(new.sequence()) {
+            Ok(at) => (&mut self.locks[at], false),
+            Err(at) => {
+                if self.locks.is_empty() {
+                    // Nearly every account has a single lock, and the default is room for four.
+                    self.locks.reserve_exact(1);
+                }
+                self.locks.insert(at, new);
+                (&mut self.locks[at], true)
+            }
+        }
+    }
+
+    /// The sequence of the last lock.
+    pub(super) fn last(&self) -> u64 {
+        self.locks.back().map_or(0, Lock::sequence)
+    }
+
+    pub(super) fn candidates(&self) -> impl Iterator<Item = &SignedTransfer> {
+        self.locks.iter().flat_map(Lock::candidates)
+    }
+
+    pub(super) fn held(&self, next: u64) -> Held {
+        let mut trails = self.trails.clone();
+        trail::trim(&mut trails, next);
+        Held { locks: self.candidates().copied().collect(), trails }
+    }
+
+    fn search(&self, sequence: u64) -> Result<usize, usize> {
+        self.locks.binary_search_by_key(&sequence, Lock::sequence)
+    }
+}
+
+/// Every account that has an open lock.
+#[derive(Debug)]
+pub(super) struct Locks(Map<Address, Locked>);
+
+impl Locks {
+    pub fn new(hasher: Hasher) -> Self {
+        Self(Map::with_hasher(hasher))
+    }
+
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (&Address, &Locked)> {
+        self.0.iter()
+    }
+
+    pub fn of(&self, sender: &Address) -> Option<&Locked> {
+        self.0.get(sender)
+    }
+
+    /// The account's locks, for adding at least one.
+    pub fn open(&mut self, sender: Address) -> &mut Locked {
+        self.0.entry(sender).or_default()
+    }
+
+    /// Puts back an account's locks from the log, but for those before `next`.
+    pub fn restore(&mut self, sender: Address, mut locked: Locked, next: u64) {
+        locked.locks.retain(|lock| lock.sequence() >= next);
+        if !locked.locks.is_empty() {
+            self.0.insert(sender, locked);
+        }
+    }
+
+    /// Drops the lock on the slot that `settled` took. Returns whether that lock was on another transfer.
+    pub fn release(&mut self, settled: &Transfer) -> bool {
+        let hashbrown::hash_map::Entry::Occupied(mut account) = self.0.entry(settled.sender) else {
+            return false;
+        };
+        let locked = account.get_mut();
+        let lock = locked.locks.pop_front_if(|lock| lock.sequence() == settled.sequence);
+        if locked.locks.is_empty() {
+            account.remove();
+        } else if settled.sequence.is_multiple_of(256) {
+            trail::trim(&mut locked.trails, settled.sequence + 1);
+        }
+        lock.is_some_and(|lock| lock.against(settled).is_some())
+    }
+}

@@ -1,0 +1,115 @@
+//! Certified transfers that cannot be applied yet, for want of a predecessor or a credit.
+//!
+//! Some honest voter saw each one funded, so what it waits for can be fetched. Until then its entry stays
+//! in memory, charged to whoever brought it.
+
+use super::{Hasher, Map, record::entry_weight, settle::Learnt};
+use lantern_protocol::{Address, Slot, ValidatorId};
+use std::collections::BTreeMap;
+
+/// Beyond this many bytes, certificates that nobody asked for are dropped. The feeds will bring them back.
+const MAX_BYTES: usize = 128 << 20;
+/// Beyond this many, the peers that brought the most are followed slowly.
+const MAX_FETCHED_BYTES: usize = 3 * MAX_BYTES;
+
+#[derive(Debug)]
+struct Pinned {
+    learnt: Learnt,
+    source: Option<ValidatorId>,
+    waiting: usize,
+}
+
+#[derive(Debug)]
+pub(super) struct Parked {
+    /// By sender and sequence: the index of the entry, and the leaf in it.
+    slots: Map<Address, BTreeMap<u64, (u64, usize)>>,
+    entries: BTreeMap<u64, Pinned>,
+    transfers: u64,
+    bytes: usize,
+    bytes_from: Vec<usize>,
+}
+
+impl Parked {
+    pub fn new(hasher: Hasher, peers: usize) -> Self {
+        let (slots, entries) = (Map::with_hasher(hasher), BTreeMap::new());
+        Self { slots, entries, transfers: 0, bytes: 0, bytes_from: vec![0; peers] }
+    }
+
+    pub fn len(&self) -> u64 {
+        self.transfers
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.bytes > MAX_BYTES
+    }
+
+    /// Whether `peer` has filled more than its share of a memory that is running out.
+    pub fn is_crowded_by(&self, peer: ValidatorId) -> bool {
+        self.bytes > MAX_FETCHED_BYTES
+            && self.bytes_from[usize::from(peer)] > self.bytes / self.bytes_from.len()
+    }
+
+    pub fn senders(&self) -> impl Iterator<Item = &Address> {
+        self.slots.keys()
+    }
+
+    pub fn has(&self, sender: &Address) -> bool {
+        self.transfers > 0 && self.slots.contains_key(sender)
+    }
+
+    /// The entries that something is parked from, oldest first.
+    pub fn entries(&self) -> impl Iterator<Item = &Learnt> {
+        self.entries.values().map(|pinned| &pinned.learnt)
+    }
+
+    /// The account's first parked transfer.
+    pub fn first(&self, sender: &Address) -> Option<(&Learnt, usize)> {
+        let (_, &(index, leaf)) = self.slots.get(sender)?.first_key_value()?;
+        Some((&self.entries[&index].learnt, leaf))
+    }
+
+    /// Parks the transfer at `leaf`, unless it is parked already. Returns whether it was new.
+    pub fn insert(&mut self, learnt: &Learnt, leaf: usize, source: Option<ValidatorId>) -> bool {
+        let Slot { sender, sequence } = learnt.entry.transfers()[leaf].slot();
+        let std::collections::btree_map::Entry::Vacant(slot) =
+            self.slots.entry(sender).or_default().entry(sequence)
+        else {
+            return false;
+        };
+        slot.insert((learnt.index, leaf));
+        self.transfers += 1;
+        let pinned = self.entries.entry(learnt.index).or_insert_with(|| Pinned {
+            learnt: learnt.clone(),
+            source,
+            waiting: 0,
+        });
+        pinned.waiting += 1;
+        if pinned.waiting == 1 {
+            self.charge(source, entry_weight(&learnt.entry).cast_signed());
+        }
+        true
+    }
+
+    pub fn remove_first(&mut self, sender: &Address) {
+        let slots = self.slots.get_mut(sender).expect("the account has something parked");
+        let (_, (index, _)) = slots.pop_first().expect("no account is kept with nothing parked");
+        if slots.is_empty() {
+            self.slots.remove(sender);
+        }
+        self.transfers -= 1;
+        let pinned = self.entries.get_mut(&index).expect("a parked transfer pins its entry");
+        pinned.waiting -= 1;
+        if pinned.waiting == 0 {
+            let (source, weight) = (pinned.source, entry_weight(&pinned.learnt.entry));
+            self.entries.remove(&index);
+            self.charge(source, -weight.cast_signed());
+        }
+    }
+
+    fn charge(&mut self, source: Option<ValidatorId>, bytes: isize) {
+        self.bytes = self.bytes.strict_add_signed(bytes);
+        if let Some(peer) = source.map(usize::from) {
+            self.bytes_from[peer] = self.bytes_from[peer].strict_add_signed(bytes);
+        }
+    }
+}

@@ -1,0 +1,141 @@
+//! Addressing: answers go back the way that the ask came, and asks reach peers through a gateway when
+//! the direct link is silent.
+//!
+//! P5 must hold for a sender that reaches a quorum whose members cannot reach each other. Letters are
+//! signed in both directions, so their carrier can drop or repeat them, and nothing else.
+
+use super::{Audience, Caller, Connection, Effect, Event, Validator};
+use lantern_protocol::{
+    Millis, Signed, ValidatorId, decode, encode,
+    wire::{Answer, Ask, Letter, Mail, Reply, Request},
+};
+use std::collections::VecDeque;
+
+/// A peer that has not answered for this long is taken to be out of reach.
+const SILENCE: Millis = 1_500;
+/// How long an offer to carry letters stands.
+const OFFER: Millis = 5_000;
+const MAX_CARRIERS: usize = 16;
+
+/// The way back to whoever asked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Return {
+    pub connection: Connection,
+    pub id: u64,
+    /// The ask came in a letter from this validator.
+    pub letter_to: Option<ValidatorId>,
+}
+
+#[derive(Debug)]
+pub(super) struct Post {
+    last_id: u64,
+    /// When each peer last answered on its own link.
+    heard: Vec<Millis>,
+    /// Who offered to carry letters, and until when. They take turns, so that one liar cannot block all.
+    carriers: VecDeque<(Return, Millis)>,
+}
+
+impl Post {
+    /// `first_id` is unpredictable, so no answer from an earlier life can be replayed into this one.
+    pub fn new(peers: usize, first_id: u64) -> Self {
+        Self { last_id: first_id, heard: vec![0; peers], carriers: VecDeque::new() }
+    }
+
+    pub fn new_id(&mut self) -> u64 {
+        self.last_id = self.last_id.wrapping_add(1);
+        self.last_id
+    }
+
+    pub fn hear(&mut self, peer: ValidatorId, now: Millis) {
+        self.heard[usize::from(peer)] = now;
+    }
+
+    /// Gives every link time to come up.
+    pub fn hear_all(&mut self, now: Millis) {
+        self.heard.fill(now);
+    }
+
+    pub fn reaches(&self, peer: ValidatorId, now: Millis) -> bool {
+        now < self.heard[usize::from(peer)] + SILENCE
+    }
+
+    pub fn offer(&mut self, carrier: Return, now: Millis) {
+        self.carriers.retain(|(other, _)| other.connection != carrier.connection);
+        self.carriers.truncate(MAX_CARRIERS - 1);
+        self.carriers.push_front((carrier, now + OFFER));
+    }
+
+    fn carrier(&mut self, now: Millis) -> Option<Return> {
+        self.carriers.retain(|&(_, until)| now < until);
+        let next = self.carriers.pop_front()?;
+        self.carriers.push_back(next);
+        Some(next.0)
+    }
+}
+
+impl Validator {
+    /// Answers, once the log is durable.
+    pub(super) fn reply(&mut self, to: Return, reply: Reply) {
+        let effect = self.addressed(to, reply);
+        self.outbox.after_sync(effect);
+    }
+
+    /// Answers with something drawn only from what is already durable.
+    pub(super) fn reply_at_once(&mut self, to: Return, reply: Reply) {
+        let effect = self.addressed(to, reply);
+        self.outbox.at_once(effect);
+    }
+
+    fn addressed(&self, to: Return, reply: Reply) -> Effect {
+        let answer = Answer { id: to.id, reply };
+        match to.letter_to {
+            None => Effect::Answer(to.connection, answer),
+            Some(peer) => self.letter(to, peer, &Mail::Answer(answer)),
+        }
+    }
+
+    fn letter(&self, carrier: Return, to: ValidatorId, mail: &Mail) -> Effect {
+        let letter = self.sign(Letter { to, mail: encode(mail) });
+        Effect::Answer(carrier.connection, Answer { id: carrier.id, reply: Reply::Letter(letter) })
+    }
+
+    /// Asks peers. Asking for their data reveals none of ours, so only the other requests wait for a sync.
+    pub(super) fn ask(&mut self, audience: Audience, id: u64, request: Request) {
+        let harmless = matches!(request, Request::Follow { .. } | Request::Fetch(_) | Request::Blob(_));
+        let ask = Ask { id, request };
+        let mut effects = Vec::new();
+        let peers = match audience {
+            Audience::One(peer) => peer..peer + 1,
+            Audience::All => self.network.validators(),
+        };
+        for peer in peers.filter(|&peer| peer != self.me) {
+            if !self.post.reaches(peer, self.now.steady)
+                && let Some(carrier) = self.post.carrier(self.now.steady)
+            {
+                effects.push(self.letter(carrier, peer, &Mail::Ask(ask.clone())));
+                self.outbox.count(Event::Relayed);
+            }
+        }
+        effects.push(Effect::Ask(audience, ask));
+        for effect in effects {
+            if harmless { self.outbox.at_once(effect) } else { self.outbox.after_sync(effect) }
+        }
+    }
+
+    /// Sends a request that gets no reply.
+    pub(super) fn tell(&mut self, audience: Audience, request: Request) {
+        self.ask(audience, 0, request);
+    }
+
+    /// Opens a letter, whose contents were verified with it.
+    pub(super) fn on_letter(&mut self, connection: Connection, letter: Signed<Letter>) {
+        let Signed { signer, statement: Letter { to, mail }, .. } = letter;
+        if to != self.me || signer == self.me {
+            return;
+        }
+        match decode(&mail).expect("a verified letter decodes") {
+            Mail::Ask(ask) => self.on_ask(Caller { connection, peer: Some(signer) }, Some(signer), ask),
+            Mail::Answer(answer) => self.on_answer(signer, answer),
+        }
+    }
+}

@@ -1,0 +1,207 @@
+//! Reading: finish, then meet (P8).
+//!
+//! A certificate may exist in one pocket only. Any quorum still holds an honest voter for it, who has the
+//! lock or has settled it. So in round one each validator waits until its locks from or to the account
+//! have settled, and marks its position. In round two each follows a quorum of marks, which takes it past
+//! that voter's, and only then answers. A lock behind a contested slot may never settle: it is skipped,
+//! and the reader is told.
+
+use super::{Event, Map, Validator, post::Return};
+use lantern_protocol::{
+    Address, Counters, Digest, Mark, Millis, Query, Read, Readout, Signed, Slot, Undecided, UndecidedPage,
+    ValidatorId,
+    wire::{Rejection, Reply},
+};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+const MAX_READS: usize = 2048;
+const MAX_READS_PER_CONNECTION: usize = 128;
+const TIMEOUT: Millis = 10_000;
+
+/// The locks that one account's reader waits for: of each sender, all through one slot.
+#[derive(Clone, Debug)]
+struct Wait {
+    account: Address,
+    slots: Arc<[Slot]>,
+    done: usize,
+}
+
+#[derive(Debug)]
+enum RoundOne {
+    Arrived,
+    Finishing(Vec<Wait>),
+    Marked,
+}
+
+#[derive(Debug)]
+pub(super) struct Reading {
+    to: Return,
+    read: Read,
+    id: Digest,
+    expires_at: Millis,
+    round_one: RoundOne,
+    skipped: BTreeSet<Address>,
+    marks: BTreeMap<ValidatorId, Mark>,
+    is_answered: bool,
+}
+
+impl Validator {
+    pub(super) fn on_read(&mut self, to: Return, read: Read) {
+        let theirs = self.reads.iter().filter(|reading| reading.to.connection == to.connection).count();
+        if self.reads.len() >= MAX_READS || theirs >= MAX_READS_PER_CONNECTION {
+            return self.reply_at_once(to, Reply::Rejected(Rejection::Busy));
+        }
+        self.reads.push(Reading {
+            to,
+            id: read.id(),
+            read,
+            expires_at: self.now.steady + TIMEOUT,
+            round_one: RoundOne::Arrived,
+            skipped: BTreeSet::new(),
+            marks: BTreeMap::new(),
+            is_answered: false,
+        });
+    }
+
+    pub(super) fn on_meet(&mut self, from: Return, marks: Vec<Signed<Mark>>) {
+        let Some(id) = marks.first().map(|mark| mark.statement.read) else { return };
+        for reading in self.reads.iter_mut().filter(|it| it.id == id && it.to.connection == from.connection) {
+            let marks = marks.iter().filter(|mark| mark.statement.read == id);
+            reading.marks.extend(marks.map(|mark| (mark.signer, mark.statement.clone())));
+        }
+    }
+
+    pub(super) fn serve_reads(&mut self) {
+        let mut reads = std::mem::take(&mut self.reads);
+        self.take_locks(&mut reads);
+        for reading in &mut reads {
+            self.round_one(reading);
+            self.round_two(reading);
+        }
+        // The others may need our mark even after we have answered.
+        let is_over = |it: &Reading| it.is_answered && matches!(it.round_one, RoundOne::Marked);
+        reads.retain(|reading| !is_over(reading) && self.now.steady < reading.expires_at);
+        self.reads = reads;
+    }
+
+    /// Finds the open locks for the reads that have just arrived, in one pass over the young ones.
+    fn take_locks(&self, reads: &mut [Reading]) {
+        let mut arrived: Vec<_> =
+            reads.iter_mut().filter(|it| matches!(it.round_one, RoundOne::Arrived)).collect();
+        if arrived.is_empty() {
+            return;
+        }
+        let mut slots = Map::with_hasher(self.hasher.clone());
+        for Query { account, .. } in arrived.iter().flat_map(|reading| &reading.read.queries) {
+            slots.entry(*account).or_insert_with(|| {
+                let senders =
+                    self.finisher.overdue.paying(*account, false, Address::default()).chain([*account]);
+                let last = |sender| Some(Slot { sender, sequence: self.locks.of(&sender)?.last() });
+                senders.filter_map(last).collect::<Vec<_>>()
+            });
+        }
+        for transfer in self.batches.young() {
+            if let Some(slots) = slots.get_mut(&transfer.recipient) {
+                slots.push(transfer.slot());
+            }
+        }
+        let slots: BTreeMap<_, Arc<[Slot]>> =
+            slots.into_iter().map(|(key, slots)| (key, slots.into())).collect();
+        for reading in &mut arrived {
+            let accounts: BTreeSet<_> = reading.read.queries.iter().map(|query| query.account).collect();
+            let has_frozen =
+                |it: &Address| self.finisher.overdue.paying(*it, true, Address::default()).next().is_some();
+            reading.skipped = accounts.iter().copied().filter(has_frozen).collect();
+            let wait = |account| Wait { account, slots: slots[&account].clone(), done: 0 };
+            reading.round_one = RoundOne::Finishing(accounts.into_iter().map(wait).collect());
+        }
+    }
+
+    fn round_one(&mut self, reading: &mut Reading) {
+        let RoundOne::Finishing(waits) = &mut reading.round_one else { return };
+        while let Some(wait) = waits.last_mut() {
+            let Some(&Slot { sender, sequence }) = wait.slots.get(wait.done) else {
+                waits.pop();
+                continue;
+            };
+            if sequence >= self.ledger.next(&sender) {
+                if self.is_frozen(&sender) {
+                    // It must be listed by the time that the reader asks what was skipped.
+                    self.make_overdue(sender);
+                    reading.skipped.insert(wait.account);
+                } else if self.is_waited_for(&sender) {
+                    return;
+                }
+            }
+            wait.done += 1;
+        }
+        reading.round_one = RoundOne::Marked;
+        if !reading.skipped.is_empty() {
+            self.outbox.count(Event::Skipped);
+        }
+        let queries = reading.read.queries.iter().zip(0..);
+        let skipped =
+            queries.filter(|(query, _)| reading.skipped.contains(&query.account)).map(|it| it.1).collect();
+        let mark = self.sign(Mark { read: reading.id, position: self.position(), skipped });
+        self.reply(reading.to, Reply::Mark(mark));
+    }
+
+    /// Whether the account's first lock will settle or be found contested. If not, all are dormant.
+    fn is_waited_for(&self, sender: &Address) -> bool {
+        let first = self.locks.of(sender).and_then(|locked| locked.get(self.ledger.next(sender)));
+        first.is_some_and(|lock| lock.rival.is_some()) || self.live_locks(sender).next().is_some()
+    }
+
+    fn round_two(&mut self, reading: &mut Reading) {
+        if reading.is_answered {
+            return;
+        }
+        let followed: Vec<_> =
+            reading.marks.iter().filter(|(signer, mark)| self.follow_to(**signer, mark.position)).collect();
+        if followed.len() < self.network.quorum() {
+            return;
+        }
+        let skipped: BTreeSet<u16> = followed.iter().flat_map(|(_, mark)| &mark.skipped).copied().collect();
+        let count = |(query, index): (&Query, u16)| {
+            let account = self.ledger.get(&query.account).copied().unwrap_or_default();
+            let undecided = skipped.contains(&index);
+            Counters { next: account.next, credited: account.credited(), debited: account.debited, undecided }
+        };
+        let counters: Vec<_> = reading.read.queries.iter().zip(0..).map(count).collect();
+        let readout =
+            self.sign(Readout { leaves: counters.len() as u32, root: reading.read.tree(&counters).root() });
+        self.reply(reading.to, Reply::Readout(counters, readout));
+        reading.is_answered = true;
+    }
+
+    /// The locks from or to an account that are at or behind a contested slot, in order of slot.
+    pub(super) fn undecided(&self, query: Query, after: Option<Slot>) -> Signed<UndecidedPage> {
+        const LIMIT: usize = UndecidedPage::LIMIT;
+        let account = query.account;
+        let listed = |sender: Address| {
+            let frozen =
+                self.locks.of(&sender).zip(self.contested.get(&sender)).filter(|_| self.is_frozen(&sender));
+            frozen
+                .into_iter()
+                .flat_map(|(locked, &proof)| {
+                    locked.candidates().map(move |&transfer| Undecided { transfer, proof })
+                })
+                .filter(move |it| sender == account || it.transfer.transfer.recipient == account)
+                .filter(move |it| Some(it.transfer.transfer.slot()) > after)
+        };
+        let payers =
+            self.finisher.overdue.paying(account, true, after.map_or_else(Address::default, |it| it.sender));
+        let mut transfers: Vec<_> =
+            payers.filter(|it| *it != account).flat_map(listed).take(LIMIT + 1).collect();
+        transfers.extend(listed(account).take(LIMIT + 1));
+        let slot = |undecided: &Undecided| undecided.transfer.transfer.slot();
+        transfers.sort_by_key(slot);
+        let first_left_out = transfers.get(LIMIT).map(slot);
+        // Two rivals share a slot, and a page ends only between slots.
+        transfers.retain(|undecided| first_left_out.is_none_or(|left_out| slot(undecided) < left_out));
+        self.sign(UndecidedPage { query, after, transfers, more: first_left_out.is_some() })
+    }
+}

@@ -1,0 +1,199 @@
+//! Old and lost disks: fence, then vote (P10).
+//!
+//! A validator that forgot its votes is one liar too many. Votes count only with others on the same
+//! batch, and all that it can have voted on was issued by `t = now + Δ`. So it has a quorum of the others
+//! fence at `t`: none of them votes on such a batch again. If a forgotten vote can still join a
+//! certificate, an honest member of that quorum has already voted with it, and reports the lock or has
+//! settled it. The validator follows them, adopts their locks, and only then votes.
+//!
+//! Every other start does the same without the fence, with its own disk as one of the quorum.
+
+use super::{Audience, Event, Record, Validator, locks::Lock, post::Return, trail};
+use lantern_protocol::{
+    Address, Equivocation, MAX_RUN, Millis, Position, Signed, ValidatorId, Verify,
+    wire::{Held, Phase, Rejection, Reply, Report, Request},
+};
+
+const ASK_AGAIN: Millis = 500;
+/// A report ends with the account that takes it past this many locks and ids.
+const PAGE: usize = 4096;
+
+#[derive(Debug)]
+enum Progress {
+    Asking { id: u64, after: Option<Address>, at: Millis },
+    Following(Box<Report>),
+    Complete,
+}
+
+#[derive(Debug)]
+pub(super) struct Rejoin {
+    /// Only locks from batches issued up to this time can bind us.
+    through: Millis,
+    peers: Vec<Progress>,
+}
+
+impl Validator {
+    pub(super) fn phase(&self) -> Phase {
+        match self.rejoin {
+            None => Phase::Voting,
+            Some(_) if self.standing.recovering => Phase::Recovering,
+            Some(_) => Phase::Joining,
+        }
+    }
+
+    /// Step one: fences itself beyond all that it can have signed, as a new incarnation.
+    pub(super) fn begin_recovery(&mut self) {
+        let fence = (self.now.wall + self.network.parameters().skew_ms).max(self.standing.fence + 1);
+        self.standing = super::Standing { incarnation: fence, fence, recovering: true, found: None };
+        self.outbox.count(Event::Recovering);
+        self.begin_rejoin();
+    }
+
+    pub(super) fn begin_rejoin(&mut self) {
+        self.outbox.append(Record::Standing(self.standing));
+        let through = if self.standing.recovering { self.standing.incarnation } else { self.now.wall };
+        let ask = |_| Progress::Asking { id: self.post.new_id(), after: None, at: self.now.steady };
+        self.rejoin = Some(Rejoin { through, peers: self.network.validators().map(ask).collect() });
+    }
+
+    /// Step two, as the peer that is asked.
+    pub(super) fn on_report_request(
+        &mut self,
+        to: Return,
+        asker: ValidatorId,
+        through: Millis,
+        fence: bool,
+        after: Option<Address>,
+    ) {
+        if fence && through > self.standing.fence {
+            // Only over batches that have had time to arrive, so a liar's fence stops no live one.
+            if through > self.now.wall.saturating_sub(self.network.parameters().delay_ms) {
+                return self.reply_at_once(to, Reply::Rejected(Rejection::Early));
+            }
+            self.standing.fence = through;
+            self.outbox.append(Record::Standing(self.standing));
+            self.outbox.count(Event::Fenced);
+        }
+        let mut binding: Vec<_> = (self.locks.iter())
+            .filter(|(sender, locked)| {
+                Some(**sender) > after && locked.locks.iter().any(|it| it.issued <= through)
+            })
+            .collect();
+        binding.sort_unstable_by_key(|(sender, _)| **sender);
+        let mut size = 0;
+        let page =
+            binding.iter().map(|(sender, locked)| locked.held(self.ledger.next(sender))).take_while(|held| {
+                let has_room = size < PAGE;
+                size += held.locks.len() + held.trails.iter().map(|trail| trail.ids.len()).sum::<usize>();
+                has_room
+            });
+        let held: Vec<_> = page.collect();
+        let (more, yours) = (held.len() < binding.len(), self.follower.peer(asker).end.clone());
+        self.reply(to, Reply::Report(Box::new(Report { position: self.position(), held, more, yours })));
+    }
+
+    pub(super) fn on_report(&mut self, peer: ValidatorId, id: u64, report: Box<Report>) {
+        if report.yours.as_ref().is_some_and(|yours| self.proves_old_disk(yours)) {
+            self.outbox.count(Event::OldDisk);
+            return self.begin_recovery();
+        }
+        if let Some(rejoin) = &mut self.rejoin
+            && let progress = &mut rejoin.peers[usize::from(peer)]
+            && matches!(progress, Progress::Asking { id: asked, .. } if *asked == id)
+        {
+            *progress = Progress::Following(report);
+        }
+    }
+
+    fn proves_old_disk(&self, signed: &Signed<Position>) -> bool {
+        let found = self.standing.found.map(|index| Position { index, ..self.position() });
+        found.is_some_and(|found| signed.statement > found)
+            && signed.signer == self.me
+            && signed.verify(&self.network).is_ok()
+    }
+
+    /// Step three.
+    pub(super) fn rejoin(&mut self) {
+        let Some(mut rejoin) = self.rejoin.take() else { return };
+        for peer in self.others() {
+            self.advance(peer, rejoin.through, &mut rejoin.peers[usize::from(peer)]);
+        }
+        let complete = rejoin.peers.iter().filter(|progress| matches!(progress, Progress::Complete)).count();
+        if complete + usize::from(!self.standing.recovering) < self.network.quorum() {
+            self.rejoin = Some(rejoin);
+            return;
+        }
+        (self.standing.recovering, self.standing.found) = (false, None);
+        self.joined_at = self.outbox.append(Record::Standing(self.standing));
+        // A cut that it signed before may have held anything that it has caught up to.
+        self.checkpointer.floor = self.now.steady;
+        self.outbox.count(Event::Joined);
+    }
+
+    fn advance(&mut self, peer: ValidatorId, through: Millis, progress: &mut Progress) {
+        let (now, fence) = (self.now.steady, self.standing.recovering);
+        let is_too_soon = fence && self.now.wall < through + self.network.parameters().delay_ms;
+        match progress {
+            Progress::Asking { id, after, at } if now >= *at && !is_too_soon => {
+                *at = now + ASK_AGAIN;
+                self.ask(Audience::One(peer), *id, Request::Report { through, fence, after: *after });
+            }
+            Progress::Following(report) if self.follow_to(peer, report.position) => {
+                let after =
+                    report.held.last().map(|held| held.locks[0].transfer.sender).filter(|_| report.more);
+                std::mem::take(&mut report.held).into_iter().for_each(|held| self.adopt(held));
+                *progress = match after {
+                    Some(_) => Progress::Asking { id: self.post.new_id(), after, at: now },
+                    None => Progress::Complete,
+                };
+            }
+            // The peer has recovered since, so that position will never be reached.
+            Progress::Following(report)
+                if self.follower.peer(peer).cursor().incarnation > report.position.incarnation =>
+            {
+                *progress = Progress::Asking { id: self.post.new_id(), after: None, at: now + ASK_AGAIN };
+            }
+            _ => {}
+        }
+    }
+
+    /// Takes on a peer's locks, as far as a vote of ours could have been on them.
+    fn adopt(&mut self, held: Held) {
+        let sender = held.locks[0].transfer.sender;
+        let Some(next) = self.ledger.get(&sender).map(|account| account.next) else { return };
+        let mut changed = false;
+        for signed in
+            held.locks.into_iter().filter(|it| (next..next + MAX_RUN as u64).contains(&it.transfer.sequence))
+        {
+            let new = Lock { signed, rival: None, issued: 0, adopted: true };
+            let (lock, is_new) = self.locks.open(sender).get_or_insert(new);
+            let (first, mut event) = (lock.signed, is_new.then_some(Event::Adopted));
+            // With our own disk in the quorum, our own vote stands. Otherwise it may have been for either.
+            let may_be_ours = lock.adopted || self.standing.recovering;
+            if first.transfer != signed.transfer && lock.rival.is_none() && may_be_ours {
+                lock.rival = Some(Box::new(signed));
+                event = Some(Event::Silenced);
+            }
+            changed |= event.is_some() || (may_be_ours && lock.issued > 0);
+            if may_be_ours {
+                lock.issued = 0;
+            }
+            event.into_iter().for_each(|event| self.outbox.count(event));
+            if first.transfer != signed.transfer {
+                self.learn_equivocation(Equivocation { first, second: signed });
+            }
+        }
+        if self.locks.of(&sender).is_none() {
+            return;
+        }
+        let locked = self.locks.open(sender);
+        for reported in held.trails {
+            changed |= locked.trails.len() < trail::MAX_TRAILS && trail::add(&mut locked.trails, reported);
+        }
+        trail::trim(&mut locked.trails, next);
+        if changed {
+            self.outbox.append(Record::Locks(vec![(sender, locked.clone())]));
+            self.make_overdue(sender);
+        }
+    }
+}

@@ -1,0 +1,187 @@
+//! Settling: a certified transfer is applied when it is next in its account and the balance covers it.
+//! Otherwise it is parked, and wakes when its predecessor or a credit arrives. A repeat does nothing.
+//!
+//! So the ledger is a function of the *set* of certified transfers, and a certificate may be delivered
+//! however late, often or out of order (P7). An entry goes in the feed only if it adds to that set.
+
+use super::{Event, Record, Validator, ledger::Applied, trail};
+use lantern_protocol::{
+    Address, Certificate, Entry, EntryId, Equivocation, Excerpt, Transfer, ValidatorId,
+    wire::{Delivery, Rejection},
+};
+use std::sync::Arc;
+
+/// An entry, and its index in the log.
+#[derive(Clone, Debug)]
+pub(super) struct Learnt {
+    pub entry: Arc<Entry>,
+    pub id: EntryId,
+    pub index: u64,
+}
+
+impl Validator {
+    /// Settles a batch that was sent for a vote. If it is forgotten, the feeds will bring it back.
+    pub(super) fn on_certificate(&mut self, certificate: Certificate) {
+        let Some(seen) = self.batches.get_mut(&certificate.header) else { return };
+        let (batch, voted_at) = (seen.batch.clone(), seen.at);
+        if self.parked.is_full() {
+            return self.outbox.count(Event::Shed);
+        }
+        self.finisher.observe(self.now.steady - voted_at, certificate.header.leaves);
+        self.learn(Entry::Batch(batch, certificate), None);
+    }
+
+    pub(super) fn deliver(&mut self, entry: Entry) -> Result<Delivery, Rejection> {
+        if self.parked.is_full() {
+            return Err(Rejection::Busy);
+        }
+        let runs = entry.certified(&self.network);
+        let lasts: Vec<_> = runs.iter().map(|run| entry.transfers()[run.end - 1].slot()).collect();
+        self.learn(entry, None);
+        let is_settled = lasts.iter().all(|last| last.sequence < self.ledger.next(&last.sender));
+        Ok(if is_settled { Delivery::Settled } else { Delivery::Parked })
+    }
+
+    /// Takes in a verified entry, from `source`'s feed or from elsewhere. Returns whether it held news.
+    pub(super) fn learn(&mut self, entry: Entry, source: Option<ValidatorId>) -> bool {
+        let id = entry.id(&self.network);
+        let mut is_news = false;
+        if let Entry::Excerpt(excerpt) = &entry
+            && let Some(wider) = self.widen(excerpt)
+        {
+            is_news = self.learn_exactly(wider.id(&self.network), wider, source);
+        }
+        is_news | self.learn_exactly(id, entry, source)
+    }
+
+    fn learn_exactly(&mut self, id: EntryId, entry: Entry, source: Option<ValidatorId>) -> bool {
+        if self.feed.knows(&id) {
+            return false;
+        }
+        let learnt = Learnt { entry: Arc::new(entry), id, index: self.outbox.end() };
+        let is_news = self.absorb(&learnt, source);
+        let body = self.prune_young(&learnt.entry);
+        if !is_news {
+            self.feed.pass_over(id);
+            return false;
+        }
+        let record = match (&*learnt.entry, body) {
+            (Entry::Batch(_, certificate), Some(body)) => Record::Certified(body, certificate.clone()),
+            _ => Record::Learnt(learnt.entry),
+        };
+        assert_eq!(self.outbox.append(record), learnt.index, "absorbing appends nothing");
+        self.feed.push(learnt.index, id, body);
+        true
+    }
+
+    /// An entry that certifies more than `excerpt` does, on the strength of the same votes.
+    pub(super) fn widen(&mut self, excerpt: &Excerpt) -> Option<Entry> {
+        let Excerpt { receipt, transfers, .. } = excerpt;
+        if let Some(seen) = self.batches.get_mut(&receipt.certificate.header) {
+            return Some(Entry::Batch(seen.batch.clone(), receipt.certificate.clone()));
+        }
+        let sender = &receipt.transfer().sender;
+        let wider = trail::widen(self.locks.of(sender)?, self.ledger.next(sender), receipt)?;
+        (wider.transfers.len() > transfers.len()).then(|| {
+            self.outbox.count(Event::Widened);
+            Entry::Excerpt(Box::new(wider))
+        })
+    }
+
+    /// Strikes what has settled from a batch's young locks. Returns the record that holds the batch.
+    fn prune_young(&mut self, entry: &Entry) -> Option<u64> {
+        let Entry::Batch(batch, _) = entry else { return None };
+        let seen = self.batches.get_mut(&batch.header())?;
+        seen.young.retain(|run| {
+            let last = &batch.transfers()[run.end - 1];
+            self.locks.of(&last.sender).is_some_and(|locked| locked.get(last.sequence).is_some())
+        });
+        seen.record
+    }
+
+    /// Applies or parks all that `learnt` certifies. Returns whether any of it was news.
+    pub(super) fn absorb(&mut self, learnt: &Learnt, source: Option<ValidatorId>) -> bool {
+        if let Entry::Equivocation(proof) = &*learnt.entry {
+            return self.contest(proof);
+        }
+        let (mut settled, mut stirred, mut parked) = (Vec::new(), Vec::new(), false);
+        for leaf in learnt.entry.certified(&self.network).into_iter().flatten() {
+            match self.apply(&learnt.entry.transfers()[leaf], learnt.index, &mut stirred) {
+                Applied::Now => settled.push(leaf as u16),
+                Applied::NotYet => parked |= self.parked.insert(learnt, leaf, source),
+                Applied::Before => {}
+            }
+        }
+        if parked {
+            self.outbox.count(Event::Parked);
+        }
+        let is_news = parked || !settled.is_empty();
+        self.recent.push(self.now.steady, learnt, &settled);
+        self.wake(stirred);
+        is_news
+    }
+
+    /// Applies one transfer, and notes in `stirred` the accounts whose parked transfers it may free.
+    fn apply(&mut self, transfer: &Transfer, record: u64, stirred: &mut Vec<Address>) -> Applied {
+        let applied = self.ledger.apply(transfer);
+        if applied == Applied::Now {
+            let is_beaten = self.locks.release(transfer);
+            if is_beaten {
+                self.outbox.count(Event::Beaten);
+            }
+            // While replaying, a lock that this beat may be in a part of the log that is gone.
+            self.history.push(transfer, record, !is_beaten && !self.replaying);
+            if self.contested.get(&transfer.sender).is_some_and(|it| it.slot().sequence <= transfer.sequence)
+            {
+                self.contested.remove(&transfer.sender);
+                self.finisher.overdue.thaw(&transfer.sender, self.now.steady);
+            }
+            stirred
+                .extend([transfer.sender, transfer.recipient].into_iter().filter(|it| self.parked.has(it)));
+        }
+        applied
+    }
+
+    fn wake(&mut self, mut stirred: Vec<Address>) {
+        while let Some(sender) = stirred.pop() {
+            let Some((learnt, leaf)) = self.parked.first(&sender) else { continue };
+            let learnt = learnt.clone();
+            match self.apply(&learnt.entry.transfers()[leaf], learnt.index, &mut stirred) {
+                Applied::NotYet => continue,
+                // Another entry brought the same transfer, once it could be applied.
+                Applied::Before => stirred.push(sender),
+                Applied::Now => {
+                    self.recent.push(self.now.steady, &learnt, &[leaf as u16]);
+                    self.outbox.count(Event::Woke);
+                }
+            }
+            self.parked.remove_first(&sender);
+        }
+    }
+
+    /// Takes in a proof found here. It may have been passed over before, while a lower slot was contested.
+    pub(super) fn learn_equivocation(&mut self, proof: Equivocation) {
+        if self.contest(&proof) {
+            self.list(Arc::new(Entry::Equivocation(Box::new(proof))));
+        }
+    }
+
+    /// Puts an entry that is already absorbed in the feed.
+    pub(super) fn list(&mut self, entry: Arc<Entry>) {
+        let id = entry.id(&self.network);
+        let index = self.outbox.append(Record::Learnt(entry));
+        self.feed.push(index, id, None);
+    }
+
+    /// Keeps one proof for each existing account: the one for its lowest unsettled slot.
+    fn contest(&mut self, proof: &Equivocation) -> bool {
+        let slot = proof.slot();
+        let is_open = self.ledger.get(&slot.sender).is_some_and(|account| account.next <= slot.sequence);
+        let is_lowest = is_open && self.contested.get(&slot.sender).is_none_or(|kept| slot < kept.slot());
+        if is_lowest {
+            self.contested.insert(slot.sender, *proof);
+            self.outbox.count(Event::Contested);
+        }
+        is_lowest
+    }
+}

@@ -1,0 +1,161 @@
+//! Voting: check, lock, persist, sign once.
+//!
+//! Of each run, a validator accepts the longest prefix that continues the account's sequence, is covered
+//! by its settled balance, and meets no lock on a different transfer. Two quorums share an honest
+//! validator, and it locks one transfer per slot, so at most one is ever certified (P3).
+
+use super::{Event, Record, Validator, batches::Seen, locks::Lock, trail};
+use lantern_protocol::{
+    Address, Equivocation, Millis, Shortfall, SignedBatch, Transfer, Vote,
+    wire::{Refusal, Rejection, Trail},
+};
+use std::ops::Range;
+
+/// A validator that cannot keep up with certificates opens no locks beyond this many accounts.
+const MAX_LOCKED_WHILE_BEHIND: usize = 1 << 20;
+
+/// What a validator made of a batch.
+pub(super) struct Verdict {
+    pub shortfalls: Vec<Shortfall>,
+    pub refusals: Vec<Refusal>,
+}
+
+impl Validator {
+    pub(super) fn vote(&mut self, signed: &SignedBatch) -> Result<(Vote, Vec<Refusal>), Rejection> {
+        let Verdict { shortfalls, refusals } = self.accept(signed)?;
+        self.outbox.count(Event::Voted);
+        Ok((Vote::new(&self.network, self.me, &self.key, &signed.batch.header(), shortfalls), refusals))
+    }
+
+    /// Locks and records all of `signed` that the rules allow.
+    pub(super) fn accept(&mut self, signed: &SignedBatch) -> Result<Verdict, Rejection> {
+        self.check_time(signed.batch.header().issued)?;
+        if self.parked.is_full() && self.locks.len() > MAX_LOCKED_WHILE_BEHIND {
+            return Err(Rejection::Busy);
+        }
+        let mut verdict = Verdict { shortfalls: Vec::new(), refusals: Vec::new() };
+        let (mut young, mut changed) = (Vec::new(), Vec::new());
+        for (leaves, run) in signed.batch.runs().zip(0..) {
+            let transfers = &signed.batch.transfers()[leaves.clone()];
+            let next = self.ledger.next(&transfers[0].sender);
+            let mut prefix = leaves.clone();
+            if let Err((accepted, refusal)) = self.check_run(transfers) {
+                prefix.end = prefix.start + accepted;
+                if let Refusal::Conflict(first) = &refusal {
+                    self.learn_equivocation(Equivocation { first: **first, second: signed.get(prefix.end) });
+                }
+                verdict.shortfalls.push(Shortfall { run, accepted: accepted as u16 });
+                verdict.refusals.push(refusal);
+            }
+            if !prefix.is_empty() && transfers[0].sequence < next {
+                self.outbox.count(Event::Revoted);
+            }
+            if let Some(is_new) = self.lock_run(signed, prefix.clone(), next) {
+                changed.extend(is_new.then(|| prefix.clone()));
+                young.push(prefix);
+            }
+        }
+        let record = self.record_vote(signed, &verdict.shortfalls, &changed);
+        self.batches.insert(Seen { batch: signed.batch.clone(), record, at: self.now.steady, young });
+        Ok(verdict)
+    }
+
+    /// A vote is good only in a window of time, which is what lets a lost one be fenced off (P10).
+    pub(super) fn check_time(&self, issued: Millis) -> Result<(), Rejection> {
+        if issued > self.now.wall + self.network.parameters().skew_ms {
+            Err(Rejection::Early)
+        } else if issued <= self.standing.fence {
+            Err(Rejection::Fenced)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Accepts all of `run`, or says how much of it, and why no more.
+    fn check_run(&self, run: &[Transfer]) -> Result<(), (usize, Refusal)> {
+        let (next, mut available) = self.means(&run[0].sender);
+        if run[0].sequence > next {
+            return Err((0, Refusal::Gap { next }));
+        }
+        let locked = self.locks.of(&run[0].sender);
+        run.iter().enumerate().try_for_each(|(offset, transfer)| {
+            let lock = locked.and_then(|locked| locked.get(transfer.sequence));
+            let verdict = if transfer.sequence < next {
+                // The running hash vouches for these too, so they must be the very ones that settled.
+                self.history.is_votable(transfer).then_some(()).ok_or(Refusal::Settled)
+            } else if let Some(other) = lock.and_then(|lock| lock.against(transfer)) {
+                Err(Refusal::Conflict(Box::new(*other)))
+            } else {
+                self.spend(&mut available, transfer)
+            };
+            verdict.map_err(|refusal| (offset, refusal))
+        })
+    }
+
+    /// An account's next sequence, and what it can spend.
+    pub(super) fn means(&self, sender: &Address) -> (u64, u64) {
+        let reserve = self.network.parameters().reserve;
+        self.ledger
+            .get(sender)
+            .map_or((0, 0), |account| (account.next, account.balance.saturating_sub(reserve)))
+    }
+
+    /// Takes the amount of `transfer` from `available`, if the rules of money allow it.
+    pub(super) fn spend(&self, available: &mut u64, transfer: &Transfer) -> Result<(), Refusal> {
+        let left =
+            available.checked_sub(transfer.amount).ok_or(Refusal::Unfunded { available: *available })?;
+        if transfer.amount < self.network.parameters().reserve
+            && self.ledger.get(&transfer.recipient).is_none()
+        {
+            return Err(Refusal::Unopened);
+        }
+        *available = left;
+        Ok(())
+    }
+
+    /// Locks the slots of an accepted `prefix`, from `next` on. If there are any, returns whether that
+    /// changed what must be remembered.
+    pub(super) fn lock_run(&mut self, signed: &SignedBatch, prefix: Range<usize>, next: u64) -> Option<bool> {
+        let transfers = &signed.batch.transfers()[prefix.clone()];
+        let last = transfers.last().filter(|last| last.sequence >= next)?;
+        let issued = signed.batch.header().issued;
+        let locked = self.locks.open(last.sender);
+        let mut changed = false;
+        for signed in prefix.map(|leaf| signed.get(leaf)).filter(|it| it.transfer.sequence >= next) {
+            let (lock, is_new) = locked.get_or_insert(Lock { signed, rival: None, issued, adopted: false });
+            assert!(lock.signed.transfer == signed.transfer, "a vote is only ever for the locked transfer");
+            changed |= is_new || lock.adopted || issued < lock.issued;
+            lock.adopted = false;
+            if issued < lock.issued {
+                // Straight to zero, or ever older batches could each cost a record.
+                lock.issued = 0;
+            }
+        }
+        if transfers.len() > 1 {
+            let ids = transfers.iter().map(Transfer::id).collect();
+            changed |= trail::add(&mut locked.trails, Trail { first: transfers[0].sequence, ids });
+        }
+        Some(changed)
+    }
+
+    /// Appends what a vote `changed`. Returns the record's index if it holds the whole batch.
+    fn record_vote(
+        &mut self,
+        signed: &SignedBatch,
+        short: &[Shortfall],
+        changed: &[Range<usize>],
+    ) -> Option<u64> {
+        let changed_leaves: usize = changed.iter().map(Range::len).sum();
+        if changed_leaves * 2 >= signed.signatures.len() {
+            return Some(self.outbox.append(Record::Voted(signed.clone(), short.to_vec())));
+        }
+        // Repeats and refused transfers must not be a free way to fill the disk.
+        if changed_leaves > 0 {
+            let part = changed.iter().cloned().flatten().map(|leaf| signed.get(leaf)).collect();
+            let part =
+                SignedBatch::new(signed.batch.header().issued, part).expect("prefixes of runs are runs");
+            self.outbox.append(Record::Voted(part, Vec::new()));
+        }
+        None
+    }
+}
