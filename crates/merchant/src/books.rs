@@ -1,0 +1,171 @@
+//! The books: invoices, payments, refunds and events, in SQLite or PostgreSQL.
+//!
+//! Every change is one [`Write`]: a transaction that holds the change, the events that tell of it, and
+//! the feed's cursor. So a crash leaves all three or none. Writes happen one at a time, and each
+//! carries a whole batch, so that thousands of invoices a second cost a few dozen syncs.
+
+mod invoices;
+mod payments;
+mod refunds;
+mod sql;
+
+pub use invoices::Order;
+pub use sql::Record;
+
+use crate::{
+    Error, Invoice, now,
+    records::{Event, Kind, Totals, Webhook},
+    timestamp,
+    watchers::Watchers,
+};
+use lantern_protocol::{Address, Digest, Millis};
+use serde::Serialize;
+use serde_json::Value;
+use sqlx::{Any, AnyPool, Executor, Transaction, any::AnyPoolOptions};
+use tokio::sync::{Mutex, MutexGuard, Notify};
+
+/// A commit must survive a power cut, and readers must not wait for it.
+const SQLITE_SETTINGS: &str = "PRAGMA busy_timeout = 10000; PRAGMA journal_mode = WAL; \
+    PRAGMA synchronous = FULL; PRAGMA cache_size = -65536; PRAGMA wal_autocheckpoint = 8192";
+
+/// The merchant's database.
+pub struct Books {
+    readers: AnyPool,
+    /// A pool of one, which readers cannot exhaust. The mutex keeps notices in the order of commits.
+    writer: Mutex<AnyPool>,
+    /// Told of each invoice that changed, after the commit.
+    pub watchers: Watchers,
+    /// Rung when an event has become due.
+    pub new_events: Notify,
+    /// Rung when a refund has been asked for.
+    pub new_refunds: Notify,
+}
+
+impl Books {
+    /// Opens the books of `account` at `url`, creating them if there are none.
+    pub async fn open(url: &str, network: Digest, account: Address) -> Result<Self, Error> {
+        sqlx::any::install_default_drivers();
+        let writer = connect(url, 1).await?;
+        let mut db = writer.begin().await?;
+        db.execute(include_str!("books/schema.sql")).await?;
+        match sql::select::<Totals>(&mut db, "", &[]).await?.pop() {
+            Some(totals) if (totals.id, totals.network) == (account, network) => {}
+            Some(Totals { id, network, .. }) => {
+                let owner = format!("account {id} on network {network}");
+                return Err(Error::Setup(format!("This database belongs to {owner}. Use another database.")));
+            }
+            None => {
+                let totals = Totals {
+                    id: account,
+                    network,
+                    feed_cursor: None,
+                    payments: 0,
+                    events: 0,
+                    received: 0,
+                    missing: 0,
+                    reconciled_at: None,
+                };
+                sql::put(&mut db, &[totals]).await?;
+            }
+        }
+        db.commit().await?;
+        Ok(Self {
+            readers: connect(url, 4).await?,
+            writer: Mutex::new(writer),
+            watchers: Watchers::default(),
+            new_events: Notify::new(),
+            new_refunds: Notify::new(),
+        })
+    }
+
+    /// The records that `clause` picks.
+    pub async fn select<R: Record>(&self, clause: &str, values: &[Value]) -> Result<Vec<R>, Error> {
+        Ok(sql::select(&mut *self.readers.acquire().await?, clause, values).await?)
+    }
+
+    /// The record with `id`.
+    pub async fn get<R: Record>(&self, id: &str) -> Result<R, Error> {
+        // PostgreSQL would call a NUL an error of its own.
+        let id = id.replace('\0', " ");
+        self.select("WHERE id = $1", &[id.into()]).await?.pop().ok_or(Error::NotFound(R::NAME))
+    }
+
+    /// The records that have any of `ids`.
+    pub async fn find<R: Record>(&self, ids: &[impl Serialize + Sync]) -> Result<Vec<R>, Error> {
+        Ok(sql::find(&mut *self.readers.acquire().await?, "id", ids).await?)
+    }
+
+    /// The totals.
+    pub async fn totals(&self) -> Result<Totals, Error> {
+        self.select("", &[]).await?.pop().ok_or(sqlx::Error::RowNotFound.into())
+    }
+
+    /// Stores how attempts to deliver `events` went, or when they are next due.
+    pub async fn update_events(&self, events: &[Event]) -> Result<(), Error> {
+        let mut write = self.write().await?;
+        sql::put(&mut write.db, events).await?;
+        write.commit().await
+    }
+
+    async fn write(&self) -> Result<Write<'_>, Error> {
+        let turn = self.writer.lock().await;
+        let mut db = turn.begin().await?;
+        // Takes the database's own lock, in case another process writes too.
+        db.execute("UPDATE totals SET events = events").await?;
+        let totals = sql::select(&mut db, "", &[]).await?.pop().ok_or(sqlx::Error::RowNotFound)?;
+        Ok(Write { books: self, db, _turn: turn, totals, now: now(), invoices: vec![], events: vec![] })
+    }
+}
+
+async fn connect(url: &str, connections: u32) -> Result<AnyPool, sqlx::Error> {
+    let options = AnyPoolOptions::new().max_connections(connections).after_connect(|db, _| {
+        Box::pin(async move {
+            if db.backend_name() == "SQLite" {
+                db.execute(SQLITE_SETTINGS).await?;
+            }
+            Ok(())
+        })
+    });
+    options.connect(url).await
+}
+
+/// One transaction. Dropping it changes nothing.
+struct Write<'a> {
+    books: &'a Books,
+    db: Transaction<'static, Any>,
+    _turn: MutexGuard<'a, AnyPool>,
+    totals: Totals,
+    now: Millis,
+    /// The invoices to store, each once.
+    invoices: Vec<Invoice>,
+    events: Vec<Event>,
+}
+
+impl Write<'_> {
+    fn tell(&mut self, kind: Kind, data: &impl Serialize) {
+        self.totals.events += 1;
+        let webhook = Webhook { kind, timestamp: timestamp(self.now), data };
+        self.events.push(Event {
+            // The time keeps the index in order. Chance keeps ids new after a backup is restored.
+            id: format!("evt_{:012x}{:016x}", self.now, rand::random::<u64>()),
+            number: self.totals.events,
+            body: serde_json::to_string(&webhook).expect("a record is plain JSON"),
+            attempts: 0,
+            due_at: Some(self.now),
+            delivered_at: None,
+            error: None,
+        });
+    }
+
+    async fn commit(mut self) -> Result<(), Error> {
+        sql::put(&mut self.db, &self.invoices).await?;
+        sql::put(&mut self.db, &self.events).await?;
+        sql::put(&mut self.db, &[self.totals]).await?;
+        self.db.commit().await?;
+        self.books.watchers.tell(&self.invoices);
+        if !self.events.is_empty() {
+            self.books.new_events.notify_one();
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,71 @@
+//! Opening and expiring invoices. An idempotency key names one invoice, for ever.
+
+use super::{Books, Write, sql};
+use crate::{Error, Invoice, Terms};
+use lantern_protocol::{Millis, Reference};
+use std::collections::HashMap;
+
+/// A shop's request for an invoice.
+pub struct Order {
+    pub terms: Terms,
+    pub idempotency_key: Option<String>,
+}
+
+impl Books {
+    /// Gives each order its invoice: a new one, or the one that its key already has.
+    pub async fn open_invoices(&self, orders: &[Order]) -> Result<Vec<Result<Invoice, Error>>, Error> {
+        let mut write = self.write().await?;
+        let keys: Vec<_> = orders.iter().filter_map(|order| order.idempotency_key.as_ref()).collect();
+        let found = sql::find::<Invoice>(&mut write.db, "idempotency_key", &keys).await?;
+        let mut known: HashMap<_, _> =
+            found.into_iter().filter_map(|invoice| Some((invoice.idempotency_key.clone()?, invoice))).collect();
+
+        let mut answers = Vec::new();
+        for Order { terms, idempotency_key: key } in orders {
+            answers.push(match key.as_ref().and_then(|key| known.get(key)) {
+                Some(invoice) if invoice.terms() == *terms => Ok(invoice.clone()),
+                Some(_) => Err(Error::KeyReused),
+                None => {
+                    let invoice = Invoice::new(terms.clone(), key.clone(), write.now);
+                    known.extend(key.clone().map(|key| (key, invoice.clone())));
+                    write.invoices.push(invoice.clone());
+                    Ok(invoice)
+                }
+            });
+        }
+        write.commit().await?;
+        Ok(answers)
+    }
+
+    /// Expires an invoice before its deadline, unless it is closed already.
+    pub async fn cancel_invoice(&self, id: Reference) -> Result<Invoice, Error> {
+        let mut write = self.write().await?;
+        let invoice = sql::find(&mut write.db, "id", &[id]).await?.pop().ok_or(Error::NotFound("invoice"))?;
+        let invoice = write.expire(invoice).clone();
+        write.commit().await?;
+        Ok(invoice)
+    }
+
+    /// Expires the open invoices whose deadline is before `time`.
+    pub async fn expire_invoices(&self, time: Millis) -> Result<(), Error> {
+        // A page at a time, so that payments do not wait long behind it.
+        let overdue = "WHERE status = 'open' AND expires_at < $1 LIMIT 512";
+        while !self.select::<Invoice>(overdue, &[time.into()]).await?.is_empty() {
+            let mut write = self.write().await?;
+            for invoice in sql::select(&mut write.db, overdue, &[time.into()]).await? {
+                write.expire(invoice);
+            }
+            write.commit().await?;
+        }
+        Ok(())
+    }
+}
+
+impl Write<'_> {
+    fn expire(&mut self, mut invoice: Invoice) -> &Invoice {
+        if let Some(kind) = invoice.expire() {
+            self.tell(kind, &invoice);
+        }
+        self.invoices.push_mut(invoice)
+    }
+}

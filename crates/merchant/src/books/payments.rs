@@ -1,0 +1,111 @@
+//! Recording payments. One receipt never buys twice.
+//!
+//! Only a verified bundle gets in, and only its transfers to this account count. A payment's key is
+//! its slot, not its receipt, since one transfer can have many receipts. The sender signed its
+//! reference, so it can count towards that invoice and no other.
+
+use super::{Books, Write, sql};
+use crate::{
+    Error, Invoice,
+    records::{Kind, Payment, StoredBundle},
+};
+use base64::{Engine, prelude::BASE64_STANDARD};
+use lantern_protocol::{Bundle, Inclusion, Millis, Receipt, Reference, Transfer, Verified, decode, encode};
+use std::collections::{HashMap, HashSet};
+
+impl Books {
+    /// Records the payments in `bundles` that are new, and with them the feed's `cursor`. Says how many.
+    pub async fn record(&self, bundles: &[Verified<Bundle>], cursor: Option<&str>) -> Result<usize, Error> {
+        let mut write = self.write().await?;
+        let bundles = write.keep_new(bundles).await?;
+        let inclusions = bundles.iter().flat_map(|bundle| &bundle.inclusions);
+        let references: Vec<_> = inclusions.map(|inclusion| inclusion.transfer.reference).collect();
+        let found = sql::find::<Invoice>(&mut write.db, "id", &references).await?;
+        let mut invoices = found.into_iter().map(|invoice| (invoice.id, invoice)).collect();
+
+        let (mut payments, mut stored) = (Vec::new(), Vec::new());
+        for bundle in &bundles {
+            let bytes = BASE64_STANDARD.encode(encode(bundle));
+            stored.push(StoredBundle { id: write.totals.payments + 1, bytes });
+            // The batch's time of issue, so that our own outage makes nobody late.
+            let made_at = bundle.certificate.header.issued.min(write.now);
+            for inclusion in &bundle.inclusions {
+                payments.push(write.count(&inclusion.transfer, made_at, &mut invoices));
+            }
+        }
+        sql::put(&mut write.db, &payments).await?;
+        sql::put(&mut write.db, &stored).await?;
+        write.invoices.extend(invoices.into_values());
+        if let Some(cursor) = cursor {
+            write.totals.feed_cursor = Some(cursor.into());
+        }
+        write.commit().await?;
+        Ok(payments.len())
+    }
+
+    /// The receipt that `payment` was recorded on.
+    pub async fn receipt(&self, payment: &Payment) -> Result<Receipt, Error> {
+        let latest = "WHERE id <= $1 ORDER BY id DESC LIMIT 1";
+        let stored = self.select::<StoredBundle>(latest, &[payment.number.into()]).await?.pop();
+        let receipt = stored.and_then(|stored| {
+            let bundle: Bundle = decode(&BASE64_STANDARD.decode(stored.bytes).ok()?).ok()?;
+            let inclusion = bundle.inclusions.into_iter().nth((payment.number - stored.id) as usize)?;
+            Some(Receipt { inclusion, certificate: bundle.certificate })
+        });
+        receipt.ok_or(Error::NotFound("receipt"))
+    }
+
+    /// Notes that payments summing to `credited` had been certified by `time`. Says how much is missing.
+    pub async fn reconcile(&self, credited: u128, time: Millis) -> Result<u128, Error> {
+        let mut write = self.write().await?;
+        let missing = credited.saturating_sub(write.totals.received);
+        let is_news = missing > write.totals.missing;
+        (write.totals.missing, write.totals.reconciled_at) = (missing, Some(time));
+        if is_news {
+            write.tell(Kind::PaymentMissing, &write.totals.clone());
+        }
+        write.commit().await?;
+        Ok(missing)
+    }
+}
+
+impl Write<'_> {
+    /// Cuts `bundles` down to the payments that are not in the books, each once.
+    async fn keep_new(&mut self, bundles: &[Verified<Bundle>]) -> Result<Vec<Bundle>, Error> {
+        let id = |inclusion: &Inclusion| Payment::id_of(inclusion.transfer.slot());
+        let ids: Vec<_> = bundles.iter().flat_map(|bundle| &bundle.inclusions).map(id).collect();
+        let found = sql::find::<Payment>(&mut self.db, "id", &ids).await?;
+        let mut known: HashSet<_> = found.into_iter().map(|payment| payment.id).collect();
+        let mut new: Vec<_> = bundles.iter().map(|bundle| Bundle::clone(bundle)).collect();
+        for Bundle { inclusions, .. } in &mut new {
+            inclusions.retain(|it| it.transfer.recipient == self.totals.id && known.insert(id(it)));
+        }
+        new.retain(|bundle| !bundle.inclusions.is_empty());
+        Ok(new)
+    }
+
+    fn count(&mut self, transfer: &Transfer, made_at: Millis, invoices: &mut HashMap<Reference, Invoice>) -> Payment {
+        self.totals.payments += 1;
+        self.totals.received += u128::from(transfer.amount);
+        let invoice = invoices.get_mut(&transfer.reference);
+        let payment = Payment {
+            id: Payment::id_of(transfer.slot()),
+            number: self.totals.payments,
+            sender: transfer.sender,
+            amount: transfer.amount,
+            refunded: 0,
+            reference: transfer.reference,
+            invoice: invoice.as_ref().map(|invoice| invoice.id),
+            created_at: self.now,
+        };
+        match invoice {
+            Some(invoice) => {
+                for kind in invoice.receive(transfer.amount, made_at, self.now) {
+                    self.tell(kind, invoice);
+                }
+            }
+            None => self.tell(Kind::PaymentUnmatched, &payment),
+        }
+        payment
+    }
+}

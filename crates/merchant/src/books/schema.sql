@@ -1,0 +1,69 @@
+-- The same statements serve SQLite and PostgreSQL. Times are milliseconds since the Unix epoch.
+-- Amounts are decimal text, because neither database has an unsigned 64-bit integer.
+
+CREATE TABLE IF NOT EXISTS totals (
+    id TEXT PRIMARY KEY,
+    network TEXT NOT NULL,
+    feed_cursor TEXT,
+    payments BIGINT NOT NULL,
+    events BIGINT NOT NULL,
+    received TEXT NOT NULL,
+    missing TEXT NOT NULL,
+    reconciled_at BIGINT
+);
+
+CREATE TABLE IF NOT EXISTS invoices (
+    id TEXT PRIMARY KEY,
+    status TEXT NOT NULL,
+    exception TEXT,
+    amount TEXT NOT NULL,
+    received TEXT NOT NULL,
+    refunded TEXT NOT NULL,
+    description TEXT NOT NULL,
+    order_id TEXT,
+    return_url TEXT,
+    idempotency_key TEXT UNIQUE,
+    created_at BIGINT NOT NULL,
+    expires_at BIGINT NOT NULL,
+    paid_at BIGINT
+);
+CREATE INDEX IF NOT EXISTS open_invoices ON invoices (expires_at) WHERE status = 'open';
+
+CREATE TABLE IF NOT EXISTS payments (
+    id TEXT PRIMARY KEY,
+    number BIGINT NOT NULL UNIQUE,
+    sender TEXT NOT NULL,
+    amount TEXT NOT NULL,
+    refunded TEXT NOT NULL,
+    reference TEXT NOT NULL,
+    invoice TEXT,
+    created_at BIGINT NOT NULL
+);
+CREATE INDEX IF NOT EXISTS payments_by_invoice ON payments (invoice, number);
+
+CREATE TABLE IF NOT EXISTS bundles (
+    id BIGINT PRIMARY KEY,
+    bytes TEXT NOT NULL
+);
+
+CREATE TABLE IF NOT EXISTS refunds (
+    id TEXT PRIMARY KEY,
+    payment TEXT NOT NULL,
+    invoice TEXT,
+    recipient TEXT NOT NULL,
+    amount TEXT NOT NULL,
+    created_at BIGINT NOT NULL,
+    confirmed_at BIGINT
+);
+CREATE INDEX IF NOT EXISTS refunds_by_confirmation ON refunds (confirmed_at, id);
+
+CREATE TABLE IF NOT EXISTS events (
+    id TEXT PRIMARY KEY,
+    number BIGINT NOT NULL UNIQUE,
+    body TEXT NOT NULL,
+    attempts BIGINT NOT NULL,
+    due_at BIGINT,
+    delivered_at BIGINT,
+    error TEXT
+);
+CREATE INDEX IF NOT EXISTS due_events ON events (due_at) WHERE due_at IS NOT NULL;

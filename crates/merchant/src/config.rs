@@ -1,0 +1,92 @@
+//! `merchant.toml`. It holds secrets, so it has no `Debug`.
+
+use crate::{Endpoint, Error};
+use lantern_protocol::{Address, decimal};
+use serde::{Deserialize, Serialize};
+use std::{
+    net::SocketAddr,
+    path::{Path, PathBuf},
+};
+
+/// How one shop's service is set up. Paths are relative to the file.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// The shop's name, as payers see it.
+    pub name: String,
+    /// The network folder.
+    pub network: PathBuf,
+    /// The account that is paid.
+    pub account: Address,
+    /// What the account was credited that no feed will show: its balance at genesis, and old payments.
+    #[serde(default, with = "decimal")]
+    pub opening_balance: u128,
+    /// The account's wallet, for refunds.
+    pub wallet: Option<PathBuf>,
+    /// Where to listen.
+    pub listen: SocketAddr,
+    /// Where payers reach that.
+    pub public_url: String,
+    /// A browser wallet for the checkout page to offer.
+    pub browser_wallet_url: Option<String>,
+    /// The secret that the shop's requests carry.
+    pub api_key: String,
+    /// A SQLite file, or a `postgres://` URL.
+    pub database: String,
+    /// Where to send events.
+    pub webhook: Option<Endpoint>,
+}
+
+impl Config {
+    /// The defaults, with a new API key.
+    pub fn new(name: String, network: PathBuf, account: Address, listen: SocketAddr) -> Self {
+        Self {
+            name,
+            network,
+            account,
+            opening_balance: 0,
+            wallet: None,
+            listen,
+            public_url: format!("http://{listen}"),
+            browser_wallet_url: None,
+            api_key: format!("key_{}", hex::encode(rand::random::<[u8; 24]>())),
+            database: "merchant.db".into(),
+            webhook: None,
+        }
+    }
+
+    /// Reads the file at `path`.
+    pub fn load(path: &Path) -> Result<Self, Error> {
+        let setup = |error: &str| Error::Setup(format!("Cannot use {}: {error}.", path.display()));
+        let text = std::fs::read_to_string(path)
+            .map_err(|error| setup(&format!("{error}. `lantern merchant init` writes one")))?;
+        // The whole error would quote a line, which may be a secret.
+        let mut config: Self = toml::from_str(&text).map_err(|error| setup(error.message()))?;
+        let folder = path.parent().unwrap_or(path);
+        config.network = folder.join(config.network);
+        config.wallet = config.wallet.map(|wallet| folder.join(wallet));
+        if !config.is_postgres() {
+            config.database = folder.join(config.database).display().to_string();
+        }
+        Ok(config)
+    }
+
+    pub(crate) fn check(&self) -> Result<(), Error> {
+        if self.api_key.len() < 24 {
+            return Err(Error::Setup("The `api_key` could be guessed. Use 24 characters or more.".into()));
+        }
+        Ok(())
+    }
+
+    pub(crate) fn database_url(&self) -> String {
+        if self.is_postgres() {
+            return self.database.clone();
+        }
+        let escape = |byte: u8| if byte == b'/' { "/".into() } else { format!("%{byte:02x}") };
+        format!("sqlite:{}?mode=rwc", self.database.bytes().map(escape).collect::<String>())
+    }
+
+    fn is_postgres(&self) -> bool {
+        self.database.starts_with("postgres://") || self.database.starts_with("postgresql://")
+    }
+}

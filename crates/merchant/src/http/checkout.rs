@@ -1,0 +1,122 @@
+//! The checkout page. It is drawn here, whole, and drawn again for each change, so it works without
+//! scripts and there is one place that decides what a payer is told.
+
+use super::Service;
+use crate::{Error, Invoice, Merchant, Status, now};
+use askama::Template;
+use axum::{
+    extract::{Path, State},
+    http::{StatusCode, header::CONTENT_TYPE},
+    response::{Html, IntoResponse, Response, Sse, sse::Event},
+};
+use futures_util::stream;
+use qrcode::{Color, EcLevel, QrCode};
+use reqwest::Url;
+use std::time::Duration;
+use tokio::time::timeout;
+
+/// How often an unchanged card is sent again, which keeps the connection open.
+const REFRESH_MS: u64 = 15_000;
+
+#[derive(Template)]
+#[template(path = "checkout.html")]
+struct Page<'a> {
+    card: Card<'a>,
+}
+
+#[derive(Template)]
+#[template(path = "missing.html")]
+struct Missing;
+
+#[derive(Template)]
+#[template(path = "card.html")]
+struct Card<'a> {
+    merchant: &'a Merchant,
+    invoice: Invoice,
+    /// The invoice's status, or `closing` from its deadline until it expires.
+    state: &'static str,
+    left_ms: u64,
+    link: String,
+}
+
+/// A QR code, as the side and the path of an SVG.
+struct Qr {
+    width: usize,
+    path: String,
+}
+
+impl<'a> Card<'a> {
+    fn new(merchant: &'a Merchant, invoice: Invoice) -> Self {
+        let left_ms = invoice.expires_at.saturating_sub(now());
+        let state = match invoice.status {
+            Status::Open if left_ms > 0 => "open",
+            Status::Open => "closing",
+            Status::Paid => "paid",
+            Status::Expired => "expired",
+        };
+        let link = merchant.payment_link(&invoice).unwrap_or_default();
+        Self { merchant, invoice, state, left_ms, link }
+    }
+
+    fn title(&self) -> String {
+        let what = match self.state {
+            "open" => format!("Pay {}", self.merchant.money(self.invoice.due().into())),
+            "paid" => "Paid".into(),
+            _ => "Expired".into(),
+        };
+        format!("{what} · {}", self.merchant.config.name)
+    }
+
+    /// What the shop holds beyond what it is owed.
+    fn surplus(&self) -> u128 {
+        let Invoice { status, amount, received, refunded, .. } = self.invoice;
+        (received - refunded).saturating_sub(if status == Status::Expired { 0 } else { amount.into() })
+    }
+
+    fn return_url(&self) -> Option<Url> {
+        let mut url: Url = self.invoice.return_url.as_ref()?.parse().ok()?;
+        url.query_pairs_mut().append_pair("invoice", &self.invoice.id.to_string());
+        Some(url)
+    }
+
+    fn qr(&self) -> Option<Qr> {
+        // A screen is not scuffed as paper is, so larger modules help more than error correction does.
+        let code = QrCode::with_error_correction_level(&self.link, EcLevel::L).ok()?;
+        let width = code.width();
+        let dark = code.into_colors().into_iter().enumerate().filter(|&(_, color)| color == Color::Dark);
+        let path = dark.map(|(index, _)| format!("M{} {}h1v1h-1z", index % width, index / width)).collect();
+        Some(Qr { width, path })
+    }
+}
+
+pub async fn page(State(merchant): Service, Path(id): Path<String>) -> Result<Response, Error> {
+    match merchant.invoice(&id).await {
+        Ok(invoice) => Ok(Html(Page { card: Card::new(&merchant, invoice) }.to_string()).into_response()),
+        Err(Error::NotFound(_)) => Ok((StatusCode::NOT_FOUND, Html(Missing.to_string())).into_response()),
+        Err(error) => Err(error),
+    }
+}
+
+/// The card now, and again at each change and at the deadline.
+pub async fn events(State(merchant): Service, Path(id): Path<String>) -> Result<impl IntoResponse, Error> {
+    let changes = merchant.books.watchers.watch(merchant.invoice(&id).await?.id)?;
+    let cards = stream::try_unfold((merchant, id, changes, 0), |(merchant, id, mut changes, pause_ms)| async move {
+        timeout(Duration::from_millis(pause_ms), changes.changed()).await.ok();
+        let card = Card::new(&merchant, merchant.invoice(&id).await?);
+        let pause_ms = if card.state == "open" { card.left_ms.min(REFRESH_MS) } else { REFRESH_MS };
+        let event = Event::default().data(card.to_string());
+        Ok::<_, Error>(Some((event, (merchant, id, changes, pause_ms))))
+    });
+    // Without this header nginx holds events back.
+    Ok(([("x-accel-buffering", "no")], Sse::new(cards)))
+}
+
+pub async fn asset(Path(name): Path<String>) -> Result<impl IntoResponse, Error> {
+    let (kind, text) = match name.as_str() {
+        "checkout.css" => ("text/css", include_str!("../../assets/checkout.css")),
+        "checkout.js" => ("text/javascript", include_str!("../../assets/checkout.js")),
+        "lantern.svg" => ("image/svg+xml", include_str!("../../assets/lantern.svg")),
+        _ => return Err(Error::NotFound("file")),
+    };
+    Ok(([(CONTENT_TYPE, kind)], text))
+}

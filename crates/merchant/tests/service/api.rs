@@ -1,0 +1,101 @@
+//! Keys, idempotency, webhooks and the checkout page.
+
+use crate::{
+    gateway::key,
+    shop::{Shop, eventually},
+};
+use futures_util::future::join_all;
+use lantern_merchant::{Config, Merchant};
+use serde_json::json;
+use std::collections::HashSet;
+
+#[tokio::test]
+async fn the_api_needs_the_key() {
+    let mut shop = Shop::open().await;
+    let id = shop.invoice(900).await;
+    shop.config.api_key.pop();
+    assert_eq!(shop.post("/v1/invoices", "k", json!({"amount": "1"})).await["code"], "unauthorized");
+    for path in [&format!("/v1/invoices/{id}"), "/v1/payments", "/v1/events", "/v1/statement.csv"] {
+        assert_eq!(shop.get(path).await["code"], "unauthorized");
+    }
+}
+
+#[tokio::test]
+async fn an_idempotency_key_names_one_invoice() {
+    let mut shop = Shop::open().await;
+    let terms = json!({"amount": "18446744073709551615"});
+    let keys: Vec<_> = (0..200).map(|request| (request % 70).to_string()).collect();
+    let invoices = join_all(keys.iter().map(|key| shop.post("/v1/invoices", key, terms.clone()))).await;
+    let ids: HashSet<_> = invoices.iter().map(|invoice| invoice["id"].as_str().unwrap()).collect();
+    assert_eq!(ids.len(), 70);
+    shop.stop().await;
+    shop.start().await;
+    assert_eq!(shop.post("/v1/invoices", "0", terms).await["id"], invoices[70]["id"]);
+    assert_eq!(shop.post("/v1/invoices", "0", json!({"amount": "1"})).await["code"], "key_reused");
+}
+
+#[tokio::test]
+async fn bad_requests_are_refused_plainly() {
+    let shop = Shop::open().await;
+    let bad = [
+        json!({"amount": 5}),
+        json!({"amount": "0"}),
+        json!({"amount": "1.50"}),
+        json!({"amount": "5", "expires_in": u64::MAX}),
+        json!({"amount": "5", "description": "\0"}),
+        json!({"amount": "5", "return_url": "javascript:alert(1)"}),
+        json!({"amount": "5", "colour": "red"}),
+    ];
+    for terms in bad {
+        assert_eq!(shop.post("/v1/invoices", "k", terms.clone()).await["code"], "invalid", "{terms}");
+    }
+    assert_eq!(shop.get("/v1/payments/%00").await["code"], "not_found");
+    assert_eq!(shop.get("/v1/payments?after=18446744073709551615").await, json!([]));
+    assert!(shop.text("/pay/nothing").await.contains("There is no such invoice"));
+}
+
+#[tokio::test]
+async fn the_books_refuse_another_account() {
+    let shop = Shop::open().await;
+    let config = Config { account: key(8).address(), ..shop.config.clone() };
+    let error = Merchant::open(config, shop.client.clone(), None).await.err().unwrap();
+    assert!(error.to_string().contains("belongs to"));
+}
+
+#[tokio::test]
+async fn a_webhook_is_retried_across_a_restart_until_it_is_taken() {
+    let mut shop = Shop::open().await;
+    shop.refuses_webhooks.send_replace(true);
+    let id = shop.invoice(900).await;
+    shop.pay(&id, 1000);
+    eventually(async || shop.get("/v1/events").await[0]["error"].as_str().map(drop)).await;
+    shop.stop().await;
+    shop.refuses_webhooks.send_replace(false);
+    shop.start().await;
+    eventually(async || shop.get("/v1/events").await[0]["delivered_at"].as_u64()).await;
+
+    let attempts = shop.attempts.borrow().clone();
+    let (event, body, _) = &attempts[0];
+    assert_eq!((&body["type"], &body["data"]["id"]), (&json!("invoice.paid"), &json!(id)));
+    assert_eq!(attempts.last(), Some(&(event.clone(), body.clone(), true)));
+    shop.post(&format!("/v1/events/{event}/resend"), "k", json!({})).await;
+    eventually(async || (shop.attempts.borrow().len() > attempts.len()).then_some(())).await;
+}
+
+#[tokio::test]
+async fn the_checkout_page_escapes_what_it_shows_and_turns_to_paid() {
+    let shop = Shop::open().await;
+    let terms = json!({"amount": "1000", "description": "<b>tea", "order_id": "private"});
+    let invoice = shop.post("/v1/invoices", "k", terms).await;
+    let url = invoice["checkout_url"].as_str().unwrap();
+    let page = reqwest::get(url).await.unwrap().text().await.unwrap();
+    assert!(page.contains("10.00") && page.contains("b&#62;tea"));
+    assert!(["<b>", "<& Co>", "private", "://"].iter().all(|text| !page.contains(text)));
+
+    let mut events = reqwest::get(format!("{url}/events")).await.unwrap();
+    shop.pay(invoice["id"].as_str().unwrap(), 1000);
+    let mut seen = Vec::new();
+    while !String::from_utf8_lossy(&seen).contains(r#"data-state="paid""#) {
+        seen.extend(events.chunk().await.unwrap().unwrap());
+    }
+}

@@ -1,0 +1,132 @@
+//! A gateway that holds the whole committee's keys, so that a test decides what it certifies, what it
+//! shows and what it forges.
+
+use axum::{
+    Json, Router,
+    extract::{Path, Query as Options, State},
+    response::{IntoResponse, Sse, sse::Event},
+    routing::{get, post},
+};
+use futures_util::stream;
+use lantern_protocol::{api::PaymentEvent, *};
+use serde_json::json;
+use std::{
+    collections::HashMap,
+    sync::Arc,
+    time::{SystemTime, UNIX_EPOCH},
+};
+use tokio::sync::watch;
+
+pub fn key(number: u8) -> SecretKey {
+    SecretKey::from_seed(&[number; 32])
+}
+
+pub fn now() -> Millis {
+    SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis() as Millis
+}
+
+/// The committee, and all that it has certified.
+pub struct Committee {
+    pub network: Network,
+    pub ledger: watch::Sender<HashMap<Slot, Transfer>>,
+}
+
+impl Committee {
+    pub fn new(name: &str) -> Arc<Self> {
+        let validators = (0..4).map(|id| Member { name: id.to_string(), key: key(id).address() }).collect();
+        let genesis = Genesis {
+            version: Genesis::VERSION,
+            name: name.into(),
+            test: true,
+            decimals: 2,
+            epoch: 0,
+            validators,
+            parameters: Parameters::default(),
+            supply: 0,
+            state: ChunkWriter::new(1).finish(&mut |_, _| {}),
+        };
+        Arc::new(Self { network: Network::new(genesis).unwrap(), ledger: watch::Sender::default() })
+    }
+
+    pub fn certify(&self, transfer: Transfer, issued: Millis) -> Receipt {
+        self.ledger.send_modify(|ledger| {
+            assert_eq!(*ledger.entry(transfer.slot()).or_insert(transfer), transfer, "an equivocation");
+        });
+        let batch = Batch::new(issued, vec![transfer]).unwrap();
+        let header = batch.header();
+        let votes = (0..3).map(|id| Vote::new(&self.network, id, &key(id as u8), &header, vec![])).collect();
+        Receipt { inclusion: Prover::new(&batch).inclusion(0), certificate: Certificate { header, votes } }
+    }
+
+    fn read(&self, query: Query) -> ReadProof {
+        let mut counters = Counters::default();
+        for transfer in self.ledger.borrow().values() {
+            if transfer.recipient == query.account {
+                counters.credited += u128::from(transfer.amount);
+            }
+            if transfer.sender == query.account {
+                counters.next += 1;
+                counters.debited += u128::from(transfer.amount);
+            }
+        }
+        let readout = Readout { leaves: 1, root: merkle::leaf(&encode(&(query, counters))) };
+        let witness = |signer| {
+            let signature = Signed::new(&self.network, signer, &key(signer as u8), readout).signature;
+            Witness { signer, counters, path: vec![], signature }
+        };
+        ReadProof { leaf: 0, leaves: 1, witnesses: (0..3).map(witness).collect() }
+    }
+}
+
+#[derive(Clone)]
+pub struct Gateway {
+    committee: Arc<Committee>,
+    feed: watch::Sender<Vec<Receipt>>,
+    /// While it is set, transfers are certified but never answered.
+    pub is_mute: watch::Sender<bool>,
+}
+
+impl Gateway {
+    pub fn new(committee: Arc<Committee>) -> Self {
+        Self { committee, feed: watch::Sender::default(), is_mute: watch::Sender::default() }
+    }
+
+    /// Puts `receipt` in its feed, true or not.
+    pub fn show(&self, receipt: &Receipt) {
+        self.feed.send_modify(|feed| feed.push(receipt.clone()));
+    }
+
+    pub fn router(&self) -> Router {
+        let read = async |State(it): State<Self>, Json(query)| Json(it.committee.read(query));
+        let look = async |Path(address): Path<Address>| {
+            let (pending, proof) = (vec![], None);
+            Json(api::AccountView { verified: false, address, exists: true, next: 0, balance: 0, pending, proof })
+        };
+        Router::new()
+            .route("/v1/reads", post(read))
+            .route("/v1/transfers", post(pay))
+            .route("/v1/receipts", post(async || Json(json!({"state": wire::Delivery::Settled}))))
+            .route("/v1/accounts/{address}", get(look))
+            .route("/v1/accounts/{address}/payments", get(payments))
+            .with_state(self.clone())
+    }
+}
+
+async fn pay(State(gateway): State<Gateway>, Json(signed): Json<SignedTransfer>) -> Json<Receipt> {
+    let receipt = gateway.committee.certify(signed.transfer, now());
+    gateway.is_mute.subscribe().wait_for(|is_mute| !is_mute).await.unwrap();
+    Json(receipt)
+}
+
+async fn payments(
+    State(gateway): State<Gateway>,
+    Options(options): Options<HashMap<String, String>>,
+) -> impl IntoResponse {
+    let start: usize = options["cursor"].parse().unwrap_or(0);
+    Sse::new(stream::unfold((gateway.feed.subscribe(), start), async |(mut feed, index)| {
+        let Receipt { inclusion, certificate } = feed.wait_for(|feed| feed.len() > index).await.ok()?[index].clone();
+        let bundles = vec![Bundle { inclusions: vec![inclusion], certificate }];
+        let event = PaymentEvent { bundles, cursor: (index + 1).to_string(), gap: false };
+        Some((Event::default().json_data(event), (feed, index + 1)))
+    }))
+}

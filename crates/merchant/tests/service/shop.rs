@@ -1,0 +1,153 @@
+//! One service, its two gateways and its webhook endpoint, all over real sockets.
+
+use crate::gateway::{Committee, Gateway, key, now};
+use axum::{
+    Json, Router,
+    http::{HeaderMap, StatusCode},
+    routing::post,
+};
+use lantern_client::{Client, KeyFile, Phrase, Wallet};
+use lantern_merchant::{Config, Endpoint, Merchant};
+use lantern_protocol::{Receipt, Transfer};
+use serde_json::{Value, json};
+use sqlx::{AssertSqlSafe, Connection, Executor, PgConnection};
+use std::{sync::Arc, time::Duration};
+use tempfile::TempDir;
+use tokio::{net::TcpListener, sync::watch, task::JoinSet};
+
+/// An attempt at a webhook: its id, its body, and whether it was taken.
+pub type Attempt = (String, Value, bool);
+
+pub struct Shop {
+    pub committee: Arc<Committee>,
+    pub gateways: [Gateway; 2],
+    pub config: Config,
+    pub client: Client,
+    pub attempts: watch::Sender<Vec<Attempt>>,
+    pub refuses_webhooks: watch::Sender<bool>,
+    http: reqwest::Client,
+    service: JoinSet<()>,
+    folder: TempDir,
+}
+
+async fn serve(router: Router) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, router).into_future());
+    url
+}
+
+/// A new database: on the server that `LANTERN_TEST_POSTGRES` names, or else a SQLite file.
+async fn database(folder: &TempDir) -> String {
+    let Ok(server) = std::env::var("LANTERN_TEST_POSTGRES") else {
+        return folder.path().join("books ?#%.db").display().to_string();
+    };
+    let name = format!("shop_{}", rand::random::<u64>());
+    let mut db = PgConnection::connect(&format!("{server}/postgres")).await.unwrap();
+    db.execute(AssertSqlSafe(format!("CREATE DATABASE {name}"))).await.unwrap();
+    format!("{server}/{name}")
+}
+
+/// Waits until `check` gives something. The limit only turns a hang into a failure.
+pub async fn eventually<T>(check: impl AsyncFn() -> Option<T>) -> T {
+    for _ in 0..6000 {
+        if let Some(value) = check().await {
+            return value;
+        }
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    panic!("it never happened");
+}
+
+impl Shop {
+    pub async fn open() -> Self {
+        let (committee, folder) = (Committee::new("test"), TempDir::new().unwrap());
+        let gateways = [(); 2].map(|()| Gateway::new(committee.clone()));
+        let urls = [serve(gateways[0].router()).await, serve(gateways[1].router()).await];
+        let client = Client::new(committee.network.clone(), &urls).unwrap();
+        let account = KeyFile::create(folder.path(), &Phrase::generate(), 0, None).unwrap().address();
+
+        let (attempts, refuses_webhooks) = (watch::Sender::<Vec<_>>::default(), watch::Sender::new(false));
+        let (log, refuses) = (attempts.clone(), refuses_webhooks.clone());
+        let take = move |headers: HeaderMap, Json(body)| async move {
+            let (id, is_taken) = (headers["webhook-id"].to_str().unwrap().into(), !*refuses.borrow());
+            log.send_modify(|log| log.push((id, body, is_taken)));
+            if is_taken { StatusCode::OK } else { StatusCode::BAD_GATEWAY }
+        };
+        let config = Config {
+            database: database(&folder).await,
+            webhook: Some(Endpoint::new(serve(Router::new().route("/", post(take))).await)),
+            ..Config::new("Tea <& Co>".into(), "".into(), account, ([127, 0, 0, 1], 0).into())
+        };
+        let (http, service) = (reqwest::Client::new(), JoinSet::new());
+        let mut shop = Self { committee, gateways, config, client, attempts, refuses_webhooks, http, service, folder };
+        shop.start().await;
+        shop
+    }
+
+    pub async fn start(&mut self) {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        self.config.public_url = format!("http://{}", listener.local_addr().unwrap());
+        let wallet = Wallet::open(self.folder.path(), self.client.clone()).unwrap();
+        let merchant = Merchant::open(self.config.clone(), self.client.clone(), Some(wallet)).await.unwrap();
+        let server = axum::serve(listener, merchant.router());
+        self.service.spawn(async { server.await.unwrap() });
+        self.service.spawn(merchant.run());
+    }
+
+    /// Stops the service wherever it happens to be.
+    pub async fn stop(&mut self) {
+        self.service.shutdown().await;
+    }
+
+    pub async fn text(&self, path: &str) -> String {
+        let request = self.http.get(format!("{}{path}", self.config.public_url));
+        request.bearer_auth(&self.config.api_key).send().await.unwrap().text().await.unwrap()
+    }
+
+    pub async fn get(&self, path: &str) -> Value {
+        serde_json::from_str(&self.text(path).await).unwrap()
+    }
+
+    pub async fn post(&self, path: &str, key: &str, body: Value) -> Value {
+        let request = self.http.post(format!("{}{path}", self.config.public_url)).json(&body);
+        let request = request.bearer_auth(&self.config.api_key).header("idempotency-key", key);
+        request.send().await.unwrap().json().await.unwrap()
+    }
+
+    /// Opens an invoice for 10.00, and gives its id.
+    pub async fn invoice(&self, expires_in: u64) -> String {
+        let terms = json!({"amount": "1000", "expires_in": expires_in, "order_id": "=1,\"2\""});
+        let invoice = self.post("/v1/invoices", &rand::random::<u64>().to_string(), terms).await;
+        invoice["id"].as_str().unwrap().into()
+    }
+
+    pub fn transfer(&self, invoice: &str, amount: u64) -> Transfer {
+        let (sender, recipient) = (key(9).address(), self.config.account);
+        Transfer { sender, sequence: rand::random::<u32>().into(), recipient, amount, reference: invoice.parse().unwrap() }
+    }
+
+    pub fn show(&self, receipt: &Receipt) {
+        self.gateways.iter().for_each(|gateway| gateway.show(receipt));
+    }
+
+    pub fn pay(&self, invoice: &str, amount: u64) -> Receipt {
+        let receipt = self.committee.certify(self.transfer(invoice, amount), now());
+        self.show(&receipt);
+        receipt
+    }
+
+    /// The record at `path`, once its `field` has `value`.
+    pub async fn once(&self, path: &str, field: &str, value: &str) -> Value {
+        eventually(async || Some(self.get(path).await).filter(|record| record[field] == value)).await
+    }
+
+    pub async fn invoice_once(&self, id: &str, field: &str, value: &str) -> Value {
+        self.once(&format!("/v1/invoices/{id}"), field, value).await
+    }
+
+    /// The type of every event so far.
+    pub async fn events(&self) -> Vec<Value> {
+        self.get("/v1/events").await.as_array().unwrap().iter().map(|it| it["body"]["type"].clone()).collect()
+    }
+}
