@@ -24,7 +24,11 @@ impl Desk {
 
 impl Merchant {
     /// Opens an invoice, or gives the one that `idempotency_key` already has.
-    pub async fn open_invoice(&self, terms: Terms, idempotency_key: Option<String>) -> Result<Invoice, Error> {
+    pub async fn open_invoice(
+        &self,
+        terms: Terms,
+        idempotency_key: Option<String>,
+    ) -> Result<Invoice, Error> {
         terms.check()?;
         let (reply, answer) = oneshot::channel();
         self.desk.sender.try_send((Order { terms, idempotency_key }, reply)).or(Err(Error::Overloaded))?;

@@ -4,11 +4,11 @@
 use crate::{Error, Merchant};
 use lantern_client::{Paid, Payments};
 use std::{sync::Arc, time::Duration};
-use tokio_util::task::AbortOnDropHandle;
 use tokio::{
     sync::mpsc,
     time::{Instant, timeout},
 };
+use tokio_util::task::AbortOnDropHandle;
 
 /// How many events may be verified ahead of the books, and so how many share one write.
 const MAX_EVENTS: usize = 64;

@@ -56,11 +56,21 @@ impl Merchant {
     pub async fn open(config: Config, client: Client, wallet: Option<Wallet>) -> Result<Arc<Self>, Error> {
         config.check()?;
         if wallet.as_ref().is_some_and(|wallet| wallet.address() != config.account) {
-            return Err(Error::Setup("The `wallet` is not that of the `account`. Correct one of them.".into()));
+            return Err(Error::Setup(
+                "The `wallet` is not that of the `account`. Correct one of them.".into(),
+            ));
         }
         let courier = config.webhook.as_ref().map(Courier::new).transpose()?;
         let books = Books::open(&config.database_url(), client.network().id(), config.account).await?;
-        Ok(Arc::new(Self { config, client, wallet, courier, books, desk: Desk::new(), gateway: watch::Sender::new(0) }))
+        Ok(Arc::new(Self {
+            config,
+            client,
+            wallet,
+            courier,
+            books,
+            desk: Desk::new(),
+            gateway: watch::Sender::new(0),
+        }))
     }
 
     /// The API and the checkout page. They need [`Self::run`] beside them.
@@ -77,6 +87,11 @@ impl Merchant {
         tasks.spawn(keep("refunds", self.clone(), refunds::send));
         tasks.spawn(keep("webhooks", self, webhooks::deliver));
         tasks.join_all().await;
+    }
+
+    /// How it is set up.
+    pub fn config(&self) -> &Config {
+        &self.config
     }
 
     /// The invoice with `id`.

@@ -17,8 +17,10 @@ impl Books {
         let mut write = self.write().await?;
         let keys: Vec<_> = orders.iter().filter_map(|order| order.idempotency_key.as_ref()).collect();
         let found = sql::find::<Invoice>(&mut write.db, "idempotency_key", &keys).await?;
-        let mut known: HashMap<_, _> =
-            found.into_iter().filter_map(|invoice| Some((invoice.idempotency_key.clone()?, invoice))).collect();
+        let mut known: HashMap<_, _> = found
+            .into_iter()
+            .filter_map(|invoice| Some((invoice.idempotency_key.clone()?, invoice)))
+            .collect();
 
         let mut answers = Vec::new();
         for Order { terms, idempotency_key: key } in orders {

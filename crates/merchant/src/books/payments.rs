@@ -84,7 +84,12 @@ impl Write<'_> {
         Ok(new)
     }
 
-    fn count(&mut self, transfer: &Transfer, made_at: Millis, invoices: &mut HashMap<Reference, Invoice>) -> Payment {
+    fn count(
+        &mut self,
+        transfer: &Transfer,
+        made_at: Millis,
+        invoices: &mut HashMap<Reference, Invoice>,
+    ) -> Payment {
         self.totals.payments += 1;
         self.totals.received += u128::from(transfer.amount);
         let invoice = invoices.get_mut(&transfer.reference);

@@ -24,7 +24,9 @@ impl Books {
         let left = payment.amount - payment.refunded;
         let amount = amount.unwrap_or(left);
         if !(1..=left).contains(&amount) {
-            return Err(Error::NotRefundable(format!("{amount} was asked for, and {left} is left to refund.")));
+            return Err(Error::NotRefundable(format!(
+                "{amount} was asked for, and {left} is left to refund."
+            )));
         }
         for mut invoice in sql::find::<Invoice>(&mut write.db, "id", payment.invoice.as_slice()).await? {
             // Otherwise money that had gone back would still count towards the price.

@@ -44,7 +44,11 @@ records! {
 }
 
 /// The records that `clause` picks.
-pub async fn select<R: Record>(db: &mut AnyConnection, clause: &str, values: &[Value]) -> Result<Vec<R>, Error> {
+pub async fn select<R: Record>(
+    db: &mut AnyConnection,
+    clause: &str,
+    values: &[Value],
+) -> Result<Vec<R>, Error> {
     let query = sqlx::query(AssertSqlSafe(format!("SELECT * FROM {} {clause}", R::TABLE)));
     let query = values.iter().fold(query, |query, value| bind(query, "", value));
     query.fetch_all(db).await?.iter().map(from_row).collect()
@@ -73,8 +77,10 @@ pub async fn put<R: Record>(db: &mut AnyConnection, records: &[R]) -> Result<(),
         let tuples: Vec<_> = (0..rows.len()).map(|row| parameters(row * names.len(), names.len())).collect();
         let changing = names.iter().filter(|&&name| name != "id");
         let updates: Vec<_> = changing.map(|name| format!("{name} = excluded.{name}")).collect();
-        let (table, names, tuples, updates) = (R::TABLE, names.join(","), tuples.join(","), updates.join(","));
-        let sql = format!("INSERT INTO {table} ({names}) VALUES {tuples} ON CONFLICT (id) DO UPDATE SET {updates}");
+        let (table, names, tuples, updates) =
+            (R::TABLE, names.join(","), tuples.join(","), updates.join(","));
+        let sql =
+            format!("INSERT INTO {table} ({names}) VALUES {tuples} ON CONFLICT (id) DO UPDATE SET {updates}");
         let query = sqlx::query(AssertSqlSafe(sql));
         let query = rows.iter().flatten().fold(query, |query, (name, value)| bind(query, name, value));
         query.execute(&mut *db).await?;

@@ -54,7 +54,11 @@ fn invoice_id(id: &str) -> Result<Reference, Error> {
     id.parse().or(Err(Error::NotFound("invoice")))
 }
 
-pub async fn open_invoice(State(merchant): Service, headers: HeaderMap, terms: Body<Terms>) -> Answer<Payable> {
+pub async fn open_invoice(
+    State(merchant): Service,
+    headers: HeaderMap,
+    terms: Body<Terms>,
+) -> Answer<Payable> {
     payable(&merchant, merchant.open_invoice(terms?.0, idempotency_key(&headers)?).await?)
 }
 
@@ -66,7 +70,11 @@ pub struct Patience {
     wait: u64,
 }
 
-pub async fn invoice(State(merchant): Service, Path(id): Path<String>, options: Options<Patience>) -> Answer<Payable> {
+pub async fn invoice(
+    State(merchant): Service,
+    Path(id): Path<String>,
+    options: Options<Patience>,
+) -> Answer<Payable> {
     let deadline = Instant::now() + Duration::from_secs(options?.wait.min(MAX_WAIT_SECONDS));
     let mut changes = merchant.books.watchers.watch(invoice_id(&id)?)?;
     loop {
@@ -109,7 +117,8 @@ pub async fn receipt(State(merchant): Service, Path(id): Path<String>) -> Answer
 /// Takes a receipt that a payer handed over, which no feed may ever have had.
 pub async fn take_receipt(State(merchant): Service, receipt: Body<Receipt>) -> Answer<Payment> {
     let Json(receipt) = receipt?;
-    let bundle = Bundle { inclusions: vec![receipt.inclusion.clone()], certificate: receipt.certificate.clone() };
+    let bundle =
+        Bundle { inclusions: vec![receipt.inclusion.clone()], certificate: receipt.certificate.clone() };
     let bundle = (bundle.verified(merchant.client.network()))
         .or(Err(Error::BadReceipt("was tampered with, or is from another network")))?;
     if receipt.transfer().recipient != merchant.config.account {
@@ -129,7 +138,11 @@ pub struct RefundOrder {
     amount: Option<String>,
 }
 
-pub async fn open_refund(State(merchant): Service, headers: HeaderMap, order: Body<RefundOrder>) -> Answer<Refund> {
+pub async fn open_refund(
+    State(merchant): Service,
+    headers: HeaderMap,
+    order: Body<RefundOrder>,
+) -> Answer<Refund> {
     let Json(RefundOrder { payment, amount }) = order?;
     let amount = amount.map(|amount| amount.parse()).transpose();
     let amount = amount.or(Err(Error::Invalid("`amount` must be a whole number.".into())))?;

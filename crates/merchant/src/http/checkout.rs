@@ -100,13 +100,14 @@ pub async fn page(State(merchant): Service, Path(id): Path<String>) -> Result<Re
 /// The card now, and again at each change and at the deadline.
 pub async fn events(State(merchant): Service, Path(id): Path<String>) -> Result<impl IntoResponse, Error> {
     let changes = merchant.books.watchers.watch(merchant.invoice(&id).await?.id)?;
-    let cards = stream::try_unfold((merchant, id, changes, 0), |(merchant, id, mut changes, pause_ms)| async move {
-        timeout(Duration::from_millis(pause_ms), changes.changed()).await.ok();
-        let card = Card::new(&merchant, merchant.invoice(&id).await?);
-        let pause_ms = if card.state == "open" { card.left_ms.min(REFRESH_MS) } else { REFRESH_MS };
-        let event = Event::default().data(card.to_string());
-        Ok::<_, Error>(Some((event, (merchant, id, changes, pause_ms))))
-    });
+    let cards =
+        stream::try_unfold((merchant, id, changes, 0), |(merchant, id, mut changes, pause_ms)| async move {
+            timeout(Duration::from_millis(pause_ms), changes.changed()).await.ok();
+            let card = Card::new(&merchant, merchant.invoice(&id).await?);
+            let pause_ms = if card.state == "open" { card.left_ms.min(REFRESH_MS) } else { REFRESH_MS };
+            let event = Event::default().data(card.to_string());
+            Ok::<_, Error>(Some((event, (merchant, id, changes, pause_ms))))
+        });
     // Without this header nginx holds events back.
     Ok(([("x-accel-buffering", "no")], Sse::new(cards)))
 }

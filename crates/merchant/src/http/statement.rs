@@ -21,7 +21,8 @@ use serde_json::{Value, json};
 use std::collections::HashMap;
 
 const HEADER: &str = "time,type,id,invoice,order_id,counterparty,amount\n";
-const PAYMENTS: &str = "WHERE created_at >= $1 AND created_at < $2 AND number > $3 ORDER BY number LIMIT 1000";
+const PAYMENTS: &str =
+    "WHERE created_at >= $1 AND created_at < $2 AND number > $3 ORDER BY number LIMIT 1000";
 const REFUNDS: &str = "WHERE confirmed_at >= $1 AND confirmed_at < $2 AND (confirmed_at, id) > ($3, $4) \
     ORDER BY confirmed_at, id LIMIT 1000";
 
@@ -68,16 +69,22 @@ fn midnight(day: String) -> Result<i64, Error> {
     Ok(time.as_millisecond())
 }
 
-async fn page(merchant: &Merchant, [from, until]: [Value; 2], place: Place) -> Result<Option<(Vec<u8>, Place)>, Error> {
+async fn page(
+    merchant: &Merchant,
+    [from, until]: [Value; 2],
+    place: Place,
+) -> Result<Option<(Vec<u8>, Place)>, Error> {
     let (lines, next): (Vec<_>, _) = match place {
         Place::Header => return Ok(Some((HEADER.into(), Place::Payments(0)))),
         Place::Payments(after) => {
-            let payments: Vec<Payment> = merchant.books.select(PAYMENTS, &[from, until, after.into()]).await?;
+            let payments: Vec<Payment> =
+                merchant.books.select(PAYMENTS, &[from, until, after.into()]).await?;
             let next = payments.last().map(|last| Place::Payments(last.number));
             (payments.into_iter().map(Line::from).collect(), next.unwrap_or(Place::Refunds(0, String::new())))
         }
         Place::Refunds(time, id) => {
-            let refunds: Vec<Refund> = merchant.books.select(REFUNDS, &[from, until, json!(time), json!(id)]).await?;
+            let refunds: Vec<Refund> =
+                merchant.books.select(REFUNDS, &[from, until, json!(time), json!(id)]).await?;
             let lines: Vec<_> = refunds.into_iter().map(Line::from).collect();
             let Some(next) = lines.last().map(|last| Place::Refunds(last.time, last.id.clone())) else {
                 return Ok(None);

@@ -100,7 +100,15 @@ impl Gateway {
         let read = async |State(it): State<Self>, Json(query)| Json(it.committee.read(query));
         let look = async |Path(address): Path<Address>| {
             let (pending, proof) = (vec![], None);
-            Json(api::AccountView { verified: false, address, exists: true, next: 0, balance: 0, pending, proof })
+            Json(api::AccountView {
+                verified: false,
+                address,
+                exists: true,
+                next: 0,
+                balance: 0,
+                pending,
+                proof,
+            })
         };
         Router::new()
             .route("/v1/reads", post(read))
@@ -124,7 +132,8 @@ async fn payments(
 ) -> impl IntoResponse {
     let start: usize = options["cursor"].parse().unwrap_or(0);
     Sse::new(stream::unfold((gateway.feed.subscribe(), start), async |(mut feed, index)| {
-        let Receipt { inclusion, certificate } = feed.wait_for(|feed| feed.len() > index).await.ok()?[index].clone();
+        let Receipt { inclusion, certificate } =
+            feed.wait_for(|feed| feed.len() > index).await.ok()?[index].clone();
         let bundles = vec![Bundle { inclusions: vec![inclusion], certificate }];
         let event = PaymentEvent { bundles, cursor: (index + 1).to_string(), gap: false };
         Some((Event::default().json_data(event), (feed, index + 1)))

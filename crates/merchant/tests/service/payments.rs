@@ -19,7 +19,10 @@ async fn one_transfer_counts_once_whichever_receipt_proves_it() {
     shop.show(&shop.committee.certify(*half.transfer(), now() + 1));
     shop.start().await;
     let payment = shop.post("/v1/receipts", "k", json!(half)).await;
-    assert_eq!(shop.get(&format!("/v1/payments/{}/receipt", payment["id"].as_str().unwrap())).await, json!(half));
+    assert_eq!(
+        shop.get(&format!("/v1/payments/{}/receipt", payment["id"].as_str().unwrap())).await,
+        json!(half)
+    );
 
     shop.pay(&id, 499);
     let invoice = shop.invoice_once(&id, "received", "999").await;

@@ -80,7 +80,8 @@ impl Shop {
             ..Config::new("Tea <& Co>".into(), "".into(), account, ([127, 0, 0, 1], 0).into())
         };
         let (http, service) = (reqwest::Client::new(), JoinSet::new());
-        let mut shop = Self { committee, gateways, config, client, attempts, refuses_webhooks, http, service, folder };
+        let mut shop =
+            Self { committee, gateways, config, client, attempts, refuses_webhooks, http, service, folder };
         shop.start().await;
         shop
     }
@@ -124,7 +125,13 @@ impl Shop {
 
     pub fn transfer(&self, invoice: &str, amount: u64) -> Transfer {
         let (sender, recipient) = (key(9).address(), self.config.account);
-        Transfer { sender, sequence: rand::random::<u32>().into(), recipient, amount, reference: invoice.parse().unwrap() }
+        Transfer {
+            sender,
+            sequence: rand::random::<u32>().into(),
+            recipient,
+            amount,
+            reference: invoice.parse().unwrap(),
+        }
     }
 
     pub fn show(&self, receipt: &Receipt) {

@@ -1,0 +1,34 @@
+//! The demo: a tea shop, a faucet and the browser wallet, on one port beside the merchant service.
+
+mod faucet;
+mod shop;
+
+use axum::{Json, Router, routing::get};
+use lantern_client::Wallet;
+use lantern_merchant::Merchant;
+use serde_json::json;
+use std::{path::Path, sync::Arc};
+use tower_http::services::ServeDir;
+
+/// Where the browser wallet is served.
+pub const WALLET_PATH: &str = "/wallet/";
+
+/// The whole site. `browser_wallet` is the folder that it was built into, if it was.
+pub fn router(
+    merchant: Arc<Merchant>,
+    faucet: Wallet,
+    gateways: &[String],
+    browser_wallet: Option<&Path>,
+) -> Router {
+    let genesis = faucet.client().network().genesis().clone();
+    let unit = 10u64.pow(genesis.decimals.into());
+    let mut site = (merchant.router())
+        .merge(shop::router(merchant, unit, browser_wallet.is_some()))
+        .merge(faucet::router(faucet, unit));
+    if let Some(folder) = browser_wallet {
+        let config = Json(json!({ "genesis": genesis, "gateways": gateways, "faucet": "/faucet" }));
+        site = site.route(&format!("{WALLET_PATH}config.json"), get(config));
+        site = site.nest_service(WALLET_PATH, ServeDir::new(folder));
+    }
+    site
+}
