@@ -80,7 +80,7 @@ export class Network {
   /** From what a person wrote, such as "12.50", to the smallest unit. Never rounds. */
   parseAmount(input: string): bigint {
     const { decimals } = this.genesis;
-    const [, whole, fraction = ""] = /^(\d+)(?:\.(\d+))?$/.exec(input.trim()) ?? [];
+    const [, whole, fraction = ""] = /^(\d+)(?:\.(?=\d)(\d*?)0*)?$/.exec(input.trim()) ?? [];
     if (whole === undefined || fraction.length > decimals) {
       const message = `Write the amount in digits, with at most ${decimals} after the point.`;
       throw new LanternError("amount", { message });

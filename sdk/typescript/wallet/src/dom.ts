@@ -9,8 +9,9 @@ export function h<T extends keyof Elements>(
   tag: T,
   properties: Partial<Elements[T]> = {},
   ...children: Child[]
-) {
-  const element = Object.assign(document.createElement(tag), properties);
+): Elements[T] {
+  const element = document.createElement(tag);
+  Object.assign(element, properties);
   element.append(...children.filter((child) => child !== false && child !== undefined));
   return element;
 }

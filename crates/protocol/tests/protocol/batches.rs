@@ -1,0 +1,67 @@
+//! A batch exists only if its runs are well formed and match its header.
+
+use crate::fixture::*;
+use lantern_protocol::{Invalid::*, *};
+
+fn run(sender: u8, length: usize) -> Vec<Transfer> {
+    let first = transfer(sender, 0, 1);
+    (0..length as u64).map(|sequence| Transfer { sequence, ..first }).collect()
+}
+
+fn in_order(runs: &[Vec<Transfer>]) -> Vec<Transfer> {
+    spoilt(&runs.concat(), |all| all.sort_by_key(Transfer::slot))
+}
+
+#[test]
+fn the_largest_batch_and_the_longest_run_fit_in_a_frame() {
+    let batch = Batch::new(ISSUED, in_order(&[run(ALICE, MAX_RUN), run(BOB, MAX_RUN)])).unwrap();
+    assert_eq!(batch.runs().collect::<Vec<_>>(), [0..MAX_RUN, MAX_RUN..MAX_BATCH]);
+    assert!(encode(&batch).len() + 64 * MAX_BATCH < wire::MAX_FRAME / 2);
+    assert_eq!(decode(&encode(&batch)), Ok(batch));
+}
+
+#[test]
+fn malformed_runs_make_no_batch() {
+    let good = in_order(&[run(ALICE, 3), run(BOB, 3)]);
+    let cases = [
+        ("empty", vec![], Size),
+        ("too long a run", run(ALICE, MAX_RUN + 1), Size),
+        ("too many", in_order(&[run(ALICE, MAX_RUN), run(BOB, MAX_RUN), run(CAROL, 1)]), Size),
+        ("a gap", spoilt(&good, |it| _ = it.remove(1)), Order),
+        ("a repeat", spoilt(&good, |it| it.insert(0, it[0])), Order),
+        ("two for one slot", spoilt(&good, |it| it.insert(0, Transfer { amount: 2, ..it[0] })), Order),
+        ("falling sequences", spoilt(&good, |it| it.swap(0, 1)), Order),
+        ("falling senders", spoilt(&good, |it| it.rotate_left(3)), Order),
+        ("two runs of one sender", spoilt(&good, |it| it[2..].rotate_left(1)), Order),
+        ("a zero amount", spoilt(&good, |it| it[4].amount = 0), ZeroAmount),
+        ("a sequence that would wrap", vec![transfer(ALICE, u64::MAX, 1), transfer(ALICE, 0, 1)], Sequence),
+    ];
+    for (name, transfers, reason) in cases {
+        assert_eq!(Batch::new(ISSUED, transfers), Err(reason), "{name}");
+    }
+}
+
+#[test]
+fn only_the_time_can_change_without_breaking_the_root() {
+    let bytes = encode(&batch().batch);
+    for at in 0..bytes.len() {
+        let decoded = decode::<Batch>(&spoilt(&bytes, |it| it[at] ^= 1));
+        assert_eq!(decoded.is_ok(), at < size_of::<Millis>(), "byte {at}");
+    }
+}
+
+#[test]
+fn one_bad_signature_spoils_the_batch() {
+    let good = batch();
+    assert_eq!(good.verify(&network()), Ok(()));
+    let with = |spoil: fn(&mut Vec<_>)| SignedBatch {
+        batch: good.batch.clone(),
+        signatures: spoilt(&good.signatures.to_vec(), spoil).into(),
+    };
+    assert_refused(vec![
+        ("one is wrong", with(|it| it[4].0[40] ^= 1), Invalid::Signature),
+        ("two are swapped", with(|it| it.swap(0, 1)), Invalid::Signature),
+        ("one is missing", with(|it| it.truncate(4)), Size),
+        ("one is extra", with(|it| it.push(it[0])), Size),
+    ]);
+}

@@ -1,0 +1,13 @@
+//! The formats, judged against independent models and hostile input.
+
+mod addresses;
+mod batches;
+mod checkpoints;
+mod fixture;
+mod merkle;
+mod reads;
+mod receipts;
+mod signatures;
+mod transfers;
+mod vectors;
+mod wire;

@@ -1,0 +1,101 @@
+//! Makes `docs/vectors.json`, and fails if the committed file differs: a format has then changed.
+//!
+//! To change one on purpose, run these tests with `UPDATE_VECTORS=1`.
+
+use crate::{addresses, checkpoints, fixture::*, reads, receipts, signatures, transfers, wire};
+use borsh::BorshSerialize;
+use lantern_protocol::*;
+use serde::Serialize;
+use serde_json::{Value, json};
+
+const PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/vectors.json");
+
+fn bytes(value: &impl BorshSerialize) -> String {
+    hex::encode(encode(value))
+}
+
+fn both(value: &(impl BorshSerialize + Serialize)) -> Value {
+    json!({ "json": value, "bytes": bytes(value) })
+}
+
+fn refused<T: Serialize>(cases: Vec<Bad<T>>) -> Value {
+    let case =
+        |(name, value, reason): Bad<T>| json!({ "name": name, "json": value, "reason": reason.to_string() });
+    cases.into_iter().map(case).collect()
+}
+
+fn keys() -> Value {
+    let key = |seed| json!({ "seed": bytes(&[seed; 32]), "public": bytes(&address(seed)), "address": address(seed) });
+    [1, 2, 3, 4, ALICE, BOB, CAROL].into_iter().map(key).collect()
+}
+
+fn good_transfers() -> Value {
+    let case =
+        |it: SignedTransfer| json!({ "json": it, "bytes": bytes(&it.transfer), "id": it.transfer.id() });
+    [signed(ALICE, 0, 1250), signed(BOB, (1 << 53) - 1, u64::MAX)].into_iter().map(case).collect()
+}
+
+fn good_reads() -> Value {
+    let case = |(name, proof, counters)| json!({ "name": name, "json": proof, "result": counters });
+    reads::good().into_iter().map(case).collect()
+}
+
+fn zip215() -> Value {
+    let case = |it: signatures::Case| json!({ "name": it.name, "key": bytes(&it.key), "signature": it.signature, "valid": it.valid });
+    signatures::cases().into_iter().map(case).collect()
+}
+
+fn vectors() -> Value {
+    let (network, batch, (ask, answer)) = (network(), batch(), wire::exchange());
+    let blobs = write_state(&opening_accounts(), network.parameters().chunk_accounts).1;
+    json!({
+        "keys": keys(),
+        "bad_addresses": Value::from_iter(addresses::bad().iter().map(|(name, it)| json!({ "name": name, "text": it }))),
+        "weak_keys": Value::from_iter(signatures::small_order().iter().map(hex::encode)),
+        "genesis": both(network.genesis()),
+        "network_id": network.id(),
+        "blobs": Value::from_iter(blobs.iter().map(|(name, it)| json!({ "name": name, "bytes": hex::encode(it) }))),
+        "transfers": good_transfers(),
+        "bad_transfers": refused(transfers::bad()),
+        "equivocation": transfers::equivocation(),
+        "batch": { "header": batch.batch.header(), "transfers": batch.batch.transfers(), "bytes": bytes(&batch) },
+        "receipts": Value::from_iter(receipts::good().iter().map(both)),
+        "bad_receipts": refused(receipts::bad()),
+        "query": reads::query(),
+        "reads": good_reads(),
+        "bad_reads": refused(reads::bad()),
+        "undecided_pages": reads::pages(),
+        "checkpoint": both(&checkpoints::checkpoint(&network)),
+        "wire": { "ask": bytes(&ask), "answer": bytes(&answer) },
+        "zip215_input": { "domain": signatures::DOMAIN, "message": hex::encode(signatures::MESSAGE) },
+        "zip215": zip215(),
+    })
+}
+
+/// One case to a line, so that a change shows as a small diff.
+fn render(mut vectors: Value) -> String {
+    // Whether maps keep their order depends on features that other crates choose.
+    vectors.sort_all_objects();
+    let section = |(name, value): (&String, &Value)| match value.as_array() {
+        Some(cases) => {
+            let lines: Vec<_> = cases.iter().map(|case| format!("    {case}")).collect();
+            format!("  \"{name}\": [\n{}\n  ]", lines.join(",\n"))
+        }
+        None => format!("  \"{name}\": {value}"),
+    };
+    let sections: Vec<_> = vectors.as_object().unwrap().iter().map(section).collect();
+    format!("{{\n{}\n}}\n", sections.join(",\n"))
+}
+
+#[test]
+fn the_committed_vectors_are_what_this_code_makes() {
+    let made = render(vectors());
+    if std::env::var_os("UPDATE_VECTORS").is_some() {
+        std::fs::write(PATH, &made).unwrap();
+    }
+    let committed = std::fs::read_to_string(PATH).unwrap();
+    for (made, committed) in made.lines().zip(committed.lines()) {
+        assert_eq!(made, committed, "a format has changed");
+    }
+    assert_eq!(made.len(), committed.len());
+}
