@@ -4,7 +4,7 @@
 //! a round trip, so they are kept in no other index, and only the few that remain become overdue.
 
 use super::{Hasher, Map};
-use lantern_protocol::{Address, Batch, Header, Millis, Transfer};
+use lantern_protocol::{Batch, Header, Millis, Slot, Transfer};
 use std::{collections::VecDeque, ops::Range, sync::Arc};
 
 /// A batch is forgotten after this long, or once this many newer transfers have come.
@@ -24,9 +24,9 @@ pub(super) struct Seen {
 }
 
 impl Seen {
-    fn age(&mut self, overdue: &mut Vec<Address>) {
+    fn age(&mut self, overdue: &mut Vec<Slot>) {
         let runs = std::mem::take(&mut self.young);
-        overdue.extend(runs.into_iter().map(|run| self.batch.transfers()[run.start].sender));
+        overdue.extend(runs.into_iter().map(|run| self.batch.transfers()[run.end - 1].slot()));
     }
 }
 
@@ -79,8 +79,8 @@ impl Batches {
         self.by_header.values().filter_map(|seen| seen.record).min()
     }
 
-    /// Forgets old batches. Returns the senders whose locks are young no longer.
-    pub fn age(&mut self, now: Millis, patience: Millis) -> Vec<Address> {
+    /// Forgets old batches. Returns the last slot of each run whose locks are young no longer.
+    pub fn age(&mut self, now: Millis, patience: Millis) -> Vec<Slot> {
         let mut overdue = Vec::new();
         while let Some((_, header)) = self.young.pop_front_if(|(at, _)| *at + patience <= now) {
             if let Some(seen) = self.by_header.get_mut(&header) {

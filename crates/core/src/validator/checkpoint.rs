@@ -62,10 +62,6 @@ pub(super) struct Checkpointer {
 }
 
 impl Checkpointer {
-    pub fn is_idle(&self) -> bool {
-        matches!(self.stage, Stage::Idle)
-    }
-
     pub fn drop_draft(&mut self) {
         self.draft = None;
     }
@@ -125,10 +121,13 @@ impl Validator {
     }
 
     fn can_take_cut(&self, turn: u64) -> bool {
-        let Checkpointer { turn: last, draft, .. } = self.checkpointer;
-        // Give the signatures on the last state time to arrive, before its blobs make way for the next.
-        let is_awaited = draft.is_some_and(|(.., at)| self.now.steady < at + self.cut_margin());
-        turn > last && self.checkpointer.is_idle() && self.installer.is_none() && !is_awaited
+        turn > self.checkpointer.turn && self.has_room_for_a_state() && !self.is_bound_to_install()
+    }
+
+    /// The disk holds the base and one more state. A draft makes way once its signatures have had time.
+    pub(super) fn has_room_for_a_state(&self) -> bool {
+        let Checkpointer { stage, draft, .. } = &self.checkpointer;
+        matches!(stage, Stage::Idle) && draft.is_none_or(|(.., at)| self.now.steady >= at + self.cut_margin())
     }
 
     pub(super) fn on_cut(&mut self, cut: Signed<Cut>) {
@@ -146,7 +145,7 @@ impl Validator {
     fn begin_build(&mut self) {
         let Stage::Settling(cut, arrived) = std::mem::take(&mut self.checkpointer.stage) else { return };
         // Checked again now that the cut is settled: a peer that we fenced for since may not have seen it.
-        if self.check_time(cut.statement.time).is_err() {
+        if self.check_time(cut.statement.time).is_err() || self.is_bound_to_install() {
             return;
         }
         let floor = self.checkpointer.floor.max(arrived.saturating_sub(self.cut_margin()));
@@ -160,7 +159,7 @@ impl Validator {
             .filter(|it| listed.contains(&it.id));
         let listed: BTreeMap<_, _> = listed.map(|learnt| (learnt.id, learnt.entry.clone())).collect();
         self.checkpointer.floor = self.now.steady;
-        self.checkpointer.draft = None;
+        (self.checkpointer.draft, self.installer) = (None, None);
 
         let settled_from = undoable.iter().filter(|step| step.settled().next().is_some());
         let edge = self.carry(settled_from.map(|step| step.learnt.index).fold(self.outbox.end(), u64::min));

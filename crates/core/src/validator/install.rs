@@ -45,6 +45,12 @@ impl Validator {
         self.installer.as_ref().is_some_and(|it| it.is_backed && self.is_far_behind(&it.checkpoint))
     }
 
+    /// Only an install that will succeed may stand in the way of a cut. Liars can keep a checkpoint to
+    /// themselves until nobody honest holds its blobs, and then show it and serve nothing.
+    pub(super) fn is_bound_to_install(&self) -> bool {
+        self.installer.as_ref().is_some_and(|it| it.is_backed || it.is_adopting)
+    }
+
     /// Whether the state is fewer bytes than the transfers that we lack. Installing has a fixed cost too.
     fn is_far_behind(&self, checkpoint: &Checkpoint) -> bool {
         let state = checkpoint.claim.state;
@@ -80,9 +86,8 @@ impl Validator {
         let now = self.now.steady;
         self.installer
             .take_if(|it| now >= it.progressed_at + STALL && it.storing.is_empty() && !it.is_adopting);
-        let is_open = self.installer.as_ref().is_none_or(|it| !it.is_backed && !it.is_adopting);
-        if is_open
-            && self.checkpointer.is_idle()
+        if !self.is_bound_to_install()
+            && self.has_room_for_a_state()
             && let Some((checkpoint, is_backed)) = self.best_checkpoint()
             && (is_backed || self.installer.is_none())
             && self.is_worth_installing(checkpoint)

@@ -230,8 +230,10 @@ impl Validator {
 
     fn tick(&mut self) {
         let now = self.now.steady;
-        for sender in self.batches.age(now, self.finisher.patience()) {
-            self.make_overdue(sender);
+        for slot in self.batches.age(now, self.finisher.patience()) {
+            if slot.sequence >= self.ledger.next(&slot.sender) {
+                self.make_overdue(slot.sender);
+            }
         }
         self.recent.forget_before(now.saturating_sub(3 * self.cut_margin()));
         self.follow();
