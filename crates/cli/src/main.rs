@@ -3,10 +3,31 @@
 //! Each command is one module, with its `Args` and its `run`. Results go to standard output, as prose or
 //! as JSON. Progress and logs go to standard error.
 
+mod options;
 mod output;
+mod outsider;
+mod prose;
+mod sums;
+mod table;
 
 // Paying.
+mod address;
+mod balance;
+mod deliver;
+mod finish;
+mod history;
+mod pay;
+mod payout;
+mod receipt;
 mod verify;
+mod wallet;
+mod watch;
+
+// Founding and checking a network.
+mod audit;
+mod export;
+mod genesis;
+mod localnet;
 
 // Running a network.
 
@@ -33,8 +54,40 @@ struct Cli {
 #[derive(Subcommand)]
 enum Command {
     // Paying.
+    /// Make a wallet, or restore one
+    #[command(subcommand)]
+    Wallet(wallet::Args),
+    /// Show the wallet's address, or make a payment link
+    Address(address::Args),
+    /// Pay an address or a payment link
+    Pay(pay::Args),
+    /// Pay every row of a CSV file, once
+    Payout(payout::Args),
+    /// Show a balance that a quorum of validators signed
+    Balance(balance::Args),
+    /// Show what the wallet has sent and received
+    History(history::Args),
+    /// Show each payment to an account as it arrives
+    Watch(watch::Args),
+    /// Print the receipt for a transfer
+    Receipt(receipt::Args),
     /// Check a receipt, offline
     Verify(verify::Args),
+    /// Hand a receipt to the validators
+    Deliver(deliver::Args),
+    /// Finish the wallet's pending transfers, or anyone's signed transfer
+    Finish(finish::Args),
+
+    // Founding and checking a network.
+    /// Run a whole test network on this machine
+    Localnet(localnet::Args),
+    /// Found a network with other operators
+    #[command(subcommand)]
+    Genesis(genesis::Args),
+    /// Check, as an outsider, that all balances add up to the supply
+    Audit(audit::Args),
+    /// Write every certified transfer, with its proof, to a file
+    Export(export::Args),
     // Running a network.
 
     // Taking payments.
@@ -43,7 +96,23 @@ enum Command {
 async fn run(command: Command, out: Output) -> anyhow::Result<()> {
     match command {
         // Paying.
+        Command::Wallet(args) => wallet::run(args, out),
+        Command::Address(args) => address::run(args, out),
+        Command::Pay(args) => pay::run(args, out).await,
+        Command::Payout(args) => payout::run(args, out).await,
+        Command::Balance(args) => balance::run(args, out).await,
+        Command::History(args) => history::run(args, out).await,
+        Command::Watch(args) => watch::run(args, out).await,
+        Command::Receipt(args) => receipt::run(args, out).await,
         Command::Verify(args) => verify::run(args, out),
+        Command::Deliver(args) => deliver::run(args, out).await,
+        Command::Finish(args) => finish::run(args, out).await,
+
+        // Founding and checking a network.
+        Command::Localnet(args) => localnet::run(args, out).await,
+        Command::Genesis(args) => genesis::run(args, out),
+        Command::Audit(args) => audit::run(args, out).await,
+        Command::Export(args) => export::run(args, out).await,
         // Running a network.
 
         // Taking payments.
@@ -55,5 +124,6 @@ async fn main() -> ExitCode {
     let cli = Cli::parse();
     let out = Output::new(cli.json);
     out.start_logging();
+    localnet::processes::tether();
     run(cli.command, out).await.map_or_else(|error| out.fail(&error), |()| ExitCode::SUCCESS)
 }

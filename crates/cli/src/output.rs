@@ -1,5 +1,8 @@
 //! How commands speak: prose for people, or one JSON value to a line for programs.
 
+use crate::prose;
+use indicatif::{ProgressBar, ProgressStyle};
+use lantern_client::Error;
 use serde::Serialize;
 use serde_json::json;
 use std::{
@@ -8,6 +11,9 @@ use std::{
     process::ExitCode,
 };
 use tracing_subscriber::EnvFilter;
+
+/// The exit code when a payment's outcome is unknown: `EX_TEMPFAIL`.
+const PENDING: u8 = 75;
 
 /// Where results go, and in which form.
 #[derive(Clone, Copy, Debug)]
@@ -39,13 +45,30 @@ impl Output {
         let _ = writeln!(stdout(), "{text}");
     }
 
-    /// Reports why a command failed.
+    /// A progress bar, which shows only on a terminal and vanishes when dropped.
+    pub fn progress(self, what: &'static str, length: u64) -> ProgressBar {
+        let style = ProgressStyle::with_template("{msg:>10} {wide_bar} {percent:>3}%, {eta} left");
+        let bar = if self.json { ProgressBar::hidden() } else { ProgressBar::new(length) };
+        bar.with_style(style.expect("the template is well formed")).with_message(what)
+    }
+
+    /// Reports why a command failed. A pending payment has not failed, so it has an exit code of its own.
     pub fn fail(self, error: &anyhow::Error) -> ExitCode {
-        if self.json {
-            self.print(&json!({ "error": format!("{error:#}") }), "");
-        } else {
-            eprintln!("error: {error:#}");
+        let cause = error.downcast_ref::<Error>();
+        let (mut text, mut proof) = (format!("{error:#}"), None);
+        match cause {
+            Some(Error::Pending(_)) => text += "\nRun `lantern finish` once the network can be reached.",
+            Some(Error::Contested(both)) => {
+                (text, proof) = (format!("{text}.\n{}", prose::equivocation(both)), Some(both));
+            }
+            _ => {}
         }
-        ExitCode::FAILURE
+        let pending = matches!(cause, Some(Error::Pending(_)));
+        if self.json {
+            self.print(&json!({ "error": text, "code": cause.map(Error::code), "proof": proof }), "");
+        } else {
+            eprintln!("{}: {text}", if pending { "pending" } else { "error" });
+        }
+        if pending { ExitCode::from(PENDING) } else { ExitCode::FAILURE }
     }
 }

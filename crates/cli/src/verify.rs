@@ -1,24 +1,68 @@
-//! `lantern verify`: checks a receipt against the genesis alone, with no connection to anything.
+//! `lantern verify`: checks receipts against the genesis alone, with no connection to anything.
 
-use crate::output::Output;
-use anyhow::Context as _;
+use crate::{
+    export::Line,
+    options::{FolderOptions, cannot_read},
+    output::Output,
+    prose,
+};
+use anyhow::{Context as _, Result, ensure};
 use lantern_protocol::{Network, Receipt, Verify as _};
-use serde_json::json;
-use std::{fs, path::PathBuf};
+use serde_json::{Deserializer, json};
+use std::{
+    fs::File,
+    io::BufReader,
+    path::{Path, PathBuf},
+};
 
 #[derive(clap::Args)]
 pub struct Args {
     /// The receipt, as JSON
-    receipt: PathBuf,
-    /// The network folder
+    file: PathBuf,
+    /// The file is one that `lantern export` wrote
     #[arg(long)]
-    network: PathBuf,
+    export: bool,
+    #[command(flatten)]
+    folder: FolderOptions,
 }
 
-pub fn run(args: Args, out: Output) -> anyhow::Result<()> {
-    let network = Network::new(serde_json::from_slice(&fs::read(args.network.join("genesis.json"))?)?)?;
-    let receipt: Receipt = serde_json::from_slice(&fs::read(args.receipt)?)?;
-    receipt.verify(&network).context("this receipt proves nothing")?;
-    out.print(&json!({ "valid": true, "transfer": receipt.transfer() }), "The receipt is valid.");
+pub fn run(args: Args, out: Output) -> Result<()> {
+    let network = args.folder.genesis()?;
+    if args.export {
+        let transfers = verify_export(&network, &args.file)?;
+        let prose = format!("Valid. Each of the {transfers} transfers in this file is final.");
+        out.print(&json!({ "valid": true, "transfers": transfers }), prose);
+    } else {
+        let receipt = read(&network, &args.file)?;
+        let prose = format!("Valid. This transfer is final.\n{}", prose::receipt(&network, &receipt));
+        out.print(&json!({ "valid": true, "transfer": receipt.transfer() }), prose);
+    }
     Ok(())
+}
+
+/// The receipt in the file at `path`, if it is valid.
+pub fn read(network: &Network, path: &Path) -> Result<Receipt> {
+    let receipt: Receipt = crate::options::read_json(path, "a receipt")?;
+    receipt.verify(network).with_context(|| {
+        format!(
+            "this receipt proves nothing on {:?}: it was altered, or is from another network. Hand nothing \
+             over for it",
+            network.genesis().name
+        )
+    })?;
+    Ok(receipt)
+}
+
+fn verify_export(network: &Network, path: &Path) -> Result<usize> {
+    let file = BufReader::new(File::open(path).with_context(|| cannot_read(path))?);
+    let mut transfers = 0;
+    for (line, number) in Deserializer::from_reader(file).into_iter::<Line>().zip(1u64..) {
+        let line = line.with_context(|| cannot_read(path))?;
+        ensure!(
+            line.is_proved(network),
+            "line {number} proves nothing: it was altered, or is from another network"
+        );
+        transfers += line.transfers.len();
+    }
+    Ok(transfers)
 }

@@ -83,6 +83,30 @@ pub enum Error {
     Outbox(rusqlite::Error),
 }
 
+impl Error {
+    /// A name for programs to match on. These names never change.
+    pub fn code(&self) -> &'static str {
+        match self {
+            Self::Pending(_) => "pending",
+            Self::Contested(_) => "contested",
+            Self::ReceiptExpired => "receipt_expired",
+            Self::Beaten(_) => "beaten",
+            Self::Unanswered(_) => "unanswered",
+            Self::Invalid(_) | Self::Url(_) | Self::NoGateway | Self::Phrase(_) => "invalid",
+            Self::InsufficientFunds { .. } => "insufficient_funds",
+            Self::RecipientUnopened { .. } => "recipient_unopened",
+            Self::KeyReused(_) => "key_reused",
+            Self::Passphrase | Self::Locked => "passphrase",
+            Self::TestKey => "test_key",
+            Self::WalletExists(_)
+            | Self::NoWallet(_)
+            | Self::Damaged(_)
+            | Self::File(..)
+            | Self::Outbox(_) => "wallet",
+        }
+    }
+}
+
 impl From<rusqlite::Error> for Error {
     fn from(error: rusqlite::Error) -> Self {
         Self::Outbox(error)

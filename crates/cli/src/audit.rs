@@ -1,0 +1,105 @@
+//! `lantern audit`: shows, as an outsider, that no money was made or lost.
+//!
+//! A quorum signed the checkpoint, which names its manifest by hash, which names each chunk by hash. So
+//! it does not matter which validator sends what. Liars can at worst hide a newer checkpoint.
+
+use crate::{options::FolderOptions, output::Output, outsider::Outsider, prose, sums::Sums};
+use anyhow::{Context as _, Result, bail, ensure};
+use futures_util::{StreamExt as _, stream};
+use lantern_net::NetworkFolder;
+use lantern_protocol::{
+    Checkpoint, Digest, Manifest, decode, decode_chunk,
+    wire::{Reply, Request},
+};
+use serde_json::json;
+use std::{pin::pin, time::Duration};
+use tokio::{
+    sync::Mutex,
+    time::{Instant, timeout_at},
+};
+
+/// How many chunks are fetched at once.
+const WIDTH: usize = 16;
+
+/// How long the others may take, once a quorum has shown its checkpoints.
+const GRACE: Duration = Duration::from_millis(300);
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    folder: FolderOptions,
+}
+
+/// A validator that may hold the blobs. One that fails to send one is not asked again.
+type Source<'a> = Mutex<Option<Outsider<'a>>>;
+
+pub async fn run(args: Args, out: Output) -> Result<()> {
+    let folder = args.folder.load()?;
+    let network = &folder.network;
+    let (checkpoint, sources) = newest(&folder).await?;
+    let state = checkpoint.as_ref().map_or(network.genesis().state, |checkpoint| checkpoint.claim.state);
+
+    let manifest: Manifest = decode(&fetch(&sources, 0, state.manifest).await?)?;
+    let (bar, mut sums) = (out.progress("adding up", manifest.len() as u64), Sums::default());
+    let chunks = manifest.into_iter().enumerate().map(|(index, name)| fetch(&sources, index, name));
+    let mut chunks = pin!(stream::iter(chunks).buffered(WIDTH));
+    while let Some(chunk) = chunks.next().await {
+        sums.add(&decode_chunk(&chunk?)?).context("the audit FAILED")?;
+        bar.inc(1);
+    }
+    drop(bar);
+    sums.check(network, &state).context("the audit FAILED")?;
+
+    let source = match &checkpoint {
+        Some(Checkpoint { claim, signatures }) => format!(
+            "{} of {} validators signed the checkpoint of {}, after {} transfers.",
+            signatures.len(),
+            network.size(),
+            prose::time(claim.time / 1000),
+            state.transfers
+        ),
+        None => "No validator showed a checkpoint, so this audits the genesis.".to_owned(),
+    };
+    let supply = network.genesis().supply;
+    let total = prose::amount(network, supply);
+    out.print(
+        &json!({ "valid": true, "supply": supply.to_string(), "state": state, "checkpoint": checkpoint }),
+        format!("{source}\nIts {} balances add up to {total}: exactly the genesis supply.", state.accounts),
+    );
+    Ok(())
+}
+
+/// The newest checkpoint that any validator shows, and the validators that answered.
+async fn newest(folder: &NetworkFolder) -> Result<(Option<Checkpoint>, Vec<Source<'_>>)> {
+    let ask = |validator| async move {
+        let mut outsider = Outsider::connect(folder, validator).await?;
+        match outsider.ask(Request::Checkpoint).await? {
+            Reply::Checkpoint(checkpoint) => Ok((checkpoint, outsider)),
+            _ => bail!("it answered another question"),
+        }
+    };
+    let mut asking: stream::FuturesUnordered<_> = folder.network.validators().map(ask).collect();
+    let (mut answers, mut deadline) = (Vec::new(), Instant::now() + Duration::from_secs(60));
+    while let Ok(Some(answer)) = timeout_at(deadline, asking.next()).await {
+        answers.extend(answer.ok());
+        if answers.len() >= folder.network.quorum() {
+            deadline = deadline.min(Instant::now() + GRACE);
+        }
+    }
+    ensure!(!answers.is_empty(), "no validator answered; check the connection, and peers.toml");
+    let checkpoints = answers.iter().filter_map(|(checkpoint, _)| checkpoint.clone());
+    let newest = checkpoints.max_by_key(|checkpoint| checkpoint.claim.state.transfers);
+    Ok((newest, answers.into_iter().map(|(_, outsider)| Mutex::new(Some(outsider))).collect()))
+}
+
+async fn fetch(sources: &[Source<'_>], first: usize, name: Digest) -> Result<Vec<u8>> {
+    for turn in 0..sources.len() {
+        let mut source = sources[(first + turn) % sources.len()].lock().await;
+        let Some(outsider) = source.as_mut() else { continue };
+        match outsider.ask(Request::Blob(name)).await {
+            Ok(Reply::Blob(bytes)) if Digest::of(&[&bytes]) == name => return Ok(bytes),
+            _ => *source = None,
+        }
+    }
+    bail!("no validator sent the blob {name}; a newer checkpoint may have replaced this one, so try again")
+}

@@ -1,0 +1,27 @@
+//! `lantern deliver`: hands a receipt to the validators, however late or often.
+
+use crate::{options::ClientOptions, output::Output, verify};
+use anyhow::Result;
+use lantern_protocol::{api::Delivered, wire::Delivery};
+use std::path::PathBuf;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The receipt, as JSON
+    receipt: PathBuf,
+    #[command(flatten)]
+    client: ClientOptions,
+}
+
+pub async fn run(args: Args, out: Output) -> Result<()> {
+    let client = args.client.connect().await?;
+    let state = client.deliver(&verify::read(client.network(), &args.receipt)?).await?;
+    let prose = match state {
+        Delivery::Settled => "Delivered and settled, says the gateway. `lantern balance` proves it.",
+        Delivery::Parked => {
+            "Delivered, says the gateway. It settles once validators fetch what came before it."
+        }
+    };
+    out.print(&Delivered { state }, prose);
+    Ok(())
+}

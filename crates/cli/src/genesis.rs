@@ -1,0 +1,61 @@
+//! `lantern genesis`: the ceremony by which strangers found a network.
+//!
+//! Each operator makes its own key, and publishes a signed descriptor. Anyone assembles the descriptors
+//! and the opening balances. Nobody need trust the assembler: the result depends on the inputs alone, and
+//! each operator verifies it. No secret leaves its machine.
+
+mod assemble;
+pub mod balances;
+mod descriptor;
+mod verify;
+
+use crate::output::Output;
+use lantern_protocol::Network;
+
+/// The file in a network folder that holds the descriptors, in order of id.
+const DESCRIPTORS: &str = "descriptors.json";
+
+#[derive(clap::Subcommand)]
+pub enum Args {
+    /// Step 1, each operator: make a validator's key, and sign a descriptor to publish
+    Describe(descriptor::Args),
+    /// Step 2, anyone: turn the descriptors and the opening balances into a network folder
+    Assemble(assemble::Args),
+    /// Step 3, each operator: check a network folder, and learn the network's id
+    Verify(verify::Args),
+}
+
+pub fn run(args: Args, out: Output) -> anyhow::Result<()> {
+    match args {
+        Args::Describe(args) => descriptor::run(args, out),
+        Args::Assemble(args) => assemble::run(args, out),
+        Args::Verify(args) => verify::run(args, out),
+    }
+}
+
+/// Shows all that an operator agrees to.
+fn show(network: &Network, closing: &str, out: Output) {
+    let (genesis, parameters) = (network.genesis(), network.parameters());
+    let amount = |units| crate::prose::amount(network, units);
+    let mut prose =
+        format!("Network {:?}{}", genesis.name, if genesis.test { ", a TEST network" } else { "" });
+    for (id, member) in genesis.validators.iter().enumerate() {
+        prose += &format!("\n  validator {id:<4}{} {:?}", member.key, member.name);
+    }
+    prose += &format!(
+        "\n  quorum        {} of {}\n  supply        {} in {} accounts\n  reserve       {}\n  \
+         clock skew    {} ms\n  delay         {} ms\n  checkpoints   every {} bytes of log, in turns of {} ms\n  \
+         id            {}\n{closing}",
+        network.quorum(),
+        network.size(),
+        amount(genesis.supply),
+        genesis.state.accounts,
+        amount(parameters.reserve),
+        parameters.skew_ms,
+        parameters.delay_ms,
+        parameters.checkpoint_bytes,
+        parameters.checkpoint_turn_ms,
+        network.id(),
+    );
+    out.print(&serde_json::json!({ "id": network.id(), "genesis": genesis }), prose);
+}

@@ -1,0 +1,101 @@
+//! Assembling. Validators go in order of key, so the same inputs in any order give the same network.
+
+use super::{DESCRIPTORS, balances::Balances, descriptor::Descriptor};
+use crate::{
+    options::{create_folder, read_json, write_json},
+    output::Output,
+};
+use anyhow::{Context as _, Result, ensure};
+use lantern_client::parse_amount;
+use lantern_net::{NetworkFolder, Peers};
+use lantern_protocol::{Genesis, Millis, Network, Parameters};
+use std::{collections::BTreeMap, path::PathBuf};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Every operator's descriptor
+    #[arg(required = true)]
+    descriptors: Vec<PathBuf>,
+    /// The name that the operators agreed for the network
+    #[arg(long)]
+    network_name: String,
+    /// The opening balances: rows of address and amount
+    #[arg(long, value_name = "CSV")]
+    balances: PathBuf,
+    /// The network folder to make
+    #[arg(long, default_value = "network", value_name = "FOLDER")]
+    out: PathBuf,
+    /// The network's money is worthless, so test keys may be used on it
+    #[arg(long)]
+    test: bool,
+    /// A gateway to list in peers.toml; may be repeated
+    #[arg(long, value_name = "URL")]
+    gateway: Vec<String>,
+    /// How many digits amounts have after the point
+    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u8).range(..=18))]
+    decimals: u8,
+    /// What it takes to open an account, and what an account can never spend
+    #[arg(long, default_value = "0", value_name = "AMOUNT")]
+    reserve: String,
+    /// How far apart clocks may be
+    #[arg(long, default_value_t = Parameters::default().skew_ms)]
+    skew_ms: Millis,
+    /// How long a batch may take to arrive
+    #[arg(long, default_value_t = Parameters::default().delay_ms)]
+    delay_ms: Millis,
+    /// How long each validator's turn to propose a checkpoint lasts
+    #[arg(long, default_value_t = Parameters::default().checkpoint_turn_ms)]
+    checkpoint_turn_ms: Millis,
+    /// How much log makes a new checkpoint due
+    #[arg(long, default_value_t = Parameters::default().checkpoint_bytes)]
+    checkpoint_bytes: u64,
+}
+
+pub fn run(args: Args, out: Output) -> Result<()> {
+    let descriptors = args.descriptors()?;
+    let parameters = Parameters {
+        skew_ms: args.skew_ms,
+        delay_ms: args.delay_ms,
+        checkpoint_turn_ms: args.checkpoint_turn_ms,
+        checkpoint_bytes: args.checkpoint_bytes,
+        reserve: parse_amount(&args.reserve, args.decimals).context("--reserve")?,
+        ..Parameters::default()
+    };
+    let network = create_folder(&args.out, |path| {
+        let balances = Balances::read(&args.balances, args.decimals, out)?;
+        let network = Network::new(Genesis {
+            version: Genesis::VERSION,
+            name: args.network_name,
+            test: args.test,
+            decimals: args.decimals,
+            epoch: 0,
+            validators: descriptors.iter().map(Descriptor::member).collect(),
+            supply: balances.supply,
+            state: balances.write(parameters.chunk_accounts, &NetworkFolder::state(path), out)?,
+            parameters,
+        })?;
+        write_json(&path.join(DESCRIPTORS), &descriptors)?;
+        let validators = descriptors.into_iter().map(|descriptor| descriptor.endpoint).collect();
+        let folder = NetworkFolder { network, peers: Peers { validators, gateways: args.gateway } };
+        folder.save(path)?;
+        Ok(folder.network)
+    })?;
+    let closing = format!("Publish {}. Each operator now runs `lantern genesis verify`.", args.out.display());
+    super::show(&network, &closing, out);
+    Ok(())
+}
+
+impl Args {
+    fn descriptors(&self) -> Result<Vec<Descriptor>> {
+        let mut by_key = BTreeMap::new();
+        for path in &self.descriptors {
+            let descriptor: Descriptor = read_json(path, "a descriptor")?;
+            descriptor.check(&self.network_name, self.test).with_context(|| path.display().to_string())?;
+            if let Some((other, _)) = by_key.insert(descriptor.key, (path, descriptor)) {
+                anyhow::bail!("{} and {} have the same key", other.display(), path.display());
+            }
+        }
+        ensure!((4..=1024).contains(&by_key.len()), "a network needs from 4 to 1024 validators");
+        Ok(by_key.into_values().map(|(_, descriptor)| descriptor).collect())
+    }
+}

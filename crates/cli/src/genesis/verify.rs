@@ -1,0 +1,83 @@
+//! Verifying a network folder, alone and offline.
+
+use super::{DESCRIPTORS, balances::Balances, descriptor::Descriptor};
+use crate::{
+    options::{cannot_read, read_json},
+    output::Output,
+    sums::Sums,
+};
+use anyhow::{Context as _, Result, ensure};
+use lantern_net::{KeyFile, NetworkFolder};
+use lantern_protocol::{Digest, Manifest, Network, decode, decode_chunk};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The network folder
+    #[arg(default_value = "network")]
+    folder: PathBuf,
+    /// Also check that the opening balances are exactly those in this file
+    #[arg(long, value_name = "CSV")]
+    balances: Option<PathBuf>,
+    /// Also check that the key in this file is in the committee
+    #[arg(long, value_name = "FILE")]
+    key: Option<PathBuf>,
+    /// Also check that the network has this id
+    #[arg(long)]
+    id: Option<Digest>,
+}
+
+pub fn run(args: Args, out: Output) -> Result<()> {
+    let network = check(&args, out).context("do not join this network")?;
+    let closing = "Verified. Compare the id with the other operators, over a channel that you trust.";
+    super::show(&network, closing, out);
+    Ok(())
+}
+
+fn check(args: &Args, out: Output) -> Result<Network> {
+    let network = NetworkFolder::load(&args.folder)?.network;
+    let genesis = network.genesis();
+    ensure!(args.id.is_none_or(|id| id == network.id()), "its id is {}", network.id());
+
+    let descriptors: Vec<Descriptor> = read_json(&args.folder.join(DESCRIPTORS), "descriptors")?;
+    let described: Vec<_> = descriptors.iter().map(Descriptor::member).collect();
+    ensure!(described == genesis.validators, "its committee is not the one that the descriptors name");
+    for (id, descriptor) in descriptors.iter().enumerate() {
+        descriptor.check(&genesis.name, genesis.test).with_context(|| format!("descriptor {id}"))?;
+    }
+    if let Some(path) = &args.key {
+        let key = KeyFile::load_for(path, &network)?.address();
+        ensure!(network.validator(&key).is_some(), "your key is not in its committee");
+    }
+
+    check_state(&network, &NetworkFolder::state(&args.folder), out)?;
+    if let Some(path) = &args.balances {
+        let balances = Balances::read(path, genesis.decimals, out)?;
+        let state = balances.state(genesis.parameters.chunk_accounts, out, |_, _| {});
+        ensure!(state == genesis.state, "its opening balances are not those in {}", path.display());
+    }
+    Ok(network)
+}
+
+fn check_state(network: &Network, folder: &Path, out: Output) -> Result<()> {
+    let blob = |name: Digest| {
+        let path = folder.join(name.to_string());
+        let bytes = fs::read(&path).with_context(|| cannot_read(&path))?;
+        ensure!(Digest::of(&[&bytes]) == name, "{} does not match its hash", path.display());
+        Ok(bytes)
+    };
+    let state = &network.genesis().state;
+    let manifest: Manifest = decode(&blob(state.manifest)?)?;
+    let (bar, mut sums) = (out.progress("adding up", manifest.len() as u64), Sums::default());
+    for name in manifest {
+        let accounts = decode_chunk(&blob(name)?)?;
+        let new = accounts.iter().all(|account| account.next == 0 && account.debited == 0);
+        ensure!(new, "an account claims to have sent something before the genesis");
+        sums.add(&accounts)?;
+        bar.inc(1);
+    }
+    sums.check(network, state)
+}

@@ -1,0 +1,154 @@
+//! A localnet's folder: `network/`, `validators/N/`, `gateways/N/` and `wallets/NAME/`. All keys are test keys.
+
+use crate::{
+    genesis::balances::Balances,
+    options::{cannot_write, create_folder},
+    output::Output,
+};
+use anyhow::{Context as _, Result, ensure};
+use lantern_client::Phrase;
+use lantern_net::{KeyFile, NetworkFolder, Peers};
+use lantern_protocol::{Genesis, Member, Network, Parameters, ValidatorId};
+use std::{
+    fs::{self, File},
+    net::{Ipv4Addr, SocketAddr, TcpListener},
+    num::NonZeroU16,
+    path::{Path, PathBuf},
+    process::Command,
+};
+
+pub const DECIMALS: u8 = 2;
+
+const WALLETS: [(&str, u64); 4] =
+    [("alice", 1_000), ("bob", 1_000), ("shop", 1_000), ("faucet", 999_997_000)];
+const LOCK: &str = "localnet.lock";
+
+pub struct Folder {
+    path: PathBuf,
+    _lock: Option<File>,
+}
+
+impl Folder {
+    /// Takes the localnet at `path`, which is founded first if it is not there.
+    pub fn open(path: &Path, validators: u16, parameters: Parameters, out: Output) -> Result<Self> {
+        if !path.join(LOCK).exists() {
+            create_folder(path, |draft| {
+                Self { path: draft.into(), _lock: None }.found(validators, parameters, out)
+            })?;
+        }
+        let lock = File::open(path.join(LOCK))?;
+        ensure!(
+            lock.try_lock().is_ok(),
+            "{} is running already; stop it, or use another --dir",
+            path.display()
+        );
+        Ok(Self { path: std::path::absolute(path)?, _lock: Some(lock) })
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    pub fn network(&self) -> PathBuf {
+        self.path.join("network")
+    }
+
+    pub fn wallet(&self, name: &str) -> PathBuf {
+        self.path.join("wallets").join(name)
+    }
+
+    /// A validator's settings file.
+    pub fn validator(&self, id: ValidatorId) -> PathBuf {
+        self.path.join(format!("validators/{id}/validator.toml"))
+    }
+
+    /// A gateway's settings file.
+    pub fn gateway(&self, index: usize) -> PathBuf {
+        self.path.join(format!("gateways/{index}/gateway.toml"))
+    }
+
+    fn found(&self, validators: u16, parameters: Parameters, out: Output) -> Result<()> {
+        let mut rows = Vec::new();
+        for (name, whole) in WALLETS {
+            let file = lantern_client::KeyFile::create(&self.wallet(name), &Phrase::generate(), 0, None)?;
+            rows.push((file.address(), whole * 10u64.pow(DECIMALS.into())));
+        }
+        let balances = Balances::new(rows)?;
+        let network = Network::new(Genesis {
+            version: Genesis::VERSION,
+            name: "localnet".into(),
+            test: true,
+            decimals: DECIMALS,
+            epoch: 0,
+            validators: (0..validators).map(|id| self.enrol(id)).collect::<Result<_>>()?,
+            supply: balances.supply,
+            state: balances.write(parameters.chunk_accounts, &NetworkFolder::state(&self.network()), out)?,
+            parameters,
+        })?;
+        let peers = Peers { validators: vec!["127.0.0.1:0".into(); network.size()], gateways: Vec::new() };
+        NetworkFolder { network, peers }.save(&self.network())?;
+        // Only here is a store ever created. One that goes missing later must recover, like any other.
+        for id in 0..validators {
+            let init = Command::new(std::env::current_exe()?)
+                .args(["init", "--config"])
+                .arg(self.validator(id))
+                .output()?;
+            ensure!(init.status.success(), "validator {id}: {}", String::from_utf8_lossy(&init.stderr));
+        }
+        Ok(fs::write(self.path.join(LOCK), "")?)
+    }
+
+    fn enrol(&self, id: ValidatorId) -> Result<Member> {
+        let (path, key) = (self.validator(id), KeyFile::generate(true));
+        let threads = NonZeroU16::new(2);
+        let config = lantern_node::Config {
+            network: "../../network".into(),
+            io_threads: threads,
+            verify_threads: threads,
+            ..Default::default()
+        };
+        fs::create_dir_all(path.with_file_name(""))?;
+        key.create(&path.with_file_name(&config.key))?;
+        config.save(&path)?;
+        Ok(Member { name: format!("validator {id}"), key: key.key().address() })
+    }
+
+    /// Gives every server a port that is free now. Addresses are no part of the genesis.
+    pub fn assign_ports(&self, gateways: u16, preferred: u16) -> Result<NetworkFolder> {
+        let mut folder = NetworkFolder::load(&self.network())?;
+        let mut ports = Ports::default();
+        folder.peers = Peers::default();
+        for index in 0..gateways.into() {
+            let (path, listen) = (self.gateway(index), ports.take(if index == 0 { preferred } else { 0 })?);
+            fs::create_dir_all(path.with_file_name(""))?;
+            let config = format!("network = {:?}\nlisten = \"{listen}\"\n", self.network());
+            fs::write(&path, config).with_context(|| cannot_write(&path))?;
+            folder.peers.gateways.push(format!("http://{listen}"));
+        }
+        for id in folder.network.validators() {
+            let mut config: lantern_node::Config = lantern_net::read_toml(&self.validator(id))?;
+            (config.listen, config.admin) = (ports.take(0)?, ports.take(0)?);
+            config.save(&self.validator(id))?;
+            folder.peers.validators.push(config.listen.to_string());
+        }
+        folder.save(&self.network())?;
+        Ok(folder)
+    }
+}
+
+/// Ports that are held until all are chosen, so that none is chosen twice.
+#[derive(Default)]
+struct Ports(Vec<TcpListener>);
+
+impl Ports {
+    fn take(&mut self, preferred: u16) -> Result<SocketAddr> {
+        // Below the range from which the kernel gives ports to outgoing connections, which would take them.
+        let others = std::iter::repeat_with(|| rand::random_range(10_000..32_000)).take(1000);
+        let mut ports = Some(preferred).filter(|&port| port != 0).into_iter().chain(others);
+        let listener = ports.find_map(|port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).ok());
+        let listener = listener.context("found no free port on this machine")?;
+        let address = listener.local_addr()?;
+        self.0.push(listener);
+        Ok(address)
+    }
+}

@@ -1,0 +1,60 @@
+//! How the protocol's things are put to people.
+
+use lantern_client::format_amount;
+use lantern_protocol::{Equivocation, Network, Receipt, Reference, Transfer};
+use std::time::{Duration, UNIX_EPOCH};
+
+pub fn amount(network: &Network, units: impl Into<u128>) -> String {
+    format_amount(units, network.genesis().decimals)
+}
+
+pub fn time(seconds: u64) -> String {
+    // The last second of the year 9999, beyond which the format ends.
+    let seconds = seconds.min(253_402_300_799);
+    humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(seconds)).to_string()
+}
+
+/// " for" and the reference, if there is one.
+pub fn purpose(transfer: &Transfer) -> String {
+    if transfer.reference == Reference::default() {
+        String::new()
+    } else {
+        format!(" for {}", transfer.reference)
+    }
+}
+
+/// What a verified receipt proves.
+pub fn receipt(network: &Network, receipt: &Receipt) -> String {
+    let (transfer, inclusion) = (receipt.transfer(), &receipt.inclusion);
+    let votes = receipt.certificate.votes.iter().filter(|vote| vote.covers(inclusion.run, inclusion.offset));
+    format!(
+        "  amount    {}{}\n  from      {}\n  to        {}\n  sequence  {}\n  \
+         signed by {} of the {} validators of {:?}",
+        amount(network, transfer.amount),
+        purpose(transfer),
+        transfer.sender,
+        transfer.recipient,
+        transfer.sequence,
+        votes.count(),
+        network.size(),
+        network.genesis().name,
+    )
+}
+
+/// The two transfers of a proof, and what their owner can do.
+pub fn equivocation(proof: &Equivocation) -> String {
+    let [first, second] = [proof.first, proof.second].map(|signed| {
+        let Transfer { amount, recipient, .. } = signed.transfer;
+        format!(
+            "{amount} units to {recipient}{}\n     signature {}",
+            purpose(&signed.transfer),
+            signed.signature
+        )
+    });
+    format!(
+        "The proof is these two transfers, which both carry the account's signature:\n  1. {first}\n  \
+         2. {second}\nThis happens when one key is used in two wallets at once. Validators keep trying both, \
+         and at most one can\nwin. If one does, or if whoever holds its receipt runs `lantern deliver`, the \
+         account works again.\nUntil then, have new payments sent to another address."
+    )
+}

@@ -1,0 +1,90 @@
+//! `lantern wallet`: makes a wallet, or brings one back from its recovery phrase.
+
+use crate::{options::WalletOptions, output::Output};
+use anyhow::{Result, ensure};
+use lantern_client::{Error, KeyFile, Phrase};
+use serde_json::json;
+use std::io::{IsTerminal as _, read_to_string, stdin};
+use zeroize::Zeroizing;
+
+#[derive(clap::Subcommand)]
+pub enum Args {
+    /// Make a new key, and show its recovery phrase
+    Create(Setup),
+    /// Bring a key back from its recovery phrase, which is asked for or read from standard input
+    Restore(Setup),
+    /// Show the recovery phrase again
+    Phrase(WalletOptions),
+}
+
+#[derive(clap::Args)]
+pub struct Setup {
+    #[command(flatten)]
+    wallet: WalletOptions,
+    /// Which of the phrase's accounts to use
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u32).range(..1 << 31))]
+    account: u32,
+    /// Make a test key: it has no passphrase, and only a test network takes it
+    #[arg(long)]
+    test: bool,
+}
+
+pub fn run(args: Args, out: Output) -> Result<()> {
+    match args {
+        Args::Create(setup) => {
+            let phrase = Phrase::generate();
+            show(&setup.create(&phrase)?, &phrase, out);
+        }
+        Args::Restore(setup) => {
+            let prompt = || rpassword::prompt_password("Recovery phrase: ");
+            let words =
+                Zeroizing::new(if stdin().is_terminal() { prompt() } else { read_to_string(stdin()) }?);
+            let address = setup.create(&Phrase::parse(&words)?)?.address();
+            let prose = format!(
+                "Restored {address}\nStop using the old wallet: one key in two places can freeze its account.\n\
+                 This one finishes whatever that one left pending, with its first payment or `lantern finish`."
+            );
+            out.print(&json!({ "address": address }), prose);
+        }
+        Args::Phrase(wallet) => {
+            let file = wallet.key_file()?;
+            let passphrase =
+                if file.is_test() { Zeroizing::default() } else { wallet.passphrase("Passphrase: ")? };
+            show(&file, &file.phrase(&passphrase)?, out);
+        }
+    }
+    Ok(())
+}
+
+impl Setup {
+    fn create(&self, phrase: &Phrase) -> Result<KeyFile> {
+        let folder = self.wallet.folder();
+        ensure!(self.wallet.key_file().is_err(), Error::WalletExists(folder));
+        let passphrase = (!self.test).then(|| self.choose_passphrase()).transpose()?;
+        Ok(KeyFile::create(&folder, phrase, self.account, passphrase.as_ref().map(|text| text.as_str()))?)
+    }
+
+    fn choose_passphrase(&self) -> Result<Zeroizing<String>> {
+        let passphrase = self.wallet.passphrase("Choose a passphrase: ")?;
+        ensure!(
+            !passphrase.is_empty(),
+            "the passphrase is empty; choose one, or make a test key with --test"
+        );
+        let same =
+            self.wallet.passphrase_file.is_some() || passphrase == self.wallet.passphrase("Once more: ")?;
+        ensure!(same, "the two passphrases differ, and nothing was made; try again");
+        Ok(passphrase)
+    }
+}
+
+fn show(file: &KeyFile, phrase: &Phrase, out: Output) {
+    let (address, words) = (file.address(), phrase.reveal());
+    out.print(
+        &json!({ "address": address, "phrase": *words }),
+        format_args!(
+            "Address: {address}\n\nRecovery phrase:\n\n  {}\n\nWrite it down, and keep it offline. It is the \
+             only way back to this money, for you or for a thief.",
+            *words
+        ),
+    );
+}
