@@ -1,0 +1,98 @@
+# For `promtool test rules`: each fault fires its own alert, and no other.
+rule_files: [alerts.yml]
+tests:
+  - interval: 1m
+    input_series:
+      - { series: 'up{job="lantern-validator"}', values: 0x20 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{ labels: '{alertname="ValidatorDown"}', value: 1 }]
+
+  - interval: 1m
+    input_series:
+      - { series: 'lantern_validator_voting{instance="a"}', values: 0x20 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{ labels: '{alertname="ValidatorNotVoting"}', value: 1 }]
+
+  - interval: 1m
+    input_series:
+      - { series: 'lantern_validator_recovering{instance="a"}', values: 1x20 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{ labels: '{alertname="ValidatorRecovering"}', value: 1 }]
+
+  - interval: 1m
+    input_series:
+      - { series: 'lantern_validator_peers{instance="a"}', values: 66x20 }
+      - { series: 'lantern_validator_quorum{instance="a"}', values: 67x20 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{ labels: '{alertname="QuorumAtRisk"}', value: 1 }]
+
+  - interval: 1m
+    input_series:
+      - { series: 'lantern_validator_settled_transfers_total{instance="a"}', values: 0x20 }
+      - { series: 'lantern_validator_settled_transfers_total{instance="b"}', values: 0+9000x20 }
+      - { series: 'lantern_validator_settled_transfers_total{instance="c"}', values: 0+9000x20 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{ labels: '{alertname="ValidatorBehind"}', value: 1 }]
+
+  - interval: 1m
+    input_series:
+      - { series: 'lantern_validator_clock_seconds{instance="a"}', values: 3+60x20 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{ labels: '{alertname="ClockWrong"}', value: 1 }]
+
+  - interval: 1m
+    input_series:
+      - { series: 'lantern_validator_disk_needed_bytes{instance="a"}', values: 81x20 }
+      - { series: 'lantern_validator_disk_budget_bytes{instance="a"}', values: 100x20 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{ labels: '{alertname="DiskBudgetNearlySpent"}', value: 1 }]
+
+  - interval: 1m
+    input_series:
+      - { series: 'lantern_validator_disk_free_bytes{instance="a"}', values: 2e9+0x20 }
+      - { series: 'lantern_validator_disk_budget_bytes{instance="a"}', values: 10e9+0x20 }
+      - { series: 'lantern_validator_disk_used_bytes{instance="a"}', values: 1e9+0x20 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{ labels: '{alertname="DiskTooSmall"}', value: 1 }]
+
+  - interval: 1m
+    input_series:
+      - { series: 'lantern_validator_sync_seconds_bucket{instance="a",le="0.128"}', values: 0x20 }
+      - { series: 'lantern_validator_sync_seconds_bucket{instance="a",le="0.256"}', values: 0+60x20 }
+      - { series: 'lantern_validator_sync_seconds_bucket{instance="a",le="+Inf"}', values: 0+60x20 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{ labels: '{alertname="DiskSlow"}', value: 1 }]
+
+  - interval: 1m
+    input_series:
+      - { series: 'lantern_validator_shed_batches_total{instance="a"}', values: 0+1x20 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{ labels: '{alertname="Overloaded"}', value: 1 }]
+
+  - interval: 1m
+    input_series:
+      - { series: 'lantern_validator_invalid_messages_total{instance="a",class="peer"}', values: 0x15 1x5 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{ labels: '{alertname="PeerSendsInvalidMessages"}', value: 1 }]

@@ -1,0 +1,81 @@
+# Alert rules for Prometheus. `scripts/test-prometheus` shows that each fires, and that none does in health.
+groups:
+  - name: lantern-validator
+    rules:
+      - alert: ValidatorDown
+        expr: up{job="lantern-validator"} == 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: The validator does not answer. If it stopped by itself, its last log line says why.
+
+      - alert: ValidatorNotVoting
+        expr: lantern_validator_voting == 0
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: It is still loading, joining or recovering. It needs a quorum of peers to finish.
+
+      - alert: ValidatorRecovering
+        expr: lantern_validator_recovering == 1
+        labels: { severity: ticket }
+        annotations:
+          summary: Its disk was old, empty or damaged. It mends itself; find out why it happened.
+
+      - alert: QuorumAtRisk
+        expr: lantern_validator_peers + 1 <= lantern_validator_quorum
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: It hears from a bare quorum or fewer. One more failure may stop payments.
+
+      - alert: ValidatorBehind
+        expr: >-
+          (scalar(quantile(0.5, lantern_validator_settled_transfers_total)) - lantern_validator_settled_transfers_total)
+          > 60 * scalar(max(rate(lantern_validator_settled_transfers_total[5m]))) + 1000
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: It is over a minute behind the other validators that this Prometheus watches.
+
+      - alert: ClockWrong
+        expr: abs(lantern_validator_clock_seconds - timestamp(lantern_validator_clock_seconds)) > 1
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: Its clock and Prometheus's differ by over a second. Check NTP on both.
+
+      - alert: DiskBudgetNearlySpent
+        expr: lantern_validator_disk_needed_bytes / (lantern_validator_disk_budget_bytes > 0) > 0.8
+        labels: { severity: page }
+        annotations:
+          summary: What cannot be pruned nears the budget, and the validator stops there. Raise disk_budget_mib.
+
+      - alert: DiskTooSmall
+        expr: >-
+          lantern_validator_disk_free_bytes < 1e9
+          or lantern_validator_disk_free_bytes < lantern_validator_disk_budget_bytes - lantern_validator_disk_used_bytes
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: The file system has under 1 GB left, or less than the budget allows. Free some space.
+
+      - alert: DiskSlow
+        expr: histogram_quantile(0.99, rate(lantern_validator_sync_seconds_bucket[5m])) > 0.1
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: Syncs take over 100 ms at p99, and every vote waits for one.
+
+      - alert: Overloaded
+        expr: rate(lantern_validator_shed_batches_total[5m]) > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: It refuses batches as busy. Add cores, or list the gateways that should go first.
+
+      - alert: PeerSendsInvalidMessages
+        expr: increase(lantern_validator_invalid_messages_total{class="peer"}[10m]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: A validator sent something that no honest one would. The log names it.
