@@ -7,20 +7,17 @@ use lantern_protocol::{
 };
 use rustls::{AlertDescription, CertificateError, pki_types::ServerName};
 use std::{io, sync::Arc, time::Duration};
-use tokio::{io::BufReader, net::TcpStream, time::timeout};
+use tokio::{net::TcpStream, time::timeout};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 /// Long enough for one lost SYN. Starting again is quicker than waiting for the kernel's third.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// rustls asks the socket for 4 KiB at a time. This much beneath it makes a batch two reads, not thirty.
-const READ_BUFFER: usize = 64 << 10;
-
 /// How much rustls may encrypt before it writes: a usual batch is then one system call.
 const WRITE_BUFFER: usize = 256 << 10;
 
-pub(crate) type Stream = TlsStream<BufReader<TcpStream>>;
+pub(crate) type Stream = TlsStream<TcpStream>;
 
 /// Why a connection could not be made, or ended.
 #[derive(Debug, thiserror::Error)]
@@ -90,9 +87,9 @@ impl Connection {
 }
 
 // The socket's buffers are left to the kernel: it grows them to suit a long link, unless they are set.
-fn prepare(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
+fn prepare(socket: TcpStream) -> io::Result<TcpStream> {
     socket.set_nodelay(true)?;
-    Ok(BufReader::with_capacity(READ_BUFFER, socket))
+    Ok(socket)
 }
 
 /// The calling end.

@@ -39,6 +39,12 @@ pub struct Config {
     pub verify_threads: Option<NonZeroU16>,
 }
 
+pub(crate) struct Threads {
+    pub io: usize,
+    pub verify: usize,
+    pub lookup: usize,
+}
+
 impl Default for Config {
     fn default() -> Self {
         Self {
@@ -51,7 +57,7 @@ impl Default for Config {
             archive: false,
             signatures: Backend::default(),
             gateways: Vec::new(),
-            max_strangers: const { NonZeroU16::new(512).unwrap() },
+            max_strangers: const { NonZeroU16::new(256).unwrap() },
             io_threads: None,
             verify_threads: None,
         }
@@ -68,9 +74,26 @@ impl Config {
         Ok(config)
     }
 
+    pub(crate) fn threads(&self) -> Threads {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let chosen = |count: Option<NonZeroU16>, default| count.map_or(default, |count| count.get().into());
+        let verify = chosen(self.verify_threads, cores);
+        Threads { io: chosen(self.io_threads, (cores / 4).clamp(1, 4)), verify, lookup: (verify / 2).clamp(2, 4) }
+    }
+
+    /// The disk budget in bytes, if there is one.
+    pub(crate) fn budget(&self) -> Option<u64> {
+        (!self.archive).then(|| u64::from(self.disk_budget_mib.get()) << 20)
+    }
+
     /// Writes the file at `path`.
     pub fn save(&self, path: &Path) -> Result<(), FileError> {
         let text = toml::to_string(self).map_err(|error| FileError::new(path, error))?;
         std::fs::write(path, text).map_err(|error| FileError::new(path, error))
     }
+}
+
+#[test]
+fn the_example_file_shows_the_defaults() {
+    assert_eq!(toml::from_str(include_str!("../../../deploy/validator.toml")), Ok(Config::default()));
 }

@@ -1,7 +1,7 @@
 //! A validator's disk.
 //!
 //! ```text
-//! label    the version, whose store this is, and whether it must recover
+//! label    the version, and whose store this is
 //! base     where a restart begins: small, and replaced whole
 //! log/     every record since, and older ones as far as the disk allows
 //! blobs/   the states that the base names
@@ -9,7 +9,7 @@
 //!
 //! The store knows nothing of what the bytes mean. It keeps one promise: what was synced is either read
 //! back exactly, or reported as [`Error::Damaged`]. A validator that forgot a vote in silence would be
-//! one liar too many, so only [`Store::create`] makes a store that is both empty and trusted.
+//! one liar too many.
 
 mod blobs;
 mod error;
@@ -63,8 +63,7 @@ impl Store {
             return Err(Error::Exists(setup.folder));
         }
         let store = Self::lock(setup)?;
-        store.start_empty()?;
-        store.set_must_recover(false)?;
+        store.wipe(None)?;
         Ok(store)
     }
 
@@ -85,43 +84,33 @@ impl Store {
         Ok(Self { setup, blobs, _lock: lock })
     }
 
-    /// Whether the store may have forgotten a vote. Read this first: it checks the version and the owner.
-    pub fn must_recover(&self) -> Result<bool, Error> {
+    fn check_label(&self) -> Result<(), Error> {
         let folder = &self.setup.folder;
         match file::read_checked(&folder.join(LABEL))?[..] {
-            [VERSION, recover, ref owner @ ..] if owner == self.setup.owner.0 => Ok(recover != 0),
+            [VERSION, ref owner @ ..] if *owner == self.setup.owner.0 => Ok(()),
             [VERSION, ..] | [] => Err(Error::Foreign(folder.clone())),
             [version, ..] => Err(Error::Version { path: folder.clone(), version }),
         }
     }
 
-    /// Durably says whether the store may have forgotten a vote.
-    pub fn set_must_recover(&self, recover: bool) -> Result<(), Error> {
-        let label = [&[VERSION, recover.into()][..], &self.setup.owner.0].concat();
-        file::replace(&self.setup.folder.join(LABEL), &label)
-    }
-
-    /// Gives up on a damaged store, and leaves an empty one that must recover. The blobs stay, since each
+    /// Gives up on a damaged store, and leaves an empty one. The blobs stay, since each
     /// proves itself. The old log is removed, or renamed to `keep_as`.
     pub fn wipe(&self, keep_as: Option<&str>) -> Result<(), Error> {
         let folder = &self.setup.folder;
         // Without a base the store is damaged, so a crash from here on leads back here.
         file::gone(fs::remove_file(folder.join(BASE))).at(folder)?;
-        self.set_must_recover(true)?;
+        file::replace(&folder.join(LABEL), &[&[VERSION][..], &self.setup.owner.0].concat())?;
         let log = folder.join(LOG);
         let moved = keep_as.map_or_else(|| fs::remove_dir_all(&log), |it| fs::rename(&log, folder.join(it)));
         file::gone(moved).at(&log)?;
-        self.start_empty()
-    }
-
-    fn start_empty(&self) -> Result<(), Error> {
-        Log::create(&self.setup.folder.join(LOG))?;
-        file::sync_folder(&self.setup.folder)?;
+        Log::create(&log)?;
+        file::sync_folder(folder)?;
         self.set_base(&[])
     }
 
-    /// Opens the log. Only one may be open at a time.
+    /// Checks the version and the owner, and opens the log. Only one may be open at a time.
     pub fn open_log(&self) -> Result<Log, Error> {
+        self.check_label()?;
         Log::open(self.setup.folder.join(LOG), self.setup.segment_bytes.into())
     }
 

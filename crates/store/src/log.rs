@@ -41,7 +41,6 @@ pub struct Log {
     buffer: Vec<u8>,
     ends: Vec<usize>,
     end: u64,
-    synced: u64,
 }
 
 impl Log {
@@ -73,7 +72,7 @@ impl Log {
         let end = layout.held().end;
         let reader = Arc::new(LogReader { folder, layout: layout.into() });
         let (buffer, ends) = (Vec::new(), Vec::new());
-        let mut log = Self { reader, segment_bytes, segment, path, watermark, buffer, ends, end, synced };
+        let mut log = Self { reader, segment_bytes, segment, path, watermark, buffer, ends, end };
         log.sync()?;
         Ok(log)
     }
@@ -86,16 +85,6 @@ impl Log {
     /// The index that the next record gets.
     pub fn end(&self) -> u64 {
         self.end
-    }
-
-    /// How many records are durable.
-    pub fn synced(&self) -> u64 {
-        self.synced
-    }
-
-    /// How many bytes the next sync will write.
-    pub fn unsynced_bytes(&self) -> usize {
-        self.buffer.len()
     }
 
     /// Adds the record whose bytes `write` appends. It stays in memory until [`Self::sync`].
@@ -117,7 +106,6 @@ impl Log {
         let offset = |end| u32::try_from(start + end as u64).expect("no segment nears 4 GiB");
         self.reader.layout.write().offsets.extend(self.ends.drain(..).map(offset));
         self.buffer.clear();
-        self.synced = self.end;
         Ok(())
     }
 

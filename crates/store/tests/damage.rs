@@ -58,7 +58,7 @@ impl Disk {
         self.files().keys().for_each(|path| fs::remove_file(path).unwrap());
         files.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
         let store = self.store();
-        match store.must_recover().and(store.base()).and(store.open_log()).and_then(|log| {
+        match store.base().and(store.open_log()).and_then(|log| {
             // Reading one by one uses every word of the tables.
             (0..log.end()).map(|index| Ok(log.reader().read(index..index + 1)?.pop())).collect()
         }) {
@@ -172,11 +172,9 @@ fn a_reader_sees_only_whole_records_while_the_log_grows_and_is_pruned() {
 }
 
 #[test]
-fn a_wiped_store_must_recover_and_cannot_be_created_again() {
+fn a_wiped_store_is_empty_and_cannot_be_created_again() {
     let disk = Disk::new(3);
-    assert!(!disk.store().must_recover().unwrap());
     disk.store().wipe(None).unwrap();
-    assert!(disk.store().must_recover().unwrap());
     assert_eq!(disk.store().open_log().unwrap().end(), 0);
     assert!(matches!(Store::create(disk.setup()), Err(Error::Exists(_))));
 }
@@ -188,11 +186,11 @@ fn a_store_is_refused_when_in_use_or_anothers_or_of_a_later_version() {
     assert!(matches!(Store::lock(disk.setup()), Err(Error::Locked(_))));
     store.set_base(&[2]).unwrap();
     drop(store);
-    let foreign = Store::lock(Setup { owner: Digest([2; 32]), ..disk.setup() }).unwrap().must_recover();
+    let foreign = Store::lock(Setup { owner: Digest([2; 32]), ..disk.setup() }).unwrap().open_log();
     assert!(matches!(foreign, Err(Error::Foreign(_))));
     // The base was just given the bytes of a label of version 2.
     fs::copy(disk.path("store/base"), disk.path("store/label")).unwrap();
-    assert!(matches!(disk.store().must_recover(), Err(Error::Version { version: 2, .. })));
+    assert!(matches!(disk.store().open_log(), Err(Error::Version { version: 2, .. })));
 }
 
 #[test]

@@ -47,10 +47,11 @@ impl LogReader {
         self.layout.read().held()
     }
 
-    /// How much disk the log takes.
-    pub fn bytes(&self) -> u64 {
+    /// How much disk the log would take, once pruned to `index`.
+    pub fn bytes_from(&self, index: u64) -> u64 {
         let layout = self.layout.read();
-        layout.full.values().sum::<u64>() + layout.open_bytes()
+        let full = layout.full.range(layout.around(index.max(layout.held().start)).start..);
+        full.map(|(_, bytes)| bytes).sum::<u64>() + layout.open_bytes()
     }
 
     /// The records with these indexes, up to the first that is not held.

@@ -1,0 +1,43 @@
+//! `lantern init`, `lantern validator` and `lantern recover`: the life of one validator.
+
+use crate::output::Output;
+use lantern_node::Config;
+use serde_json::json;
+use std::path::PathBuf;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The validator's settings
+    #[arg(long, default_value = "validator.toml")]
+    config: PathBuf,
+}
+
+pub fn init(args: Args, out: Output) -> anyhow::Result<()> {
+    let config = Config::load(&args.config)?;
+    let (validator, store) = (lantern_node::init(&config)?, config.store.display());
+    out.print(
+        &json!({ "validator": validator, "store": config.store }),
+        format_args!(
+            "Created the store of validator {validator} in {store}. Start it with `lantern validator`.\n\
+             Never run `init` for this key again. If the store is lost, just start: it recovers."
+        ),
+    );
+    Ok(())
+}
+
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    Ok(lantern_node::run(Config::load(&args.config)?).await?)
+}
+
+pub fn recover(args: Args, out: Output) -> anyhow::Result<()> {
+    let config = Config::load(&args.config)?;
+    let validator = lantern_node::recover(&config)?;
+    out.print(
+        &json!({ "validator": validator, "store": config.store }),
+        format_args!(
+            "Validator {validator} will recover at its next start, and votes again once it has caught up.\n\
+             Check that this machine's clock is right, then run `lantern validator`."
+        ),
+    );
+    Ok(())
+}

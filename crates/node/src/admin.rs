@@ -1,0 +1,79 @@
+//! The admin port. It only reads, asks for no password, and by default listens on loopback alone.
+
+use crate::{
+    fair::Lane,
+    hub::{Hub, Work},
+};
+use axum::{
+    Json, Router,
+    body::Body,
+    extract::State,
+    http::{StatusCode, header::CONTENT_TYPE},
+    response::IntoResponse,
+    routing::get,
+};
+use futures_util::stream;
+use lantern_protocol::wire::{Phase, Status};
+use std::{io, sync::Arc, time::Duration};
+use tokio::{net::TcpListener, sync::oneshot};
+
+/// The rules tick every few milliseconds. After this long without, they are stuck, most likely on the disk.
+const STUCK_AFTER: Duration = Duration::from_secs(10);
+
+type Shared = State<Arc<Hub>>;
+type Unavailable = (StatusCode, &'static str);
+
+const LOADING: Unavailable = (StatusCode::SERVICE_UNAVAILABLE, "loading\n");
+
+pub(crate) async fn serve(hub: Arc<Hub>, listener: TcpListener) -> io::Result<()> {
+    let routes = Router::new()
+        .route("/health", get(health))
+        .route("/ready", get(ready))
+        .route("/status", get(status))
+        .route("/metrics", get(metrics))
+        .route("/accounts", get(accounts));
+    axum::serve(listener, routes.with_state(hub)).await
+}
+
+/// Whether the process is doing what it should, which may be loading or recovering.
+async fn health(State(hub): Shared) -> Result<&'static str, Unavailable> {
+    match &*hub.status.lock() {
+        Some((_, at)) if at.elapsed() > STUCK_AFTER => Err((StatusCode::SERVICE_UNAVAILABLE, "stuck\n")),
+        _ => Ok("ok\n"),
+    }
+}
+
+/// Whether it votes.
+async fn ready(State(hub): Shared) -> Result<&'static str, Unavailable> {
+    health(State(hub.clone())).await?;
+    match hub.status().ok_or(LOADING)?.phase {
+        Phase::Voting => Ok("voting\n"),
+        Phase::Joining => Err((StatusCode::SERVICE_UNAVAILABLE, "joining\n")),
+        Phase::Recovering => Err((StatusCode::SERVICE_UNAVAILABLE, "recovering\n")),
+    }
+}
+
+async fn status(State(hub): Shared) -> Result<Json<Status>, Unavailable> {
+    hub.status().map(Json).ok_or(LOADING)
+}
+
+async fn metrics(State(hub): Shared) -> impl IntoResponse {
+    let status = hub.status().map(|status| Status { clock: hub.now().wall, ..status });
+    let page = hub.metrics.render(&hub.callers, status.as_ref());
+    ([(CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], page)
+}
+
+/// Every account once, in Borsh, end to end. Votes go on between shards, so the balances add up only if
+/// nothing settles meanwhile.
+async fn accounts(State(hub): Shared) -> Result<Body, Unavailable> {
+    hub.status().ok_or(LOADING)?;
+    Ok(Body::from_stream(stream::try_unfold((hub, 0), |(hub, shard)| async move {
+        let (sender, copy) = oneshot::channel();
+        let question = Work::Inspect(Box::new(move |it| drop(sender.send(it.shard(shard).map(<[_]>::to_vec)))));
+        hub.verified.push(Lane::OWN, Duration::ZERO, question);
+        let Some(accounts) = copy.await.map_err(io::Error::other)? else { return io::Result::Ok(None) };
+        let mut bytes = Vec::with_capacity(size_of_val(&accounts[..]));
+        accounts.iter().try_for_each(|account| borsh::to_writer(&mut bytes, account))?;
+        Ok(Some((bytes, (hub, shard + 1))))
+    })))
+}

@@ -1,0 +1,59 @@
+//! The store, as the rules see it. A disk that fails stops the process: after a failed sync, nobody knows
+//! what it holds.
+
+use crate::hub::{Hub, halt};
+use lantern_core::validator::{Base, Disk};
+use lantern_protocol::{Digest, encode};
+use lantern_store::{Error, LogReader, Store};
+use std::sync::Arc;
+
+/// The disk under one load of the ledger. A reload opens it afresh, under the next number.
+pub(crate) struct Storage {
+    pub hub: Arc<Hub>,
+    pub load: u64,
+    pub store: Arc<Store>,
+    pub log: Arc<LogReader>,
+}
+
+pub(crate) fn or_halt<T>(outcome: Result<T, Error>) -> T {
+    outcome.unwrap_or_else(|error| halt(error))
+}
+
+impl Disk for Storage {
+    fn first(&self) -> u64 {
+        self.log.held().start
+    }
+
+    fn record(&self, index: u64) -> Option<Vec<u8>> {
+        match self.log.read(index..index + 1) {
+            // The locks are in memory, so voting is still safe. A start that needs this record recovers.
+            Err(error @ Error::Damaged { .. }) => {
+                if (self.hub.metrics.damaged.inc() + 1).is_power_of_two() {
+                    tracing::error!(index, %error, "a record cannot be served; check the disk");
+                }
+                None
+            }
+            outcome => or_halt(outcome).pop(),
+        }
+    }
+
+    fn blob(&self, name: &Digest) -> Option<Vec<u8>> {
+        or_halt(self.store.blobs().get(name))
+    }
+
+    fn put_blob(&self, name: &Digest, bytes: &[u8]) {
+        or_halt(self.store.blobs().put(name, bytes));
+    }
+
+    fn sync_blobs(&self) {
+        or_halt(self.store.blobs().sync());
+    }
+
+    fn retain_blobs(&self, keep: &[Digest]) {
+        or_halt(self.store.blobs().retain(|name| keep.binary_search(name).is_ok()));
+    }
+
+    fn set_base(&self, base: &Base) {
+        or_halt(self.store.set_base(&encode(base)));
+    }
+}

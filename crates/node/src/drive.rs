@@ -1,0 +1,152 @@
+//! The thread that runs the rules: one input at a time, and then each of its effects.
+
+use crate::{
+    disk::Storage,
+    fair::{Closed, Lane},
+    hub::{Hub, Work},
+    jobs::Jobs,
+    pruner::Pruner,
+    writer::Writer,
+};
+use lantern_core::validator::{Audience, Effect, Event, Input, Machine, TICK};
+use lantern_net::{Frame, Link};
+use lantern_protocol::ValidatorId;
+use lantern_store::Log;
+use std::{
+    collections::BTreeMap,
+    ops::ControlFlow::{self, Break, Continue},
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+pub(crate) type Links = BTreeMap<ValidatorId, Link>;
+
+/// Why the rules stopped being driven.
+#[derive(PartialEq, Eq)]
+pub(crate) enum Ending {
+    Reload,
+    Stop,
+}
+
+struct Driver<'a> {
+    hub: &'a Hub,
+    links: &'a Links,
+    load: u64,
+    machine: Box<dyn Machine>,
+    writer: Writer,
+    jobs: Jobs,
+    pruner: Pruner,
+    next_tick: Instant,
+}
+
+/// Drives `machine` until it must end. By then all that it appended is durable, and the disk is at rest.
+pub(crate) fn drive(machine: Box<dyn Machine>, log: Log, storage: &Arc<Storage>, links: &Links) -> Ending {
+    let mut driver = Driver {
+        hub: &storage.hub,
+        links,
+        load: storage.load,
+        writer: Writer::start(log, storage.clone()),
+        jobs: Jobs::start(storage.clone()),
+        pruner: Pruner::start(storage.clone(), keep_from(&*machine)),
+        next_tick: Instant::now(),
+        machine,
+    };
+    let mut flow = driver.handle(Lane::OWN, Input::Pruned(storage.log.held().start));
+    let ending = loop {
+        match flow {
+            Continue(()) => flow = driver.turn(),
+            Break(ending) => break ending,
+        }
+    };
+    *storage.hub.status.lock() = None;
+    driver.writer.finish();
+    driver.jobs.finish();
+    driver.pruner.finish();
+    ending
+}
+
+fn keep_from(machine: &dyn Machine) -> u64 {
+    machine.validator().base().map_or(0, |base| base.keep_from)
+}
+
+impl Driver<'_> {
+    fn turn(&mut self) -> ControlFlow<Ending> {
+        if Instant::now() >= self.next_tick {
+            self.tick()?;
+        }
+        match self.hub.verified.pop(Some(self.next_tick)) {
+            Ok(Some(Work::Message(lane, input, _shares))) => self.handle(lane, input),
+            Ok(Some(Work::Disk(load, input))) if load == self.load => self.handle(Lane::OWN, input),
+            Ok(Some(Work::Found(load, lane, done))) if load == self.load => {
+                self.jobs.found(lane.connection);
+                self.handle(lane, Input::Done(done))
+            }
+            Ok(Some(Work::Inspect(question))) => {
+                question(self.machine.validator());
+                Continue(())
+            }
+            Ok(Some(Work::Disk(..) | Work::Found(..)) | None) => Continue(()),
+            Err(Closed) => Break(Ending::Stop),
+        }
+    }
+
+    fn tick(&mut self) -> ControlFlow<Ending> {
+        self.handle(Lane::OWN, Input::Tick)?;
+        let now = Instant::now();
+        self.next_tick = now + Duration::from_millis(TICK);
+        *self.hub.status.lock() = Some((self.machine.validator().status(), now));
+        self.pruner.permit(keep_from(&*self.machine));
+        Continue(())
+    }
+
+    fn handle(&mut self, lane: Lane, input: Input) -> ControlFlow<Ending> {
+        let started = Instant::now();
+        self.machine.handle(self.hub.now(), input);
+        while let Some(effect) = self.machine.poll() {
+            self.carry_out(effect)?;
+        }
+        let took = started.elapsed();
+        self.hub.verified.charge(lane, took);
+        self.hub.metrics.worked("rules", lane.class, took);
+        self.hub.metrics.step.observe(took.as_secs_f64());
+        Continue(())
+    }
+
+    fn carry_out(&mut self, effect: Effect) -> ControlFlow<Ending> {
+        match effect {
+            Effect::Append(record) => self.writer.append(record),
+            Effect::Sync => self.writer.sync(),
+            Effect::Answer(connection, answer) => {
+                self.hub.callers.outbox(connection).inspect(|outbox| outbox.send(Frame::new(&answer)));
+            }
+            Effect::Ask(Audience::One(peer), ask) => {
+                self.links.get(&peer).inspect(|link| link.send(Frame::new(&ask)));
+            }
+            Effect::Ask(Audience::All, ask) => {
+                let frame = Frame::new(&ask);
+                self.links.values().for_each(|link| link.send(frame.clone()));
+            }
+            Effect::Job(job) => self.jobs.run(job),
+            Effect::Event(event) => self.report(event),
+            Effect::Reload => return Break(Ending::Reload),
+        }
+        Continue(())
+    }
+
+    fn report(&self, event: Event) {
+        self.hub.metrics.count(event);
+        let settled = || self.machine.validator().status().settled;
+        match event {
+            Event::OldDisk => tracing::error!("a peer has shown that this disk is an old one"),
+            Event::Recovering => tracing::warn!(
+                "recovering: no vote until a quorum of peers has been caught up with \
+                 (on a new network, run `lantern init` on an empty store instead)"
+            ),
+            Event::Joined => tracing::info!(settled = settled(), "voting"),
+            Event::Checkpointed => tracing::info!(settled = settled(), "made a checkpoint"),
+            Event::Installing => tracing::info!(settled = settled(), "fetching a checkpoint"),
+            Event::Installed => tracing::info!("installing the checkpoint"),
+            _ => {}
+        }
+    }
+}

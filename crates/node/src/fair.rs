@@ -1,0 +1,212 @@
+//! Fair queueing: whoever has cost the least goes next.
+//!
+//! Work is charged to a [`Lane`], a path of three steps: a class, a source within it, and one of that
+//! source's connections. At each step, those with work waiting share alike, by the time that their work
+//! was measured to take. So nobody gains by opening more connections, no class can starve another, and
+//! whoever is alone gets everything. Time spent idle earns no credit.
+
+use parking_lot::{Condvar, Mutex};
+use std::{
+    collections::{BTreeSet, HashMap, VecDeque},
+    time::{Duration, Instant},
+};
+
+/// How many idle sources or connections a branch remembers the debts of.
+const REMEMBERED: usize = 4096;
+
+/// Whose work it is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Class {
+    /// The validator's own: a sync, a finished job, an operator's question.
+    Own,
+    /// A gateway that the operator listed.
+    Gateway,
+    /// Another validator.
+    Peer,
+    /// Anyone else.
+    Stranger,
+}
+
+impl Class {
+    /// What its time costs. When all are busy, gateways get 4/7 of it, peers 2/7 and strangers 1/7.
+    fn price(self) -> u128 {
+        match self {
+            Self::Own => 0,
+            Self::Gateway => 1,
+            Self::Peer => 2,
+            Self::Stranger => 4,
+        }
+    }
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Own => "own",
+            Self::Gateway => "gateway",
+            Self::Peer => "peer",
+            Self::Stranger => "stranger",
+        }
+    }
+}
+
+/// Whom work is charged to. Work in one lane leaves the queue in the order that it came.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Lane {
+    pub class: Class,
+    /// A known key or, for a stranger, a network address.
+    pub source: u64,
+    pub connection: u64,
+}
+
+impl Lane {
+    pub const OWN: Self = Self { class: Class::Own, source: 0, connection: 0 };
+
+    fn path(self) -> [u64; 3] {
+        [self.class as u64, self.source, self.connection]
+    }
+}
+
+/// A queue for any number of threads. It has no bound of its own: what is in it holds a share of a budget.
+pub(crate) struct FairQueue<T> {
+    /// `None` once it is closed.
+    root: Mutex<Option<Branch<T>>>,
+    filled: Condvar,
+}
+
+/// The queue was closed, as the validator is stopping.
+pub(crate) struct Closed;
+
+impl<T> FairQueue<T> {
+    pub fn new() -> Self {
+        Self { root: Mutex::new(Some(Branch::new())), filled: Condvar::new() }
+    }
+
+    /// Adds `work`. Its lane is charged `estimate` as it leaves, so that it cannot take every thread at once.
+    pub fn push(&self, lane: Lane, estimate: Duration, work: T) {
+        if let Some(root) = &mut *self.root.lock() {
+            root.push(&lane.path(), estimate.as_nanos() * lane.class.price(), work);
+        }
+        self.filled.notify_one();
+    }
+
+    /// Charges `lane` for time beyond the estimate.
+    pub fn charge(&self, lane: Lane, time: Duration) {
+        if let Some(root) = &mut *self.root.lock() {
+            root.charge(&lane.path(), time.as_nanos() * lane.class.price());
+        }
+    }
+
+    /// Waits for work, until `deadline` if there is one.
+    pub fn pop(&self, deadline: Option<Instant>) -> Result<Option<T>, Closed> {
+        let mut root = self.root.lock();
+        loop {
+            if let Some((_, work)) = root.as_mut().ok_or(Closed)?.pop() {
+                return Ok(Some(work));
+            }
+            match deadline {
+                Some(deadline) if Instant::now() >= deadline => return Ok(None),
+                Some(deadline) => drop(self.filled.wait_until(&mut root, deadline)),
+                None => self.filled.wait(&mut root),
+            }
+        }
+    }
+
+    /// Drops all work, now and from now on.
+    pub fn close(&self) {
+        let work = self.root.lock().take();
+        self.filled.notify_all();
+        drop(work);
+    }
+}
+
+struct Branch<T> {
+    /// What it has been charged.
+    cost: u128,
+    /// What the child that went last had been charged. A child that wakes starts no lower.
+    clock: u128,
+    children: HashMap<u64, Branch<T>>,
+    /// The children that have work, by cost.
+    busy: BTreeSet<(u128, u64)>,
+    /// At the end of a path: the work, each with its estimate.
+    work: VecDeque<(u128, T)>,
+}
+
+impl<T> Branch<T> {
+    fn new() -> Self {
+        Self { cost: 0, clock: 0, children: HashMap::new(), busy: BTreeSet::new(), work: VecDeque::new() }
+    }
+
+    fn is_idle(&self) -> bool {
+        self.busy.is_empty() && self.work.is_empty()
+    }
+
+    fn push(&mut self, path: &[u64], estimate: u128, work: T) {
+        let Some((&name, rest)) = path.split_first() else { return self.work.push_back((estimate, work)) };
+        if self.children.len() > self.busy.len() + REMEMBERED {
+            self.children.retain(|_, child| !child.is_idle());
+        }
+        let child = self.children.entry(name).or_insert_with(Self::new);
+        if child.is_idle() {
+            child.cost = child.cost.max(self.clock);
+            self.busy.insert((child.cost, name));
+        }
+        child.push(rest, estimate, work);
+    }
+
+    fn pop(&mut self) -> Option<(u128, T)> {
+        let Some((cost, name)) = self.busy.pop_first() else { return self.work.pop_front() };
+        self.clock = cost;
+        let child = self.children.get_mut(&name).expect("a busy child is never forgotten");
+        let (estimate, work) = child.pop().expect("a busy child has work");
+        child.cost += estimate;
+        if !child.is_idle() {
+            self.busy.insert((child.cost, name));
+        }
+        Some((estimate, work))
+    }
+
+    fn charge(&mut self, path: &[u64], cost: u128) {
+        let Some((&name, rest)) = path.split_first() else { return };
+        let Some(child) = self.children.get_mut(&name) else { return };
+        if self.busy.remove(&(child.cost, name)) {
+            self.busy.insert((child.cost + cost, name));
+        }
+        child.cost += cost;
+        child.charge(rest, cost);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Keeps every lane busy with work of the given cost, and returns each one's percent of the time.
+    fn shares(lanes: &[(Class, u64, u64)]) -> Vec<u64> {
+        let queue = FairQueue::new();
+        let lane = |n: usize| Lane { class: lanes[n].0, source: lanes[n].1, connection: n as u64 };
+        (0..2 * lanes.len()).map(|n| n / 2).for_each(|n| queue.push(lane(n), Duration::ZERO, n));
+        let mut spent = vec![0; lanes.len()];
+        while spent.iter().sum::<u64>() < 100_000 {
+            let Ok(Some(n)) = queue.pop(None) else { unreachable!() };
+            spent[n] += lanes[n].2;
+            queue.charge(lane(n), Duration::from_micros(lanes[n].2));
+            queue.push(lane(n), Duration::ZERO, n);
+        }
+        spent.iter().map(|time| (time + 500) / 1000).collect()
+    }
+
+    #[test]
+    fn costly_requests_win_no_more_time() {
+        assert_eq!(shares(&[(Class::Stranger, 0, 1), (Class::Stranger, 0, 100)]), [50, 50]);
+    }
+
+    #[test]
+    fn more_connections_win_no_more_time() {
+        assert_eq!(shares(&[0, 1, 1].map(|source| (Class::Stranger, source, 5))), [50, 25, 25]);
+    }
+
+    #[test]
+    fn no_class_starves() {
+        let classes = [Class::Gateway, Class::Peer, Class::Stranger];
+        assert_eq!(shares(&classes.map(|class| (class, 0, 5))), [57, 29, 14]);
+    }
+}

@@ -1,0 +1,84 @@
+//! What a validator's threads share.
+
+use crate::{
+    Config,
+    callers::Callers,
+    fair::{FairQueue, Lane},
+    metrics::Metrics,
+    verify::{Shares, Unverified},
+};
+use lantern_core::{
+    Time,
+    validator::{Done, Input, Validator},
+};
+use lantern_protocol::{Network, wire::Status};
+use parking_lot::Mutex;
+use std::{
+    fmt::Display,
+    panic::{AssertUnwindSafe, catch_unwind},
+    sync::Arc,
+    time::{Instant, SystemTime},
+};
+
+/// Something for the thread that runs the rules.
+pub(crate) enum Work {
+    /// An ask or an answer.
+    Message(Lane, Input, Shares),
+    /// News from the disk, for the load with this number. After a reload it is no longer true.
+    Disk(u64, Input),
+    /// A lookup ended, for the load with this number.
+    Found(u64, Lane, Done),
+    /// An operator's question.
+    Inspect(Box<dyn FnOnce(&Validator) + Send>),
+}
+
+pub(crate) struct Hub {
+    pub config: Config,
+    pub network: Arc<Network>,
+    pub unverified: FairQueue<Unverified>,
+    pub verified: FairQueue<Work>,
+    pub callers: Callers,
+    pub metrics: Metrics,
+    /// What the rules last said of themselves, and when. Nothing while the ledger loads.
+    pub status: Mutex<Option<(Status, Instant)>>,
+    started: Instant,
+}
+
+impl Hub {
+    pub fn new(config: Config, network: Arc<Network>) -> Self {
+        Self {
+            unverified: FairQueue::new(),
+            verified: FairQueue::new(),
+            callers: Callers::new(config.max_strangers.get().into()),
+            metrics: Metrics::new(&network),
+            status: Mutex::default(),
+            started: Instant::now(),
+            config,
+            network,
+        }
+    }
+
+    pub fn now(&self) -> Time {
+        let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        Time { wall: wall.as_millis() as u64, steady: self.started.elapsed().as_millis() as u64 }
+    }
+
+    pub fn status(&self) -> Option<Status> {
+        self.status.lock().as_ref().map(|(status, _)| status.clone())
+    }
+}
+
+/// Ends the process at once. Nothing was said that the disk does not hold, so this is safe at any moment.
+pub(crate) fn halt(reason: impl Display) -> ! {
+    tracing::error!("stopping: {reason}");
+    std::process::exit(1)
+}
+
+/// Starts a thread whose panic ends the process, in any build: half a validator must not go on answering.
+pub(crate) fn spawn<T: Send + 'static>(
+    name: &str,
+    body: impl FnOnce() -> T + Send + 'static,
+) -> std::thread::JoinHandle<T> {
+    let body = || catch_unwind(AssertUnwindSafe(body)).unwrap_or_else(|_| std::process::abort());
+    std::thread::Builder::new().name(name.into()).spawn(body).unwrap_or_else(|error| halt(error))
+}

@@ -1,0 +1,137 @@
+//! What a validator tells Prometheus. `deploy/alerts.yml` says which values should wake someone.
+
+use crate::{callers::Callers, fair::Class};
+use lantern_core::validator::Event;
+use lantern_protocol::{
+    Network,
+    wire::{Phase, Status},
+};
+use prometheus_client::{
+    encoding::text,
+    metrics::{
+        counter::{ConstCounter, Counter},
+        family::Family,
+        gauge::{ConstGauge, Gauge},
+        histogram::{Histogram, exponential_buckets},
+    },
+    registry::{Metric, Registry},
+};
+use std::{sync::atomic::AtomicU64, time::Duration};
+
+const PREFIX: &str = "lantern_validator";
+
+type Labelled<const N: usize, M> = Family<[(&'static str, &'static str); N], M>;
+
+pub(crate) struct Metrics {
+    registry: Registry,
+    received: Labelled<1, Counter>,
+    invalid: Labelled<1, Counter>,
+    work: Labelled<2, Counter<f64, AtomicU64>>,
+    connections: Labelled<1, Gauge>,
+    events: Labelled<1, Counter>,
+    pub damaged: Counter,
+    pub links: Gauge,
+    pub shed: Counter,
+    pub evicted: Counter,
+    pub verify_wait: Histogram,
+    pub sync: Histogram,
+    pub step: Histogram,
+    pub disk_used: Gauge,
+    pub disk_needed: Gauge,
+    pub disk_budget: Gauge,
+    pub disk_free: Gauge,
+}
+
+fn add<M: Metric + Clone + Default>(registry: &mut Registry, name: &str, help: &str) -> M {
+    let metric = M::default();
+    registry.register(name, help, metric.clone());
+    metric
+}
+
+fn add_timer(registry: &mut Registry, name: &str, help: &str) -> Histogram {
+    let timer = Histogram::new(exponential_buckets(0.000_25, 2.0, 15));
+    registry.register(name, help, timer.clone());
+    timer
+}
+
+impl Metrics {
+    pub fn new(network: &Network) -> Self {
+        let mut registry = Registry::with_prefix(PREFIX);
+        let it = &mut registry;
+        it.register("committee", "Validators in the committee", ConstGauge::new(network.size() as i64));
+        it.register("quorum", "Validators in a quorum", ConstGauge::new(network.quorum() as i64));
+        Self {
+            received: add(it, "received_bytes", "Bytes of messages received"),
+            invalid: add(it, "invalid_messages", "Messages that were malformed or wrongly signed"),
+            work: add(it, "work_seconds", "Time spent on messages, by stage and by whose they were"),
+            connections: add(it, "connections", "Incoming connections"),
+            events: add(it, "events", "Times that the rules took each path"),
+            damaged: add(it, "damaged_reads", "Reads of the log that found damage"),
+            links: add(it, "links", "Links to peers that are up"),
+            shed: add(it, "shed_batches", "Batches refused as busy, after waiting too long"),
+            evicted: add(it, "evicted_connections", "Connections closed to make room"),
+            verify_wait: add_timer(it, "verify_wait_seconds", "How long messages wait to be verified"),
+            sync: add_timer(it, "sync_seconds", "How long the log takes to write and sync"),
+            step: add_timer(it, "step_seconds", "How long the rules take over one input"),
+            disk_used: add(it, "disk_used_bytes", "Disk that the store takes"),
+            disk_needed: add(it, "disk_needed_bytes", "The part of the store that cannot be pruned"),
+            disk_budget: add(it, "disk_budget_bytes", "Disk that the store may take, or 0 for an archive"),
+            disk_free: add(it, "disk_free_bytes", "Room left on the store's file system"),
+            registry,
+        }
+    }
+
+    pub fn received(&self, class: Class, bytes: usize) {
+        self.received.get_or_create(&[("class", class.name())]).inc_by(bytes as u64);
+    }
+
+    /// Counts an invalid message, and returns how many that class has sent.
+    pub fn invalid(&self, class: Class) -> u64 {
+        self.invalid.get_or_create(&[("class", class.name())]).inc() + 1
+    }
+
+    pub fn count(&self, event: Event) {
+        self.events.get_or_create(&[("event", event.name())]).inc();
+    }
+
+    pub fn worked(&self, stage: &'static str, class: Class, time: Duration) {
+        self.work.get_or_create(&[("stage", stage), ("class", class.name())]).inc_by(time.as_secs_f64());
+    }
+
+    /// All of them, as OpenMetrics text. There is no `status` while the ledger loads.
+    pub fn render(&self, callers: &Callers, status: Option<&Status>) -> String {
+        for class in [Class::Gateway, Class::Peer, Class::Stranger] {
+            self.connections.get_or_create(&[("class", class.name())]).set(callers.count(class) as i64);
+            // A counter must be seen at zero, or its first rise is missed.
+            self.invalid.get_or_create_owned(&[("class", class.name())]);
+        }
+        for event in Event::ALL {
+            self.events.get_or_create_owned(&[("event", event.name())]);
+        }
+        let mut page = String::new();
+        text::encode_registry(&mut page, &self.registry)
+            .and_then(|()| text::encode(&mut page, &describe(status)))
+            .expect("writing to a string cannot fail");
+        page
+    }
+}
+
+fn describe(status: Option<&Status>) -> Registry {
+    let mut registry = Registry::with_prefix(PREFIX);
+    let mut gauge = |name, help, value: u64| registry.register(name, help, ConstGauge::new(value as f64));
+    let is = |phase| status.is_some_and(|status| status.phase == phase).into();
+    gauge("voting", "1 if it votes and answers", is(Phase::Voting));
+    gauge("recovering", "1 if it is recovering from an old, empty or damaged disk", is(Phase::Recovering));
+    let Some(status) = status else { return registry };
+    let (fetched, chunks) = status.fetching.unwrap_or_default();
+    gauge("accounts", "Accounts that exist", status.accounts);
+    gauge("locked_accounts", "Accounts with an open lock", status.locked);
+    gauge("parked_transfers", "Certified transfers that wait for a predecessor or a credit", status.parked);
+    gauge("contested_accounts", "Accounts with a contested slot", status.contested);
+    gauge("checkpoint_transfers", "Transfers in its checkpoint", status.checkpoint);
+    gauge("missing_chunks", "Chunks of a checkpoint still to fetch", chunks.saturating_sub(fetched).into());
+    gauge("peers", "Peers that have answered lately", status.peers.into());
+    registry.register("clock_seconds", "Its clock", ConstGauge::new(status.clock as f64 / 1000.0));
+    registry.register("settled_transfers", "Transfers settled since the genesis", ConstCounter::new(status.settled));
+    registry
+}

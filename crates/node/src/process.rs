@@ -1,0 +1,175 @@
+//! What an operator can do to a validator: create its store, run it, and declare its disk old.
+
+use crate::{
+    Config, admin,
+    drive::{Ending, Links, drive},
+    hub::{Hub, spawn},
+    restore::{self, Loaded},
+    serve, verify, writer,
+};
+use lantern_core::validator::{Identity, Machine, Record, Validator};
+use lantern_net::{Acceptor, FileError, KeyFile, NetworkFolder};
+use lantern_protocol::{Address, Digest, ValidatorId};
+use lantern_store::{Setup, Store};
+use std::{io, net::SocketAddr, path::PathBuf, sync::Arc};
+use tokio::{
+    net::{TcpListener, TcpSocket},
+    runtime::{self, Runtime},
+    signal::unix::{SignalKind, signal},
+    sync::oneshot,
+};
+
+const LARGEST_SEGMENT: u64 = 32 << 20;
+const BACKLOG: u32 = 1024;
+
+/// Why a validator could not start.
+#[derive(Debug, thiserror::Error)]
+#[expect(missing_docs, reason = "each variant's message says it")]
+pub enum Error {
+    #[error(transparent)]
+    File(#[from] FileError),
+    #[error(transparent)]
+    Store(#[from] lantern_store::Error),
+    #[error("the key {0} is not in this network's committee")]
+    NotInCommittee(Address),
+    #[error("{} does not hold the whole genesis state; copy the network folder again", .0.display())]
+    GenesisState(PathBuf),
+    #[error("cannot listen on {0}: {1}")]
+    Listen(SocketAddr, io::Error),
+    #[error(transparent)]
+    System(#[from] io::Error),
+}
+
+/// What the files that a [`Config`] names say.
+struct Files {
+    folder: NetworkFolder,
+    identity: Identity,
+    setup: Setup,
+}
+
+impl Files {
+    fn load(config: &Config) -> Result<Self, Error> {
+        let folder = NetworkFolder::load(&config.network)?;
+        let network = Arc::new(folder.network.clone().with_backend(config.signatures));
+        let key = KeyFile::load_for(&config.key, &network)?;
+        let me = network.validator(&key.address()).ok_or(Error::NotInCommittee(key.address()))?;
+        let setup = Setup {
+            folder: config.store.clone(),
+            owner: Digest::of(&[&network.id().0, &key.address().0]),
+            genesis_state: NetworkFolder::state(&config.network),
+            // Pruning frees whole segments, so a small budget needs small ones.
+            segment_bytes: config.budget().map_or(LARGEST_SEGMENT, |it| LARGEST_SEGMENT.min(it / 64)) as u32,
+        };
+        Ok(Self { folder, identity: Identity { network, me, key, entropy: rand::random() }, setup })
+    }
+}
+
+/// Creates the store of a validator that has never voted, and returns its id. A validator that has
+/// lost its store must not do this: it just starts, and recovers.
+pub fn init(config: &Config) -> Result<ValidatorId, Error> {
+    let Files { identity, setup, .. } = Files::load(config)?;
+    record(&Store::create(setup)?, &Record::Founded)?;
+    Ok(identity.me)
+}
+
+/// Declares that the store may be an old copy, so that the next start recovers. Returns the validator's id.
+pub fn recover(config: &Config) -> Result<ValidatorId, Error> {
+    let Files { identity, setup, .. } = Files::load(config)?;
+    let store = Store::lock(setup)?;
+    match record(&store, &Record::Suspect) {
+        // It could be mended by hand, and would then pass for a sound one.
+        Err(lantern_store::Error::Damaged { .. }) => restore::wipe(config, &store)?,
+        outcome => outcome?,
+    }
+    Ok(identity.me)
+}
+
+fn record(store: &Store, record: &Record) -> Result<(), lantern_store::Error> {
+    let mut log = store.open_log()?;
+    writer::append(&mut log, record);
+    log.sync()?;
+    log.sync_watermark()
+}
+
+/// Runs a validator until SIGTERM or SIGINT. It is meant to have the process to itself, and ends the
+/// process if the disk fails or fills.
+pub async fn run(config: Config) -> Result<(), Error> {
+    run_wrapped(config, |validator, _| Box::new(validator)).await
+}
+
+/// As [`run`], but drives what `wrap` makes of the validator each time that it is loaded. Tests use this
+/// to run liars as real processes.
+pub async fn run_wrapped(
+    config: Config,
+    wrap: impl FnMut(Validator, &Identity) -> Box<dyn Machine> + Send + 'static,
+) -> Result<(), Error> {
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let files = Files::load(&config)?;
+    let store = Store::lock(files.setup.clone())?;
+    let socket = bind(config.listen)?;
+    let admin = TcpListener::bind(config.admin).await.map_err(|error| Error::Listen(config.admin, error))?;
+    tracing::info!(
+        validator = files.identity.me, network = %files.folder.network.id(),
+        listen = %socket.local_addr()?, admin = %admin.local_addr()?, "starting"
+    );
+    let hub = Arc::new(Hub::new(config, files.identity.network.clone()));
+    tokio::spawn(admin::serve(hub.clone(), admin));
+    for _ in 0..hub.config.threads().verify {
+        let hub = hub.clone();
+        spawn("verify", move || verify::run(&hub));
+    }
+    let ((sender, mut ended), theirs) = (oneshot::channel(), hub.clone());
+    spawn("rules", move || sender.send(live(&theirs, &files, store.into(), socket, wrap)));
+    tokio::select! {
+        outcome = &mut ended => return outcome.expect("a panic ends the process"),
+        _ = terminate.recv() => {}
+        _ = interrupt.recv() => {}
+    }
+    hub.unverified.close();
+    hub.verified.close();
+    // A ledger that is still loading has nothing to save.
+    if hub.status().is_some() {
+        ended.await.expect("a panic ends the process")?;
+    }
+    tracing::info!("stopped");
+    Ok(())
+}
+
+/// Claims the port, without listening yet: while the ledger loads, callers are better refused than kept.
+fn bind(address: SocketAddr) -> Result<TcpSocket, Error> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address).map_err(|error| Error::Listen(address, error))?;
+    Ok(socket)
+}
+
+/// The life of the thread that runs the rules.
+fn live(
+    hub: &Arc<Hub>,
+    files: &Files,
+    store: Arc<Store>,
+    socket: TcpSocket,
+    mut wrap: impl FnMut(Validator, &Identity) -> Box<dyn Machine>,
+) -> Result<(), Error> {
+    let mut loaded = restore::load(hub, &store, &files.identity, 0)?;
+    let (_runtime, links) = connect(hub, files, socket)?;
+    loop {
+        let Loaded { validator, log, storage } = loaded;
+        if drive(wrap(validator, &files.identity), log, &storage, &links) == Ending::Stop {
+            return Ok(());
+        }
+        loaded = restore::load(hub, &store, &files.identity, storage.load + 1)?;
+    }
+}
+
+fn connect(hub: &Arc<Hub>, files: &Files, socket: TcpSocket) -> Result<(Runtime, Links), Error> {
+    let Identity { network, me, key, .. } = &files.identity;
+    let mut builder = runtime::Builder::new_multi_thread();
+    let runtime = builder.worker_threads(hub.config.threads().io).thread_name("io").enable_all().build()?;
+    let _entered = runtime.enter();
+    let listener = socket.listen(BACKLOG).map_err(|error| Error::Listen(hub.config.listen, error))?;
+    tokio::spawn(serve::listen(hub.clone(), listener, Acceptor::new(key)));
+    tokio::spawn(serve::drop_slow_readers(hub.clone()));
+    let dial = |peer| (peer, serve::dial(hub.clone(), peer, files.folder.dialer(peer, Some(key))));
+    Ok((runtime, network.validators().filter(|peer| peer != me).map(dial).collect()))
+}

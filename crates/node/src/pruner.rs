@@ -1,0 +1,92 @@
+//! The disk budget.
+//!
+//! Old log serves receipts and lagging peers, so as much is kept as fits beside two states: the base's and
+//! the next. Nothing is pruned that the rules still need. If that alone outgrows the budget, no checkpoint
+//! has been possible for too long, and the validator stops rather than fill its operator's disk.
+
+use crate::{
+    disk::{Storage, or_halt},
+    fair::Lane,
+    hub::{Work, halt, spawn},
+};
+use lantern_core::validator::Input;
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+        mpsc::{self, RecvTimeoutError},
+    },
+    thread::JoinHandle,
+    time::{Duration, Instant},
+};
+
+const PERIOD: Duration = Duration::from_millis(100);
+const WARN_EVERY: Duration = Duration::from_secs(30);
+
+/// What an account takes in a state, once its counters have grown.
+const ACCOUNT_BYTES: u64 = 44;
+
+/// What is left to others on a file system that is smaller than the budget.
+const SPARE_BYTES: u64 = 256 << 20;
+
+pub(crate) struct Pruner {
+    keep_from: Arc<AtomicU64>,
+    stop: mpsc::Sender<()>,
+    thread: JoinHandle<()>,
+}
+
+impl Pruner {
+    pub fn start(storage: Arc<Storage>, keep_from: u64) -> Self {
+        let ((stop, stopped), keep_from) = (mpsc::channel(), Arc::new(AtomicU64::new(keep_from)));
+        let permitted = keep_from.clone();
+        let thread = spawn("pruner", move || {
+            let mut warned = None;
+            while stopped.recv_timeout(PERIOD) == Err(RecvTimeoutError::Timeout) {
+                keep_to_budget(&storage, permitted.load(Relaxed), &mut warned);
+            }
+        });
+        Self { keep_from, stop, thread }
+    }
+
+    /// Lets the records before `keep_from` go, when their room is wanted.
+    pub fn permit(&self, keep_from: u64) {
+        self.keep_from.store(keep_from, Relaxed);
+    }
+
+    pub fn finish(self) {
+        drop(self.stop);
+        self.thread.join().expect("a panic ends the process");
+    }
+}
+
+fn keep_to_budget(storage: &Storage, keep_from: u64, warned: &mut Option<Instant>) {
+    let Storage { hub, store, log, .. } = storage;
+    let (blobs, free) = (store.blobs().bytes(), or_halt(store.free_bytes()));
+    let states = blobs.max(2 * ACCOUNT_BYTES * hub.status().map_or(0, |status| status.accounts));
+    let (used, needed) = (blobs + log.bytes_from(0), states + log.bytes_from(keep_from));
+    hub.metrics.disk_used.set(used as i64);
+    hub.metrics.disk_needed.set(needed as i64);
+    hub.metrics.disk_free.set(free as i64);
+    let Some(budget) = hub.config.budget() else { return };
+    hub.metrics.disk_budget.set(budget as i64);
+
+    // The margins are for what is written between two looks.
+    let room = (budget - budget / 8).min((used + free).saturating_sub(SPARE_BYTES));
+    while states + log.bytes_from(0) > room
+        && let Some(start) = log.next_start().filter(|start| *start <= keep_from)
+    {
+        or_halt(log.prune(start));
+        hub.verified.push(Lane::OWN, Duration::ZERO, Work::Disk(storage.load, Input::Pruned(start)));
+    }
+    let (budget_mib, needed_mib) = (budget >> 20, needed >> 20);
+    if store.blobs().bytes() + log.bytes_from(keep_from) > budget - budget / 32 {
+        halt(format_args!(
+            "the disk budget of {budget_mib} MiB is spent, and nothing can be pruned before the next \
+             checkpoint; raise disk_budget_mib and start again: nothing was lost"
+        ));
+    }
+    if needed > budget / 5 * 4 && warned.is_none_or(|at| at.elapsed() > WARN_EVERY) {
+        *warned = Some(Instant::now());
+        tracing::warn!(needed_mib, budget_mib, "the disk budget is nearly spent; raise disk_budget_mib");
+    }
+}

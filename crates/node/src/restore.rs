@@ -1,0 +1,105 @@
+//! Loading the ledger. Reading, hashing and decoding run on other threads, ahead of the rules.
+//!
+//! A store that turns out to be missing or damaged is replaced by an empty one, and the rules take an
+//! empty log to mean recovery. So no accident leads to a fresh start.
+
+use crate::{Config, Error, disk::Storage, hub::Hub};
+use lantern_core::validator::{Base, Identity, Record, Restore, Validator};
+use lantern_net::NetworkFolder;
+use lantern_protocol::{Digest, Manifest, decode, decode_chunk};
+use lantern_store::{Error as StoreError, Log, Store};
+use std::{
+    sync::{Arc, mpsc},
+    time::Instant,
+};
+
+/// More readers than this only wait for the rules.
+const MAX_READERS: usize = 6;
+const RECORDS_AT_ONCE: u64 = 32;
+
+pub(crate) struct Loaded {
+    pub validator: Validator,
+    pub log: Log,
+    pub storage: Arc<Storage>,
+}
+
+pub(crate) fn load(hub: &Arc<Hub>, store: &Arc<Store>, identity: &Identity, load: u64) -> Result<Loaded, Error> {
+    match restore(hub, store, identity, load) {
+        Err(Error::Store(error @ StoreError::Damaged { .. })) => {
+            tracing::error!(%error, "the store cannot be trusted, so this validator recovers from its peers");
+            wipe(&hub.config, store)?;
+            restore(hub, store, identity, load)
+        }
+        outcome => outcome,
+    }
+}
+
+/// Empties a damaged store. What is left of an archive's log is set aside, for its operator to salvage.
+pub(crate) fn wipe(config: &Config, store: &Store) -> Result<(), StoreError> {
+    let keep_as = config.archive.then(|| format!("damaged-log-{:08x}", rand::random::<u32>()));
+    store.wipe(keep_as.as_deref())
+}
+
+fn restore(hub: &Arc<Hub>, store: &Arc<Store>, identity: &Identity, load: u64) -> Result<Loaded, Error> {
+    let started = Instant::now();
+    let damaged = |problem| Error::Store(StoreError::damaged(&hub.config.store, problem));
+    let (log, base) = (store.open_log()?, store.base()?);
+    let base: Option<Base> = match base.is_empty() {
+        true => None,
+        false => Some(decode(&base).map_err(|_| damaged("its base is malformed"))?),
+    };
+    let storage = Arc::new(Storage { hub: hub.clone(), load, store: store.clone(), log: log.reader().clone() });
+    // The genesis is no part of the store. Without it, wiping the store would mend nothing.
+    let is_genesis = base.is_none();
+    let lost = || match is_genesis {
+        true => Error::GenesisState(NetworkFolder::state(&hub.config.network)),
+        false => damaged("a blob of its checkpoint is gone"),
+    };
+    let blob = |name: &Digest| store.blobs().get(name)?.ok_or_else(lost);
+    let readers = hub.config.threads().verify.min(MAX_READERS);
+
+    let mut restore = Restore::new(Identity { entropy: rand::random(), ..identity.clone() }, base);
+    let (state, from, end) = (restore.state(), restore.replay_from(), log.end());
+    if !(storage.log.held().start..=end).contains(&from) {
+        return Err(damaged("its log does not begin where its checkpoint ends"));
+    }
+    tracing::info!(accounts = state.accounts, records = end - from, "loading");
+    let manifest: Manifest = decode(&blob(&state.manifest)?).map_err(|_| lost())?;
+    let read_chunk = |number: u64| decode_chunk(&blob(&manifest[number as usize])?).map_err(|_| lost());
+    ahead(readers, manifest.len() as u64, read_chunk, |accounts| {
+        restore.accounts(&accounts);
+        Ok(())
+    })?;
+    let state_ms = started.elapsed().as_millis() as u64;
+
+    let read_records = |number| -> Result<Vec<Record>, _> {
+        let first = from + number * RECORDS_AT_ONCE;
+        let records = storage.log.read(first..first + RECORDS_AT_ONCE)?;
+        records.iter().map(|bytes| decode(bytes).map_err(|_| damaged("a record is malformed"))).collect()
+    };
+    ahead(readers, (end - from).div_ceil(RECORDS_AT_ONCE), read_records, |records| {
+        records.into_iter().try_for_each(|it| restore.record(it, &*storage)).map_err(|it| damaged(it.0))
+    })?;
+    assert_eq!(restore.replay_from(), end, "every record was replayed");
+    tracing::info!(state_ms, log_ms = started.elapsed().as_millis() as u64 - state_ms, "loaded");
+    Ok(Loaded { validator: restore.finish(hub.now()), log, storage })
+}
+
+/// Gives `take` what `read` makes of each number below `count`, in order, while `threads` read ahead.
+fn ahead<T: Send>(
+    threads: usize,
+    count: u64,
+    read: impl Fn(u64) -> Result<T, Error> + Sync,
+    mut take: impl FnMut(T) -> Result<(), Error>,
+) -> Result<(), Error> {
+    std::thread::scope(|scope| {
+        let start_reader = |first| {
+            let ((sender, receiver), read) = (mpsc::sync_channel(1), &read);
+            scope.spawn(move || (first..count).step_by(threads).all(|number| sender.send(read(number)).is_ok()));
+            receiver
+        };
+        let readers: Vec<_> = (0..threads as u64).map(start_reader).collect();
+        let mut turns = readers.iter().cycle().take(count as usize);
+        turns.try_for_each(|reader| take(reader.recv().expect("a reader does all its numbers")?))
+    })
+}

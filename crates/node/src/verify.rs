@@ -1,0 +1,166 @@
+//! The threads that decode and verify, which is most of a validator's work.
+//!
+//! One connection's messages are verified side by side, and then put back in order, so that a
+//! certificate never overtakes its batch.
+
+use crate::{
+    fair::{Class, FairQueue, Lane},
+    hub::{Hub, Work},
+};
+use lantern_core::validator::{Caller, Input};
+use lantern_net::{Frame, Outbox, Share};
+use lantern_protocol::{
+    Invalid, Network, ValidatorId, Verified, Verify, decode,
+    wire::{Answer, Rejection, Reply},
+};
+use parking_lot::Mutex;
+use std::{
+    collections::VecDeque,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+/// A low guess at what a byte costs to verify. The rest is charged once it is known.
+const TIME_PER_BYTE: Duration = Duration::from_nanos(10);
+
+/// For each invalid message, its connection goes unread for this many times what the message took.
+const FINE: u32 = 100;
+const LEAST_FINE: Duration = Duration::from_millis(50);
+
+/// A batch that has waited this long is refused unread: its vote would come too late to be of use.
+const SHED_AFTER: Duration = Duration::from_secs(1);
+
+/// Which way a connection was dialled, and so what comes in on it.
+pub(crate) enum Origin {
+    /// Someone called, and asks. If it is a validator, this is which.
+    Caller(Option<ValidatorId>, Outbox),
+    /// This validator was called, and answers.
+    Callee(ValidatorId),
+}
+
+/// The way in from one connection.
+pub(crate) struct Inlet {
+    pub lane: Lane,
+    origin: Origin,
+    order: Mutex<Order>,
+    fine: Mutex<Duration>,
+}
+
+/// The messages being verified, oldest first. Each is `None` until it is done, and then what came of it.
+#[derive(Default)]
+struct Order {
+    first: u64,
+    messages: VecDeque<Option<Option<Work>>>,
+}
+
+/// The room that a message takes, in its connection's budget and perhaps in a shared one.
+pub(crate) type Shares = [Option<Share>; 2];
+
+/// A message that waits to be verified.
+pub(crate) struct Unverified {
+    inlet: Arc<Inlet>,
+    number: u64,
+    arrived: Instant,
+    bytes: Vec<u8>,
+    shares: Shares,
+}
+
+impl Inlet {
+    pub fn new(lane: Lane, origin: Origin) -> Arc<Self> {
+        Arc::new(Self { lane, origin, order: Mutex::default(), fine: Mutex::default() })
+    }
+
+    pub fn receive(self: &Arc<Self>, hub: &Hub, bytes: Vec<u8>, shares: Shares) {
+        hub.metrics.received(self.lane.class, bytes.len());
+        let mut order = self.order.lock();
+        let number = order.first + order.messages.len() as u64;
+        order.messages.push_back(None);
+        drop(order);
+        let message = Unverified { inlet: self.clone(), number, arrived: Instant::now(), bytes, shares };
+        hub.unverified.push(self.lane, estimate(&message.bytes), message);
+    }
+
+    /// How long the connection must now go unread, for the invalid messages that it has sent.
+    pub fn take_fine(&self) -> Duration {
+        std::mem::take(&mut self.fine.lock())
+    }
+
+    fn finish(&self, number: u64, outcome: Option<Work>, verified: &FairQueue<Work>) {
+        let mut order = self.order.lock();
+        let place = (number - order.first) as usize;
+        order.messages[place] = Some(outcome);
+        while let Some(outcome) = order.messages.front_mut().and_then(Option::take) {
+            order.messages.pop_front();
+            order.first += 1;
+            outcome.into_iter().for_each(|work| verified.push(self.lane, Duration::ZERO, work));
+        }
+    }
+
+    fn reject(&self, ask: &[u8], rejection: Rejection) {
+        if let (Origin::Caller(_, outbox), Some(id)) = (&self.origin, ask.first_chunk()) {
+            outbox.send(Frame::new(&Answer { id: u64::from_le_bytes(*id), reply: Reply::Rejected(rejection) }));
+        }
+    }
+}
+
+/// Whether an ask is for a vote, without the cost of decoding it.
+fn is_batch(ask: &[u8]) -> bool {
+    ask.get(size_of::<u64>()) == Some(&0)
+}
+
+fn estimate(bytes: &[u8]) -> Duration {
+    TIME_PER_BYTE * bytes.len() as u32
+}
+
+fn check<T: borsh::BorshDeserialize + Verify>(bytes: &[u8], network: &Network) -> Result<Verified<T>, Invalid> {
+    decode::<T>(bytes)?.verified(network)
+}
+
+/// The life of one verifying thread.
+pub(crate) fn run(hub: &Hub) {
+    while let Ok(Some(message)) = hub.unverified.pop(None) {
+        let (inlet, number) = (message.inlet.clone(), message.number);
+        inlet.finish(number, verify(hub, message), &hub.verified);
+    }
+}
+
+fn verify(hub: &Hub, Unverified { inlet, arrived, bytes, shares, .. }: Unverified) -> Option<Work> {
+    let (started, lane) = (Instant::now(), inlet.lane);
+    hub.metrics.verify_wait.observe((started - arrived).as_secs_f64());
+    let input = match inlet.origin {
+        Origin::Caller(..) if started - arrived > SHED_AFTER && is_batch(&bytes) => {
+            hub.metrics.shed.inc();
+            inlet.reject(&bytes, Rejection::Busy);
+            return None;
+        }
+        Origin::Caller(peer, _) => {
+            check(&bytes, &hub.network).map(|ask| Input::Ask(Caller { connection: lane.connection, peer }, ask))
+        }
+        Origin::Callee(peer) => check(&bytes, &hub.network).map(|answer| Input::Answer(peer, answer)),
+    };
+    let took = started.elapsed();
+    hub.unverified.charge(lane, took.saturating_sub(estimate(&bytes)));
+    hub.metrics.worked("verify", lane.class, took);
+    match input {
+        Ok(input) => Some(Work::Message(lane, input, shares)),
+        Err(invalid) => {
+            // Ever more rarely, so that a liar cannot fill the journal.
+            if hub.metrics.invalid(lane.class).is_power_of_two() && lane.class == Class::Peer {
+                tracing::warn!(peer = lane.source, %invalid, "a peer sent an invalid message");
+            }
+            *inlet.fine.lock() += LEAST_FINE.max(FINE * took);
+            inlet.reject(&bytes, Rejection::Invalid(invalid));
+            None
+        }
+    }
+}
+
+#[test]
+fn a_batch_is_known_by_one_byte_of_its_ask() {
+    use lantern_protocol::{SecretKey, Signature, SignedBatch, SignedTransfer, Transfer, encode, wire};
+    let key = SecretKey::from_seed(&[1; 32]).address();
+    let transfer = Transfer { sender: key, sequence: 0, recipient: key, amount: 1, reference: <_>::default() };
+    let batch = SignedBatch::new(0, vec![SignedTransfer { transfer, signature: Signature::default() }]);
+    assert!(is_batch(&encode(&wire::Ask { id: u64::MAX, request: wire::Request::Vote(batch.unwrap()) })));
+    assert!(!is_batch(&encode(&wire::Ask { id: 0, request: wire::Request::Status })));
+}
