@@ -30,6 +30,7 @@ mod genesis;
 mod localnet;
 
 // Running a network.
+mod validator;
 
 // Taking payments.
 
@@ -89,6 +90,12 @@ enum Command {
     /// Write every certified transfer, with its proof, to a file
     Export(export::Args),
     // Running a network.
+    /// Create a new validator's store, once
+    Init(validator::Args),
+    /// Run a validator
+    Validator(validator::Args),
+    /// Declare that a validator's store may be old, as after restoring a backup
+    Recover(validator::Args),
 
     // Taking payments.
 }
@@ -114,6 +121,9 @@ async fn run(command: Command, out: Output) -> anyhow::Result<()> {
         Command::Audit(args) => audit::run(args, out).await,
         Command::Export(args) => export::run(args, out).await,
         // Running a network.
+        Command::Init(args) => validator::init(args, out),
+        Command::Validator(args) => validator::run(args).await,
+        Command::Recover(args) => validator::recover(args, out),
 
         // Taking payments.
     }

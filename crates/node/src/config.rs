@@ -78,7 +78,11 @@ impl Config {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let chosen = |count: Option<NonZeroU16>, default| count.map_or(default, |count| count.get().into());
         let verify = chosen(self.verify_threads, cores);
-        Threads { io: chosen(self.io_threads, (cores / 4).clamp(1, 4)), verify, lookup: (verify / 2).clamp(2, 4) }
+        Threads {
+            io: chosen(self.io_threads, (cores / 4).clamp(1, 4)),
+            verify,
+            lookup: (verify / 2).clamp(2, 4),
+        }
     }
 
     /// The disk budget in bytes, if there is one.

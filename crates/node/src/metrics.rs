@@ -132,6 +132,10 @@ fn describe(status: Option<&Status>) -> Registry {
     gauge("missing_chunks", "Chunks of a checkpoint still to fetch", chunks.saturating_sub(fetched).into());
     gauge("peers", "Peers that have answered lately", status.peers.into());
     registry.register("clock_seconds", "Its clock", ConstGauge::new(status.clock as f64 / 1000.0));
-    registry.register("settled_transfers", "Transfers settled since the genesis", ConstCounter::new(status.settled));
+    registry.register(
+        "settled_transfers",
+        "Transfers settled since the genesis",
+        ConstCounter::new(status.settled),
+    );
     registry
 }

@@ -23,7 +23,12 @@ pub(crate) struct Loaded {
     pub storage: Arc<Storage>,
 }
 
-pub(crate) fn load(hub: &Arc<Hub>, store: &Arc<Store>, identity: &Identity, load: u64) -> Result<Loaded, Error> {
+pub(crate) fn load(
+    hub: &Arc<Hub>,
+    store: &Arc<Store>,
+    identity: &Identity,
+    load: u64,
+) -> Result<Loaded, Error> {
     match restore(hub, store, identity, load) {
         Err(Error::Store(error @ StoreError::Damaged { .. })) => {
             tracing::error!(%error, "the store cannot be trusted, so this validator recovers from its peers");
@@ -48,7 +53,8 @@ fn restore(hub: &Arc<Hub>, store: &Arc<Store>, identity: &Identity, load: u64) -
         true => None,
         false => Some(decode(&base).map_err(|_| damaged("its base is malformed"))?),
     };
-    let storage = Arc::new(Storage { hub: hub.clone(), load, store: store.clone(), log: log.reader().clone() });
+    let storage =
+        Arc::new(Storage { hub: hub.clone(), load, store: store.clone(), log: log.reader().clone() });
     // The genesis is no part of the store. Without it, wiping the store would mend nothing.
     let is_genesis = base.is_none();
     let lost = || match is_genesis {
@@ -95,7 +101,9 @@ fn ahead<T: Send>(
     std::thread::scope(|scope| {
         let start_reader = |first| {
             let ((sender, receiver), read) = (mpsc::sync_channel(1), &read);
-            scope.spawn(move || (first..count).step_by(threads).all(|number| sender.send(read(number)).is_ok()));
+            scope.spawn(move || {
+                (first..count).step_by(threads).all(|number| sender.send(read(number)).is_ok())
+            });
             receiver
         };
         let readers: Vec<_> = (0..threads as u64).map(start_reader).collect();

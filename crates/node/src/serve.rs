@@ -53,7 +53,9 @@ pub(crate) async fn listen(hub: Arc<Hub>, listener: TcpListener, acceptor: Accep
         match listener.accept().await {
             Ok((socket, address)) => {
                 let source = hasher.hash_one(subscriber(address.ip()));
-                tokio::spawn(server.clone().serve(socket, Lane { class: Class::Stranger, source, connection }));
+                tokio::spawn(
+                    server.clone().serve(socket, Lane { class: Class::Stranger, source, connection }),
+                );
                 // A flood of handshakes then takes its turn with the connections that are already open.
                 tokio::task::yield_now().await;
             }
@@ -110,7 +112,12 @@ impl Server {
         self.hub.callers.remove(lane.connection);
     }
 
-    async fn receive(&self, mut reader: Reader, inlet: &Arc<Inlet>, outbox: &Outbox) -> Result<Infallible, Error> {
+    async fn receive(
+        &self,
+        mut reader: Reader,
+        inlet: &Arc<Inlet>,
+        outbox: &Outbox,
+    ) -> Result<Infallible, Error> {
         let budget = Budget::new(CONNECTION_BYTES);
         let is_stranger = inlet.lane.class == Class::Stranger;
         loop {

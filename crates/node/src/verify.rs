@@ -98,7 +98,8 @@ impl Inlet {
 
     fn reject(&self, ask: &[u8], rejection: Rejection) {
         if let (Origin::Caller(_, outbox), Some(id)) = (&self.origin, ask.first_chunk()) {
-            outbox.send(Frame::new(&Answer { id: u64::from_le_bytes(*id), reply: Reply::Rejected(rejection) }));
+            outbox
+                .send(Frame::new(&Answer { id: u64::from_le_bytes(*id), reply: Reply::Rejected(rejection) }));
         }
     }
 }
@@ -112,7 +113,10 @@ fn estimate(bytes: &[u8]) -> Duration {
     TIME_PER_BYTE * bytes.len() as u32
 }
 
-fn check<T: borsh::BorshDeserialize + Verify>(bytes: &[u8], network: &Network) -> Result<Verified<T>, Invalid> {
+fn check<T: borsh::BorshDeserialize + Verify>(
+    bytes: &[u8],
+    network: &Network,
+) -> Result<Verified<T>, Invalid> {
     decode::<T>(bytes)?.verified(network)
 }
 
@@ -133,9 +137,8 @@ fn verify(hub: &Hub, Unverified { inlet, arrived, bytes, shares, .. }: Unverifie
             inlet.reject(&bytes, Rejection::Busy);
             return None;
         }
-        Origin::Caller(peer, _) => {
-            check(&bytes, &hub.network).map(|ask| Input::Ask(Caller { connection: lane.connection, peer }, ask))
-        }
+        Origin::Caller(peer, _) => check(&bytes, &hub.network)
+            .map(|ask| Input::Ask(Caller { connection: lane.connection, peer }, ask)),
         Origin::Callee(peer) => check(&bytes, &hub.network).map(|answer| Input::Answer(peer, answer)),
     };
     let took = started.elapsed();
@@ -159,7 +162,8 @@ fn verify(hub: &Hub, Unverified { inlet, arrived, bytes, shares, .. }: Unverifie
 fn a_batch_is_known_by_one_byte_of_its_ask() {
     use lantern_protocol::{SecretKey, Signature, SignedBatch, SignedTransfer, Transfer, encode, wire};
     let key = SecretKey::from_seed(&[1; 32]).address();
-    let transfer = Transfer { sender: key, sequence: 0, recipient: key, amount: 1, reference: <_>::default() };
+    let transfer =
+        Transfer { sender: key, sequence: 0, recipient: key, amount: 1, reference: <_>::default() };
     let batch = SignedBatch::new(0, vec![SignedTransfer { transfer, signature: Signature::default() }]);
     assert!(is_batch(&encode(&wire::Ask { id: u64::MAX, request: wire::Request::Vote(batch.unwrap()) })));
     assert!(!is_batch(&encode(&wire::Ask { id: 0, request: wire::Request::Status })));

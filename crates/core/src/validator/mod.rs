@@ -301,6 +301,11 @@ impl Validator {
         (0..ledger::SHARDS).flat_map(|shard| self.ledger.shard(shard))
     }
 
+    /// One part of [`Self::accounts`], by a number from zero up, for a driver that must not stop for all.
+    pub fn shard(&self, shard: usize) -> Option<&[Account]> {
+        (shard < ledger::SHARDS).then(|| self.ledger.shard(shard))
+    }
+
     /// The checkpoint that its log is replayed on, and how far the log may be pruned.
     pub fn base(&self) -> Option<&Base> {
         self.base.as_ref()
