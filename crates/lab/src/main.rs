@@ -1,9 +1,25 @@
 //! `lantern-lab` measures a Lantern Pay network, and tries to break it.
 //!
-//! Every command ends with a verdict, and exits non-zero if a promise was broken.
+//! A run has four parts: [`traffic`] is played by a [`load`] against a [`testnet`], while [`faults`] are
+//! injected. Its [`report`] ends with the checker's verdict, and the lab exits non-zero if a promise was
+//! broken. `docs/lab.md` describes the commands.
 
+mod commands;
+mod faults;
+mod line;
+mod load;
+mod measure;
+mod report;
+mod summary;
+mod testnet;
+mod traffic;
+mod wallets;
+
+use anyhow::{Result, bail};
 use clap::{Parser, Subcommand};
+use commands::{bench, merge, prepare, ready, state, up};
 use std::process::ExitCode;
+use tokio::signal::unix::{SignalKind, signal};
 
 /// Measures a Lantern Pay network, and tries to break it.
 #[derive(Parser)]
@@ -16,15 +32,53 @@ struct Cli {
     command: Command,
 }
 
-/// One module for each command.
 #[derive(Subcommand)]
 enum Command {
-    /// Starts a network on this machine, drives it, and checks the record.
-    Bench,
+    /// Start a network on this machine, drive it, and check the record.
+    Bench(Box<bench::Args>),
+    /// Many machines, step 1: make this machine's share of a network.
+    Prepare(prepare::Args),
+    /// Many machines, step 2: run this machine's nodes until stopped.
+    Up(up::Args),
+    /// Many machines, step 3: wait until this machine's nodes are ready.
+    Ready(ready::Args),
+    /// Many machines, step 4: run one shard of the load, and check its record.
+    Load(commands::load::Args),
+    /// Many machines, step 5: sum up this machine's nodes.
+    State(state::Args),
+    /// Many machines, step 6: merge the summaries into a report.
+    Merge(merge::Args),
+    #[command(hide = true)]
+    Tether(testnet::Tether),
 }
 
-fn main() -> anyhow::Result<ExitCode> {
-    match Cli::parse().command {
-        Command::Bench => anyhow::bail!("there is no network to drive yet"),
+fn main() -> Result<ExitCode> {
+    let Cli { json, command } = Cli::parse();
+    match command {
+        Command::Bench(args) => until_stopped(bench::run(*args, json)),
+        Command::Prepare(args) => prepare::run(args, json),
+        Command::Up(args) => until_stopped(up::run(args)),
+        Command::Ready(args) => until_stopped(ready::run(args)),
+        Command::Load(args) => until_stopped(commands::load::run(args, json)),
+        Command::State(args) => until_stopped(state::run(args, json)),
+        Command::Merge(args) => merge::run(args, json),
+        Command::Tether(tether) => tether.run(),
     }
+}
+
+/// Runs `command` on this thread. A signal drops it, which stops and deletes whatever it made.
+fn until_stopped(command: impl Future<Output = Result<ExitCode>>) -> Result<ExitCode> {
+    testnet::raise_file_limit();
+    let runtime = tokio::runtime::Runtime::new()?;
+    let result = runtime.block_on(async {
+        let (mut interrupt, mut terminate) =
+            (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+        tokio::select! {
+            result = command => result,
+            _ = interrupt.recv() => bail!("interrupted"),
+            _ = terminate.recv() => bail!("terminated"),
+        }
+    });
+    runtime.shutdown_background();
+    result
 }

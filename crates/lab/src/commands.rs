@@ -1,0 +1,9 @@
+//! One module for each command.
+
+pub mod bench;
+pub mod load;
+pub mod merge;
+pub mod prepare;
+pub mod ready;
+pub mod state;
+pub mod up;

@@ -1,0 +1,80 @@
+//! `lantern-lab load`: one shard of the load, against a network that is already up.
+
+use crate::{
+    load::{self, Load},
+    measure::Clock,
+    summary::Summary,
+    testnet::{Conduct, Files},
+    traffic::{Shard, Traffic},
+};
+use anyhow::{Context, Result, ensure};
+use lantern_protocol::ValidatorId;
+use std::{fs::File, path::PathBuf, process::ExitCode};
+
+/// The arguments of `load`. All but `--shard`, `--near` and the paths are the same for every shard.
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// The folder that `prepare` made.
+    #[arg(long)]
+    dir: PathBuf,
+    /// Which shard this is, from zero.
+    #[arg(long, default_value_t = 0)]
+    shard: u64,
+    /// How many shards there are.
+    #[arg(long, default_value_t = 1)]
+    shards: u64,
+    /// When to start, in seconds since 1970 [default: as soon as possible, for a single shard].
+    #[arg(long)]
+    start_at: Option<u64>,
+    /// The gateways that wallets use first, by index [default: every SHARDS-th, from SHARD].
+    #[arg(long, num_args = 1.., value_delimiter = ',')]
+    near: Vec<usize>,
+    /// Validators that will be cut off, and so are no measure of settling.
+    #[arg(long, num_args = 1.., value_delimiter = ',')]
+    away: Vec<ValidatorId>,
+    #[command(flatten)]
+    traffic: Traffic,
+    #[command(flatten)]
+    load: load::Options,
+    /// The summary to write, for `merge`.
+    #[arg(long)]
+    out: PathBuf,
+}
+
+/// Drives the network, checks this shard's record, and writes its summary.
+pub async fn run(mut args: Args, json: bool) -> Result<ExitCode> {
+    ensure!(args.shard < args.shards, "--shard counts from zero, and must be below --shards");
+    ensure!(args.shards == 1 || args.start_at.is_some(), "several shards need a common --start-at");
+    let (files, shard) = (Files::open(&args.dir)?, Shard { index: args.shard, count: args.shards });
+    let (folder, spec) = (files.folder()?, files.spec);
+    let gateways = folder.peers.gateways.len();
+    if args.near.is_empty() {
+        args.near = (shard.index as usize % gateways..gateways).step_by(shard.count as usize).collect();
+    }
+    let rows = args.traffic.rows(spec.funds, shard, spec.seed, !spec.with(Conduct::Lying).is_empty())?;
+    let clock = args.start_at.map(Clock::starting_at_second).transpose()?;
+    // Every run signs from sequence zero. On a used ledger that would be equivocation.
+    File::create_new(files.root.join(format!("load-{}.ran", shard.index)))
+        .context("this ledger has been driven before: `prepare` a new one")?;
+
+    let comparison = spec.fingerprint();
+    let load = Load { options: args.load, spec, folder, shard, near: args.near, away: args.away, comparison };
+    let armed = load.arm(rows)?;
+    let clock = match clock {
+        Some(clock) => clock,
+        None => armed.soonest().await?,
+    };
+    let summary = armed.start(clock)?.1.await?.summary().await?;
+    let confirm = summary.timeline.total().confirm;
+    Summary::Load(Box::new(summary)).save(&args.out)?;
+    let (offered, confirmed, spread) = (confirm.due, confirm.finished, confirm.spread());
+    if json {
+        println!(
+            "{}",
+            serde_json::json!({ "offered": offered, "confirmed": confirmed, "confirm_ms": spread })
+        );
+    } else {
+        println!("confirmed {confirmed} of {offered}: {spread}");
+    }
+    Ok(ExitCode::SUCCESS)
+}

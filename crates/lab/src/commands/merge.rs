@@ -1,0 +1,65 @@
+//! `lantern-lab merge`: turns every machine's summaries into the run's report.
+
+use crate::{
+    faults::{Fault, Mark},
+    report::Report,
+    summary::{StateSummary, Summary},
+    testnet::{Node, Note},
+};
+use anyhow::{Context, Result};
+use clap::ValueEnum;
+use std::{path::PathBuf, process::ExitCode};
+
+/// The arguments of `merge`.
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// What `load` and `state` wrote, on every machine.
+    #[arg(required = true)]
+    summaries: Vec<PathBuf>,
+    /// Where to keep opening states between runs.
+    #[arg(long)]
+    cache: PathBuf,
+    /// A fault that was injected from outside, in seconds from the start: `outage:validator-7@10..610`.
+    #[arg(long, value_name = "FAULT:NODE@FROM..TO", value_parser = marks)]
+    fault: Vec<[Mark; 2]>,
+    /// Where to write the results.
+    #[arg(long)]
+    out: PathBuf,
+}
+
+/// Merges the summaries, and has the checker judge them.
+pub fn run(args: Args, json: bool) -> Result<ExitCode> {
+    let (mut loads, mut states) = (Vec::new(), Vec::new());
+    for path in &args.summaries {
+        match Summary::load(path)? {
+            Summary::Load(load) => loads.push(*load),
+            Summary::State(state) => states.push(state),
+        }
+    }
+    let first = loads.first().context("there is no summary of a load")?;
+    let dated = |mark: Mark| Note::Mark(Mark { at_ms: first.start_ms + mark.at_ms, ..mark });
+    let notes = args.fault.into_iter().flatten().map(dated).collect();
+    states.push(StateSummary { spec: first.spec.id(), notes, ledgers: Vec::new() });
+    let opening = first.spec.funds.opening(&args.cache)?;
+    Report::new(loads, states, &opening)?.publish(&args.out, json)
+}
+
+/// A fault's beginning and end, timed from the start of the run.
+fn marks(text: &str) -> Result<[Mark; 2], String> {
+    let parse = || {
+        let (fault, rest) = text.split_once(':')?;
+        let (node, span) = rest.split_once('@')?;
+        let (from, to) = span.split_once("..")?;
+        let node = match node.split_once('-')? {
+            ("validator", id) => Node::Validator(id.parse().ok()?),
+            ("gateway", index) => Node::Gateway(index.parse().ok()?),
+            _ => return None,
+        };
+        let fault = Fault::from_str(fault, false).ok()?;
+        let mark = |at: &str, undone| {
+            Some(Mark { at_ms: (at.parse::<f32>().ok()? * 1e3) as u64, node, fault, undone })
+        };
+        Some([mark(from, false)?, mark(to, true)?])
+    };
+    parse().ok_or("expected something like outage:validator-7@10..610 or kill:gateway-0@30..60".into())
+}

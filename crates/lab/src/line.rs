@@ -1,0 +1,92 @@
+//! Asks validators directly, as any client may.
+
+use lantern_net::{Frame, Link, LinkEvent, LinkLimits, NetworkFolder};
+use lantern_protocol::{
+    ValidatorId, decode,
+    wire::{Answer, Ask, Reply, Request, Status},
+};
+use std::{
+    collections::HashMap,
+    sync::{Arc, Mutex, MutexGuard},
+    time::Duration,
+};
+use tokio::{sync::oneshot, time::timeout};
+
+/// Longer than a slow validator takes.
+const PATIENCE: Duration = Duration::from_secs(3);
+
+/// A connection to one validator. Its replies are not verified here.
+pub struct Line {
+    link: Link,
+    asks: Arc<Mutex<Asks>>,
+}
+
+#[derive(Default)]
+struct Asks {
+    up: bool,
+    next: u64,
+    waiting: HashMap<u64, oneshot::Sender<Reply>>,
+}
+
+/// Forgets an ask that was answered, timed out or abandoned.
+struct Waiting<'a>(&'a Line, u64);
+
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        lock(&self.0.asks).waiting.remove(&self.1);
+    }
+}
+
+/// Locks `mutex`. A panic ends the lab, so no lock is ever found poisoned.
+pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("no thread panics while it holds a lock")
+}
+
+impl Line {
+    /// Dials `validator`, and keeps dialling.
+    pub fn open(folder: &NetworkFolder, validator: ValidatorId) -> Self {
+        let asks = Arc::<Mutex<Asks>>::default();
+        let shared = asks.clone();
+        let link =
+            Link::spawn(folder.dialer(validator, None), LinkLimits::default(), move |event| match event {
+                LinkEvent::Up => lock(&shared).up = true,
+                LinkEvent::Down(_) => {
+                    let mut asks = lock(&shared);
+                    asks.up = false;
+                    asks.waiting.clear();
+                }
+                LinkEvent::Received(received) => {
+                    if let Ok(Answer { id, reply }) = decode(&received.bytes)
+                        && let Some(asker) = lock(&shared).waiting.remove(&id)
+                    {
+                        _ = asker.send(reply);
+                    }
+                }
+            });
+        Self { link, asks }
+    }
+
+    /// Whether it is connected.
+    pub fn is_up(&self) -> bool {
+        lock(&self.asks).up
+    }
+
+    /// The first reply to `request`, unless the validator is down or takes too long.
+    pub async fn ask(&self, request: Request) -> Option<Reply> {
+        let (asker, reply) = oneshot::channel();
+        let waiting = {
+            let mut asks = Some(lock(&self.asks)).filter(|asks| asks.up)?;
+            let id = asks.next;
+            asks.next += 1;
+            asks.waiting.insert(id, asker);
+            Waiting(self, id)
+        };
+        self.link.send(Frame::new(&Ask { id: waiting.1, request }));
+        timeout(PATIENCE, reply).await.ok()?.ok()
+    }
+
+    /// The validator's word on itself.
+    pub async fn status(&self) -> Option<Status> {
+        if let Reply::Status(status) = self.ask(Request::Status).await? { Some(status) } else { None }
+    }
+}

@@ -1,0 +1,209 @@
+//! The load: wallets that use a network as real ones would, and write down all that happens.
+//!
+//! It is open-loop. A row is sent when it is due, however the rows before it fared.
+
+mod cheats;
+mod driver;
+mod outboxes;
+mod probe;
+mod progress;
+mod reads;
+mod record;
+mod stream;
+
+pub use record::Record;
+
+use crate::{
+    line::{Line, lock},
+    measure::{Clock, Micros, SECOND, Second, Timeline, unix_ms},
+    summary::LoadSummary,
+    testnet::{Conduct, Spec, Usage},
+    traffic::{Rows, Schedule, Shard},
+    wallets,
+};
+use anyhow::{Result, ensure};
+use lantern_checker::{Comparison, Setup};
+use lantern_net::NetworkFolder;
+use lantern_protocol::{Network, ValidatorId, encode};
+use record::Checking;
+use std::{
+    path::PathBuf,
+    sync::{Arc, Mutex},
+};
+use tokio_util::task::TaskTracker;
+
+/// The options of a load, other than its traffic.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Options {
+    /// Quorum reads a second, of accounts that have just paid or been paid.
+    #[arg(long, default_value_t = 0)]
+    reads: u64,
+    /// How many seconds an honest payment may take before that breaks a promise.
+    #[arg(long, default_value_t = 30)]
+    patience: u64,
+    /// Also write the whole record to this file: about 600 bytes a transfer.
+    #[arg(long)]
+    record: Option<PathBuf>,
+}
+
+/// A load that is yet to start.
+pub struct Load {
+    /// Its options.
+    pub options: Options,
+    /// The network's making.
+    pub spec: Spec,
+    /// The network, at the addresses that this load must use.
+    pub folder: NetworkFolder,
+    /// Which senders are its own.
+    pub shard: Shard,
+    /// The gateways that its wallets prefer.
+    pub near: Vec<usize>,
+    /// Validators that will be taken away, and so are no measure of settling.
+    pub away: Vec<ValidatorId>,
+    /// How the checker compares ledgers.
+    pub comparison: Comparison,
+}
+
+/// A load whose first rows are signed, and whose connections are being made.
+pub struct Armed {
+    load: Load,
+    schedule: Schedule,
+    lines: Vec<Line>,
+    count: u64,
+    span: Micros,
+    merchants: Vec<wallets::Wallet>,
+}
+
+/// A load that has ended. Its record is still open, for faults that outlast it.
+pub struct Ended {
+    run: Arc<Run>,
+    checking: Checking,
+    timeline: Timeline,
+    span: Micros,
+    cpu_ms: u64,
+    comparison: Comparison,
+    violations: Vec<String>,
+}
+
+/// What all the parts of a running load share.
+struct Run {
+    network: Arc<Network>,
+    spec: Spec,
+    shard: Shard,
+    clock: Clock,
+    record: Record,
+    timeline: Mutex<Timeline>,
+    /// A line to each validator.
+    lines: Vec<Line>,
+    /// The honest validators at which settling is measured.
+    witnesses: Vec<ValidatorId>,
+    gateways: Vec<String>,
+    http: reqwest::Client,
+    /// The cheats, probes and reads that are under way.
+    tasks: TaskTracker,
+}
+
+impl Load {
+    /// Signs ahead and dials, so that neither is paid for by the first second.
+    pub fn arm(self, rows: Rows) -> Result<Armed> {
+        let gateways = self.folder.peers.gateways.len();
+        ensure!(!self.near.is_empty() && self.near.iter().all(|&near| near < gateways), "no such gateway");
+        let lines = self.folder.network.validators().map(|id| Line::open(&self.folder, id)).collect();
+        let (count, span, merchants) = (rows.count, rows.span, rows.merchants.clone());
+        let schedule = Schedule::start(Arc::new(self.folder.network.clone()), rows)?;
+        Ok(Armed { load: self, schedule, lines, count, span, merchants })
+    }
+
+    fn witnesses(&self) -> Vec<ValidatorId> {
+        let honest = self.spec.with(Conduct::Honest);
+        let present: Vec<_> = honest.iter().copied().filter(|id| !self.away.contains(id)).collect();
+        if present.is_empty() { honest } else { present }
+    }
+}
+
+impl Armed {
+    /// Waits until no more can be signed ahead. Returns a clock that leaves time to dial the gateways.
+    pub async fn soonest(&self) -> Result<Clock> {
+        self.schedule.filled().await;
+        Clock::starting_at(unix_ms() + 500)
+    }
+
+    /// Starts at the zero of `clock`. Returns where to record faults, and the rest of the run.
+    pub fn start(self, clock: Clock) -> Result<(Record, impl Future<Output = Result<Ended>> + use<>)> {
+        let checking = Checking::start(self.setup(), clock, self.load.options.record.as_deref())?;
+        let Self { load, schedule, lines, count, span, .. } = self;
+        let run = Arc::new(Run {
+            witnesses: load.witnesses(),
+            network: Arc::new(load.folder.network),
+            spec: load.spec,
+            shard: load.shard,
+            clock,
+            record: checking.record(),
+            timeline: Mutex::default(),
+            lines,
+            gateways: load.folder.peers.gateways,
+            http: reqwest::Client::builder().no_proxy().build()?,
+            tasks: TaskTracker::new(),
+        });
+        let plan = driver::Plan {
+            near: load.near,
+            reads: load.shard.share(load.options.reads),
+            sampled: (probe::SAMPLES_PER_SECOND * span as f64 / SECOND as f64 / count.max(1) as f64).min(1.0),
+            span,
+            deadline: span + load.options.patience * SECOND,
+        };
+        let driver = tokio::spawn(driver::Driver::new(run.clone(), plan).drive(schedule));
+        let (record, comparison) = (checking.record(), load.comparison);
+        let rest = async move {
+            let cpu_ms = || Usage::of(std::process::id()).unwrap_or_default().cpu_ms;
+            clock.reach(0).await;
+            let before = cpu_ms();
+            let violations = tokio::select! {
+                ended = driver => ended??,
+                never = progress::show(&run) => match never {},
+            };
+            let timeline = lock(&run.timeline).clone();
+            Ok(Ended { run, checking, timeline, span, cpu_ms: cpu_ms() - before, comparison, violations })
+        };
+        Ok((record, rest))
+    }
+
+    fn setup(&self) -> Setup {
+        let load = &self.load;
+        let watched = self.merchants.iter().map(|&wallet| wallets::key(wallet).address().0).collect();
+        Setup {
+            genesis: encode(load.folder.network.genesis()),
+            liars: load.spec.with(Conduct::Lying),
+            patience: load.options.patience * SECOND,
+            comparison: load.comparison,
+            shard: (load.shard.count > 1)
+                .then_some(lantern_checker::Shard { watched, clock_error: SECOND / 10 }),
+            ..Setup::default()
+        }
+    }
+}
+
+impl Ended {
+    /// Closes the record, and waits for the checker to read it.
+    pub async fn summary(self) -> Result<LoadSummary> {
+        let Self { run, checking, timeline, span, cpu_ms, comparison, violations } = self;
+        let (spec, shard, start_ms) = (run.spec.clone(), run.shard, run.clock.start_ms);
+        let checked = tokio::task::spawn_blocking(|| checking.finish()).await??;
+        Ok(LoadSummary { spec, shard, start_ms, span, timeline, cpu_ms, comparison, checked, violations })
+    }
+}
+
+impl Run {
+    /// Updates the second that holds `time`.
+    fn measure(&self, time: Micros, update: impl FnOnce(&mut Second)) {
+        update(lock(&self.timeline).at(time));
+    }
+
+    fn line(&self, validator: ValidatorId) -> &Line {
+        &self.lines[usize::from(validator)]
+    }
+
+    fn is_honest(&self, validator: ValidatorId) -> bool {
+        self.spec.conduct(validator) == Conduct::Honest
+    }
+}

@@ -1,0 +1,172 @@
+//! Senders that misbehave. Each does a gateway's job for itself, and records every vote that it sees.
+//!
+//! A row may come due before its sender's earlier transfers or credits have settled. So each act is
+//! tried again until an honest validator has taken it up: only then has it happened.
+
+use super::{Run, probe, reads};
+use crate::{measure::unix_ms, traffic::Due, wallets};
+use futures_util::future::{join, join_all};
+use lantern_checker::{Act, Event};
+use lantern_protocol::{
+    Certificate, MAX_BATCH, Prover, Receipt, SignedBatch, SignedTransfer, Transfer, ValidatorId, Verify,
+    Vote, encode,
+    wire::{Refusal, Reply, Request},
+};
+use rand::seq::SliceRandom;
+use std::{collections::HashSet, sync::Arc, time::Duration};
+use tokio::time::sleep;
+
+const PAUSE: Duration = Duration::from_millis(100);
+/// Is paid by the second transfer of each equivocation. No row names it, so it funds nothing by accident.
+const ACCOMPLICE: wallets::Wallet = u64::MAX;
+
+/// A batch, and the votes on it so far.
+struct Attempt {
+    batch: SignedBatch,
+    votes: Vec<(Vote, Vec<Refusal>)>,
+}
+
+/// Each of `rows` reaches about 40% of the validators, and its sender vanishes.
+pub async fn crash(run: Arc<Run>, mut rows: Vec<Due>) {
+    let reach = (run.network.size() * 2).div_ceil(5);
+    let draw = || shuffled(&run, |id| run.line(id).is_up()).into_iter().take(reach).collect::<Vec<_>>();
+    let mut reached = draw();
+    for tries in 1u32.. {
+        // One for each sender, so that each run is one leaf.
+        let mut senders = HashSet::new();
+        let firsts = rows.iter().filter(|due| senders.insert(due.row.from)).take(MAX_BATCH);
+        let mut attempt = Attempt::new(&run, firsts.map(|due| due.signed).collect());
+        let (honest, faulty): (Vec<_>, _) = reached.iter().partition(|&&id| run.is_honest(id));
+        // The faulty may take their time. Nothing waits for their votes.
+        for id in faulty {
+            let (run, request) = (run.clone(), Request::Vote(attempt.batch.clone()));
+            tokio::spawn(async move { run.line(id).ask(request).await });
+        }
+        attempt.show(&run, &honest).await;
+        let transfers = attempt.batch.batch.transfers().iter().zip(0..);
+        let taken: HashSet<_> =
+            transfers.filter(|&(_, leaf)| attempt.taken(&run, leaf)).map(|it| it.0).collect();
+        for due in rows.extract_if(.., |due| taken.contains(&due.signed.transfer)) {
+            run.tasks.spawn(probe::unstick(run.clone(), due.signed.transfer.slot(), due.row.at_us));
+        }
+        if rows.is_empty() {
+            return;
+        }
+        if attempt.votes.is_empty() || tries.is_multiple_of(20) {
+            reached = draw();
+        }
+        sleep(PAUSE).await;
+    }
+}
+
+/// The sender gets a certificate, and gives it only to the recipient, who then reads its balance.
+pub async fn withhold(run: Arc<Run>, due: Due) {
+    let (transfer, everyone) = (due.signed.transfer, shuffled(&run, |_| true));
+    loop {
+        let mut attempt = Attempt::new(&run, vec![due.signed]);
+        attempt.show(&run, &everyone).await;
+        // The validators may have finished it first.
+        if attempt.receipt(&run).is_some() || attempt.refused(&run, 0, &Refusal::Settled) {
+            break;
+        }
+        sleep(PAUSE).await;
+    }
+    reads::read(&run, due.row.to, transfer.recipient, rand::random_range(0..run.gateways.len())).await;
+    probe::settled(&run, transfer.slot(), PAUSE).await;
+}
+
+/// The double spend. Half of the honest validators are shown each transfer, and the faulty ones both.
+/// Then each half is shown the other's. Whoever ends up with a receipt delivers it.
+pub async fn equivocate(run: Arc<Run>, due: Due) {
+    let first = due.signed.transfer;
+    let recipient = wallets::key(ACCOMPLICE - u64::from(due.row.to == ACCOMPLICE)).address();
+    // With amounts that differ, the sender's own counters show which of the two settled.
+    let amount = if first.amount > 1 { first.amount - 1 } else { 2 };
+    let second = Transfer { recipient, amount, ..first }.sign(&run.network, &wallets::key(due.row.from));
+    run.record.add(Event::Sent(second.transfer.to_bytes(), Act::Equivocate));
+
+    let (honest, faulty) = (shuffled(&run, |id| run.is_honest(id)), shuffled(&run, |id| !run.is_honest(id)));
+    let (left, right) = honest.split_at(honest.len() / 2);
+    for _ in 0..50 {
+        let (mut one, mut other) = (Attempt::new(&run, vec![due.signed]), Attempt::new(&run, vec![second]));
+        join(one.show(&run, &[left, &faulty].concat()), other.show(&run, &[right, &faulty].concat())).await;
+        if one.taken(&run, 0) || other.taken(&run, 0) {
+            join(one.show(&run, right), other.show(&run, left)).await;
+            join_all([one, other].iter().filter_map(|it| it.receipt(&run)).map(|it| deliver(&run, it))).await;
+            return;
+        }
+        sleep(PAUSE).await;
+    }
+}
+
+/// The sender asks every validator to vote for more than it holds.
+pub async fn overdraw(run: Arc<Run>, due: Due) {
+    let mut attempt = Attempt::new(&run, vec![due.signed]);
+    attempt.show(&run, &shuffled(&run, |_| true)).await;
+    attempt.receipt(&run);
+}
+
+async fn deliver(run: &Run, receipt: Receipt) {
+    let ask = |id| run.line(id).ask(Request::Deliver(receipt.clone().into()));
+    loop {
+        let replies = join_all(run.witnesses.iter().copied().map(ask)).await;
+        if replies.iter().any(|reply| matches!(reply, Some(Reply::Delivered(_)))) {
+            return run.record.add(Event::Delivered(receipt.transfer().to_bytes()));
+        }
+        sleep(PAUSE).await;
+    }
+}
+
+fn shuffled(run: &Run, keep: impl Fn(ValidatorId) -> bool) -> Vec<ValidatorId> {
+    let mut validators: Vec<_> = run.network.validators().filter(|&id| keep(id)).collect();
+    validators.shuffle(&mut rand::rng());
+    validators
+}
+
+impl Attempt {
+    /// The batch of `signed`, which all have different senders.
+    fn new(run: &Run, signed: Vec<SignedTransfer>) -> Self {
+        let batch = SignedBatch::new(unix_ms(), signed).expect("the lab's transfers are well formed");
+        run.record.add(Event::Batch(encode(&batch.batch)));
+        Self { batch, votes: Vec::new() }
+    }
+
+    /// Asks `validators` to vote, and keeps the votes that verify.
+    async fn show(&mut self, run: &Run, validators: &[ValidatorId]) {
+        let header = self.batch.batch.header();
+        let replies =
+            join_all(validators.iter().map(|&id| run.line(id).ask(Request::Vote(self.batch.clone())))).await;
+        for (reply, &asked) in replies.into_iter().zip(validators) {
+            let Some(Reply::Vote { header: signed, vote, refusals }) = reply else { continue };
+            run.record.add(Event::Vote(encode(&(signed, &vote))));
+            let genuine = || Vote::verify_all(&run.network, &header, std::slice::from_ref(&vote)).is_ok();
+            if vote.voter == asked && signed == header && (run.is_honest(asked) || genuine()) {
+                self.votes.push((vote, refusals));
+            }
+        }
+    }
+
+    /// Whether an honest validator has locked or settled the transfer at `leaf`.
+    fn taken(&self, run: &Run, leaf: u16) -> bool {
+        self.votes.iter().any(|(vote, _)| run.is_honest(vote.voter) && vote.covers(leaf, 0))
+            || self.refused(run, leaf, &Refusal::Settled)
+    }
+
+    fn refused(&self, run: &Run, leaf: u16, reason: &Refusal) -> bool {
+        let honest = self.votes.iter().filter(|(vote, _)| run.is_honest(vote.voter));
+        let mut refusals = honest.flat_map(|(vote, refusals)| vote.shortfalls.iter().zip(refusals));
+        refusals.any(|(shortfall, refusal)| shortfall.run == leaf && refusal == reason)
+    }
+
+    /// The receipt for the first transfer, if the votes make one. It goes into the record.
+    fn receipt(&self, run: &Run) -> Option<Receipt> {
+        let mut votes: Vec<_> =
+            self.votes.iter().map(|it| &it.0).filter(|it| it.covers(0, 0)).cloned().collect();
+        votes.sort_unstable_by_key(|vote| vote.voter);
+        let certificate = Certificate { header: self.batch.batch.header(), votes };
+        let receipt = Receipt { inclusion: Prover::new(&self.batch.batch).inclusion(0), certificate };
+        receipt.verify(&run.network).ok()?;
+        run.record.add(Event::Receipt(encode(&receipt)));
+        Some(receipt)
+    }
+}

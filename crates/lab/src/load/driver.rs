@@ -1,0 +1,230 @@
+//! The load's main loop: it sends each row when it is due, and takes in what the gateways say.
+
+use super::{
+    Run, cheats,
+    outboxes::Outboxes,
+    probe, reads,
+    stream::{self, News},
+};
+use crate::{
+    line::lock,
+    measure::{Micros, SECOND},
+    traffic::{Act, Due, Schedule},
+};
+use anyhow::Result;
+use lantern_checker::Event;
+use lantern_protocol::{
+    MAX_BATCH, SignedTransfer, Transfer,
+    api::{Code, Submit},
+};
+use std::{mem::take, sync::Arc, time::Duration};
+use tokio::{
+    sync::mpsc,
+    time::{MissedTickBehavior, interval},
+};
+
+const TICK: Duration = Duration::from_millis(1);
+
+/// What the loop does besides sending rows.
+pub struct Plan {
+    /// The gateways that wallets prefer.
+    pub near: Vec<usize>,
+    /// Quorum reads a second.
+    pub reads: u64,
+    /// The share of payments that are watched until they settle.
+    pub sampled: f64,
+    /// When the last row is due.
+    pub span: Micros,
+    /// When whatever is unfinished is given up.
+    pub deadline: Micros,
+}
+
+/// The loop's state.
+pub struct Driver {
+    run: Arc<Run>,
+    plan: Plan,
+    outboxes: Outboxes,
+    streams: Vec<mpsc::Sender<Submit>>,
+    news: mpsc::Receiver<(usize, News)>,
+    /// Crashing senders that wait to share a batch.
+    crashing: Vec<Due>,
+    reads_begun: u64,
+    /// The payments whose accounts are read next.
+    recent: Vec<Due>,
+    violations: Vec<String>,
+}
+
+impl Driver {
+    /// Dials the gateways.
+    pub fn new(run: Arc<Run>, plan: Plan) -> Self {
+        let (tell, news) = mpsc::channel(4096);
+        let urls = run.gateways.iter().enumerate();
+        Self {
+            streams: urls
+                .map(|(index, url)| stream::open(index, url, run.network.clone(), tell.clone()))
+                .collect(),
+            outboxes: Outboxes::new(run.gateways.len(), &plan.near),
+            run,
+            plan,
+            news,
+            crashing: Vec::new(),
+            reads_begun: 0,
+            recent: Vec::new(),
+            violations: Vec::new(),
+        }
+    }
+
+    /// Plays `schedule` to its end. Returns what went wrong that the checker cannot see.
+    pub async fn drive(mut self, mut schedule: Schedule) -> Result<Vec<String>> {
+        self.run.clock.reach(0).await;
+        let mut ticks = interval(TICK);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
+        loop {
+            while let Ok((gateway, news)) = self.news.try_recv() {
+                self.hear(gateway, news);
+            }
+            let now = self.run.clock.now();
+            while let Some(due) = schedule.take(now)? {
+                self.begin(due, now);
+            }
+            self.release_crashes(now);
+            self.begin_reads(now);
+            self.flush(now);
+
+            let idle = self.outboxes.is_empty() && self.crashing.is_empty() && self.run.tasks.is_empty();
+            if schedule.finished() && now >= self.plan.span && (idle || now > self.plan.deadline) {
+                return Ok(self.violations);
+            }
+            ticks.tick().await;
+        }
+    }
+
+    fn begin(&mut self, due: Due, now: Micros) {
+        use lantern_checker::Act as Promised;
+        let (run, at) = (&self.run, due.row.at_us);
+        let promised = match due.row.act {
+            _ if due.tainted => Promised::Stray,
+            Act::Pay => Promised::Pay,
+            Act::Crash | Act::Withhold => Promised::Abandon,
+            Act::Equivocate => Promised::Equivocate,
+            Act::Overdraw => Promised::Overdraw,
+        };
+        run.record.add(Event::Sent(due.signed.transfer.to_bytes(), promised));
+        match due.row.act {
+            _ if due.tainted => self.submit_once(due.signed),
+            Act::Pay => {
+                let sampled = self.is_sampled(&due.signed);
+                run.measure(at, |second| {
+                    second.confirm.due += 1;
+                    second.settle.due += u64::from(sampled);
+                });
+                if self.recent.is_empty() {
+                    self.recent.push(due.clone());
+                }
+                self.outboxes.pay(due, now);
+            }
+            Act::Crash => {
+                run.measure(at, |second| second.unstick.due += 1);
+                self.crashing.push(due);
+            }
+            Act::Withhold => _ = run.tasks.spawn(cheats::withhold(run.clone(), due)),
+            Act::Equivocate => _ = run.tasks.spawn(cheats::equivocate(run.clone(), due)),
+            Act::Overdraw => {
+                self.submit_once(due.signed);
+                run.tasks.spawn(cheats::overdraw(run.clone(), due));
+            }
+        }
+    }
+
+    /// A signature's first bytes are as good as random, and need not be remembered.
+    fn is_sampled(&self, signed: &SignedTransfer) -> bool {
+        let [a, b, c, d, ..] = signed.signature.0;
+        f64::from(u32::from_le_bytes([a, b, c, d])) <= self.plan.sampled * f64::from(u32::MAX)
+    }
+
+    fn submit_once(&self, signed: SignedTransfer) {
+        _ = self.streams[self.plan.near[0]].try_send(vec![signed]);
+    }
+
+    /// Crashes share batches, as they would if their gateway had died. More shards wait longer, so that
+    /// together they do not outnumber the gateways' batches.
+    fn release_crashes(&mut self, now: Micros) {
+        let wait = self.run.shard.count.min(5) * SECOND / 100;
+        if self.crashing.first().is_some_and(|first| first.row.at_us + wait <= now) {
+            self.run.tasks.spawn(cheats::crash(self.run.clone(), take(&mut self.crashing)));
+        }
+    }
+
+    /// Reads follow the payments, so hot merchants get their share, and a stale answer has something to miss.
+    fn begin_reads(&mut self, now: Micros) {
+        while self.reads_begun * SECOND < now.min(self.plan.span) * self.plan.reads && !self.recent.is_empty()
+        {
+            let at = self.reads_begun * SECOND / self.plan.reads;
+            let Due { row, signed, .. } = &self.recent[rand::random_range(0..self.recent.len())];
+            let (wallet, account) = match self.reads_begun % 4 {
+                0 => (row.from, signed.transfer.sender),
+                _ => (row.to, signed.transfer.recipient),
+            };
+            self.reads_begun += 1;
+            self.run.measure(at, |second| second.read.due += 1);
+            let (run, gateway) =
+                (self.run.clone(), self.plan.near[rand::random_range(0..self.plan.near.len())]);
+            self.run.tasks.spawn(async move {
+                reads::read(&run, wallet, account, gateway).await;
+                run.measure(at, |second| second.read.finish(run.clock.now() - at));
+            });
+        }
+    }
+
+    fn flush(&mut self, now: Micros) {
+        self.outboxes.wake(now);
+        self.run.measure(now, |second| second.resent += take(&mut self.outboxes.resent));
+        for (gateway, stream) in self.streams.iter().enumerate() {
+            for submit in self.outboxes.outgoing(gateway).chunks(MAX_BATCH) {
+                // If the queue is full, their senders will time out and try elsewhere.
+                _ = stream.try_send(submit.to_vec());
+            }
+        }
+    }
+
+    fn hear(&mut self, gateway: usize, news: News) {
+        let now = self.run.clock.now();
+        match news {
+            News::Answering(answering) => self.outboxes.set_answering(gateway, answering, now),
+            News::Confirmed(transfers, bundle) => {
+                self.run.record.add(Event::Bundle(bundle));
+                self.confirm(&transfers, now);
+            }
+            News::Released(slots, code, retry_after_ms) => {
+                let again = Outboxes::retry_time(now, retry_after_ms);
+                for slot in slots {
+                    if let Some(transfer) = self.outboxes.release(gateway, slot, code, again)
+                        && matches!(code, Code::Conflict | Code::Invalid)
+                    {
+                        self.run.record.add(Event::Refused(transfer.to_bytes()));
+                    }
+                }
+            }
+            News::Forged(why) if self.violations.is_empty() => {
+                self.violations
+                    .push(format!("P1 Confirmed: honest gateway {gateway} sent a bad outcome: {why}"));
+            }
+            News::Forged(_) => {}
+        }
+    }
+
+    fn confirm(&mut self, transfers: &[Transfer], now: Micros) {
+        let ended: Vec<Due> = transfers.iter().filter_map(|it| self.outboxes.confirm(it, now)).collect();
+        let mut timeline = lock(&self.run.timeline);
+        timeline.at(now).receipts += ended.len() as u64;
+        for Due { row, signed, .. } in &ended {
+            timeline.at(row.at_us).confirm.finish(now - row.at_us);
+            if self.is_sampled(signed) {
+                self.run.tasks.spawn(probe::settle(self.run.clone(), signed.transfer.slot(), row.at_us));
+            }
+        }
+        if !ended.is_empty() {
+            self.recent = ended;
+        }
+    }
+}

@@ -1,0 +1,189 @@
+//! What honest wallets do: keep each signed transfer, and send the same bytes until there is a receipt.
+//!
+//! A sender's transfers all go through one gateway at a time, in order, so that they can share a run.
+//! It moves on when that gateway dies, stalls or gives up. No I/O and no clock is used here.
+
+use crate::{
+    measure::{Micros, SECOND},
+    traffic::Due,
+};
+use lantern_protocol::{Address, MAX_RUN, SignedTransfer, Slot, Transfer, api::Code};
+use std::{
+    cmp::Reverse,
+    collections::{BinaryHeap, HashMap, VecDeque},
+};
+
+/// How long a sender waits for any receipt before it tries elsewhere. This doubles, up to eight times.
+const PATIENCE: Micros = SECOND;
+/// How long it waits when no gateway answers, or one asks for a retry without saying when.
+const PAUSE: Micros = SECOND / 20;
+
+/// The transfers of every sender that still lack a receipt.
+pub struct Outboxes {
+    outboxes: HashMap<Address, Outbox>,
+    timers: BinaryHeap<Reverse<(Micros, Address)>>,
+    gateways: Gateways,
+    /// How many transfers have been sent again since this was last cleared.
+    pub resent: u64,
+}
+
+struct Outbox {
+    pending: VecDeque<Due>,
+    /// Where they went, unless they wait to be sent again.
+    gateway: Option<usize>,
+    /// The sequence up to which that gateway has been given them.
+    sent: u64,
+    /// How many gateways it has given up on.
+    moves: usize,
+    /// How many times in a row it has waited in vain.
+    timeouts: u32,
+    /// When it will next act, unless a receipt comes.
+    deadline: Micros,
+    /// Its live entry in the timers, which is never after the deadline.
+    timer: Micros,
+}
+
+struct Gateways {
+    /// Every gateway, the near ones first.
+    order: Vec<usize>,
+    near: usize,
+    answering: Vec<bool>,
+    outgoing: Vec<Vec<SignedTransfer>>,
+}
+
+impl Outboxes {
+    /// For `count` gateways, of which senders prefer the `near` ones.
+    pub fn new(count: usize, near: &[usize]) -> Self {
+        let order = near.iter().copied().chain((0..count).filter(|index| !near.contains(index))).collect();
+        let (answering, outgoing) = (vec![false; count], vec![Vec::new(); count]);
+        let gateways = Gateways { order, near: near.len(), answering, outgoing };
+        Self { outboxes: HashMap::new(), timers: BinaryHeap::new(), gateways, resent: 0 }
+    }
+
+    /// Whether every transfer has its receipt.
+    pub fn is_empty(&self) -> bool {
+        self.outboxes.is_empty()
+    }
+
+    /// Takes a transfer that has come due.
+    pub fn pay(&mut self, due: Due, now: Micros) {
+        let sender = due.signed.transfer.sender;
+        let outbox = self.outboxes.entry(sender).or_insert_with(|| {
+            let gateway = self.gateways.choose(&sender, 0);
+            let deadline = now + if gateway.is_some() { PATIENCE } else { PAUSE };
+            self.timers.push(Reverse((deadline, sender)));
+            let pending = VecDeque::with_capacity(1);
+            Outbox { pending, gateway, sent: 0, moves: 0, timeouts: 0, deadline, timer: deadline }
+        });
+        outbox.pending.push_back(due);
+        outbox.send(&mut self.gateways);
+    }
+
+    /// Takes a verified receipt. Returns the payment that it ends, unless that had one already.
+    pub fn confirm(&mut self, transfer: &Transfer, now: Micros) -> Option<Due> {
+        let outbox = self.outboxes.get_mut(&transfer.sender)?;
+        let index =
+            outbox.find(transfer.sequence).filter(|&at| outbox.pending[at].signed.transfer == *transfer)?;
+        let due = outbox.pending.remove(index);
+        if outbox.pending.is_empty() {
+            self.outboxes.remove(&transfer.sender);
+        } else if outbox.gateway.is_some() && index == 0 {
+            // Only the oldest counts as progress, or a busy sender would never notice one left behind.
+            (outbox.timeouts, outbox.deadline) = (0, outbox.deadline.max(now + PATIENCE));
+            outbox.send(&mut self.gateways);
+        }
+        due
+    }
+
+    /// Takes the word of `gateway` that it has let go of `slot`. Returns the transfer, if it was waiting.
+    pub fn release(&mut self, gateway: usize, slot: Slot, code: Code, at: Micros) -> Option<Transfer> {
+        let outbox = self.outboxes.get_mut(&slot.sender).filter(|it| it.gateway == Some(gateway))?;
+        let transfer = outbox.pending[outbox.find(slot.sequence)?].signed.transfer;
+        // Another gateway would say the same about the ledger.
+        outbox.moves += usize::from(!matches!(code, Code::InsufficientFunds | Code::MissingPredecessor));
+        outbox.withdraw(slot.sender, at, &mut self.timers);
+        Some(transfer)
+    }
+
+    /// When to send again, if a gateway said `retry_after_ms` at `now`.
+    pub fn retry_time(now: Micros, retry_after_ms: Option<u32>) -> Micros {
+        now + retry_after_ms.map_or(PATIENCE, |ms| (Micros::from(ms) * 1_000).max(PAUSE))
+    }
+
+    /// Notes whether `gateway` answers. If it has stopped, its senders move at once.
+    pub fn set_answering(&mut self, gateway: usize, answering: bool, now: Micros) {
+        self.gateways.answering[gateway] = answering;
+        if !answering {
+            for (&sender, outbox) in self.outboxes.iter_mut().filter(|(_, it)| it.gateway == Some(gateway)) {
+                outbox.withdraw(sender, now, &mut self.timers);
+            }
+        }
+    }
+
+    /// Sends again whatever has waited long enough.
+    pub fn wake(&mut self, now: Micros) {
+        while let Some(&Reverse((timer, sender))) = self.timers.peek().filter(|next| next.0.0 <= now) {
+            self.timers.pop();
+            let Some(outbox) = self.outboxes.get_mut(&sender).filter(|it| it.timer == timer) else {
+                continue;
+            };
+            if outbox.deadline <= now {
+                if outbox.gateway.is_some() {
+                    (outbox.moves, outbox.timeouts) = (outbox.moves + 1, (outbox.timeouts + 1).min(3));
+                }
+                (outbox.gateway, outbox.sent) = (self.gateways.choose(&sender, outbox.moves), 0);
+                outbox.deadline = now + outbox.gateway.map_or(PAUSE, |_| PATIENCE << outbox.timeouts);
+                self.resent += outbox.send(&mut self.gateways);
+            }
+            outbox.timer = outbox.deadline;
+            self.timers.push(Reverse((outbox.timer, sender)));
+        }
+    }
+
+    /// Takes what is to be sent to `gateway`.
+    pub fn outgoing(&mut self, gateway: usize) -> Vec<SignedTransfer> {
+        std::mem::take(&mut self.gateways.outgoing[gateway])
+    }
+}
+
+impl Outbox {
+    fn find(&self, sequence: u64) -> Option<usize> {
+        self.pending.binary_search_by_key(&sequence, |due| due.signed.transfer.sequence).ok()
+    }
+
+    /// Gives the gateway what it lacks, up to one longest run. Returns how many that was.
+    fn send(&mut self, gateways: &mut Gateways) -> u64 {
+        let Some(gateway) = self.gateway else { return 0 };
+        let from = self.pending.partition_point(|due| due.signed.transfer.sequence < self.sent);
+        let unsent = self.pending.range(from..self.pending.len().min(MAX_RUN).max(from));
+        let count = unsent.len() as u64;
+        for due in unsent {
+            gateways.outgoing[gateway].push(due.signed);
+            self.sent = due.signed.transfer.sequence + 1;
+        }
+        count
+    }
+
+    fn withdraw(
+        &mut self,
+        sender: Address,
+        until: Micros,
+        timers: &mut BinaryHeap<Reverse<(Micros, Address)>>,
+    ) {
+        (self.gateway, self.deadline, self.timer) = (None, until, until);
+        timers.push(Reverse((until, sender)));
+    }
+}
+
+impl Gateways {
+    /// The gateway for a sender that has given up on `moves` others: the near ones in turn, then the rest.
+    fn choose(&self, sender: &Address, moves: usize) -> Option<usize> {
+        let home = usize::from(u16::from_le_bytes([sender.0[0], sender.0[1]]));
+        let nth = |turn: usize| self.order[if turn < self.near { (home + turn) % self.near } else { turn }];
+        let count = self.order.len();
+        (0..count).map(|step| nth((moves + step) % count)).find(|&gateway| self.answering[gateway])
+    }
+}
+
+#[cfg(test)]
+mod tests;

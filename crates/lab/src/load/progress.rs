@@ -1,0 +1,40 @@
+//! One line a second on standard error, while the load runs.
+
+use super::Run;
+use crate::{
+    line::lock,
+    measure::{Latencies, SECOND, median},
+};
+use futures_util::future::join_all;
+use std::{convert::Infallible, time::Duration};
+use tokio::time::timeout;
+
+/// Shows how the run is going, until dropped.
+pub async fn show(run: &Run) -> Infallible {
+    let (mut before, mut elapsed) = (0, 0);
+    loop {
+        elapsed += 1;
+        run.clock.reach(elapsed as u64 * SECOND).await;
+        let (due, waiting, last, recent) = {
+            let seconds = &lock(&run.timeline).seconds;
+            let past = &seconds[..elapsed.min(seconds.len())];
+            let due: u64 = past.iter().map(|it| it.confirm.due + it.unstick.due).sum();
+            let waiting: u64 = past.iter().map(|it| it.confirm.due - it.confirm.finished).sum();
+            // The newest second's payments are still in flight, so the latencies are of the one before.
+            let recent = Latencies::sum(past.iter().rev().nth(1).map(|it| &it.confirm));
+            (due, waiting, past.last().cloned().unwrap_or_default(), recent)
+        };
+        let asks = run.witnesses.iter().map(|&id| timeout(Duration::from_millis(800), run.line(id).status()));
+        let statuses = join_all(asks).await.into_iter().flatten().flatten();
+        let settled = median(statuses.map(|status| status.settled)).unwrap_or(before);
+        eprintln!(
+            "{elapsed:>4} s  due {:>6}  confirmed {:>6}  settled {:>6}  waiting {waiting:>6}  backlog {:>6}  {}",
+            last.confirm.due,
+            last.receipts,
+            settled.saturating_sub(before),
+            (due * run.shard.count).saturating_sub(settled),
+            recent.spread(),
+        );
+        before = settled;
+    }
+}

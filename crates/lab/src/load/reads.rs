@@ -1,0 +1,44 @@
+//! Quorum reads through the public API. The reader verifies each proof, and the checker judges it.
+
+use super::Run;
+use crate::wallets::Wallet;
+use futures_util::{StreamExt, stream::FuturesUnordered};
+use lantern_checker::Event;
+use lantern_protocol::{Address, Nonce, Query, ReadProof, encode};
+use std::time::Duration;
+use tokio::time::{Instant, sleep_until};
+
+/// How long a reader waits before it also asks the next gateway. This doubles each time.
+const PATIENCE: Duration = Duration::from_millis(700);
+/// How long it waits after a failure.
+const PAUSE: Duration = Duration::from_millis(50);
+const LONGEST: Duration = Duration::from_secs(10);
+
+/// Reads the `account` of `wallet`, first through `gateway`, until a proof verifies.
+pub async fn read(run: &Run, wallet: Wallet, account: Address, gateway: usize) {
+    let query = Query { nonce: Nonce(rand::random()), account };
+    let bytes = encode(&query).try_into().expect("a query has a fixed size");
+    run.record.add(Event::ReadBegan { query: bytes, opening: run.spec.funds.of(wallet) });
+    let (mut asks, mut next, mut tries) = (FuturesUnordered::new(), Instant::now(), 0);
+    let proof = loop {
+        let backoff = 1 << tries.min(4);
+        tokio::select! {
+            () = sleep_until(next) => {
+                asks.push(ask(run, &run.gateways[(gateway + tries) % run.gateways.len()], query));
+                (next, tries) = (Instant::now() + PATIENCE * backoff, tries + 1);
+            }
+            Some(answer) = asks.next() => match answer {
+                Some(proof) => break proof,
+                None => next = next.min(Instant::now() + PAUSE * backoff),
+            }
+        }
+    };
+    run.record.add(Event::ReadEnded { query: bytes, proof: Some(encode(&proof)) });
+}
+
+async fn ask(run: &Run, url: &str, query: Query) -> Option<ReadProof> {
+    let response =
+        run.http.post(format!("{url}/v1/reads")).timeout(LONGEST).json(&query).send().await.ok()?;
+    let proof: ReadProof = response.json().await.ok()?;
+    proof.verify(&run.network, &query).is_ok().then_some(proof)
+}

@@ -1,0 +1,124 @@
+//! One connection to a gateway's `/v1/stream`, kept open for as long as the load lasts.
+//!
+//! The gateway is untrusted, so only verified receipts come out: each bundle's votes are checked once,
+//! then each transfer's path. A gateway that stops answering pings is reported, dead or not.
+
+use futures_util::{Sink, SinkExt, Stream, StreamExt};
+use lantern_protocol::{
+    Network, Slot, Transfer, Verify,
+    api::{Code, Outcome, Submit},
+    decode, encode,
+};
+use std::{sync::Arc, time::Duration};
+use tokio::{
+    sync::mpsc,
+    time::{MissedTickBehavior, interval, sleep, timeout},
+};
+use tokio_tungstenite::tungstenite::{self, Message, protocol::WebSocketConfig};
+
+const PING: Duration = Duration::from_millis(100);
+/// A gateway that is silent for this long has stalled.
+const STALL: Duration = Duration::from_millis(400);
+/// One that is silent for this long is dialled afresh.
+const DEAD: Duration = Duration::from_secs(5);
+
+/// What a gateway did.
+#[derive(Debug)]
+pub enum News {
+    /// It began or ceased to answer.
+    Answering(bool),
+    /// It proved these transfers, with the bundle that has these bytes.
+    Confirmed(Vec<Transfer>, Vec<u8>),
+    /// It let go of these slots, and may have said when to send them again.
+    Released(Vec<Slot>, Code, Option<u32>),
+    /// It sent something that is no outcome, or a receipt that does not verify.
+    Forged(String),
+}
+
+struct Connection {
+    index: usize,
+    network: Arc<Network>,
+    news: mpsc::Sender<(usize, News)>,
+}
+
+/// Keeps a stream open to gateway `index` at `url`, until `news` is closed. Returns where to submit.
+pub fn open(
+    index: usize,
+    url: &str,
+    network: Arc<Network>,
+    news: mpsc::Sender<(usize, News)>,
+) -> mpsc::Sender<Submit> {
+    let url = format!("{}/v1/stream", url.trim_end_matches('/').replacen("http", "ws", 1));
+    let (submits, mut queue) = mpsc::channel(4096);
+    let connection = Connection { index, network, news };
+    tokio::spawn(async move {
+        while !connection.news.is_closed() {
+            let config = WebSocketConfig::default().max_frame_size(Some(64 << 20));
+            if let Ok(Ok((socket, _))) =
+                timeout(DEAD, tokio_tungstenite::connect_async_with_config(&url, Some(config), true)).await
+            {
+                // Their senders have moved on.
+                while queue.try_recv().is_ok() {}
+                let (sink, stream) = socket.split();
+                tokio::select! {
+                    _ = write(sink, &mut queue) => {}
+                    () = connection.read(stream) => {}
+                }
+                connection.tell(News::Answering(false)).await;
+            }
+            sleep(PING).await;
+        }
+    });
+    submits
+}
+
+async fn write<S: Sink<Message> + Unpin>(mut sink: S, queue: &mut mpsc::Receiver<Submit>) -> Option<()> {
+    let mut pings = interval(PING);
+    pings.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    loop {
+        let message = tokio::select! {
+            submit = queue.recv() => Message::binary(encode(&submit?)),
+            _ = pings.tick() => Message::Ping(Default::default()),
+        };
+        sink.send(message).await.ok()?;
+    }
+}
+
+impl Connection {
+    async fn read(&self, mut stream: impl Stream<Item = tungstenite::Result<Message>> + Unpin) {
+        let mut answering = false;
+        loop {
+            let message = match timeout(if answering { STALL } else { DEAD }, stream.next()).await {
+                Ok(Some(Ok(message))) => Some(message),
+                Err(_) if answering => None,
+                _ => return,
+            };
+            if answering != message.is_some() {
+                answering = !answering;
+                self.tell(News::Answering(answering)).await;
+            }
+            if let Some(Message::Binary(bytes)) = message {
+                self.tell(self.check(&bytes).unwrap_or_else(|why| News::Forged(why.to_string()))).await;
+            }
+        }
+    }
+
+    fn check(&self, bytes: &[u8]) -> Result<News, lantern_protocol::Invalid> {
+        match decode(bytes)? {
+            Outcome::Confirmed(bundle) => {
+                bundle.verify(&self.network)?;
+                let transfers = bundle.inclusions.iter().map(|inclusion| inclusion.transfer).collect();
+                // The bundle's own bytes follow the outcome's tag.
+                Ok(News::Confirmed(transfers, bytes[1..].to_vec()))
+            }
+            Outcome::Unconfirmed { slots, code, retry_after_ms } => {
+                Ok(News::Released(slots, code, retry_after_ms))
+            }
+        }
+    }
+
+    async fn tell(&self, news: News) {
+        // Nobody listens once the load has ended.
+        _ = self.news.send((self.index, news)).await;
+    }
+}

@@ -1,0 +1,74 @@
+//! A run, second by second. Work belongs to the second in which it was due, however late it ends.
+
+use super::{Latencies, Micros, SECOND};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+/// What was due in one second, and how long it took.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize, serde::Serialize)]
+pub struct Second {
+    /// Honest payments, until their receipts were verified.
+    pub confirm: Latencies,
+    /// A sample of those, until they had settled.
+    pub settle: Latencies,
+    /// Transfers whose senders crashed, until they had settled.
+    pub unstick: Latencies,
+    /// Quorum reads, until their proofs were verified.
+    pub read: Latencies,
+    /// How many receipts were verified during this second, whenever they were due.
+    pub receipts: u64,
+    /// How many transfers were sent again during this second.
+    pub resent: u64,
+}
+
+/// Every second of a run.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct Timeline {
+    /// The seconds, from the start.
+    pub seconds: Vec<Second>,
+}
+
+impl Timeline {
+    /// The second that holds `time`.
+    pub fn at(&mut self, time: Micros) -> &mut Second {
+        let index = (time / SECOND) as usize;
+        if index >= self.seconds.len() {
+            self.seconds.resize_with(index + 1, Second::default);
+        }
+        &mut self.seconds[index]
+    }
+
+    /// Adds another shard's timeline to this one.
+    pub fn merge(&mut self, other: &Self) {
+        for (second, index) in other.seconds.iter().zip(0..) {
+            self.at(index * SECOND).merge(second);
+        }
+    }
+
+    /// The whole run as one.
+    pub fn total(&self) -> Second {
+        let mut total = Second::default();
+        self.seconds.iter().for_each(|second| total.merge(second));
+        total
+    }
+
+    /// The highest p99 of confirmation in any ten seconds, unless one is infinite.
+    pub fn worst_10s_p99_ms(&self) -> Option<f64> {
+        let loaded = self.seconds.iter().rposition(|second| second.confirm.due > 0)? + 1;
+        let windows = self.seconds[..loaded].windows(loaded.min(10));
+        windows
+            .map(|window| Latencies::sum(window.iter().map(|second| &second.confirm)))
+            .filter(|window| window.due > 0)
+            .try_fold(0.0, |worst: f64, window| Some(worst.max(window.spread().p99?)))
+    }
+}
+
+impl Second {
+    fn merge(&mut self, other: &Self) {
+        self.confirm.merge(&other.confirm);
+        self.settle.merge(&other.settle);
+        self.unstick.merge(&other.unstick);
+        self.read.merge(&other.read);
+        self.receipts += other.receipts;
+        self.resent += other.resent;
+    }
+}

@@ -1,0 +1,222 @@
+//! A run's report: its figures and its verdict, worked out from the summaries alone.
+//!
+//! One machine or a hundred, the same code does it. A summary that is missing is a violation, not a gap.
+
+mod history;
+mod output;
+
+use crate::{
+    faults::Mark,
+    measure::{Micros, SECOND, Spread, Timeline, median},
+    summary::{LoadSummary, StateSummary},
+    testnet::{Conduct, Node, Note, Spec, opening_ledger},
+    wallets::Opening,
+};
+use anyhow::{Context, Result, ensure};
+use history::Histories;
+use lantern_checker::Verdict;
+use lantern_protocol::{Millis, ValidatorId};
+use serde::Serialize;
+
+/// The figures of a run. `docs/lab.md` defines each. One that is infinite or absent is `null`.
+#[derive(Debug, Serialize)]
+pub struct Figures {
+    offered: u64,
+    confirmed: u64,
+    settled_per_s: Option<f64>,
+    confirm_ms: Spread,
+    settle_ms: Spread,
+    unstick_ms: Spread,
+    read_ms: Spread,
+    worst_10s_p99_ms: Option<f64>,
+    validator_cpu_us: Option<f64>,
+    validator_rss_mib: Option<f64>,
+    validator_disk_mib: Option<f64>,
+    catch_up_s: Option<f64>,
+    faults: usize,
+    violations: Vec<String>,
+    seed: u64,
+    validators: u16,
+    wallets: u64,
+    seconds: f64,
+    crashed: u64,
+    unstuck: u64,
+    reads: u64,
+    resent: u64,
+    backlog_peak: u64,
+    backlog_growth_per_s: Option<f64>,
+    checkpoints: Option<usize>,
+    gateway_cpu_us: Option<f64>,
+    gateway_rss_mib: Option<f64>,
+    load_cpu_us: f64,
+    promises: Verdict,
+}
+
+/// All that is known about a finished run.
+pub struct Report {
+    figures: Figures,
+    run: Merged,
+}
+
+/// The summaries' measures, merged.
+struct Merged {
+    spec: Spec,
+    start_ms: Millis,
+    span: Micros,
+    timeline: Timeline,
+    load_cpu_ms: u64,
+    histories: Histories,
+    marks: Vec<Mark>,
+}
+
+impl Report {
+    /// Merges `loads` and `states`, and has the checker judge them from the `opening` state.
+    pub fn new(loads: Vec<LoadSummary>, states: Vec<StateSummary>, opening: &Opening) -> Result<Self> {
+        let mut run = Merged::of_loads(&loads)?;
+        ensure!(
+            states.iter().all(|state| state.spec == run.spec.id()),
+            "the summaries are of different networks"
+        );
+        let (comparison, mut violations, mut ledgers) = (loads[0].comparison, Vec::new(), Vec::new());
+        for state in states {
+            ledgers.extend(state.ledgers);
+            for note in state.notes {
+                match note {
+                    Note::Sample(node, sample) => run.histories.add(node, sample),
+                    Note::Mark(mark) => run.marks.push(mark),
+                    Note::Failure(failure) => violations.push(failure),
+                }
+            }
+        }
+        run.marks.sort_by_key(|mark| mark.at_ms);
+        let unseen = |id: &ValidatorId| ledgers.iter().all(|(seen, _)| seen != id);
+        let unseen: Vec<_> = run.spec.with(Conduct::Honest).into_iter().filter(unseen).collect();
+        if !unseen.is_empty() {
+            violations.push(format!("the final states of honest validators {unseen:?} are missing"));
+        }
+
+        violations.extend(loads.iter().flat_map(|load| load.violations.clone()));
+        let mut checked = loads.into_iter().map(|load| load.checked);
+        let mut all = checked.next().expect("there is a load");
+        checked.for_each(|other| all.merge(other));
+        let verdict = all.judge(&opening_ledger(opening, comparison)?, ledgers);
+        violations.extend(verdict.violations());
+        Ok(Self { figures: run.figures(verdict, violations), run })
+    }
+}
+
+impl Merged {
+    fn of_loads(loads: &[LoadSummary]) -> Result<Self> {
+        let first = loads.first().context("there is no summary of a load")?;
+        let key = |load: &LoadSummary| (load.spec.id(), load.start_ms, load.span, load.shard.count);
+        ensure!(loads.iter().all(|load| key(load) == key(first)), "the loads are of different runs");
+        let mut shards: Vec<_> = loads.iter().map(|load| load.shard.index).collect();
+        shards.sort_unstable();
+        let count = first.shard.count;
+        ensure!(shards.iter().copied().eq(0..count), "each of {count} shards is needed once, not {shards:?}");
+        let mut timeline = Timeline::default();
+        loads.iter().for_each(|load| timeline.merge(&load.timeline));
+        Ok(Self {
+            spec: first.spec.clone(),
+            start_ms: first.start_ms,
+            span: first.span,
+            timeline,
+            load_cpu_ms: loads.iter().map(|load| load.cpu_ms).sum(),
+            histories: Histories::default(),
+            marks: Vec::new(),
+        })
+    }
+
+    fn figures(&self, promises: Verdict, violations: Vec<String>) -> Figures {
+        let (total, seconds) = (self.timeline.total(), self.span as f64 / SECOND as f64);
+        let (start, end) = (self.start_ms, self.start_ms + self.span.div_ceil(1_000));
+        let (honest, gateways) = (self.honest(), self.histories.of(self.spec.gateways()));
+        let settled = |it: &&history::History| Some(it.settled(end)? - it.settled(start)?);
+        let cpu_us =
+            |it: &&history::History| Some(1e3 * it.cpu_ms(start, end) / settled(it).filter(|&n| n > 0.0)?);
+        let per_transfer = |cpu_ms: f64| round(1e3 * cpu_ms / total.confirm.due.max(1) as f64);
+        let backlog = self.backlog();
+        Figures {
+            offered: total.confirm.due,
+            confirmed: total.confirm.finished,
+            settled_per_s: median(honest.iter().filter_map(settled))
+                .map(|count| round(count / seconds.max(1e-3))),
+            confirm_ms: total.confirm.spread(),
+            settle_ms: total.settle.spread(),
+            unstick_ms: total.unstick.spread(),
+            read_ms: total.read.spread(),
+            worst_10s_p99_ms: self.timeline.worst_10s_p99_ms(),
+            validator_cpu_us: median(honest.iter().filter_map(cpu_us)).map(round),
+            validator_rss_mib: history::peak_mib(&honest, |sample| sample.peak_rss_kib),
+            validator_disk_mib: history::peak_mib(&honest, |sample| sample.disk_kib),
+            catch_up_s: self.catch_up_s().map(round),
+            faults: self.spec.faulty() + self.marks.iter().filter(|mark| !mark.undone).count(),
+            violations,
+            seed: self.spec.seed,
+            validators: self.spec.validators,
+            wallets: self.spec.funds.wallets,
+            seconds,
+            crashed: total.unstick.due,
+            unstuck: total.unstick.finished,
+            reads: total.read.finished,
+            resent: total.resent,
+            backlog_peak: backlog.iter().copied().max().unwrap_or_default(),
+            backlog_growth_per_s: growth(&backlog[..backlog.len().min(seconds as usize)]),
+            checkpoints: median(honest.iter().map(|it| it.checkpoints())),
+            gateway_cpu_us: gateways
+                .iter()
+                .map(|it| it.cpu_ms(start, end))
+                .reduce(|a, b| a + b)
+                .map(per_transfer),
+            gateway_rss_mib: history::peak_mib(&gateways, |sample| sample.peak_rss_kib),
+            load_cpu_us: per_transfer(self.load_cpu_ms as f64),
+            promises,
+        }
+    }
+
+    fn honest(&self) -> Vec<&history::History> {
+        self.histories.of(self.spec.with(Conduct::Honest).into_iter().map(Node::Validator))
+    }
+
+    /// How many transfers the median honest validator had settled by the end of each second.
+    fn settled(&self) -> Vec<u64> {
+        let honest = self.honest();
+        let by =
+            |second: u64| median(honest.iter().filter_map(|it| it.settled(self.start_ms + second * 1_000)));
+        (1..=self.timeline.seconds.len() as u64).map(|second| by(second).unwrap_or_default() as u64).collect()
+    }
+
+    /// How many payments and crashed transfers were due but not settled at the end of each second.
+    fn backlog(&self) -> Vec<u64> {
+        let due = self.timeline.seconds.iter().scan(0, |due, second| {
+            *due += second.confirm.due + second.unstick.due;
+            Some(*due)
+        });
+        due.zip(self.settled()).map(|(due, settled)| due.saturating_sub(settled)).collect()
+    }
+
+    /// The longest time from the end of an outage until its validator was within a second of the others.
+    fn catch_up_s(&self) -> Option<f64> {
+        let honest = self.honest();
+        let others = |at_ms: Millis| median(honest.iter().filter_map(|it| it.settled(at_ms - 1_000)));
+        let ends = self.marks.iter().filter(|mark| mark.undone && mark.fault == crate::faults::Fault::Outage);
+        let times = ends.map(|end| {
+            let history = self.histories.of([end.node]).pop()?;
+            let mut since = history.counts().filter(|&(at_ms, _)| at_ms >= end.at_ms);
+            let (at_ms, _) = since.find(|&(at_ms, settled)| Some(settled as f64) >= others(at_ms))?;
+            Some((at_ms - end.at_ms) as f64 / 1e3)
+        });
+        times.collect::<Option<Vec<_>>>()?.into_iter().reduce(f64::max)
+    }
+}
+
+/// How much a series grows a second, from the median of its second quarter to that of its last.
+fn growth(series: &[u64]) -> Option<f64> {
+    let quarter = series.len() / 4;
+    let level = |from: usize| median(&series[from..from + quarter]).map(|&level| level as f64);
+    Some(round((level(3 * quarter)? - level(quarter)?) / (2 * quarter) as f64))
+}
+
+fn round(figure: f64) -> f64 {
+    (figure * 100.0).round() / 100.0
+}

@@ -1,0 +1,76 @@
+//! Writes a report: for people, as one line of JSON, and as files to plot from.
+
+use super::{Figures, Report, round};
+use crate::measure::median;
+use anyhow::{Context, Result};
+use serde_json::{Value, json};
+use std::{fmt, fs, path::Path, process::ExitCode};
+
+impl Report {
+    /// Writes the files under `out`, prints the figures, and says whether every promise held.
+    pub fn publish(&self, out: &Path, json: bool) -> Result<ExitCode> {
+        let line = serde_json::to_string(&self.figures)?;
+        let histograms = json!({ "total": self.run.timeline.total(), "seconds": self.run.timeline.seconds });
+        fs::create_dir_all(out).with_context(|| format!("creating {}", out.display()))?;
+        fs::write(out.join("result.json"), format!("{line}\n"))?;
+        fs::write(out.join("timeline.json"), format!("{}\n", self.timeline()))?;
+        fs::write(out.join("histograms.json"), format!("{histograms}\n"))?;
+        if json {
+            eprint!("{}", self.figures);
+            println!("{line}");
+        } else {
+            print!("{}", self.figures);
+        }
+        Ok(if self.figures.violations.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    }
+
+    fn timeline(&self) -> Value {
+        let run = &self.run;
+        let (honest, settled, backlog) = (run.honest(), run.settled(), run.backlog());
+        let seconds = run.timeline.seconds.iter().enumerate().map(|(index, second)| {
+            let from_ms = run.start_ms + index as u64 * 1_000;
+            let cores = median(honest.iter().map(|it| round(it.cpu_ms(from_ms, from_ms + 1_000) / 1e3)));
+            json!({
+                "second": index,
+                "offered": second.confirm.due,
+                "receipts": second.receipts,
+                "resent": second.resent,
+                "settled": settled[index].saturating_sub(index.checked_sub(1).map_or(0, |before| settled[before])),
+                "backlog": backlog[index],
+                "confirm_ms": second.confirm.spread(),
+                "settle_ms": second.settle.spread(),
+                "unstick_ms": second.unstick.spread(),
+                "read_ms": second.read.spread(),
+                "validator_cores": cores,
+            })
+        });
+        let marks = run.marks.iter().map(|mark| {
+            let at_s = round((mark.at_ms as f64 - run.start_ms as f64) / 1e3);
+            json!({ "at_s": at_s, "node": mark.node.to_string(), "fault": mark.fault, "undone": mark.undone })
+        });
+        json!({ "seconds": Value::from_iter(seconds), "marks": Value::from_iter(marks) })
+    }
+}
+
+impl fmt::Display for Figures {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let show = |figure: Option<f64>| figure.map_or("-".to_owned(), |figure| figure.to_string());
+        let Self { confirmed, offered, unstuck, crashed, reads, backlog_peak, faults, seed, .. } = self;
+        let (rate, growth) = (show(self.settled_per_s), show(self.backlog_growth_per_s));
+        let (worst, cpu) = (show(self.worst_10s_p99_ms), show(self.validator_cpu_us));
+        let (rss, disk) = (show(self.validator_rss_mib), show(self.validator_disk_mib));
+        writeln!(
+            f,
+            "confirmed  {confirmed} of {offered}: {}; worst ten seconds' p99 {worst}",
+            self.confirm_ms
+        )?;
+        writeln!(f, "settled    {rate} a second: {}", self.settle_ms)?;
+        writeln!(f, "backlog    at most {backlog_peak}, growing by {growth} a second")?;
+        writeln!(f, "unstuck    {unstuck} of {crashed}: {}", self.unstick_ms)?;
+        writeln!(f, "read       {reads}: {}", self.read_ms)?;
+        writeln!(f, "validator  {cpu} µs a transfer, {rss} MiB of memory, {disk} MiB of disk")?;
+        writeln!(f, "faults     {faults}; caught up in {} s; seed {seed}", show(self.catch_up_s))?;
+        write!(f, "{}", self.promises)?;
+        self.violations.iter().try_for_each(|violation| writeln!(f, "VIOLATION  {violation}"))
+    }
+}

@@ -1,0 +1,20 @@
+//! Test networks of real processes.
+//!
+//! A [`Spec`] says all there is to say about one. Any machine that is given the same spec derives the same
+//! genesis, keys and addresses by itself, so machines need share no files.
+
+mod files;
+mod host;
+mod ledgers;
+mod monitor;
+mod process;
+mod proxy;
+mod spec;
+
+pub use files::Files;
+pub use host::Host;
+pub use ledgers::{final_state, opening_ledger};
+pub use monitor::{Monitor, Note, Sample};
+pub use process::{Tether, Usage, raise_file_limit};
+pub use proxy::Cuts;
+pub use spec::{Conduct, Node, Shape, Spec};

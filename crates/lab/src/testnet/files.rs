@@ -1,0 +1,162 @@
+//! One machine's share of a test network, on disk.
+//!
+//! ```text
+//! lab.json          the spec, and which host this is
+//! network/          the network folder
+//! validator-3/      config.toml, key, store/, and a network folder of its own
+//! ```
+//!
+//! Each node has its own network folder, so that its links can be routed through a proxy.
+
+use super::{Conduct, Cuts, Node, Spec, process};
+use anyhow::{Context, Result, ensure};
+use lantern_net::NetworkFolder;
+use lantern_protocol::State;
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+use std::{
+    fs,
+    net::{IpAddr, Ipv4Addr, SocketAddr},
+    num::{NonZeroU16, NonZeroU32},
+    os::unix::fs::symlink,
+    path::{Path, PathBuf, absolute},
+    time::{Duration, Instant},
+};
+
+const MARKER: &str = "lab.json";
+/// How long nodes may take to load the largest state and find each other.
+const STARTUP: Duration = Duration::from_secs(300);
+
+/// The folder of one machine.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Files {
+    /// The folder.
+    #[serde(skip)]
+    pub root: PathBuf,
+    /// The network's making.
+    pub spec: Spec,
+    /// Which of its hosts this is.
+    pub host: String,
+}
+
+impl Files {
+    /// Makes the folder afresh, with a new store for each of the host's validators, which needs the `blobs`
+    /// of the opening `state`. It replaces only a folder that the lab made.
+    pub fn create(root: &Path, spec: Spec, host: String, state: State, blobs: Option<&Path>) -> Result<Self> {
+        if fs::read_dir(root).is_ok_and(|mut entries| entries.next().is_some()) {
+            ensure!(root.join(MARKER).exists(), "{} holds files that are not the lab's", root.display());
+            fs::remove_dir_all(root)?;
+        }
+        fs::create_dir_all(root).with_context(|| format!("creating {}", root.display()))?;
+        let files = Self { root: absolute(root)?, spec, host };
+        fs::write(root.join(MARKER), serde_json::to_vec_pretty(&files)?)?;
+        let folder = files.spec.folder(state)?;
+        let blobs = blobs.map(absolute).transpose()?;
+        let save = |parent: &Path| -> Result<()> {
+            folder.save(&parent.join("network"))?;
+            let state = NetworkFolder::state(&parent.join("network"));
+            Ok(blobs.iter().try_for_each(|blobs| symlink(blobs, &state))?)
+        };
+        save(root)?;
+        files.nodes().into_par_iter().try_for_each(|node| {
+            save(&files.home(node))?;
+            files.configure(node).with_context(|| format!("setting up {node}"))
+        })?;
+        Ok(files)
+    }
+
+    /// The folder that `prepare` made at `root`.
+    pub fn open(root: &Path) -> Result<Self> {
+        let bytes = fs::read(root.join(MARKER));
+        let bytes =
+            bytes.with_context(|| format!("run `lantern-lab prepare` on {} first", root.display()))?;
+        Ok(Self { root: absolute(root)?, ..serde_json::from_slice(&bytes)? })
+    }
+
+    /// The network, at its real addresses.
+    pub fn folder(&self) -> Result<NetworkFolder> {
+        Ok(NetworkFolder::load(&self.root.join("network"))?)
+    }
+
+    /// The nodes of this machine.
+    pub fn nodes(&self) -> Vec<Node> {
+        self.spec.nodes_on(&self.host)
+    }
+
+    /// The folder of `node`.
+    pub fn home(&self, node: Node) -> PathBuf {
+        self.root.join(node.to_string())
+    }
+
+    /// The settings of `node`.
+    pub fn config(&self, node: Node) -> PathBuf {
+        self.home(node).join("config.toml")
+    }
+
+    /// The store of `node`.
+    pub fn store(&self, node: Node) -> PathBuf {
+        self.home(node).join("store")
+    }
+
+    /// The admin port of `node`.
+    pub fn admin(&self, node: Node) -> SocketAddr {
+        (Ipv4Addr::LOCALHOST, self.spec.port(node) + 1).into()
+    }
+
+    /// Waits until every honest validator here votes, and every gateway here reaches a quorum, for as long
+    /// as `check` passes.
+    pub async fn ready(&self, mut check: impl FnMut() -> Result<()>) -> Result<()> {
+        let http = reqwest::Client::builder().no_proxy().timeout(Duration::from_secs(1)).build()?;
+        let (began, gateways) = (Instant::now(), self.folder()?.peers.gateways);
+        for node in self.nodes() {
+            let url = match node {
+                Node::Validator(id) if self.spec.conduct(id) != Conduct::Honest => continue,
+                Node::Validator(_) => format!("http://{}/ready", self.admin(node)),
+                Node::Gateway(index) => format!("{}/ready", gateways[usize::from(index)]),
+            };
+            while !http.get(&url).send().await.is_ok_and(|response| response.status().is_success()) {
+                check()?;
+                ensure!(began.elapsed() < STARTUP, "{node} never became ready: see its log");
+                tokio::time::sleep(Duration::from_millis(50)).await;
+            }
+        }
+        Ok(())
+    }
+
+    /// Sends every link that `cuts` can cut through a proxy.
+    pub fn route(&self, cuts: &Cuts) -> Result<()> {
+        let folder = self.folder()?;
+        for node in self.nodes() {
+            cuts.route(&folder, Some(node))?.save(&self.home(node).join("network"))?;
+        }
+        Ok(())
+    }
+
+    fn configure(&self, node: Node) -> Result<()> {
+        let (home, spec) = (self.home(node), &self.spec);
+        spec.key(node).create(&home.join("key"))?;
+        let loopback = self.host.parse().ok().filter(IpAddr::is_loopback);
+        let listen = SocketAddr::new(loopback.unwrap_or(Ipv4Addr::UNSPECIFIED.into()), spec.port(node));
+        if let Node::Gateway(_) = node {
+            let (network, listen) = (home.join("network").display().to_string(), listen.to_string());
+            let config = toml::toml! { network = network listen = listen };
+            return Ok(fs::write(self.config(node), toml::to_string(&config)?)?);
+        }
+        let usual = lantern_node::Config::default();
+        // Validators that share a machine would each start a thread for every core.
+        let cores = std::thread::available_parallelism()?.get();
+        let threads = (2 * cores).div_ceil(self.nodes().len()).min(cores);
+        let config = lantern_node::Config {
+            key: "key".into(),
+            listen,
+            admin: self.admin(node),
+            disk_budget_mib: spec.disk_budget_mib.and_then(NonZeroU32::new).unwrap_or(usual.disk_budget_mib),
+            gateways: spec.gateways().map(|gateway| spec.key(gateway).key().address()).collect(),
+            verify_threads: NonZeroU16::new(threads as u16),
+            io_threads: NonZeroU16::new(threads.div_ceil(4).min(4) as u16),
+            ..usual
+        };
+        config.save(&self.config(node))?;
+        process::lantern_once("init", &self.config(node))
+    }
+}

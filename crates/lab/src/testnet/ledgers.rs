@@ -1,0 +1,96 @@
+//! The ledgers that the checker compares: the opening one, and each honest validator's final one.
+//!
+//! A final ledger is taken once the machine's validators agree and have come to rest, and is kept only if
+//! nothing settled while it was being read. If they never agree, it is taken anyway, for the checker to judge.
+
+use super::{Conduct, Files, Monitor, Node, Note};
+use crate::{line::Line, summary::StateSummary, wallets::Opening};
+use anyhow::{Result, ensure};
+use futures_util::future::join_all;
+use lantern_checker::{Comparison, Ledger};
+use lantern_protocol::{Manifest, ValidatorId, decode, decode_chunk, encode, wire::Phase};
+use std::{
+    fs,
+    time::{Duration, Instant},
+};
+
+/// The size of an account in a validator's dump.
+const ACCOUNT: usize = 64;
+/// How long nothing must settle: when no lock is open, when one may yet be finished, and when validators differ.
+const REST: [Duration; 3] = [Duration::from_millis(500), Duration::from_secs(5), Duration::from_secs(45)];
+/// How long validators that keep changing are waited for.
+const LONGEST: Duration = Duration::from_secs(480);
+
+/// The ledger of the genesis.
+pub fn opening_ledger(opening: &Opening, comparison: Comparison) -> Result<Ledger> {
+    let blob = |name: &lantern_protocol::Digest| fs::read(opening.blobs.join(name.to_string()));
+    let mut ledger = Ledger::new(comparison);
+    for name in decode::<Manifest>(&blob(&opening.state.manifest)?)? {
+        let accounts = encode(&decode_chunk(&blob(&name)?)?);
+        // Skips the length of the list.
+        ledger.add(&accounts[4..]);
+    }
+    Ok(ledger)
+}
+
+/// Lets the validators of `files` come to rest, and sums up what became of the machine's nodes.
+pub async fn final_state(files: &Files, comparison: Comparison) -> Result<StateSummary> {
+    let (folder, local) = (files.folder()?, files.nodes());
+    let mut honest = files.spec.with(Conduct::Honest);
+    honest.retain(|&id| local.contains(&Node::Validator(id)));
+    let lines: Vec<_> = honest.iter().map(|&id| Line::open(&folder, id)).collect();
+    let give_up = Instant::now() + LONGEST;
+    let dumps = loop {
+        let before = rest(&lines, give_up).await;
+        let dumps = honest.iter().map(|&id| tokio::spawn(dump(url(files, id), comparison)));
+        let dumps = join_all(dumps).await;
+        let after = join_all(lines.iter().map(Line::status)).await;
+        if after.iter().map(|status| Some(status.as_ref()?.settled)).eq(before) || Instant::now() > give_up {
+            break dumps;
+        }
+    };
+    let (mut notes, mut ledgers) = (Monitor::read(files)?, Vec::new());
+    for (id, dump) in honest.into_iter().zip(dumps) {
+        match dump? {
+            Ok(ledger) => ledgers.push((id, ledger)),
+            Err(error) => notes.push(Note::Failure(format!("validator-{id} gave no final state: {error:#}"))),
+        }
+    }
+    Ok(StateSummary { spec: files.spec.id(), notes, ledgers })
+}
+
+/// Waits until nothing changes. Returns how many transfers each validator has settled.
+async fn rest(lines: &[Line], give_up: Instant) -> Vec<Option<u64>> {
+    let (mut last, mut since) = (Vec::new(), Instant::now());
+    loop {
+        let statuses = join_all(lines.iter().map(Line::status)).await;
+        let progress: Vec<_> =
+            statuses.iter().map(|it| it.as_ref().map(|it| (it.settled, it.fetching))).collect();
+        let voting = statuses.iter().all(|it| it.as_ref().is_some_and(|it| it.phase == Phase::Voting));
+        let agreed = voting && progress.windows(2).all(|pair| pair[0] == pair[1]);
+        let open = statuses.iter().flatten().any(|status| status.locked + status.parked > 0);
+        if progress != last {
+            (last, since) = (progress, Instant::now());
+        }
+        if since.elapsed() >= REST[if agreed { usize::from(open) } else { 2 }] || Instant::now() > give_up {
+            return last.into_iter().map(|it| Some(it?.0)).collect();
+        }
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+}
+
+fn url(files: &Files, validator: ValidatorId) -> String {
+    format!("http://{}/accounts", files.admin(Node::Validator(validator)))
+}
+
+async fn dump(url: String, comparison: Comparison) -> Result<Ledger> {
+    let http = reqwest::Client::builder().no_proxy().read_timeout(Duration::from_secs(60)).build()?;
+    let mut response = http.get(url).send().await?.error_for_status()?;
+    let (mut ledger, mut bytes) = (Ledger::new(comparison), Vec::new());
+    while let Some(chunk) = response.chunk().await? {
+        bytes.extend_from_slice(&chunk);
+        ledger.add(bytes.drain(..bytes.len() / ACCOUNT * ACCOUNT).as_slice());
+    }
+    ensure!(bytes.is_empty(), "the dump ends in the middle of an account");
+    Ok(ledger)
+}

@@ -1,0 +1,259 @@
+//! What a test network is made of, and all that follows from that: its keys, addresses and genesis.
+
+use crate::wallets::Funds;
+use anyhow::{Context, Result, ensure};
+use borsh::{BorshDeserialize, BorshSerialize};
+use clap::ValueEnum;
+use lantern_checker::Comparison;
+use lantern_net::{KeyFile, NetworkFolder, Peers};
+use lantern_protocol::{Digest, Genesis, Member, Network, Parameters, State, ValidatorId, encode};
+use serde::{Deserialize, Serialize};
+use std::{fmt, str::FromStr};
+
+/// How a validator behaves.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize, BorshSerialize, BorshDeserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum Conduct {
+    /// It is the validator that ships.
+    Honest,
+    /// It never starts.
+    Dark,
+    /// It takes two seconds over everything.
+    Slow,
+    /// It is one of the named liars.
+    Lying,
+}
+
+/// How many validators are faulty, and how.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+pub struct Faulty {
+    count: u16,
+    conduct: Conduct,
+}
+
+impl FromStr for Faulty {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let parse = |(count, conduct): (&str, &str)| {
+            Some(Self { count: count.parse().ok()?, conduct: Conduct::from_str(conduct, false).ok()? })
+        };
+        text.split_once(':').and_then(parse).ok_or("expected K:dark, K:slow or K:lying".into())
+    }
+}
+
+/// One process of a network.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Serialize,
+    Deserialize,
+    BorshSerialize,
+    BorshDeserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum Node {
+    /// A validator.
+    Validator(ValidatorId),
+    /// A gateway.
+    Gateway(u16),
+}
+
+impl fmt::Display for Node {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Validator(id) => write!(f, "validator-{id}"),
+            Self::Gateway(index) => write!(f, "gateway-{index}"),
+        }
+    }
+}
+
+/// The options that describe a network, wherever it runs.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Shape {
+    /// How many validators there are.
+    #[arg(long, value_parser = clap::value_parser!(u16).range(4..=1024))]
+    pub validators: u16,
+    #[command(flatten)]
+    pub funds: Funds,
+    /// Makes K validators, spread evenly over the ids, dark, slow or lying.
+    #[arg(long, value_name = "K:CONDUCT")]
+    faulty: Option<Faulty>,
+    /// The most disk that each validator may use. Checkpoints are made often enough to keep to it.
+    #[arg(long)]
+    disk_budget_mib: Option<u32>,
+    /// How much log makes a checkpoint due.
+    #[arg(long)]
+    checkpoint_kib: Option<u64>,
+    /// How long each validator's turn to propose a checkpoint lasts.
+    #[arg(long)]
+    checkpoint_turn_ms: Option<u64>,
+}
+
+/// All that it takes to derive a network.
+#[derive(Clone, Debug, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+pub struct Spec {
+    /// Decides the keys, the traffic and the liars' choices.
+    pub seed: u64,
+    /// How many validators there are.
+    pub validators: u16,
+    /// The opening balances.
+    pub funds: Funds,
+    faulty: Option<Faulty>,
+    /// The most disk that each validator may use, if not the default.
+    pub disk_budget_mib: Option<u32>,
+    parameters: Parameters,
+    /// The validators are dealt out to these in turn.
+    validator_hosts: Vec<String>,
+    /// The host of each gateway.
+    gateway_hosts: Vec<String>,
+    /// The first port. Each node has the next two: its own, and its admin port.
+    pub port: u16,
+}
+
+impl Shape {
+    /// Makes checkpoints so frequent that faults are sure to land on some, unless told otherwise.
+    pub fn hasten_checkpoints(&mut self) {
+        self.checkpoint_kib.get_or_insert(256);
+        self.checkpoint_turn_ms.get_or_insert(4_000);
+    }
+
+    /// This network, on these hosts.
+    pub fn on(
+        self,
+        validator_hosts: Vec<String>,
+        gateway_hosts: Vec<String>,
+        port: u16,
+        seed: u64,
+    ) -> Result<Spec> {
+        let Self { validators, funds, faulty, disk_budget_mib, .. } = self;
+        ensure!(faulty.is_none_or(|faulty| faulty.count < validators), "some validator must be honest");
+        let ports = 2 * (usize::from(validators) + gateway_hosts.len());
+        ensure!(usize::from(port) + ports <= 1 << 16, "there are too few ports above {port}");
+        funds.supply()?;
+        let parameters = self.parameters();
+        Ok(Spec {
+            seed,
+            validators,
+            funds,
+            faulty,
+            disk_budget_mib,
+            parameters,
+            validator_hosts,
+            gateway_hosts,
+            port,
+        })
+    }
+
+    fn parameters(&self) -> Parameters {
+        const ACCOUNT_BYTES: u64 = 40;
+        let usual = Parameters::default();
+        // Up to three states are on disk at once. The log must be able to run well past a due checkpoint.
+        let states = self.funds.wallets.saturating_mul(3 * ACCOUNT_BYTES);
+        let fitted =
+            self.disk_budget_mib.map(|mib| ((u64::from(mib) << 20).saturating_sub(states) / 5).max(1 << 20));
+        let fitted = fitted.map_or(usual.checkpoint_bytes, |bytes| bytes.min(usual.checkpoint_bytes));
+        Parameters {
+            checkpoint_bytes: self.checkpoint_kib.map_or(fitted, |kib| kib.saturating_mul(1 << 10)),
+            checkpoint_turn_ms: self.checkpoint_turn_ms.unwrap_or(usual.checkpoint_turn_ms),
+            ..usual
+        }
+    }
+}
+
+impl Spec {
+    /// `f`, how many validators may be faulty.
+    pub fn faults(&self) -> usize {
+        usize::from(self.validators - 1) / 3
+    }
+
+    /// How many validators are.
+    pub fn faulty(&self) -> usize {
+        usize::from(self.validators) - self.with(Conduct::Honest).len()
+    }
+
+    /// How `validator` behaves.
+    pub fn conduct(&self, validator: ValidatorId) -> Conduct {
+        let below =
+            |id: u16, faulty: &Faulty| u32::from(id) * u32::from(faulty.count) / u32::from(self.validators);
+        let faulty = self.faulty.filter(|faulty| below(validator + 1, faulty) > below(validator, faulty));
+        faulty.map_or(Conduct::Honest, |faulty| faulty.conduct)
+    }
+
+    /// The validators that have `conduct`.
+    pub fn with(&self, conduct: Conduct) -> Vec<ValidatorId> {
+        (0..self.validators).filter(|&id| self.conduct(id) == conduct).collect()
+    }
+
+    /// The gateways.
+    pub fn gateways(&self) -> impl Iterator<Item = Node> + use<> {
+        (0..self.gateway_hosts.len() as u16).map(Node::Gateway)
+    }
+
+    /// The nodes that run on `host`. A dark validator runs nowhere.
+    pub fn nodes_on(&self, host: &str) -> Vec<Node> {
+        let lit = (0..self.validators).filter(|&id| self.conduct(id) != Conduct::Dark);
+        lit.map(Node::Validator).chain(self.gateways()).filter(|&node| self.host(node) == host).collect()
+    }
+
+    /// Where `node` runs.
+    pub fn host(&self, node: Node) -> &str {
+        match node {
+            Node::Validator(id) => &self.validator_hosts[usize::from(id) % self.validator_hosts.len()],
+            Node::Gateway(index) => &self.gateway_hosts[usize::from(index)],
+        }
+    }
+
+    /// The port of `node`. Its admin port is the next.
+    pub fn port(&self, node: Node) -> u16 {
+        match node {
+            Node::Validator(id) => self.port + 2 * id,
+            Node::Gateway(index) => self.port + 2 * (self.validators + index),
+        }
+    }
+
+    /// The key of `node`.
+    pub fn key(&self, node: Node) -> KeyFile {
+        KeyFile::for_test(Digest::of(&[b"lantern-lab/node", &encode(&(self.seed, node))]).0)
+    }
+
+    /// Names the spec, so that summaries of different networks are never mixed.
+    pub fn id(&self) -> Digest {
+        Digest::of(&[&encode(self)])
+    }
+
+    /// Compares ledgers of any size, under a salt that is new for each network.
+    pub fn fingerprint(&self) -> Comparison {
+        Comparison::Fingerprint(*self.id().0.first_chunk().expect("a digest is longer than a salt"))
+    }
+
+    /// The network, given its opening `state`.
+    pub fn folder(&self, state: State) -> Result<NetworkFolder> {
+        let validators = (0..self.validators).map(Node::Validator);
+        let member = |node: Node| Member { name: node.to_string(), key: self.key(node).key().address() };
+        let genesis = Genesis {
+            version: Genesis::VERSION,
+            name: format!("lab-{}", self.seed),
+            test: true,
+            decimals: 2,
+            epoch: 0,
+            validators: validators.clone().map(member).collect(),
+            parameters: self.parameters.clone(),
+            supply: self.funds.supply()?,
+            state,
+        };
+        let endpoint = |node| format!("{}:{}", self.host(node), self.port(node));
+        let peers = Peers {
+            validators: validators.map(endpoint).collect(),
+            gateways: self.gateways().map(|node| format!("http://{}", endpoint(node))).collect(),
+        };
+        Ok(NetworkFolder { network: Network::new(genesis).context("the genesis is invalid")?, peers })
+    }
+}

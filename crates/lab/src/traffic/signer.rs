@@ -1,0 +1,125 @@
+//! Signs rows ahead of when they are due, so that the load pays for its signatures and the network does not.
+//!
+//! A sender's rows take its sequence numbers in order. The signer runs a bounded way ahead, so a run of
+//! any length fits in memory.
+
+use super::{Act, Row, Rows};
+use crate::{
+    measure::Micros,
+    wallets::{self, Wallet},
+};
+use anyhow::Result;
+use lantern_protocol::{Network, Reference, SignedTransfer, Transfer};
+use rayon::prelude::*;
+use std::{
+    collections::{HashMap, HashSet},
+    sync::Arc,
+    time::Duration,
+};
+use tokio::sync::mpsc::{self, error::TryRecvError};
+
+const CHUNK: usize = 1024;
+/// A million rows: about 200 MB.
+const CHUNKS_AHEAD: usize = 1024;
+
+/// A row with its signed transfer.
+#[derive(Clone, Debug)]
+pub struct Due {
+    /// The row.
+    pub row: Row,
+    /// Its transfer.
+    pub signed: SignedTransfer,
+    /// Whether its sender equivocated or overdrew before. It is then promised nothing.
+    pub tainted: bool,
+}
+
+/// Signed rows, in order of time.
+pub struct Schedule {
+    chunks: mpsc::Receiver<Result<Vec<Due>>>,
+    chunk: std::iter::Peekable<std::vec::IntoIter<Due>>,
+    finished: bool,
+}
+
+impl Schedule {
+    /// Starts signing `rows`, on up to half of the machine's cores.
+    pub fn start(network: Arc<Network>, rows: Rows) -> Result<Self> {
+        let threads = (std::thread::available_parallelism()?.get() / 2).clamp(1, 8);
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build()?;
+        let (sender, chunks) = mpsc::channel(CHUNKS_AHEAD);
+        std::thread::spawn(move || {
+            let (mut rows, mut senders) = (rows.rows.peekable(), Senders::default());
+            while rows.peek().is_some() {
+                let chunk = rows.by_ref().take(CHUNK).map(|row| row.map(|row| senders.number(row)));
+                let signed = chunk.collect::<Result<Vec<_>>>().map(|chunk| {
+                    pool.install(|| chunk.into_par_iter().map(|row| row.sign(&network)).collect())
+                });
+                if sender.blocking_send(signed).is_err() {
+                    return;
+                }
+            }
+        });
+        Ok(Self { chunks, chunk: Vec::new().into_iter().peekable(), finished: false })
+    }
+
+    /// Waits until the signer is as far ahead as it will get.
+    pub async fn filled(&self) {
+        while self.chunks.capacity() > 0 && !self.chunks.is_closed() {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    }
+
+    /// The next row, if it is due by `now`. One that was signed late is still timed from when it was due.
+    pub fn take(&mut self, now: Micros) -> Result<Option<Due>> {
+        if self.chunk.peek().is_none() {
+            match self.chunks.try_recv() {
+                Ok(chunk) => self.chunk = chunk?.into_iter().peekable(),
+                Err(error) => self.finished = error == TryRecvError::Disconnected,
+            }
+        }
+        Ok(self.chunk.next_if(|due| due.row.at_us <= now))
+    }
+
+    /// Whether every row has been taken.
+    pub fn finished(&self) -> bool {
+        self.finished
+    }
+}
+
+#[derive(Default)]
+struct Senders {
+    next: HashMap<Wallet, u64>,
+    tainted: HashSet<Wallet>,
+}
+
+struct Numbered {
+    row: Row,
+    sequence: u64,
+    tainted: bool,
+}
+
+impl Senders {
+    fn number(&mut self, row: Row) -> Numbered {
+        let tainted = self.tainted.contains(&row.from);
+        if matches!(row.act, Act::Equivocate | Act::Overdraw) {
+            self.tainted.insert(row.from);
+        }
+        let next = self.next.entry(row.from).or_default();
+        *next += 1;
+        Numbered { row, sequence: *next - 1, tainted }
+    }
+}
+
+impl Numbered {
+    fn sign(self, network: &Network) -> Due {
+        let Self { row, sequence, tainted } = self;
+        let key = wallets::key(row.from);
+        let transfer = Transfer {
+            sender: key.address(),
+            sequence,
+            recipient: wallets::key(row.to).address(),
+            amount: row.amount,
+            reference: Reference(u128::from(row.at_us).to_be_bytes()),
+        };
+        Due { row, signed: transfer.sign(network, &key), tainted }
+    }
+}

@@ -1,0 +1,103 @@
+//! Short runs of real processes. They assert what must hold on any machine, and so nothing about speed.
+
+mod common;
+
+use common::{alone, assert_clean, lab, succeed};
+use serde_json::Value;
+use std::{
+    fs,
+    io::{BufRead, BufReader},
+    net::TcpStream,
+    process::Stdio,
+    time::Duration,
+};
+use tempfile::tempdir;
+
+const SMALL: &str = "bench --validators 4 --wallets 20000 --out out --seed 1";
+
+/// Wallet 20,000 spends money that is still on its way, and wallet 2 comes back after crashing.
+const ACTS: &str = "at_us,from,to,amount,act
+0,1,20000,700,pay
+1,20000,9,700,pay
+1000,2,9,5,crash
+2000,2,9,6,pay
+3000,3,9,7,withhold
+4000,4,9,8,pay
+4001,4,9,8,equivocate
+5000,5,9,1000001,overdraw
+6000,6,9,9223372036854775807,overdraw
+7000,7,7,1000000,pay
+8000,9,4,1,pay
+";
+
+fn evidence(result: &Value, promise: &str) -> u64 {
+    result["promises"][promise]["evidence"].as_u64().unwrap()
+}
+
+#[test]
+fn a_plain_run_confirms_everything_and_leaves_no_store() {
+    let (_alone, folder) = (alone(), tempdir().unwrap());
+    let result = succeed(folder.path(), &format!("{SMALL} --rate 300 --seconds 3 --reads 20"));
+    assert_clean(&result, 900);
+    for key in ["confirm_ms", "settle_ms", "read_ms"] {
+        assert!(result[key]["max"].is_number(), "{key}: {result}");
+    }
+    for key in ["settled_per_s", "worst_10s_p99_ms", "validator_rss_mib", "validator_disk_mib"] {
+        assert!(result[key].is_number(), "{key}: {result}");
+    }
+    let mut left: Vec<_> =
+        fs::read_dir(folder.path().join("out")).unwrap().map(|it| it.unwrap().file_name()).collect();
+    left.sort();
+    assert_eq!(left, ["histograms.json", "logs", "result.json", "timeline.json"]);
+}
+
+#[test]
+fn all_five_acts_end_as_they_must_with_and_without_a_liar() {
+    let (_alone, folder) = (alone(), tempdir().unwrap());
+    fs::write(folder.path().join("acts.csv"), ACTS).unwrap();
+    for faulty in ["0:dark", "1:lying"] {
+        let result = succeed(folder.path(), &format!("{SMALL} --trace acts.csv --faulty {faulty}"));
+        assert_clean(&result, 6);
+        assert_eq!(result["unstuck"], 1);
+        assert_eq!(evidence(&result, "P3 Unique"), 1);
+        assert_eq!(evidence(&result, "P6 Finishable"), 2);
+    }
+}
+
+#[test]
+fn a_payment_that_cannot_be_confirmed_fails_the_run() {
+    let (_alone, folder) = (alone(), tempdir().unwrap());
+    fs::write(folder.path().join("unfunded.csv"), "at_us,from,to,amount,act\n0,20000,1,1,pay\n").unwrap();
+    let output = lab(folder.path(), &format!("{SMALL} --trace unfunded.csv --patience 1")).output().unwrap();
+    assert!(!output.status.success());
+    let result: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!((&result["confirmed"], &result["confirm_ms"]["p50"]), (&0.into(), &Value::Null));
+    assert!(result["violations"][0].as_str().unwrap().starts_with("P5"));
+}
+
+#[test]
+fn every_promise_holds_in_chaos() {
+    let (_alone, folder) = (alone(), tempdir().unwrap());
+    let result = succeed(folder.path(), &format!("{SMALL} --rate 300 --seconds 15 --reads 10 --chaos 1"));
+    assert_clean(&result, 4_500);
+    assert!(evidence(&result, "P9 Catch-up") + evidence(&result, "P10 Amnesia") > 0);
+}
+
+#[test]
+fn no_node_outlives_a_lab_that_is_killed() {
+    let (_alone, folder) = (alone(), tempdir().unwrap());
+    let line = format!("{SMALL} --rate 10 --seconds 600");
+    let mut lab = lab(folder.path(), &line).stderr(Stdio::piped()).spawn().unwrap();
+    let mut progress = BufReader::new(lab.stderr.take().unwrap()).lines();
+    assert!(progress.any(|line| line.unwrap().contains("confirmed")));
+    let network = folder.path().join(format!("out/scratch-{}/nodes/network", lab.id()));
+    let peers = lantern_net::NetworkFolder::load(&network).unwrap().peers;
+    let listening =
+        || peers.validators.iter().filter(|endpoint| TcpStream::connect(endpoint).is_ok()).count();
+    assert_eq!(listening(), 4);
+    lab.kill().and_then(|()| lab.wait()).unwrap();
+    assert!((0..600).any(|_| {
+        std::thread::sleep(Duration::from_millis(100));
+        listening() == 0
+    }));
+}

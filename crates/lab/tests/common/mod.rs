@@ -1,0 +1,45 @@
+//! Runs the lab as its users do.
+
+use serde_json::Value;
+use std::{
+    path::Path,
+    process::Command,
+    sync::{Mutex, MutexGuard, Once},
+};
+
+const LAB: &str = env!("CARGO_BIN_EXE_lantern-lab");
+
+/// Keeps one network at a time on the machine, which may have only two cores.
+pub fn alone() -> MutexGuard<'static, ()> {
+    static MACHINE: Mutex<()> = Mutex::new(());
+    MACHINE.lock().unwrap_or_else(|poisoned| poisoned.into_inner())
+}
+
+/// The lab, run in `folder` with the words of `line`.
+pub fn lab(folder: &Path, line: &str) -> Command {
+    // Cargo builds only this package's binaries for its tests, and the lab needs `lantern` beside it.
+    static BUILD: Once = Once::new();
+    BUILD.call_once(|| {
+        let mut build = Command::new(env!("CARGO"));
+        build.args(["build", "--quiet", "--workspace", "--bin", "lantern"]);
+        build.args((!cfg!(debug_assertions)).then_some("--release"));
+        assert!(build.status().unwrap().success());
+    });
+    let mut command = Command::new(LAB);
+    command.current_dir(folder).args(line.split_whitespace()).arg("--json");
+    command
+}
+
+/// Runs the lab to its end, which must be a success, and returns its last line.
+pub fn succeed(folder: &Path, line: &str) -> Value {
+    let output = lab(folder, line).output().unwrap();
+    let stdout = String::from_utf8_lossy(&output.stdout);
+    assert!(output.status.success(), "{line}\n{}\n{stdout}", String::from_utf8_lossy(&output.stderr));
+    stdout.lines().last().map_or(Value::Null, |line| serde_json::from_str(line).unwrap())
+}
+
+/// Checks that every promise held, and that all of `offered` payments were confirmed.
+pub fn assert_clean(result: &Value, offered: u64) {
+    assert_eq!(result["violations"], serde_json::json!([]));
+    assert_eq!((result["offered"].as_u64(), result["confirmed"].as_u64()), (Some(offered), Some(offered)));
+}

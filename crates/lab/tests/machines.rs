@@ -1,0 +1,54 @@
+//! A run on many machines, played on one: each "machine" is a loopback address and a folder of its own.
+
+mod common;
+
+use common::{alone, assert_clean, lab, succeed};
+use std::{
+    process::{Child, Stdio},
+    time::SystemTime,
+};
+
+const HOSTS: [&str; 4] = ["127.0.0.2", "127.0.0.3", "127.0.0.4", "127.0.0.5"];
+
+struct Running(Child);
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        self.0.kill().and_then(|()| self.0.wait()).unwrap();
+    }
+}
+
+#[test]
+fn machines_that_share_nothing_make_one_checked_run() {
+    let (_alone, folder) = (alone(), tempfile::tempdir().unwrap());
+    let folder = folder.path();
+    let (validators, gateways, port) =
+        (HOSTS[..2].join(","), HOSTS[2..].join(","), rand::random_range(10_000..30_000));
+    let prepare = |host| {
+        let network = format!("--validators 4 --wallets 5000 --seed 1 --port {port}");
+        let hosts = format!("--validator-hosts {validators} --gateway-hosts {gateways} --host {host}");
+        succeed(folder, &format!("prepare {network} {hosts} --dir {host} --cache {host}.cache"))["network"]
+            .clone()
+    };
+    assert!(HOSTS.map(prepare).windows(2).all(|pair| pair[0] == pair[1]));
+
+    let _up = HOSTS.map(|host| Running(lab(folder, &format!("up --dir {host}")).spawn().unwrap()));
+    HOSTS.iter().for_each(|host| _ = succeed(folder, &format!("ready --dir {host}")));
+    let start = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 5;
+    let loads = [0, 1].map(|shard| {
+        let traffic = format!("--rate 200 --seconds 3 --reads 20 --cheats 4 --start-at {start}");
+        let line = format!(
+            "load --dir {} --shard {shard} --shards 2 {traffic} --out {shard}.load",
+            HOSTS[2 + shard]
+        );
+        lab(folder, &line).stdout(Stdio::null()).spawn().unwrap()
+    });
+    assert!(loads.into_iter().all(|mut load| load.wait().unwrap().success()));
+    for (index, host) in HOSTS[..2].iter().enumerate() {
+        succeed(folder, &format!("state --dir {host} --out {index}.state"));
+    }
+
+    let merge = "merge --cache cache --out out 0.load 1.load 0.state";
+    assert_clean(&succeed(folder, &format!("{merge} 1.state")), 600);
+    assert!(!lab(folder, merge).output().unwrap().status.success(), "a missing state voids the run");
+}
