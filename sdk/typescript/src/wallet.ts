@@ -128,7 +128,9 @@ export class Wallet {
 
   /** Takes into the outbox what the key has signed elsewhere, so that nothing new can conflict with it. */
   async #adopt(next: number): Promise<void> {
-    for (const transfer of await this.#client.locks(this.address)) await this.#outbox.claim(transfer);
+    const locks = await this.#client.locks(this.address);
+    for (const transfer of locks.filter(({ sequence }) => sequence >= next))
+      await this.#outbox.claim(transfer);
     const latest = Array.from({ length: Math.min(next, RECALL) }, (_, back) => next - 1 - back);
     await Promise.all(latest.map((sequence) => this.#recall(sequence)));
   }

@@ -17,7 +17,6 @@ pub fn uneven() -> Certificate {
     Certificate { header, votes: votes.collect() }
 }
 
-/// The first is the example of `docs/protocol.md`.
 pub fn good() -> Vec<Receipt> {
     let bare_quorum = spoilt(&unanimous(&network(), batch().batch.header()), |it| _ = it.votes.remove(2));
     let whole = (0..5).map(|leaf| receipt(leaf, bare_quorum.clone()));

@@ -99,3 +99,13 @@ fn the_committed_vectors_are_what_this_code_makes() {
     }
     assert_eq!(made.len(), committed.len());
 }
+
+#[test]
+fn the_worked_example_is_taken_from_the_vectors() {
+    let (made, page) = (render(vectors()), include_str!("../../../../docs/protocol.md"));
+    let hashes: Vec<_> = page.split(|c: char| !c.is_ascii_hexdigit()).filter(|it| it.len() >= 64).collect();
+    assert!(hashes.len() >= 10);
+    for hash in hashes {
+        assert!(made.contains(hash), "docs/protocol.md is out of date: {hash}");
+    }
+}

@@ -1,0 +1,142 @@
+// The browser wallet in Chromium. With SCREENSHOTS set to a folder, each screen is saved there.
+
+import assert from "node:assert/strict";
+import { readFile } from "node:fs/promises";
+import { test, type TestContext } from "node:test";
+import type { Page } from "playwright-core";
+import { Client, formatLink, Key, verifyReceipt, Wallet } from "../src/index.ts";
+import { fileStore } from "../src/node.ts";
+import { gateway, Ledger } from "./support/fake.ts";
+import { reference, scratch } from "./support/harness.ts";
+import { alerted, balance, create, heading, openWallet, press, unlock } from "./support/page.ts";
+import { alice, carol, network } from "./support/vectors.ts";
+
+const link = (order: number, more = {}) =>
+  formatLink(network, {
+    recipient: carol.address,
+    amount: 1250n,
+    reference: reference(order),
+    label: "Jasmine tea <b>",
+    ...more,
+  });
+
+async function setUp(t: TestContext) {
+  const ledger = new Ledger();
+  const gateways = [await gateway(t, ledger)];
+  const faucet = new Wallet(new Client(network, gateways), alice, fileStore(scratch(t)));
+  const { url, profile } = await openWallet(t, network.genesis, gateways, faucet, 10_000n);
+  return { ledger, url, profile, page: await (await profile()).newPage() };
+}
+
+/** Checks that the screen fits a desktop and a phone. */
+async function look(page: Page, name: string): Promise<void> {
+  for (const width of [1280, 375]) {
+    await page.setViewportSize({ width, height: 720 });
+    assert.equal(await page.evaluate("document.documentElement.scrollWidth"), width, name);
+    if (process.env.SCREENSHOTS)
+      await page.screenshot({ path: `${process.env.SCREENSHOTS}/${name}-${width}.png` });
+  }
+}
+
+test("a newcomer opens a link, makes a wallet, pays once, and restores it elsewhere", async (t) => {
+  const { ledger, url, page, profile } = await setUp(t);
+  await page.goto(`${url}/#${link(1)}`);
+  await heading(page, "Make a wallet");
+  await look(page, "create");
+  const phrase = await create(page);
+  await heading(page, "Jasmine tea <b>");
+  await press(page, "Pay 12.50");
+  await alerted(page, /not enough/);
+  await look(page, "review");
+  await press(page, "Get test funds");
+  await page.getByText("100.00").waitFor();
+  await press(page, "Pay 12.50");
+  await heading(page, "Paid");
+  await look(page, "paid");
+  const [download] = await Promise.all([page.waitForEvent("download"), press(page, "Save receipt")]);
+  assert.equal(
+    verifyReceipt(network, JSON.parse(await readFile(await download.path(), "utf8"))).reference,
+    reference(1),
+  );
+  await press(page, "Done");
+  await balance(page, "87.50");
+  await page.getByText("+100.00").waitFor();
+  await look(page, "home");
+  await press(page, "Receive");
+  assert.equal(await page.locator("#address").textContent(), Key.fromPhrase(phrase).address);
+  await look(page, "receive");
+  await page.goto(`${url}/#${encodeURIComponent(link(1))}`);
+  await heading(page, "Already paid");
+
+  const other = await (await profile()).newPage();
+  await other.goto(url);
+  await press(other, "Restore from a recovery phrase");
+  await other.getByLabel("Recovery phrase").fill(phrase);
+  await unlock(other, "another passphrase");
+  await balance(other, "87.50");
+  await other.getByText("−12.50").waitFor();
+  assert.equal(ledger.transfers.length, 2);
+});
+
+test("each mistake gets a plain message", async (t) => {
+  const { ledger, url, page } = await setUp(t);
+  await page.goto(url);
+  await create(page);
+  await balance(page, "0.00");
+  await page.reload();
+  await unlock(page, "wrong horse");
+  await alerted(page, /passphrase is wrong/);
+  await unlock(page);
+  await press(page, "Pay");
+  const mistakes = [
+    [carol.address.replace("genz", "gena"), /mistyped/],
+    [link(1, { expires: 1 }), /expired/],
+    [link(1).replace(network.id, "0".repeat(64)), /another network/],
+  ] as const;
+  for (const [text, message] of mistakes) {
+    await page.getByLabel("Payment link or address").fill(text);
+    await page.keyboard.press("Enter");
+    await alerted(page, message);
+  }
+  await page.context().setOffline(true);
+  await page.goto(`${url}/#${link(1)}`);
+  await press(page, "Pay 12.50");
+  await alerted(page, /cannot be reached/);
+  assert.equal(ledger.seen.size, 0);
+});
+
+test("tabs that pay at once, and are closed with a payment pending, never sign twice", async (t) => {
+  const { ledger, url, page } = await setUp(t);
+  await page.goto(url);
+  await create(page);
+  await press(page, "Get test funds");
+  await balance(page, "100.00");
+  const context = page.context();
+  await page.close();
+  const payInTabs = async (orders: number[]) => {
+    const tabs = await Promise.all(orders.map(() => context.newPage()));
+    for (const [at, tab] of tabs.entries())
+      await tab.goto(`${url}/#${link(orders[at]!)}`).then(() => unlock(tab));
+    await Promise.all(tabs.map((tab) => heading(tab, "Jasmine tea <b>")));
+    await Promise.all(tabs.map((tab) => press(tab, "Pay 12.50")));
+    return tabs;
+  };
+  for (const tab of await payInTabs([1, 2, 3, 3])) await heading(tab, "Paid").then(() => tab.close());
+
+  ledger.stalled = true;
+  for (const tab of await payInTabs([4])) await heading(tab, "Not confirmed yet").then(() => tab.close());
+  assert.equal(ledger.equivocations, 0);
+  ledger.seen.clear();
+  ledger.stalled = false;
+  const again = await context.newPage();
+  await again.goto(url);
+  await unlock(again);
+  await balance(again, "50.00");
+  assert.deepEqual(
+    ledger.transfers
+      .slice(1)
+      .map((it) => it.reference)
+      .sort(),
+    [1, 2, 3, 4].map(reference),
+  );
+});

@@ -1,0 +1,96 @@
+// A client believes nothing that a gateway cannot prove, and one honest gateway is enough.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Client, NO_REFERENCE, signTransfer, type Receipt } from "../src/index.ts";
+import { gateway, Ledger, OPENING, type Twist } from "./support/fake.ts";
+import { DEAD, serve } from "./support/harness.ts";
+import { alice, bob, carol, network, vectors } from "./support/vectors.ts";
+
+const PATIENT = { timeoutMs: 120_000 };
+
+function signed(sequence: number, recipient = carol.address) {
+  return signTransfer(network, alice, {
+    sender: alice.address,
+    sequence,
+    recipient,
+    amount: "5",
+    reference: NO_REFERENCE,
+  });
+}
+
+const inflate: Twist = (answer) =>
+  JSON.parse(JSON.stringify(answer).replace(/"(amount|credited)":"/g, "$&9"));
+
+const FAULTS: Record<string, Twist> = {
+  "never answers": () => new Promise(() => {}),
+  "changes the amounts": inflate,
+  "answers another question": (_, path) =>
+    (path === "/v1/reads" ? vectors.reads[0] : vectors.receipts[0]).json,
+  "calls everything invalid": () => "invalid",
+  "calls everything a conflict": () => "conflict",
+  "talks nonsense": () => null,
+};
+
+for (const [name, twist] of Object.entries(FAULTS)) {
+  test(`past a dead gateway, and one that ${name}`, async (t) => {
+    const ledger = new Ledger();
+    const urls = [DEAD, await gateway(t, ledger, twist), await gateway(t, ledger)];
+    assert.deepEqual(
+      (await new Client(network, urls, PATIENT).submit(signed(0))).inclusion.transfer,
+      signed(0).transfer,
+    );
+    assert.equal((await new Client(network, urls, PATIENT).balance(alice.address)).amount, OPENING - 5n);
+
+    const deceived = new Client(network, urls.slice(0, 2), { timeoutMs: 300 });
+    await assert.rejects(deceived.submit(signed(1)), { code: "pending" });
+    await assert.rejects(deceived.balance(alice.address), { code: "unreachable" });
+  });
+}
+
+test("an old read cannot be replayed", async (t) => {
+  const ledger = new Ledger();
+  let first: unknown;
+  const client = new Client(
+    network,
+    [await gateway(t, ledger, (it) => (first ??= it)), await gateway(t, ledger)],
+    PATIENT,
+  );
+  await client.balance(alice.address);
+  ledger.submit(signed(0));
+  assert.equal((await client.balance(alice.address)).next, 1);
+});
+
+test("a slot is called contested only with the proof", async (t) => {
+  const { first } = vectors.equivocation;
+  for (const [proof, code] of [
+    [vectors.equivocation, "contested"],
+    [{ first, second: first }, "pending"],
+  ]) {
+    const url = await serve(t, async (_, response) =>
+      response.writeHead(409).end(JSON.stringify({ code: "conflict", retry: false, proof })),
+    );
+    await assert.rejects(new Client(network, [url], PATIENT).submit(first), { code });
+  }
+});
+
+test("a feed drops a gateway that forges or misdirects, and resumes at the next", async (t) => {
+  const ledger = new Ledger();
+  const receipts = [0, 1, 2].map((sequence) => ledger.submit(signed(sequence)));
+  const { inclusion, certificate } = ledger.submit(signed(3, bob.address)) as Receipt;
+  const urls = [
+    await gateway(t, ledger, (event) => (event.cursor === "1" ? event : inflate(event, ""))),
+    DEAD,
+    await gateway(t, ledger, (event) => ({ ...event, bundles: [{ inclusions: [inclusion], certificate }] })),
+    await gateway(t, ledger),
+  ];
+  const [seen, failures]: [Receipt[], unknown[]] = [[], []];
+  const options = { cursor: "oldest", onFailure: (error: unknown) => failures.push(error) };
+  for await (const event of new Client(network, urls).subscribe(carol.address, options)) {
+    seen.push(...event.receipts);
+    if (event.cursor === "4") receipts.push(ledger.submit(signed(4)));
+    if (event.cursor === "5") break;
+  }
+  assert.deepEqual(seen, receipts);
+  assert.equal(failures.length, 3);
+});

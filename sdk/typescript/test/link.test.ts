@@ -1,0 +1,68 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { formatLink, Network, parseLink } from "../src/index.ts";
+import { carol, network } from "./support/vectors.ts";
+
+const recipient = carol.address;
+
+test("amounts survive the round trip, and nothing is guessed or rounded", () => {
+  for (const decimals of [0, 1, 2, 6, 18]) {
+    const other = new Network({ ...network.genesis, decimals });
+    for (const amount of [1n, 10n, 100n, 1250n, 10n ** 18n, 2n ** 64n - 1n]) {
+      assert.equal(other.parseAmount(other.formatAmount(amount)), amount);
+    }
+  }
+  assert.deepEqual(
+    [0n, 5n, 1250n].map((it) => network.formatAmount(it)),
+    ["0.00", "0.05", "12.50"],
+  );
+  assert.deepEqual(
+    ["12.5", "12.500", "3"].map((it) => network.parseAmount(it)),
+    [1250n, 1250n, 300n],
+  );
+  for (const text of [
+    "",
+    ".",
+    "1.",
+    ".5",
+    "-1",
+    "+1",
+    "1,000",
+    "1e3",
+    "0",
+    "0.001",
+    "184467440737095516.16",
+  ]) {
+    assert.throws(() => network.parseAmount(text), { code: "amount" }, text);
+  }
+});
+
+test("a link survives the round trip", () => {
+  const link = {
+    recipient,
+    amount: 1250n,
+    reference: "ab".repeat(16),
+    label: "Thé & 1+1 #2?",
+    expires: 1_800_000_000,
+  };
+  assert.deepEqual(parseLink(network, formatLink(network, link)), link);
+  assert.deepEqual(parseLink(network, `lantern:${recipient}?colour=red&label=a+b`), {
+    recipient,
+    label: "a b",
+  });
+  assert.deepEqual(parseLink(network, recipient), { recipient });
+});
+
+test("each bad link is refused with its own message", () => {
+  const cases = [
+    [`bitcoin:${recipient}`, "link"],
+    [`lantern:${recipient}?amount=1&amount=2`, "link"],
+    [`lantern:${recipient}?amount=`, "link"],
+    [`lantern:${recipient}?reference=ab`, "link"],
+    [`lantern:${recipient}?expires=soon`, "link"],
+    [`lantern:${recipient.slice(0, -1)}?amount=1`, "address"],
+    [`lantern:${recipient}?amount=0.001`, "amount"],
+    [`lantern:${recipient}?amount=0.001&network=${"0".repeat(64)}`, "foreign_network"],
+  ] as const;
+  for (const [text, code] of cases) assert.throws(() => parseLink(network, text), { code }, text);
+});

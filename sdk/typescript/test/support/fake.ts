@@ -1,0 +1,148 @@
+// A ledger and gateways in one process, for the faults that a real network will not produce on demand.
+// The ledger keeps every transfer that it ever saw signed, so a test can see an equivocation.
+
+import { bytesToHex } from "@noble/hashes/utils.js";
+import { EventEmitter } from "node:events";
+import type { IncomingMessage, ServerResponse } from "node:http";
+import { json } from "node:stream/consumers";
+import type { TestContext } from "node:test";
+import { addressBytes } from "../../src/address.ts";
+import { bool, decimal, hex, join, u32, u64 } from "../../src/bytes.ts";
+import { hash } from "../../src/crypto.ts";
+import { transferId, type Receipt, type SignedTransfer, type Transfer } from "../../src/index.ts";
+import type { Query, ReadProof } from "../../src/read.ts";
+import { serve } from "./harness.ts";
+import { alice, bob, key, network } from "./vectors.ts";
+
+export const OPENING = 500_000n;
+const QUORUM = [0, 1, 2].map((id) => key(id + 1));
+
+export class Ledger extends EventEmitter {
+  readonly seen = new Map<string, SignedTransfer>();
+  readonly receipts: Receipt[] = [];
+  /** Whether transfers are only locked, as when no quorum can be reached. */
+  stalled = false;
+
+  get transfers(): Transfer[] {
+    return this.receipts.map(({ inclusion }) => inclusion.transfer);
+  }
+
+  /** How many transfers were signed for a slot that already had one. */
+  get equivocations(): number {
+    const slots = [...this.seen.values()].map(({ transfer }) => `${transfer.sender}/${transfer.sequence}`);
+    return slots.length - new Set(slots).size;
+  }
+
+  counters(account: string) {
+    const sum = (all: Transfer[]) => all.reduce((total, { amount }) => total + BigInt(amount), 0n);
+    const sent = this.transfers.filter(({ sender }) => sender === account);
+    const opening = [alice.address, bob.address].includes(account) ? OPENING : 0n;
+    const credited = opening + sum(this.transfers.filter(({ recipient }) => recipient === account));
+    return { next: sent.length, credited: `${credited}`, debited: `${sum(sent)}`, undecided: false };
+  }
+
+  receipt(sender: string, sequence: number): Receipt | undefined {
+    return this.receipts.find(
+      ({ inclusion: { transfer } }) => transfer.sender === sender && transfer.sequence === sequence,
+    );
+  }
+
+  locks(account: string): SignedTransfer[] {
+    return [...this.seen.values()].filter(
+      ({ transfer }) => transfer.sender === account && !this.receipt(account, transfer.sequence),
+    );
+  }
+
+  /** The receipt, or the code of a problem. */
+  submit(signed: SignedTransfer): Receipt | string {
+    const { transfer } = signed;
+    this.seen.set(transferId(transfer), signed);
+    const { next, credited, debited } = this.counters(transfer.sender);
+    const settled = this.receipt(transfer.sender, transfer.sequence);
+    if (settled)
+      return transferId(settled.inclusion.transfer) === transferId(transfer) ? settled : "conflict";
+    if (this.stalled || transfer.sequence > next) return "pending";
+    if (BigInt(transfer.amount) > BigInt(credited) - BigInt(debited)) return "insufficient_funds";
+    const receipt = certify(transfer);
+    this.receipts.push(receipt);
+    this.emit("settled");
+    return receipt;
+  }
+
+  read({ nonce, account }: Query): ReadProof {
+    const counters = this.counters(account);
+    const numbers = join(
+      u64(counters.next),
+      decimal(counters.credited, 16),
+      decimal(counters.debited, 16),
+      bool(false),
+    );
+    const readout = network.message(
+      join(u32(1), hash("leaf", hex(nonce, 16), addressBytes(account), numbers)),
+    );
+    const witnesses = QUORUM.map((key, signer) => ({
+      signer,
+      counters,
+      path: [],
+      signature: key.sign("lantern/readout", readout),
+    }));
+    return { leaf: 0, leaves: 1, witnesses };
+  }
+}
+
+function certify(transfer: Transfer): Receipt {
+  const [prior, issued] = [new Uint8Array(32), Date.now()];
+  const root = hash("leaf", u32(0), hash("run", prior, hex(transferId(transfer), 32)));
+  const ballot = network.message(join(u64(network.genesis.epoch), u64(issued), u32(1), root, u32(0)));
+  const votes = QUORUM.map((key, voter) => ({
+    voter,
+    shortfalls: [],
+    signature: key.sign("lantern/vote", ballot),
+  }));
+  return {
+    inclusion: { transfer, run: 0, offset: 0, prior: bytesToHex(prior), leaf: 0, path: [] },
+    certificate: { header: { issued, leaves: 1, root: bytesToHex(root) }, votes },
+  };
+}
+
+/** Turns the honest answer on `path` into the one that is sent. A string is the code of a problem. */
+export type Twist = (answer: any, path: string) => unknown;
+
+export function gateway(t: TestContext, ledger: Ledger, twist: Twist = (answer) => answer): Promise<string> {
+  return serve(t, async (request, response) => {
+    response.setHeader("access-control-allow-origin", "*").setHeader("access-control-allow-headers", "*");
+    const url = new URL(request.url!, "http://gateway");
+    if (request.method === "OPTIONS") return response.end();
+    if (url.pathname.endsWith("/payments")) return feed(ledger, url, response, twist);
+    const answer = await twist(await route(ledger, url.pathname, request), url.pathname);
+    if (typeof answer !== "string") return response.end(JSON.stringify(answer));
+    const retry = !["conflict", "invalid", "not_found"].includes(answer);
+    return response.writeHead(retry ? 202 : 400).end(JSON.stringify({ code: answer, detail: answer, retry }));
+  });
+}
+
+async function route(ledger: Ledger, path: string, request: IncomingMessage) {
+  const [, , kind, account = "", , sequence] = path.split("/");
+  if (kind === "transfers") return ledger.submit((await json(request)) as SignedTransfer);
+  if (kind === "reads") return ledger.read((await json(request)) as Query);
+  return sequence
+    ? (ledger.receipt(account, Number(sequence)) ?? "not_found")
+    : { pending: ledger.locks(account) };
+}
+
+function feed(ledger: Ledger, url: URL, response: ServerResponse, twist: Twist): void {
+  const from = url.searchParams.get("cursor");
+  let cursor = from === null ? ledger.receipts.length : Number(from) || 0;
+  const send = () => {
+    for (const { inclusion, certificate } of ledger.receipts.slice(cursor)) {
+      const mine = url.pathname.includes(inclusion.transfer.recipient);
+      const bundles = mine ? [{ inclusions: [inclusion], certificate }] : [];
+      const event = twist({ bundles, cursor: `${++cursor}`, gap: false }, url.pathname);
+      response.write(`: a comment\r\ndata: ${JSON.stringify(event)}\r\n\r\n`);
+    }
+  };
+  response.writeHead(200, { "content-type": "text/event-stream" }).flushHeaders();
+  ledger.on("settled", send);
+  response.on("close", () => ledger.off("settled", send));
+  send();
+}

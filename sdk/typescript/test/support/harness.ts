@@ -1,0 +1,32 @@
+// Folders and servers that go away when their test ends.
+
+import { once } from "node:events";
+import { mkdtempSync, rmSync } from "node:fs";
+import { createServer, type IncomingMessage, type ServerResponse } from "node:http";
+import type { AddressInfo } from "node:net";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import type { TestContext } from "node:test";
+
+/** Nothing listens here. */
+export const DEAD = "http://127.0.0.1:2";
+
+export function scratch(t: TestContext): string {
+  const folder = mkdtempSync(join(tmpdir(), "lantern-ts-"));
+  t.after(() => rmSync(folder, { recursive: true, force: true }));
+  return folder;
+}
+
+export async function serve(
+  t: TestContext,
+  handle: (request: IncomingMessage, response: ServerResponse) => Promise<unknown>,
+) {
+  const server = createServer(
+    (request, response) => void handle(request, response).catch(() => response.destroy()),
+  );
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  t.after(() => server.close().closeAllConnections());
+  return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+}
+
+export const reference = (order: number) => order.toString(16).padStart(32, "0");

@@ -1,0 +1,50 @@
+// A real `lantern localnet`, for the length of one test. LANTERN names the binary.
+
+import { execFile, spawn } from "node:child_process";
+import { once } from "node:events";
+import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { createInterface } from "node:readline";
+import type { TestContext } from "node:test";
+import { fileURLToPath } from "node:url";
+import { promisify } from "node:util";
+import { Client, Key, Network, newPhrase, Wallet } from "../../src/index.ts";
+import { fileStore } from "../../src/node.ts";
+
+const LANTERN =
+  process.env.LANTERN ?? fileURLToPath(new URL("../../../../target/debug/lantern", import.meta.url));
+
+export async function localnet(t: TestContext, ...options: string[]) {
+  const cwd = mkdtempSync(join(tmpdir(), "lantern-ts-"));
+  const child = spawn(LANTERN, ["localnet", "--json", "--port", "0", "--gateways", "2", ...options], {
+    cwd,
+    stdio: ["ignore", "pipe", "inherit"],
+  });
+  const exited = once(child, "exit");
+  t.after(async () => {
+    child.kill();
+    await exited;
+    rmSync(cwd, { recursive: true });
+  });
+  const failed = exited.then(() => Promise.reject(new Error("lantern localnet stopped")));
+  const [line] = await Promise.race([once(createInterface(child.stdout), "line"), failed]);
+  const ready: { network: string; peers: { gateways: string[] }; pids: number[] } = JSON.parse(line);
+
+  const genesis = JSON.parse(readFileSync(join(cwd, "localnet/network/genesis.json"), "utf8"));
+  const network = new Network(genesis, ready.network);
+  const client = new Client(network, ready.peers.gateways, { timeoutMs: 120_000 });
+  /** Runs a command of `lantern` with the faucet's wallet, and returns its JSON. */
+  const lantern = async (...words: string[]) => {
+    const env = { ...process.env, LANTERN_WALLET: "localnet/wallets/faucet" };
+    return JSON.parse((await promisify(execFile)(LANTERN, [...words, "--json"], { cwd, env })).stdout);
+  };
+  const funded = async (amount: string) => {
+    const phrase = newPhrase();
+    const key = Key.fromPhrase(phrase);
+    await lantern("pay", key.address, amount);
+    return { phrase, key, wallet: new Wallet(client, key, fileStore(join(cwd, "outbox"))) };
+  };
+  // The four validators come first, then the gateways.
+  return { cwd, network, client, gateways: ready.peers.gateways, pids: ready.pids, lantern, funded };
+}

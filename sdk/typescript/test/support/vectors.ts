@@ -1,0 +1,13 @@
+// The vectors that the Rust tests make and check.
+
+import { readFileSync } from "node:fs";
+import { Key, Network } from "../../src/index.ts";
+
+export const vectors = JSON.parse(
+  readFileSync(new URL("../../../../docs/vectors.json", import.meta.url), "utf8"),
+);
+export const network = new Network(vectors.genesis.json);
+
+/** The key whose seed is 32 of `byte`. Validator i has the byte i + 1. */
+export const key = (byte: number) => new Key(new Uint8Array(32).fill(byte));
+export const [alice, bob, carol] = [key(0xa1), key(0xb0), key(0xca)];

@@ -1,0 +1,121 @@
+// Every verdict here is the one that the Rust gives.
+
+import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { addressBytes, toAddress } from "../src/address.ts";
+import { isSigned, isWeak } from "../src/crypto.ts";
+import {
+  Key,
+  Network,
+  parseAddress,
+  signTransfer,
+  transferId,
+  verifyReceipt,
+  verifyTransfer,
+} from "../src/index.ts";
+import { verifyRead, verifyUndecided } from "../src/read.ts";
+import { transferBytes, verifyEquivocation } from "../src/transfer.ts";
+import { alice, bob, network, vectors } from "./support/vectors.ts";
+
+const INVALID = { code: "invalid" };
+
+test("keys and addresses", () => {
+  for (const { seed, public: key, address } of vectors.keys) {
+    assert.equal(new Key(hexToBytes(seed)).address, address);
+    assert.equal(bytesToHex(addressBytes(address)), key);
+    assert.equal(parseAddress(` ${address.toUpperCase()}\n`), address);
+    assert.ok(!isWeak(hexToBytes(key)));
+  }
+  for (const { name, text } of vectors.bad_addresses)
+    assert.throws(() => parseAddress(text), { code: "address" }, name);
+  for (const key of vectors.weak_keys)
+    assert.throws(() => parseAddress(toAddress(hexToBytes(key))), { code: "address" });
+});
+
+test("the network's id", () => {
+  assert.equal(network.id, vectors.network_id);
+  assert.throws(() => new Network({ ...network.genesis, supply: "1" }, vectors.network_id), INVALID);
+});
+
+test("ZIP-215", () => {
+  const { domain, message } = vectors.zip215_input;
+  assert.ok(vectors.zip215.length > 196);
+  for (const { name, key, signature, valid } of vectors.zip215) {
+    assert.equal(isSigned(hexToBytes(key), domain, hexToBytes(message), signature), valid, name);
+  }
+});
+
+test("transfers", () => {
+  for (const { json, bytes, id } of vectors.transfers) {
+    const key = [alice, bob].find(({ address }) => address === json.transfer.sender)!;
+    assert.equal(bytesToHex(transferBytes(json.transfer)), bytes);
+    assert.equal(transferId(json.transfer), id);
+    assert.deepEqual(signTransfer(network, key, json.transfer), json);
+    assert.deepEqual(verifyTransfer(network, json), json.transfer);
+  }
+  for (const { name, json } of vectors.bad_transfers)
+    assert.throws(() => verifyTransfer(network, json), INVALID, name);
+  const { first } = vectors.equivocation;
+  assert.deepEqual(verifyEquivocation(network, vectors.equivocation), { sender: bob.address, sequence: 5 });
+  assert.throws(() => verifyEquivocation(network, { first, second: first }), INVALID);
+});
+
+test("receipts", () => {
+  for (const { json } of vectors.receipts) {
+    assert.deepEqual(verifyReceipt(network, json), vectors.batch.transfers[json.inclusion.leaf]);
+  }
+  for (const { name, json } of vectors.bad_receipts)
+    assert.throws(() => verifyReceipt(network, json), INVALID, name);
+});
+
+/** Each copy of `value` in which one field is missing, has another type, or is spelt another way. */
+function* respellings(value: any): Generator<any> {
+  yield* [undefined, null, [value], { ...value, length: 0 }].slice(0, value?.constructor === Object ? 3 : 4);
+  if (typeof value === "number") yield* [`${value}`, value + 0.5, value + 2 ** 32, -1];
+  if (typeof value === "string")
+    yield* [value.toUpperCase(), `0${value}`, `${value}\n`].filter((it) => it !== value);
+  if (typeof value !== "object") return;
+  for (const field of Object.keys(value)) {
+    for (const other of respellings(value[field]))
+      yield Object.assign(structuredClone(value), { [field]: other });
+  }
+}
+
+test("a receipt has one spelling, so it cannot be counted twice", () => {
+  for (const receipt of respellings(vectors.receipts.at(-1).json)) {
+    assert.throws(() => verifyReceipt(network, receipt), INVALID, JSON.stringify(receipt));
+  }
+});
+
+test("reads", () => {
+  for (const { name, json, result } of vectors.reads) {
+    const [credited, debited] = [BigInt(result.credited), BigInt(result.debited)];
+    assert.deepEqual(
+      verifyRead(network, vectors.query, json),
+      { ...result, credited, debited, amount: credited - debited },
+      name,
+    );
+    assert.throws(() => verifyRead(network, { ...vectors.query, nonce: "00".repeat(16) }, json), INVALID);
+  }
+  for (const { name, json } of vectors.bad_reads)
+    assert.throws(() => verifyRead(network, vectors.query, json), INVALID, name);
+});
+
+test("the undecided list is the union of a quorum of pages, as far as all of them reach", () => {
+  const [pages, query] = [vectors.undecided_pages, vectors.query];
+  const { after } = pages[0].statement;
+  const { transfers, resume } = verifyUndecided(network, query, after, pages);
+  assert.deepEqual(
+    transfers.map((it) => it.transfer.transfer.sequence),
+    [5, 6],
+  );
+  assert.deepEqual(resume, { sender: bob.address, sequence: 6 });
+
+  const hidden = structuredClone(pages);
+  hidden[1].statement.transfers.pop();
+  for (const bad of [pages.slice(1), [pages[0], pages[0], pages[1]], hidden]) {
+    assert.throws(() => verifyUndecided(network, query, after, bad), INVALID);
+  }
+  assert.throws(() => verifyUndecided(network, query, null, pages), INVALID);
+});
