@@ -15,3 +15,14 @@ free_port() {
   while port=$((20000 + RANDOM % 10000)) && (: <"/dev/tcp/127.0.0.1/$port") 2>/dev/null; do :; done
   echo "$port"
 }
+
+fail() {
+  echo "$*" >&2
+  exit 1
+}
+
+# Installs a folder's npm packages, unless those of its lock file are there already.
+npm_install() {
+  [ "$1/node_modules/.package-lock.json" -nt "$1/package-lock.json" ] ||
+    npm --prefix "$1" ci --no-audit --no-fund --loglevel=error >&2
+}

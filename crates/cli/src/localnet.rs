@@ -4,6 +4,7 @@
 
 mod folder;
 pub mod processes;
+mod shop;
 
 use crate::{options::write_json, output::Output, prose};
 use anyhow::{Context as _, Result};
@@ -39,6 +40,8 @@ pub struct Args {
     /// Write the folder and stop, so that you can start each process yourself
     #[arg(long)]
     prepare: bool,
+    #[command(flatten)]
+    shop: shop::Args,
 }
 
 pub async fn run(args: Args, out: Output) -> Result<()> {
@@ -59,7 +62,7 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     let mut processes = Processes::default();
     let outcome = tokio::select! {
-        outcome = serve(&folder, &network, &mut processes, out) => outcome,
+        outcome = serve(&folder, &network, &args.shop, &mut processes, out) => outcome,
         _ = interrupt.recv() => Ok(()),
         _ = terminate.recv() => Ok(()),
     };
@@ -72,6 +75,7 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
 async fn serve(
     folder: &Folder,
     network: &NetworkFolder,
+    shop: &shop::Args,
     processes: &mut Processes,
     out: Output,
 ) -> Result<()> {
@@ -86,9 +90,15 @@ async fn serve(
         exit = processes.next_exit() => anyhow::bail!(exit),
     }
     // People stop validators to see what happens, so the rest keep running.
-    loop {
-        let exit = processes.next_exit().await;
-        tracing::warn!("{exit}");
+    let report_exits = async {
+        loop {
+            let exit = processes.next_exit().await;
+            tracing::warn!("{exit}");
+        }
+    };
+    tokio::select! {
+        outcome = shop::serve(shop, folder, network, out) => outcome,
+        never = report_exits => never,
     }
 }
 

@@ -33,6 +33,7 @@ mod localnet;
 mod validator;
 
 // Taking payments.
+mod merchant;
 
 use clap::{Parser, Subcommand};
 use output::Output;
@@ -98,6 +99,8 @@ enum Command {
     Recover(validator::Args),
 
     // Taking payments.
+    /// Run a shop's service: invoices, a checkout page, webhooks and refunds
+    Merchant(merchant::Args),
 }
 
 async fn run(command: Command, out: Output) -> anyhow::Result<()> {
@@ -126,6 +129,7 @@ async fn run(command: Command, out: Output) -> anyhow::Result<()> {
         Command::Recover(args) => validator::recover(args, out),
 
         // Taking payments.
+        Command::Merchant(args) => merchant::run(args, out).await,
     }
 }
 

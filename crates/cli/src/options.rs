@@ -95,13 +95,18 @@ impl WalletOptions {
     }
 
     pub fn passphrase(&self, prompt: &str) -> Result<Zeroizing<String>> {
-        let Some(path) = &self.passphrase_file else {
-            let typed = rpassword::prompt_password(prompt).map(Zeroizing::new);
-            return typed.context("cannot ask for the passphrase; without a terminal, use --passphrase-file");
-        };
-        let text = Zeroizing::new(fs::read_to_string(path).with_context(|| cannot_read(path))?);
-        Ok(Zeroizing::new(text.trim_end_matches(['\r', '\n']).to_owned()))
+        passphrase(self.passphrase_file.as_deref(), prompt)
     }
+}
+
+/// Reads a passphrase from `file`, or else asks for it.
+pub fn passphrase(file: Option<&Path>, prompt: &str) -> Result<Zeroizing<String>> {
+    let Some(path) = file else {
+        let typed = rpassword::prompt_password(prompt).map(Zeroizing::new);
+        return typed.context("cannot ask for the passphrase; without a terminal, use --passphrase-file");
+    };
+    let text = Zeroizing::new(fs::read_to_string(path).with_context(|| cannot_read(path))?);
+    Ok(Zeroizing::new(text.trim_end_matches(['\r', '\n']).to_owned()))
 }
 
 pub fn cannot_read(path: &Path) -> String {

@@ -28,6 +28,7 @@ pub use error::Error;
 pub use invoice::{Exception, Invoice, Status, Terms};
 pub use webhooks::Endpoint;
 
+use axum::serve::ListenerExt;
 use books::Books;
 use desk::Desk;
 use lantern_client::{Client, PaymentLink, Wallet, format_amount};
@@ -36,7 +37,7 @@ use std::{
     sync::Arc,
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
-use tokio::{sync::watch, task::JoinSet};
+use tokio::{net::TcpListener, sync::watch, task::JoinSet};
 use webhooks::Courier;
 
 /// One shop's service.
@@ -73,20 +74,21 @@ impl Merchant {
         }))
     }
 
-    /// The API and the checkout page. They need [`Self::run`] beside them.
+    /// The API and the checkout page. Give it to [`Self::serve`], alone or within a larger site.
     pub fn router(self: &Arc<Self>) -> axum::Router {
         http::router(self.clone())
     }
 
-    /// Does the service's work, until the future is dropped.
-    pub async fn run(self: Arc<Self>) {
+    /// Serves `site` and does the service's work, until the future is dropped.
+    pub async fn serve(self: Arc<Self>, listener: TcpListener, site: axum::Router) -> std::io::Result<()> {
         let mut tasks = JoinSet::new();
         tasks.spawn(keep("desk", self.clone(), desk::serve));
         tasks.spawn(keep("feed", self.clone(), feed::follow));
         tasks.spawn(keep("reconcile", self.clone(), reconcile::run));
         tasks.spawn(keep("refunds", self.clone(), refunds::send));
         tasks.spawn(keep("webhooks", self, webhooks::deliver));
-        tasks.join_all().await;
+        // "Paid" is one small write, which must not wait for an acknowledgement.
+        axum::serve(listener.tap_io(|socket| _ = socket.set_nodelay(true)), site).await
     }
 
     /// How it is set up.

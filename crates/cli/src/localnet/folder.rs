@@ -23,6 +23,11 @@ const WALLETS: [(&str, u64); 4] =
     [("alice", 1_000), ("bob", 1_000), ("shop", 1_000), ("faucet", 999_997_000)];
 const LOCK: &str = "localnet.lock";
 
+/// What the wallet called `name` holds at genesis.
+pub fn opening_balance(name: &str) -> u64 {
+    WALLETS.iter().find(|wallet| wallet.0 == name).map_or(0, |(_, whole)| whole * 10u64.pow(DECIMALS.into()))
+}
+
 pub struct Folder {
     path: PathBuf,
     _lock: Option<File>,
@@ -69,9 +74,9 @@ impl Folder {
 
     fn found(&self, validators: u16, parameters: Parameters, out: Output) -> Result<()> {
         let mut rows = Vec::new();
-        for (name, whole) in WALLETS {
+        for (name, _) in WALLETS {
             let file = lantern_client::KeyFile::create(&self.wallet(name), &Phrase::generate(), 0, None)?;
-            rows.push((file.address(), whole * 10u64.pow(DECIMALS.into())));
+            rows.push((file.address(), opening_balance(name)));
         }
         let balances = Balances::new(rows)?;
         let network = Network::new(Genesis {
@@ -138,10 +143,10 @@ impl Folder {
 
 /// Ports that are held until all are chosen, so that none is chosen twice.
 #[derive(Default)]
-struct Ports(Vec<TcpListener>);
+pub struct Ports(Vec<TcpListener>);
 
 impl Ports {
-    fn take(&mut self, preferred: u16) -> Result<SocketAddr> {
+    pub fn take(&mut self, preferred: u16) -> Result<SocketAddr> {
         // Below the range from which the kernel gives ports to outgoing connections, which would take them.
         let others = std::iter::repeat_with(|| rand::random_range(10_000..32_000)).take(1000);
         let mut ports = Some(preferred).filter(|&port| port != 0).into_iter().chain(others);

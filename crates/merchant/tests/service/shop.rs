@@ -26,7 +26,7 @@ pub struct Shop {
     pub attempts: watch::Sender<Vec<Attempt>>,
     pub refuses_webhooks: watch::Sender<bool>,
     http: reqwest::Client,
-    service: JoinSet<()>,
+    service: JoinSet<std::io::Result<()>>,
     folder: TempDir,
 }
 
@@ -91,9 +91,7 @@ impl Shop {
         self.config.public_url = format!("http://{}", listener.local_addr().unwrap());
         let wallet = Wallet::open(self.folder.path(), self.client.clone()).unwrap();
         let merchant = Merchant::open(self.config.clone(), self.client.clone(), Some(wallet)).await.unwrap();
-        let server = axum::serve(listener, merchant.router());
-        self.service.spawn(async { server.await.unwrap() });
-        self.service.spawn(merchant.run());
+        self.service.spawn(merchant.clone().serve(listener, merchant.router()));
     }
 
     /// Stops the service wherever it happens to be.

@@ -1,0 +1,54 @@
+//! A localnet's demo shop, with its merchant service, a faucet and the browser wallet.
+
+use super::folder::{Folder, Ports, opening_balance};
+use crate::output::Output;
+use anyhow::Result;
+use lantern_client::{Client, Wallet};
+use lantern_demo::WALLET_PATH;
+use lantern_merchant::{Config, Merchant};
+use lantern_net::NetworkFolder;
+use serde_json::json;
+use std::path::PathBuf;
+use tokio::net::TcpListener;
+
+#[derive(clap::Args)]
+#[group(id = "demo")]
+pub struct Args {
+    /// Also serve a demo shop, and a faucet of test money
+    #[arg(long)]
+    shop: bool,
+    /// The shop's port. If it is taken, or zero, any free one will do
+    #[arg(long, default_value_t = 7369, requires = "shop", value_name = "PORT")]
+    shop_port: u16,
+    /// Serve the browser wallet beside the shop, from the folder that it was built into
+    #[arg(long, requires = "shop", value_name = "FOLDER")]
+    browser_wallet: Option<PathBuf>,
+}
+
+/// Serves the shop, if it was asked for, for as long as the localnet runs.
+pub async fn serve(args: &Args, folder: &Folder, network: &NetworkFolder, out: Output) -> Result<()> {
+    if !args.shop {
+        return std::future::pending().await;
+    }
+    let client = Client::new(network.network.clone(), &network.peers.gateways)?;
+    let wallet = |name| Wallet::open(&folder.wallet(name), client.clone());
+    let (shop, faucet) = (wallet("shop")?, wallet("faucet")?);
+    let listen = Ports::default().take(args.shop_port)?;
+    let listener = TcpListener::bind(listen).await?;
+    let config = Config {
+        opening_balance: opening_balance("shop").into(),
+        database: folder.path().join("shop.db").display().to_string(),
+        browser_wallet_url: args.browser_wallet.is_some().then(|| WALLET_PATH.into()),
+        ..Config::new("Harbor Tea".into(), folder.network(), shop.address(), listen)
+    };
+    let url = config.public_url.clone();
+    let merchant = Merchant::open(config, client, Some(shop)).await?;
+    let site = lantern_demo::router(
+        merchant.clone(),
+        faucet,
+        &network.peers.gateways,
+        args.browser_wallet.as_deref(),
+    );
+    out.print(&json!({ "shop": url }), format!("\nThe shop is open. Buy something at {url}"));
+    Ok(merchant.serve(listener, site).await?)
+}

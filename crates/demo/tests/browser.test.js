@@ -1,0 +1,96 @@
+// A newcomer's first purchase, in real Chromium.
+
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { join } from "node:path";
+import { test } from "node:test";
+import readQr from "jsqr";
+import { chromium } from "playwright-core";
+import { PNG } from "pngjs";
+import { startDemo } from "./demo.js";
+
+const DESKTOP = { viewport: { width: 1100, height: 720 }, deviceScaleFactor: 2 };
+const PHONE = { viewport: { width: 360, height: 740 }, deviceScaleFactor: 2, isMobile: true };
+
+test("the demo, with one validator down", { timeout: 600_000 }, async (t) => {
+  const demo = await startDemo(t);
+  process.kill(demo.pids[0], "SIGKILL");
+  const browser = await chromium.launch({ executablePath: process.env.CHROMIUM });
+  t.after(() => browser.close());
+
+  /** Opens the shop. Any script error, refused content or request that leaves this machine fails `t`. */
+  async function visit(t, device) {
+    const [context, complaints] = [await browser.newContext(device), []];
+    context.setDefaultTimeout(90_000);
+    context.on("weberror", (error) => complaints.push(error.error().message));
+    context.on("console", (line) => line.text().includes("Content Security") && complaints.push(line.text()));
+    context.on("request", (it) => new URL(it.url()).hostname !== "127.0.0.1" && complaints.push(it.url()));
+    t.after(() => assert.deepEqual(complaints, []));
+    const page = await context.newPage();
+    await page.goto(demo.shop);
+    return page;
+  }
+
+  await t.test("a new browser wallet pays, and the checkout turns to paid", async (t) => {
+    const page = await visit(t, DESKTOP);
+    await look(page, "shop");
+    await tabTo(page, "Buy for 12.50");
+    await page.keyboard.press("Enter");
+    await page.getByRole("heading", { name: "Waiting for your payment" }).waitFor();
+    await look(page, "checkout");
+    await tabTo(page, "Pay in browser wallet");
+    const [wallet] = await Promise.all([page.context().waitForEvent("page"), page.keyboard.press("Enter")]);
+
+    await wallet.getByLabel("Passphrase").fill("a cup of tea");
+    for (const name of ["Create wallet", "I have written them down", "Get test funds", "Pay 12.50"]) {
+      await wallet.getByRole("button", { name }).click();
+    }
+    await wallet.getByRole("heading", { name: "Paid" }).waitFor();
+
+    await page.getByRole("heading", { name: "Paid", exact: true }).waitFor();
+    assert.equal(await page.evaluate(() => document.activeElement.textContent), "Paid");
+    await look(page, "paid");
+    await tabTo(page, "Return to Harbor Tea");
+    await page.keyboard.press("Enter");
+    await page.getByText("Harbor Oolong, 100 g is paid for").waitFor();
+  });
+
+  await t.test("on a phone, the QR code scans and a part payment shows", async (t) => {
+    const lantern = (...words) => execFileSync(process.env.LANTERN, words, { cwd: demo.folder });
+    const pay = (link) => lantern("pay", link, "--wallet", "localnet/wallets/alice");
+    const page = await visit(t, PHONE);
+    await look(page, "phone-shop");
+    await page.getByRole("button", { name: "Buy for 9.00" }).click();
+    const link = await scan(page);
+    await look(page, "phone-checkout");
+    pay(link.replace("amount=9.00", "amount=4.00"));
+    await page.getByRole("heading", { name: "5.00 is still to pay" }).waitFor();
+    await page.emulateMedia({ colorScheme: "dark" });
+    await look(page, "phone-partial");
+    pay(await scan(page));
+    await page.getByRole("heading", { name: "Paid", exact: true }).waitFor();
+    assert.equal(await page.getByText("too much").count(), 0);
+    await look(page, "phone-paid");
+  });
+});
+
+async function tabTo(page, text) {
+  for (let presses = 0; presses < 10; presses++) {
+    await page.keyboard.press("Tab");
+    if (await page.evaluate((text) => document.activeElement.textContent === text, text)) return;
+  }
+  assert.fail(`the keyboard does not reach "${text}"`);
+}
+
+/** Reads the QR code from its pixels, as a camera would. */
+async function scan(page) {
+  const { data, width, height } = PNG.sync.read(await page.getByRole("img", { name: "QR code" }).screenshot());
+  return readQr(new Uint8ClampedArray(data), width, height).data;
+}
+
+/** Checks that the page fits its screen, and keeps a picture if asked to. */
+async function look(page, name) {
+  assert.ok((await page.evaluate(() => document.documentElement.scrollWidth)) <= page.viewportSize().width);
+  const folder = process.env.SCREENSHOTS;
+  if (folder) await page.screenshot({ path: join(folder, `${name}.png`), fullPage: true, animations: "disabled" });
+}

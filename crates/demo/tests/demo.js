@@ -1,0 +1,29 @@
+// Starts the demo as a newcomer does, in a folder of its own.
+
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { mkdtemp, rm } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { createInterface } from "node:readline";
+import { fileURLToPath } from "node:url";
+
+export const root = fileURLToPath(new URL("../../..", import.meta.url));
+
+/** Resolves once the shop is open, with its URL, the servers' process ids and the folder. */
+export async function startDemo(test, env = process.env) {
+  const folder = await mkdtemp(join(tmpdir(), "lantern-demo-"));
+  const options = ["--json", "--dir", join(folder, "localnet"), "--port", "0", "--shop-port", "0"];
+  const demo = spawn(join(root, "scripts/demo"), options, { env, stdio: ["ignore", "pipe", "inherit"] });
+  const exit = once(demo, "exit");
+  test.after(async () => {
+    demo.kill();
+    await exit;
+    await rm(folder, { recursive: true });
+  });
+  const said = { folder };
+  for await (const line of createInterface(demo.stdout)) {
+    if (Object.assign(said, JSON.parse(line)).shop) return said;
+  }
+  throw new Error(`the demo stopped: ${JSON.stringify(said)}`);
+}
