@@ -30,6 +30,8 @@ mod genesis;
 mod localnet;
 
 // Running a network.
+mod gateway;
+mod status;
 mod validator;
 
 // Taking payments.
@@ -98,6 +100,10 @@ enum Command {
     /// Declare that a validator's store may be old, as after restoring a backup
     Recover(validator::Args),
 
+    /// Run a gateway: the public API in front of the validators
+    Gateway(gateway::Args),
+    /// Show how each validator stands, and how many more can fail
+    Status(status::Args),
     // Taking payments.
     /// Run a shop's service: invoices, a checkout page, webhooks and refunds
     Merchant(merchant::Args),
@@ -128,6 +134,8 @@ async fn run(command: Command, out: Output) -> anyhow::Result<()> {
         Command::Validator(args) => validator::run(args).await,
         Command::Recover(args) => validator::recover(args, out),
 
+        Command::Gateway(args) => gateway::run(args).await,
+        Command::Status(args) => status::run(args, out).await,
         // Taking payments.
         Command::Merchant(args) => merchant::run(args, out).await,
     }

@@ -3,6 +3,7 @@
 //! Nothing here touches a socket, a file, a clock or a source of randomness. The real processes and the
 //! simulator drive the same code, so what is tested is what ships.
 
+pub mod gateway;
 pub mod validator;
 
 use lantern_protocol::Millis;

@@ -11,12 +11,17 @@
 //! | `GET /v1/accounts/{address}/payments?cursor=` | | server-sent [`PaymentEvent`]s |
 //! | `POST /v1/reads` | [`Query`] | [`ReadProof`](crate::ReadProof) |
 //! | `POST /v1/reads/undecided` | [`UndecidedQuery`] | a quorum of signed [`UndecidedPage`](crate::UndecidedPage)s |
+//! | `GET /v1/status` | | [`NetworkStatus`] |
 //!
 //! Every error is a [`Problem`], sent as `application/problem+json`.
 
 #[cfg(doc)]
 use crate::Receipt;
-use crate::{Address, Bundle, Equivocation, Query, SignedTransfer, Slot, decimal, wire::Delivery};
+use crate::{
+    Address, Bundle, Digest, DoubleVote, Equivocation, Millis, Query, SignedTransfer, Slot, ValidatorId,
+    decimal,
+    wire::{Delivery, Status},
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
@@ -137,4 +142,63 @@ pub struct PaymentEvent {
     pub cursor: String,
     /// Whether payments before this event may have been missed, because they are no longer kept.
     pub gap: bool,
+}
+
+/// The network, as one gateway sees it. Only the double votes are proved.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NetworkStatus {
+    /// The network's id.
+    pub network: Digest,
+    /// Its name.
+    pub name: String,
+    /// How many validators it takes to confirm a payment.
+    pub quorum: u16,
+    /// How many are reachable and voting.
+    pub voting: u16,
+    /// How many more can fail before payments stop. Below zero, they have stopped.
+    pub spare: i32,
+    /// How many transfers the network settled each second, over the last ten.
+    pub settled_per_s: u64,
+    /// What this gateway is doing.
+    pub gateway: GatewayView,
+    /// Each validator, in order of id.
+    pub validators: Vec<ValidatorView>,
+    /// One proof against each validator that this gateway has caught signing twice.
+    pub double_votes: Vec<DoubleVote>,
+}
+
+/// What one gateway is doing. Rates and times are over the last ten seconds.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GatewayView {
+    /// How many transfers it confirmed each second.
+    pub confirmed_per_s: u64,
+    /// The median time from taking a transfer to its receipt, if there was one.
+    pub p50_ms: Option<Millis>,
+    /// The time within which 99% got their receipt.
+    pub p99_ms: Option<Millis>,
+    /// How many transfers it holds.
+    pub pooled: u64,
+    /// How many it would admit at once.
+    pub window: u64,
+}
+
+/// One validator, as a gateway sees it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ValidatorView {
+    /// Its id.
+    pub id: ValidatorId,
+    /// Its operator's name.
+    pub name: String,
+    /// Whether it has answered in the last few seconds.
+    pub reachable: bool,
+    /// How long it took to answer the last status request.
+    pub round_trip_ms: Option<Millis>,
+    /// The smoothed time from issuing a batch to getting its vote.
+    pub vote_ms: Option<Millis>,
+    /// How many fewer transfers it has settled than the furthest that `f + 1` validators claim.
+    pub lag: Option<u64>,
+    /// How far its clock is ahead of the gateway's.
+    pub clock_offset_ms: Option<i64>,
+    /// What it last said of itself.
+    pub status: Option<Status>,
 }

@@ -11,6 +11,7 @@ pub mod api;
 mod batch;
 mod checkpoint;
 mod crypto;
+mod double_vote;
 mod entry;
 mod genesis;
 pub mod merkle;
@@ -25,6 +26,7 @@ pub mod wire;
 pub use batch::{Batch, Header, MAX_BATCH, MAX_RUN, SignedBatch, running_hash};
 pub use checkpoint::{Account, Checkpoint, ChunkWriter, Cut, Manifest, State, StateClaim, decode_chunk};
 pub use crypto::{Address, Backend, Claim, Digest, SecretKey, Signature};
+pub use double_vote::{DoubleVote, Support};
 pub use entry::{Entry, EntryId, Excerpt, Position};
 pub use genesis::{Genesis, Member, Network, Parameters, ValidatorId};
 pub use read::{

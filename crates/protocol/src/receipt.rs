@@ -1,7 +1,7 @@
 //! Receipts: what a merchant hands goods over on. One verifies offline, against the committee alone.
 
 use crate::{
-    Batch, Certificate, Digest, Invalid, Network, Transfer, Verified, Verify,
+    Batch, Certificate, Digest, Header, Invalid, Network, Transfer, Verified, Verify,
     batch::{Leaf, leaf_hash, leaves},
     merkle::{self, Tree},
     running_hash,
@@ -34,10 +34,13 @@ impl Inclusion {
     }
 
     fn check(&self, network: &Network, certificate: &Certificate) -> Result<(), Invalid> {
-        let leaf = leaf_hash(self.run, self.offset, &running_hash(self.prior, [self.transfer.id()]));
-        let root = merkle::climb(leaf, self.leaf, certificate.header.leaves, &self.path);
-        require(root == Some(certificate.header.root), Invalid::Root)?;
+        self.check_path(&certificate.header)?;
         require(certificate.covers(network, self.run, self.offset), Invalid::Quorum)
+    }
+
+    pub(crate) fn check_path(&self, header: &Header) -> Result<(), Invalid> {
+        let leaf = leaf_hash(self.run, self.offset, &running_hash(self.prior, [self.transfer.id()]));
+        require(merkle::climb(leaf, self.leaf, header.leaves, &self.path) == Some(header.root), Invalid::Root)
     }
 }
 

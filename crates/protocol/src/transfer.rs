@@ -143,6 +143,12 @@ impl Verify for SignedTransfer {
     }
 }
 
+impl Verify for Vec<SignedTransfer> {
+    fn verify(&self, network: &Network) -> Result<(), Invalid> {
+        SignedTransfer::verify_all(network, self)
+    }
+}
+
 /// Two different signed transfers for one slot. It makes the slot contested.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Equivocation {

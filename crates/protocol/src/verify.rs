@@ -3,7 +3,7 @@
 //! The rules accept only [`Verified`] input, and only [`Verify::verified`] makes one. So the costly
 //! checks can run on any thread, and none can be forgotten.
 
-use crate::{Claim, Network, SecretKey, Signature, ValidatorId, encode};
+use crate::{Claim, Network, SecretKey, Signature, SignedTransfer, ValidatorId, encode};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
@@ -65,6 +65,13 @@ impl<T> Verified<T> {
     /// Gives up the proof, and returns the value.
     pub fn into_inner(self) -> T {
         self.0
+    }
+}
+
+impl Verified<Vec<SignedTransfer>> {
+    /// Splits off the transfers from `at` on. Each was checked for itself, so both parts stay verified.
+    pub fn split_off(&mut self, at: usize) -> Self {
+        Self(self.0.split_off(at))
     }
 }
 

@@ -1,0 +1,127 @@
+//! `lantern status`: how each validator stands, as a gateway sees it or as this machine does.
+
+use crate::{options::FolderOptions, output::Output};
+use anyhow::{Context as _, Result, anyhow, ensure};
+use lantern_gateway::{Engine, Settings};
+use lantern_net::NetworkFolder;
+use lantern_protocol::{
+    Network, Verify as _,
+    api::{NetworkStatus, ValidatorView},
+    wire::Phase,
+};
+use std::{fmt::Display, sync::Arc, time::Duration};
+
+/// Long enough to dial every validator and to see two counts of what it has settled.
+const WATCH: Duration = Duration::from_millis(2_500);
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    folder: FolderOptions,
+    /// The gateway to ask [default: the first in peers.toml that answers]
+    #[arg(long, value_name = "URL", conflicts_with = "direct")]
+    gateway: Option<String>,
+    /// Ask the validators themselves, which is also what happens when no gateway answers
+    #[arg(long)]
+    direct: bool,
+}
+
+pub async fn run(args: Args, out: Output) -> Result<()> {
+    let folder = args.folder.load()?;
+    let mut asked = None;
+    if let Some(url) = &args.gateway {
+        asked = Some((url, ask(&folder.network, url).await.with_context(|| format!("cannot ask {url}"))?));
+    } else if !args.direct {
+        for url in &folder.peers.gateways {
+            if let Ok(status) = ask(&folder.network, url).await {
+                asked = Some((url, status));
+                break;
+            }
+        }
+    }
+    let (viewer, status) = match asked {
+        Some((url, status)) => (url.as_str(), status),
+        None => ("this machine", watch(&folder).await?),
+    };
+    out.print(&status, prose(&folder.network, viewer, &status));
+    Ok(())
+}
+
+async fn ask(network: &Network, url: &str) -> Result<NetworkStatus> {
+    let request = reqwest::Client::new().get(format!("{}/v1/status", url.trim_end_matches('/')));
+    let status: NetworkStatus = request.timeout(WATCH).send().await?.error_for_status()?.json().await?;
+    ensure!(status.network == network.id(), "it serves another network");
+    // The rest is the gateway's word. An accusation must be more than that.
+    status
+        .double_votes
+        .iter()
+        .try_for_each(|proof| proof.verify(network))
+        .context("it shows a false proof")?;
+    Ok(status)
+}
+
+async fn watch(NetworkFolder { network, peers }: &NetworkFolder) -> Result<NetworkStatus> {
+    let engine = Engine::start(Arc::new(network.clone()), &peers.validators, None, Settings::default())?;
+    tokio::time::sleep(WATCH).await;
+    engine.status().await.map_err(|problem| anyhow!(problem.detail))
+}
+
+fn prose(network: &Network, viewer: &str, status: &NetworkStatus) -> String {
+    let NetworkStatus { voting, quorum, spare, gateway, .. } = status;
+    let outlook = match spare {
+        ..0 => format!("Payments have stopped: {} more must return.", spare.unsigned_abs()),
+        0 => "Payments stop if one more fails.".to_owned(),
+        _ => format!("The network can lose {spare} more."),
+    };
+    let mut lines = vec![
+        format!("{}, as {viewer} sees it", network.genesis().name),
+        format!("{voting} of {} validators vote, and it takes {quorum}. {outlook}", network.size()),
+        format!("The network settles {} transfers a second.", status.settled_per_s),
+    ];
+    if let Some(p99) = gateway.p99_ms {
+        lines.push(format!(
+            "This gateway confirms {} a second, 99% within {p99} ms.",
+            gateway.confirmed_per_s
+        ));
+    }
+    for proof in &status.double_votes {
+        let slot = proof.first.inclusion.transfer.slot();
+        lines.push(format!(
+            "Validator {} SIGNED TWICE, for sequence {} of {}. --json prints the proof.",
+            proof.voter, slot.sequence, slot.sender
+        ));
+    }
+    lines.push(String::new());
+    lines.push(row(
+        ["id", "name", "state", "ping ms", "vote ms", "settled", "lag", "clock ms"].map(String::from)
+    ));
+    lines.extend(status.validators.iter().map(|view| row(cells(network, view))));
+    lines.join("\n")
+}
+
+fn cells(network: &Network, view: &ValidatorView) -> [String; 8] {
+    fn known(view: &ValidatorView, value: Option<impl Display>) -> String {
+        value.filter(|_| view.reachable).map_or("-".into(), |value| value.to_string())
+    }
+    let state = match view.status.as_ref().filter(|_| view.reachable).map(|status| status.phase) {
+        None => "unreachable",
+        Some(Phase::Joining) => "joining",
+        Some(Phase::Recovering) => "recovering",
+        Some(Phase::Voting) => "voting",
+    };
+    let member = network.genesis().validators.get(usize::from(view.id));
+    [
+        view.id.to_string(),
+        member.map_or("?", |member| &member.name).to_owned(),
+        state.to_owned(),
+        known(view, view.round_trip_ms),
+        known(view, view.vote_ms),
+        known(view, view.status.as_ref().map(|status| status.settled)),
+        known(view, view.lag),
+        known(view, view.clock_offset_ms.map(|offset| format!("{offset:+}"))),
+    ]
+}
+
+fn row([id, name, state, ping, vote, settled, lag, clock]: [String; 8]) -> String {
+    format!("{id:>4}  {name:<20.20} {state:<11} {ping:>8} {vote:>8} {settled:>13} {lag:>9} {clock:>9}")
+}

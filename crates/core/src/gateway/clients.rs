@@ -1,0 +1,122 @@
+//! What each client holds and has wasted, so that none can crowd out the rest.
+//!
+//! A transfer is *stalled* once more than `f` validators have refused it. Stalled transfers take no room
+//! in the window, but each client may keep only so many, and tries them more rarely the more it has.
+//! Beyond that they are let go at once and count as waste. A client that wastes more than it pays is
+//! turned away for a while.
+
+use super::{Client, Failure};
+use lantern_protocol::{MAX_RUN, Millis, api::Code};
+use std::collections::BTreeMap;
+
+/// The most stalled transfers of one client, and of all together.
+const MAX_STALLED: (usize, usize) = (2 * MAX_RUN, 16 * MAX_RUN);
+
+/// Each wasted transfer is a millisecond of debt. Time pays it off, and so does each confirmed transfer.
+const DEBT_FORGIVEN: Millis = 1_000;
+const MAX_DEBT: Millis = 5_000;
+
+/// What a client may spend on calls each millisecond, and how many milliseconds it may save up.
+const ALLOWANCE: (u64, Millis) = (10, 1_000);
+
+#[derive(Default)]
+struct Tab {
+    held: usize,
+    stalled: usize,
+    stalled_senders: u64,
+    debt_until: Millis,
+    /// The time, in units of allowance, by which its calls will have been paid for.
+    spent_until: u64,
+}
+
+#[derive(Default)]
+pub struct Clients {
+    tabs: BTreeMap<Client, Tab>,
+    held: usize,
+    stalled: usize,
+    /// How many clients hold anything.
+    holders: usize,
+}
+
+impl Clients {
+    pub fn held(&self) -> usize {
+        self.held
+    }
+
+    pub fn any_stalled(&self) -> bool {
+        self.stalled > 0
+    }
+
+    /// A client gets whatever is free in the window. When it is full, one that holds less than an even
+    /// share gets the rest of that share, out of a further quarter.
+    pub fn room(&self, now: Millis, client: Client, window: usize, checking: (usize, usize)) -> usize {
+        let idle = Tab::default();
+        let tab = self.tabs.get(&client).unwrap_or(&idle);
+        if tab.debt_until > now + DEBT_FORGIVEN {
+            return 0;
+        }
+        let all = self.held.saturating_sub(self.stalled) + checking.0;
+        let own = tab.held.saturating_sub(tab.stalled) + checking.1;
+        let share = (window / (self.holders + 1).max(8)).max(1).saturating_sub(own);
+        window.saturating_sub(all).max(share.min((window + window / 4).saturating_sub(all)))
+    }
+
+    pub fn hold(&mut self, client: Client) {
+        let tab = self.tabs.entry(client).or_default();
+        self.holders += usize::from(tab.held == 0);
+        tab.held += 1;
+        self.held += 1;
+    }
+
+    pub fn release(&mut self, client: Client, confirmed: bool) {
+        let tab = self.tabs.get_mut(&client).expect("a client that holds a transfer has a tab");
+        tab.held -= 1;
+        tab.debt_until = tab.debt_until.saturating_sub(confirmed.into());
+        self.holders -= usize::from(tab.held == 0);
+        self.held -= 1;
+    }
+
+    /// Counts one sender's `transfers` as stalled. Returns false, and counts them as waste, if there is
+    /// no room.
+    pub fn stall(&mut self, now: Millis, client: Client, transfers: usize) -> bool {
+        let tab = self.tabs.entry(client).or_default();
+        let crowded = self.stalled + transfers > MAX_STALLED.1 && tab.stalled + transfers > 16;
+        if crowded || tab.stalled + transfers > MAX_STALLED.0 {
+            tab.debt_until = (tab.debt_until.max(now) + transfers as Millis).min(now + MAX_DEBT);
+            return false;
+        }
+        tab.stalled += transfers;
+        tab.stalled_senders += 1;
+        self.stalled += transfers;
+        true
+    }
+
+    pub fn unstall(&mut self, client: Client, transfers: usize) {
+        let tab = self.tabs.get_mut(&client).expect("a client with stalled transfers has a tab");
+        tab.stalled -= transfers;
+        tab.stalled_senders -= 1;
+        self.stalled -= transfers;
+    }
+
+    /// The shortest rest that keeps a client's retries under 4,000 runs a second.
+    pub fn rest(&self, client: Client) -> Millis {
+        self.tabs.get(&client).map_or(0, |tab| tab.stalled_senders / 4)
+    }
+
+    pub fn charge(&mut self, now: Millis, client: Client, cost: u64) -> Result<(), Failure> {
+        let (rate, savings) = ALLOWANCE;
+        let tab = self.tabs.entry(client).or_default();
+        let until = tab.spent_until.max(now * rate) + cost;
+        if until > (now + savings) * rate {
+            return Err(Code::Overloaded.into());
+        }
+        tab.spent_until = until;
+        Ok(())
+    }
+
+    pub fn forget_idle(&mut self, now: Millis) {
+        self.tabs.retain(|_, tab| {
+            tab.held + tab.stalled > 0 || tab.debt_until > now || tab.spent_until > now * ALLOWANCE.0
+        });
+    }
+}

@@ -1,0 +1,119 @@
+//! What every part of the gateway shares: the time, the peers, the clients and the queue of effects.
+
+use super::{Effect, Failure, Meter, Response, Settings, Ticket, clients::Clients, peers::Peers};
+use crate::Time;
+use lantern_protocol::{
+    Digest, Millis, Network, Slot, ValidatorId,
+    wire::{Ask, Request},
+};
+use std::{collections::VecDeque, sync::Arc};
+
+/// The number of an [`Ask`].
+pub type AskId = u64;
+
+pub struct Context {
+    pub network: Arc<Network>,
+    pub settings: Settings,
+    /// The steady time. Every timer runs on it.
+    pub now: Millis,
+    /// The time of day. Only headers carry it.
+    pub wall: Millis,
+    pub peers: Peers,
+    pub clients: Clients,
+    pub effects: VecDeque<Effect>,
+    pub meter: Meter,
+    seed: u64,
+    last_id: AskId,
+}
+
+impl Context {
+    pub fn new(network: Arc<Network>, settings: Settings, seed: u64) -> Self {
+        let (peers, clients, effects) = (Peers::new(&network), Clients::default(), VecDeque::new());
+        Self {
+            network,
+            settings,
+            now: 0,
+            wall: 0,
+            peers,
+            clients,
+            effects,
+            meter: Meter::default(),
+            seed,
+            last_id: 0,
+        }
+    }
+
+    pub fn advance(&mut self, time: Time) {
+        (self.now, self.wall) = (time.steady.max(self.now), time.wall);
+    }
+
+    /// A hasher that clients cannot predict, and that a seed replays.
+    pub fn hasher(&self) -> ahash::RandomState {
+        ahash::RandomState::with_seeds(self.seed, 1, 2, 3)
+    }
+
+    /// Bytes that nobody without the seed can predict, and that never repeat.
+    pub fn draw(&mut self) -> Digest {
+        self.last_id += 1;
+        Digest::of(&[b"lantern/gateway", &self.seed.to_le_bytes(), &self.last_id.to_le_bytes()])
+    }
+
+    /// Takes one of `validators` at random.
+    pub fn pick(&mut self, validators: &mut Vec<ValidatorId>) -> Option<ValidatorId> {
+        let Digest([low, high, ..]) = self.draw();
+        let at = usize::from(u16::from_le_bytes([low, high])).checked_rem(validators.len())?;
+        Some(validators.swap_remove(at))
+    }
+
+    pub fn batch_interval(&self) -> Millis {
+        self.settings.batch_interval_ms.unwrap_or(10 + self.network.size() as Millis / 2)
+    }
+
+    /// Sends a new request to `to`.
+    pub fn ask(&mut self, to: Vec<ValidatorId>, request: Request) -> AskId {
+        self.last_id += 1;
+        self.ask_again(self.last_id, to, request);
+        self.last_id
+    }
+
+    /// Sends a new request to every validator whose link is up.
+    pub fn ask_all(&mut self, request: Request) -> AskId {
+        self.ask(self.peers.up().collect(), request)
+    }
+
+    /// Sends a request whose answers belong with those of an earlier one.
+    pub fn ask_again(&mut self, id: AskId, to: Vec<ValidatorId>, request: Request) {
+        if !to.is_empty() {
+            self.effects.push_back(Effect::Send { to, ask: Ask { id, request } });
+        }
+    }
+
+    pub fn answer(&mut self, ticket: Ticket, result: Result<Response, Failure>) {
+        self.effects.push_back(Effect::Answered { ticket, result });
+    }
+
+    /// Lets go of transfers. Those in a row that end alike share one effect.
+    pub fn unconfirm(&mut self, ticket: Ticket, slot: Slot, failure: &Failure) {
+        match self.effects.back_mut() {
+            Some(Effect::Unconfirmed { ticket: same, slots, failure: alike })
+                if *same == ticket && alike == failure =>
+            {
+                slots.push(slot);
+            }
+            _ => self.effects.push_back(Effect::Unconfirmed {
+                ticket,
+                slots: vec![slot],
+                failure: failure.clone(),
+            }),
+        }
+    }
+
+    /// Asks every validator how it stands, if that is due.
+    pub fn poll_status(&mut self) {
+        if self.now >= self.peers.next_poll() {
+            let id = self.ask_all(Request::Status);
+            self.peers.polled(self.now, id);
+            self.clients.forget_idle(self.now);
+        }
+    }
+}

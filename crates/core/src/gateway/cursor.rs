@@ -1,0 +1,40 @@
+//! Where a subscriber stands. It names validators, not a gateway, so any gateway can resume from it.
+
+use lantern_protocol::{Invalid, Position, ValidatorId};
+use std::{fmt, str::FromStr};
+
+/// The most validators that a cursor names.
+pub(super) const MAX_SOURCES: usize = 64;
+
+/// For each of a few validators, a position before which the subscriber has every payment in that
+/// validator's feed. A cursor that names none stands before all that is kept, and is written `oldest`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Cursor(pub(super) Vec<(ValidatorId, Position)>);
+
+impl fmt::Display for Cursor {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let part = |(validator, at): &(_, Position)| format!("{validator}.{}.{}", at.incarnation, at.index);
+        let parts: Vec<_> = self.0.iter().map(part).collect();
+        if parts.is_empty() { f.write_str("oldest") } else { f.write_str(&parts.join("-")) }
+    }
+}
+
+impl FromStr for Cursor {
+    type Err = Invalid;
+
+    fn from_str(text: &str) -> Result<Self, Invalid> {
+        if text == "oldest" {
+            return Ok(Self(Vec::new()));
+        }
+        let part = |part: &str| {
+            let (validator, rest) = part.split_once('.')?;
+            let (incarnation, index) = rest.split_once('.')?;
+            let position = Position { incarnation: incarnation.parse().ok()?, index: index.parse().ok()? };
+            Some((validator.parse().ok()?, position))
+        };
+        let sources: Vec<(ValidatorId, _)> =
+            text.split('-').map(part).collect::<Option<_>>().ok_or(Invalid::Encoding)?;
+        let fits = sources.len() <= MAX_SOURCES && sources.is_sorted_by(|a, b| a.0 < b.0);
+        if fits { Ok(Self(sources)) } else { Err(Invalid::Encoding) }
+    }
+}

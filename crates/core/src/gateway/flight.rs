@@ -1,0 +1,283 @@
+//! A batch that is out for votes.
+//!
+//! Each run goes its own way. It gains leaves as a quorum covers them. It is *retried* as soon as its next
+//! leaf cannot be covered, which may be long before far validators answer. It is *judged* once a quorum
+//! has answered, when enough is known to name a reason. Late votes still count after both.
+
+use super::{
+    Failure,
+    context::{AskId, Context},
+    tally::Tally,
+};
+use lantern_protocol::{
+    Equivocation, Millis, SignedBatch, Slot, ValidatorId,
+    api::Code,
+    wire::{Refusal, Rejection, Reply, Request},
+};
+
+/// How long votes are counted for.
+const LIFETIME: Millis = 6_000;
+
+/// With no quorum of replies after this long, the batch is taken for lost.
+const LOST_AFTER: Millis = 1_500;
+
+/// Liars can make every vote cover a little more. Receipts are cut no more often than this, since each
+/// cut is another certificate for clients to check.
+const RECEIPTS_EVERY: Millis = 10;
+
+/// A run that this flight may not finish.
+pub struct Short {
+    pub flight: AskId,
+    /// Its first transfer that is not covered.
+    pub slot: Slot,
+    pub leaf: usize,
+    /// Whether any vote refused that transfer. If not, validators are busy or messages were lost.
+    pub refused: bool,
+    pub verdict: Option<Verdict>,
+}
+
+/// What the refusals of one transfer add up to.
+pub struct Verdict {
+    /// The reason that `f + 1` validators gave, or a proved conflict, or else `Pending`.
+    pub failure: Failure,
+    /// Whether `f + 1` gave that reason.
+    pub agreed: bool,
+    /// Whether `f + 1` refused, for any reasons.
+    pub blamed: bool,
+    /// Who says that the slot is settled.
+    pub settled: Vec<ValidatorId>,
+    /// Who says "not yet" although another accepted, or is not ready.
+    pub behind: Vec<ValidatorId>,
+}
+
+/// What a count found.
+#[derive(Default)]
+pub struct Count {
+    /// The leaves that are newly covered.
+    pub gained: Vec<usize>,
+    pub short: Vec<Short>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Stage {
+    Flying,
+    Retried,
+    Judged,
+}
+
+pub struct Flight {
+    id: AskId,
+    pub batch: SignedBatch,
+    pub tally: Tally,
+    pub issued: Millis,
+    /// For each run that is not wholly covered: its first uncovered leaf, its end, and its stage.
+    open: Vec<(usize, usize, Stage)>,
+    /// Who was asked and has not replied.
+    awaited: Vec<ValidatorId>,
+    replies: usize,
+    not_ready: Vec<ValidatorId>,
+    busy: usize,
+    quorum_at: Option<Millis>,
+    gained_at: Option<Millis>,
+    /// Whether anything has happened since the last count.
+    pub dirty: bool,
+    overdue: bool,
+    covered: usize,
+    /// Since when receipts are out that the validators have no certificate for.
+    pub uncertified_since: Option<Millis>,
+    certified: bool,
+}
+
+impl Flight {
+    pub fn launch(context: &mut Context, batch: SignedBatch) -> (AskId, Self) {
+        let tally = Tally::new(&batch.batch, context.network.quorum());
+        let id = context.ask_all(Request::Vote(batch.clone()));
+        context.meter.batches += 1;
+        context.meter.batched += batch.signatures.len() as u64;
+        let flight = Self {
+            id,
+            batch,
+            issued: context.now,
+            open: tally.runs().iter().map(|run| (run.start, run.end, Stage::Flying)).collect(),
+            tally,
+            awaited: context.peers.up().collect(),
+            replies: 0,
+            not_ready: Vec::new(),
+            busy: 0,
+            quorum_at: None,
+            gained_at: None,
+            dirty: false,
+            overdue: false,
+            covered: 0,
+            uncertified_since: None,
+            certified: false,
+        };
+        (id, flight)
+    }
+
+    /// Takes a validator's first reply. Anything but its own vote on this batch is no vote.
+    pub fn hear(&mut self, context: &Context, from: ValidatorId, reply: Reply) {
+        let Ok(at) = self.awaited.binary_search(&from) else { return };
+        self.awaited.remove(at);
+        self.replies += 1;
+        self.dirty = true;
+        if self.replies == context.network.quorum() {
+            self.quorum_at = Some(context.now);
+        }
+        match reply {
+            Reply::Vote { header, vote, refusals }
+                if header == self.batch.batch.header() && vote.voter == from =>
+            {
+                self.tally.add(vote, refusals);
+            }
+            Reply::Rejected(Rejection::NotReady) => self.not_ready.push(from),
+            Reply::Rejected(Rejection::Busy) => self.busy += 1,
+            _ => {}
+        }
+    }
+
+    /// How long it has waited for a quorum of replies. Validators too busy to form one count as forever.
+    pub fn waiting(&self, context: &Context) -> Option<Millis> {
+        if self.busy > 0 && self.tally.votes() + self.reachable(context) < context.network.quorum() {
+            return Some(Millis::MAX);
+        }
+        (self.quorum_at.is_none() && !self.overdue).then_some(context.now - self.issued)
+    }
+
+    /// Whether three quarters of it are covered. A few stragglers say nothing of the network's speed.
+    pub fn is_mostly_covered(&self) -> bool {
+        4 * self.covered >= 3 * self.batch.signatures.len()
+    }
+
+    pub fn count(&mut self, context: &Context, round_trip: Millis) -> Option<Count> {
+        let overdue = context.now >= self.deadline(round_trip);
+        let resting = self.gained_at.is_some_and(|at| context.now < at + RECEIPTS_EVERY);
+        if (!self.dirty || resting) && (self.overdue || !overdue) {
+            return None;
+        }
+        (self.dirty, self.overdue) = (false, self.overdue || overdue);
+        let possible = self.tally.votes() + self.reachable(context);
+        let (mut count, mut open) = (Count::default(), std::mem::take(&mut self.open));
+        open.retain_mut(|(leaf, end, stage)| {
+            while *leaf < *end && self.tally.is_covered(*leaf) {
+                count.gained.push(*leaf);
+                *leaf += 1;
+            }
+            if leaf == end {
+                return false;
+            }
+            let hopeless = possible - self.tally.refused(*leaf) < context.network.quorum();
+            let reached = match hopeless {
+                _ if self.overdue => Stage::Judged,
+                true if self.quorum_at.is_some() => Stage::Judged,
+                true => Stage::Retried,
+                false => Stage::Flying,
+            };
+            if reached > *stage {
+                *stage = reached;
+                count.short.push(self.short(context, *leaf, reached));
+            }
+            true
+        });
+        self.open = open;
+        if !count.gained.is_empty() {
+            self.covered += count.gained.len();
+            self.gained_at = Some(context.now);
+        }
+        Some(count)
+    }
+
+    /// Whether the certificate should go now. The first goes once it is worth having. Any other waits a
+    /// little for more votes, since each costs every validator a quorum of signature checks.
+    pub fn should_certify(&self, context: &Context, round_trip: Millis) -> bool {
+        self.uncertified_since.is_some_and(|since| {
+            let worth_having = !self.certified && 10 * self.covered >= 9 * self.batch.signatures.len();
+            worth_having || self.is_decided(context) || context.now >= since + round_trip / 2
+        })
+    }
+
+    /// Sends the validators a certificate for all that is covered.
+    pub fn certify(&mut self, context: &mut Context) {
+        let last_covered = |run: &std::ops::Range<usize>| run.clone().rfind(|&at| self.tally.is_covered(at));
+        let certificate = self.tally.certificate(self.tally.runs().iter().filter_map(last_covered));
+        context.ask_all(Request::Certify(certificate));
+        context.meter.certificates += 1;
+        (self.uncertified_since, self.certified) = (None, true);
+    }
+
+    /// Whether nothing more can come of it.
+    pub fn is_over(&self, context: &Context) -> bool {
+        let judged = !self.dirty && self.open.iter().all(|(.., stage)| *stage == Stage::Judged);
+        let expired = context.now >= self.issued + LIFETIME;
+        self.uncertified_since.is_none() && judged && (expired || self.is_decided(context))
+    }
+
+    fn is_decided(&self, context: &Context) -> bool {
+        let possible = self.tally.votes() + self.reachable(context);
+        self.open.iter().all(|(leaf, ..)| possible - self.tally.refused(*leaf) < context.network.quorum())
+    }
+
+    /// How many may yet vote.
+    fn reachable(&self, context: &Context) -> usize {
+        self.awaited.iter().filter(|&&validator| context.peers.is_up(validator)).count()
+    }
+
+    /// When to stop waiting for those who have not replied. They may be dark, and their links not know it.
+    fn deadline(&self, round_trip: Millis) -> Millis {
+        let patience = match self.quorum_at {
+            Some(at) => 20 + 3 * round_trip.max(at - self.issued) / 2,
+            None => LOST_AFTER.max(3 * round_trip),
+        };
+        self.issued + patience.min(LIFETIME)
+    }
+
+    fn short(&self, context: &Context, leaf: usize, stage: Stage) -> Short {
+        Short {
+            flight: self.id,
+            slot: self.batch.batch.transfers()[leaf].slot(),
+            leaf,
+            refused: self.tally.refused(leaf) > 0,
+            verdict: (stage == Stage::Judged).then(|| self.verdict(context, leaf)),
+        }
+    }
+
+    fn verdict(&self, context: &Context, leaf: usize) -> Verdict {
+        let (ours, faults) = (self.batch.get(leaf), context.network.faults());
+        let accepted_somewhere = self.tally.votes() > self.tally.refused(leaf);
+        let (mut codes, mut proof) = (Vec::new(), None);
+        let (mut settled, mut behind) = (Vec::new(), self.not_ready.clone());
+        for (voter, refusal) in self.tally.refusals(leaf) {
+            let not_yet = match refusal {
+                Refusal::Gap { .. } => Code::MissingPredecessor,
+                Refusal::Unfunded { .. } => Code::InsufficientFunds,
+                Refusal::Unopened => Code::RecipientUnopened,
+                Refusal::Settled => {
+                    settled.push(voter);
+                    continue;
+                }
+                Refusal::Conflict(other) => {
+                    if other.transfer.slot() == ours.transfer.slot() && other.transfer != ours.transfer {
+                        proof = Some(Box::new(Equivocation { first: **other, second: ours }));
+                        codes.push(Code::Conflict);
+                    }
+                    continue;
+                }
+            };
+            codes.push(not_yet);
+            behind.extend(accepted_somewhere.then_some(voter));
+        }
+        let reasons =
+            [Code::Conflict, Code::MissingPredecessor, Code::InsufficientFunds, Code::RecipientUnopened];
+        let agreed =
+            reasons.into_iter().find(|reason| codes.iter().filter(|it| *it == reason).count() > faults);
+        let code = agreed.unwrap_or(if proof.is_some() { Code::Conflict } else { Code::Pending });
+        let failure = Failure { code, proof: proof.filter(|_| code == Code::Conflict) };
+        Verdict {
+            failure,
+            agreed: agreed.is_some(),
+            blamed: self.tally.refused(leaf) > faults,
+            settled,
+            behind,
+        }
+    }
+}

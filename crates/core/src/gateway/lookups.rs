@@ -1,0 +1,189 @@
+//! Finding the receipt for a slot.
+//!
+//! A receipt proves itself, so one validator that has it is enough, and a few are asked first. That there
+//! is none is believed only from a quorum, and that it is no longer kept only from `f + 1`.
+
+use super::{
+    Effect, Failure, Response, Ticket,
+    context::{AskId, Context},
+};
+use lantern_protocol::{
+    Bundle, Equivocation, Millis, Receipt, SignedTransfer, Slot, ValidatorId,
+    api::Code,
+    wire::{Rejection, Reply, Request},
+};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+const FIRST_ASKED: usize = 2;
+const MAX_OPEN: usize = 128;
+const MAX_WAITING: usize = 8_192;
+const MAX_ASKERS: usize = 64;
+const GIVE_UP_AFTER: Millis = 5_000;
+
+/// Who wants a receipt.
+#[derive(PartialEq, Eq)]
+pub enum Asker {
+    /// A pooled transfer, whose slot is said to be settled.
+    Pool,
+    Caller(Ticket),
+    /// The second of these transfers was submitted while the first was pooled.
+    Rival(Ticket, Box<Equivocation>),
+}
+
+#[derive(Default)]
+struct Wanted {
+    askers: Vec<Asker>,
+    /// Who is said to have it.
+    hints: Vec<ValidatorId>,
+}
+
+struct Lookup {
+    slot: Slot,
+    started: Millis,
+    asked: Vec<ValidatorId>,
+    /// When everyone was last asked.
+    widened: Option<Millis>,
+    receipt: Option<Box<Receipt>>,
+    unsettled: BTreeSet<ValidatorId>,
+    not_kept: BTreeSet<ValidatorId>,
+}
+
+/// How a lookup ended.
+pub struct Found {
+    pub slot: Slot,
+    pub result: Result<Box<Receipt>, Code>,
+    askers: Vec<Asker>,
+}
+
+#[derive(Default)]
+pub struct Lookups {
+    wanted: BTreeMap<Slot, Wanted>,
+    waiting: VecDeque<Slot>,
+    open: BTreeMap<AskId, Lookup>,
+}
+
+impl Lookups {
+    pub fn is_busy(&self) -> bool {
+        !self.wanted.is_empty()
+    }
+
+    pub fn ask(&mut self, slot: Slot, asker: Asker, hints: &[ValidatorId]) -> Result<(), Failure> {
+        let askers = self.wanted.get(&slot).map(|wanted| wanted.askers.len());
+        if askers.map_or(self.waiting.len() >= MAX_WAITING, |askers| askers >= MAX_ASKERS) {
+            return Err(Code::Overloaded.into());
+        }
+        self.waiting.extend(askers.is_none().then_some(slot));
+        let wanted = self.wanted.entry(slot).or_default();
+        wanted.hints = hints.to_vec();
+        if !wanted.askers.contains(&asker) {
+            wanted.askers.push(asker);
+        }
+        Ok(())
+    }
+
+    pub fn hear(&mut self, from: ValidatorId, id: AskId, reply: Reply) {
+        let Some(lookup) = self.open.get_mut(&id).filter(|lookup| !lookup.has_answered(from)) else { return };
+        match reply {
+            Reply::Receipt(receipt) if receipt.transfer().slot() == lookup.slot => {
+                lookup.receipt = Some(receipt)
+            }
+            Reply::Rejected(Rejection::NotKept) => drop(lookup.not_kept.insert(from)),
+            Reply::Rejected(Rejection::Unsettled) => drop(lookup.unsettled.insert(from)),
+            _ => {}
+        }
+    }
+
+    pub fn tick(&mut self, context: &mut Context, round_trip: Millis) -> Vec<Found> {
+        let mut found = Vec::new();
+        self.open.retain(|&id, lookup| {
+            let Some(result) = lookup.advance(context, id, 100 + 2 * round_trip) else { return true };
+            let askers = self.wanted.remove(&lookup.slot).unwrap_or_default().askers;
+            found.push(Found { slot: lookup.slot, result, askers });
+            false
+        });
+        while self.open.len() < MAX_OPEN
+            && let Some(slot) = self.waiting.pop_front()
+        {
+            let hints = self.wanted[&slot].hints.clone();
+            let mut likely = if hints.is_empty() { context.peers.prompt(context.now) } else { hints };
+            let asked: Vec<_> = (0..FIRST_ASKED).filter_map(|_| context.pick(&mut likely)).collect();
+            let id = context.ask(asked.clone(), Request::Receipt(slot));
+            let (unsettled, not_kept) = Default::default();
+            let started = context.now;
+            self.open.insert(
+                id,
+                Lookup { slot, started, asked, widened: None, receipt: None, unsettled, not_kept },
+            );
+        }
+        found
+    }
+}
+
+impl Lookup {
+    fn has_answered(&self, validator: ValidatorId) -> bool {
+        self.unsettled.contains(&validator) || self.not_kept.contains(&validator)
+    }
+
+    fn advance(
+        &mut self,
+        context: &mut Context,
+        id: AskId,
+        patience: Millis,
+    ) -> Option<Result<Box<Receipt>, Code>> {
+        if let Some(receipt) = self.receipt.take() {
+            return Some(Ok(receipt));
+        }
+        let all_answered = self.asked.iter().all(|&validator| self.has_answered(validator));
+        let impatient = context.now >= self.widened.unwrap_or(self.started) + patience;
+        let quorum = self.unsettled.len() + self.not_kept.len() >= context.network.quorum();
+        if quorum && (all_answered || impatient) {
+            let expired = self.not_kept.len() > context.network.faults();
+            return Some(Err(if expired { Code::ReceiptExpired } else { Code::NotFound }));
+        }
+        if context.now >= self.started + GIVE_UP_AFTER {
+            return Some(Err(Code::Unavailable));
+        }
+        if impatient || (all_answered && self.widened.is_none()) {
+            self.asked = context.peers.up().filter(|&validator| !self.has_answered(validator)).collect();
+            self.widened = Some(context.now);
+            context.ask_again(id, self.asked.clone(), Request::Receipt(self.slot));
+        }
+        None
+    }
+}
+
+impl Found {
+    /// Tells whoever submitted `signed` what became of its slot.
+    pub fn tell(
+        &self,
+        context: &mut Context,
+        ticket: Ticket,
+        signed: &SignedTransfer,
+        proof: Option<Box<Equivocation>>,
+    ) {
+        match &self.result {
+            Ok(receipt) if *receipt.transfer() == signed.transfer => {
+                let Receipt { inclusion, certificate } = Receipt::clone(receipt);
+                let bundle = Bundle { inclusions: vec![inclusion], certificate };
+                context.effects.push_back(Effect::Confirmed { ticket, bundle });
+            }
+            Err(Code::ReceiptExpired) => context.unconfirm(ticket, self.slot, &Code::ReceiptExpired.into()),
+            _ => context.unconfirm(ticket, self.slot, &Failure { code: Code::Conflict, proof }),
+        }
+    }
+
+    pub fn tell_askers(&self, context: &mut Context) {
+        for asker in &self.askers {
+            match asker {
+                Asker::Pool => {}
+                Asker::Caller(ticket) => {
+                    context
+                        .answer(*ticket, self.result.clone().map(Response::Receipt).map_err(Failure::from));
+                }
+                Asker::Rival(ticket, proof) => {
+                    self.tell(context, *ticket, &proof.second, Some(proof.clone()))
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,31 @@
+//! What the gateway has done, in numbers that only grow.
+
+use lantern_protocol::Millis;
+
+/// Counts since the gateway started.
+#[derive(Clone, Debug, Default)]
+pub struct Meter {
+    /// Batches issued.
+    pub batches: u64,
+    /// Transfers put in batches, repeats and retries included.
+    pub batched: u64,
+    /// Certificates sent to the validators.
+    pub certificates: u64,
+    /// How many transfers were confirmed within each of [`Meter::BOUNDS`] and no smaller one.
+    pub waits: [u64; Self::BOUNDS.len()],
+    /// The sum of those waits.
+    pub waited: Millis,
+}
+
+impl Meter {
+    /// The bounds of the histogram. A longer wait than the last counts as the last.
+    pub const BOUNDS: [Millis; 24] = [
+        2, 5, 10, 15, 20, 30, 50, 75, 100, 150, 200, 250, 300, 400, 500, 600, 700, 850, 1_000, 1_500, 2_000,
+        3_000, 5_000, 60_000,
+    ];
+
+    pub(super) fn confirmed(&mut self, wait: Millis) {
+        self.waits[Self::BOUNDS.partition_point(|&bound| bound < wait).min(Self::BOUNDS.len() - 1)] += 1;
+        self.waited += wait;
+    }
+}

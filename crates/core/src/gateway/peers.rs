@@ -1,0 +1,169 @@
+//! What the gateway knows of each validator. It is their own word, so it only ever steers whom to ask
+//! first, and what the status page shows.
+
+use super::context::AskId;
+use lantern_protocol::{
+    Millis, Network, Position, ValidatorId,
+    api::ValidatorView,
+    wire::{Phase, Reply, Status},
+};
+use std::collections::VecDeque;
+
+const POLL_EVERY: Millis = 1_000;
+
+/// A validator that has said nothing for this long is unreachable, whatever its link claims.
+const SILENT_AFTER: Millis = 4_000;
+
+/// Links take a moment to open and to mend. Only after this is the lack of a quorum reported.
+const OUTAGE_AFTER: Millis = 2_000;
+
+#[derive(Clone, Default)]
+struct Peer {
+    down: bool,
+    heard: Option<Millis>,
+    round_trip: Option<Millis>,
+    vote_time: Option<Millis>,
+    status: Option<Status>,
+    /// How far its clock was ahead of ours.
+    clock_offset: i64,
+    /// When it was last offered a relay.
+    relayed: Option<Millis>,
+}
+
+pub struct Peers {
+    peers: Vec<Peer>,
+    quorum: usize,
+    short_since: Option<Millis>,
+    /// The latest status polls, and when each was sent.
+    polls: VecDeque<(AskId, Millis)>,
+    next_poll: Millis,
+}
+
+impl Peers {
+    pub fn new(network: &Network) -> Self {
+        let peers = vec![Peer::default(); network.size()];
+        Self { peers, quorum: network.quorum(), short_since: None, polls: VecDeque::new(), next_poll: 0 }
+    }
+
+    /// Returns whether that was news.
+    pub fn set_link(&mut self, now: Millis, validator: ValidatorId, up: bool) -> bool {
+        let Some(peer) = self.peers.get_mut(usize::from(validator)).filter(|peer| peer.down == up) else {
+            return false;
+        };
+        peer.down = !up;
+        if up {
+            self.next_poll = self.next_poll.min(now + 20);
+        }
+        self.short_since = (self.up().count() < self.quorum).then(|| self.short_since.unwrap_or(now));
+        true
+    }
+
+    pub fn is_up(&self, validator: ValidatorId) -> bool {
+        self.peers.get(usize::from(validator)).is_some_and(|peer| !peer.down)
+    }
+
+    pub fn up(&self) -> impl Iterator<Item = ValidatorId> {
+        (0..).zip(&self.peers).filter(|(_, peer)| !peer.down).map(|(validator, _)| validator)
+    }
+
+    pub fn has_quorum(&self) -> bool {
+        self.short_since.is_none()
+    }
+
+    pub fn is_outage(&self, now: Millis) -> bool {
+        self.short_since.is_some_and(|since| now >= since + OUTAGE_AFTER)
+    }
+
+    pub fn next_poll(&self) -> Millis {
+        self.next_poll
+    }
+
+    pub fn polled(&mut self, now: Millis, id: AskId) {
+        self.polls.push_front((id, now));
+        self.polls.truncate(8);
+        // While too few vote, whoever waits for the network to be ready should learn of it soon.
+        let ready = self.voting(now).len() >= self.quorum;
+        self.next_poll = now + if ready { POLL_EVERY } else { POLL_EVERY / 4 };
+    }
+
+    /// Notes a reply. Returns false if there is no such validator.
+    pub fn hear(&mut self, now: Millis, wall: Millis, from: ValidatorId, id: AskId, reply: &Reply) -> bool {
+        let Some(peer) = self.peers.get_mut(usize::from(from)) else { return false };
+        peer.heard = Some(now);
+        match reply {
+            Reply::Vote { header, .. } => {
+                let sample = wall.saturating_sub(header.issued).min(60_000);
+                peer.vote_time = Some(peer.vote_time.map_or(sample, |old| (3 * old + sample + 2) / 4));
+            }
+            Reply::Status(status) => {
+                if let Some((_, sent)) = self.polls.iter().find(|(poll, _)| *poll == id) {
+                    let then = wall.saturating_sub((now - sent) / 2);
+                    peer.clock_offset = status.clock.checked_signed_diff(then).unwrap_or(i64::MAX);
+                    (peer.round_trip, peer.status) = (Some(now - sent), Some(status.clone()));
+                }
+            }
+            _ => {}
+        }
+        true
+    }
+
+    /// The validators that say that they vote, nearest first.
+    pub fn voting(&self, now: Millis) -> Vec<ValidatorId> {
+        let votes = |peer: &Peer| peer.status.as_ref().is_some_and(|status| status.phase == Phase::Voting);
+        let mut voting: Vec<_> =
+            self.up().filter(|&id| self.peer(id).is_reachable(now) && votes(self.peer(id))).collect();
+        voting.sort_by_key(|&id| self.peer(id).round_trip);
+        voting
+    }
+
+    /// Those that vote and answer within a second.
+    pub fn prompt(&self, now: Millis) -> Vec<ValidatorId> {
+        let mut voting = self.voting(now);
+        voting.retain(|&id| self.peer(id).round_trip < Some(1_000));
+        voting
+    }
+
+    /// Where the validator's feed ended when it last said.
+    pub fn position(&self, validator: ValidatorId) -> Option<Position> {
+        self.peer(validator).status.as_ref().map(|status| status.position)
+    }
+
+    /// When it was last offered a relay.
+    pub fn relayed(&mut self, validator: ValidatorId) -> Option<&mut Option<Millis>> {
+        self.peers.get_mut(usize::from(validator)).map(|peer| &mut peer.relayed)
+    }
+
+    /// How many transfers `f + 1` validators say that they have settled, so no liar can inflate it.
+    pub fn settled(&self, network: &Network, now: Millis) -> Option<u64> {
+        let reachable = self.peers.iter().filter(|peer| peer.is_reachable(now));
+        let mut settled: Vec<_> = reachable.filter_map(|peer| Some(peer.status.as_ref()?.settled)).collect();
+        settled.sort_unstable_by(|a, b| b.cmp(a));
+        settled.get(network.faults()).copied()
+    }
+
+    pub fn views(&self, network: &Network, now: Millis) -> Vec<ValidatorView> {
+        let front = self.settled(network, now).unwrap_or(0);
+        let members = network.validators().zip(&network.genesis().validators).zip(&self.peers);
+        let view = |((id, member), peer): ((_, &lantern_protocol::Member), &Peer)| ValidatorView {
+            id,
+            name: member.name.clone(),
+            reachable: peer.is_reachable(now),
+            round_trip_ms: peer.round_trip,
+            vote_ms: peer.vote_time,
+            lag: peer.status.as_ref().map(|status| front.saturating_sub(status.settled)),
+            clock_offset_ms: peer.status.is_some().then_some(peer.clock_offset),
+            status: peer.status.clone(),
+        };
+        members.map(view).collect()
+    }
+
+    fn peer(&self, validator: ValidatorId) -> &Peer {
+        &self.peers[usize::from(validator)]
+    }
+}
+
+impl Peer {
+    fn is_reachable(&self, now: Millis) -> bool {
+        !self.down && self.heard.is_some_and(|heard| now < heard + SILENT_AFTER)
+    }
+}

@@ -1,0 +1,36 @@
+//! Carrying letters between validators that can reach the gateway but not each other.
+//!
+//! A letter is signed by its writer, so the gateway adds nothing and need not read it. It carries only
+//! letters from or to a validator that it lately offered to help, so it cannot be used as a pipe.
+
+use super::context::Context;
+use lantern_protocol::{
+    Millis, Signed, ValidatorId,
+    wire::{Letter, Request},
+};
+
+const OFFER_EVERY: Millis = 1_000;
+const OFFER_LASTS: Millis = 15_000;
+
+/// Offers to carry letters for validators that seem unable to catch up by themselves.
+pub fn offer(context: &mut Context, mut behind: Vec<ValidatorId>) {
+    let now = context.now;
+    behind.retain(|&validator| match context.peers.relayed(validator) {
+        Some(relayed) if relayed.is_none_or(|at| now >= at + OFFER_EVERY) => {
+            *relayed = Some(now);
+            true
+        }
+        _ => false,
+    });
+    context.ask(behind, Request::Relay);
+}
+
+pub fn carry(context: &mut Context, from: ValidatorId, letter: Signed<Letter>) {
+    let (now, to) = (context.now, letter.statement.to);
+    let offered = [from, to].into_iter().any(|validator| {
+        context.peers.relayed(validator).and_then(|at| *at).is_some_and(|at| now < at + OFFER_LASTS)
+    });
+    if offered && letter.signer == from && to != from && context.peers.is_up(to) {
+        context.ask(vec![to], Request::Letter(letter));
+    }
+}

@@ -1,0 +1,186 @@
+//! Questions that take one round: deliveries, looks, and pages of undecided transfers.
+//!
+//! Each keeps one fitting reply from each validator, asks the silent ones again, and ends with enough.
+
+use super::{
+    Failure, Response, Ticket,
+    context::{AskId, Context},
+};
+use lantern_protocol::{
+    Address, Millis, Receipt, ValidatorId,
+    api::{AccountView, Code, Delivered, UndecidedQuery},
+    wire::{Delivery, Look, Reply, Request},
+};
+use std::collections::BTreeMap;
+
+const MAX_OPEN: usize = 4_096;
+const ASK_AGAIN_AFTER: Millis = 500;
+const GIVE_UP_AFTER: Millis = 5_000;
+
+/// How many validators a look asks at first, and how many it waits for.
+const LOOK: (usize, usize) = (7, 5);
+
+struct Survey {
+    ticket: Ticket,
+    request: Request,
+    started: Millis,
+    /// How often it has been asked again.
+    repeats: u32,
+    replies: BTreeMap<ValidatorId, Reply>,
+}
+
+#[derive(Default)]
+pub struct Surveys {
+    open: BTreeMap<AskId, Survey>,
+}
+
+impl Surveys {
+    pub fn is_busy(&self) -> bool {
+        !self.open.is_empty()
+    }
+
+    pub fn awaits(&self, id: AskId) -> bool {
+        self.open.contains_key(&id)
+    }
+
+    pub fn deliver(
+        &mut self,
+        context: &mut Context,
+        ticket: Ticket,
+        receipt: Receipt,
+    ) -> Result<(), Failure> {
+        self.start(context, ticket, context.peers.up().collect(), Request::Deliver(receipt.into()))
+    }
+
+    pub fn look(&mut self, context: &mut Context, ticket: Ticket, address: Address) -> Result<(), Failure> {
+        let mut nearest = context.peers.prompt(context.now);
+        if nearest.len() < LOOK.1 {
+            nearest = context.peers.up().collect();
+        }
+        nearest.truncate(LOOK.0);
+        self.start(context, ticket, nearest, Request::Look(address))
+    }
+
+    pub fn undecided(
+        &mut self,
+        context: &mut Context,
+        ticket: Ticket,
+        query: UndecidedQuery,
+    ) -> Result<(), Failure> {
+        self.start(
+            context,
+            ticket,
+            context.peers.up().collect(),
+            Request::Undecided(query.query, query.after),
+        )
+    }
+
+    fn start(
+        &mut self,
+        context: &mut Context,
+        ticket: Ticket,
+        to: Vec<ValidatorId>,
+        request: Request,
+    ) -> Result<(), Failure> {
+        if self.open.len() >= MAX_OPEN {
+            return Err(Code::Overloaded.into());
+        }
+        let id = context.ask(to, request.clone());
+        let survey = Survey { ticket, request, started: context.now, repeats: 0, replies: BTreeMap::new() };
+        self.open.insert(id, survey);
+        Ok(())
+    }
+
+    pub fn hear(&mut self, context: &mut Context, from: ValidatorId, id: AskId, reply: Reply) {
+        let Some(survey) = self.open.get_mut(&id).filter(|survey| survey.fits(from, &reply)) else { return };
+        survey.replies.insert(from, reply);
+        if let Some(response) = survey.conclude(context) {
+            context.answer(survey.ticket, Ok(response));
+            self.open.remove(&id);
+        }
+    }
+
+    pub fn tick(&mut self, context: &mut Context) {
+        self.open.retain(|&id, survey| {
+            let age = context.now - survey.started;
+            if age < (ASK_AGAIN_AFTER << survey.repeats).min(GIVE_UP_AFTER) {
+                return true;
+            }
+            survey.repeats += 1;
+            let result = survey.conclude(context).ok_or(Code::Unavailable.into());
+            if result.is_ok() || age >= GIVE_UP_AFTER {
+                context.answer(survey.ticket, result);
+                return false;
+            }
+            let silent = context.peers.up().filter(|it| !survey.replies.contains_key(it)).collect();
+            context.ask_again(id, silent, survey.request.clone());
+            true
+        });
+    }
+}
+
+impl Survey {
+    fn fits(&self, from: ValidatorId, reply: &Reply) -> bool {
+        match (&self.request, reply) {
+            (Request::Deliver(_), Reply::Delivered(_)) => true,
+            (Request::Look(address), Reply::Look(look)) => {
+                look.account.is_none_or(|account| account.address == *address)
+                    && look.locks.iter().all(|lock| lock.transfer.sender == *address)
+                    && look.proof.is_none_or(|proof| proof.slot().sender == *address)
+            }
+            (Request::Undecided(query, after), Reply::Undecided(page)) => {
+                page.signer == from && page.statement.query == *query && page.statement.after == *after
+            }
+            _ => false,
+        }
+    }
+
+    /// The answer, if there are replies enough. Once it has had to ask again, it makes do with less.
+    fn conclude(&self, context: &Context) -> Option<Response> {
+        let (quorum, late) = (context.network.quorum(), self.repeats > 0);
+        let replies = self.replies.values();
+        match &self.request {
+            Request::Look(address) => {
+                let looks =
+                    replies.filter_map(|it| if let Reply::Look(look) = it { Some(&**look) } else { None });
+                let enough = if late { 1 } else { LOOK.1.min(quorum) };
+                (self.replies.len() >= enough)
+                    .then(|| Response::Look(Box::new(merge(*address, looks.collect()))))
+            }
+            _ if self.replies.len() < quorum => None,
+            Request::Deliver(_) => {
+                let settled = replies.filter(|reply| **reply == Reply::Delivered(Delivery::Settled)).count();
+                let silent = context.peers.up().filter(|it| !self.replies.contains_key(it)).count();
+                let state = if settled >= quorum { Delivery::Settled } else { Delivery::Parked };
+                (late || settled >= quorum || settled + silent < quorum)
+                    .then_some(Response::Deliver(Delivered { state }))
+            }
+            _ => {
+                let pages =
+                    replies.filter_map(|it| if let Reply::Undecided(page) = it { Some(page) } else { None });
+                Some(Response::Undecided(pages.cloned().collect()))
+            }
+        }
+    }
+}
+
+/// The median account, with the locks and the proof that anyone showed: those carry their own signatures.
+fn merge(address: Address, mut looks: Vec<&Look>) -> AccountView {
+    looks.sort_by_key(|look| look.account.map(|account| (account.next, account.credited())));
+    let account = looks[looks.len() / 2].account;
+    let next = account.map_or(0, |account| account.next);
+    let mut pending: Vec<_> = looks.iter().flat_map(|look| &look.locks).copied().collect();
+    pending.retain(|lock| lock.transfer.sequence >= next);
+    pending.sort_by_key(|lock| lock.transfer.sequence);
+    pending.dedup_by_key(|lock| lock.transfer.sequence);
+    let proofs = looks.iter().filter_map(|look| look.proof).filter(|proof| proof.slot().sequence >= next);
+    AccountView {
+        verified: false,
+        address,
+        exists: account.is_some(),
+        next,
+        balance: account.map_or(0, |account| account.balance),
+        pending,
+        proof: proofs.min_by_key(|proof| proof.slot()),
+    }
+}

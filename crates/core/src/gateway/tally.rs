@@ -1,0 +1,96 @@
+//! The votes on one batch.
+//!
+//! Votes need not match, so they are counted leaf by leaf. A certificate is then cut down to the votes
+//! that its purpose needs, which leaves out first those that a liar has bloated with shortfalls.
+
+use lantern_protocol::{Batch, Certificate, Header, ValidatorId, Vote, wire::Refusal};
+use std::ops::Range;
+
+pub struct Tally {
+    header: Header,
+    quorum: usize,
+    runs: Vec<Range<usize>>,
+    votes: Vec<(Vote, Vec<Refusal>)>,
+    /// For each leaf, how many of the votes do not cover it.
+    refused: Vec<u16>,
+}
+
+impl Tally {
+    pub fn new(batch: &Batch, quorum: usize) -> Self {
+        let refused = vec![0; batch.transfers().len()];
+        Self { header: batch.header(), quorum, runs: batch.runs().collect(), votes: Vec::new(), refused }
+    }
+
+    pub fn runs(&self) -> &[Range<usize>] {
+        &self.runs
+    }
+
+    pub fn votes(&self) -> usize {
+        self.votes.len()
+    }
+
+    /// Counts a verified vote from a new voter, unless a shortfall in it does not cut a run short.
+    pub fn add(&mut self, vote: Vote, refusals: Vec<Refusal>) {
+        let cut_off = |shortfall: &lantern_protocol::Shortfall| {
+            let run = self.runs.get(usize::from(shortfall.run))?;
+            Some(run.start + usize::from(shortfall.accepted)..run.end).filter(|leaves| !leaves.is_empty())
+        };
+        if let Some(refused) = vote.shortfalls.iter().map(cut_off).collect::<Option<Vec<_>>>() {
+            refused.into_iter().flatten().for_each(|leaf| self.refused[leaf] += 1);
+            self.votes.push((vote, refusals));
+        }
+    }
+
+    /// How many votes do not cover `leaf`.
+    pub fn refused(&self, leaf: usize) -> usize {
+        self.refused[leaf].into()
+    }
+
+    pub fn is_covered(&self, leaf: usize) -> bool {
+        self.votes.len() - self.refused(leaf) >= self.quorum
+    }
+
+    /// Who stopped exactly at `leaf`, and why.
+    pub fn refusals(&self, leaf: usize) -> impl Iterator<Item = (ValidatorId, &Refusal)> {
+        let (run, offset) = self.place(leaf);
+        self.votes.iter().filter_map(move |(vote, refusals)| {
+            let at = vote.shortfalls.binary_search_by_key(&run, |shortfall| shortfall.run).ok()?;
+            (vote.shortfalls[at].accepted == offset).then(|| (vote.voter, &refusals[at]))
+        })
+    }
+
+    /// The votes that cover `leaf`, however few.
+    pub fn support(&self, leaf: usize) -> Certificate {
+        let (run, offset) = self.place(leaf);
+        self.gather(self.votes.iter().map(|(vote, _)| vote).filter(|vote| vote.covers(run, offset)))
+    }
+
+    /// A small certificate that covers `leaves`, all of which are covered.
+    pub fn certificate(&self, leaves: impl Iterator<Item = usize>) -> Certificate {
+        let mut votes: Vec<_> = self.votes.iter().map(|(vote, _)| vote).collect();
+        votes.sort_by_key(|vote| vote.shortfalls.len());
+        // A leaf that every vote covers is covered by any quorum of them.
+        let slack = |leaf| (self.place(leaf), self.votes.len() - self.refused(leaf) - self.quorum);
+        let mut needed: Vec<_> = leaves.filter(|&leaf| self.refused(leaf) > 0).map(slack).collect();
+        for at in (0..votes.len()).rev() {
+            let covers = |(run, offset): (u16, u16)| votes[at].covers(run, offset);
+            if votes.len() > self.quorum && needed.iter().all(|&(place, slack)| slack > 0 || !covers(place)) {
+                needed.iter_mut().for_each(|(place, slack)| *slack -= usize::from(covers(*place)));
+                votes.remove(at);
+            }
+        }
+        self.gather(votes.into_iter())
+    }
+
+    fn gather<'a>(&self, votes: impl Iterator<Item = &'a Vote>) -> Certificate {
+        let mut votes: Vec<_> = votes.cloned().collect();
+        votes.sort_unstable_by_key(|vote| vote.voter);
+        Certificate { header: self.header, votes }
+    }
+
+    /// A leaf's run, and its offset in that.
+    fn place(&self, leaf: usize) -> (u16, u16) {
+        let run = self.runs.partition_point(|run| run.end <= leaf);
+        (run as u16, (leaf - self.runs[run].start) as u16)
+    }
+}

@@ -1,0 +1,97 @@
+//! `gateway.toml`.
+
+use crate::Settings;
+use lantern_net::{FileError, read_toml};
+use lantern_protocol::Backend;
+use serde::{Deserialize, Serialize};
+use std::{
+    fs,
+    net::{IpAddr, SocketAddr},
+    path::{Path, PathBuf},
+};
+
+/// A gateway's settings. Relative paths are relative to the file.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Config {
+    /// The network folder.
+    pub network: PathBuf,
+    /// Where the public API listens.
+    pub listen: SocketAddr,
+    /// Where metrics are served, if anywhere. Keep it on loopback.
+    pub admin: Option<SocketAddr>,
+    /// A key that validators' operators can list, to give this gateway priority.
+    pub key: Option<PathBuf>,
+    /// A folder for the proofs that a validator signed twice. Without one, they last until a restart.
+    pub evidence: Option<PathBuf>,
+    /// Which implementation checks signatures.
+    pub signatures: Backend,
+    /// The most open connections. Beyond this, the idlest of whoever has the most are closed.
+    pub max_connections: usize,
+    /// Addresses that speak for many clients. Each connection from one, or from loopback, counts as a
+    /// client of its own. Otherwise an address is one client.
+    pub proxies: Vec<IpAddr>,
+    /// Serves the public API over TLS.
+    pub tls: Option<Tls>,
+    /// Batching, admission and the feed.
+    pub tuning: Settings,
+}
+
+/// The public API's certificate.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Tls {
+    /// The certificate chain, as PEM.
+    pub certificate: PathBuf,
+    /// Its private key, as PEM.
+    pub key: PathBuf,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self::new("network", ([127, 0, 0, 1], 8080).into())
+    }
+}
+
+impl Config {
+    /// The defaults, for a network folder and an address.
+    pub fn new(network: impl Into<PathBuf>, listen: SocketAddr) -> Self {
+        Self {
+            network: network.into(),
+            listen,
+            admin: None,
+            key: None,
+            evidence: None,
+            signatures: Backend::default(),
+            max_connections: 16_384,
+            proxies: Vec::new(),
+            tls: None,
+            tuning: Settings::default(),
+        }
+    }
+
+    /// Reads the file at `path`.
+    pub fn load(path: &Path) -> Result<Self, FileError> {
+        let mut config: Self = read_toml(path)?;
+        let Settings { batch_interval_ms, target_ms, refused_hold_ms, pending_hold_ms, max_window, .. } =
+            config.tuning;
+        let spans = [batch_interval_ms.unwrap_or(0), target_ms, refused_hold_ms, pending_hold_ms];
+        if spans.iter().any(|&span| span > 50_000) {
+            return Err(FileError::new(path, "no time under [tuning] may exceed 50000 ms"));
+        }
+        if [max_window, config.max_connections].iter().any(|count| !(1..=1 << 22).contains(count)) {
+            return Err(FileError::new(path, "max_window and max_connections must be from 1 to 4194304"));
+        }
+        let tls = config.tls.iter_mut().flat_map(|tls| [&mut tls.certificate, &mut tls.key]);
+        for relative in tls.chain(&mut config.key).chain(&mut config.evidence).chain([&mut config.network]) {
+            *relative = path.with_file_name("").join(&relative);
+        }
+        Ok(config)
+    }
+
+    /// Writes it to `path`.
+    pub fn save(&self, path: &Path) -> Result<(), FileError> {
+        let text = toml::to_string_pretty(self).map_err(|error| FileError::new(path, error))?;
+        fs::write(path, text).map_err(|error| FileError::new(path, error))
+    }
+}

@@ -1,0 +1,249 @@
+//! The engine's thread: it turns messages into the core's inputs, and the core's effects into messages.
+
+use super::{
+    intake::{Checked, Findings, Intake, Submission},
+    watch::{Snapshot, Watch},
+};
+use crate::{Settings, problem::retry_after_ms};
+use lantern_core::{
+    Time,
+    gateway::{Call, Client, Cursor, Effect, Failure, Gateway, Input, Response, Ticket},
+};
+use lantern_net::{Frame, Link, Share};
+use lantern_protocol::{
+    Address, Bundle, DoubleVote, Network, Receipt, SignedTransfer, Slot, ValidatorId, Verified,
+    api::{Code, Outcome, PaymentEvent},
+    wire::Answer,
+};
+use std::{
+    collections::HashMap,
+    sync::{
+        Arc,
+        mpsc::{Receiver, Sender},
+    },
+    time::{Duration, Instant, SystemTime},
+};
+use tokio::sync::{OwnedSemaphorePermit as Room, mpsc, oneshot, watch};
+
+/// How many messages are taken before timers get a turn.
+const BURST: usize = 512;
+
+type Once<T> = oneshot::Sender<Result<T, Failure>>;
+
+pub enum Message {
+    Open(Ticket, Sink),
+    Close(Ticket),
+    Submit {
+        client: Client,
+        ticket: Ticket,
+        transfers: Vec<SignedTransfer>,
+        sink: Option<Sink>,
+        room: Room,
+    },
+    Call {
+        client: Client,
+        ticket: Ticket,
+        call: Call,
+        sink: Once<Response>,
+        room: Room,
+    },
+    Subscribe {
+        client: Client,
+        ticket: Ticket,
+        account: Address,
+        cursor: Option<Cursor>,
+        sink: mpsc::Sender<PaymentEvent>,
+        admitted: Once<()>,
+        room: Room,
+    },
+    Checked(Findings),
+    Answer(ValidatorId, Verified<Answer>, Share),
+    Link(ValidatorId, bool),
+    Snapshot(oneshot::Sender<Snapshot>, Room),
+    Caught(Box<DoubleVote>),
+    Stop,
+}
+
+/// Where a ticket's results go.
+pub enum Sink {
+    Once(Once<Response>),
+    Stream(mpsc::Sender<Outcome>),
+    /// A subscription, and whoever still waits to hear that it was admitted.
+    Feed(mpsc::Sender<PaymentEvent>, Option<Once<()>>),
+}
+
+pub struct Driver {
+    gateway: Gateway,
+    links: Vec<Link>,
+    intake: Intake,
+    watch: Watch,
+    sinks: HashMap<Ticket, Sink, ahash::RandomState>,
+    started: Instant,
+    now: (Instant, Time),
+}
+
+impl Driver {
+    pub fn new(network: Arc<Network>, settings: Settings, links: Vec<Link>, inbox: Sender<Message>) -> Self {
+        let started = Instant::now();
+        let mut driver = Self {
+            gateway: Gateway::new(network.clone(), settings, rand::random()),
+            links,
+            intake: Intake::new(network.clone(), inbox),
+            watch: Watch::new(network.clone()),
+            sinks: HashMap::with_hasher(ahash::RandomState::with_seed(rand::random::<u64>() as usize)),
+            started,
+            now: clock(started),
+        };
+        network.validators().for_each(|validator| driver.input(Input::Link { validator, up: false }));
+        driver
+    }
+
+    pub fn caught(&self) -> watch::Receiver<Vec<DoubleVote>> {
+        self.watch.caught.subscribe()
+    }
+
+    pub fn run(mut self, inbox: &Receiver<Message>) {
+        loop {
+            self.gateway.tick(self.now.1);
+            self.carry_out();
+            self.watch.sample(self.now.0, &self.gateway);
+            let timer = self.started + Duration::from_millis(self.gateway.deadline());
+            let deadline = self.intake.dispatch(self.now.0).map_or(timer, |lane| lane.min(timer));
+            let first = inbox.recv_timeout(deadline.saturating_duration_since(Instant::now())).ok();
+            self.now = clock(self.started);
+            for message in first.into_iter().chain(inbox.try_iter().take(BURST)) {
+                if let Message::Stop = message {
+                    return;
+                }
+                self.take(message);
+            }
+        }
+    }
+
+    fn take(&mut self, message: Message) {
+        match message {
+            Message::Open(ticket, sink) => drop(self.sinks.insert(ticket, sink)),
+            Message::Close(ticket) => drop(self.sinks.remove(&ticket)),
+            Message::Submit { client, ticket, transfers, sink, room: _room } => {
+                self.sinks.extend(sink.map(|sink| (ticket, sink)));
+                self.admit(Submission { client, ticket, transfers });
+            }
+            Message::Call { client, ticket, call, sink, room: _room } => {
+                self.sinks.insert(ticket, Sink::Once(sink));
+                self.input(Input::Call { client, ticket, call });
+            }
+            Message::Subscribe { client, ticket, account, cursor, sink, admitted, room: _room } => {
+                self.sinks.insert(ticket, Sink::Feed(sink, Some(admitted)));
+                self.input(Input::Subscribe { client, ticket, account, cursor });
+                // The core refuses at once or not at all.
+                self.carry_out();
+                if let Some(Sink::Feed(_, admitted)) = self.sinks.get_mut(&ticket) {
+                    admitted.take().map(|admitted| admitted.send(Ok(())));
+                }
+            }
+            Message::Checked(findings) => {
+                for Checked { client, ticket, valid, forged, .. } in self.intake.finish(self.now.0, findings)
+                {
+                    valid
+                        .into_iter()
+                        .for_each(|transfers| self.input(Input::Submit { client, ticket, transfers }));
+                    self.unconfirmed(ticket, forged, Code::Invalid.into());
+                }
+            }
+            Message::Answer(from, answer, _share) => self.input(Input::Answer(from, answer)),
+            Message::Link(validator, up) => self.input(Input::Link { validator, up }),
+            Message::Snapshot(sink, _room) => drop(sink.send(self.watch.snapshot(self.now.0, &self.gateway))),
+            Message::Caught(proof) => self.watch.catch(*proof),
+            Message::Stop => {}
+        }
+    }
+
+    /// Refuses what there is no room for before any signature is checked, so that refusing is cheap.
+    fn admit(&mut self, mut submission: Submission) {
+        let Submission { client, ticket, ref mut transfers } = submission;
+        let slot = |signed: SignedTransfer| signed.transfer.slot();
+        let malformed =
+            transfers.extract_if(.., |it| it.transfer.check_fields().is_err()).map(slot).collect();
+        self.unconfirmed(ticket, malformed, Code::Invalid.into());
+        let room = self.gateway.room(client, self.intake.checking(client));
+        let room = room.min(self.intake.room(self.now.0, client)).min(transfers.len());
+        self.unconfirmed(ticket, transfers.drain(room..).map(slot).collect(), Code::Overloaded.into());
+        if room > 0 {
+            self.intake.push(self.now.0, submission);
+        }
+    }
+
+    fn input(&mut self, input: Input) {
+        self.gateway.handle(self.now.1, input);
+    }
+
+    fn carry_out(&mut self) {
+        while let Some(effect) = self.gateway.poll() {
+            match effect {
+                Effect::Send { to, ask } => {
+                    let frame = Frame::new(&ask);
+                    to.into_iter()
+                        .for_each(|validator| self.links[usize::from(validator)].send(frame.clone()));
+                }
+                Effect::Confirmed { ticket, bundle } => self.confirmed(ticket, bundle),
+                Effect::Unconfirmed { ticket, slots, failure } => self.unconfirmed(ticket, slots, failure),
+                Effect::Answered { ticket, result } => match (self.sinks.remove(&ticket), result) {
+                    (Some(Sink::Once(sink)), result) => drop(sink.send(result)),
+                    (Some(Sink::Feed(_, Some(admitted))), Err(failure)) => drop(admitted.send(Err(failure))),
+                    _ => {}
+                },
+                Effect::Payments { ticket, event } => {
+                    if !matches!(self.sinks.get(&ticket), Some(Sink::Feed(sink, _)) if sink.try_send(event).is_ok())
+                    {
+                        self.sinks.remove(&ticket);
+                        self.input(Input::Unsubscribe(ticket));
+                    }
+                }
+                Effect::Caught(proof) => self.watch.catch(*proof),
+            }
+        }
+    }
+
+    fn confirmed(&mut self, ticket: Ticket, mut bundle: Bundle) {
+        match self.sinks.remove(&ticket) {
+            Some(Sink::Once(sink)) => {
+                let receipt =
+                    Receipt { inclusion: bundle.inclusions.remove(0), certificate: bundle.certificate };
+                let _ = sink.send(Ok(Response::Receipt(Box::new(receipt))));
+            }
+            Some(Sink::Stream(sink)) => self.stream(ticket, sink, Outcome::Confirmed(bundle)),
+            _ => {}
+        }
+    }
+
+    fn unconfirmed(&mut self, ticket: Ticket, slots: Vec<Slot>, failure: Failure) {
+        if slots.is_empty() {
+            return;
+        }
+        let code = failure.code;
+        *self.watch.unconfirmed.entry(code).or_default() += slots.len() as u64;
+        match self.sinks.remove(&ticket) {
+            Some(Sink::Once(sink)) => drop(sink.send(Err(failure))),
+            Some(Sink::Stream(sink)) => {
+                self.stream(
+                    ticket,
+                    sink,
+                    Outcome::Unconfirmed { slots, code, retry_after_ms: retry_after_ms(code) },
+                );
+            }
+            _ => {}
+        }
+    }
+
+    /// A stream is kept only while it is read.
+    fn stream(&mut self, ticket: Ticket, sink: mpsc::Sender<Outcome>, outcome: Outcome) {
+        if sink.try_send(outcome).is_ok() {
+            self.sinks.insert(ticket, Sink::Stream(sink));
+        }
+    }
+}
+
+fn clock(started: Instant) -> (Instant, Time) {
+    let (now, wall) = (Instant::now(), SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
+    (now, Time { wall: wall.as_millis() as u64, steady: (now - started).as_millis() as u64 })
+}

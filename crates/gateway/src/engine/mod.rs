@@ -1,0 +1,265 @@
+//! The engine: the gateway's rules on a thread of their own, with links to every validator.
+//!
+//! That thread never checks a signature and never waits. Senders' signatures are checked by the `intake`,
+//! and validators' by each of the `links`. Whatever waits in its inbox holds a share of some bound.
+
+mod driver;
+mod intake;
+mod links;
+mod watch;
+
+pub(crate) use watch::Snapshot;
+
+use crate::{
+    Settings,
+    problem::{explain, problem},
+};
+use driver::{Driver, Message, Sink};
+use lantern_core::gateway::{Call, Client, Failure, Response, Ticket};
+use lantern_protocol::{
+    Address, DoubleVote, MAX_BATCH, Network, Query, ReadProof, Receipt, SecretKey, Signed, SignedTransfer,
+    Slot, UndecidedPage, Verify,
+    api::{AccountView, Code, Delivered, NetworkStatus, Outcome, PaymentEvent, Problem, UndecidedQuery},
+};
+use std::{
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch::Receiver};
+
+/// The most transfers and calls in the inbox.
+const INBOX: usize = 8 * MAX_BATCH;
+
+/// How many outcomes or events may wait unread. A reader that falls further behind is cut off.
+const UNREAD: (usize, usize) = (1 << 16, 256);
+
+/// A handle on an engine. The engine stops when the last is dropped.
+#[derive(Clone)]
+pub struct Engine {
+    shared: Arc<Shared>,
+    client: Client,
+}
+
+struct Shared {
+    network: Arc<Network>,
+    inbox: std::sync::mpsc::Sender<Message>,
+    room: Arc<Semaphore>,
+    /// Receipts are checked one at a time, so that a flood of them takes one core at most.
+    checking: Semaphore,
+    tickets: AtomicU64,
+    caught: Receiver<Vec<DoubleVote>>,
+}
+
+impl Drop for Shared {
+    fn drop(&mut self) {
+        let _ = self.inbox.send(Message::Stop);
+    }
+}
+
+impl Engine {
+    /// Dials `validators` (each `host:port`, in order of id) on the current tokio runtime, as the holder
+    /// of `key` or as a stranger.
+    pub fn start(
+        network: Arc<Network>,
+        validators: &[String],
+        key: Option<&SecretKey>,
+        settings: Settings,
+    ) -> io::Result<Self> {
+        if validators.len() != network.size() {
+            return Err(io::Error::new(io::ErrorKind::InvalidInput, "each validator needs one address"));
+        }
+        let (inbox, messages) = std::sync::mpsc::channel();
+        let links = links::dial(&network, validators, key, &inbox);
+        let driver = Driver::new(network.clone(), settings, links, inbox.clone());
+        let caught = driver.caught();
+        std::thread::Builder::new().name("gateway".into()).spawn(move || driver.run(&messages))?;
+        let (room, checking) = (Arc::new(Semaphore::new(INBOX)), Semaphore::new(1));
+        let shared = Shared { network, inbox, room, checking, tickets: AtomicU64::new(0), caught };
+        Ok(Self { shared: Arc::new(shared), client: 0 })
+    }
+
+    /// A handle whose requests are charged to `client`.
+    pub fn for_client(&self, client: Client) -> Self {
+        Self { shared: self.shared.clone(), client }
+    }
+
+    /// The network.
+    pub fn network(&self) -> &Network {
+        &self.shared.network
+    }
+
+    /// Gets a receipt for `signed`. Sending it again never pays twice.
+    pub async fn pay(&self, signed: SignedTransfer) -> Result<Receipt, Problem> {
+        signed.transfer.check_fields().map_err(|error| problem(Code::Invalid, error))?;
+        let (sink, result) = oneshot::channel();
+        let (client, ticket, room) = (self.client, self.ticket(), self.room(1).await);
+        self.send(Message::Submit {
+            client,
+            ticket,
+            transfers: vec![signed],
+            sink: Some(Sink::Once(sink)),
+            room,
+        });
+        match wait(result).await? {
+            Response::Receipt(receipt) => Ok(*receipt),
+            other => unreachable!("a payment ended in {other:?}"),
+        }
+    }
+
+    /// Opens a stream of payments. Those in one batch share a bundle.
+    pub fn stream(&self) -> (Submitter, Outcomes) {
+        let ((sink, outcomes), ticket) = (mpsc::channel(UNREAD.0), self.ticket());
+        self.send(Message::Open(ticket, Sink::Stream(sink)));
+        (Submitter { engine: self.clone(), ticket }, Outcomes { engine: self.clone(), ticket, outcomes })
+    }
+
+    /// Hands `receipt` to the validators.
+    pub async fn deliver(&self, receipt: Receipt) -> Result<Delivered, Problem> {
+        let network = self.shared.network.clone();
+        let turn = self.shared.checking.acquire().await;
+        let checked = tokio::task::spawn_blocking(move || receipt.verified(&network)).await;
+        drop(turn);
+        let receipt = checked.map_err(|_| stopped())?.map_err(|error| problem(Code::Invalid, error))?;
+        match self.call(Call::Deliver(receipt)).await? {
+            Response::Deliver(delivered) => Ok(delivered),
+            other => unreachable!("a delivery ended in {other:?}"),
+        }
+    }
+
+    /// Finds the receipt for `slot`.
+    pub async fn receipt(&self, slot: Slot) -> Result<Receipt, Problem> {
+        match self.call(Call::Receipt(slot)).await? {
+            Response::Receipt(receipt) => Ok(*receipt),
+            other => unreachable!("a lookup ended in {other:?}"),
+        }
+    }
+
+    /// Takes a few validators' word on an account.
+    pub async fn look(&self, address: Address) -> Result<AccountView, Problem> {
+        match self.call(Call::Look(address)).await? {
+            Response::Look(view) => Ok(*view),
+            other => unreachable!("a look ended in {other:?}"),
+        }
+    }
+
+    /// Reads an account from a quorum.
+    pub async fn read(&self, query: Query) -> Result<ReadProof, Problem> {
+        match self.call(Call::Read(query)).await? {
+            Response::Read(proof) => Ok(proof),
+            other => unreachable!("a read ended in {other:?}"),
+        }
+    }
+
+    /// Gets one page of an account's undecided transfers from each of a quorum.
+    pub async fn undecided(&self, query: UndecidedQuery) -> Result<Vec<Signed<UndecidedPage>>, Problem> {
+        match self.call(Call::Undecided(query)).await? {
+            Response::Undecided(pages) => Ok(pages),
+            other => unreachable!("a page ended in {other:?}"),
+        }
+    }
+
+    /// Follows the payments to `account`, from `cursor` or from now. If the events end, resume from the
+    /// last one's cursor.
+    pub async fn payments(
+        &self,
+        account: Address,
+        cursor: Option<String>,
+    ) -> Result<mpsc::Receiver<PaymentEvent>, Problem> {
+        let cursor = cursor.map(|text| text.parse()).transpose();
+        let cursor =
+            cursor.map_err(|_| problem(Code::Invalid, "that is not a cursor that a gateway gave"))?;
+        let ((sink, events), (admitted, verdict)) = (mpsc::channel(UNREAD.1), oneshot::channel());
+        let (client, ticket, room) = (self.client, self.ticket(), self.room(1).await);
+        self.send(Message::Subscribe { client, ticket, account, cursor, sink, admitted, room });
+        wait(verdict).await.map(|()| events)
+    }
+
+    /// The network, as this engine sees it.
+    pub async fn status(&self) -> Result<NetworkStatus, Problem> {
+        Ok(self.snapshot().await?.status)
+    }
+
+    pub(crate) async fn snapshot(&self) -> Result<Snapshot, Problem> {
+        let (sink, snapshot) = oneshot::channel();
+        // A snapshot walks the whole committee, so it takes the room of many transfers.
+        self.send(Message::Snapshot(sink, self.room(INBOX / 256).await));
+        snapshot.await.map_err(|_| stopped())
+    }
+
+    /// The proofs that validators signed twice, as they are found.
+    pub(crate) fn caught(&self) -> Receiver<Vec<DoubleVote>> {
+        self.shared.caught.clone()
+    }
+
+    /// Shows a proof that was found before this start.
+    pub(crate) fn remember(&self, proof: DoubleVote) {
+        self.send(Message::Caught(Box::new(proof)));
+    }
+
+    async fn call(&self, call: Call) -> Result<Response, Problem> {
+        let (sink, result) = oneshot::channel();
+        let (client, ticket, room) = (self.client, self.ticket(), self.room(1).await);
+        self.send(Message::Call { client, ticket, call, sink, room });
+        wait(result).await
+    }
+
+    fn ticket(&self) -> Ticket {
+        self.shared.tickets.fetch_add(1, Ordering::Relaxed)
+    }
+
+    async fn room(&self, count: usize) -> OwnedSemaphorePermit {
+        self.shared.room.clone().acquire_many_owned(count as u32).await.expect("it is never closed")
+    }
+
+    fn send(&self, message: Message) {
+        // If the thread has gone, dropping the message tells whoever waits.
+        let _ = self.shared.inbox.send(message);
+    }
+}
+
+async fn wait<T>(result: oneshot::Receiver<Result<T, Failure>>) -> Result<T, Problem> {
+    result.await.map_err(|_| stopped())?.map_err(explain)
+}
+
+fn stopped() -> Problem {
+    problem(Code::Unavailable, "the gateway is stopping")
+}
+
+/// The sending half of a stream.
+#[derive(Clone)]
+pub struct Submitter {
+    engine: Engine,
+    ticket: Ticket,
+}
+
+impl Submitter {
+    /// Submits `transfers`. Each ends in an outcome; one that is sent again before that shares it.
+    pub async fn submit(&self, transfers: Vec<SignedTransfer>) {
+        let (client, ticket) = (self.engine.client, self.ticket);
+        let room = self.engine.room(transfers.len().clamp(1, INBOX)).await;
+        self.engine.send(Message::Submit { client, ticket, transfers, sink: None, room });
+    }
+}
+
+/// The receiving half of a stream.
+pub struct Outcomes {
+    engine: Engine,
+    ticket: Ticket,
+    outcomes: mpsc::Receiver<Outcome>,
+}
+
+impl Outcomes {
+    /// The next outcome, unless the stream was cut off for not being read.
+    pub async fn recv(&mut self) -> Option<Outcome> {
+        self.outcomes.recv().await
+    }
+}
+
+impl Drop for Outcomes {
+    fn drop(&mut self) {
+        self.engine.send(Message::Close(self.ticket));
+    }
+}

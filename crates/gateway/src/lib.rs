@@ -1,0 +1,17 @@
+//! Lantern Pay's gateway.
+//!
+//! The [`Engine`] drives [`lantern_core::gateway`] over real links, and any program can embed one to work
+//! with validators directly. [`run`] puts the public API of [`lantern_protocol::api`] around it.
+
+mod admin;
+mod config;
+mod engine;
+mod evidence;
+mod http;
+mod problem;
+mod server;
+
+pub use config::{Config, Tls};
+pub use engine::{Engine, Outcomes, Submitter};
+pub use lantern_core::gateway::Settings;
+pub use server::{Error, Server, run};

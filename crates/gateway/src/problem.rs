@@ -1,0 +1,87 @@
+//! What each code means, and what to do next. An unknown outcome is "pending", never "failed".
+
+use lantern_core::gateway::Failure;
+use lantern_protocol::api::{Code, Problem};
+use std::fmt::Display;
+
+const RESEND: &str = "Send the same signed transfer again, here or to another gateway. Never sign another \
+                      for this sequence.";
+
+/// The problem for `code`, with what happened this time.
+pub fn problem(code: Code, detail: impl Display) -> Problem {
+    let (status, title, next) = match code {
+        Code::Pending => (202, "Pending", RESEND),
+        Code::MissingPredecessor => (
+            202,
+            "Pending: an earlier transfer has not settled",
+            "Send the sender's earlier transfers, or deliver their receipts. Then send this one again.",
+        ),
+        Code::InsufficientFunds => (
+            202,
+            "Pending: the balance does not cover it",
+            "Add money to the account, then send the same transfer again. It stays valid, so never sign \
+             another for this sequence.",
+        ),
+        Code::RecipientUnopened => (
+            202,
+            "Pending: the recipient's account is not open",
+            "Have someone pay the recipient at least the reserve, then send the same transfer again.",
+        ),
+        Code::Conflict => (
+            409,
+            "The sender signed another transfer for this sequence",
+            "Fetch the receipt for this sequence to see whether either was confirmed.",
+        ),
+        Code::ReceiptExpired => (
+            410,
+            "The sequence is settled, but its receipt is no longer kept",
+            "Use the receipt that you stored, or ask the other party for theirs. Do not pay again.",
+        ),
+        Code::Invalid => (400, "The request is invalid", "Correct the request. It changed nothing."),
+        Code::TooLarge => (413, "The request is too large", "Send less at once."),
+        Code::NotFound => (404, "Not found", "Check the path. If a payment is under way, ask again."),
+        Code::Overloaded => (429, "The gateway is overloaded", "Wait, or use another gateway."),
+        Code::Unavailable => (503, "Too few validators are in reach", "Wait, or use another gateway."),
+    };
+    let retry_after_ms = retry_after_ms(code);
+    let (title, detail, next) = (title.into(), detail.to_string(), next.into());
+    Problem {
+        code,
+        status,
+        title,
+        detail,
+        next,
+        retry: retry_after_ms.is_some(),
+        retry_after_ms,
+        proof: None,
+    }
+}
+
+/// How long to wait before sending the same again, if that can help.
+pub fn retry_after_ms(code: Code) -> Option<u32> {
+    match code {
+        Code::Pending | Code::MissingPredecessor => Some(100),
+        // Spread out, so that those who were turned away together do not come back together.
+        Code::Overloaded => Some(rand::random_range(250..750)),
+        Code::InsufficientFunds | Code::RecipientUnopened | Code::NotFound | Code::Unavailable => Some(1_000),
+        Code::Conflict | Code::ReceiptExpired | Code::Invalid | Code::TooLarge => None,
+    }
+}
+
+/// The problem for one of the core's failures.
+pub fn explain(Failure { code, proof }: Failure) -> Problem {
+    let detail = match code {
+        Code::Pending => "no quorum has voted for the transfer yet, and one still may",
+        Code::MissingPredecessor => "validators have not settled the sequence before this one",
+        Code::InsufficientFunds => "validators hold less for the sender than this transfer needs",
+        Code::RecipientUnopened => "the amount is less than the reserve that opens an account",
+        Code::Conflict => "a different transfer has the same sender and sequence",
+        Code::ReceiptExpired => "validators have pruned that part of their history",
+        Code::Invalid => "a signature is wrong or was made for another network, or a cursor is another's",
+        Code::TooLarge => "it exceeds the gateway's limits",
+        Code::NotFound => "no validator has shown a receipt for that sequence",
+        Code::Overloaded => "the gateway did not take the request",
+        Code::Unavailable => "the gateway did not hear from a quorum; a transfer may still be confirmed",
+    };
+    Problem { proof, ..problem(code, detail) }
+}

@@ -1,0 +1,83 @@
+//! The gateway as a process.
+
+use crate::{Config, Engine, admin, evidence, http};
+use lantern_net::{FileError, KeyFile, NetworkFolder};
+use std::{io, net::SocketAddr, sync::Arc};
+use tokio::{
+    net::{TcpListener, TcpSocket},
+    signal::unix::{SignalKind, signal},
+    task::JoinSet,
+};
+
+/// Why a gateway could not start.
+#[derive(Debug, thiserror::Error)]
+#[expect(missing_docs, reason = "each variant's message says it")]
+pub enum Error {
+    #[error(transparent)]
+    File(#[from] FileError),
+    #[error("cannot listen on {0}: {1}")]
+    Listen(SocketAddr, io::Error),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+/// Runs a gateway until SIGTERM or Ctrl-C.
+pub async fn run(config: Config) -> Result<(), Error> {
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let stop = async move {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+    };
+    Server::bind(config)?.serve(stop).await;
+    Ok(())
+}
+
+/// A gateway that has its ports, and is dialling the validators.
+pub struct Server {
+    door: http::Door,
+    /// Ends with the server.
+    _background: JoinSet<()>,
+}
+
+impl Server {
+    /// Reads every file that `config` names, and binds its ports, on the current tokio runtime.
+    pub fn bind(config: Config) -> Result<Self, Error> {
+        let NetworkFolder { network, peers } = NetworkFolder::load(&config.network)?;
+        let key = config.key.as_ref().map(|path| KeyFile::load_for(path, &network)).transpose()?;
+        let network = Arc::new(network.with_backend(config.signatures));
+        let engine = Engine::start(network, &peers.validators, key.as_ref(), config.tuning.clone())?;
+        let mut background = JoinSet::new();
+        if let Some(folder) = &config.evidence {
+            background.spawn(evidence::keep(folder.clone(), &engine)?);
+        }
+        if let Some(address) = config.admin {
+            background.spawn(admin::serve(listen(address)?, engine.clone()));
+        }
+        Ok(Self { door: http::Door::new(listen(config.listen)?, &config, engine)?, _background: background })
+    }
+
+    /// Where the public API listens.
+    pub fn address(&self) -> SocketAddr {
+        self.door.address()
+    }
+
+    /// Serves until `stop`. Requests under way then get a moment to finish.
+    pub async fn serve(self, stop: impl Future<Output = ()>) {
+        tracing::info!(address = %self.address(), "the gateway is listening");
+        self.door.serve(stop).await;
+        tracing::info!("the gateway has stopped");
+    }
+}
+
+fn listen(address: SocketAddr) -> Result<TcpListener, Error> {
+    let bind = || {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        // When another gateway dies, its clients all arrive at once.
+        socket.listen(4_096)
+    };
+    bind().map_err(|error| Error::Listen(address, error))
+}
