@@ -2,6 +2,7 @@
 
 pub mod bench;
 pub mod load;
+pub mod merchant;
 pub mod merge;
 pub mod prepare;
 pub mod ready;

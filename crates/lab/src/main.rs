@@ -36,6 +36,8 @@ struct Cli {
 enum Command {
     /// Start a network on this machine, drive it, and check the record.
     Bench(Box<bench::Args>),
+    /// Open and pay invoices at one merchant service, kill it, and check that each was paid once.
+    Merchant(commands::merchant::Args),
     /// Many machines, step 1: make this machine's share of a network.
     Prepare(prepare::Args),
     /// Many machines, step 2: run this machine's nodes until stopped.
@@ -56,6 +58,7 @@ fn main() -> Result<ExitCode> {
     let Cli { json, command } = Cli::parse();
     match command {
         Command::Bench(args) => until_stopped(bench::run(*args, json)),
+        Command::Merchant(args) => until_stopped(args.run()),
         Command::Prepare(args) => prepare::run(args, json),
         Command::Up(args) => until_stopped(up::run(args)),
         Command::Ready(args) => until_stopped(ready::run(args)),

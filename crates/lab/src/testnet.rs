@@ -15,6 +15,6 @@ pub use files::Files;
 pub use host::Host;
 pub use ledgers::{final_state, opening_ledger};
 pub use monitor::{Monitor, Note, Sample};
-pub use process::{Tether, Usage, raise_file_limit};
+pub use process::{Process, Tether, Usage, lantern, raise_file_limit};
 pub use proxy::Cuts;
 pub use spec::{Conduct, Node, Shape, Spec};

@@ -16,7 +16,7 @@ use std::{
     process::ExitCode,
 };
 
-const HOST: &str = "127.0.0.1";
+pub const HOST: &str = "127.0.0.1";
 /// Up to this many wallets and transfers, ledgers are compared account by account.
 const EXACT: u64 = 300_000;
 
@@ -46,10 +46,10 @@ pub struct Args {
 }
 
 /// A folder that is deleted when this is dropped.
-struct Scratch(PathBuf);
+pub struct Scratch(pub PathBuf);
 
 impl Scratch {
-    fn create(parent: &Path) -> Result<Self> {
+    pub fn create(parent: &Path) -> Result<Self> {
         let path = parent.join(format!("scratch-{}", std::process::id()));
         fs::create_dir_all(&path).with_context(|| format!("creating {}", path.display()))?;
         Ok(Self(path))
@@ -121,7 +121,7 @@ fn away(plan: &[Episode]) -> Vec<u16> {
 }
 
 /// The first of `count` free ports in a row, below those that the system hands out by itself.
-fn free_ports(count: u16) -> Result<u16> {
+pub fn free_ports(count: u16) -> Result<u16> {
     let free = |first: &u16| (*first..first + count).all(|port| TcpListener::bind((HOST, port)).is_ok());
     (0..100).map(|_| rand::random_range(10_000..32_000 - count)).find(free).context("there are no free ports")
 }

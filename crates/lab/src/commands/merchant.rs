@@ -1,0 +1,153 @@
+//! `lantern-lab merchant`: one merchant service under load, killed and restarted half way.
+//!
+//! The lab plays a shop and its customers. Each order opens an invoice through the API, and is paid by
+//! the next wallet in turn, through a gateway. It counts as paid when the shop *has the webhook*, timed from
+//! when the payment was due, and the orders that the kill delays count like any other.
+
+mod audit;
+mod shop;
+
+use super::bench::{HOST, Scratch, free_ports};
+use crate::{
+    measure::{Clock, Micros, SECOND},
+    testnet::{Files, Host, Process, Shape, Usage, lantern},
+    wallets,
+};
+use anyhow::{Context, Result};
+use audit::Report;
+use lantern_client::Client;
+use lantern_merchant::{Config, Endpoint};
+use shop::Shop;
+use std::{
+    fs,
+    net::Ipv4Addr,
+    path::{Path, PathBuf},
+    process::ExitCode,
+    sync::Arc,
+    time::Duration,
+};
+use tokio::{net::TcpListener, task::JoinSet, time::timeout};
+
+/// How long a customer looks at an invoice before paying it.
+const LEAD: Micros = 2 * SECOND;
+/// How long after the last payment was due anything unfinished is given up.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+/// The arguments of `lantern-lab merchant`.
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    shape: Shape,
+    /// Invoices a second.
+    #[arg(long, default_value_t = 2_000, value_parser = clap::value_parser!(u64).range(1..=1_000_000))]
+    rate: u64,
+    /// For how long.
+    #[arg(long, default_value_t = 30, value_parser = clap::value_parser!(u64).range(1..=3_600))]
+    seconds: u64,
+    /// How many times the service is killed, evenly spread over the run.
+    #[arg(long, default_value_t = 1)]
+    kills: u8,
+    /// How long it stays dead each time.
+    #[arg(long, default_value_t = 0)]
+    down_ms: u32,
+    /// The URL of an empty PostgreSQL database to use, instead of SQLite.
+    #[arg(long)]
+    postgres: Option<String>,
+    /// Where the logs and the report go.
+    #[arg(long)]
+    out: PathBuf,
+}
+
+impl Args {
+    /// Runs the benchmark. Fails if any payment was lost or counted twice.
+    pub async fn run(self) -> Result<ExitCode> {
+        let scratch = Scratch::create(&self.out)?;
+        let host = self.start_network(&scratch.0).await?;
+        let folder = host.files.folder()?;
+        let client = Client::new(folder.network, &folder.peers.gateways)?.with_patience(PATIENCE);
+
+        let (config, hooks) = self.configure(&host.files).await?;
+        let mut service = Some(self.start(&host.files.root)?);
+        let shop =
+            Arc::new(Shop::open(client, config, self.shape.funds.wallets).await.context("see merchant.log")?);
+        let mut listeners = JoinSet::new();
+        listeners.spawn(shop.clone().take_webhooks(hooks));
+        listeners.spawn(shop.clone().subscribe());
+
+        let (_, cpu_ms) =
+            tokio::join!(self.sell(&shop), self.kill(shop.clock, &mut service, &host.files.root));
+        let cpu_ms = cpu_ms?;
+        let report =
+            Report::new(&shop, self.rate * self.seconds, self.kills, cpu_ms + used_ms(&service)).await?;
+        fs::write(self.out.join("report.json"), serde_json::to_vec_pretty(&report)?)?;
+        println!("{report}\n{}", serde_json::to_string(&report)?);
+        Ok(if report.violations.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    }
+
+    async fn start_network(&self, scratch: &Path) -> Result<Host> {
+        const GATEWAYS: u16 = 2;
+        let port = free_ports(2 * (self.shape.validators + GATEWAYS))?;
+        let gateways = vec![HOST.into(); GATEWAYS.into()];
+        let spec = self.shape.clone().on(vec![HOST.into()], gateways, port, rand::random::<u32>().into())?;
+        let opening = spec.funds.opening(scratch)?;
+        let files =
+            Files::create(&scratch.join("nodes"), spec, HOST.into(), opening.state, Some(&opening.blobs))?;
+        let mut host = Host::start(files, &self.out.join("logs"))?;
+        host.files.clone().ready(|| host.check()).await?;
+        Ok(host)
+    }
+
+    /// Writes `merchant.toml`, and returns it with the socket that its webhooks go to.
+    async fn configure(&self, files: &Files) -> Result<(Config, TcpListener)> {
+        let hooks = TcpListener::bind((HOST, 0)).await?;
+        // The first wallet that starts empty.
+        let account = wallets::key(self.shape.funds.wallets).address();
+        let usual = Config::new(
+            "lab".into(),
+            "network".into(),
+            account,
+            (Ipv4Addr::LOCALHOST, free_ports(1)?).into(),
+        );
+        let config = Config {
+            webhook: Some(Endpoint::new(format!("http://{}", hooks.local_addr()?))),
+            database: self.postgres.clone().unwrap_or(usual.database.clone()),
+            ..usual
+        };
+        fs::write(files.root.join("merchant.toml"), toml::to_string(&config)?)?;
+        Ok((config, hooks))
+    }
+
+    fn start(&self, root: &Path) -> Result<Process> {
+        let command =
+            [lantern()?.into(), "merchant".into(), "--config".into(), root.join("merchant.toml").into()];
+        Process::start(&command, &self.out.join("logs/merchant.log"))
+    }
+
+    /// Places every order on time, whatever became of those before, and waits until all are paid.
+    async fn sell(&self, shop: &Arc<Shop>) {
+        let (orders, mut sales) = (self.rate * self.seconds, JoinSet::new());
+        for order in 0..orders {
+            let opens = order * SECOND / self.rate;
+            shop.clock.reach(opens).await;
+            sales.spawn(shop.clone().sell(order, opens + LEAD));
+        }
+        timeout(PATIENCE, shop.heard_of(orders)).await.ok();
+    }
+
+    /// Kills and restarts the service. Returns the processor time of the lives that it ended.
+    async fn kill(&self, clock: Clock, service: &mut Option<Process>, root: &Path) -> Result<u64> {
+        let (lives, mut cpu_ms) = (u64::from(self.kills) + 1, 0);
+        for kill in 1..lives {
+            clock.reach(LEAD + self.seconds * SECOND * kill / lives).await;
+            cpu_ms += used_ms(service);
+            *service = None;
+            tokio::time::sleep(Duration::from_millis(self.down_ms.into())).await;
+            *service = Some(self.start(root)?);
+        }
+        Ok(cpu_ms)
+    }
+}
+
+fn used_ms(service: &Option<Process>) -> u64 {
+    service.as_ref().and_then(|process| Usage::of(process.id())).unwrap_or_default().cpu_ms
+}
