@@ -69,6 +69,19 @@ impl Ledger {
         self.get(address).map_or(0, |account| account.next)
     }
 
+    /// Brings accounts into the processor's cache. One lookup is three cache misses in a row. In short
+    /// loops that do nothing else, the misses of many lookups overlap.
+    pub fn warm<'a>(&self, addresses: impl Iterator<Item = &'a Address>) {
+        let hashed: Vec<_> =
+            addresses.map(|it| (&self.shards[shard_of(it)], self.hasher.hash_one(it))).collect();
+        let found: Vec<_> = hashed
+            .iter()
+            .filter_map(|(shard, hash)| Some((shard, shard.index.iter_hash(*hash).next()?)))
+            .collect();
+        let accounts: Vec<_> = found.iter().map(|&(shard, &at)| &shard.accounts[at as usize]).collect();
+        std::hint::black_box(accounts.iter().fold(0, |sum, account| sum ^ account.next));
+    }
+
     /// Adds an account that does not exist yet.
     pub fn insert(&mut self, account: Account) {
         let Shard { accounts, index } = &mut self.shards[shard_of(&account.address)];

@@ -104,6 +104,7 @@ impl Validator {
         if let Entry::Equivocation(proof) = &*learnt.entry {
             return self.contest(proof);
         }
+        self.ledger.warm(learnt.entry.transfers().iter().flat_map(|it| [&it.sender, &it.recipient]));
         let (mut settled, mut stirred, mut parked) = (Vec::new(), Vec::new(), false);
         for leaf in learnt.entry.certified(&self.network).into_iter().flatten() {
             match self.apply(&learnt.entry.transfers()[leaf], learnt.index, &mut stirred) {

@@ -33,6 +33,7 @@ impl Validator {
         if self.parked.is_full() && self.locks.len() > MAX_LOCKED_WHILE_BEHIND {
             return Err(Rejection::Busy);
         }
+        self.ledger.warm(signed.batch.transfers().iter().map(|transfer| &transfer.sender));
         let mut verdict = Verdict { shortfalls: Vec::new(), refusals: Vec::new() };
         let (mut young, mut changed) = (Vec::new(), Vec::new());
         for (leaves, run) in signed.batch.runs().zip(0..) {
