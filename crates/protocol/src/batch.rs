@@ -6,8 +6,8 @@
 
 use crate::{
     Digest, Invalid, Millis, Network, Signature, SignedTransfer, Transfer, TransferId, Verify,
-    crypto::tag,
-    merkle::{self, Tree},
+    crypto::{join, tag},
+    merkle::Tree,
     transfer::verify_senders,
     verify::require,
 };
@@ -60,7 +60,7 @@ impl Batch {
         let in_order = |a: &Transfer, b: &Transfer| a.sender < b.sender || b.follows(a);
         require(transfers.is_sorted_by(in_order), Invalid::Order)?;
         require(runs(&transfers).all(|run| run.len() <= MAX_RUN), Invalid::Size)?;
-        let root = Tree::new(leaves(&transfers).map(|leaf| leaf.hash).collect()).root();
+        let root = tree(&transfers).1.root();
         Ok(Self { header: Header { issued, leaves: transfers.len() as u32, root }, transfers })
     }
 
@@ -98,7 +98,11 @@ fn runs(transfers: &[Transfer]) -> impl Iterator<Item = &[Transfer]> {
 
 /// Extends a run's running hash, which starts as zeros, by the transfers that have `ids`.
 pub fn running_hash(start: Digest, ids: impl IntoIterator<Item = TransferId>) -> Digest {
-    ids.into_iter().fold(start, |prior, id| Digest::of(&[tag::RUN, &prior.0, &id.0]))
+    ids.into_iter().fold(start, |prior, id| Digest::of(&[&running_bytes(&prior, &id)]))
+}
+
+fn running_bytes(prior: &Digest, id: &TransferId) -> [u8; 65] {
+    join(&[tag::RUN, &prior.0, &id.0])
 }
 
 /// One leaf of a batch's tree.
@@ -106,23 +110,32 @@ pub fn running_hash(start: Digest, ids: impl IntoIterator<Item = TransferId>) ->
 pub(crate) struct Leaf {
     pub run: u16,
     pub offset: u16,
-    pub prior: Digest,
-    pub hash: Digest,
+    /// The running hash up to and including its transfer.
+    pub running: Digest,
 }
 
-pub(crate) fn leaf_hash(run: u16, offset: u16, running: &Digest) -> Digest {
-    let mut data = [0; 36];
-    borsh::to_writer(&mut data[..], &(run, offset, running)).expect("a leaf fills its size exactly");
-    merkle::leaf(&data)
+impl Leaf {
+    pub fn bytes(&self) -> [u8; 37] {
+        join(&[tag::LEAF, &self.run.to_le_bytes(), &self.offset.to_le_bytes(), &self.running.0])
+    }
 }
 
-pub(crate) fn leaves(transfers: &[Transfer]) -> impl Iterator<Item = Leaf> {
-    runs(transfers).zip(0..).flat_map(|(transfers, run)| {
-        transfers.iter().zip(0..).scan(Digest::default(), move |running, (transfer, offset)| {
-            let prior = std::mem::replace(running, running_hash(*running, [transfer.id()]));
-            Some(Leaf { run, offset, prior, hash: leaf_hash(run, offset, running) })
-        })
-    })
+/// The leaves for `transfers`, and the tree over them.
+pub(crate) fn tree(transfers: &[Transfer]) -> (Vec<Leaf>, Tree) {
+    let ids = Digest::of_each(transfers.iter().map(Transfer::id_bytes));
+    // Most runs are one transfer long, so hash every transfer as if it began one, all at once.
+    let alone = Digest::of_each(ids.iter().map(|id| running_bytes(&Digest::default(), id)));
+    let mut leaves: Vec<Leaf> = Vec::with_capacity(transfers.len());
+    for (transfers, run) in runs(transfers).zip(0..) {
+        for offset in 0..transfers.len() as u16 {
+            let at = leaves.len();
+            let running =
+                if offset == 0 { alone[at] } else { running_hash(leaves[at - 1].running, [ids[at]]) };
+            leaves.push(Leaf { run, offset, running });
+        }
+    }
+    let tree = Tree::new(Digest::of_each(leaves.iter().map(Leaf::bytes)));
+    (leaves, tree)
 }
 
 /// A batch with each sender's signature. Only voting needs those: a certificate speaks for them later.

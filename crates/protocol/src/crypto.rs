@@ -8,7 +8,7 @@ use crate::text::{ParseError, as_text, hex_bytes};
 use bech32::{Bech32m, Hrp, primitives::decode::CheckedHrpstring};
 use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_codec::DecodeExt as _;
-use commonware_cryptography::{BatchEntry, BatchVerifier as _};
+use commonware_cryptography::{BatchEntry, BatchVerifier as _, Hasher as _};
 use commonware_cryptography_curve25519::signing as fast;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest as _, Sha256};
@@ -31,6 +31,25 @@ impl Digest {
         parts.iter().for_each(|part| hasher.update(part));
         Self(hasher.finalize().into())
     }
+
+    /// The hash of each of `messages`. With AVX-512, sixteen are hashed at once.
+    pub(crate) fn of_each<const N: usize>(messages: impl Iterator<Item = [u8; N]>) -> Vec<Self> {
+        let messages: Vec<_> = messages.collect();
+        let hashes = commonware_cryptography::Sha256::hash_many(&messages, &commonware_parallel::Sequential);
+        hashes.into_iter().map(|hash| Self(hash.0)).collect()
+    }
+}
+
+/// `parts`, joined, without allocating. They come to exactly `N` bytes.
+#[inline]
+pub(crate) fn join<const N: usize>(parts: &[&[u8]]) -> [u8; N] {
+    let (mut joined, mut end) = ([0; N], 0);
+    for part in parts {
+        joined[end..end + part.len()].copy_from_slice(part);
+        end += part.len();
+    }
+    assert_eq!(end, N, "the parts fill the whole");
+    joined
 }
 
 /// The first byte of everything hashed, so that no hash can stand in for one of another kind.

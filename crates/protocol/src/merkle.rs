@@ -1,6 +1,9 @@
 //! The Merkle tree of RFC 6962. Whoever signs a root also signs the number of leaves.
 
-use crate::{Digest, crypto::tag};
+use crate::{
+    Digest,
+    crypto::{join, tag},
+};
 
 /// The hash of a leaf that holds `data`.
 pub fn leaf(data: &[u8]) -> Digest {
@@ -8,7 +11,11 @@ pub fn leaf(data: &[u8]) -> Digest {
 }
 
 fn node(left: &Digest, right: &Digest) -> Digest {
-    Digest::of(&[tag::NODE, &left.0, &right.0])
+    Digest::of(&[&node_bytes(left, right)])
+}
+
+fn node_bytes(left: &Digest, right: &Digest) -> [u8; 65] {
+    join(&[tag::NODE, &left.0, &right.0])
 }
 
 /// A whole tree, level by level from the leaves up.
@@ -24,8 +31,10 @@ impl Tree {
         let mut levels = vec![leaves];
         while let Some(level) = levels.last().filter(|level| level.len() > 1) {
             // Promoting an unpaired node unchanged gives the same tree as the RFC's recursion.
-            let parent = |pair: &[Digest]| pair.get(1).map_or(pair[0], |right| node(&pair[0], right));
-            levels.push(level.chunks(2).map(parent).collect());
+            let (pairs, unpaired) = level.as_chunks();
+            let mut parents = Digest::of_each(pairs.iter().map(|[left, right]| node_bytes(left, right)));
+            parents.extend(unpaired);
+            levels.push(parents);
         }
         Self { levels }
     }

@@ -2,7 +2,7 @@
 
 use crate::{
     Batch, Certificate, Digest, Header, Invalid, Network, Transfer, Verified, Verify,
-    batch::{Leaf, leaf_hash, leaves},
+    batch::{Leaf, tree},
     merkle::{self, Tree},
     running_hash,
     verify::require,
@@ -39,7 +39,8 @@ impl Inclusion {
     }
 
     pub(crate) fn check_path(&self, header: &Header) -> Result<(), Invalid> {
-        let leaf = leaf_hash(self.run, self.offset, &running_hash(self.prior, [self.transfer.id()]));
+        let running = running_hash(self.prior, [self.transfer.id()]);
+        let leaf = Digest::of(&[&Leaf { run: self.run, offset: self.offset, running }.bytes()]);
         require(merkle::climb(leaf, self.leaf, header.leaves, &self.path) == Some(header.root), Invalid::Root)
     }
 }
@@ -102,13 +103,14 @@ pub struct Prover<'a> {
 impl<'a> Prover<'a> {
     /// Builds the tree of `batch`.
     pub fn new(batch: &'a Batch) -> Self {
-        let leaves: Vec<_> = leaves(batch.transfers()).collect();
-        Self { batch, tree: Tree::new(leaves.iter().map(|leaf| leaf.hash).collect()), leaves }
+        let (leaves, tree) = tree(batch.transfers());
+        Self { batch, leaves, tree }
     }
 
     /// Places the transfer at `leaf`.
     pub fn inclusion(&self, leaf: usize) -> Inclusion {
-        let Leaf { run, offset, prior, .. } = self.leaves[leaf];
+        let Leaf { run, offset, .. } = self.leaves[leaf];
+        let prior = if offset == 0 { Digest::default() } else { self.leaves[leaf - 1].running };
         let transfer = self.batch.transfers()[leaf];
         Inclusion { transfer, run, offset, prior, leaf: leaf as u32, path: self.tree.path(leaf) }
     }

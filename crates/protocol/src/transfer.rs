@@ -1,8 +1,11 @@
 //! Transfers, and the proof that a sender signed two for one slot.
 
 use crate::{
-    Address, Claim, Digest, Invalid, Network, SecretKey, Signature, Verify, crypto::tag, decimal,
-    text::hex_bytes, verify::require,
+    Address, Claim, Digest, Invalid, Network, SecretKey, Signature, Verify,
+    crypto::{join, tag},
+    decimal,
+    text::hex_bytes,
+    verify::require,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -69,7 +72,11 @@ impl Transfer {
 
     /// Its id.
     pub fn id(&self) -> TransferId {
-        Digest::of(&[tag::TRANSFER, &self.to_bytes()])
+        Digest::of(&[&self.id_bytes()])
+    }
+
+    pub(crate) fn id_bytes(&self) -> [u8; 1 + Self::SIZE] {
+        join(&[tag::TRANSFER, &self.to_bytes()])
     }
 
     /// Its canonical bytes, without allocating.
@@ -99,10 +106,7 @@ impl Transfer {
     }
 
     fn message(&self, network: &Network) -> [u8; 32 + Self::SIZE] {
-        let mut message = [0; 32 + Self::SIZE];
-        message[..32].copy_from_slice(&network.id().0);
-        message[32..].copy_from_slice(&self.to_bytes());
-        message
+        join(&[&network.id().0, &self.to_bytes()])
     }
 }
 
