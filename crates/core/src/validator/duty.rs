@@ -1,11 +1,12 @@
 //! On duty: a validator gathers the overdue transfers that holders send it, and does a gateway's job.
 //!
 //! It first accepts them as it would any batch, so it issues only what it would vote for. Where it meets
-//! a conflict, that leaves a proof in its feed, and the holders learn that the slot is contested.
+//! a conflict, it tells the holder, whose readers then stop waiting for that lock.
 
 use super::{Audience, Event, Validator};
 use lantern_protocol::{
-    Address, Certificate, Header, MAX_BATCH, Millis, Shortfall, SignedBatch, ValidatorId, Vote, wire::Request,
+    Address, Certificate, Entry, Header, MAX_BATCH, Millis, Shortfall, SignedBatch, ValidatorId, Vote,
+    wire::{Refusal, Request},
 };
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,6 +14,8 @@ use std::collections::{BTreeMap, BTreeSet};
 const GATHER: Millis = 120;
 /// How long to wait for votes that may cover more, before sending a certificate that covers a part.
 const LINGER: Millis = 200;
+/// The most proofs sent back for one batch. The others are in the feed.
+const MAX_PROOFS: usize = 16;
 
 #[derive(Debug, Default)]
 struct Tally {
@@ -32,9 +35,15 @@ pub(super) struct Duty {
 }
 
 impl Validator {
-    pub(super) fn on_finish(&mut self, signed: &SignedBatch) {
-        if self.accept(signed).is_ok() {
-            self.gather(signed);
+    pub(super) fn on_finish(&mut self, holder: ValidatorId, signed: &SignedBatch) {
+        let Ok(verdict) = self.accept(signed) else { return };
+        self.gather(signed);
+        let conflicts = verdict.refusals.iter().filter_map(|refusal| match refusal {
+            Refusal::Conflict(other) => self.contested.get(&other.transfer.sender).copied(),
+            _ => None,
+        });
+        for proof in conflicts.take(MAX_PROOFS).collect::<Vec<_>>() {
+            self.tell(Audience::One(holder), Request::Deliver(Entry::Equivocation(Box::new(proof))));
         }
     }
 

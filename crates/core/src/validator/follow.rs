@@ -15,7 +15,7 @@ const POLL: Millis = 250;
 const POLL_IN_HASTE: Millis = 40;
 const POLL_AGAIN: Millis = 1_000;
 /// An entry that a peer lists is most often on its way from a gateway. Wait this long before fetching it.
-const GRACE: Millis = 300;
+const GRACE: std::ops::RangeInclusive<Millis> = 300..=1_000;
 /// So many fetches at once fill far links, and still leave time for votes.
 const MAX_FETCHES: usize = 8;
 /// All peers together may waste this many bytes a millisecond on entries that hold no news.
@@ -40,8 +40,10 @@ pub(super) struct Peer {
     pub end: Option<Signed<Position>>,
     /// Its checkpoint, if that was newer than ours.
     pub checkpoint: Option<Checkpoint>,
-    /// Since when its feed has been of no use without that checkpoint.
-    pub blocked_since: Option<Millis>,
+    /// Whether its feed is of no use without that checkpoint.
+    pub is_blocked: bool,
+    /// When it may next ask for a report, which takes a pass over every lock.
+    pub may_report_at: Millis,
 }
 
 impl Peer {
@@ -120,7 +122,7 @@ impl Validator {
 
     pub(super) fn on_page(&mut self, peer: ValidatorId, id: u64, page: Page) {
         let (now, ours) = (self.now.steady, self.checkpoint_transfers());
-        let fetch_at = now + GRACE.max(self.finisher.round_trip());
+        let fetch_at = now + self.finisher.round_trip().clamp(*GRACE.start(), *GRACE.end());
         let feed = self.follower.peer(peer);
         if feed.poll.take_if(|poll| *poll == id).is_none() {
             return;
@@ -129,11 +131,10 @@ impl Validator {
             feed.end = page.end;
         }
         feed.checkpoint = page.checkpoint;
-        if page.needs > ours {
-            feed.blocked_since.get_or_insert(now);
+        feed.is_blocked = page.needs > ours;
+        if feed.is_blocked {
             return;
         }
-        feed.blocked_since = None;
         if page.until.incarnation != feed.listed.incarnation {
             feed.lacking.clear();
         }

@@ -14,6 +14,8 @@ use std::collections::BTreeSet;
 const MAX_FETCHES: usize = 12;
 /// With no new blob for this long, look for another checkpoint.
 const STALL: Millis = 6_000;
+/// How long a few peers' feeds may be of no use to us before we install for their sake.
+const PATIENT_TURNS: u64 = 12;
 /// About what one account takes in a chunk.
 const ACCOUNT_BYTES: u64 = 40;
 
@@ -60,12 +62,14 @@ impl Validator {
 
     fn is_worth_installing(&self, checkpoint: &Checkpoint) -> bool {
         let parameters = self.network.parameters();
-        let blocked = self.follower.peers.iter().filter_map(|peer| peer.blocked_since);
-        // A liar can claim to have pruned. If only a few do, our own next checkpoint may come first.
-        let patience = if self.phase() == Phase::Voting { parameters.checkpoint_turn_ms } else { 0 };
+        let is_blocked = |peer: ValidatorId| self.follower.peers[usize::from(peer)].is_blocked;
+        let usable = self.others().filter(|&it| !is_blocked(it) && self.post.reaches(it, self.now.steady));
+        // A liar can claim to have pruned, and installing stops our votes for a while. So as long as a
+        // quorum can still be followed, our own next checkpoint gets time to come first.
+        let is_urgent = self.phase() != Phase::Voting || usable.count() + 1 < self.network.quorum();
+        let is_old = self.now.wall >= checkpoint.claim.time + PATIENT_TURNS * parameters.checkpoint_turn_ms;
         self.is_far_behind(checkpoint)
-            || blocked.clone().count() > self.network.faults()
-            || blocked.min().is_some_and(|since| self.now.steady >= since + patience)
+            || (self.others().any(is_blocked) && (is_urgent || is_old))
             || self.growth() / 2 > parameters.checkpoint_bytes
     }
 

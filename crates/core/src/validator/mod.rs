@@ -197,7 +197,7 @@ impl Validator {
             Request::Report { through, fence, after } => {
                 self.on_report_request(to, peer.ok_or(Rejection::Forbidden)?, through, fence, after);
             }
-            Request::Finish(signed) => self.on_finish(&signed),
+            Request::Finish(signed) => self.on_finish(peer.ok_or(Rejection::Forbidden)?, &signed),
             Request::Propose(cut) => self.on_cut(cut),
             Request::Endorse(endorsement) => self.on_endorsement(endorsement),
         }

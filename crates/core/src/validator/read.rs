@@ -51,8 +51,12 @@ pub(super) struct Reading {
 impl Validator {
     pub(super) fn on_read(&mut self, to: Return, read: Read) {
         let theirs = self.reads.iter().filter(|reading| reading.to.connection == to.connection).count();
-        if self.reads.len() >= MAX_READS || theirs >= MAX_READS_PER_CONNECTION {
+        if theirs >= MAX_READS_PER_CONNECTION {
             return self.reply_at_once(to, Reply::Rejected(Rejection::Busy));
+        }
+        // Honest reads end within a second, so the oldest belongs to someone who is only taking up room.
+        if self.reads.len() >= MAX_READS {
+            self.reads.remove(0);
         }
         self.reads.push(Reading {
             to,

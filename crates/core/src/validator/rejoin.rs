@@ -15,6 +15,8 @@ use lantern_protocol::{
 };
 
 const ASK_AGAIN: Millis = 500;
+/// The least time between two reports to one peer.
+const PACE: Millis = 100;
 /// A report ends with the account that takes it past this many locks and ids.
 const PAGE: usize = 4096;
 
@@ -65,6 +67,11 @@ impl Validator {
         fence: bool,
         after: Option<Address>,
     ) {
+        let may_report_at = &mut self.follower.peer(asker).may_report_at;
+        if self.now.steady < *may_report_at {
+            return self.reply_at_once(to, Reply::Rejected(Rejection::Busy));
+        }
+        *may_report_at = self.now.steady + PACE;
         if fence && through > self.standing.fence {
             // Only over batches that have had time to arrive, so a liar's fence stops no live one.
             if through > self.now.wall.saturating_sub(self.network.parameters().delay_ms) {
@@ -143,7 +150,7 @@ impl Validator {
                     report.held.last().map(|held| held.locks[0].transfer.sender).filter(|_| report.more);
                 std::mem::take(&mut report.held).into_iter().for_each(|held| self.adopt(held));
                 *progress = match after {
-                    Some(_) => Progress::Asking { id: self.post.new_id(), after, at: now },
+                    Some(_) => Progress::Asking { id: self.post.new_id(), after, at: now + PACE },
                     None => Progress::Complete,
                 };
             }

@@ -27,8 +27,11 @@ impl Validator {
         if self.parked.is_full() {
             return self.outbox.count(Event::Shed);
         }
-        self.finisher.observe(self.now.steady - voted_at, certificate.header.leaves);
-        self.learn(Entry::Batch(batch, certificate), None);
+        let transfers = certificate.header.leaves;
+        // Only news is timed, or anyone could make certificates look slow by repeating an old one.
+        if self.learn(Entry::Batch(batch, certificate), None) {
+            self.finisher.observe(self.now.steady - voted_at, transfers);
+        }
     }
 
     pub(super) fn deliver(&mut self, entry: Entry) -> Result<Delivery, Rejection> {
@@ -37,7 +40,10 @@ impl Validator {
         }
         let runs = entry.certified(&self.network);
         let lasts: Vec<_> = runs.iter().map(|run| entry.transfers()[run.end - 1].slot()).collect();
-        self.learn(entry, None);
+        match entry {
+            Entry::Equivocation(proof) => self.learn_equivocation(*proof),
+            _ => drop(self.learn(entry, None)),
+        }
         let is_settled = lasts.iter().all(|last| last.sequence < self.ledger.next(&last.sender));
         Ok(if is_settled { Delivery::Settled } else { Delivery::Parked })
     }
@@ -160,7 +166,7 @@ impl Validator {
         }
     }
 
-    /// Takes in a proof found here. It may have been passed over before, while a lower slot was contested.
+    /// Takes in a proof, even a known one. It may have been passed over before, while a lower slot was contested.
     pub(super) fn learn_equivocation(&mut self, proof: Equivocation) {
         if self.contest(&proof) {
             self.list(Arc::new(Entry::Equivocation(Box::new(proof))));
