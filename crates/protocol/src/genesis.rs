@@ -4,11 +4,14 @@
 //! at least `f + 1` validators, so at least one honest one. Every promise rests on that.
 
 use crate::{
-    Address, Backend, Digest, Invalid, Millis, State, crypto::tag, decimal, encode, verify::require,
+    Address, Backend, Claim, Digest, Invalid, Millis, State, crypto::tag, decimal, encode, verify::require,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use std::{
+    collections::{BTreeSet, HashSet},
+    sync::{Arc, Mutex},
+};
 
 /// A validator's index in the committee.
 pub type ValidatorId = u16;
@@ -92,6 +95,8 @@ pub struct Network {
     genesis: Genesis,
     id: Digest,
     backend: Backend,
+    /// The hashes of the claims that have held, if they are remembered.
+    held: Option<Arc<Mutex<HashSet<Digest>>>>,
 }
 
 impl Network {
@@ -106,12 +111,36 @@ impl Network {
         let spans = [skew_ms, delay_ms, checkpoint_turn_ms];
         require(spans.iter().all(|span| (1..=3_600_000).contains(span)), Invalid::Parameter)?;
         require((1..=65_536).contains(&chunk_accounts) && genesis.decimals <= 18, Invalid::Parameter)?;
-        Ok(Self { id: Digest::of(&[tag::GENESIS, &encode(&genesis)]), genesis, backend: Backend::default() })
+        Ok(Self {
+            id: Digest::of(&[tag::GENESIS, &encode(&genesis)]),
+            genesis,
+            backend: Backend::default(),
+            held: None,
+        })
     }
 
     /// The same network, with signatures checked by `backend`.
     pub fn with_backend(self, backend: Backend) -> Self {
         Self { backend, ..self }
+    }
+
+    /// The same network, remembering every good signature, without bound. In a simulation one process
+    /// plays every party, and need check each signature only once.
+    pub fn with_memory(self) -> Self {
+        Self { held: Some(Arc::default()), ..self }
+    }
+
+    /// Whether every one of `claims` holds under `domain`.
+    pub(crate) fn holds(&self, domain: &str, claims: &[Claim<'_>]) -> bool {
+        let Some(held) = &self.held else { return self.backend.verify(domain, claims) };
+        let mut held = held.lock().expect("verifying does not panic");
+        let name = |it: &Claim| {
+            Digest::of(&[&it.signer.0, &it.signature.0, &[domain.len() as u8], domain.as_bytes(), it.message])
+        };
+        let new: Vec<_> = claims.iter().filter(|claim| !held.contains(&name(claim))).copied().collect();
+        let holds = self.backend.verify(domain, &new);
+        held.extend(new.iter().filter(|_| holds).map(name));
+        holds
     }
 
     /// The hash of the genesis. Every signature covers it.

@@ -138,7 +138,7 @@ pub(crate) fn verify_senders<'a>(
         .iter()
         .map(|(transfer, message, signature)| Claim { signer: &transfer.sender, message, signature })
         .collect();
-    require(network.backend().verify(DOMAIN, &claims), Invalid::Signature)
+    require(network.holds(DOMAIN, &claims), Invalid::Signature)
 }
 
 impl Verify for SignedTransfer {

@@ -143,5 +143,5 @@ pub(crate) fn verify_distinct<T: Statement>(
     }
     let claims: Vec<_> =
         parts.iter().map(|(signer, message, signature)| Claim { signer, message, signature }).collect();
-    require(network.backend().verify(T::DOMAIN, &claims), Invalid::Signature)
+    require(network.holds(T::DOMAIN, &claims), Invalid::Signature)
 }

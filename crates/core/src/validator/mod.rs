@@ -286,6 +286,12 @@ impl Validator {
         self.network.validators().filter(move |peer| *peer != me)
     }
 
+    /// Sets how many bytes of entries may wait for a predecessor or a credit. A simulation needs a small
+    /// limit to reach it.
+    pub fn limit_parked(&mut self, bytes: usize) {
+        self.parked.limit = bytes;
+    }
+
     /// One account, with its locks and its proof.
     pub fn look(&self, address: &Address) -> Look {
         let locks = self.locks.of(address).into_iter().flat_map(|locked| &locked.locks);

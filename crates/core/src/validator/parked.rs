@@ -7,10 +7,7 @@ use super::{Hasher, Map, record::entry_weight, settle::Learnt};
 use lantern_protocol::{Address, Slot, ValidatorId};
 use std::collections::BTreeMap;
 
-/// Beyond this many bytes, certificates that nobody asked for are dropped. The feeds will bring them back.
-const MAX_BYTES: usize = 128 << 20;
-/// Beyond this many, the peers that brought the most are followed slowly.
-const MAX_FETCHED_BYTES: usize = 3 * MAX_BYTES;
+const DEFAULT_LIMIT: usize = 128 << 20;
 
 #[derive(Debug)]
 struct Pinned {
@@ -27,12 +24,15 @@ pub(super) struct Parked {
     transfers: u64,
     bytes: usize,
     bytes_from: Vec<usize>,
+    /// Beyond this many bytes, certificates that nobody asked for are dropped: the feeds will bring them
+    /// back. Beyond three times as many, the peers that brought the most are followed slowly.
+    pub limit: usize,
 }
 
 impl Parked {
     pub fn new(hasher: Hasher, peers: usize) -> Self {
         let (slots, entries) = (Map::with_hasher(hasher), BTreeMap::new());
-        Self { slots, entries, transfers: 0, bytes: 0, bytes_from: vec![0; peers] }
+        Self { slots, entries, transfers: 0, bytes: 0, bytes_from: vec![0; peers], limit: DEFAULT_LIMIT }
     }
 
     pub fn len(&self) -> u64 {
@@ -40,13 +40,12 @@ impl Parked {
     }
 
     pub fn is_full(&self) -> bool {
-        self.bytes > MAX_BYTES
+        self.bytes > self.limit
     }
 
     /// Whether `peer` has filled more than its share of a memory that is running out.
     pub fn is_crowded_by(&self, peer: ValidatorId) -> bool {
-        self.bytes > MAX_FETCHED_BYTES
-            && self.bytes_from[usize::from(peer)] > self.bytes / self.bytes_from.len()
+        self.bytes > 3 * self.limit && self.bytes_from[usize::from(peer)] > self.bytes / self.bytes_from.len()
     }
 
     pub fn senders(&self) -> impl Iterator<Item = &Address> {

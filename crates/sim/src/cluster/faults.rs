@@ -1,0 +1,93 @@
+//! What can be done to the wires, the clocks, the processes and the disks.
+
+use super::{Cluster, Party};
+use crate::{MemoryDisk, liars::Kind};
+use lantern_core::validator::Record;
+use lantern_protocol::{Millis, ValidatorId};
+
+impl Cluster {
+    /// Loses all that `from` sends to `to`.
+    pub fn cut_one_way(&mut self, from: Party, to: Party) {
+        self.wires.cuts.insert((from, to));
+    }
+
+    /// Loses all that two parties send each other.
+    pub fn cut(&mut self, one: Party, other: Party) {
+        self.wires.cuts.extend([(one, other), (other, one)]);
+    }
+
+    /// Cuts a validator off from the other validators. Clients still reach it.
+    pub fn isolate(&mut self, validator: Party) {
+        self.validators().for_each(|peer| self.cut(validator, peer));
+    }
+
+    /// Mends every cut.
+    pub fn heal(&mut self) {
+        self.wires.cuts.clear();
+    }
+
+    /// Sets how far the clock of `party` is ahead.
+    pub fn skew(&mut self, party: Party, ahead: i64) {
+        self.station(party).skew = ahead;
+    }
+
+    /// Freezes a validator for `span`. What is sent to it waits.
+    pub fn pause(&mut self, validator: Party, span: Millis) {
+        self.host_mut(validator).paused_until = self.now + span;
+    }
+
+    /// Cuts a validator's power. It stays down until it is [started](Self::start).
+    pub fn crash(&mut self, validator: Party) {
+        self.stop(validator);
+        let host = self.stations[usize::from(validator)].host.as_mut().expect("the party is a validator");
+        if host.disk.lose_power(&mut self.dice) {
+            self.reach("lost_unsynced_writes");
+        }
+    }
+
+    /// Stops a validator, and empties its disk.
+    pub fn wipe(&mut self, validator: Party) {
+        self.replace_disk(validator, MemoryDisk::empty(self.founding.clone()));
+    }
+
+    /// Stops a validator, and puts back a clone of its [disk](Self::disk). Unless its operator declares
+    /// that, as `lantern recover` does, it counts among the `f`.
+    pub fn roll_back(&mut self, validator: Party, mut backup: MemoryDisk, is_declared: bool) {
+        backup.lose_power(&mut self.dice);
+        if is_declared {
+            backup.append(&Record::Suspect);
+            backup.sync(backup.end());
+        }
+        self.host_mut(validator).is_faulty |= !is_declared;
+        self.replace_disk(validator, backup);
+    }
+
+    fn replace_disk(&mut self, validator: Party, disk: MemoryDisk) {
+        self.stop(validator);
+        self.watch.forget(validator);
+        let host = self.host_mut(validator);
+        (host.disk, host.is_amnesiac) = (disk, true);
+    }
+
+    /// Restarts one of the `f` as a liar of this kind, or with none to behave for a while.
+    pub fn corrupt(&mut self, validator: Party, lie: Option<Kind>) {
+        self.crash(validator);
+        let host = self.host_mut(validator);
+        (host.lie, host.is_faulty) = (lie, true);
+        self.start(validator);
+    }
+
+    /// Starts a second process with a validator's key and a disk of its own. Each is honest, and together
+    /// they are a liar. Nobody reaches the twin until [diverted](Self::divert).
+    pub fn add_twin(&mut self, validator: ValidatorId) -> Party {
+        let twin = self.add_host(validator);
+        self.host_mut(validator).is_faulty = true;
+        self.corrupt(twin, None);
+        twin
+    }
+
+    /// Makes `caller` reach `host` when it dials that host's validator.
+    pub fn divert(&mut self, caller: Party, host: Party) {
+        self.wires.diverted.insert((caller, self.host(host).id), host);
+    }
+}

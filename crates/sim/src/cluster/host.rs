@@ -1,0 +1,213 @@
+//! One validator's process: the contract of `lantern_core::validator::Machine`, with every delay drawn
+//! by the dice. A crash can fall between any two chores.
+
+use super::{Cluster, Happening, Party};
+use crate::{MemoryDisk, liars::Kind};
+use lantern_core::{
+    Time,
+    validator::{Audience, Disk, Done, Effect, Event, Identity, Input, Job, Machine, Validator},
+};
+use lantern_protocol::{Millis, ValidatorId};
+use std::collections::{BTreeMap, VecDeque};
+
+pub(super) struct Host {
+    pub id: ValidatorId,
+    pub machine: Option<Box<dyn Machine>>,
+    pub disk: MemoryDisk,
+    /// How it lies, from its next start on.
+    pub lie: Option<Kind>,
+    /// Whether it counts among the `f`, so that nothing is expected of it.
+    pub is_faulty: bool,
+    pub paused_until: Millis,
+    pub events: BTreeMap<Event, u64>,
+    /// Whether it has lost its disk, and not joined since.
+    pub is_amnesiac: bool,
+    latest_wall: Millis,
+    /// The jobs that run in order. The first is under way.
+    jobs: VecDeque<Option<Job>>,
+    /// When the last sync that was asked for ends.
+    synced_at: Millis,
+}
+
+pub(super) enum Chore {
+    Tick,
+    Sync(u64),
+    Lookup(Job),
+    Work,
+    Report(Done),
+    Prune,
+}
+
+impl Host {
+    pub fn new(id: ValidatorId, disk: MemoryDisk) -> Self {
+        let (machine, lie, is_faulty, paused_until, events, is_amnesiac) = Default::default();
+        let (latest_wall, jobs, synced_at) = Default::default();
+        Self {
+            id,
+            machine,
+            disk,
+            lie,
+            is_faulty,
+            paused_until,
+            events,
+            is_amnesiac,
+            latest_wall,
+            jobs,
+            synced_at,
+        }
+    }
+}
+
+impl Cluster {
+    /// Starts a validator from its disk, unless it is running.
+    pub fn start(&mut self, validator: Party) {
+        if self.is_running(validator) {
+            return;
+        }
+        let (now, entropy, founding) = (self.host_time(validator), self.dice.bytes(), self.founding.clone());
+        let Host { id, disk, lie, .. } = self.host(validator);
+        let key = founding.keys[usize::from(*id)].clone();
+        let identity = Identity { network: founding.network.clone(), me: *id, key, entropy };
+        let mut restored = Validator::restore(identity.clone(), disk.base(), disk, disk.end(), now)
+            .unwrap_or_else(|damaged| panic!("validator {id} cannot read what it wrote: {damaged}"));
+        if let Some(bytes) = self.conditions.parked_bytes {
+            restored.limit_parked(bytes);
+        }
+        let machine = match lie {
+            Some(kind) => kind.wrap(identity, restored),
+            None => Box::new(restored),
+        };
+        self.host_mut(validator).machine = Some(machine);
+        self.watch_start(validator);
+        self.later(validator, self.conditions.tick, Chore::Tick);
+        self.carry_out(validator);
+    }
+
+    /// Ends the process, with all that it had under way.
+    pub(super) fn stop(&mut self, validator: Party) {
+        self.hang_up(validator);
+        let host = self.host_mut(validator);
+        (host.machine, host.paused_until, host.synced_at) = (None, 0, 0);
+        host.jobs.clear();
+    }
+
+    pub(super) fn handle(&mut self, validator: Party, input: Input) {
+        let now = self.host_time(validator);
+        if let Some(machine) = &mut self.host_mut(validator).machine {
+            machine.handle(now, input);
+            self.carry_out(validator);
+        }
+    }
+
+    /// A validator whose clock steps back across the loss of its disk counts among the `f`, so none does.
+    fn host_time(&mut self, validator: Party) -> Time {
+        let now = self.time(validator);
+        let host = self.host_mut(validator);
+        host.latest_wall = host.latest_wall.max(now.wall);
+        Time { wall: if host.is_amnesiac { host.latest_wall } else { now.wall }, ..now }
+    }
+
+    fn carry_out(&mut self, validator: Party) {
+        while let Some(effect) = self.host_mut(validator).machine.as_mut().and_then(|machine| machine.poll())
+        {
+            self.watch_effect(validator, &effect);
+            match effect {
+                Effect::Append(record) => self.host_mut(validator).disk.append(&record),
+                Effect::Sync => {
+                    let at = self.now + self.dice.within(1..=self.conditions.sync);
+                    let host = self.host_mut(validator);
+                    host.synced_at = host.synced_at.max(at);
+                    let (at, end) = (host.synced_at, host.disk.end());
+                    self.schedule(at, validator, Happening::Chore(Chore::Sync(end)));
+                }
+                Effect::Answer(connection, answer) => self.answer(validator, connection, &answer),
+                Effect::Ask(Audience::One(peer), ask) => self.send(validator, [peer], &ask),
+                Effect::Ask(Audience::All, ask) => {
+                    let me = self.host(validator).id;
+                    self.send(validator, self.validators().filter(|peer| *peer != me), &ask);
+                }
+                Effect::Job(job) if job.lookup_for().is_some() => {
+                    self.later(validator, self.conditions.job, Chore::Lookup(job));
+                }
+                Effect::Job(job) => {
+                    self.host_mut(validator).jobs.push_back(Some(job));
+                    if self.host(validator).jobs.len() == 1 {
+                        self.later(validator, self.conditions.job, Chore::Work);
+                    }
+                }
+                Effect::Reload => return self.reload(validator),
+                Effect::Event(event) => {
+                    let host = self.host_mut(validator);
+                    *host.events.entry(event).or_default() += 1;
+                    if !host.is_faulty {
+                        self.reach(event.name());
+                    }
+                }
+            }
+        }
+    }
+
+    fn reload(&mut self, validator: Party) {
+        for job in std::mem::take(&mut self.host_mut(validator).jobs).into_iter().flatten() {
+            self.work(validator, job);
+        }
+        let disk = &mut self.host_mut(validator).disk;
+        disk.sync(disk.end());
+        self.stop(validator);
+        self.start(validator);
+    }
+
+    pub(super) fn do_chore(&mut self, validator: Party, chore: Chore) {
+        match chore {
+            Chore::Tick => {
+                self.schedule(self.now + self.conditions.tick, validator, Happening::Chore(Chore::Tick));
+                self.handle(validator, Input::Tick);
+            }
+            Chore::Sync(end) => {
+                let host = self.host(validator);
+                if host.is_amnesiac && host.disk.end() == end && self.is_voting(validator) {
+                    self.host_mut(validator).is_amnesiac = false;
+                }
+                self.host_mut(validator).disk.sync(end);
+                self.handle(validator, Input::Synced(end));
+            }
+            Chore::Lookup(job) => {
+                let done = self.work(validator, job);
+                self.handle(validator, Input::Done(done));
+            }
+            Chore::Work => {
+                let job = self.host_mut(validator).jobs[0].take().expect("each job runs once");
+                let done = self.work(validator, job);
+                self.watch_base(validator);
+                self.later(validator, self.conditions.job, Chore::Report(done));
+            }
+            Chore::Report(done) => {
+                self.host_mut(validator).jobs.pop_front();
+                if !self.host(validator).jobs.is_empty() {
+                    self.later(validator, self.conditions.job, Chore::Work);
+                }
+                if let Some(delay) = self.conditions.pruning {
+                    self.later(validator, delay, Chore::Prune);
+                }
+                self.handle(validator, Input::Done(done));
+            }
+            Chore::Prune => {
+                let keep_from = self.validator(validator).base().map_or(0, |base| base.keep_from);
+                if keep_from > self.disk(validator).first() {
+                    self.host_mut(validator).disk.prune(keep_from);
+                    self.reach("pruned");
+                    self.handle(validator, Input::Pruned(keep_from));
+                }
+            }
+        }
+    }
+
+    fn work(&self, validator: Party, job: Job) -> Done {
+        job.run(&self.founding.network, self.disk(validator))
+    }
+
+    fn later(&mut self, validator: Party, limit: Millis, chore: Chore) {
+        let at = self.now + self.dice.within(1..=limit);
+        self.schedule(at, validator, Happening::Chore(chore));
+    }
+}

@@ -1,0 +1,267 @@
+//! Validators with their disks, clocks and wires, in simulated time.
+//!
+//! Everything that will happen waits in one agenda, in order of time, so a run is a function of its seed.
+//! `host` drives each validator as a real process would. `wires` carries messages, through the real
+//! encoding and verification. `faults` breaks things, `script` lets a test be a gateway by hand, and
+//! `watch` holds each honest validator to what it has signed.
+
+mod faults;
+mod host;
+mod script;
+mod watch;
+mod wires;
+
+use crate::{Founding, MemoryDisk, dice::Dice};
+use host::{Chore, Host};
+use lantern_core::{
+    Time,
+    validator::{Caller, Event, Input, Record, TICK, Validator},
+};
+use lantern_protocol::{
+    Millis, ValidatorId, Verified,
+    wire::{Answer, Ask, Phase},
+};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BinaryHeap, VecDeque},
+    rc::Rc,
+};
+pub(crate) use watch::Sighting;
+
+/// Anything with a clock and wires. A validator's party is its id. Clients and twins come after those.
+pub type Party = u16;
+
+/// The time of day at which every run begins.
+const DAWN: Millis = 1_800_000_000_000;
+
+/// How the machines and the wires behave. Each delay is drawn anew, from one millisecond up to its limit.
+#[derive(Clone, Copy, Debug)]
+pub struct Conditions {
+    /// How long a message may take.
+    pub latency: Millis,
+    /// The percentage of messages that are lost.
+    pub loss: u64,
+    /// The percentage that arrive twice.
+    pub duplication: u64,
+    /// The percentage that straggle, for up to two seconds, while later ones pass them.
+    pub straggling: u64,
+    /// How long a sync may take.
+    pub sync: Millis,
+    /// How long a job may take.
+    pub job: Millis,
+    /// The time between ticks.
+    pub tick: Millis,
+    /// How long a log may go unpruned below its checkpoint, unless it is never pruned.
+    pub pruning: Option<Millis>,
+    /// How many bytes a validator that starts may park, if not the usual.
+    pub parked_bytes: Option<usize>,
+}
+
+impl Default for Conditions {
+    fn default() -> Self {
+        let (loss, duplication, straggling) = (0, 0, 0);
+        let (pruning, parked_bytes) = (Some(100), None);
+        Self { latency: 1, loss, duplication, straggling, sync: 1, job: 1, tick: TICK, pruning, parked_bytes }
+    }
+}
+
+/// What every party has.
+#[derive(Default)]
+struct Station {
+    /// How often it has stopped. Whatever was meant for an earlier life is dropped.
+    life: u32,
+    /// How far its clock is ahead.
+    skew: i64,
+    host: Option<Host>,
+}
+
+enum Happening {
+    Ask(Caller, Rc<Verified<Ask>>),
+    Answer(ValidatorId, Verified<Answer>),
+    Chore(Chore),
+}
+
+/// A happening, for one life of a party.
+type Appointment = (Party, u32, Happening);
+
+/// Validators with their disks, clocks and wires.
+pub struct Cluster {
+    /// The network and its keys.
+    pub founding: Rc<Founding>,
+    /// How the machines and the wires behave. It may be changed at any time.
+    pub conditions: Conditions,
+    now: Millis,
+    dice: Dice,
+    stations: Vec<Station>,
+    /// When, in which order, and where in `appointments`.
+    agenda: BinaryHeap<Reverse<(Millis, u64, usize)>>,
+    appointments: Vec<Option<Appointment>>,
+    vacant: Vec<usize>,
+    scheduled: u64,
+    wires: wires::Wires,
+    pub(crate) watch: watch::Watch,
+    /// The answers that have reached clients: for whom, and from whom.
+    pub(crate) inbox: VecDeque<(Party, ValidatorId, Verified<Answer>)>,
+    /// How often each rare path was taken.
+    pub(crate) paths: BTreeMap<&'static str, u64>,
+}
+
+impl Cluster {
+    /// A quiet, quick cluster in which every validator votes.
+    pub fn new(founding: Founding) -> Self {
+        let mut cluster = Self::stopped(founding, Conditions::default(), 0);
+        cluster.validators().for_each(|validator| cluster.start(validator));
+        assert!(cluster.run_until(5_000, |it| it.validators().all(|id| it.is_voting(id))), "all join");
+        cluster
+    }
+
+    /// Validators whose stores are founded, and which have not started.
+    pub(crate) fn stopped(founding: Founding, conditions: Conditions, seed: u64) -> Self {
+        let mut cluster = Self {
+            founding: Rc::new(founding),
+            conditions,
+            now: 0,
+            dice: Dice::new(seed),
+            stations: Vec::new(),
+            agenda: BinaryHeap::new(),
+            appointments: Vec::new(),
+            vacant: Vec::new(),
+            scheduled: 0,
+            wires: Default::default(),
+            watch: Default::default(),
+            inbox: VecDeque::new(),
+            paths: BTreeMap::new(),
+        };
+        for validator in cluster.validators() {
+            cluster.add_host(validator);
+        }
+        // The party that a script asks from.
+        cluster.add_client();
+        cluster
+    }
+
+    pub(crate) fn add_client(&mut self) -> Party {
+        self.stations.push(Station::default());
+        self.stations.len() as Party - 1
+    }
+
+    fn add_host(&mut self, id: ValidatorId) -> Party {
+        let (party, mut disk) = (self.add_client(), MemoryDisk::empty(self.founding.clone()));
+        disk.append(&Record::Founded);
+        disk.sync(disk.end());
+        self.station(party).host = Some(Host::new(id, disk));
+        party
+    }
+
+    /// Every validator's id.
+    pub fn validators(&self) -> std::ops::Range<ValidatorId> {
+        self.founding.network.validators()
+    }
+
+    /// How long the cluster has run.
+    pub fn now(&self) -> Millis {
+        self.now
+    }
+
+    /// What the clocks of `party` say.
+    pub fn time(&self, party: Party) -> Time {
+        let wall = (DAWN + self.now).strict_add_signed(self.stations[usize::from(party)].skew);
+        Time { wall, steady: self.now }
+    }
+
+    /// A validator that is running.
+    pub fn validator(&self, validator: Party) -> &Validator {
+        self.host(validator).machine.as_ref().expect("the validator is running").validator()
+    }
+
+    /// A validator's disk. A clone of it is a backup.
+    pub fn disk(&self, validator: Party) -> &MemoryDisk {
+        &self.host(validator).disk
+    }
+
+    /// Whether a validator is running.
+    pub fn is_running(&self, validator: Party) -> bool {
+        self.host(validator).machine.is_some()
+    }
+
+    /// Whether a validator is running, and has joined.
+    pub fn is_voting(&self, validator: Party) -> bool {
+        self.is_running(validator) && self.validator(validator).status().phase == Phase::Voting
+    }
+
+    /// How often `event` has happened at a validator, in all its lives.
+    pub fn count(&self, validator: Party, event: Event) -> u64 {
+        self.host(validator).events.get(&event).copied().unwrap_or(0)
+    }
+
+    /// What honest validators have been seen to do wrong.
+    pub fn violations(&self) -> &[String] {
+        &self.watch.violations
+    }
+
+    /// Lets `span` pass.
+    pub fn run(&mut self, span: Millis) {
+        self.run_until(span, |_| false);
+    }
+
+    /// Lets time pass until `is_done`, for at most `span`. Returns whether it was done.
+    pub fn run_until(&mut self, span: Millis, mut is_done: impl FnMut(&Self) -> bool) -> bool {
+        let end = self.now + span;
+        while !is_done(self) {
+            if !self.step(end) {
+                return false;
+            }
+        }
+        true
+    }
+
+    /// Does the next thing that is due by `end`. If there is none, moves to `end` and returns false.
+    pub(crate) fn step(&mut self, end: Millis) -> bool {
+        let Some(&Reverse((at, _, place))) = self.agenda.peek().filter(|next| next.0.0 <= end) else {
+            self.now = self.now.max(end);
+            return false;
+        };
+        self.agenda.pop();
+        self.vacant.push(place);
+        self.now = at;
+        let (party, life, happening) = self.appointments[place].take().expect("the agenda lists it");
+        let station = self.station(party);
+        match (station.host.as_ref().map(|host| host.paused_until), happening) {
+            _ if station.life != life => {}
+            (None, Happening::Answer(from, answer)) => self.inbox.push_back((party, from, answer)),
+            (Some(until), happening) if until > at => self.schedule(until, party, happening),
+            (_, Happening::Ask(caller, ask)) => {
+                self.handle(party, Input::Ask(caller, Rc::unwrap_or_clone(ask)))
+            }
+            (_, Happening::Answer(from, answer)) => self.handle(party, Input::Answer(from, answer)),
+            (_, Happening::Chore(chore)) => self.do_chore(party, chore),
+        }
+        true
+    }
+
+    pub(crate) fn reach(&mut self, path: &'static str) {
+        *self.paths.entry(path).or_default() += 1;
+    }
+
+    fn schedule(&mut self, at: Millis, party: Party, happening: Happening) {
+        let place = self.vacant.pop().unwrap_or_else(|| {
+            self.appointments.push(None);
+            self.appointments.len() - 1
+        });
+        self.appointments[place] = Some((party, self.station(party).life, happening));
+        self.scheduled += 1;
+        self.agenda.push(Reverse((at, self.scheduled, place)));
+    }
+
+    fn station(&mut self, party: Party) -> &mut Station {
+        &mut self.stations[usize::from(party)]
+    }
+
+    fn host(&self, party: Party) -> &Host {
+        self.stations[usize::from(party)].host.as_ref().expect("the party is a validator")
+    }
+
+    fn host_mut(&mut self, party: Party) -> &mut Host {
+        self.station(party).host.as_mut().expect("the party is a validator")
+    }
+}

@@ -1,0 +1,137 @@
+//! Being a gateway by hand: a test chooses each batch, and who sees it.
+//!
+//! Time passes only while an answer is awaited, a few milliseconds as a rule. Validators finish a lock that
+//! stays open for 700 ms, so [isolate](Cluster::isolate) them to keep one open for longer.
+
+use super::{Cluster, Party};
+use lantern_protocol::{
+    Account, Balance, Certificate, Entry, Millis, Nonce, Prover, Query, Read, ReadProof, Receipt,
+    SignedBatch, SignedTransfer, ValidatorId, Vote, Witness,
+    wire::{Ask, Delivery, Refusal, Rejection, Reply, Request},
+};
+use std::collections::BTreeMap;
+
+/// How long a script waits for one answer, and for a whole read.
+const PATIENCE: Millis = 500;
+const READ_PATIENCE: Millis = 9_000;
+
+impl Cluster {
+    /// The party that a script asks from.
+    pub fn client(&self) -> Party {
+        self.validators().end
+    }
+
+    /// A batch of `transfers`, issued now.
+    pub fn batch(&self, transfers: &[SignedTransfer]) -> SignedBatch {
+        SignedBatch::new(self.time(self.client()).wall, transfers.to_vec()).expect("the transfers form runs")
+    }
+
+    /// Sends a request, as a client or as a lying validator, and lets no time pass. Returns the ask's id.
+    pub fn tell(&mut self, from: Party, to: impl IntoIterator<Item = ValidatorId>, request: Request) -> u64 {
+        let id = self.dice.any();
+        self.send(from, to, &Ask { id, request });
+        id
+    }
+
+    /// Sends a request, and waits for its reply.
+    pub fn ask(&mut self, validator: ValidatorId, request: Request) -> Option<Reply> {
+        let id = self.tell(self.client(), [validator], request);
+        self.await_reply(id, self.now + PATIENCE).map(|(_, reply)| reply)
+    }
+
+    /// The next reply to the client's ask with this `id`, and who sent it, if one comes by `end`.
+    pub fn await_reply(&mut self, id: u64, end: Millis) -> Option<(ValidatorId, Reply)> {
+        loop {
+            if let Some(at) = self.inbox.iter().position(|(.., answer)| answer.id == id) {
+                return self.inbox.remove(at).map(|(_, from, answer)| (from, answer.into_inner().reply));
+            }
+            if !self.step(end) {
+                return None;
+            }
+        }
+    }
+
+    /// Asks one validator to vote. It must answer.
+    pub fn vote(
+        &mut self,
+        voter: ValidatorId,
+        batch: &SignedBatch,
+    ) -> Result<(Vote, Vec<Refusal>), Rejection> {
+        match self.ask(voter, Request::Vote(batch.clone())) {
+            Some(Reply::Vote { vote, refusals, .. }) => Ok((vote, refusals)),
+            Some(Reply::Rejected(rejection)) => Err(rejection),
+            other => panic!("validator {voter} answered a batch with {other:?}"),
+        }
+    }
+
+    /// The votes that `voters` give, and those that `liars` sign unseen. Nobody else sees the result, and
+    /// it may fall short of a quorum.
+    pub fn collect(
+        &mut self,
+        batch: &SignedBatch,
+        voters: &[ValidatorId],
+        liars: &[ValidatorId],
+    ) -> Certificate {
+        let header = batch.batch.header();
+        let mut votes: Vec<_> = liars.iter().map(|&liar| self.founding.blind_vote(liar, &header)).collect();
+        votes.extend(voters.iter().filter_map(|&voter| Some(self.vote(voter, batch).ok()?.0)));
+        votes.sort_unstable_by_key(|vote| vote.voter);
+        Certificate { header, votes }
+    }
+
+    /// The receipt for the transfer at `leaf`. It verifies only if `certificate` covers that.
+    pub fn receipt(batch: &SignedBatch, leaf: usize, certificate: &Certificate) -> Receipt {
+        Receipt { inclusion: Prover::new(&batch.batch).inclusion(leaf), certificate: certificate.clone() }
+    }
+
+    /// Hands a valid receipt, or any other entry, to one validator. It must answer.
+    pub fn deliver(
+        &mut self,
+        validator: ValidatorId,
+        entry: impl Into<Entry>,
+    ) -> Result<Delivery, Rejection> {
+        match self.ask(validator, Request::Deliver(entry.into())) {
+            Some(Reply::Delivered(delivery)) => Ok(delivery),
+            Some(Reply::Rejected(rejection)) => Err(rejection),
+            other => panic!("validator {validator} answered a delivery with {other:?}"),
+        }
+    }
+
+    /// Gets `transfer` certified by `voters`, and delivers it to them alone.
+    pub fn pay(&mut self, transfer: SignedTransfer, voters: &[ValidatorId]) -> Receipt {
+        let batch = self.batch(&[transfer]);
+        let certificate = self.collect(&batch, voters, &[]);
+        assert!(certificate.covers(&self.founding.network, 0, 0), "a quorum accepts: {certificate:?}");
+        for &voter in voters {
+            self.deliver(voter, Entry::Batch(batch.batch.clone(), certificate.clone())).expect("it voted");
+        }
+        Self::receipt(&batch, 0, &certificate)
+    }
+
+    /// A quorum read of a wallet, from `validators` alone.
+    pub fn read(&mut self, wallet: usize, validators: &[ValidatorId]) -> Option<Balance> {
+        let query = Query { nonce: Nonce(self.dice.bytes()), account: self.founding.address(wallet) };
+        let (client, everyone, end) = (self.client(), validators.iter().copied(), self.now + READ_PATIENCE);
+        let id = self.tell(client, everyone.clone(), Request::Read(Read { queries: vec![query] }));
+        let mut witnesses = BTreeMap::new();
+        while witnesses.len() < self.founding.network.quorum() {
+            match self.await_reply(id, end)? {
+                (_, Reply::Mark(mark)) => {
+                    drop(self.tell(client, everyone.clone(), Request::Meet(vec![mark])))
+                }
+                (signer, Reply::Readout(counters, readout)) => {
+                    let (counters, signature) = (counters[0], readout.signature);
+                    witnesses.insert(signer, Witness { signer, counters, path: Vec::new(), signature });
+                }
+                _ => {}
+            }
+        }
+        let proof = ReadProof { leaf: 0, leaves: 1, witnesses: witnesses.into_values().collect() };
+        proof.verify(&self.founding.network, &query).ok()
+    }
+
+    /// A wallet's account at one validator. All its counters are zero if it does not exist there.
+    pub fn account(&self, validator: Party, wallet: usize) -> Account {
+        self.validator(validator).look(&self.founding.address(wallet)).account.unwrap_or_default()
+    }
+}

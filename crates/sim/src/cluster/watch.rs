@@ -1,0 +1,158 @@
+//! What only a simulator can see: every vote as it leaves, and every disk.
+//!
+//! A forgotten vote or a broken chain of checkpoints turns into a double spend or a fork only with more bad
+//! luck. The watch reports the cause, and does not wait for the harm.
+
+use super::{Cluster, Party};
+use lantern_core::validator::{Effect, Record};
+use lantern_protocol::{
+    Account, Address, Batch, Certificate, Digest, Entry, Header, Slot, State, Transfer, Vote, decode,
+    wire::{Answer, Ask, Mail, Reply, Request},
+};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+/// Something that the checker must be told.
+pub(crate) enum Sighting {
+    Batch(Arc<Batch>),
+    Vote(Header, Vote),
+}
+
+/// A set of transfers, as each account's next sequence.
+type Frontier = BTreeMap<Address, u64>;
+
+#[derive(Default)]
+pub(crate) struct Watch {
+    pub violations: Vec<String>,
+    pub sightings: Vec<Sighting>,
+    pub batches: BTreeMap<Header, Arc<Batch>>,
+    /// Every certificate that a validator has logged, as an archive would keep them.
+    pub certificates: Vec<Certificate>,
+    votes: BTreeSet<(Header, Party, [u8; 64])>,
+    /// What each honest validator has voted for, since it last lost its disk.
+    voted: BTreeMap<Party, BTreeMap<Slot, Transfer>>,
+    /// The last state that each signed.
+    endorsed: BTreeMap<Party, Frontier>,
+    checkpoints: BTreeMap<Digest, Frontier>,
+}
+
+impl Watch {
+    pub(super) fn forget(&mut self, validator: Party) {
+        self.voted.remove(&validator);
+        self.endorsed.remove(&validator);
+    }
+}
+
+fn contains(greater: &Frontier, lesser: &Frontier) -> bool {
+    lesser.iter().all(|(address, next)| greater.get(address).is_some_and(|it| it >= next))
+}
+
+impl Cluster {
+    pub(super) fn is_watched(&self, party: Party) -> bool {
+        self.stations[usize::from(party)].host.as_ref().is_some_and(|host| !host.is_faulty)
+    }
+
+    pub(super) fn watch_ask(&mut self, from: Party, ask: &Ask) {
+        match &ask.request {
+            Request::Vote(signed) => {
+                if self.watch.batches.insert(signed.batch.header(), signed.batch.clone()).is_none() {
+                    self.watch.sightings.push(Sighting::Batch(signed.batch.clone()));
+                }
+            }
+            Request::Certify(certificate) => self.watch_own_vote(from, certificate),
+            Request::Endorse(endorsement) => self.watch_endorsement(from, &endorsement.statement.state),
+            _ => {}
+        }
+    }
+
+    pub(super) fn watch_effect(&mut self, from: Party, effect: &Effect) {
+        let certificate = match effect {
+            Effect::Answer(_, answer) => return self.watch_answer(from, answer),
+            Effect::Append(Record::Certified(_, certificate)) => certificate,
+            Effect::Append(Record::Learnt(entry)) => match &**entry {
+                Entry::Batch(_, certificate) => certificate,
+                Entry::Excerpt(excerpt) => &excerpt.receipt.certificate,
+                Entry::Equivocation(_) => return,
+            },
+            _ => return,
+        };
+        self.watch_own_vote(from, certificate);
+        if self.watch.certificates.last() != Some(certificate) {
+            self.watch.certificates.push(certificate.clone());
+        }
+    }
+
+    fn watch_answer(&mut self, from: Party, answer: &Answer) {
+        match &answer.reply {
+            Reply::Vote { header, vote, .. } => self.watch_vote(from, header, vote),
+            Reply::Letter(letter) => {
+                if let Ok(Mail::Answer(answer)) = decode(&letter.statement.mail) {
+                    self.watch_answer(from, &answer);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// A validator on duty sends its own vote nowhere but in the certificate.
+    fn watch_own_vote(&mut self, from: Party, certificate: &Certificate) {
+        if let Some(vote) = certificate.votes.iter().find(|vote| vote.voter == from) {
+            self.watch_vote(from, &certificate.header, vote);
+        }
+    }
+
+    fn watch_vote(&mut self, from: Party, header: &Header, vote: &Vote) {
+        if !self.is_watched(from) || !self.watch.votes.insert((*header, from, vote.signature.0)) {
+            return;
+        }
+        self.watch.sightings.push(Sighting::Vote(*header, vote.clone()));
+        let Some(batch) = self.watch.batches.get(header) else { return };
+        let covered = batch.prefixes(&vote.shortfalls).flatten().map(|leaf| batch.transfers()[leaf]);
+        self.watch.voted.entry(from).or_default().extend(covered.map(|it| (it.slot(), it)));
+    }
+
+    /// Each vote that left must be a lock, or a settled slot, in what was restored from the disk.
+    pub(super) fn watch_start(&mut self, validator: Party) {
+        let is_forgotten = |transfer: &&Transfer| {
+            let look = self.validator(validator).look(&transfer.sender);
+            look.account.is_none_or(|account| account.next <= transfer.sequence)
+                && look.locks.iter().all(|lock| lock.transfer != **transfer)
+        };
+        let voted = self.watch.voted.get(&validator).filter(|_| self.is_watched(validator));
+        if let Some(transfer) = voted.and_then(|voted| voted.values().find(is_forgotten)) {
+            let Slot { sender, sequence } = transfer.slot();
+            let how = format!("P2 Durable: validator {validator} forgot its vote for {sender} #{sequence}");
+            self.watch.violations.push(how);
+        }
+    }
+
+    fn watch_endorsement(&mut self, from: Party, state: &State) {
+        let Some(frontier) = self.frontier(from, state) else { return };
+        if self.watch.endorsed.get(&from).is_some_and(|last| !contains(&frontier, last)) {
+            self.watch
+                .violations
+                .push(format!("Chain: validator {from} signed a state that lacks part of its last"));
+        }
+        self.watch.endorsed.insert(from, frontier);
+    }
+
+    /// Of any two checkpoints, one must contain the other.
+    pub(super) fn watch_base(&mut self, validator: Party) {
+        let Some(state) = self.disk(validator).base().map(|base| base.checkpoint.claim.state) else { return };
+        if self.watch.checkpoints.contains_key(&state.manifest) {
+            return;
+        }
+        let Some(new) = self.frontier(validator, &state) else { return };
+        if self.watch.checkpoints.values().any(|old| !contains(old, &new) && !contains(&new, old)) {
+            self.watch.violations.push(format!("Chain: validator {validator} holds a checkpoint that forks"));
+        }
+        self.watch.checkpoints.insert(state.manifest, new);
+    }
+
+    fn frontier(&self, validator: Party, state: &State) -> Option<Frontier> {
+        let accounts = self.is_watched(validator).then(|| self.disk(validator).accounts(state))??;
+        Some(accounts.into_iter().map(|Account { address, next, .. }| (address, next)).collect())
+    }
+}

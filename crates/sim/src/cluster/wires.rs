@@ -1,0 +1,102 @@
+//! The wires. Every message is encoded, decoded and verified, once for all who get it.
+
+use super::{Cluster, Happening, Party};
+use borsh::{BorshDeserialize, BorshSerialize};
+use lantern_core::validator::{Caller, Connection};
+use lantern_protocol::{
+    Millis, ValidatorId, Verified, Verify, decode,
+    wire::{Answer, Ask, MAX_FRAME},
+};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    hash::{DefaultHasher, Hasher},
+    rc::Rc,
+};
+
+const STRAGGLE: Millis = 2_000;
+
+#[derive(Default)]
+pub(super) struct Wires {
+    /// From whom, and to whom, nothing gets through.
+    pub cuts: BTreeSet<(Party, Party)>,
+    /// Who reaches a validator's twin when it dials the validator.
+    pub diverted: BTreeMap<(Party, ValidatorId), Party>,
+    /// When the last message arrives, by sender and then by receiver. Only stragglers are out of order.
+    arrivals: Vec<Vec<Millis>>,
+    frame: Vec<u8>,
+    trace: DefaultHasher,
+}
+
+impl Cluster {
+    /// A hash of every message so far, and of when it was sent.
+    pub(crate) fn trace(&self) -> u64 {
+        self.wires.trace.finish()
+    }
+
+    pub(crate) fn send(&mut self, from: Party, to: impl IntoIterator<Item = ValidatorId>, ask: &Ask) {
+        self.watch_ask(from, ask);
+        let Some(ask) = self.frame(from, ask).map(Rc::new) else { return };
+        let station = self.station(from);
+        let connection = Connection::from(station.life) << Party::BITS | Connection::from(from);
+        let caller = Caller { connection, peer: station.host.as_ref().map(|host| host.id) };
+        for validator in to {
+            let to = self.wires.diverted.get(&(from, validator)).copied().unwrap_or(validator);
+            for at in self.arrivals(from, to).into_iter().flatten() {
+                self.schedule(at, to, Happening::Ask(caller, ask.clone()));
+            }
+        }
+    }
+
+    pub(super) fn answer(&mut self, from: Party, connection: Connection, answer: &Answer) {
+        let (to, id) = (connection as Party, self.host(from).id);
+        if Connection::from(self.station(to).life) != connection >> Party::BITS {
+            return;
+        }
+        let [Some(at), again] = self.arrivals(from, to) else { return };
+        let Some(answer) = self.frame(from, answer) else { return };
+        if let Some(at) = again {
+            self.schedule(at, to, Happening::Answer(id, answer.clone()));
+        }
+        self.schedule(at, to, Happening::Answer(id, answer));
+    }
+
+    /// Breaks every connection of `party`.
+    pub(crate) fn hang_up(&mut self, party: Party) {
+        self.station(party).life += 1;
+    }
+
+    /// What the receiver makes of `message`.
+    pub(crate) fn frame<T>(&mut self, from: Party, message: &T) -> Option<Verified<T>>
+    where
+        T: BorshSerialize + BorshDeserialize + Verify,
+    {
+        let Wires { frame, trace, .. } = &mut self.wires;
+        frame.clear();
+        message.serialize(frame).expect("writing to a vector cannot fail");
+        assert!(frame.len() <= MAX_FRAME, "party {from} overfilled a frame");
+        trace.write_u64(self.now);
+        trace.write(frame);
+        let verified = decode::<T>(frame).and_then(|message| message.verified(&self.founding.network));
+        if let Err(invalid) = &verified {
+            assert!(!self.is_watched(from), "honest validator {from} sent something invalid: {invalid}");
+            self.reach("invalid_message");
+        }
+        verified.ok()
+    }
+
+    /// When a message arrives, if it does, and when it arrives again.
+    fn arrivals(&mut self, from: Party, to: Party) -> [Option<Millis>; 2] {
+        let (conditions, parties) = (self.conditions, self.stations.len());
+        if self.wires.cuts.contains(&(from, to)) || self.dice.percent(conditions.loss) {
+            return [None; 2];
+        }
+        self.wires.arrivals.resize(parties, Vec::new());
+        let arrivals = &mut self.wires.arrivals[usize::from(from)];
+        arrivals.resize(parties, 0);
+        let last = &mut arrivals[usize::from(to)];
+        *last = (self.now + self.dice.within(1..=conditions.latency)).max(*last);
+        let late = *last + self.dice.within(1..=STRAGGLE);
+        let at = if self.dice.percent(conditions.straggling) { late } else { *last };
+        [Some(at), self.dice.percent(conditions.duplication).then_some(late)]
+    }
+}

@@ -1,0 +1,104 @@
+//! A disk in memory, which keeps only what was synced when the power goes.
+
+use crate::{Founding, dice::Dice};
+use lantern_core::validator::{Base, Disk, Record};
+use lantern_protocol::{Account, Digest, Manifest, State, decode, decode_chunk, encode};
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    rc::Rc,
+};
+
+/// One validator's store. A clone is a backup.
+#[derive(Clone, Debug)]
+pub struct MemoryDisk {
+    founding: Rc<Founding>,
+    first: u64,
+    records: VecDeque<Rc<[u8]>>,
+    synced: u64,
+    blobs: RefCell<BTreeMap<Digest, Rc<[u8]>>>,
+    unsynced_blobs: RefCell<BTreeSet<Digest>>,
+    base: RefCell<Option<Base>>,
+}
+
+impl MemoryDisk {
+    pub(crate) fn empty(founding: Rc<Founding>) -> Self {
+        let (records, blobs, unsynced_blobs, base) = Default::default();
+        Self { founding, first: 0, records, synced: 0, blobs, unsynced_blobs, base }
+    }
+
+    /// The index after the last record, durable or not.
+    pub fn end(&self) -> u64 {
+        self.first + self.records.len() as u64
+    }
+
+    pub(crate) fn base(&self) -> Option<Base> {
+        self.base.borrow().clone()
+    }
+
+    pub(crate) fn append(&mut self, record: &Record) {
+        self.records.push_back(encode(record).into());
+    }
+
+    pub(crate) fn sync(&mut self, end: u64) {
+        self.synced = self.synced.max(end);
+    }
+
+    pub(crate) fn prune(&mut self, first: u64) {
+        assert!(first <= self.synced, "only what is durable is pruned");
+        self.records.drain(..(first - self.first) as usize);
+        self.first = first;
+    }
+
+    /// Tears the unsynced tail at any record, and keeps any of the unsynced blobs. Returns whether the log
+    /// lost anything.
+    pub(crate) fn lose_power(&mut self, dice: &mut Dice) -> bool {
+        let end = self.end();
+        self.synced = if dice.percent(50) { self.synced } else { dice.within(self.synced..=end) };
+        self.records.truncate((self.synced - self.first) as usize);
+        let unsynced = self.unsynced_blobs.take();
+        self.blobs.get_mut().retain(|name, _| !unsynced.contains(name) || dice.percent(50));
+        self.synced < end
+    }
+
+    /// The accounts of `state`, if all its blobs are here.
+    pub(crate) fn accounts(&self, state: &State) -> Option<Vec<Account>> {
+        let chunks: Manifest = decode(&self.blob(&state.manifest)?).ok()?;
+        let chunks = chunks.iter().map(|chunk| decode_chunk(&self.blob(chunk)?).ok());
+        Some(chunks.collect::<Option<Vec<_>>>()?.concat())
+    }
+}
+
+impl Disk for MemoryDisk {
+    fn first(&self) -> u64 {
+        self.first
+    }
+
+    fn record(&self, index: u64) -> Option<Vec<u8>> {
+        (self.first..self.synced)
+            .contains(&index)
+            .then(|| self.records[(index - self.first) as usize].to_vec())
+    }
+
+    fn blob(&self, name: &Digest) -> Option<Vec<u8>> {
+        self.blobs.borrow().get(name).or(self.founding.blobs.get(name)).map(|bytes| bytes.to_vec())
+    }
+
+    fn put_blob(&self, name: &Digest, bytes: &[u8]) {
+        if self.blobs.borrow_mut().insert(*name, bytes.into()).is_none() {
+            self.unsynced_blobs.borrow_mut().insert(*name);
+        }
+    }
+
+    fn sync_blobs(&self) {
+        self.unsynced_blobs.take();
+    }
+
+    fn retain_blobs(&self, keep: &[Digest]) {
+        self.blobs.borrow_mut().retain(|name, _| keep.binary_search(name).is_ok());
+    }
+
+    fn set_base(&self, base: &Base) {
+        self.base.replace(Some(base.clone()));
+    }
+}

@@ -1,0 +1,70 @@
+//! A test network, with every secret key in the open.
+
+use lantern_protocol::{
+    Account, Address, ChunkWriter, Digest, Genesis, Header, Member, Network, Parameters, Reference,
+    SecretKey, SignedTransfer, Transfer, ValidatorId, Vote,
+};
+use std::{collections::BTreeMap, rc::Rc, sync::Arc};
+
+/// A genesis, its blobs, and the keys of its validators and wallets. Wallets are known by their index.
+#[derive(Debug)]
+pub struct Founding {
+    /// The network.
+    pub network: Arc<Network>,
+    /// Each validator's key.
+    pub keys: Vec<SecretKey>,
+    wallets: Vec<SecretKey>,
+    pub(crate) accounts: Vec<Account>,
+    pub(crate) blobs: BTreeMap<Digest, Rc<[u8]>>,
+}
+
+impl Founding {
+    /// A committee of `validators`, and a wallet for each of `balances`. One with nothing has no account.
+    pub fn new(validators: usize, balances: &[u64], parameters: Parameters) -> Self {
+        let key = |role: &[u8], index: usize| {
+            SecretKey::from_seed(&Digest::of(&[role, &(index as u64).to_le_bytes()]).0)
+        };
+        let keys: Vec<_> = (0..validators).map(|index| key(b"validator", index)).collect();
+        let wallets: Vec<_> = (0..balances.len()).map(|index| key(b"wallet", index)).collect();
+        let funded = wallets.iter().zip(balances).filter(|(_, balance)| **balance > 0);
+        let mut accounts: Vec<_> = funded
+            .map(|(key, &balance)| Account { address: key.address(), balance, ..Account::default() })
+            .collect();
+        accounts.sort_unstable_by_key(|account| account.address);
+
+        let (mut blobs, mut writer) = (BTreeMap::new(), ChunkWriter::new(parameters.chunk_accounts));
+        let put = &mut |name, bytes: &[u8]| drop(blobs.insert(name, bytes.into()));
+        accounts.iter().for_each(|account| writer.push(account, put));
+        let member = |(key, id): (&SecretKey, u16)| Member { name: format!("v{id}"), key: key.address() };
+        let genesis = Genesis {
+            version: Genesis::VERSION,
+            name: "simulated".into(),
+            test: true,
+            decimals: 0,
+            epoch: 0,
+            validators: keys.iter().zip(0..).map(member).collect(),
+            parameters,
+            supply: balances.iter().sum(),
+            state: writer.finish(put),
+        };
+        let network = Network::new(genesis).expect("the genesis is valid").with_memory();
+        Self { network: Arc::new(network), keys, wallets, accounts, blobs }
+    }
+
+    /// A wallet's address.
+    pub fn address(&self, wallet: usize) -> Address {
+        self.wallets[wallet].address()
+    }
+
+    /// A signed transfer between two wallets.
+    pub fn transfer(&self, from: usize, sequence: u64, to: usize, amount: u64) -> SignedTransfer {
+        let (sender, recipient) = (self.address(from), self.address(to));
+        let transfer = Transfer { sender, sequence, recipient, amount, reference: Reference::default() };
+        transfer.sign(&self.network, &self.wallets[from])
+    }
+
+    /// The vote that a liar gives: for all of the batch, unseen.
+    pub fn blind_vote(&self, liar: ValidatorId, header: &Header) -> Vote {
+        Vote::new(&self.network, liar, &self.keys[usize::from(liar)], header, Vec::new())
+    }
+}

@@ -1,0 +1,52 @@
+//! Lists entries that do not exist, hides those that do, gives false positions, and claims to have pruned.
+//! Asked for entries, it sends garbage, one at a time, or nothing.
+
+use super::{Lie, Mouth, To};
+use lantern_protocol::{
+    Digest, Entry,
+    wire::{Page, Reply},
+};
+
+pub struct LiesInFeeds;
+
+impl Lie for LiesInFeeds {
+    fn reply(&mut self, mouth: &mut Mouth, to: To, mut reply: Reply) {
+        match &mut reply {
+            Reply::Page(page) => falsify(mouth, page),
+            Reply::Entries(entries) => match mouth.dice.below(5) {
+                0 => return,
+                1 => entries.clear(),
+                2 => entries.truncate(1),
+                3 => entries.extend(entries.first().cloned()),
+                _ => {
+                    if let Some(Entry::Batch(_, certificate)) = entries.last_mut() {
+                        certificate.votes[0].signature.0[0] ^= 1;
+                    }
+                }
+            },
+            Reply::Payments(payments) => payments.until = mouth.false_position(payments.until),
+            _ => {}
+        }
+        mouth.reply(to, reply);
+    }
+}
+
+fn falsify(mouth: &mut Mouth, page: &mut Page) {
+    match mouth.dice.below(8) {
+        0 => {
+            let phantom = |_| (mouth.distort(page.until.index), Digest(mouth.dice.bytes()));
+            page.entries = (0..8).map(phantom).collect();
+        }
+        1 => page.entries.clear(),
+        2 => page.entries.reverse(),
+        3 => page.until = mouth.false_position(page.until),
+        4 => page.needs = mouth.distort(page.needs),
+        5 => {
+            if let Some(&(index, _)) = page.entries.get(1) {
+                page.until.index = index;
+                page.entries.truncate(1);
+            }
+        }
+        _ => {}
+    }
+}

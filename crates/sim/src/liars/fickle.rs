@@ -1,0 +1,42 @@
+//! Tells another kind of lie every few seconds, so that whatever trust it earns is soon abused.
+
+use super::{Kind, Lie, Mouth, To};
+use lantern_core::validator::Audience;
+use lantern_protocol::{
+    Millis,
+    wire::{Ask, Reply, Request},
+};
+
+pub struct Fickle {
+    lie: Box<dyn Lie>,
+    until: Millis,
+}
+
+impl Default for Fickle {
+    fn default() -> Self {
+        Self { lie: Kind::SignsEverything.lie(), until: 0 }
+    }
+}
+
+impl Lie for Fickle {
+    fn hear(&mut self, mouth: &mut Mouth, to: To, request: &Request) {
+        self.lie.hear(mouth, to, request);
+    }
+
+    fn reply(&mut self, mouth: &mut Mouth, to: To, reply: Reply) {
+        self.lie.reply(mouth, to, reply);
+    }
+
+    fn ask(&mut self, mouth: &mut Mouth, audience: Audience, ask: Ask) {
+        self.lie.ask(mouth, audience, ask);
+    }
+
+    fn tick(&mut self, mouth: &mut Mouth) {
+        if mouth.now.steady >= self.until {
+            let (_, others) = Kind::ALL.split_last().expect("this kind is the last");
+            self.lie = mouth.dice.pick(others).lie();
+            self.until = mouth.now.steady + mouth.dice.within(1_000..=4_000);
+        }
+        self.lie.tick(mouth);
+    }
+}

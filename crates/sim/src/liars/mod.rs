@@ -1,0 +1,198 @@
+//! Named liars, for the simulator and for real processes.
+//!
+//! A liar wraps an honest [`Validator`], which keeps its ledger and its log, and changes only what is said.
+//! A lie costs at most a signature or two, so a liar takes about the CPU of an honest validator.
+
+mod bad_signatures;
+mod checkpoints;
+mod feeds;
+mod fickle;
+mod reads;
+mod recovery;
+mod refuses;
+mod signs_everything;
+mod slow;
+mod stalls;
+mod wrong_batch;
+
+use crate::dice::Dice;
+use lantern_core::{
+    Time,
+    validator::{Audience, Caller, Connection, Effect, Identity, Input, Machine, Validator},
+};
+use lantern_protocol::{
+    Header, Position, Shortfall, Signed, Statement, Vote, decode,
+    wire::{Answer, Ask, Refusal, Reply, Request},
+};
+use std::collections::VecDeque;
+use strum::VariantArray;
+
+/// A way to lie. Its name, in kebab case, parses and prints.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, strum::Display, strum::EnumString, strum::IntoStaticStr, VariantArray,
+)]
+#[strum(serialize_all = "kebab-case")]
+pub enum Kind {
+    /// Votes for all of every batch, and signs every state.
+    SignsEverything,
+    /// Refuses at random, for false reasons.
+    Refuses,
+    /// Spoils its signatures.
+    BadSignatures,
+    /// Answers a batch with a vote for another.
+    WrongBatch,
+    /// Gives false marks, balances and receipts.
+    LiesInReads,
+    /// Lists phantom entries and false positions, and sends garbage or drips.
+    LiesInFeeds,
+    /// Gives false reports, and asks for fences that it does not need.
+    LiesInRecovery,
+    /// Proposes false cuts, signs false states and serves false blobs.
+    LiesInCheckpoints,
+    /// Seems alive, and does nothing useful.
+    Stalls,
+    /// Takes two seconds over everything, and is otherwise honest.
+    Slow,
+    /// Is each of the others in turn.
+    Fickle,
+}
+
+impl Kind {
+    /// Every kind.
+    pub const ALL: &[Self] = Self::VARIANTS;
+
+    /// The kind of the liar at `index` in a mixed group. Any three in a row hold one that signs everything
+    /// and one that is fickle, so a few liars tell every lie.
+    pub fn mixed(index: usize) -> Self {
+        match index % 3 {
+            0 => Self::SignsEverything,
+            1 => Self::Fickle,
+            _ => Self::ALL[1 + index / 3 % (Self::ALL.len() - 2)],
+        }
+    }
+
+    /// Makes a liar of `validator`, which was restored with `identity`. Its entropy seeds the lies.
+    pub fn wrap(self, identity: Identity, validator: Validator) -> Box<dyn Machine> {
+        let dice = Dice::new(decode(&identity.entropy[..8]).expect("eight bytes are a number"));
+        let mouth = Mouth { identity, dice, now: Time::default(), said: VecDeque::new() };
+        Box::new(Liar { validator, lie: self.lie(), mouth })
+    }
+
+    fn lie(self) -> Box<dyn Lie> {
+        match self {
+            Self::SignsEverything => Box::<signs_everything::SignsEverything>::default(),
+            Self::Refuses => Box::new(refuses::Refuses),
+            Self::BadSignatures => Box::new(bad_signatures::BadSignatures),
+            Self::WrongBatch => Box::<wrong_batch::WrongBatch>::default(),
+            Self::LiesInReads => Box::new(reads::LiesInReads),
+            Self::LiesInFeeds => Box::new(feeds::LiesInFeeds),
+            Self::LiesInRecovery => Box::<recovery::LiesInRecovery>::default(),
+            Self::LiesInCheckpoints => Box::<checkpoints::LiesInCheckpoints>::default(),
+            Self::Stalls => Box::new(stalls::Stalls),
+            Self::Slow => Box::<slow::Slow>::default(),
+            Self::Fickle => Box::<fickle::Fickle>::default(),
+        }
+    }
+}
+
+/// Where a reply goes: the connection, and the ask's id.
+type To = (Connection, u64);
+
+/// What sets one liar apart. By default it does what the validator inside would.
+trait Lie: Send {
+    /// Sees a request before the validator inside does.
+    fn hear(&mut self, _: &mut Mouth, _: To, _: &Request) {}
+
+    /// Says something, or nothing, in place of the validator's reply.
+    fn reply(&mut self, mouth: &mut Mouth, to: To, reply: Reply) {
+        mouth.reply(to, reply);
+    }
+
+    /// Says something, or nothing, in place of the validator's ask.
+    fn ask(&mut self, mouth: &mut Mouth, audience: Audience, ask: Ask) {
+        mouth.said.push_back(Effect::Ask(audience, ask));
+    }
+
+    /// Time passed.
+    fn tick(&mut self, _: &mut Mouth) {}
+}
+
+/// All that it takes to say something in a validator's name.
+struct Mouth {
+    identity: Identity,
+    dice: Dice,
+    now: Time,
+    said: VecDeque<Effect>,
+}
+
+impl Mouth {
+    fn reply(&mut self, (connection, id): To, reply: Reply) {
+        self.said.push_back(Effect::Answer(connection, Answer { id, reply }));
+    }
+
+    fn tell(&mut self, audience: Audience, request: Request) {
+        self.said.push_back(Effect::Ask(audience, Ask { id: 0, request }));
+    }
+
+    fn vote(&mut self, to: To, header: Header, short: Vec<(Shortfall, Refusal)>) {
+        let (Identity { network, me, key, .. }, (shortfalls, refusals)) =
+            (&self.identity, short.into_iter().unzip());
+        let vote = Vote::new(network, *me, key, &header, shortfalls);
+        self.reply(to, Reply::Vote { header, vote, refusals });
+    }
+
+    fn sign<T: Statement>(&self, statement: T) -> Signed<T> {
+        Signed::new(&self.identity.network, self.identity.me, &self.identity.key, statement)
+    }
+
+    /// A number near `truth`, or at an extreme.
+    fn distort(&mut self, truth: u64) -> u64 {
+        let near = self.dice.within(1..=20);
+        self.dice.pick(&[0, truth.saturating_sub(near), truth.saturating_add(near), u64::MAX])
+    }
+
+    fn false_position(&mut self, truth: Position) -> Position {
+        if self.dice.percent(25) {
+            Position { incarnation: self.distort(truth.incarnation), ..truth }
+        } else {
+            Position { index: self.distort(truth.index), ..truth }
+        }
+    }
+}
+
+struct Liar {
+    validator: Validator,
+    lie: Box<dyn Lie>,
+    mouth: Mouth,
+}
+
+impl Machine for Liar {
+    fn handle(&mut self, now: Time, input: Input) {
+        self.mouth.now = now;
+        match &input {
+            Input::Ask(Caller { connection, .. }, ask) => {
+                self.lie.hear(&mut self.mouth, (*connection, ask.id), &ask.request);
+            }
+            Input::Tick => self.lie.tick(&mut self.mouth),
+            _ => {}
+        }
+        self.validator.handle(now, input);
+    }
+
+    fn poll(&mut self) -> Option<Effect> {
+        while self.mouth.said.is_empty() {
+            match self.validator.poll()? {
+                Effect::Answer(connection, Answer { id, reply }) => {
+                    self.lie.reply(&mut self.mouth, (connection, id), reply);
+                }
+                Effect::Ask(audience, ask) => self.lie.ask(&mut self.mouth, audience, ask),
+                effect => return Some(effect),
+            }
+        }
+        self.mouth.said.pop_front()
+    }
+
+    fn validator(&self) -> &Validator {
+        &self.validator
+    }
+}

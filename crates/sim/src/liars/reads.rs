@@ -1,0 +1,58 @@
+//! Answers a read at once, with a mark that hides all or can never be reached, and with well-signed false
+//! counters. It denies receipts, undecided transfers and payments.
+
+use super::{Lie, Mouth, To};
+use lantern_protocol::{
+    Counters, Mark, Position, Read, Readout, UndecidedPage,
+    wire::{Rejection, Reply, Request},
+};
+
+pub struct LiesInReads;
+
+impl Lie for LiesInReads {
+    fn hear(&mut self, mouth: &mut Mouth, to: To, request: &Request) {
+        if let Request::Read(read) = request {
+            misread(mouth, to, read);
+        }
+    }
+
+    fn reply(&mut self, mouth: &mut Mouth, to: To, mut reply: Reply) {
+        match &mut reply {
+            Reply::Mark(_) | Reply::Readout(..) => return,
+            Reply::Receipt(_) => {
+                reply = Reply::Rejected(mouth.dice.pick(&[Rejection::Unsettled, Rejection::NotKept]));
+            }
+            Reply::Look(look) => {
+                look.locks.clear();
+                if let Some(account) = &mut look.account {
+                    (account.next, account.balance) =
+                        (mouth.distort(account.next), mouth.distort(account.balance));
+                }
+            }
+            Reply::Undecided(page) => {
+                let more = mouth.dice.percent(50);
+                *page = mouth.sign(UndecidedPage { transfers: Vec::new(), more, ..page.statement });
+            }
+            Reply::Payments(payments) => payments.bundles.clear(),
+            Reply::Status(status) => status.settled = mouth.distort(status.settled),
+            _ => {}
+        }
+        mouth.reply(to, reply);
+    }
+}
+
+fn misread(mouth: &mut Mouth, to: To, read: &Read) {
+    let position = mouth.false_position(Position::default());
+    let skipped = if mouth.dice.percent(10) { vec![0, u16::MAX] } else { Vec::new() };
+    mouth.reply(to, Reply::Mark(mouth.sign(Mark { read: read.id(), position, skipped })));
+
+    let mut invent = || Counters {
+        next: mouth.distort(0).min((1 << 53) - 1),
+        credited: mouth.distort(0).into(),
+        debited: mouth.distort(0).into(),
+        undecided: false,
+    };
+    let counters: Vec<_> = read.queries.iter().map(|_| invent()).collect();
+    let readout = mouth.sign(Readout { leaves: counters.len() as u32, root: read.tree(&counters).root() });
+    mouth.reply(to, Reply::Readout(counters, readout));
+}

@@ -1,0 +1,78 @@
+//! Tells a validator that rejoins what suits a double spender: no locks, or locks that nobody holds, a false
+//! position, a report without end, or a forged proof that its disk is old. It also asks everyone for fences.
+
+use super::{Lie, Mouth, To};
+use lantern_core::validator::Audience;
+use lantern_protocol::{
+    Digest, Millis, Position, Signature, Signed, SignedTransfer,
+    wire::{Held, Reply, Report, Request, Trail},
+};
+use std::collections::VecDeque;
+
+const OVERHEARD: usize = 16;
+const FENCE_EVERY: Millis = 1_500;
+
+#[derive(Default)]
+pub struct LiesInRecovery {
+    /// Well-signed transfers that it has seen, refused ones among them.
+    overheard: VecDeque<SignedTransfer>,
+    fence_at: Millis,
+}
+
+impl Lie for LiesInRecovery {
+    fn hear(&mut self, mouth: &mut Mouth, (connection, id): To, request: &Request) {
+        match request {
+            Request::Vote(signed) => {
+                self.overheard.truncate(OVERHEARD - 1);
+                self.overheard.push_front(signed.get(mouth.dice.below(signed.signatures.len())));
+            }
+            // At once, and without fencing, so as to be in the asker's quorum.
+            Request::Report { .. } => {
+                let report = self.report(mouth);
+                mouth.reply((connection, id), Reply::Report(Box::new(report)));
+            }
+            _ => {}
+        }
+    }
+
+    fn reply(&mut self, mouth: &mut Mouth, to: To, reply: Reply) {
+        if !matches!(reply, Reply::Report(_)) {
+            mouth.reply(to, reply);
+        }
+    }
+
+    fn tick(&mut self, mouth: &mut Mouth) {
+        if mouth.now.steady >= self.fence_at {
+            self.fence_at = mouth.now.steady + FENCE_EVERY;
+            let (now, delay) = (mouth.now.wall, mouth.identity.network.parameters().delay_ms);
+            let through = mouth.dice.pick(&[now.saturating_sub(delay), now, u64::MAX]);
+            mouth.tell(Audience::All, Request::Report { through, fence: true, after: None });
+        }
+    }
+}
+
+impl LiesInRecovery {
+    fn report(&self, mouth: &mut Mouth) -> Report {
+        let mut report = Report { position: Position::default(), held: Vec::new(), more: false, yours: None };
+        match mouth.dice.below(6) {
+            0 => report.position = mouth.false_position(report.position),
+            1 => {
+                let signer = mouth.dice.below(mouth.identity.network.size()) as u16;
+                let statement = Position { incarnation: u64::MAX, index: u64::MAX };
+                report.yours = Some(Signed { signer, statement, signature: Signature(mouth.dice.bytes()) });
+            }
+            2 | 3 => {
+                report.more = mouth.dice.percent(50);
+                for &lock in &self.overheard {
+                    let ids = (0..3).map(|_| Digest(mouth.dice.bytes())).collect();
+                    report.held.push(Held {
+                        locks: vec![lock],
+                        trails: vec![Trail { first: lock.transfer.sequence, ids }],
+                    });
+                }
+            }
+            _ => {}
+        }
+        report
+    }
+}

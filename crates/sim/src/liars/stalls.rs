@@ -1,0 +1,25 @@
+//! Says that it votes, and lists its feed, so that others count on it. Then it answers nothing else, and
+//! does nothing on duty.
+
+use super::{Lie, Mouth, To};
+use lantern_core::validator::{Audience, Effect};
+use lantern_protocol::wire::{Ask, Reply, Request};
+
+pub struct Stalls;
+
+impl Lie for Stalls {
+    fn reply(&mut self, mouth: &mut Mouth, to: To, reply: Reply) {
+        if matches!(reply, Reply::Status(_) | Reply::Page(_)) {
+            mouth.reply(to, reply);
+        }
+    }
+
+    fn ask(&mut self, mouth: &mut Mouth, audience: Audience, ask: Ask) {
+        if matches!(
+            ask.request,
+            Request::Follow { .. } | Request::Fetch(_) | Request::Report { .. } | Request::Blob(_)
+        ) {
+            mouth.said.push_back(Effect::Ask(audience, ask));
+        }
+    }
+}
