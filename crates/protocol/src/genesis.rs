@@ -158,11 +158,6 @@ impl Network {
         &self.genesis.parameters
     }
 
-    /// What checks signatures.
-    pub fn backend(&self) -> Backend {
-        self.backend
-    }
-
     /// `n`, the number of validators.
     pub fn size(&self) -> usize {
         self.genesis.validators.len()

@@ -165,7 +165,8 @@ impl Validator {
         let edge = self.carry(settled_from.map(|step| step.learnt.index).fold(self.outbox.end(), u64::min));
         self.checkpointer.stage = Stage::Building(cut.statement.time, edge);
         self.recent.since_slice = Some(Vec::new());
-        self.start_job(Job::retain(self.state().manifest));
+        // At once, like the slices. Held for a sync, it would run after them and delete what they wrote.
+        self.outbox.at_once(Effect::Job(Job::retain(self.state().manifest)));
         let listed = listed.into_values().collect();
         let builder =
             Builder::new(self.network.clone(), self.hasher.clone(), undoable, listed, cut.statement.parked);

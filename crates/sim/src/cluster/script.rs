@@ -117,7 +117,7 @@ impl Cluster {
         while witnesses.len() < self.founding.network.quorum() {
             match self.await_reply(id, end)? {
                 (_, Reply::Mark(mark)) => {
-                    drop(self.tell(client, everyone.clone(), Request::Meet(vec![mark])))
+                    self.tell(client, everyone.clone(), Request::Meet(vec![mark]));
                 }
                 (signer, Reply::Readout(counters, readout)) => {
                     let (counters, signature) = (counters[0], readout.signature);
