@@ -76,6 +76,7 @@ pub struct Mark {
 
 /// The options that inject faults. Times are in seconds from the start of the load.
 #[derive(Clone, Debug, clap::Args)]
+#[group(skip)]
 pub struct Options {
     /// Kill, pause, cut off, restart, wipe and roll back nodes, as drawn from this seed.
     #[arg(long, value_name = "SEED", conflicts_with_all = ["kill_gateway_at", "kill_validators", "wipe_at", "restart_at", "rolling_restart"])]

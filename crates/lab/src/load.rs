@@ -34,6 +34,7 @@ use tokio_util::task::TaskTracker;
 
 /// The options of a load, other than its traffic.
 #[derive(Clone, Debug, clap::Args)]
+#[group(skip)]
 pub struct Options {
     /// Quorum reads a second, of accounts that have just paid or been paid.
     #[arg(long, default_value_t = 0)]

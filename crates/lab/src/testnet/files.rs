@@ -138,9 +138,10 @@ impl Files {
         let loopback = self.host.parse().ok().filter(IpAddr::is_loopback);
         let listen = SocketAddr::new(loopback.unwrap_or(Ipv4Addr::UNSPECIFIED.into()), spec.port(node));
         if let Node::Gateway(_) = node {
-            let (network, listen) = (home.join("network").display().to_string(), listen.to_string());
-            let config = toml::toml! { network = network listen = listen };
-            return Ok(fs::write(self.config(node), toml::to_string(&config)?)?);
+            let (key, admin) = (Some("key".into()), Some(self.admin(node)));
+            let config =
+                lantern_gateway::Config { key, admin, ..lantern_gateway::Config::new("network", listen) };
+            return Ok(config.save(&self.config(node))?);
         }
         let usual = lantern_node::Config::default();
         // Validators that share a machine would each start a thread for every core.
