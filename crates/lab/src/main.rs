@@ -51,6 +51,8 @@ enum Command {
     /// Many machines, step 6: merge the summaries into a report.
     Merge(merge::Args),
     #[command(hide = true)]
+    Liar(commands::liar::Args),
+    #[command(hide = true)]
     Tether(testnet::Tether),
 }
 
@@ -65,6 +67,7 @@ fn main() -> Result<ExitCode> {
         Command::Load(args) => until_stopped(commands::load::run(args, json)),
         Command::State(args) => until_stopped(state::run(args, json)),
         Command::Merge(args) => merge::run(args, json),
+        Command::Liar(args) => until_stopped(commands::liar::run(args)),
         Command::Tether(tether) => tether.run(),
     }
 }

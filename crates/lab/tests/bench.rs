@@ -76,6 +76,16 @@ fn a_payment_that_cannot_be_confirmed_fails_the_run() {
 }
 
 #[test]
+fn with_one_liar_too_many_the_double_spend_succeeds_and_is_reported() {
+    let (_alone, folder) = (alone(), tempdir().unwrap());
+    fs::write(folder.path().join("spend.csv"), "at_us,from,to,amount,act\n0,1,2,5,equivocate\n").unwrap();
+    let output = lab(folder.path(), &format!("{SMALL} --trace spend.csv --faulty 2:lying")).output().unwrap();
+    assert!(!output.status.success());
+    let result: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert!(result["promises"]["P3 Unique"]["violations"].as_u64().unwrap() > 0, "{result}");
+}
+
+#[test]
 fn every_promise_holds_in_chaos() {
     let (_alone, folder) = (alone(), tempdir().unwrap());
     let result = succeed(folder.path(), &format!("{SMALL} --rate 300 --seconds 15 --reads 10 --chaos 1"));

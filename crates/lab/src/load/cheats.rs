@@ -4,7 +4,12 @@
 //! tried again until an honest validator has taken it up: only then has it happened.
 
 use super::{Run, probe, reads};
-use crate::{measure::unix_ms, traffic::Due, wallets};
+use crate::{
+    measure::unix_ms,
+    testnet::{Conduct, Node},
+    traffic::Due,
+    wallets,
+};
 use futures_util::future::{join, join_all};
 use lantern_checker::{Act, Event};
 use lantern_protocol::{
@@ -92,6 +97,8 @@ pub async fn equivocate(run: Arc<Run>, due: Due) {
         join(one.show(&run, &[left, &faulty].concat()), other.show(&run, &[right, &faulty].concat())).await;
         if one.taken(&run, 0) || other.taken(&run, 0) {
             join(one.show(&run, right), other.show(&run, left)).await;
+            one.collude(&run);
+            other.collude(&run);
             join_all([one, other].iter().filter_map(|it| it.receipt(&run)).map(|it| deliver(&run, it))).await;
             return;
         }
@@ -103,6 +110,7 @@ pub async fn equivocate(run: Arc<Run>, due: Due) {
 pub async fn overdraw(run: Arc<Run>, due: Due) {
     let mut attempt = Attempt::new(&run, vec![due.signed]);
     attempt.show(&run, &shuffled(&run, |_| true)).await;
+    attempt.collude(&run);
     attempt.receipt(&run);
 }
 
@@ -143,6 +151,24 @@ impl Attempt {
             if vote.voter == asked && signed == header && (run.is_honest(asked) || genuine()) {
                 self.votes.push((vote, refusals));
             }
+        }
+    }
+
+    /// Adds a whole vote from every liar. They are in league with the sender, who has their keys, so this
+    /// does not depend on which lie each is telling just now.
+    fn collude(&mut self, run: &Run) {
+        let header = self.batch.batch.header();
+        for liar in run.spec.with(Conduct::Lying) {
+            let vote = Vote::new(
+                &run.network,
+                liar,
+                &run.spec.key(Node::Validator(liar)).key(),
+                &header,
+                Vec::new(),
+            );
+            run.record.add(Event::Vote(encode(&(header, &vote))));
+            self.votes.retain(|(other, _)| other.voter != liar);
+            self.votes.push((vote, Vec::new()));
         }
     }
 

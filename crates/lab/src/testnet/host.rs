@@ -1,11 +1,10 @@
 //! The processes of one machine, and what can be done to them. Dropping the host stops them all.
 
 use super::{
-    Conduct, Files, Monitor, Node, Note,
+    Files, Monitor, Node, Note,
     process::{self, Process},
 };
 use anyhow::{Context, Result, bail};
-use clap::ValueEnum;
 use lantern_protocol::wire::Phase;
 use std::{
     collections::BTreeMap,
@@ -116,26 +115,14 @@ impl Host {
     }
 
     fn command(&self, node: Node) -> Result<Vec<OsString>> {
-        let spec = &self.files.spec;
         let mut command = match node {
             Node::Gateway(_) => vec![process::lantern()?.into(), "gateway".into()],
-            Node::Validator(id) if spec.conduct(id) == Conduct::Honest => {
-                vec![process::lantern()?.into(), "validator".into()]
-            }
-            Node::Validator(id) => {
-                let conduct = spec.conduct(id).to_possible_value().expect("every conduct has a name");
-                let rank = spec.with(spec.conduct(id)).partition_point(|&other| other < id).to_string();
-                let words = [
-                    "liar",
-                    "--conduct",
-                    conduct.get_name(),
-                    "--rank",
-                    &rank,
-                    "--seed",
-                    &spec.seed.to_string(),
-                ];
-                [std::env::current_exe()?.into()].into_iter().chain(words.map(OsString::from)).collect()
-            }
+            Node::Validator(id) => match self.files.spec.liar(id) {
+                None => vec![process::lantern()?.into(), "validator".into()],
+                Some(kind) => {
+                    vec![std::env::current_exe()?.into(), "liar".into(), format!("--kind={kind}").into()]
+                }
+            },
         };
         command.extend(["--config".into(), self.files.config(node).into()]);
         Ok(command)

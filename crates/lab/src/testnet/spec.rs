@@ -7,6 +7,7 @@ use clap::ValueEnum;
 use lantern_checker::Comparison;
 use lantern_net::{KeyFile, NetworkFolder, Peers};
 use lantern_protocol::{Digest, Genesis, Member, Network, Parameters, State, ValidatorId, encode};
+use lantern_sim::liars::Kind;
 use serde::{Deserialize, Serialize};
 use std::{fmt, str::FromStr};
 
@@ -190,6 +191,18 @@ impl Spec {
     /// The validators that have `conduct`.
     pub fn with(&self, conduct: Conduct) -> Vec<ValidatorId> {
         (0..self.validators).filter(|&id| self.conduct(id) == conduct).collect()
+    }
+
+    /// Which of the named liars `validator` is, if any. One that is alone tells every lie in turn.
+    pub fn liar(&self, validator: ValidatorId) -> Option<Kind> {
+        match self.conduct(validator) {
+            Conduct::Honest | Conduct::Dark => None,
+            Conduct::Slow => Some(Kind::Slow),
+            Conduct::Lying if self.faulty() == 1 => Some(Kind::Fickle),
+            Conduct::Lying => {
+                Some(Kind::mixed(self.with(Conduct::Lying).partition_point(|&id| id < validator)))
+            }
+        }
     }
 
     /// The gateways.
