@@ -1,0 +1,75 @@
+//! Quorum reads.
+
+use super::*;
+use lantern_protocol::{
+    Nonce, Query,
+    wire::{Reply, Request},
+};
+
+#[test]
+fn a_read_sees_a_credit_that_only_one_validator_of_its_quorum_has_even_locked() {
+    let mut cluster = honest_cluster();
+    // Validator 3 signs behind its own back, and then answers as if it never had.
+    let credit = cluster.founding.transfer(ALICE, 0, SHOP, 10);
+    pocket(&mut cluster, &[credit], &[0, 1]);
+    cluster.crash(0);
+    let balance = cluster.read(SHOP, &[1, 2, 3]).unwrap();
+    assert_eq!((balance.amount, balance.counters.undecided), (10, false));
+}
+
+#[test]
+fn a_read_adds_up_credits_that_no_one_validator_has() {
+    let mut cluster = cluster();
+    scatter(&mut cluster);
+    for (sender, voters) in [(ALICE, [0, 1]), (BOB, [1, 2])] {
+        let credit = cluster.founding.transfer(sender, 0, SHOP, 10);
+        let receipt = pocket(&mut cluster, &[credit], &voters);
+        cluster.deliver(if sender == ALICE { 0 } else { 2 }, receipt).unwrap();
+    }
+    // While they cannot meet there is no answer, rather than a wrong one.
+    assert_eq!(cluster.read(SHOP, HONEST), None);
+    cluster.heal();
+    assert_eq!(cluster.read(SHOP, HONEST).unwrap().amount, 20);
+}
+
+#[test]
+fn an_equivocators_pocketed_certificate_is_listed_as_undecided_until_it_is_delivered() {
+    let mut cluster = cluster();
+    cluster.vote(2, &cluster.batch(&[cluster.founding.transfer(ALICE, 0, RIVAL, 10)])).unwrap();
+    let paid = cluster.founding.transfer(ALICE, 0, SHOP, 10);
+    let receipt = pocket(&mut cluster, &[paid], &[0, 1]);
+
+    let balance = cluster.read(SHOP, HONEST).unwrap();
+    assert_eq!((balance.amount, balance.counters.undecided), (0, true));
+    let query = Query { nonce: Nonce::default(), account: cluster.founding.address(SHOP) };
+    let Some(Reply::Undecided(page)) = cluster.ask(0, Request::Undecided(query, None)) else { panic!() };
+    assert_eq!(page.statement.transfers.iter().map(|it| it.transfer).collect::<Vec<_>>(), [paid]);
+
+    cluster.deliver(2, receipt).unwrap();
+    assert_eq!(cluster.read(SHOP, HONEST).unwrap().amount, 10);
+    assert!(!cluster.read(SHOP, HONEST).unwrap().counters.undecided);
+}
+
+#[test]
+fn frozen_dust_is_paged() {
+    const SENDERS: usize = 150;
+    let mut cluster = Cluster::new(Founding::new(4, &[9; SENDERS + 1], Parameters::default()));
+    cluster.crash(LIAR);
+    for (amount, voters) in [(1, &[0, 1][..]), (2, &[2])] {
+        let dust: Vec<_> =
+            (0..SENDERS).map(|from| cluster.founding.transfer(from, 0, SENDERS, amount)).collect();
+        cluster.collect(&cluster.batch(&dust), voters, &[]);
+    }
+    assert!(cluster.read(SENDERS, HONEST).unwrap().counters.undecided);
+
+    let query = Query { nonce: Nonce::default(), account: cluster.founding.address(SENDERS) };
+    let (mut sizes, mut after) = (Vec::new(), None);
+    while let Some(Reply::Undecided(page)) = cluster.ask(0, Request::Undecided(query, after)) {
+        sizes.push(page.statement.transfers.len());
+        after = page.statement.transfers.last().map(|it| it.transfer.transfer.slot());
+        if !page.statement.more {
+            break;
+        }
+    }
+    assert_eq!(sizes, [64, 64, 22]);
+}

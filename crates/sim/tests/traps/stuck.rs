@@ -1,0 +1,84 @@
+//! Stuck and contested accounts.
+
+use super::*;
+use lantern_protocol::wire::{Delivery, Refusal};
+
+#[test]
+fn one_honest_lock_is_enough_even_with_the_liar_dark() {
+    let mut cluster = cluster();
+    cluster.vote(1, &cluster.batch(&[cluster.founding.transfer(ALICE, 0, SHOP, 10)])).unwrap();
+    settles(&mut cluster, HONEST, SHOP, 10);
+}
+
+#[test]
+fn many_stuck_transfers_become_a_few_batches() {
+    const SENDERS: usize = 200;
+    let mut cluster = Cluster::new(Founding::new(31, &[1; SENDERS + 1], Parameters::default()));
+    for sender in 0..SENDERS {
+        let batch = cluster.batch(&[cluster.founding.transfer(sender, 0, SENDERS, 1)]);
+        let holders = (0..12).map(|step| ((sender + step) % 31) as ValidatorId);
+        cluster.tell(cluster.client(), holders, lantern_protocol::wire::Request::Vote(batch));
+    }
+    settles(&mut cluster, &[0, 30], SENDERS, 1 + SENDERS as u64);
+    let batches: u64 = cluster.validators().map(|id| cluster.count(id, Event::Finished)).sum();
+    assert!(batches <= 4, "31 holders made {batches} batches");
+}
+
+#[test]
+fn finishing_backs_off_when_it_does_not_help() {
+    let mut cluster = cluster();
+    scatter(&mut cluster);
+    cluster.vote(0, &cluster.batch(&[cluster.founding.transfer(ALICE, 0, SHOP, 10)])).unwrap();
+    cluster.run(60_000);
+    assert!(cluster.count(0, Event::Overdue) <= 15);
+    cluster.heal();
+    settles(&mut cluster, HONEST, SHOP, 10);
+}
+
+#[test]
+fn a_contested_slot_is_never_unlocked_and_settles_when_its_certificate_turns_up() {
+    let mut cluster = cluster();
+    let other = cluster.founding.transfer(ALICE, 0, RIVAL, 100);
+    cluster.vote(2, &cluster.batch(&[other])).unwrap();
+    let paid = cluster.founding.transfer(ALICE, 0, SHOP, 100);
+    let receipt = pocket(&mut cluster, &[paid], &[0, 1]);
+    cluster.run(60_000);
+
+    for &voter in &[0, 1] {
+        assert!(cluster.validator(voter).look(&cluster.founding.address(ALICE)).proof.is_some());
+        assert_eq!(
+            cluster.vote(voter, &cluster.batch(&[other])).unwrap().1,
+            [Refusal::Conflict(Box::new(paid))]
+        );
+    }
+    // Frozen, it still receives.
+    cluster.pay(cluster.founding.transfer(BOB, 0, ALICE, 5), HONEST);
+    assert_eq!(cluster.deliver(2, receipt), Ok(Delivery::Settled));
+    settles(&mut cluster, HONEST, SHOP, 100);
+    cluster.pay(cluster.founding.transfer(ALICE, 1, BOB, 5), HONEST);
+}
+
+#[test]
+fn a_dormant_lock_is_not_waited_for_and_a_credit_wakes_it() {
+    let mut cluster = cluster();
+    let run =
+        [(0, 10), (1, 50)].map(|(sequence, amount)| cluster.founding.transfer(ALICE, sequence, SHOP, amount));
+    cluster.vote(2, &cluster.batch(&run)).unwrap();
+    // A larger transfer beats the first lock, and leaves too little for the second.
+    let larger = cluster.founding.transfer(ALICE, 0, RIVAL, 90);
+    let receipt = pocket(&mut cluster, &[larger], &[0, 1]);
+    cluster.deliver(2, receipt).unwrap();
+    assert_eq!(cluster.read(SHOP, HONEST).unwrap().amount, 0);
+
+    cluster.pay(cluster.founding.transfer(BOB, 0, ALICE, 40), HONEST);
+    settles(&mut cluster, HONEST, SHOP, 50);
+}
+
+#[test]
+fn an_unfunded_transfer_can_be_replayed_once_money_arrives() {
+    let mut cluster = cluster();
+    let early = cluster.founding.transfer(SHOP, 0, RIVAL, 10);
+    assert_eq!(cluster.vote(0, &cluster.batch(&[early])).unwrap().1, [Refusal::Unfunded { available: 0 }]);
+    cluster.pay(cluster.founding.transfer(ALICE, 0, SHOP, 10), HONEST);
+    cluster.pay(early, HONEST);
+}
