@@ -16,6 +16,12 @@ const TYPES: Record<string, string> = {
 };
 export const PASSPHRASE = "correct horse";
 
+export async function launch(t: TestContext) {
+  const browser = await chromium.launch({ executablePath: process.env.CHROMIUM ?? "/usr/bin/chromium" });
+  t.after(() => browser.close());
+  return browser;
+}
+
 export async function openWallet(
   t: TestContext,
   genesis: Genesis,
@@ -34,8 +40,7 @@ export async function openWallet(
     const body = await readFile(new URL(`../../wallet/dist${file}`, import.meta.url));
     return response.setHeader("content-type", TYPES[extname(file)]!).end(body);
   });
-  const browser = await chromium.launch({ executablePath: process.env.CHROMIUM ?? "/usr/bin/chromium" });
-  t.after(() => browser.close());
+  const browser = await launch(t);
   /** A browser profile of its own, which shares no storage with another. */
   const profile = async () => {
     const context = await browser.newContext({ viewport: { width: 375, height: 720 } });
