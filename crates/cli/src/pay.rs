@@ -65,8 +65,9 @@ impl Args {
             self.amount.as_ref().map(|text| parse_amount(text, network.genesis().decimals)).transpose()?;
         let amount = agree("amount", link.amount, amount)?.context("say how much to pay, such as 12.50")?;
         let reference = agree("reference", link.reference, self.reference)?.unwrap_or_default();
-        // A link's reference names one order, which nobody means to pay twice.
-        let order = link.reference.map(|reference| format!("link/{}/{reference}", link.recipient));
+        // A link's reference names one order, which nobody means to pay twice. The rest of an order that
+        // was paid in part has another amount.
+        let order = link.reference.map(|reference| format!("link/{}/{reference}/{amount}", link.recipient));
         let key = self.key.clone().or(order);
         Ok((Payment { recipient: link.recipient, amount, reference, key }, link.has_expired()))
     }
