@@ -1,0 +1,71 @@
+//! The validator's rules, small enough to check in every state that they can reach.
+//!
+//! There are four validators, and one lies. The liar has no state: it has signed everything, and reports
+//! whatever hurts most. So two honest signatures make a quorum. Senders, gateways and the network are on
+//! its side: any request may reach any validator at any time, again, or never.
+//!
+//! - [`payments`] has voting, settling, finishing, reads, restarts and recovery.
+//! - [`checkpoints`] has the chain of checkpoints, with pruning, installing, restarts and recovery.
+//!
+//! Each can be given one *flaw*, a rule weakened as in an earlier draft. Every flaw must lead to a
+//! counterexample, which shows both that the rule is needed and that the model can fail.
+//!
+//! These are models written from `crates/core/src/validator`, not that code, which the simulator runs.
+//! They leave out paging, timers, floods, clocks that step back and disks rolled back undeclared.
+
+pub mod checkpoints;
+pub mod payments;
+
+use stateright::{Checker as _, HasDiscoveries, Model};
+use std::{fmt::Debug, hash::Hash};
+
+/// How many validators are honest.
+const HONEST: usize = 3;
+
+/// How many of them make a quorum with the liar.
+const ENOUGH: usize = 2;
+
+/// A time, in units of Δ. The clock moves on only when a disk is lost, since only fences tell times apart.
+type Time = u8;
+
+/// A set of small numbers, one bit each.
+type Set = u8;
+
+fn members(set: Set) -> impl Iterator<Item = usize> {
+    (0..8).filter(move |member| set >> member & 1 == 1)
+}
+
+fn contains(set: Set, subset: Set) -> bool {
+    set & subset == subset
+}
+
+/// What a search found.
+#[derive(Debug)]
+pub struct Outcome {
+    /// How many distinct states it visited.
+    pub states: usize,
+    /// Each property that failed, with the steps that break it.
+    pub broken: Vec<(&'static str, String)>,
+}
+
+/// A model that several threads can search.
+pub trait Searchable:
+    Model<State: Hash + Send + Sync + Debug + Clone + PartialEq, Action: Debug + Clone + PartialEq>
+    + Send
+    + Sync
+    + 'static
+{
+}
+
+impl Searchable for payments::Scenario {}
+impl Searchable for checkpoints::Scenario {}
+
+/// Visits every reachable state of `model`, breadth first. Stops once `property` fails, or else any.
+pub fn explore(model: impl Searchable, property: Option<&'static str>) -> Outcome {
+    let until = property.map_or(HasDiscoveries::AnyFailures, |name| HasDiscoveries::AnyOf([name].into()));
+    let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(4));
+    let search = model.checker().threads(threads).finish_when(until).spawn_bfs().join();
+    let broken =
+        search.discoveries().into_iter().map(|(name, path)| (name, format!("{:?}", path.into_actions())));
+    Outcome { states: search.unique_state_count(), broken: broken.collect() }
+}

@@ -1,0 +1,91 @@
+//! Each scenario is sound as the validator has it, and broken by each flaw that it was made to catch.
+//!
+//! `cargo test --release -p lantern-model -- --include-ignored --nocapture` prints every count and schedule.
+
+mod common;
+
+use common::{breaks, holds};
+use lantern_model::payments::{Account::*, Flaw::*, Transfer::*, *};
+
+const QUIET: Scenario =
+    Scenario { batches: &[], spares: &[], crashes: 0, losses: &[], read: None, flaw: None };
+
+const RUNS: Scenario = Scenario {
+    batches: &[(1, &[ToMia, ThenToMia]), (1, &[ToNed, ThenToNed]), (1, &[AllToNed]), (1, &[Onward])],
+    ..QUIET
+};
+const CRASH: Scenario = Scenario { batches: &[(1, &[ToMia]), (1, &[ToNed])], crashes: 1, ..QUIET };
+const READ: Scenario =
+    Scenario { batches: &[(1, &[ToMia, ThenToMia]), (1, &[AllToNed])], read: Some(Mia), ..QUIET };
+const HONEST_READ: Scenario =
+    Scenario { batches: &[(1, &[ToMia]), (1, &[Onward])], read: Some(Mia), ..QUIET };
+const LOSS: Scenario = Scenario {
+    batches: &[(1, &[ToMia]), (1, &[ToNed]), (2, &[ToMia]), (2, &[ToNed])],
+    losses: &[0],
+    ..QUIET
+};
+const TWO_LOSSES: Scenario =
+    Scenario { batches: &[(1, &[ToMia]), (2, &[ToNed]), (3, &[ToNed])], losses: &[0, 1], ..QUIET };
+const READ_AFTER_LOSS: Scenario =
+    Scenario { batches: &[(1, &[ToMia]), (2, &[ToNed])], losses: &[0], read: Some(Mia), ..QUIET };
+
+macro_rules! sound {
+    ($($(#[$attribute:meta])* $name:ident: $scenario:expr;)*) => {$(
+        #[test]
+        $(#[$attribute])*
+        fn $name() {
+            holds(stringify!($name), $scenario);
+        }
+    )*};
+}
+
+macro_rules! traps {
+    ($($name:ident: $scenario:expr, $flaw:expr => $property:expr;)*) => {$(
+        #[test]
+        fn $name() {
+            breaks(stringify!($name), Scenario { flaw: Some($flaw), ..$scenario }, $property);
+        }
+    )*};
+}
+
+sound! {
+    rival_runs: RUNS;
+    a_crash: CRASH;
+    a_read_of_an_equivocators_payee: READ;
+    a_read_of_money_spent_on_arrival: HONEST_READ;
+    a_lost_disk: LOSS;
+    two_lost_disks: TWO_LOSSES;
+    a_read_and_a_lost_disk: READ_AFTER_LOSS;
+    a_read_and_a_lost_disk_with_three_rivals: Scenario { spares: &[AllToNed], ..READ_AFTER_LOSS };
+    #[ignore = "large"]
+    a_crash_and_a_lost_disk: Scenario { crashes: 1, ..LOSS };
+    #[ignore = "large"]
+    rival_runs_and_a_lost_disk: Scenario { batches: &[(1, &[ToMia, ThenToMia]), (2, &[ToNed, ThenToNed]), (2, &[ThenToNed]), (1, &[Onward])], ..LOSS };
+    #[ignore = "large"]
+    a_read_of_runs_and_a_lost_disk: Scenario { losses: &[0], ..READ };
+    #[ignore = "large"]
+    a_read_and_a_crash: Scenario { read: Some(Mia), ..CRASH };
+}
+
+traps! {
+    a_quorum_one_short_spends_twice: RUNS, ShortQuorum => UNIQUE;
+    a_vote_before_its_sync_spends_twice: CRASH, VoteBeforeSync => UNIQUE;
+    a_bit_for_each_transfer_certifies_past_a_contested_slot: RUNS, BitPerTransfer => UNIQUE;
+    a_settled_start_of_a_run_must_match_by_id: RUNS, AnyIdIfSettled => UNIQUE;
+    voting_for_the_winner_signs_two: RUNS, VoteForTheWinner => ONE_VOTE;
+    unlocking_a_contested_slot_spends_twice: RUNS, UnlockContested => UNIQUE;
+    settling_without_funds_goes_negative: RUNS, SettleUnfunded => SOLVENT;
+    a_receipt_from_the_middle_of_a_run_needs_trails: RUNS, NoTrails => FINISHABLE;
+    a_read_must_wait_for_locks: HONEST_READ, MarkAtOnce => FRESH;
+    a_read_must_wait_for_credits_too: HONEST_READ, MarkSendersOnly => FRESH;
+    a_read_must_not_wait_for_dormant_locks: READ, WaitForDormant => FINISHABLE;
+    a_read_must_say_what_it_skipped: READ, SkipInSilence => FRESH;
+    a_read_needs_its_second_round: HONEST_READ, NoMeeting => FRESH;
+    asking_for_locks_without_a_fence_spends_twice: LOSS, NoFence => UNIQUE;
+    a_fence_must_allow_for_skew: LOSS, FenceWithoutSkew => UNIQUE;
+    a_batch_from_the_future_escapes_the_fence: LOSS, NoLimitOnIssue => UNIQUE;
+    recovery_needs_a_quorum_of_others: LOSS, RecoverWithSelf => UNIQUE;
+    recovery_must_follow_the_feeds: LOSS, RecoverWithoutFollowing => UNIQUE;
+    conflicting_reports_must_silence_both: LOSS, AdoptFirst => UNIQUE;
+    adopted_locks_must_be_reported: TWO_LOSSES, HideAdopted => UNIQUE;
+}
