@@ -1,0 +1,42 @@
+//! Fuzz targets for all that Lantern Pay reads from strangers or from a disk.
+//!
+//! A target takes any bytes, and panics if the code does, or if it breaks the rule that the target names.
+//! `cargo test` runs each briefly, on blind mutations of its seeds. `scripts/fuzz` runs them under
+//! libFuzzer.
+
+mod decoders;
+mod log;
+mod samples;
+mod validator;
+
+pub use decoders::{answer, ask, chunk, json, link, record, stream, text};
+pub use {log::log, validator::validator};
+
+/// A target, with well-formed inputs to start from.
+pub struct Target {
+    /// The name of its binary.
+    pub name: &'static str,
+    /// The target.
+    pub run: fn(&[u8]),
+    /// The inputs.
+    pub seeds: fn() -> Vec<Vec<u8>>,
+}
+
+/// Every target.
+pub const TARGETS: [Target; 10] = [
+    Target { name: "ask", run: ask, seeds: samples::asks },
+    Target { name: "answer", run: answer, seeds: samples::answers },
+    Target { name: "stream", run: stream, seeds: samples::stream },
+    Target { name: "record", run: record, seeds: samples::records },
+    Target { name: "chunk", run: chunk, seeds: samples::blobs },
+    Target { name: "json", run: json, seeds: samples::json },
+    Target { name: "text", run: text, seeds: samples::texts },
+    Target { name: "link", run: link, seeds: samples::links },
+    Target { name: "log", run: log, seeds: log::seeds },
+    Target { name: "validator", run: validator, seeds: validator::seeds },
+];
+
+/// As many steps as `bytes` starts with, up to a limit, so that nearly any input is some script.
+fn script<Step: borsh::BorshDeserialize>(mut bytes: &[u8]) -> impl Iterator<Item = Step> {
+    std::iter::from_fn(move || Step::deserialize(&mut bytes).ok()).take(48)
+}

@@ -1,0 +1,279 @@
+//! One real validator, two quiet honest peers, and a liar that says and signs whatever the input likes.
+
+use crate::{
+    samples::{self, GENESIS_STATE, NETWORK, certificate, key, signed, transfer},
+    script,
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+use lantern_core::{Time, validator::*};
+use lantern_protocol::{wire::*, *};
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, VecDeque},
+};
+
+const LIAR: ValidatorId = 3;
+
+/// A sender, a sequence, a recipient and an amount.
+type Brief = [u8; 4];
+
+#[derive(BorshSerialize, BorshDeserialize)]
+enum Step {
+    /// Lets this many tens of milliseconds pass.
+    Wait(u8),
+    /// Asks anything. What the liar's own key can sign is signed again, however it was mutated.
+    Ask(Box<Request>),
+    /// Answers the latest poll of the liar's feed.
+    Page(Box<Page>),
+    /// Answers the latest request for the liar's report.
+    Report(Position, Vec<Brief>, Vec<Trail>, bool),
+    /// Answers the latest request for entries or for a blob.
+    Send(Box<Reply>),
+    Vote(Vec<Brief>),
+    /// The peers agree with one of the validator's votes, and this leaf's receipt is delivered.
+    Confirm(u8, u8),
+    Restart,
+    /// Restarts after an operator has cast doubt on the disk.
+    Recover,
+}
+
+#[derive(Default)]
+struct Memory {
+    log: Vec<Vec<u8>>,
+    blobs: RefCell<BTreeMap<Digest, Vec<u8>>>,
+    base: RefCell<Option<Base>>,
+}
+
+impl Disk for Memory {
+    fn first(&self) -> u64 {
+        0
+    }
+
+    fn record(&self, index: u64) -> Option<Vec<u8>> {
+        self.log.get(index as usize).cloned()
+    }
+
+    fn blob(&self, name: &Digest) -> Option<Vec<u8>> {
+        self.blobs.borrow().get(name).or(GENESIS_STATE.1.get(name)).cloned()
+    }
+
+    fn put_blob(&self, name: &Digest, bytes: &[u8]) {
+        self.blobs.borrow_mut().insert(*name, bytes.to_vec());
+    }
+
+    fn sync_blobs(&self) {}
+
+    fn retain_blobs(&self, keep: &[Digest]) {
+        self.blobs.borrow_mut().retain(|name, _| keep.contains(name));
+    }
+
+    fn set_base(&self, base: &Base) {
+        self.base.replace(Some(base.clone()));
+    }
+}
+
+struct Run {
+    validator: Validator,
+    disk: Memory,
+    now: Time,
+    /// The ids of the latest poll, request for a report, and fetch that went to the liar.
+    asked: [u64; 3],
+    batches: BTreeMap<Header, SignedBatch>,
+    votes: Vec<(Header, Vec<Shortfall>)>,
+    /// Every transfer that the validator has voted for.
+    signed: BTreeMap<Slot, Transfer>,
+}
+
+fn start(disk: &Memory, now: Time) -> Validator {
+    let identity = Identity { network: NETWORK.clone().into(), me: 0, key: key(0).clone(), entropy: [1; 32] };
+    let base = disk.base.borrow().clone();
+    Validator::restore(identity, base, disk, disk.log.len() as u64, now).expect("it can read what it wrote")
+}
+
+fn answer(peer: ValidatorId, id: u64, reply: Reply) -> Option<Input> {
+    Some(Input::Answer(peer, Answer { id, reply }.verified(&NETWORK).ok()?))
+}
+
+fn ask(request: Request) -> Option<Input> {
+    Some(Input::Ask(
+        Caller { connection: 1, peer: Some(LIAR) },
+        Ask { id: 1, request }.verified(&NETWORK).ok()?,
+    ))
+}
+
+impl Run {
+    fn handle(&mut self, input: Option<Input>) {
+        let mut inputs = VecDeque::from_iter(input);
+        while let Some(input) = inputs.pop_front() {
+            self.validator.handle(self.now, input);
+            while let Some(effect) = self.validator.poll() {
+                match effect {
+                    Effect::Append(record) => self.disk.log.push(encode(&record)),
+                    Effect::Sync => inputs.push_back(Input::Synced(self.disk.log.len() as u64)),
+                    Effect::Job(job) => inputs.push_back(Input::Done(job.run(&NETWORK, &self.disk))),
+                    Effect::Ask(audience, ask) => inputs.extend(self.play_peers(audience, ask)),
+                    Effect::Answer(_, answer) => self.check(answer),
+                    Effect::Reload => {
+                        inputs.clear();
+                        self.validator = start(&self.disk, self.now);
+                    }
+                    Effect::Event(_) => {}
+                }
+            }
+        }
+    }
+
+    fn play_peers(&mut self, audience: Audience, Ask { id, request }: Ask) -> Vec<Input> {
+        let position = Position::default();
+        let (kind, honest) = match request {
+            Request::Follow { .. } => (
+                0,
+                Reply::Page(
+                    Page { entries: vec![], until: position, needs: 0, checkpoint: None, end: None }.into(),
+                ),
+            ),
+            Request::Report { .. } => {
+                (1, Reply::Report(Report { position, held: vec![], more: false, yours: None }.into()))
+            }
+            Request::Fetch(_) | Request::Blob(_) => (2, Reply::Rejected(Rejection::NotKept)),
+            Request::Endorse(ours) => {
+                return [1, 2]
+                    .into_iter()
+                    .filter_map(|peer| ask(Request::Endorse(signed(peer, ours.statement))))
+                    .collect();
+            }
+            _ => return Vec::new(),
+        };
+        match audience {
+            Audience::One(peer) if peer != LIAR => answer(peer, id, honest).into_iter().collect(),
+            _ => {
+                self.asked[kind] = id;
+                Vec::new()
+            }
+        }
+    }
+
+    fn check(&mut self, answer: Answer) {
+        answer.verify(&NETWORK).expect("an honest validator's answers verify");
+        if let Reply::Vote { header, vote, .. } = answer.reply {
+            let batch = &self.batches[&header].batch;
+            for transfer in batch.prefixes(&vote.shortfalls).flat_map(|leaves| &batch.transfers()[leaves]) {
+                assert_eq!(
+                    self.signed.entry(transfer.slot()).or_insert(*transfer),
+                    transfer,
+                    "one for each slot"
+                );
+            }
+            self.votes.push((header, vote.shortfalls));
+        }
+    }
+
+    fn ask(&mut self, request: Request) -> Option<Input> {
+        ask(match request {
+            Request::Propose(cut) => Request::Propose(signed(LIAR, cut.statement)),
+            Request::Endorse(claim) => Request::Endorse(signed(LIAR, claim.statement)),
+            Request::Letter(letter) => Request::Letter(signed(LIAR, letter.statement)),
+            Request::Vote(batch) => {
+                self.batches.insert(batch.batch.header(), batch.clone());
+                Request::Vote(batch)
+            }
+            other => other,
+        })
+    }
+
+    fn take(&mut self, step: Step) -> Option<Input> {
+        match step {
+            Step::Wait(tens) => {
+                self.now.wall += 10 * u64::from(tens);
+                self.now.steady += 10 * u64::from(tens);
+                Some(Input::Tick)
+            }
+            Step::Ask(request) => self.ask(*request),
+            Step::Page(page) => answer(LIAR, self.asked[0], Reply::Page(page)),
+            Step::Report(position, locks, trails, more) => {
+                let held = vec![Held { locks: locks.into_iter().take(8).map(transfer).collect(), trails }];
+                answer(
+                    LIAR,
+                    self.asked[1],
+                    Reply::Report(Report { position, held, more, yours: None }.into()),
+                )
+            }
+            Step::Send(reply) => answer(LIAR, self.asked[2], *reply),
+            Step::Vote(transfers) => {
+                let batch =
+                    SignedBatch::new(self.now.wall, transfers.into_iter().take(8).map(transfer).collect());
+                self.ask(Request::Vote(batch.ok()?))
+            }
+            Step::Confirm(vote, leaf) => {
+                let (header, shortfalls) = self.votes.get(usize::from(vote))?;
+                let inclusion = Prover::new(&self.batches[header].batch)
+                    .inclusion(usize::from(leaf) % header.leaves as usize);
+                ask(Request::Deliver(
+                    Receipt { inclusion, certificate: certificate(*header, shortfalls) }.into(),
+                ))
+            }
+            Step::Restart | Step::Recover => {
+                self.disk.log.extend(matches!(step, Step::Recover).then(|| encode(&Record::Suspect)));
+                self.validator = start(&self.disk, self.now);
+                Some(Input::Tick)
+            }
+        }
+    }
+}
+
+/// Nothing that a liar says makes a validator panic, sign twice, change the supply or spoil its own log.
+pub fn validator(bytes: &[u8]) {
+    let disk = Memory { log: vec![encode(&Record::Founded)], ..Memory::default() };
+    let now = Time { wall: 1000, steady: 1 };
+    let (batches, signed) = (BTreeMap::new(), BTreeMap::new());
+    let mut run =
+        Run { validator: start(&disk, now), disk, now, asked: [0; 3], batches, votes: vec![], signed };
+    run.handle(Some(Input::Tick));
+    for step in script(bytes) {
+        let input = run.take(step);
+        run.handle(input);
+    }
+    let ledger =
+        |validator: &Validator| validator.accounts().map(|it| (it.address, *it)).collect::<BTreeMap<_, _>>();
+    let accounts = ledger(&run.validator);
+    assert_eq!(accounts.values().map(|account| account.balance).sum::<u64>(), NETWORK.genesis().supply);
+    assert_eq!(ledger(&start(&run.disk, run.now)), accounts, "a restart gives the same ledger");
+}
+
+pub fn seeds() -> Vec<Vec<u8>> {
+    let wait = |times| (0..times).map(|_| Step::Wait(150));
+    let report = || {
+        let trail = Trail { first: 0, ids: vec![Digest::default(); 2] };
+        Step::Report(Position::default(), vec![[3, 0, 1, 5], [3, 0, 2, 5], [3, 1, 2, 5]], vec![trail], false)
+    };
+    let pay = || [Step::Vote(vec![[0, 0, 4, 9], [0, 1, 2, 9], [4, 0, 1, 3]]), Step::Vote(vec![[0, 0, 2, 9]])];
+    let mut scripts: Vec<Vec<_>> = vec![
+        [
+            report(),
+            Step::Wait(1),
+            Step::Page(samples::page().into()),
+            Step::Wait(99),
+            Step::Send(Reply::Entries(samples::entries()).into()),
+        ]
+        .into(),
+        wait(1)
+            .chain(pay())
+            .chain([Step::Restart, Step::Wait(1), Step::Confirm(0, 1)])
+            .chain(wait(12))
+            .collect(),
+        wait(1)
+            .chain(pay())
+            .chain([Step::Recover])
+            .chain(wait(4))
+            .chain([report()])
+            .chain(wait(1))
+            .chain(pay())
+            .collect(),
+    ];
+    let asks = || samples::requests().into_iter().map(|request| Step::Ask(request.into()));
+    scripts.push(wait(1).chain(asks()).chain(wait(2)).collect());
+    scripts.extend(
+        asks().map(|ask| wait(1).chain(pay()).chain([Step::Confirm(0, 0), ask]).chain(wait(1)).collect()),
+    );
+    scripts.iter().map(|steps| steps.iter().flat_map(encode).collect()).collect()
+}
