@@ -56,7 +56,7 @@ sound! {
     a_lost_disk: LOSS;
     two_lost_disks: TWO_LOSSES;
     a_read_and_a_lost_disk: READ_AFTER_LOSS;
-    a_read_and_a_lost_disk_with_three_rivals: Scenario { spares: &[AllToNed], ..READ_AFTER_LOSS };
+    a_lost_disk_and_three_rivals: Scenario { spares: &[AllToNed], ..LOSS };
     #[ignore = "large"]
     a_crash_and_a_lost_disk: Scenario { crashes: 1, ..LOSS };
     #[ignore = "large"]
@@ -88,4 +88,11 @@ traps! {
     recovery_must_follow_the_feeds: LOSS, RecoverWithoutFollowing => UNIQUE;
     conflicting_reports_must_silence_both: LOSS, AdoptFirst => UNIQUE;
     adopted_locks_must_be_reported: TWO_LOSSES, HideAdopted => UNIQUE;
+}
+
+/// A stated limit, not a flaw. A recovering validator keeps two rivals for a slot. If the liar reports two
+/// first, a third that is certified in a pocket is dropped, and a read may miss it and say nothing.
+#[test]
+fn limit_a_third_rival_may_go_unlisted_after_a_lost_disk() {
+    breaks("a third rival", Scenario { spares: &[AllToNed], ..READ_AFTER_LOSS }, FRESH);
 }
