@@ -39,7 +39,10 @@ export class Client {
     );
   }
 
-  /** The undecided transfers from or to `account`, in order of slot. Anyone can make this list long. */
+  /**
+   * The undecided transfers from or to `account`, in order of slot. Anyone can make this list long. One that
+   * settles after a read is in neither that balance nor this list, so read the balance again afterwards.
+   */
   async *undecided(account: Address): AsyncGenerator<Undecided> {
     const query = newQuery(parseAddress(account));
     const page = (after: Slot | null) =>

@@ -21,6 +21,22 @@ fn the_largest_batch_and_the_longest_run_fit_in_a_frame() {
 }
 
 #[test]
+fn the_root_is_that_of_the_specification_at_any_size() {
+    for length in (1..=40).chain([1000]) {
+        let transfers = in_order(&[run(ALICE, length), run(BOB, 1), run(CAROL, length / 2 + 1)]);
+        let mut leaves = Vec::new();
+        for (transfers, run) in transfers.chunk_by(|a, b| a.sender == b.sender).zip(0u16..) {
+            let mut running = Digest::default();
+            for (transfer, offset) in transfers.iter().zip(0u16..) {
+                running = Digest::of(&[&[3], &running.0, &Digest::of(&[&[2], &encode(transfer)]).0]);
+                leaves.push(Digest::of(&[&[0], &encode(&(run, offset, running))]));
+            }
+        }
+        assert_eq!(Batch::new(ISSUED, transfers).unwrap().header().root, crate::merkle::root(&leaves));
+    }
+}
+
+#[test]
 fn malformed_runs_make_no_batch() {
     let good = in_order(&[run(ALICE, 3), run(BOB, 3)]);
     let cases = [

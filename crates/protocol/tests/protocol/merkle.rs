@@ -10,7 +10,7 @@ fn split(leaves: &[Digest]) -> (&[Digest], &[Digest]) {
 }
 
 /// `MTH` of section 2.1.
-fn root(leaves: &[Digest]) -> Digest {
+pub fn root(leaves: &[Digest]) -> Digest {
     if let [only] = leaves {
         return *only;
     }
