@@ -7,6 +7,7 @@
 use super::{
     Failure,
     context::{AskId, Context},
+    pace::Window,
     tally::Tally,
 };
 use lantern_protocol::{
@@ -149,14 +150,18 @@ impl Flight {
         4 * self.covered >= 3 * self.batch.signatures.len()
     }
 
-    pub fn count(&mut self, context: &Context, round_trip: Millis) -> Option<Count> {
-        let overdue = context.now >= self.deadline(round_trip);
+    pub fn count(&mut self, context: &Context, window: &Window) -> Option<Count> {
+        let overdue = context.now >= self.deadline(window.round_trip());
         let resting = self.gained_at.is_some_and(|at| context.now < at + RECEIPTS_EVERY);
         if (!self.dirty || resting) && (self.overdue || !overdue) {
             return None;
         }
         (self.dirty, self.overdue) = (false, self.overdue || overdue);
-        let possible = self.tally.votes() + self.reachable(context);
+        let (possible, quorum) = (self.tally.votes() + self.reachable(context), context.network.quorum());
+        // A refused run does not wait for slow or silent validators. Under overload all are slow, and
+        // retrying would only add to it.
+        let soon = self.awaited.iter().filter(|&&it| context.peers.votes_soon(it, context.now)).count();
+        let likely = Some(self.tally.votes() + soon).filter(|&it| it >= quorum && !window.is_late());
         let (mut count, mut open) = (Count::default(), std::mem::take(&mut self.open));
         open.retain_mut(|(leaf, end, stage)| {
             while *leaf < *end && self.tally.is_covered(*leaf) {
@@ -166,12 +171,13 @@ impl Flight {
             if leaf == end {
                 return false;
             }
-            let hopeless = possible - self.tally.refused(*leaf) < context.network.quorum();
-            let reached = match hopeless {
-                _ if self.overdue => Stage::Judged,
-                true if self.quorum_at.is_some() => Stage::Judged,
-                true => Stage::Retried,
-                false => Stage::Flying,
+            let falls_short = |votes: usize| votes - self.tally.refused(*leaf) < quorum;
+            let reached = if self.overdue || (falls_short(possible) && self.quorum_at.is_some()) {
+                Stage::Judged
+            } else if falls_short(likely.unwrap_or(possible)) {
+                Stage::Retried
+            } else {
+                Stage::Flying
             };
             if reached > *stage {
                 *stage = reached;

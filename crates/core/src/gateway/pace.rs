@@ -40,6 +40,7 @@ impl Pace {
 }
 
 const STEP: Millis = 100;
+const FIRST_ROUND_TRIP: Millis = 250;
 const MIN_WINDOW: usize = 1_024;
 
 /// One slow disk write is not overload: the window shrinks only after this many late steps in a row.
@@ -55,7 +56,7 @@ pub struct Window {
     max: usize,
     target: Millis,
     /// The smoothed time to certify a batch.
-    round_trip: Millis,
+    round_trip: Option<Millis>,
     /// How many were confirmed in each of the last steps, the current one first.
     confirmed: VecDeque<usize>,
     /// The longest wait that this step has seen.
@@ -70,7 +71,7 @@ impl Window {
             size: settings.max_window,
             max: settings.max_window,
             target: settings.target_ms,
-            round_trip: 250,
+            round_trip: None,
             confirmed: [0].into(),
             worst: 0,
             late_steps: 0,
@@ -83,7 +84,7 @@ impl Window {
     }
 
     pub fn round_trip(&self) -> Millis {
-        self.round_trip
+        self.round_trip.unwrap_or(FIRST_ROUND_TRIP)
     }
 
     pub fn is_late(&self) -> bool {
@@ -92,7 +93,7 @@ impl Window {
 
     /// Most of a batch was certified after `elapsed`.
     pub fn certified(&mut self, elapsed: Millis) {
-        self.round_trip = (3 * self.round_trip + elapsed) / 4;
+        self.round_trip = Some(self.round_trip.map_or(elapsed, |old| (3 * old + elapsed) / 4));
         self.waited(elapsed);
     }
 

@@ -155,7 +155,7 @@ impl Paying {
     fn follow(&mut self, context: &mut Context, flight: &mut Flight) {
         self.window.waited(flight.waiting(context).unwrap_or(0));
         let was_covered = flight.is_mostly_covered();
-        if let Some(count) = flight.count(context, self.window.round_trip()) {
+        if let Some(count) = flight.count(context, &self.window) {
             if flight.is_mostly_covered() && !was_covered {
                 self.window.certified(context.now - flight.issued);
             }

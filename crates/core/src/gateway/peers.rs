@@ -10,6 +10,7 @@ use lantern_protocol::{
 use std::collections::VecDeque;
 
 const POLL_EVERY: Millis = 1_000;
+const PROMPT: Millis = 1_000;
 
 /// A validator that has said nothing for this long is unreachable, whatever its link claims.
 const SILENT_AFTER: Millis = 4_000;
@@ -66,6 +67,13 @@ impl Peers {
         (0..).zip(&self.peers).filter(|(_, peer)| !peer.down).map(|(validator, _)| validator)
     }
 
+    /// Whether its vote can be expected within a second.
+    pub fn votes_soon(&self, validator: ValidatorId, now: Millis) -> bool {
+        let peer = self.peer(validator);
+        let heard = peer.heard.is_none_or(|heard| now < heard + POLL_EVERY + PROMPT);
+        !peer.down && heard && peer.vote_time < Some(PROMPT)
+    }
+
     pub fn has_quorum(&self) -> bool {
         self.short_since.is_none()
     }
@@ -119,7 +127,7 @@ impl Peers {
     /// Those that vote and answer within a second.
     pub fn prompt(&self, now: Millis) -> Vec<ValidatorId> {
         let mut voting = self.voting(now);
-        voting.retain(|&id| self.peer(id).round_trip < Some(1_000));
+        voting.retain(|&id| self.peer(id).round_trip < Some(PROMPT));
         voting
     }
 

@@ -1,0 +1,85 @@
+//! Lookups, looks, deliveries and reads.
+
+use crate::{
+    scripted::{OPENING_BALANCE, Role},
+    world::{World, wallet},
+};
+use lantern_core::gateway::{Call, Effect, Input, Response};
+use lantern_protocol::{
+    Nonce, Query, Slot, Verify,
+    api::{Code, Delivered},
+    wire::{Delivery, Request},
+};
+
+/// Wallet 1 has paid 7 to wallet 2, and the nearest validators lie.
+fn paid() -> World {
+    let mut world = World::new(7, 40);
+    world.round_trips[..2].fill(2);
+    world.cast(0..1, Role::Refuser);
+    world.cast(1..2, Role::WrongBatch);
+    world.submit(0, 1, vec![world.transfer(1, 0, 2, 7)]);
+    world.run(2_000);
+    world
+}
+
+#[test]
+fn one_validator_that_keeps_a_receipt_is_enough_and_one_that_denies_it_is_not() {
+    let mut world = paid();
+    world.validators[..6].iter_mut().for_each(|validator| validator.keeps = false);
+    let slot = |sequence| Slot { sender: wallet(1).address(), sequence };
+    let Ok(Response::Receipt(receipt)) = world.call(Call::Receipt(slot(0))) else { panic!() };
+    assert_eq!(receipt.transfer().amount, 7);
+    assert_eq!(world.call(Call::Receipt(slot(1))), Err(Code::NotFound.into()));
+    world.cast(0..3, Role::Dark);
+    assert_eq!(world.call(Call::Receipt(slot(1))), Err(Code::Unavailable.into()));
+}
+
+#[test]
+fn a_look_takes_the_median_account_and_anyones_locks() {
+    let mut world = paid();
+    let stuck = world.transfer(1, 1, 2, 3);
+    world.validators[2].lock(stuck);
+    let Ok(Response::Look(view)) = world.call(Call::Look(wallet(1).address())) else { panic!() };
+    assert_eq!((view.next, view.balance, view.pending), (1, OPENING_BALANCE - 7, vec![stuck]));
+}
+
+#[test]
+fn a_delivery_reports_what_a_quorum_has_reached() {
+    let mut world = paid();
+    let receipt = world.last.as_ref().unwrap().receipts().next().unwrap().verified(&world.network).unwrap();
+    for (deaf, state) in [(2, Delivery::Settled), (3, Delivery::Parked)] {
+        world.cast(0..deaf, Role::Deaf);
+        assert_eq!(world.call(Call::Deliver(receipt.clone())), Ok(Response::Deliver(Delivered { state })));
+    }
+}
+
+#[test]
+fn queries_share_reads_and_each_proof_verifies_despite_false_readouts() {
+    let mut world = paid();
+    let query = |ticket: u64| Query { nonce: Nonce([ticket as u8; 16]), account: wallet(2).address() };
+    for ticket in 0..200 {
+        world.input(0, Input::Call { client: 1, ticket, call: Call::Read(query(ticket)) });
+        world.run(1);
+    }
+    world.run(500);
+    let proved = world.effects.iter().filter(|effect| match effect {
+        Effect::Answered { ticket, result: Ok(Response::Read(proof)) } => {
+            proof.verify(&world.network, &query(*ticket)).unwrap().amount == u128::from(OPENING_BALANCE + 7)
+        }
+        _ => false,
+    });
+    assert_eq!(proved.count(), 200);
+    assert!(world.requests().filter(|(_, request)| matches!(request, Request::Read(_))).count() < 20);
+}
+
+#[test]
+fn a_client_that_floods_calls_is_refused_and_another_is_not() {
+    let mut world = paid();
+    for client in [1; 6_000] {
+        world.input(0, Input::Call { client, ticket: 1, call: Call::Receipt(Slot { sender: wallet(1).address(), sequence: 0 }) });
+    }
+    world.run(100);
+    assert!(world.effects.contains(&Effect::Answered { ticket: 1, result: Err(Code::Overloaded.into()) }));
+    world.effects.clear();
+    assert!(world.call(Call::Look(wallet(1).address())).is_ok());
+}

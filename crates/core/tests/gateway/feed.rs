@@ -1,0 +1,135 @@
+//! A subscriber misses no payment, through any change of gateway or of sources.
+
+use crate::{
+    scripted::Role,
+    world::{World, wallet},
+};
+use lantern_core::gateway::{Cursor, Effect, Input, Ticket};
+use lantern_protocol::{Verify, api::PaymentEvent, wire::Request};
+use std::collections::BTreeSet;
+
+const SHOP: u64 = 1_000_000;
+
+fn subscribe(world: &mut World, gateway: usize, ticket: Ticket, cursor: Option<&str>) {
+    let cursor = cursor.map(|text| text.parse().unwrap());
+    world.input(gateway, Input::Subscribe { client: 1, ticket, account: wallet(SHOP).address(), cursor });
+}
+
+/// Pays the shop ten times a second, each time a new amount.
+fn trade(world: &mut World, payments: u64) {
+    for _ in 0..payments {
+        world.submit(0, 1, vec![world.transfer(world.now, 0, SHOP, world.now), world.transfer(world.now + 1, 0, 5, 1)]);
+        world.run(100);
+    }
+}
+
+fn events(world: &World, wanted: Ticket) -> impl Iterator<Item = &PaymentEvent> {
+    world.effects.iter().filter_map(move |effect| match effect {
+        Effect::Payments { ticket, event } if *ticket == wanted => Some(event),
+        _ => None,
+    })
+}
+
+fn amounts(world: &World, ticket: Ticket) -> Vec<u64> {
+    let bundles = events(world, ticket).flat_map(|event| &event.bundles);
+    let verified = bundles.inspect(|bundle| bundle.verify(&world.network).unwrap());
+    verified.flat_map(|bundle| &bundle.inclusions).map(|it| it.transfer.amount).collect()
+}
+
+fn assert_none_missed(world: &World, tickets: &[Ticket]) {
+    let paid = world.confirmed.iter().filter(|(it, _)| it.recipient == wallet(SHOP).address());
+    let seen: BTreeSet<_> = tickets.iter().flat_map(|&ticket| amounts(world, ticket)).collect();
+    assert_eq!(seen, paid.map(|(transfer, _)| transfer.amount).collect());
+    assert!(tickets.iter().flat_map(|&ticket| events(world, ticket)).all(|event| !event.gap));
+}
+
+fn cursor(world: &World, ticket: Ticket) -> String {
+    events(world, ticket).last().unwrap().cursor.clone()
+}
+
+fn sources(cursor: &str) -> Vec<usize> {
+    cursor.split('-').map(|part| part.split('.').next().unwrap().parse().unwrap()).collect()
+}
+
+#[test]
+fn subscribers_share_polls_and_get_each_payment_once_whichever_f_validators_censor() {
+    for first in 0..8 {
+        let mut world = World::new(10, 20);
+        world.cast(first..first + 3, Role::Censor);
+        (0..5).for_each(|ticket| subscribe(&mut world, 1, ticket, None));
+        trade(&mut world, 20);
+        world.run(500);
+        assert_none_missed(&world, &[4]);
+        assert_eq!(amounts(&world, 4).len(), 20);
+        let polls = world.requests().filter(|(_, request)| matches!(request, Request::Payments { .. }));
+        assert!(polls.count() <= 4 * 27, "four sources, ten times a second");
+    }
+}
+
+#[test]
+fn a_cursor_resumes_at_another_gateway_although_one_source_died_and_one_censors() {
+    let mut world = World::new(10, 20);
+    subscribe(&mut world, 0, 1, None);
+    trade(&mut world, 10);
+    world.input(0, Input::Unsubscribe(1));
+    let left = cursor(&world, 1);
+    let old = sources(&left);
+    world.validators[old[0]].role = Role::Dark;
+    world.validators[old[1]].role = Role::Censor;
+    trade(&mut world, 60);
+    subscribe(&mut world, 1, 2, Some(&left));
+    trade(&mut world, 120);
+    world.run(500);
+    assert_none_missed(&world, &[1, 2]);
+    assert!(!sources(&cursor(&world, 2)).contains(&old[0]), "the handover finished");
+}
+
+#[test]
+fn resuming_at_every_moment_of_a_handover_misses_nothing() {
+    let mut world = World::new(7, 20);
+    let (mut at, mut tickets) = (Some("oldest".to_owned()), Vec::new());
+    for ticket in 0..30 {
+        let gateway = ticket as usize % 2;
+        subscribe(&mut world, gateway, ticket, at.as_deref());
+        world.run(20 + 7 * ticket);
+        world.input(gateway, Input::Unsubscribe(ticket));
+        at = Some(cursor(&world, ticket));
+        tickets.push(ticket);
+        trade(&mut world, 2);
+    }
+    subscribe(&mut world, 0, 30, at.as_deref());
+    world.run(2_000);
+    tickets.push(30);
+    assert_none_missed(&world, &tickets);
+}
+
+#[test]
+fn when_every_source_is_gone_it_starts_again_from_the_oldest() {
+    let mut world = World::new(4, 20);
+    trade(&mut world, 20);
+    world.cast(3..4, Role::Dark);
+    world.run(5_000);
+    subscribe(&mut world, 1, 1, Some("3.0.0"));
+    world.run(10_000);
+    assert_none_missed(&world, &[1]);
+}
+
+#[test]
+fn pruned_history_is_reported_as_a_gap() {
+    let mut world = World::new(4, 20);
+    trade(&mut world, 3);
+    world.validators.iter_mut().for_each(|validator| validator.keeps = false);
+    subscribe(&mut world, 1, 1, Some("0.0.0-1.0.0"));
+    world.run(500);
+    assert!(events(&world, 1).any(|event| event.gap));
+}
+
+#[test]
+fn cursors_are_read_strictly() {
+    for text in ["oldest", "0.0.0", "1.2.3-4.5.6"] {
+        assert_eq!(text.parse::<Cursor>().unwrap().to_string(), text);
+    }
+    for text in ["", "1.2", "1.2.3.4", "4.0.0-1.0.0", "1.0.0-1.0.0", "70000.0.0"] {
+        assert!(text.parse::<Cursor>().is_err(), "{text}");
+    }
+}

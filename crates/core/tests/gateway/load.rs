@@ -1,0 +1,117 @@
+//! Pace, hot senders, overload and floods. Times are virtual, so they are exact. `--nocapture` prints them.
+
+use crate::{
+    scripted::Role,
+    world::{World, wallet},
+};
+use lantern_protocol::{Millis, Reference, SignedTransfer, Transfer, api::Code};
+use std::ops::Range;
+
+fn pay(world: &World, senders: Range<u64>, amount: u64) -> Vec<SignedTransfer> {
+    let recipient = wallet(u64::MAX).address();
+    let sign = |key: lantern_protocol::SecretKey| {
+        let transfer = Transfer { sender: key.address(), sequence: 0, recipient, amount, reference: Reference::default() };
+        transfer.sign(&world.network, &key)
+    };
+    senders.map(wallet).map(sign).collect()
+}
+
+/// Offers `rate` a second from new senders, and returns how many were confirmed meanwhile, and their p99.
+fn offer(world: &mut World, rate: u64, span: Millis) -> (u64, Millis) {
+    let before = world.confirmed.len();
+    for _ in 0..span / 10 {
+        let first = world.now * 1_000;
+        world.submit(0, 1, pay(world, first..first + rate / 100, 1));
+        world.run(10);
+    }
+    let mut waits: Vec<_> = world.confirmed[before..].iter().map(|(_, wait)| *wait).collect();
+    waits.sort_unstable();
+    (waits.len() as u64, waits[waits.len() * 99 / 100])
+}
+
+#[test]
+fn at_full_load_a_large_committee_gets_a_batch_every_sixty_milliseconds() {
+    let mut world = World::new(100, 200);
+    world.cast(0..67, Role::Dark);
+    for _ in 0..150 {
+        let first = world.now * 1_000;
+        world.submit(0, 1, pay(&world, first..first + 125, 1));
+        world.run(10);
+    }
+    let issued = world.requests().filter_map(|(_, request)| match request {
+        lantern_protocol::wire::Request::Vote(batch) => Some(batch.batch.header().issued),
+        _ => None,
+    });
+    let issued: Vec<_> = issued.collect();
+    assert!(issued[1] - issued[0] <= 15, "the first batches go at once");
+    assert_eq!(issued[issued.len() - 1] - issued[issued.len() - 6], 5 * 60);
+}
+
+#[test]
+fn one_sender_sustains_five_thousand_a_second_over_long_round_trips() {
+    let mut world = World::new(4, 250);
+    for step in 0..300 {
+        world.submit(0, 1, (50 * step..50 * (step + 1)).map(|sequence| world.transfer(1, sequence, 2, 1)).collect());
+        world.run(10);
+    }
+    world.run(1_000);
+    println!("hot sender: slowest {} ms, {} batched", world.slowest(), world.gateways[0].meter().batched);
+    assert_eq!((world.confirmed.len(), world.codes()), (15_000, vec![]));
+    assert!(world.slowest() <= 530);
+}
+
+#[test]
+fn a_warm_sender_repeats_its_run_and_does_not_wait_a_round_trip() {
+    let mut world = World::new(4, 250);
+    for sequence in 0..300 {
+        world.submit(0, 1, vec![world.transfer(1, sequence, 2, 1)]);
+        world.run(10);
+    }
+    world.run(1_000);
+    println!("warm sender: slowest {} ms, {} batched", world.slowest(), world.gateways[0].meter().batched);
+    assert_eq!(world.confirmed.len(), 300);
+    assert!(world.slowest() <= 350);
+}
+
+#[test]
+fn slow_and_dark_validators_are_not_overload() {
+    let mut world = World::new(7, 250);
+    world.cast(0..1, Role::Dark);
+    world.round_trips[1] = 2_000;
+    let (_, p99) = offer(&mut world, 5_000, 3_000);
+    assert!(p99 < 300 && world.codes().is_empty());
+    assert_eq!(world.gateways[0].load().1, 65_536);
+}
+
+#[test]
+fn at_three_times_capacity_it_refuses_the_excess_keeps_its_goodput_and_recovers() {
+    let mut world = World::new(4, 100);
+    world.cost_us = 400;
+    let onset = offer(&mut world, 7_500, 4_000);
+    let steady = offer(&mut world, 7_500, 4_000);
+    assert!(world.codes().iter().all(|code| *code == Code::Overloaded));
+    offer(&mut world, 1_500, 4_000);
+    world.unconfirmed.clear();
+    let after = offer(&mut world, 1_500, 1_000);
+    println!("capacity 2500/s; (confirmed, p99): onset {onset:?}, steady {steady:?}, after {after:?}");
+    assert!(onset.0 >= 8_000 && steady.0 >= 8_000, "80% of 2,500 a second");
+    assert!(steady.1 <= 1_000);
+    assert!(after.1 <= 150 && world.codes().is_empty());
+}
+
+#[test]
+fn a_flood_of_unfunded_transfers_is_turned_away_and_others_do_not_notice() {
+    let mut world = World::new(4, 50);
+    world.cost_us = 20;
+    for step in 0..400 {
+        let room = world.gateways[0].room(2, (0, 0)).min(500) as u64;
+        world.submit(0, 2, pay(&world, 1_000 * (step + 1)..1_000 * (step + 1) + room, u64::MAX / 2));
+        world.submit(0, 1, pay(&world, step..step + 1, 1));
+        world.run(10);
+    }
+    world.run(1_000);
+    println!("flood: slowest {} ms, {} batched", world.slowest(), world.gateways[0].meter().batched);
+    assert_eq!(world.confirmed.len(), 400);
+    assert!(world.slowest() <= 500);
+    assert!(world.gateways[0].meter().batched < 50_000, "of the 200,000 that it offered");
+}

@@ -1,0 +1,9 @@
+//! The gateway's rules against scripted validators, in virtual time. The simulator runs them against real
+//! ones; here each test can say exactly who lies, and how.
+
+mod asking;
+mod feed;
+mod load;
+mod paying;
+mod scripted;
+mod world;

@@ -1,0 +1,188 @@
+//! Each transfer ends in the right outcome, whoever lies.
+
+use crate::{
+    scripted::{OPENING_BALANCE, Role},
+    world::World,
+};
+use lantern_core::gateway::{Effect, Input};
+use lantern_protocol::{
+    Verify,
+    api::Code,
+    wire::{Answer, Letter, Reply, Request},
+};
+
+fn many(world: &World, count: u64) -> Vec<lantern_protocol::SignedTransfer> {
+    (0..count).map(|from| world.transfer(from, 0, 9_999, 1)).collect()
+}
+
+#[test]
+fn a_lone_payment_takes_one_round_trip_to_the_quorum() {
+    let mut world = World::new(10, 100);
+    world.round_trips[7..].fill(2_000);
+    world.submit(0, 1, many(&world, 1));
+    world.run(3_000);
+    assert_eq!((world.confirmed.len(), world.slowest()), (1, 100));
+    let certificates = world.requests().filter(|(_, request)| matches!(request, Request::Certify(_)));
+    assert_eq!(certificates.map(|(to, _)| to.len()).collect::<Vec<_>>(), [10]);
+}
+
+#[test]
+fn fast_liars_cost_no_round_trip_and_are_left_out_of_the_certificate() {
+    for role in [Role::Dark, Role::Refuser, Role::WrongBatch] {
+        let mut world = World::new(10, 200);
+        world.cast(0..3, role);
+        world.round_trips[..3].fill(2);
+        world.submit(0, 1, many(&world, 300));
+        world.run(3_000);
+        assert_eq!((world.confirmed.len(), world.codes()), (300, vec![]), "{role:?}");
+        assert!(world.slowest() <= 210, "{role:?}: {}", world.slowest());
+        assert_eq!(world.gateways[0].meter().batches, 1, "{role:?}");
+        let last = world.requests().filter_map(|(_, it)| if let Request::Certify(it) = it { Some(it) } else { None });
+        let voters: Vec<_> = last.last().unwrap().votes.iter().map(|vote| vote.voter).collect();
+        assert_eq!(voters, [3, 4, 5, 6, 7, 8, 9], "{role:?}");
+    }
+}
+
+#[test]
+fn transfers_that_come_in_any_order_through_two_gateways_are_all_confirmed() {
+    let mut world = World::new(4, 20);
+    for sequence in (0..12).rev() {
+        world.submit(sequence as usize % 2, 1, vec![world.transfer(1, sequence, 2, 1)]);
+        world.run(3);
+    }
+    world.run(3_000);
+    assert_eq!((world.confirmed.len(), world.codes()), (12, vec![]));
+}
+
+#[test]
+fn money_is_spent_soon_after_it_arrives_through_another_gateway() {
+    let mut world = World::new(10, 100);
+    world.cast(0..3, Role::Dark);
+    world.submit(0, 1, vec![world.transfer(1, 0, 2, OPENING_BALANCE + 5)]);
+    world.run(100);
+    world.submit(1, 1, vec![world.transfer(3, 0, 1, 5)]);
+    world.run(2_000);
+    assert_eq!(world.confirmed.len(), 2);
+    assert!(world.slowest() < 450, "{}", world.slowest());
+}
+
+#[test]
+fn an_overdraft_is_named_truly_and_holds_up_only_its_successors() {
+    let mut world = World::new(10, 50);
+    world.cast(0..3, Role::Refuser);
+    world.round_trips[..3].fill(2);
+    let run = [(0, 1), (1, OPENING_BALANCE), (2, 1)].map(|(sequence, amount)| world.transfer(100, sequence, 2, amount));
+    world.submit(0, 1, [&run[..], &many(&world, 20)].concat());
+    world.run(5_000);
+    assert_eq!(world.confirmed.len(), 21);
+    assert!(world.slowest() <= 60);
+    assert_eq!(world.codes(), [Code::InsufficientFunds, Code::MissingPredecessor]);
+    assert_eq!(world.gateways[0].load().0, 0);
+}
+
+#[test]
+fn refusals_by_f_validators_are_never_given_as_the_reason() {
+    let mut world = World::new(4, 20);
+    world.cast(0..1, Role::Dark);
+    world.validators[1].account(crate::world::wallet(1).address()).balance = 0;
+    world.submit(0, 1, vec![world.transfer(1, 0, 2, 1)]);
+    world.run(12_000);
+    assert_eq!(world.codes(), [Code::Pending]);
+}
+
+#[test]
+fn a_batch_that_is_lost_is_issued_again() {
+    let mut world = World::new(4, 20);
+    world.cast(0..4, Role::Dark);
+    world.submit(0, 1, many(&world, 5));
+    world.run(100);
+    world.cast(0..4, Role::Honest);
+    world.run(3_000);
+    assert_eq!((world.confirmed.len(), world.gateways[0].meter().batches), (5, 2));
+}
+
+#[test]
+fn without_a_quorum_of_links_it_says_so() {
+    let mut world = World::new(4, 20);
+    (0..2).for_each(|validator| world.input(0, Input::Link { validator, up: false }));
+    world.submit(0, 1, many(&world, 1));
+    world.run(2_100);
+    assert_eq!(world.codes(), [Code::Unavailable]);
+}
+
+#[test]
+fn a_resent_run_gets_its_receipts_from_validators_that_will_not_vote_again() {
+    let mut world = World::new(4, 20);
+    let run: Vec<_> = (0..300).map(|sequence| world.transfer(1, sequence, 2, 1)).collect();
+    world.submit(0, 1, run[..200].to_vec());
+    world.run(200);
+    // Neither a quorum of votes nor f + 1 refusals can be had.
+    world.cast(0..1, Role::Dark);
+    world.validators[1].remembers = false;
+    world.submit(1, 1, run);
+    world.run(5_000);
+    assert_eq!((world.confirmed.len(), world.codes()), (500, vec![]));
+}
+
+#[test]
+fn a_settled_slot_ends_in_conflict_or_expiry() {
+    let mut world = World::new(4, 20);
+    world.submit(0, 1, vec![world.transfer(1, 0, 2, 1)]);
+    world.run(100);
+    world.submit(1, 1, vec![world.transfer(1, 0, 3, 1)]);
+    world.run(1_000);
+    world.validators.iter_mut().for_each(|validator| (validator.remembers, validator.keeps) = (false, false));
+    world.submit(1, 1, vec![world.transfer(1, 0, 2, 1)]);
+    world.run(1_000);
+    assert_eq!((world.confirmed.len(), world.codes()), (1, vec![Code::Conflict, Code::ReceiptExpired]));
+}
+
+#[test]
+fn of_two_transfers_for_one_slot_one_is_confirmed_and_the_other_gets_the_proof() {
+    let mut world = World::new(4, 20);
+    let [first, second] = [2, 3].map(|to| world.transfer(1, 0, to, 1));
+    world.submit(0, 1, vec![first]);
+    world.submit(0, 2, vec![second]);
+    world.submit(0, 3, vec![first]);
+    world.run(1_000);
+    assert_eq!(world.confirmed.iter().map(|it| it.0).collect::<Vec<_>>(), [first.transfer; 2]);
+    assert_eq!(world.codes(), [Code::Conflict]);
+    world.unconfirmed[0].1.proof.as_ref().unwrap().verify(&world.network).unwrap();
+}
+
+#[test]
+fn a_validator_that_signs_both_is_caught() {
+    let mut world = World::new(4, 20);
+    world.cast(0..1, Role::SignsAnything);
+    for to in [2, 3] {
+        world.submit(0, 1, vec![world.transfer(1, 0, to, 1)]);
+        world.run(500);
+    }
+    let caught = world.effects.iter().filter_map(|it| if let Effect::Caught(proof) = it { Some(proof) } else { None });
+    let [proof] = caught.collect::<Vec<_>>()[..] else { panic!("one validator lied") };
+    assert_eq!((proof.voter, proof.verify(&world.network)), (0, Ok(())));
+    let mut framed = proof.clone();
+    framed.voter = 1;
+    assert!(framed.verify(&world.network).is_err());
+}
+
+#[test]
+fn letters_are_carried_only_for_a_validator_that_keeps_saying_not_yet() {
+    let mut world = World::new(4, 20);
+    let letter = world.validators[1].sign(Letter { to: 2, mail: Vec::new() });
+    let hand_over = |world: &mut World| {
+        let answer = Answer { id: 0, reply: Reply::Letter(letter.clone()) }.verified(&world.network).unwrap();
+        world.input(0, Input::Answer(1, answer));
+        world.requests().any(|(to, request)| to == [2] && *request == Request::Letter(letter.clone()))
+    };
+    assert!(!hand_over(&mut world));
+    world.cast(0..1, Role::Dark);
+    world.cast(1..2, Role::Deaf);
+    for sequence in 0..2 {
+        world.submit(0, 1, vec![world.transfer(1, sequence, 2, 1)]);
+        world.run(1_000);
+    }
+    let offers: Vec<_> = world.requests().filter(|(_, request)| **request == Request::Relay).collect();
+    assert!(!offers.is_empty() && offers.iter().all(|(to, _)| *to == [1]));
+    assert!(hand_over(&mut world));
+}

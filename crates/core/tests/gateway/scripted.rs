@@ -1,0 +1,210 @@
+//! A validator that is just real enough: sequences, balances, locks and a feed.
+
+use lantern_protocol::{wire::*, *};
+use std::{collections::BTreeMap, sync::Arc};
+
+pub const OPENING_BALANCE: u64 = 1_000_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    Honest,
+    /// Its link stays up, and it says nothing.
+    Dark,
+    /// Refuses about half of all runs, for invented reasons.
+    Refuser,
+    /// Answers with a true vote on another batch.
+    WrongBatch,
+    SignsAnything,
+    /// Shows no payments in its feed.
+    Censor,
+    /// Takes no certificates.
+    Deaf,
+}
+
+pub struct Scripted {
+    pub role: Role,
+    /// Whether it votes again for what it has settled, and whether it keeps receipts.
+    pub remembers: bool,
+    pub keeps: bool,
+    id: ValidatorId,
+    network: Arc<Network>,
+    accounts: BTreeMap<Address, Account>,
+    signed: BTreeMap<Slot, SignedTransfer>,
+    batches: BTreeMap<Header, Arc<Batch>>,
+    feed: Vec<(Arc<Batch>, Certificate)>,
+    reads: BTreeMap<u64, Read>,
+}
+
+pub fn validator_key(id: ValidatorId) -> SecretKey {
+    SecretKey::from_seed(&Digest::of(&[b"validator", &id.to_le_bytes()]).0)
+}
+
+impl Scripted {
+    pub fn new(network: Arc<Network>, id: ValidatorId) -> Self {
+        let (accounts, signed, batches, feed, reads) = Default::default();
+        Self { role: Role::Honest, remembers: true, keeps: true, id, network, accounts, signed, batches, feed, reads }
+    }
+
+    pub fn account(&mut self, address: Address) -> &mut Account {
+        self.accounts.entry(address).or_insert(Account { address, next: 0, balance: OPENING_BALANCE, debited: 0 })
+    }
+
+    pub fn answer(&mut self, Ask { id, request }: Ask) -> Option<Reply> {
+        match request {
+            _ if self.role == Role::Dark => None,
+            Request::Vote(batch) => Some(self.vote(&batch)),
+            Request::Certify(certificate) => self.settle(certificate).and(None),
+            Request::Receipt(slot) => Some(self.receipt(slot)),
+            Request::Deliver(_) if self.role == Role::Deaf => Some(Reply::Delivered(Delivery::Parked)),
+            Request::Deliver(_) => Some(Reply::Delivered(Delivery::Settled)),
+            Request::Look(address) => {
+                let mut account = *self.account(address);
+                account.next += if self.role == Role::Refuser { 1 << 40 } else { 0 };
+                let locks = self.signed.values().filter(|it| it.transfer.sender == address).copied().collect();
+                Some(Reply::Look(Box::new(Look { account: Some(account), locks, proof: None })))
+            }
+            Request::Read(read) => {
+                let mark = Mark { read: read.id(), position: self.end(), skipped: Vec::new() };
+                self.reads.insert(id, read);
+                Some(Reply::Mark(self.sign(mark)))
+            }
+            Request::Meet(marks) => self.read_out(id, &marks),
+            Request::Payments { accounts, from } => Some(self.payments(&accounts, from)),
+            Request::Status => Some(Reply::Status(Status {
+                phase: Phase::Voting,
+                clock: 0,
+                position: self.end(),
+                settled: 0,
+                accounts: 0,
+                locked: 0,
+                parked: 0,
+                contested: 0,
+                checkpoint: 0,
+                fetching: None,
+                peers: 0,
+            })),
+            _ => None,
+        }
+    }
+
+    pub fn sign<T: Statement>(&self, statement: T) -> Signed<T> {
+        Signed::new(&self.network, self.id, &validator_key(self.id), statement)
+    }
+
+    fn end(&self) -> Position {
+        Position { incarnation: 0, index: self.feed.len() as u64 }
+    }
+
+    fn vote(&mut self, batch: &SignedBatch) -> Reply {
+        let mut header = batch.batch.header();
+        self.batches.insert(header, batch.batch.clone());
+        let (mut shortfalls, mut refusals) = (Vec::new(), Vec::new());
+        for (leaves, run) in batch.batch.runs().zip(0u16..) {
+            let dice = Digest::of(&[&header.root.0, &run.to_le_bytes(), &self.id.to_le_bytes()]).0[0];
+            let refused = match self.role {
+                Role::SignsAnything => None,
+                Role::Refuser if dice < 128 => {
+                    let lies = [Refusal::Settled, Refusal::Unopened, Refusal::Conflict(Box::new(batch.get(0)))];
+                    Some((0, lies[usize::from(dice % 3)].clone()))
+                }
+                _ => self.check(leaves.map(|leaf| batch.get(leaf))),
+            };
+            if let Some((accepted, refusal)) = refused {
+                shortfalls.push(Shortfall { run, accepted });
+                refusals.push(refusal);
+            }
+        }
+        header.issued += u64::from(self.role == Role::WrongBatch);
+        let vote = Vote::new(&self.network, self.id, &validator_key(self.id), &header, shortfalls);
+        Reply::Vote { header, vote, refusals }
+    }
+
+    fn check(&mut self, run: impl Iterator<Item = SignedTransfer>) -> Option<(u16, Refusal)> {
+        let mut spent = 0;
+        for (signed, offset) in run.zip(0..) {
+            let Transfer { sender, sequence, amount, .. } = signed.transfer;
+            let Account { next, balance, .. } = *self.account(sender);
+            let lock = self.signed.get(&signed.transfer.slot()).copied();
+            let refusal = match lock {
+                Some(lock) if sequence < next && self.remembers && lock.transfer == signed.transfer => continue,
+                _ if sequence < next => Refusal::Settled,
+                _ if offset == 0 && sequence > next => Refusal::Gap { next },
+                Some(lock) if lock.transfer != signed.transfer => Refusal::Conflict(Box::new(lock)),
+                _ if spent + amount > balance => Refusal::Unfunded { available: balance - spent },
+                _ => {
+                    spent += amount;
+                    self.lock(signed);
+                    continue;
+                }
+            };
+            return Some((offset, refusal));
+        }
+        None
+    }
+
+    pub fn lock(&mut self, signed: SignedTransfer) {
+        self.signed.insert(signed.transfer.slot(), signed);
+    }
+
+    fn settle(&mut self, certificate: Certificate) -> Option<()> {
+        let batch = self.batches.get(&certificate.header).filter(|_| self.role != Role::Deaf)?.clone();
+        for leaf in batch.prefixes(&certificate.shortfalls(&self.network.clone())).flatten() {
+            let Transfer { sender, sequence, recipient, amount, .. } = batch.transfers()[leaf];
+            let account = self.account(sender);
+            if account.next == sequence && account.balance >= amount {
+                (account.next, account.balance) = (sequence + 1, account.balance - amount);
+                account.debited += u128::from(amount);
+                self.account(recipient).balance += amount;
+            }
+        }
+        self.feed.push((batch, certificate));
+        Some(())
+    }
+
+    fn bundles(&self, from: usize, wanted: impl Fn(&Transfer) -> bool) -> impl Iterator<Item = Bundle> {
+        self.feed.iter().skip(from).map(move |(batch, certificate)| {
+            let (shortfalls, prover) = (certificate.shortfalls(&self.network), Prover::new(batch));
+            let leaves = batch.prefixes(&shortfalls).flatten().filter(|&leaf| wanted(&batch.transfers()[leaf]));
+            Bundle { inclusions: leaves.map(|leaf| prover.inclusion(leaf)).collect(), certificate: certificate.clone() }
+        })
+    }
+
+    fn receipt(&mut self, slot: Slot) -> Reply {
+        let found = self.bundles(0, |it| it.slot() == slot).find_map(|bundle| bundle.receipts().next());
+        match found {
+            _ if self.role == Role::Refuser => Reply::Rejected(Rejection::NotKept),
+            None => Reply::Rejected(Rejection::Unsettled),
+            Some(_) if !self.keeps => Reply::Rejected(Rejection::NotKept),
+            Some(receipt) => Reply::Receipt(Box::new(receipt)),
+        }
+    }
+
+    /// Pages are short, so that catching up takes several.
+    fn payments(&self, accounts: &[Address], from: Position) -> Reply {
+        let end = self.end();
+        let wanted = if from.incarnation == 0 { from.index.min(end.index) } else { 0 };
+        let from = if self.keeps { wanted } else { end.index };
+        let shown = |it: &Transfer| self.role != Role::Censor && accounts.contains(&it.recipient);
+        let bundles = self.bundles(from as usize, shown).take(8).filter(|it| !it.inclusions.is_empty()).collect();
+        let until = Position { index: end.index.min(from + 8), ..end };
+        Reply::Payments(Payments { bundles, until, end, gap: from > wanted })
+    }
+
+    /// A liar's counters do not match the root that it signs.
+    fn read_out(&mut self, id: u64, marks: &[Signed<Mark>]) -> Option<Reply> {
+        assert!(!marks.is_empty());
+        let read = self.reads.remove(&id)?;
+        let count = |query: &Query| {
+            let account = self.account(query.account);
+            Counters { next: account.next, credited: account.credited(), debited: account.debited, undecided: false }
+        };
+        let mut counters: Vec<_> = read.queries.iter().map(count).collect();
+        let readout = self.sign(Readout { leaves: counters.len() as u32, root: read.tree(&counters).root() });
+        match self.role {
+            Role::Refuser => counters[0].credited += 1,
+            Role::WrongBatch => counters.clear(),
+            _ => {}
+        }
+        Some(Reply::Readout(counters, readout))
+    }
+}

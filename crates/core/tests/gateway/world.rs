@@ -1,0 +1,190 @@
+//! Two gateways and a committee, joined by links that keep their order.
+
+use crate::scripted::{Role, Scripted, validator_key};
+use lantern_core::{Time, gateway::*};
+use lantern_protocol::{api::*, wire::*, *};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
+
+enum Packet {
+    Ask(usize, ValidatorId, Ask),
+    Answer(usize, ValidatorId, Answer),
+}
+
+pub struct World {
+    pub network: Arc<Network>,
+    pub now: Millis,
+    pub gateways: [Gateway; 2],
+    pub validators: Vec<Scripted>,
+    /// Each validator's round trip.
+    pub round_trips: Vec<Millis>,
+    /// How many microseconds a validator spends on each transfer of a batch.
+    pub cost_us: u64,
+    busy_until_us: Vec<u64>,
+    packets: BTreeMap<(Millis, usize), Packet>,
+    sent: usize,
+    submitted: BTreeMap<Slot, Millis>,
+    /// Each verified receipt, and how long it took.
+    pub confirmed: Vec<(Transfer, Millis)>,
+    pub unconfirmed: Vec<(Slot, Failure)>,
+    /// Every effect but those two.
+    pub effects: Vec<Effect>,
+    /// The latest receipts.
+    pub last: Option<Bundle>,
+}
+
+pub fn wallet(number: u64) -> SecretKey {
+    SecretKey::from_seed(&Digest::of(&[b"wallet", &number.to_le_bytes()]).0)
+}
+
+impl World {
+    pub fn new(size: ValidatorId, round_trip: Millis) -> Self {
+        let member = |id| Member { name: format!("v{id}"), key: validator_key(id).address() };
+        let genesis = Genesis {
+            version: Genesis::VERSION,
+            name: "test".into(),
+            test: true,
+            decimals: 0,
+            epoch: 0,
+            validators: (0..size).map(member).collect(),
+            parameters: Parameters::default(),
+            supply: 1,
+            state: State { transfers: 0, accounts: 1, manifest: Digest::default() },
+        };
+        let network = Arc::new(Network::new(genesis).unwrap());
+        let mut world = Self {
+            gateways: [1, 2].map(|seed| Gateway::new(network.clone(), Settings::default(), seed)),
+            validators: (0..size).map(|id| Scripted::new(network.clone(), id)).collect(),
+            round_trips: vec![round_trip; size.into()],
+            cost_us: 0,
+            busy_until_us: vec![0; size.into()],
+            network,
+            now: 0,
+            packets: BTreeMap::new(),
+            sent: 0,
+            submitted: BTreeMap::new(),
+            confirmed: Vec::new(),
+            unconfirmed: Vec::new(),
+            effects: Vec::new(),
+            last: None,
+        };
+        world.run(1_500);
+        world.effects.clear();
+        world
+    }
+
+    pub fn cast(&mut self, validators: Range<usize>, role: Role) {
+        self.validators[validators].iter_mut().for_each(|validator| validator.role = role);
+    }
+
+    pub fn transfer(&self, from: u64, sequence: u64, to: u64, amount: u64) -> SignedTransfer {
+        let (key, recipient, reference) = (wallet(from), wallet(to).address(), Reference::default());
+        Transfer { sender: key.address(), sequence, recipient, amount, reference }.sign(&self.network, &key)
+    }
+
+    /// Submits as `client`, whose number is also its ticket.
+    pub fn submit(&mut self, gateway: usize, client: Client, transfers: Vec<SignedTransfer>) {
+        self.submitted.extend(transfers.iter().map(|signed| (signed.transfer.slot(), self.now)));
+        let transfers = transfers.verified(&self.network).unwrap();
+        self.input(gateway, Input::Submit { client, ticket: client, transfers });
+    }
+
+    pub fn call(&mut self, call: Call) -> Result<Response, Failure> {
+        self.input(0, Input::Call { client: 0, ticket: 0, call });
+        for _ in 0..100 {
+            self.run(100);
+            if let Some(Effect::Answered { result, .. }) =
+                self.effects.extract_if(.., |it| matches!(it, Effect::Answered { .. })).next()
+            {
+                return result;
+            }
+        }
+        panic!("the call never ended");
+    }
+
+    pub fn input(&mut self, gateway: usize, input: Input) {
+        self.gateways[gateway].handle(self.time(), input);
+        self.tick(gateway);
+    }
+
+    /// Gateways are woken only by their input and their deadlines, so a forgotten timer fails a test.
+    pub fn run(&mut self, span: Millis) {
+        for _ in 0..span {
+            self.now += 1;
+            while let Some(entry) = self.packets.first_entry().filter(|entry| entry.key().0 <= self.now) {
+                match entry.remove() {
+                    Packet::Ask(gateway, to, ask) => self.serve(gateway, to, ask),
+                    Packet::Answer(gateway, from, answer) => {
+                        self.input(gateway, Input::Answer(from, answer.verified(&self.network).unwrap()));
+                    }
+                }
+            }
+            for gateway in 0..2 {
+                if self.gateways[gateway].deadline() <= self.now {
+                    self.tick(gateway);
+                }
+            }
+        }
+    }
+
+    pub fn requests(&self) -> impl Iterator<Item = (&[ValidatorId], &Request)> {
+        self.effects.iter().filter_map(|effect| match effect {
+            Effect::Send { to, ask } => Some((&to[..], &ask.request)),
+            _ => None,
+        })
+    }
+
+    pub fn codes(&self) -> Vec<Code> {
+        self.unconfirmed.iter().map(|(_, failure)| failure.code).collect()
+    }
+
+    pub fn slowest(&self) -> Millis {
+        self.confirmed.iter().map(|(_, wait)| *wait).max().unwrap()
+    }
+
+    fn time(&self) -> Time {
+        Time { wall: 1_800_000_000_000 + self.now, steady: self.now }
+    }
+
+    fn serve(&mut self, gateway: usize, validator: ValidatorId, ask: Ask) {
+        let (at, id) = (usize::from(validator), ask.id);
+        if let Some(reply) = self.validators[at].answer(ask) {
+            self.post(self.now + self.round_trips[at] / 2, Packet::Answer(gateway, validator, Answer { id, reply }));
+        }
+    }
+
+    fn post(&mut self, at: Millis, packet: Packet) {
+        self.sent += 1;
+        self.packets.insert((at, self.sent), packet);
+    }
+
+    fn tick(&mut self, gateway: usize) {
+        self.gateways[gateway].tick(self.time());
+        while let Some(effect) = self.gateways[gateway].poll() {
+            match effect {
+                Effect::Confirmed { bundle, .. } => {
+                    bundle.verify(&self.network).unwrap();
+                    let timed = |it: &Inclusion| (it.transfer, self.now - self.submitted[&it.transfer.slot()]);
+                    self.confirmed.extend(bundle.inclusions.iter().map(timed));
+                    self.last = Some(bundle);
+                }
+                Effect::Unconfirmed { slots, failure, .. } => {
+                    self.unconfirmed.extend(slots.into_iter().map(|slot| (slot, failure.clone())));
+                }
+                effect => {
+                    if let Effect::Send { to, ask } = &effect {
+                        to.iter().for_each(|&validator| self.send(gateway, validator, ask.clone()));
+                    }
+                    self.effects.push(effect);
+                }
+            }
+        }
+    }
+
+    fn send(&mut self, gateway: usize, validator: ValidatorId, ask: Ask) {
+        let at = usize::from(validator);
+        let transfers = if let Request::Vote(batch) = &ask.request { batch.signatures.len() as u64 } else { 0 };
+        let arrival_us = 1_000 * (self.now + self.round_trips[at] / 2);
+        self.busy_until_us[at] = self.busy_until_us[at].max(arrival_us) + transfers * self.cost_us;
+        self.post(self.busy_until_us[at] / 1_000, Packet::Ask(gateway, validator, ask));
+    }
+}

@@ -1,0 +1,151 @@
+// The status page. Operators choose their own names, so nothing from the network is ever parsed as HTML.
+
+const HISTORY = 120;
+const byId = (id) => document.getElementById(id);
+const number = (value) => value?.toLocaleString("en-US") ?? "–";
+
+function element(tag, properties, ...children) {
+  const node = Object.assign(document.createElement(tag), properties);
+  node.append(...children);
+  return node;
+}
+
+/** The body of a reply, or an error that says what went wrong. */
+async function ask(path, options) {
+  const response = await fetch(path, { signal: AbortSignal.timeout(8000), ...options });
+  const body = await response.json();
+  if (response.status !== 200) throw new Error(`${body.title}: ${body.detail}.`);
+  return body;
+}
+
+let decimals;
+
+async function amount(units) {
+  decimals ??= (await ask("v1/network")).decimals;
+  const digits = units.padStart(decimals + 1, "0");
+  const whole = number(BigInt(digits.slice(0, digits.length - decimals)));
+  return decimals ? `${whole}.${digits.slice(-decimals)}` : whole;
+}
+
+function state({ reachable, status }) {
+  if (!reachable || !status) return ["Unreachable", "bad"];
+  if (status.phase === "voting") return ["Voting", "good"];
+  return [status.phase === "joining" ? "Joining" : "Recovering", "warn"];
+}
+
+function showOutlook({ spare, voting, quorum, validators }) {
+  const [text, tone] =
+    spare < 0 ? [`Payments have stopped: ${-spare} more must return`, "bad"]
+    : spare === 0 ? ["Payments stop if one more validator fails", "warn"]
+    : [`The network can lose ${spare} more validator${spare === 1 ? "" : "s"}`, "good"];
+  say(text, tone, `${voting} of ${validators.length} validators are voting. A payment needs ${quorum}.`);
+  const seat = (view) => element("i", { className: state(view)[1], title: `${view.name}: ${state(view)[0]}` });
+  byId("seats").replaceChildren(...validators.map(seat));
+}
+
+/** A screen reader announces every change here, so the same words are not written twice. */
+function say(headline, tone, margin) {
+  byId("headline").className = tone;
+  if (byId("headline").textContent !== headline) byId("headline").textContent = headline;
+  if (byId("margin").textContent !== margin) byId("margin").textContent = margin;
+}
+
+const history = { settled: [], confirmed: [], p99: [] };
+
+function showFigure(name, value) {
+  const values = (history[name] = [...history[name], value ?? 0].slice(-HISTORY));
+  const top = Math.max(1, ...values);
+  const points = values.map((it, at) => `${HISTORY - values.length + at},${32 - (30 * it) / top}`);
+  byId(name).textContent = number(value);
+  byId(`${name}-line`).setAttribute("points", points.join(" "));
+}
+
+function row(view) {
+  const [text, className] = state(view);
+  const figures = [view.round_trip_ms, view.vote_ms, view.status?.settled, view.lag, view.clock_offset_ms];
+  const cells = [
+    element("td", {}, view.id),
+    element("td", {}, view.name),
+    element("td", { className }, text),
+    ...figures.map((figure) => element("td", {}, number(view.reachable ? figure : null))),
+  ];
+  return element("tr", {}, ...cells);
+}
+
+function showProofs({ double_votes: proofs, validators }) {
+  byId("caught").hidden = proofs.length === 0;
+  if (proofs.length === byId("proofs").children.length) return;
+  const item = (proof) => {
+    const { sender, sequence } = proof.first.inclusion.transfer;
+    const href = URL.createObjectURL(new Blob([JSON.stringify(proof)], { type: "application/json" }));
+    const link = element("a", { href, download: `validator-${proof.voter}.json` }, "Download the proof");
+    const who = element("b", {}, `${validators[proof.voter].name} (validator ${proof.voter})`);
+    return element("li", {}, who, `, for sequence ${sequence} of `, element("code", {}, sender), ". ", link);
+  };
+  byId("proofs").replaceChildren(...proofs.map(item));
+}
+
+async function refresh() {
+  try {
+    const status = await ask("v1/status");
+    byId("name").textContent = status.name;
+    byId("network").textContent = status.network;
+    showOutlook(status);
+    showFigure("settled", status.settled_per_s);
+    showFigure("confirmed", status.gateway.confirmed_per_s);
+    showFigure("p99", status.gateway.p99_ms);
+    showProofs(status);
+    byId("validators").replaceChildren(...status.validators.map(row));
+    document.body.className = "";
+  } catch {
+    say("This gateway does not answer", "bad", "The figures below are old. Other gateways may be fine.");
+    document.body.className = "stale";
+  }
+  setTimeout(refresh, 1000);
+}
+
+const note = (text) => element("p", { className: "note" }, text);
+const verdict = (className, text) => element("p", { className }, element("b", {}, text));
+
+function facts(pairs) {
+  const fact = ([term, value]) => [element("dt", {}, term), element("dd", {}, value)];
+  return element("dl", {}, ...Object.entries(pairs).flatMap(fact));
+}
+
+async function look({ address }) {
+  const account = await ask(`v1/accounts/${encodeURIComponent(address.value.trim())}`);
+  const unverified = note("Unverified: a few validators' word. `lantern balance` asks a quorum.");
+  if (!account.exists) return [verdict("", "This account has never been paid."), unverified];
+  const frozen = `Its owner signed two transfers for sequence ${account.proof?.first.transfer.sequence}.`;
+  const shown = facts({
+    Balance: await amount(account.balance),
+    "Transfers sent": number(account.next),
+    Pending: number(account.pending.length),
+  });
+  return [shown, account.proof ? verdict("warn", `${frozen} It may be unable to send.`) : "", unverified];
+}
+
+async function check({ receipt }) {
+  const transfer = await ask("v1/receipts/check", { method: "POST", body: receipt.value });
+  const shown = facts({
+    Amount: await amount(transfer.amount),
+    From: transfer.sender,
+    To: transfer.recipient,
+    Sequence: number(transfer.sequence),
+    Reference: transfer.reference,
+  });
+  const trust = note("This gateway checked it. `lantern verify` checks it offline, trusting nobody.");
+  return [verdict("good", "Valid. This transfer is final."), shown, trust];
+}
+
+for (const [id, answer] of Object.entries({ look, check })) {
+  const form = byId(id);
+  form.addEventListener("submit", async (event) => {
+    event.preventDefault();
+    const output = form.querySelector("output");
+    output.replaceChildren(note("Asking…"));
+    output.replaceChildren(...(await answer(form.elements).catch((error) => [verdict("bad", error.message)])));
+  });
+}
+
+refresh();
