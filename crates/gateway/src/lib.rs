@@ -13,5 +13,6 @@ mod server;
 
 pub use config::{Config, Tls};
 pub use engine::{Engine, Outcomes, Submitter};
+pub use http::openapi_json;
 pub use lantern_core::gateway::Settings;
 pub use server::{Error, Server, run};

@@ -6,6 +6,7 @@
 //! | `POST /v1/transfers` | [`SignedTransfer`] | [`Receipt`], or 202 with a [`Problem`] while pending |
 //! | `GET /v1/stream` | WebSocket of [`Submit`] | [`Outcome`]s; both as binary messages |
 //! | `POST /v1/receipts` | [`Receipt`] | [`Delivered`] |
+//! | `POST /v1/receipts/check` | [`Receipt`] | its [`Transfer`](crate::Transfer), on the gateway's word |
 //! | `GET /v1/accounts/{address}` | | [`AccountView`] |
 //! | `GET /v1/accounts/{address}/receipts/{sequence}` | | [`Receipt`] |
 //! | `GET /v1/accounts/{address}/payments?cursor=` | | server-sent [`PaymentEvent`]s |
@@ -20,14 +21,26 @@ use crate::Receipt;
 use crate::{
     Address, Bundle, Digest, DoubleVote, Equivocation, Millis, Query, SignedTransfer, Slot, ValidatorId,
     decimal,
+    text::Amount,
     wire::{Delivery, Status},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 /// Why there is no receipt, or no answer. These names never change.
 #[derive(
-    Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    ToSchema,
 )]
 #[serde(rename_all = "snake_case")]
 pub enum Code {
@@ -56,7 +69,7 @@ pub enum Code {
 }
 
 /// An error, in the form of RFC 9457.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Problem {
     /// What programs should match on.
     pub code: Code,
@@ -98,14 +111,14 @@ pub enum Outcome {
 }
 
 /// What became of a receipt that was delivered.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Delivered {
     /// The state that a quorum of validators has at least reached.
     pub state: Delivery,
 }
 
 /// A cheap look at an account, on one validator's word. Use a quorum read for anything that matters.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct AccountView {
     /// Always false: nothing here is proved, except what is signed by the account itself.
     pub verified: bool,
@@ -117,6 +130,7 @@ pub struct AccountView {
     pub next: u64,
     /// Its balance.
     #[serde(with = "decimal")]
+    #[schema(value_type = Amount)]
     pub balance: u64,
     /// Its transfers that are locked but not settled.
     pub pending: Vec<SignedTransfer>,
@@ -125,7 +139,7 @@ pub struct AccountView {
 }
 
 /// Asks for one page of an account's undecided transfers.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct UndecidedQuery {
     /// The account, and a new nonce.
     pub query: Query,
@@ -134,7 +148,7 @@ pub struct UndecidedQuery {
 }
 
 /// One event of a payment feed. A payment may come more than once, so keep the slots already seen.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct PaymentEvent {
     /// Receipts of payments to the account. An event with none only moves the cursor.
     pub bundles: Vec<Bundle>,
@@ -145,7 +159,7 @@ pub struct PaymentEvent {
 }
 
 /// The network, as one gateway sees it. Only the double votes are proved.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct NetworkStatus {
     /// The network's id.
     pub network: Digest,
@@ -168,13 +182,15 @@ pub struct NetworkStatus {
 }
 
 /// What one gateway is doing. Rates and times are over the last ten seconds.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct GatewayView {
     /// How many transfers it confirmed each second.
     pub confirmed_per_s: u64,
     /// The median time from taking a transfer to its receipt, if there was one.
+    #[schema(value_type = Option<u64>)]
     pub p50_ms: Option<Millis>,
     /// The time within which 99% got their receipt.
+    #[schema(value_type = Option<u64>)]
     pub p99_ms: Option<Millis>,
     /// How many transfers it holds.
     pub pooled: u64,
@@ -183,17 +199,20 @@ pub struct GatewayView {
 }
 
 /// One validator, as a gateway sees it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ValidatorView {
     /// Its id.
+    #[schema(value_type = u16)]
     pub id: ValidatorId,
     /// Its operator's name.
     pub name: String,
     /// Whether it has answered in the last few seconds.
     pub reachable: bool,
     /// How long it took to answer the last status request.
+    #[schema(value_type = Option<u64>)]
     pub round_trip_ms: Option<Millis>,
     /// The smoothed time from issuing a batch to getting its vote.
+    #[schema(value_type = Option<u64>)]
     pub vote_ms: Option<Millis>,
     /// How many fewer transfers it has settled than the furthest that `f + 1` validators claim.
     pub lag: Option<u64>,

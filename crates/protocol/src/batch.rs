@@ -14,6 +14,7 @@ use crate::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use std::{io, sync::Arc};
+use utoipa::ToSchema;
 
 /// The most transfers in a batch.
 pub const MAX_BATCH: usize = 8192;
@@ -35,9 +36,11 @@ pub const MAX_RUN: usize = 4096;
     BorshDeserialize,
     Serialize,
     Deserialize,
+    ToSchema,
 )]
 pub struct Header {
     /// When the batch was issued. Fences are measured against this.
+    #[schema(value_type = u64)]
     pub issued: Millis,
     /// How many transfers it holds.
     pub leaves: u32,

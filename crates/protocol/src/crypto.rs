@@ -105,7 +105,7 @@ impl FromStr for Address {
     }
 }
 
-as_text!(Address);
+as_text!(Address, "^(lp1[02-9ac-hj-np-z]{58}|LP1[02-9AC-HJ-NP-Z]{58})$");
 
 /// An Ed25519 secret key. It is wiped when dropped, and cannot be printed or serialised.
 #[derive(Clone)]

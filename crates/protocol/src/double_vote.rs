@@ -5,9 +5,10 @@
 
 use crate::{Header, Inclusion, Invalid, Network, Receipt, ValidatorId, Verify, Vote, verify::require};
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 /// One vote, and a transfer that it covers.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Support {
     /// The transfer, and its place in the batch.
     pub inclusion: Inclusion,
@@ -18,9 +19,10 @@ pub struct Support {
 }
 
 /// One validator's votes for two different transfers in one slot.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct DoubleVote {
     /// Who voted twice.
+    #[schema(value_type = u16)]
     pub voter: ValidatorId,
     /// One vote.
     pub first: Support,

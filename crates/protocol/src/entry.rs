@@ -8,6 +8,7 @@ use crate::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use std::{ops::Range, sync::Arc};
+use utoipa::ToSchema;
 
 /// A point in one validator's feed: all that it had recorded before `index`.
 #[derive(
@@ -24,9 +25,11 @@ use std::{ops::Range, sync::Arc};
     BorshDeserialize,
     Serialize,
     Deserialize,
+    ToSchema,
 )]
 pub struct Position {
     /// When the validator last recovered, or zero. Indexes of different incarnations are unrelated.
+    #[schema(value_type = u64)]
     pub incarnation: Millis,
     /// How many records its log had held, votes included.
     pub index: u64,

@@ -4,7 +4,8 @@
 //! at least `f + 1` validators, so at least one honest one. Every promise rests on that.
 
 use crate::{
-    Address, Backend, Claim, Digest, Invalid, Millis, State, crypto::tag, decimal, encode, verify::require,
+    Address, Backend, Claim, Digest, Invalid, Millis, State, crypto::tag, decimal, encode, text::Amount,
+    verify::require,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -12,12 +13,13 @@ use std::{
     collections::{BTreeSet, HashSet},
     sync::{Arc, Mutex},
 };
+use utoipa::ToSchema;
 
 /// A validator's index in the committee.
 pub type ValidatorId = u16;
 
 /// One validator of the committee. Where to reach it is configuration, and may change.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Member {
     /// Its operator's name, for people.
@@ -27,14 +29,17 @@ pub struct Member {
 }
 
 /// What all validators must agree on, apart from the committee and the balances.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Parameters {
     /// Δ: how far ahead of a validator's clock a batch may be issued.
+    #[schema(value_type = u64)]
     pub skew_ms: Millis,
     /// W: how long a batch may take to arrive. No fence is raised over anything younger.
+    #[schema(value_type = u64)]
     pub delay_ms: Millis,
     /// How long each validator's turn to propose a cut lasts.
+    #[schema(value_type = u64)]
     pub checkpoint_turn_ms: Millis,
     /// How much log makes a new checkpoint due.
     pub checkpoint_bytes: u64,
@@ -43,6 +48,7 @@ pub struct Parameters {
     /// What it takes to open an account, and what an account can never spend. Unless it is zero,
     /// payments can open at most `supply / reserve` accounts.
     #[serde(with = "decimal")]
+    #[schema(value_type = Amount)]
     pub reserve: u64,
 }
 
@@ -60,7 +66,7 @@ impl Default for Parameters {
 }
 
 /// The founding document of a network.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Genesis {
     /// The version of the formats: [`Genesis::VERSION`].
@@ -79,6 +85,7 @@ pub struct Genesis {
     pub parameters: Parameters,
     /// The sum of all balances, now and for ever.
     #[serde(with = "decimal")]
+    #[schema(value_type = Amount)]
     pub supply: u64,
     /// The opening balances.
     pub state: State,

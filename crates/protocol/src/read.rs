@@ -10,11 +10,13 @@ use crate::{
     crypto::tag,
     decimal, encode,
     merkle::{self, Tree},
+    text::Amount,
     text::hex_bytes,
     verify::{require, verify_distinct},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 /// The most queries in a read.
 pub const MAX_QUERIES: usize = 1024;
@@ -26,7 +28,17 @@ hex_bytes! {
 
 /// One reader's question about one account.
 #[derive(
-    Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    ToSchema,
 )]
 pub struct Query {
     /// The reader's nonce.
@@ -72,16 +84,28 @@ impl Statement for Mark {
 
 /// What one validator says of one account. The three counters only grow, so medians of them make sense.
 #[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    ToSchema,
 )]
 pub struct Counters {
     /// The account's next sequence.
     pub next: u64,
     /// All that it ever received, its opening balance included.
     #[serde(with = "decimal")]
+    #[schema(value_type = Amount)]
     pub credited: u128,
     /// All that it ever sent.
     #[serde(with = "decimal")]
+    #[schema(value_type = Amount)]
     pub debited: u128,
     /// Whether round one skipped a contested transfer from or to it.
     pub undecided: bool,
@@ -109,9 +133,10 @@ impl Statement for Readout {
 }
 
 /// One validator's readout, cut down to one query.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
 pub struct Witness {
     /// Who signed.
+    #[schema(value_type = u16)]
     pub signer: ValidatorId,
     /// What it says of the account.
     pub counters: Counters,
@@ -122,7 +147,7 @@ pub struct Witness {
 }
 
 /// A quorum's answer to one query.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
 pub struct ReadProof {
     /// The query's index in its read.
     pub leaf: u32,
@@ -171,7 +196,9 @@ impl ReadProof {
 }
 
 /// A transfer that no quorum can call certified or not: its sender equivocated at or before its slot.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
+)]
 pub struct Undecided {
     /// The transfer.
     pub transfer: SignedTransfer,
@@ -189,7 +216,7 @@ impl Verify for Undecided {
 }
 
 /// One page of the undecided transfers from or to an account that one validator holds.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
 pub struct UndecidedPage {
     /// The question.
     pub query: Query,

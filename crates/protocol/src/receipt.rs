@@ -9,9 +9,10 @@ use crate::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 /// A transfer, and where it lies in a batch.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
 pub struct Inclusion {
     /// The transfer.
     pub transfer: Transfer,
@@ -46,7 +47,7 @@ impl Inclusion {
 }
 
 /// The proof that one transfer is certified, and so final.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
 pub struct Receipt {
     /// The transfer, and its place in the batch.
     pub inclusion: Inclusion,
@@ -69,7 +70,7 @@ impl Verify for Receipt {
 }
 
 /// Receipts from one batch, with their certificate written once.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
 pub struct Bundle {
     /// The transfers.
     pub inclusions: Vec<Inclusion>,

@@ -12,9 +12,24 @@ pub enum ParseError {
     Address,
 }
 
-/// Gives a type with `Display` and `FromStr` the same form in JSON and in `Debug`.
+/// An amount, in the smallest unit. It is a string, since JavaScript's numbers would round it.
+#[derive(utoipa::ToSchema)]
+#[schema(pattern = "^[0-9]+$")]
+#[expect(dead_code, reason = "only its schema is used")]
+pub(crate) struct Amount(String);
+
+/// Gives a type with `Display` and `FromStr` the same form in JSON and in `Debug`, which matches `pattern`.
 macro_rules! as_text {
-    ($name:ident) => {
+    ($name:ident, $pattern:expr) => {
+        impl utoipa::ToSchema for $name {}
+
+        impl utoipa::PartialSchema for $name {
+            fn schema() -> utoipa::openapi::RefOr<utoipa::openapi::Schema> {
+                let text = utoipa::openapi::ObjectBuilder::new().schema_type(utoipa::openapi::Type::String);
+                text.pattern(Some($pattern)).into()
+            }
+        }
+
         impl std::fmt::Debug for $name {
             fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
                 std::fmt::Display::fmt(self, f)
@@ -63,7 +78,7 @@ macro_rules! hex_bytes {
             }
         }
 
-        $crate::text::as_text!($name);
+        $crate::text::as_text!($name, format!("^[0-9a-fA-F]{{{}}}$", 2 * $len));
     };
 }
 

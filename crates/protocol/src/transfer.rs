@@ -4,11 +4,13 @@ use crate::{
     Address, Claim, Digest, Invalid, Network, SecretKey, Signature, Verify,
     crypto::{join, tag},
     decimal,
+    text::Amount,
     text::hex_bytes,
     verify::require,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 const DOMAIN: &str = "lantern/transfer";
 
@@ -34,6 +36,7 @@ pub type TransferId = Digest;
     BorshDeserialize,
     Serialize,
     Deserialize,
+    ToSchema,
 )]
 pub struct Slot {
     /// The account.
@@ -44,7 +47,17 @@ pub struct Slot {
 
 /// An order to move money.
 #[derive(
-    Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    ToSchema,
 )]
 #[serde(deny_unknown_fields)]
 pub struct Transfer {
@@ -56,6 +69,7 @@ pub struct Transfer {
     pub recipient: Address,
     /// How much, in the smallest unit.
     #[serde(with = "decimal")]
+    #[schema(value_type = Amount)]
     pub amount: u64,
     /// What for.
     pub reference: Reference,
@@ -111,7 +125,9 @@ impl Transfer {
 }
 
 /// A transfer with its sender's signature. Anyone who holds one can finish it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
+)]
 #[serde(deny_unknown_fields)]
 pub struct SignedTransfer {
     /// The transfer.
@@ -154,7 +170,9 @@ impl Verify for Vec<SignedTransfer> {
 }
 
 /// Two different signed transfers for one slot. It makes the slot contested.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
+)]
 pub struct Equivocation {
     /// One transfer.
     pub first: SignedTransfer,

@@ -6,6 +6,7 @@
 use crate::{Claim, Network, SecretKey, Signature, SignedTransfer, ValidatorId, encode};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 /// Why something can never be valid, whatever the state of the ledger.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
@@ -95,9 +96,10 @@ pub trait Statement: BorshSerialize {
 }
 
 /// A statement with one validator's signature.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
 pub struct Signed<T> {
     /// Who signed.
+    #[schema(value_type = u16)]
     pub signer: ValidatorId,
     /// What was signed.
     pub statement: T,

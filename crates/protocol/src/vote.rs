@@ -12,9 +12,12 @@ use crate::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
+use utoipa::ToSchema;
 
 /// A run that a vote did not accept whole.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
+)]
 pub struct Shortfall {
     /// The run's index in its batch.
     pub run: u16,
@@ -23,9 +26,10 @@ pub struct Shortfall {
 }
 
 /// One validator's signature on a batch. The header travels beside it.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
 pub struct Vote {
     /// Who voted.
+    #[schema(value_type = u16)]
     pub voter: ValidatorId,
     /// What it did not accept, in rising order of run.
     pub shortfalls: Vec<Shortfall>,
@@ -78,7 +82,7 @@ impl Vote {
 }
 
 /// At least a quorum of votes on one batch.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
 pub struct Certificate {
     /// The batch.
     pub header: Header,

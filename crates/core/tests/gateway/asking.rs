@@ -76,7 +76,14 @@ fn queries_share_reads_and_each_proof_verifies_despite_false_readouts() {
 fn a_client_that_floods_calls_is_refused_and_another_is_not() {
     let mut world = paid();
     for client in [1; 6_000] {
-        world.input(0, Input::Call { client, ticket: 1, call: Call::Receipt(Slot { sender: wallet(1).address(), sequence: 0 }) });
+        world.input(
+            0,
+            Input::Call {
+                client,
+                ticket: 1,
+                call: Call::Receipt(Slot { sender: wallet(1).address(), sequence: 0 }),
+            },
+        );
     }
     world.run(100);
     assert!(world.effects.contains(&Effect::Answered { ticket: 1, result: Err(Code::Overloaded.into()) }));

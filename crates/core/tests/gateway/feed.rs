@@ -18,7 +18,11 @@ fn subscribe(world: &mut World, gateway: usize, ticket: Ticket, cursor: Option<&
 /// Pays the shop ten times a second, each time a new amount.
 fn trade(world: &mut World, payments: u64) {
     for _ in 0..payments {
-        world.submit(0, 1, vec![world.transfer(world.now, 0, SHOP, world.now), world.transfer(world.now + 1, 0, 5, 1)]);
+        world.submit(
+            0,
+            1,
+            vec![world.transfer(world.now, 0, SHOP, world.now), world.transfer(world.now + 1, 0, 5, 1)],
+        );
         world.run(100);
     }
 }

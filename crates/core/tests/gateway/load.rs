@@ -10,7 +10,13 @@ use std::ops::Range;
 fn pay(world: &World, senders: Range<u64>, amount: u64) -> Vec<SignedTransfer> {
     let recipient = wallet(u64::MAX).address();
     let sign = |key: lantern_protocol::SecretKey| {
-        let transfer = Transfer { sender: key.address(), sequence: 0, recipient, amount, reference: Reference::default() };
+        let transfer = Transfer {
+            sender: key.address(),
+            sequence: 0,
+            recipient,
+            amount,
+            reference: Reference::default(),
+        };
         transfer.sign(&world.network, &key)
     };
     senders.map(wallet).map(sign).collect()
@@ -51,7 +57,11 @@ fn at_full_load_a_large_committee_gets_a_batch_every_sixty_milliseconds() {
 fn one_sender_sustains_five_thousand_a_second_over_long_round_trips() {
     let mut world = World::new(4, 250);
     for step in 0..300 {
-        world.submit(0, 1, (50 * step..50 * (step + 1)).map(|sequence| world.transfer(1, sequence, 2, 1)).collect());
+        world.submit(
+            0,
+            1,
+            (50 * step..50 * (step + 1)).map(|sequence| world.transfer(1, sequence, 2, 1)).collect(),
+        );
         world.run(10);
     }
     world.run(1_000);

@@ -37,7 +37,9 @@ fn fast_liars_cost_no_round_trip_and_are_left_out_of_the_certificate() {
         assert_eq!((world.confirmed.len(), world.codes()), (300, vec![]), "{role:?}");
         assert!(world.slowest() <= 210, "{role:?}: {}", world.slowest());
         assert_eq!(world.gateways[0].meter().batches, 1, "{role:?}");
-        let last = world.requests().filter_map(|(_, it)| if let Request::Certify(it) = it { Some(it) } else { None });
+        let last = world
+            .requests()
+            .filter_map(|(_, it)| if let Request::Certify(it) = it { Some(it) } else { None });
         let voters: Vec<_> = last.last().unwrap().votes.iter().map(|vote| vote.voter).collect();
         assert_eq!(voters, [3, 4, 5, 6, 7, 8, 9], "{role:?}");
     }
@@ -71,7 +73,8 @@ fn an_overdraft_is_named_truly_and_holds_up_only_its_successors() {
     let mut world = World::new(10, 50);
     world.cast(0..3, Role::Refuser);
     world.round_trips[..3].fill(2);
-    let run = [(0, 1), (1, OPENING_BALANCE), (2, 1)].map(|(sequence, amount)| world.transfer(100, sequence, 2, amount));
+    let run = [(0, 1), (1, OPENING_BALANCE), (2, 1)]
+        .map(|(sequence, amount)| world.transfer(100, sequence, 2, amount));
     world.submit(0, 1, [&run[..], &many(&world, 20)].concat());
     world.run(5_000);
     assert_eq!(world.confirmed.len(), 21);
@@ -158,7 +161,8 @@ fn a_validator_that_signs_both_is_caught() {
         world.submit(0, 1, vec![world.transfer(1, 0, to, 1)]);
         world.run(500);
     }
-    let caught = world.effects.iter().filter_map(|it| if let Effect::Caught(proof) = it { Some(proof) } else { None });
+    let caught =
+        world.effects.iter().filter_map(|it| if let Effect::Caught(proof) = it { Some(proof) } else { None });
     let [proof] = caught.collect::<Vec<_>>()[..] else { panic!("one validator lied") };
     assert_eq!((proof.voter, proof.verify(&world.network)), (0, Ok(())));
     let mut framed = proof.clone();

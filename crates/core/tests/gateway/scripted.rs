@@ -42,11 +42,27 @@ pub fn validator_key(id: ValidatorId) -> SecretKey {
 impl Scripted {
     pub fn new(network: Arc<Network>, id: ValidatorId) -> Self {
         let (accounts, signed, batches, feed, reads) = Default::default();
-        Self { role: Role::Honest, remembers: true, keeps: true, id, network, accounts, signed, batches, feed, reads }
+        Self {
+            role: Role::Honest,
+            remembers: true,
+            keeps: true,
+            id,
+            network,
+            accounts,
+            signed,
+            batches,
+            feed,
+            reads,
+        }
     }
 
     pub fn account(&mut self, address: Address) -> &mut Account {
-        self.accounts.entry(address).or_insert(Account { address, next: 0, balance: OPENING_BALANCE, debited: 0 })
+        self.accounts.entry(address).or_insert(Account {
+            address,
+            next: 0,
+            balance: OPENING_BALANCE,
+            debited: 0,
+        })
     }
 
     pub fn answer(&mut self, Ask { id, request }: Ask) -> Option<Reply> {
@@ -60,7 +76,8 @@ impl Scripted {
             Request::Look(address) => {
                 let mut account = *self.account(address);
                 account.next += if self.role == Role::Refuser { 1 << 40 } else { 0 };
-                let locks = self.signed.values().filter(|it| it.transfer.sender == address).copied().collect();
+                let locks =
+                    self.signed.values().filter(|it| it.transfer.sender == address).copied().collect();
                 Some(Reply::Look(Box::new(Look { account: Some(account), locks, proof: None })))
             }
             Request::Read(read) => {
@@ -104,7 +121,8 @@ impl Scripted {
             let refused = match self.role {
                 Role::SignsAnything => None,
                 Role::Refuser if dice < 128 => {
-                    let lies = [Refusal::Settled, Refusal::Unopened, Refusal::Conflict(Box::new(batch.get(0)))];
+                    let lies =
+                        [Refusal::Settled, Refusal::Unopened, Refusal::Conflict(Box::new(batch.get(0)))];
                     Some((0, lies[usize::from(dice % 3)].clone()))
                 }
                 _ => self.check(leaves.map(|leaf| batch.get(leaf))),
@@ -126,7 +144,9 @@ impl Scripted {
             let Account { next, balance, .. } = *self.account(sender);
             let lock = self.signed.get(&signed.transfer.slot()).copied();
             let refusal = match lock {
-                Some(lock) if sequence < next && self.remembers && lock.transfer == signed.transfer => continue,
+                Some(lock) if sequence < next && self.remembers && lock.transfer == signed.transfer => {
+                    continue;
+                }
                 _ if sequence < next => Refusal::Settled,
                 _ if offset == 0 && sequence > next => Refusal::Gap { next },
                 Some(lock) if lock.transfer != signed.transfer => Refusal::Conflict(Box::new(lock)),
@@ -164,8 +184,12 @@ impl Scripted {
     fn bundles(&self, from: usize, wanted: impl Fn(&Transfer) -> bool) -> impl Iterator<Item = Bundle> {
         self.feed.iter().skip(from).map(move |(batch, certificate)| {
             let (shortfalls, prover) = (certificate.shortfalls(&self.network), Prover::new(batch));
-            let leaves = batch.prefixes(&shortfalls).flatten().filter(|&leaf| wanted(&batch.transfers()[leaf]));
-            Bundle { inclusions: leaves.map(|leaf| prover.inclusion(leaf)).collect(), certificate: certificate.clone() }
+            let leaves =
+                batch.prefixes(&shortfalls).flatten().filter(|&leaf| wanted(&batch.transfers()[leaf]));
+            Bundle {
+                inclusions: leaves.map(|leaf| prover.inclusion(leaf)).collect(),
+                certificate: certificate.clone(),
+            }
         })
     }
 
@@ -185,7 +209,8 @@ impl Scripted {
         let wanted = if from.incarnation == 0 { from.index.min(end.index) } else { 0 };
         let from = if self.keeps { wanted } else { end.index };
         let shown = |it: &Transfer| self.role != Role::Censor && accounts.contains(&it.recipient);
-        let bundles = self.bundles(from as usize, shown).take(8).filter(|it| !it.inclusions.is_empty()).collect();
+        let bundles =
+            self.bundles(from as usize, shown).take(8).filter(|it| !it.inclusions.is_empty()).collect();
         let until = Position { index: end.index.min(from + 8), ..end };
         Reply::Payments(Payments { bundles, until, end, gap: from > wanted })
     }
@@ -196,7 +221,12 @@ impl Scripted {
         let read = self.reads.remove(&id)?;
         let count = |query: &Query| {
             let account = self.account(query.account);
-            Counters { next: account.next, credited: account.credited(), debited: account.debited, undecided: false }
+            Counters {
+                next: account.next,
+                credited: account.credited(),
+                debited: account.debited,
+                undecided: false,
+            }
         };
         let mut counters: Vec<_> = read.queries.iter().map(count).collect();
         let readout = self.sign(Readout { leaves: counters.len() as u32, root: read.tree(&counters).root() });

@@ -148,7 +148,10 @@ impl World {
     fn serve(&mut self, gateway: usize, validator: ValidatorId, ask: Ask) {
         let (at, id) = (usize::from(validator), ask.id);
         if let Some(reply) = self.validators[at].answer(ask) {
-            self.post(self.now + self.round_trips[at] / 2, Packet::Answer(gateway, validator, Answer { id, reply }));
+            self.post(
+                self.now + self.round_trips[at] / 2,
+                Packet::Answer(gateway, validator, Answer { id, reply }),
+            );
         }
     }
 
@@ -163,7 +166,8 @@ impl World {
             match effect {
                 Effect::Confirmed { bundle, .. } => {
                     bundle.verify(&self.network).unwrap();
-                    let timed = |it: &Inclusion| (it.transfer, self.now - self.submitted[&it.transfer.slot()]);
+                    let timed =
+                        |it: &Inclusion| (it.transfer, self.now - self.submitted[&it.transfer.slot()]);
                     self.confirmed.extend(bundle.inclusions.iter().map(timed));
                     self.last = Some(bundle);
                 }
@@ -182,7 +186,8 @@ impl World {
 
     fn send(&mut self, gateway: usize, validator: ValidatorId, ask: Ask) {
         let at = usize::from(validator);
-        let transfers = if let Request::Vote(batch) = &ask.request { batch.signatures.len() as u64 } else { 0 };
+        let transfers =
+            if let Request::Vote(batch) = &ask.request { batch.signatures.len() as u64 } else { 0 };
         let arrival_us = 1_000 * (self.now + self.round_trips[at] / 2);
         self.busy_until_us[at] = self.busy_until_us[at].max(arrival_us) + transfers * self.cost_us;
         self.post(self.busy_until_us[at] / 1_000, Packet::Ask(gateway, validator, ask));

@@ -18,7 +18,7 @@ use driver::{Driver, Message, Sink};
 use lantern_core::gateway::{Call, Client, Failure, Response, Ticket};
 use lantern_protocol::{
     Address, DoubleVote, MAX_BATCH, Network, Query, ReadProof, Receipt, SecretKey, Signed, SignedTransfer,
-    Slot, UndecidedPage, Verify,
+    Slot, UndecidedPage, Verified, Verify,
     api::{AccountView, Code, Delivered, NetworkStatus, Outcome, PaymentEvent, Problem, UndecidedQuery},
 };
 use std::{
@@ -48,7 +48,7 @@ struct Shared {
     inbox: std::sync::mpsc::Sender<Message>,
     room: Arc<Semaphore>,
     /// Receipts are checked one at a time, so that a flood of them takes one core at most.
-    checking: Semaphore,
+    checking: Arc<Semaphore>,
     tickets: AtomicU64,
     caught: Receiver<Vec<DoubleVote>>,
 }
@@ -76,7 +76,7 @@ impl Engine {
         let driver = Driver::new(network.clone(), settings, links, inbox.clone());
         let caught = driver.caught();
         std::thread::Builder::new().name("gateway".into()).spawn(move || driver.run(&messages))?;
-        let (room, checking) = (Arc::new(Semaphore::new(INBOX)), Semaphore::new(1));
+        let (room, checking) = (Arc::new(Semaphore::new(INBOX)), Arc::new(Semaphore::new(1)));
         let shared = Shared { network, inbox, room, checking, tickets: AtomicU64::new(0), caught };
         Ok(Self { shared: Arc::new(shared), client: 0 })
     }
@@ -118,12 +118,7 @@ impl Engine {
 
     /// Hands `receipt` to the validators.
     pub async fn deliver(&self, receipt: Receipt) -> Result<Delivered, Problem> {
-        let network = self.shared.network.clone();
-        let turn = self.shared.checking.acquire().await;
-        let checked = tokio::task::spawn_blocking(move || receipt.verified(&network)).await;
-        drop(turn);
-        let receipt = checked.map_err(|_| stopped())?.map_err(|error| problem(Code::Invalid, error))?;
-        match self.call(Call::Deliver(receipt)).await? {
+        match self.call(Call::Deliver(self.check(receipt).await?)).await? {
             Response::Deliver(delivered) => Ok(delivered),
             other => unreachable!("a delivery ended in {other:?}"),
         }
@@ -180,6 +175,17 @@ impl Engine {
     /// The network, as this engine sees it.
     pub async fn status(&self) -> Result<NetworkStatus, Problem> {
         Ok(self.snapshot().await?.status)
+    }
+
+    pub(crate) async fn check(&self, receipt: Receipt) -> Result<Verified<Receipt>, Problem> {
+        let (network, turn) =
+            (self.shared.network.clone(), self.shared.checking.clone().acquire_owned().await);
+        let checked = tokio::task::spawn_blocking(move || {
+            // The turn lasts as long as the work, even if the caller hangs up.
+            let _turn = turn;
+            receipt.verified(&network)
+        });
+        checked.await.map_err(|_| stopped())?.map_err(|error| problem(Code::Invalid, error))
     }
 
     pub(crate) async fn snapshot(&self) -> Result<Snapshot, Problem> {

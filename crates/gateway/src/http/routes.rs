@@ -1,6 +1,9 @@
 //! The handlers. Each one's documentation is its entry in the OpenAPI file.
 
-use super::extract::{Body, Fault, Valid};
+use super::{
+    extract::{Body, Fault, Valid},
+    openapi::{NoReceipt, Problems, Unconfirmed},
+};
 use crate::{Engine, problem::problem};
 use axum::{
     Extension, Json,
@@ -13,10 +16,11 @@ use axum::{
 };
 use futures_util::stream;
 use lantern_protocol::{
-    Address, Genesis, Query, ReadProof, Receipt, Signed, SignedTransfer, Slot, UndecidedPage,
-    api::{AccountView, Code, Delivered, NetworkStatus, UndecidedQuery},
+    Address, Genesis, Query, ReadProof, Receipt, Signed, SignedTransfer, Slot, Transfer, UndecidedPage,
+    api::{AccountView, Code, Delivered, NetworkStatus, PaymentEvent, UndecidedQuery},
 };
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
 
 /// Room for a receipt in which a third of the committee cut every run short.
 const RECEIPT_LIMIT: usize = 2 << 20;
@@ -28,11 +32,19 @@ type Reply<T> = Result<Json<T>, Fault>;
 ///
 /// Its hash is the network's id. A client that verifies anything must get that id from a source that it
 /// trusts, not from a gateway.
+#[utoipa::path(
+    get, path = "/v1/network",
+    responses((status = 200, description = "The genesis", body = Genesis)),
+)]
 pub async fn network(Extension(engine): Caller) -> Json<Genesis> {
     Json(engine.network().genesis().clone())
 }
 
 /// The network, as this gateway sees it
+#[utoipa::path(
+    get, path = "/v1/status",
+    responses((status = 200, description = "The status", body = NetworkStatus), Problems),
+)]
 pub async fn status(Extension(engine): Caller) -> Reply<NetworkStatus> {
     Ok(Json(engine.status().await?))
 }
@@ -41,6 +53,10 @@ pub async fn status(Extension(engine): Caller) -> Reply<NetworkStatus> {
 ///
 /// Waits for the receipt. Sending the same transfer again, to any gateway, returns a receipt and never pays
 /// twice. Status 202 means that the outcome is still open: send the same transfer again.
+#[utoipa::path(
+    post, path = "/v1/transfers", request_body = SignedTransfer,
+    responses((status = 200, description = "The transfer is final", body = Receipt), Unconfirmed, Problems),
+)]
 pub async fn pay(Extension(engine): Caller, Body(signed): Body<SignedTransfer>) -> Reply<Receipt> {
     Ok(Json(engine.pay(signed).await?))
 }
@@ -48,6 +64,10 @@ pub async fn pay(Extension(engine): Caller, Body(signed): Body<SignedTransfer>) 
 /// Deliver a receipt
 ///
 /// Hands it to the validators, however late or often. The answer comes once a quorum has stored it.
+#[utoipa::path(
+    post, path = "/v1/receipts", request_body = Receipt,
+    responses((status = 200, description = "A quorum holds it", body = Delivered), Problems),
+)]
 pub async fn deliver(
     Extension(engine): Caller,
     Body(receipt): Body<Receipt, RECEIPT_LIMIT>,
@@ -55,9 +75,28 @@ pub async fn deliver(
     Ok(Json(engine.deliver(receipt).await?))
 }
 
+/// Check a receipt
+///
+/// A convenience for people, and only the gateway's word. A receipt verifies offline: do that before handing
+/// anything over.
+#[utoipa::path(
+    post, path = "/v1/receipts/check", request_body = Receipt,
+    responses((status = 200, description = "The transfer that it proves", body = Transfer), Problems),
+)]
+pub async fn check(
+    Extension(engine): Caller,
+    Body(receipt): Body<Receipt, RECEIPT_LIMIT>,
+) -> Reply<Transfer> {
+    Ok(Json(*engine.check(receipt).await?.transfer()))
+}
+
 /// Look at an account
 ///
 /// Cheap, and unverified: it is the word of a few validators. Use a quorum read for anything that matters.
+#[utoipa::path(
+    get, path = "/v1/accounts/{address}", params(("address" = Address, Path)),
+    responses((status = 200, description = "The account", body = AccountView), Problems),
+)]
 pub async fn look(
     Extension(engine): Caller,
     Valid(Path(address)): Valid<Path<Address>>,
@@ -66,6 +105,11 @@ pub async fn look(
 }
 
 /// Fetch a receipt
+#[utoipa::path(
+    get, path = "/v1/accounts/{address}/receipts/{sequence}",
+    params(("address" = Address, Path, description = "The sender"), ("sequence" = u64, Path)),
+    responses((status = 200, description = "The receipt", body = Receipt), NoReceipt, Problems),
+)]
 pub async fn receipt(
     Extension(engine): Caller,
     Valid(Path((sender, sequence))): Valid<Path<(Address, u64)>>,
@@ -73,8 +117,11 @@ pub async fn receipt(
     Ok(Json(engine.receipt(Slot { sender, sequence }).await?))
 }
 
-#[derive(Deserialize)]
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
 pub struct Resume {
+    /// An earlier event's cursor, from any gateway, or `oldest` for all that is kept. Without one, the feed
+    /// starts now.
     cursor: Option<String>,
 }
 
@@ -82,6 +129,14 @@ pub struct Resume {
 ///
 /// Server-sent events. Each one's data is a `PaymentEvent`, and its id is that event's cursor, so a
 /// browser's `EventSource` resumes by itself. An event comes at least every few seconds.
+#[utoipa::path(
+    get, path = "/v1/accounts/{address}/payments",
+    params(("address" = Address, Path, description = "The recipient"), Resume),
+    responses(
+        (status = 200, description = "Events", body = PaymentEvent, content_type = "text/event-stream"),
+        Problems,
+    ),
+)]
 pub async fn payments(
     Extension(engine): Caller,
     Valid(Path(address)): Valid<Path<Address>>,
@@ -102,27 +157,38 @@ pub async fn payments(
 ///
 /// The proof reflects every transfer from or to the account that was certified before the request. Use a
 /// new random nonce each time, and verify the proof.
+#[utoipa::path(
+    post, path = "/v1/reads", request_body = Query,
+    responses((status = 200, description = "A quorum's answer", body = ReadProof), Problems),
+)]
 pub async fn read(Extension(engine): Caller, Body(query): Body<Query>) -> Reply<ReadProof> {
     Ok(Json(engine.read(query).await?))
 }
 
+/// One signed page from each of a quorum, in rising order of signer.
+#[derive(Serialize, ToSchema)]
+pub struct Pages(Vec<Signed<UndecidedPage>>);
+
 /// List undecided transfers
 ///
 /// One signed page from each of a quorum of validators. The list is their union.
-pub async fn undecided(
-    Extension(engine): Caller,
-    Body(query): Body<UndecidedQuery>,
-) -> Reply<Vec<Signed<UndecidedPage>>> {
-    Ok(Json(engine.undecided(query).await?))
+#[utoipa::path(
+    post, path = "/v1/reads/undecided", request_body = UndecidedQuery,
+    responses((status = 200, description = "The pages", body = Pages), Problems),
+)]
+pub async fn undecided(Extension(engine): Caller, Body(query): Body<UndecidedQuery>) -> Reply<Pages> {
+    Ok(Json(Pages(engine.undecided(query).await?)))
 }
 
 /// Whether the gateway runs
+#[utoipa::path(get, path = "/health", responses((status = 200, description = "It runs", body = str), Problems))]
 pub async fn health(Extension(engine): Caller) -> Result<&'static str, Fault> {
     engine.status().await?;
     Ok("ok\n")
 }
 
 /// Whether the gateway reaches a quorum of voting validators
+#[utoipa::path(get, path = "/ready", responses((status = 200, description = "It can pay", body = str), Problems))]
 pub async fn ready(Extension(engine): Caller) -> Result<&'static str, Fault> {
     let NetworkStatus { voting, quorum, .. } = engine.status().await?;
     if voting < quorum {

@@ -3,7 +3,7 @@
 //! One task reads and writes, and writes first. So a client that stops reading stops being read, and what
 //! waits for it is bounded by what it had been admitted.
 
-use super::extract::Valid;
+use super::{extract::Valid, openapi::Problems};
 use crate::{Engine, Submitter};
 use axum::{
     Extension,
@@ -24,6 +24,7 @@ const PING_EVERY: Duration = Duration::from_secs(20);
 /// A WebSocket of binary messages in Borsh. The client sends lists of up to 8,192 signed transfers. The
 /// gateway sends outcomes, in any order: a bundle of receipts, or the slots that it has let go of and why.
 /// `docs/protocol.md` gives the bytes.
+#[utoipa::path(get, path = "/v1/stream", operation_id = "stream", responses((status = 101, description = "It is open"), Problems))]
 pub async fn open(Extension(engine): Extension<Engine>, Valid(upgrade): Valid<WebSocketUpgrade>) -> Response {
     let upgrade =
         upgrade.max_message_size(MAX_MESSAGE).max_frame_size(MAX_MESSAGE).read_buffer_size(16 << 10);

@@ -7,6 +7,7 @@ use crate::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 /// Why a vote stopped short of a transfer. The first three mean "not yet", and are never final.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -52,7 +53,9 @@ pub enum Rejection {
 }
 
 /// What became of a delivery. Either way it is on the validator's disk and in its feed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
+)]
 #[serde(rename_all = "snake_case")]
 pub enum Delivery {
     /// It has been applied.
@@ -99,7 +102,9 @@ pub struct Export {
 }
 
 /// Whether a validator may vote and answer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
+)]
 #[serde(rename_all = "snake_case")]
 pub enum Phase {
     /// It started with its own disk, and is catching up with a quorum.
@@ -111,11 +116,12 @@ pub enum Phase {
 }
 
 /// One validator's unsigned word on itself.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
 pub struct Status {
     /// Whether it votes.
     pub phase: Phase,
     /// Its clock.
+    #[schema(value_type = u64)]
     pub clock: Millis,
     /// Where its feed ends.
     pub position: Position,
