@@ -42,7 +42,9 @@ impl<T> At<T> for io::Result<T> {
         self.map_err(|error| match error.kind() {
             io::ErrorKind::NotFound => Error::damaged(path, "it is not there"),
             io::ErrorKind::UnexpectedEof => Error::damaged(path, "it is cut short"),
-            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Error::Full(path.to_owned()),
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded | io::ErrorKind::FileTooLarge => {
+                Error::Full(path.to_owned())
+            }
             _ => Error::Io { path: path.to_owned(), error },
         })
     }

@@ -1,0 +1,81 @@
+//! The disk budget: pruning below checkpoints, and what happens without them.
+
+use crate::{
+    cluster::{ALL, Cluster, eventually, wallet},
+    wire::batch,
+};
+use lantern_node::Config;
+use lantern_protocol::{
+    Slot, ValidatorId,
+    wire::{Rejection, Reply, Request},
+};
+use std::{fs, num::NonZeroU32};
+
+const BUDGET: u64 = 2 << 20;
+const RUN: u64 = 1_000;
+
+fn small(config: &mut Config) {
+    config.disk_budget_mib = NonZeroU32::new((BUDGET >> 20) as u32).unwrap();
+}
+
+fn disk_used(cluster: &Cluster, id: ValidatorId) -> u64 {
+    let files = ["store/log", "store/blobs"].map(|name| fs::read_dir(cluster.path(id, name)).unwrap());
+    files.into_iter().flatten().filter_map(|file| file.ok()?.metadata().ok()).map(|it| it.len()).sum()
+}
+
+#[tokio::test]
+async fn the_log_is_pruned_to_the_budget_and_a_wiped_validator_installs_a_checkpoint() {
+    let mut cluster = Cluster::with(200_000, small).await;
+    cluster.kill(&[3]);
+    Config { archive: true, ..cluster.config(3) }.save(&cluster.path(3, "validator.toml")).unwrap();
+    cluster.restart(&[3]).await;
+    let runs = 24;
+    for number in 0..runs {
+        cluster.pay(&ALL, &cluster.run(1, number * RUN..(number + 1) * RUN, 1)).await;
+        for id in ALL {
+            // A budget this small holds under a second of load, so the load waits for checkpoints.
+            let is_near =
+                async || (cluster.status(id).await.checkpoint + 4 * RUN >= number * RUN).then_some(());
+            eventually("a checkpoint", is_near).await;
+            assert!(id == 3 || disk_used(&cluster, id) <= BUDGET);
+        }
+    }
+    let oldest = Request::Receipt(Slot { sender: wallet(1).address(), sequence: 0 });
+    assert_eq!(cluster.ask(0, oldest.clone()).await, Some(Reply::Rejected(Rejection::NotKept)));
+    assert!(matches!(cluster.ask(3, oldest).await, Some(Reply::Receipt(_))), "an archive keeps everything");
+
+    cluster.restart(&ALL).await;
+    assert_eq!(cluster.status(0).await.position.incarnation, 0, "pruning is not damage");
+    cluster.kill(&[0]);
+    fs::remove_dir_all(cluster.path(0, "store")).unwrap();
+    cluster.restart(&[0]).await;
+    assert!(cluster.metric(0, "events_total{event=\"installed\"}").await >= 1.0);
+    cluster.pay(&ALL, &cluster.run(2, 0..1, 1)).await;
+    cluster.assert_settled(&ALL, runs * RUN + 1).await;
+}
+
+#[tokio::test]
+async fn without_checkpoints_it_warns_and_then_stops_with_nothing_lost() {
+    let mut cluster = Cluster::with(u64::MAX, small).await;
+    let mut next = 0;
+    while !cluster.log(0).contains("nearly spent") {
+        cluster.pay(&ALL, &cluster.run(1, next..next + 200, 1)).await;
+        next += 200;
+        // The load must not outrun the warning, as it easily could with a budget this small.
+        let used = disk_used(&cluster, 0) as f64;
+        let has_looked = async || used < 1.5e6 || cluster.metric(0, "disk_used_bytes").await >= used;
+        eventually("a look at the disk", async || has_looked().await.then_some(())).await;
+    }
+    assert_eq!(cluster.exit(0), None);
+    cluster.vote(0, &batch(&cluster.run(2, 0..4_000, 1))).await;
+    assert_eq!(eventually("an exit", async || cluster.exit(0)).await.code(), Some(1));
+    assert!(cluster.log(0).contains("raise disk_budget_mib and start again"));
+
+    cluster.kill(&ALL);
+    for id in ALL {
+        let config = Config { disk_budget_mib: NonZeroU32::MAX, ..cluster.config(id) };
+        config.save(&cluster.path(id, "validator.toml")).unwrap();
+    }
+    cluster.restart(&ALL).await;
+    cluster.assert_settled(&ALL, next + 4_000).await;
+}

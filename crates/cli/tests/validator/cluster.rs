@@ -1,0 +1,207 @@
+//! Four validator processes in a temporary folder.
+
+use lantern_net::{KeyFile, NetworkFolder, Peers};
+use lantern_node::Config;
+use lantern_protocol::{
+    Account, ChunkWriter, Genesis, Member, Network, Parameters, SecretKey, ValidatorId, decode, wire::Status,
+};
+use rustix::process::{Pid, Signal, kill_process};
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    net::{SocketAddr, TcpListener},
+    num::NonZeroU16,
+    path::{Path, PathBuf},
+    process::{Child, Command, ExitStatus, Output},
+    time::{Duration, Instant},
+};
+use tempfile::TempDir;
+use tokio::io::{AsyncReadExt as _, AsyncWriteExt as _};
+
+pub const ALL: [ValidatorId; 4] = [0, 1, 2, 3];
+pub const WALLETS: u8 = 64;
+pub const BALANCE: u64 = 1_000_000;
+
+const LANTERN: &str = env!("CARGO_BIN_EXE_lantern");
+
+pub fn wallet(number: u8) -> SecretKey {
+    SecretKey::from_seed(&[number; 32])
+}
+
+pub fn key_file(validator: ValidatorId) -> KeyFile {
+    KeyFile::for_test([200 + validator as u8; 32])
+}
+
+/// Waits for `attempt` to succeed. The limit is only there to turn a hang into a failure.
+pub async fn eventually<T>(what: &str, mut attempt: impl AsyncFnMut() -> Option<T>) -> T {
+    let started = Instant::now();
+    loop {
+        if let Some(outcome) = attempt().await {
+            return outcome;
+        }
+        assert!(started.elapsed() < Duration::from_secs(90), "this never happened: {what}");
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+}
+
+pub struct Cluster {
+    pub folder: NetworkFolder,
+    root: TempDir,
+    running: BTreeMap<ValidatorId, Child>,
+}
+
+/// A port below those that the kernel gives to outgoing connections, so that it stays free across a restart.
+fn free_port() -> SocketAddr {
+    let bind = || TcpListener::bind(("127.0.0.1", rand::random_range(10_000..32_000))).ok();
+    std::iter::repeat_with(bind).flatten().next().unwrap().local_addr().unwrap()
+}
+
+fn genesis(state: &Path, checkpoint_bytes: u64) -> Genesis {
+    let addresses: std::collections::BTreeSet<_> = (0..WALLETS).map(|it| wallet(it).address()).collect();
+    fs::create_dir_all(state).unwrap();
+    let put = &mut |name, bytes: &[u8]| fs::write(state.join(format!("{name}")), bytes).unwrap();
+    let mut writer = ChunkWriter::new(8);
+    for address in addresses {
+        writer.push(&Account { address, balance: BALANCE, ..Account::default() }, put);
+    }
+    Genesis {
+        version: Genesis::VERSION,
+        name: "test".into(),
+        test: true,
+        decimals: 0,
+        epoch: 0,
+        validators: ALL.map(|id| Member { name: id.to_string(), key: key_file(id).key().address() }).into(),
+        parameters: Parameters {
+            skew_ms: 500,
+            delay_ms: 1_000,
+            checkpoint_turn_ms: 1_500,
+            checkpoint_bytes,
+            chunk_accounts: 8,
+            reserve: 0,
+        },
+        supply: BALANCE * u64::from(WALLETS),
+        state: writer.finish(put),
+    }
+}
+
+impl Cluster {
+    /// A running network that never makes a checkpoint.
+    pub async fn new() -> Self {
+        Self::with(u64::MAX, |_| {}).await
+    }
+
+    pub async fn with(checkpoint_bytes: u64, adjust: impl Fn(&mut Config)) -> Self {
+        let root = TempDir::new().unwrap();
+        let path = root.path().join("network");
+        let network = Network::new(genesis(&NetworkFolder::state(&path), checkpoint_bytes)).unwrap();
+        let folder = NetworkFolder { network, peers: Peers::default() };
+        let mut cluster = Self { folder, root, running: BTreeMap::new() };
+        for id in ALL {
+            let (listen, admin, verify_threads) = (free_port(), free_port(), NonZeroU16::new(2));
+            let mut config =
+                Config { network: path.clone(), listen, admin, verify_threads, ..Config::default() };
+            adjust(&mut config);
+            fs::create_dir(cluster.path(id, "")).unwrap();
+            config.save(&cluster.path(id, "validator.toml")).unwrap();
+            key_file(id).create(&cluster.path(id, "validator.key")).unwrap();
+            cluster.folder.peers.validators.push(listen.to_string());
+        }
+        cluster.folder.save(&path).unwrap();
+        ALL.iter().for_each(|&id| assert!(cluster.lantern(id, "init").status.success()));
+        cluster.restart(&ALL).await;
+        cluster
+    }
+
+    pub fn path(&self, id: ValidatorId, name: &str) -> PathBuf {
+        self.root.path().join(id.to_string()).join(name)
+    }
+
+    pub fn config(&self, id: ValidatorId) -> Config {
+        Config::load(&self.path(id, "validator.toml")).unwrap()
+    }
+
+    pub fn lantern(&self, id: ValidatorId, command: &str) -> Output {
+        Command::new(LANTERN).arg(command).current_dir(self.path(id, "")).output().unwrap()
+    }
+
+    /// Starts a validator from a shell that first runs `prelude`.
+    pub fn start(&mut self, id: ValidatorId, prelude: &str) {
+        let log = File::options().append(true).create(true).open(self.path(id, "log")).unwrap();
+        let mut command = Command::new("sh");
+        command.args(["-c", &format!("{prelude}\nexec \"$0\" validator"), LANTERN]);
+        let child = command.env("LANTERN_LOG", "info").current_dir(self.path(id, "")).stderr(log).spawn();
+        assert!(self.running.insert(id, child.unwrap()).is_none());
+    }
+
+    pub fn kill(&mut self, ids: &[ValidatorId]) {
+        let mut children: Vec<_> = ids.iter().filter_map(|id| self.running.remove(id)).collect();
+        children.iter_mut().for_each(|child| child.kill().unwrap());
+        children.iter_mut().for_each(|child| drop(child.wait()));
+    }
+
+    /// Kills those of `ids` that run, starts them all, and waits until they vote.
+    pub async fn restart(&mut self, ids: &[ValidatorId]) {
+        self.kill(ids);
+        ids.iter().for_each(|&id| self.start(id, ""));
+        for &id in ids {
+            eventually("voting", async || self.get(id, "/ready").await).await;
+        }
+    }
+
+    pub fn signal(&self, id: ValidatorId, signal: Signal) {
+        kill_process(Pid::from_child(&self.running[&id]), signal).unwrap();
+    }
+
+    /// How it exited, if it has.
+    pub fn exit(&mut self, id: ValidatorId) -> Option<ExitStatus> {
+        self.running.get_mut(&id).unwrap().try_wait().unwrap()
+    }
+
+    pub fn log(&self, id: ValidatorId) -> String {
+        fs::read_to_string(self.path(id, "log")).unwrap_or_default()
+    }
+
+    /// A page of the admin port, if it answers 200.
+    pub async fn get(&self, id: ValidatorId, path: &str) -> Option<Vec<u8>> {
+        let mut socket = tokio::net::TcpStream::connect(self.config(id).admin).await.ok()?;
+        socket.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).await.ok()?;
+        let mut response = Vec::new();
+        socket.read_to_end(&mut response).await.ok()?;
+        let body = response.windows(4).position(|it| it == b"\r\n\r\n")? + 4;
+        response.starts_with(b"HTTP/1.0 200").then(|| response.split_off(body))
+    }
+
+    pub async fn status(&self, id: ValidatorId) -> Status {
+        serde_json::from_slice(&eventually("a status", async || self.get(id, "/status").await).await).unwrap()
+    }
+
+    pub async fn metric(&self, id: ValidatorId, name: &str) -> f64 {
+        let page = String::from_utf8(self.get(id, "/metrics").await.unwrap()).unwrap();
+        let prefix = format!("lantern_validator_{name} ");
+        page.lines().find_map(|line| line.strip_prefix(&prefix)).expect(name).parse().unwrap()
+    }
+
+    /// Waits until each of `ids` has settled `transfers`, and checks that they hold one ledger, with all the money.
+    pub async fn assert_settled(&self, ids: &[ValidatorId], transfers: u64) {
+        let mut ledgers = Vec::new();
+        for &id in ids {
+            eventually("settling", async || (self.status(id).await.settled >= transfers).then_some(())).await;
+            let dump = eventually("a dump", async || self.get(id, "/accounts").await).await;
+            let mut ledger: Vec<Account> = dump.chunks(64).map(|bytes| decode(bytes).unwrap()).collect();
+            ledger.sort_by_key(|account| account.address);
+            assert_eq!(ledger.iter().map(|it| it.balance).sum::<u64>(), BALANCE * u64::from(WALLETS));
+            assert_eq!(ledger.iter().map(|it| it.next).sum::<u64>(), transfers);
+            ledgers.push(ledger);
+        }
+        assert!(ledgers.iter().all(|ledger| *ledger == ledgers[0]));
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        self.kill(&ALL);
+        if std::thread::panicking() {
+            ALL.iter().for_each(|&id| eprintln!("validator {id}:\n{}", self.log(id)));
+        }
+    }
+}

@@ -1,0 +1,9 @@
+//! Real validator processes, spoken to over the wire with no gateway between.
+
+mod abuse;
+mod budget;
+mod cluster;
+mod crashes;
+mod disks;
+mod operating;
+mod wire;

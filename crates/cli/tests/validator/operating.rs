@@ -1,0 +1,55 @@
+//! What an operator sees.
+
+use crate::cluster::{ALL, Cluster, eventually, key_file};
+use rustix::process::Signal;
+use std::{fs, os::unix::fs::PermissionsExt as _};
+
+fn assert_refused(cluster: &Cluster, command: &str, saying: &str) {
+    let output = cluster.lantern(0, command);
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && said.contains(saying), "{said}");
+}
+
+#[tokio::test]
+async fn sigterm_stops_it_cleanly() {
+    let mut cluster = Cluster::new().await;
+    cluster.pay(&ALL, &cluster.run(1, 0..10, 1)).await;
+    cluster.signal(0, Signal::TERM);
+    assert!(eventually("an exit", async || cluster.exit(0)).await.success());
+    cluster.kill(&ALL);
+    cluster.start(0, "");
+    cluster.assert_settled(&[0], 10).await;
+    assert!(cluster.get(0, "/health").await.is_some() && cluster.get(0, "/ready").await.is_none());
+}
+
+#[tokio::test]
+async fn mistakes_are_named_and_leave_the_store_alone() {
+    let mut cluster = Cluster::new().await;
+    assert_refused(&cluster, "validator", "another process has the store");
+    assert_refused(&cluster, "recover", "another process has the store");
+    cluster.kill(&[0]);
+    assert_refused(&cluster, "init", "created only once");
+
+    let (settings, key, state) =
+        (cluster.path(0, "validator.toml"), cluster.path(0, "validator.key"), "state");
+    let (config, aside) = (cluster.config(0), cluster.path(0, "aside"));
+    fs::write(&settings, "archive = true\n\nsignatures = \"quick\"\n").unwrap();
+    assert_refused(&cluster, "validator", "line 3");
+    config.save(&settings).unwrap();
+
+    fs::set_permissions(&key, fs::Permissions::from_mode(0o644)).unwrap();
+    assert_refused(&cluster, "validator", "chmod 600");
+    for (id, saying) in [(1, "another validator"), (9, "not in this network's committee"), (0, "")] {
+        fs::remove_file(&key).unwrap();
+        key_file(id).create(&key).unwrap();
+        if id != 0 {
+            assert_refused(&cluster, "validator", saying);
+        }
+    }
+
+    fs::rename(config.network.join(state), &aside).unwrap();
+    assert_refused(&cluster, "validator", "copy the network folder again");
+    fs::rename(&aside, config.network.join(state)).unwrap();
+    cluster.restart(&[0]).await;
+    assert_eq!(cluster.status(0).await.position.incarnation, 0);
+}

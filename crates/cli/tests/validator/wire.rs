@@ -1,0 +1,76 @@
+//! A sender and its gateway, by hand.
+
+use crate::cluster::{Cluster, eventually, wallet};
+use lantern_net::{Connection, Frame};
+use lantern_protocol::{
+    Certificate, Entry, Reference, SignedBatch, SignedTransfer, Transfer, ValidatorId, Verify as _, Vote,
+    decode,
+    wire::{Answer, Ask, Refusal, Reply, Request},
+};
+use std::{ops::Range, time::SystemTime};
+
+/// A batch of `transfers`, issued now.
+pub fn batch(transfers: &[SignedTransfer]) -> SignedBatch {
+    SignedBatch::new(SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64, transfers.to_vec())
+        .unwrap()
+}
+
+impl Cluster {
+    /// A run in which wallet `sender` pays `amount` to wallet 0, each time.
+    pub fn run(&self, sender: u8, sequences: Range<u64>, amount: u64) -> Vec<SignedTransfer> {
+        let (key, recipient, reference) = (wallet(sender), wallet(0).address(), Reference::default());
+        let transfer = |sequence| Transfer { sender: key.address(), sequence, recipient, amount, reference };
+        sequences.map(|sequence| transfer(sequence).sign(&self.folder.network, &key)).collect()
+    }
+
+    pub async fn connect(&self, id: ValidatorId) -> Option<Connection> {
+        self.folder.dialer(id, None).connect().await.ok()
+    }
+
+    /// Sends `frame` on a new connection. There is no reply if the validator is down, or hangs up.
+    pub async fn send(&self, id: ValidatorId, frame: Frame) -> Option<Reply> {
+        let mut connection = self.connect(id).await?;
+        connection.writer.write(&[frame]).await.ok()?;
+        let answer: Answer = decode(&connection.reader.next().await.ok()?).unwrap();
+        Some(answer.verified(&self.folder.network).unwrap().into_inner().reply)
+    }
+
+    pub async fn ask(&self, id: ValidatorId, request: Request) -> Option<Reply> {
+        self.send(id, Frame::new(&Ask { id: 1, request })).await
+    }
+
+    /// The validator's vote and its refusals, unless it gave no vote at all.
+    pub async fn vote(&self, id: ValidatorId, batch: &SignedBatch) -> Option<(Vote, Vec<Refusal>)> {
+        match self.ask(id, Request::Vote(batch.clone())).await? {
+            Reply::Vote { vote, refusals, .. } => Some((vote, refusals)),
+            _ => None,
+        }
+    }
+
+    /// Why the validator refuses `transfers`, once it votes.
+    pub async fn refusals(&self, id: ValidatorId, transfers: &[SignedTransfer]) -> Vec<Refusal> {
+        eventually("a vote", async || self.vote(id, &batch(transfers)).await).await.1
+    }
+
+    /// Has `voters` certify `transfers`, and delivers the certificate to them.
+    pub async fn pay(&self, voters: &[ValidatorId], transfers: &[SignedTransfer]) {
+        let entry = eventually("a certificate", async || {
+            let batch = batch(transfers);
+            let mut votes = Vec::new();
+            for &id in voters {
+                votes.push(self.vote(id, &batch).await.filter(|(_, refusals)| refusals.is_empty())?.0);
+            }
+            Some(Entry::Batch(batch.batch.clone(), Certificate { header: batch.batch.header(), votes }))
+        });
+        let entry = entry.await;
+        for &id in voters {
+            self.deliver(id, &entry).await;
+        }
+    }
+
+    pub async fn deliver(&self, id: ValidatorId, entry: &Entry) {
+        let deliver = async || self.ask(id, Request::Deliver(entry.clone())).await;
+        eventually("a delivery", async || deliver().await.filter(|it| matches!(it, Reply::Delivered(_))))
+            .await;
+    }
+}
