@@ -96,3 +96,45 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 20m
         exp_samples: [{ labels: '{alertname="PeerSendsInvalidMessages"}', value: 1 }]
+
+  - interval: 1m
+    input_series:
+      - { series: 'lantern_validator_damaged_reads_total', values: 1x20 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{ labels: '{alertname="LogDamaged"}', value: 1 }]
+
+  - interval: 1m
+    input_series:
+      - { series: 'up{job="lantern-gateway"}', values: 0x20 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{ labels: '{alertname="GatewayDown"}', value: 1 }]
+
+  - interval: 1m
+    input_series:
+      - { series: 'lantern_gateway_confirm_seconds_bucket{le="1"}', values: 0x20 }
+      - { series: 'lantern_gateway_confirm_seconds_bucket{le="2"}', values: 0+60x20 }
+      - { series: 'lantern_gateway_confirm_seconds_bucket{le="+Inf"}', values: 0+60x20 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{ labels: '{alertname="PaymentsSlow"}', value: 1 }]
+
+  - interval: 1m
+    input_series:
+      - { series: 'lantern_gateway_spare_validators', values: 0x20 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{ labels: '{alertname="NoFailureToSpare"}', value: 1 }]
+
+  - interval: 1m
+    input_series:
+      - { series: 'lantern_gateway_double_voters', values: 1x20 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{ labels: '{alertname="ValidatorSignedTwice"}', value: 1 }]

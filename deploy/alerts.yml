@@ -79,3 +79,38 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: A validator sent something that no honest one would. The log names it.
+
+      - alert: LogDamaged
+        expr: lantern_validator_damaged_reads_total > 0
+        labels: { severity: page }
+        annotations:
+          summary: Records that were synced can no longer be read. Replace the disk.
+
+  - name: lantern-gateway
+    rules:
+      - alert: GatewayDown
+        expr: up{job="lantern-gateway"} == 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: The gateway does not answer. Its wallets have moved to another.
+
+      - alert: PaymentsSlow
+        expr: histogram_quantile(0.99, rate(lantern_gateway_confirm_seconds_bucket[5m])) > 1
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: Payments take over a second at p99. `lantern status` shows the slow validators.
+
+      - alert: NoFailureToSpare
+        expr: lantern_gateway_spare_validators <= 0
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: At most a bare quorum votes. `lantern status` shows who is missing.
+
+      - alert: ValidatorSignedTwice
+        expr: lantern_gateway_double_voters > 0
+        labels: { severity: page }
+        annotations:
+          summary: A validator signed two transfers for one slot. The gateway's status page has the proof.

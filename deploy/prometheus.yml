@@ -9,3 +9,6 @@ scrape_configs:
   - job_name: lantern-validator
     static_configs:
       - targets: ["127.0.0.1:7401"]
+  - job_name: lantern-gateway
+    static_configs:
+      - targets: ["127.0.0.1:7402"]

@@ -9,14 +9,16 @@ use rustix::process::{Pid, Signal, kill_process};
 use std::{
     collections::BTreeMap,
     fs::{self, File},
-    net::{SocketAddr, TcpListener},
     num::NonZeroU16,
     path::{Path, PathBuf},
     process::{Child, Command, ExitStatus, Output},
     time::{Duration, Instant},
 };
 use tempfile::TempDir;
-use tokio::io::{AsyncReadExt as _, AsyncWriteExt as _};
+use tokio::{
+    io::{AsyncReadExt as _, AsyncWriteExt as _},
+    net::TcpSocket,
+};
 
 pub const ALL: [ValidatorId; 4] = [0, 1, 2, 3];
 pub const WALLETS: u8 = 64;
@@ -47,13 +49,16 @@ pub async fn eventually<T>(what: &str, mut attempt: impl AsyncFnMut() -> Option<
 pub struct Cluster {
     pub folder: NetworkFolder,
     root: TempDir,
+    ports: Vec<TcpSocket>,
     running: BTreeMap<ValidatorId, Child>,
 }
 
-/// A port below those that the kernel gives to outgoing connections, so that it stays free across a restart.
-fn free_port() -> SocketAddr {
-    let bind = || TcpListener::bind(("127.0.0.1", rand::random_range(10_000..32_000))).ok();
-    std::iter::repeat_with(bind).flatten().next().unwrap().local_addr().unwrap()
+/// Holds a port without listening: a validator can bind it, and the kernel gives it to nobody else.
+fn reserve_port() -> TcpSocket {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.set_reuseaddr(true).unwrap();
+    socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    socket
 }
 
 fn genesis(state: &Path, checkpoint_bytes: u64) -> Genesis {
@@ -95,9 +100,12 @@ impl Cluster {
         let path = root.path().join("network");
         let network = Network::new(genesis(&NetworkFolder::state(&path), checkpoint_bytes)).unwrap();
         let folder = NetworkFolder { network, peers: Peers::default() };
-        let mut cluster = Self { folder, root, running: BTreeMap::new() };
+        let mut cluster = Self { folder, root, ports: Vec::new(), running: BTreeMap::new() };
         for id in ALL {
-            let (listen, admin, verify_threads) = (free_port(), free_port(), NonZeroU16::new(2));
+            let ports = [reserve_port(), reserve_port()];
+            let [listen, admin] = ports.each_ref().map(|port| port.local_addr().unwrap());
+            cluster.ports.extend(ports);
+            let verify_threads = NonZeroU16::new(2);
             let mut config =
                 Config { network: path.clone(), listen, admin, verify_threads, ..Config::default() };
             adjust(&mut config);

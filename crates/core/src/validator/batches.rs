@@ -74,9 +74,11 @@ impl Batches {
         batches.flat_map(|seen| seen.young.iter().flat_map(|run| &seen.batch.transfers()[run.clone()]))
     }
 
-    /// The oldest record that a certificate yet to come may refer to.
-    pub fn oldest_record(&self) -> Option<u64> {
-        self.by_header.values().filter_map(|seen| seen.record).min()
+    /// Lets the records before `index` be pruned. A late certificate for one is written with its batch.
+    pub fn release_records(&mut self, index: u64) {
+        for seen in self.by_header.values_mut() {
+            seen.record.take_if(|record| *record < index);
+        }
     }
 
     /// Forgets old batches. Returns the last slot of each run whose locks are young no longer.

@@ -189,7 +189,8 @@ impl Validator {
         for entry in parked.chain(proofs).collect::<Vec<_>>() {
             self.list(entry);
         }
-        let keep_from = self.feed.oldest_body(covered).min(self.batches.oldest_record().unwrap_or(covered));
+        self.batches.release_records(covered);
+        let keep_from = self.feed.oldest_body(covered);
         Edge { covered, keep_from, written: self.outbox.written() }
     }
 
