@@ -5,7 +5,8 @@
 
 use super::{Audience, Event, Validator};
 use lantern_protocol::{
-    Address, Certificate, Entry, Header, MAX_BATCH, Millis, Shortfall, SignedBatch, ValidatorId, Vote,
+    Address, Certificate, Entry, Equivocation, Header, MAX_BATCH, Millis, Shortfall, SignedBatch, Slot,
+    ValidatorId, Vote,
     wire::{Refusal, Request},
 };
 use std::collections::{BTreeMap, BTreeSet};
@@ -25,6 +26,8 @@ struct Tally {
     send_at: Option<Millis>,
     /// What the last certificate sent fell short by.
     sent: Option<Vec<Shortfall>>,
+    /// The senders whose equivocation everyone has been told of.
+    exposed: BTreeSet<Address>,
 }
 
 #[derive(Debug, Default)]
@@ -78,6 +81,25 @@ impl Validator {
         let tally = Tally { votes: [(self.me, vote)].into(), issued_at: self.now.steady, ..Tally::default() };
         self.finisher.duty.tallies.insert(signed.batch.header(), tally);
         self.tell(Audience::All, Request::Vote(signed));
+    }
+
+    /// A voter holds a rival to a transfer that we issued. Everyone is told, since our feed may not do: those
+    /// who once passed the proof over, for one on a lower slot, never fetch it again.
+    pub(super) fn on_refusals(&mut self, header: &Header, refusals: &[Refusal]) {
+        for refusal in refusals {
+            if let Refusal::Conflict(second) = refusal
+                && let Slot { sender, sequence } = second.transfer.slot()
+                && let Some(lock) = self.locks.of(&sender).and_then(|locked| locked.get(sequence))
+                && let Some(&first) = lock.against(&second.transfer)
+                && let Some(Tally { exposed, .. }) = self.finisher.duty.tallies.get_mut(header)
+                && exposed.len() < MAX_PROOFS
+                && exposed.insert(sender)
+            {
+                let proof = Equivocation { first, second: **second };
+                self.learn_equivocation(proof);
+                self.tell(Audience::All, Request::Deliver(Entry::Equivocation(Box::new(proof))));
+            }
+        }
     }
 
     pub(super) fn on_vote(&mut self, header: Header, vote: Vote) {

@@ -206,7 +206,10 @@ impl Validator {
 
     fn on_answer(&mut self, peer: ValidatorId, Answer { id, reply }: Answer) {
         match reply {
-            Reply::Vote { header, vote, .. } => self.on_vote(header, vote),
+            Reply::Vote { header, vote, refusals } => {
+                self.on_refusals(&header, &refusals);
+                self.on_vote(header, vote);
+            }
             Reply::Page(page) => self.on_page(peer, id, *page),
             Reply::Entries(entries) => self.on_entries(peer, id, entries),
             Reply::Report(report) => self.on_report(peer, id, report),

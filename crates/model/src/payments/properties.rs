@@ -93,8 +93,8 @@ fn finishable(scenario: &Scenario, world: &World) -> bool {
     let mut stores = world.nodes.map(|node| node.store);
     loop {
         let before = stores;
-        for me in 0..HONEST {
-            before.iter().for_each(|peer| stores[me].follow(peer, scenario));
+        for store in &mut stores {
+            before.iter().for_each(|peer| store.follow(peer, scenario));
         }
         for (holder, sender) in
             (0..HONEST).flat_map(|holder| [(holder, Account::Eve), (holder, Account::Mia)])

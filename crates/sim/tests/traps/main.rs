@@ -7,6 +7,7 @@ mod following;
 mod paying;
 mod reading;
 mod recovery;
+mod review;
 mod stuck;
 
 use lantern_core::validator::Event;

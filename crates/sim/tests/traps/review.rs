@@ -1,0 +1,94 @@
+//! The holes that a hostile reading of the validator found. `journal/hostile-review.md` tells each.
+
+use super::*;
+use lantern_protocol::{
+    Checkpoint, Digest, Entry, Equivocation, Nonce, Position, Query, Read, Signed, State, StateClaim, decode,
+    encode,
+    wire::{Answer, Ask, Letter, Mail, Page, Reply, Request},
+};
+
+/// Answers a validator's next poll of the liar's feed, by letter.
+fn answer_poll(cluster: &mut Cluster, validator: ValidatorId, page: Page) {
+    let offer = cluster.tell(cluster.client(), [validator], Request::Relay);
+    let id = loop {
+        let Some((_, Reply::Letter(letter))) = cluster.await_reply(offer, cluster.now() + 4_000) else {
+            panic!("the liar is dark, so it is polled by letter");
+        };
+        if let Ok(Mail::Ask(Ask { id, request: Request::Follow { .. } })) = decode(&letter.statement.mail) {
+            break id;
+        }
+    };
+    let mail = encode(&Mail::Answer(Answer { id, reply: Reply::Page(page.into()) }));
+    let (network, key) = (&cluster.founding.network, &cluster.founding.keys[usize::from(LIAR)]);
+    let letter = Signed::new(network, LIAR, key, Letter { to: validator, mail });
+    cluster.tell(cluster.client(), [validator], Request::Letter(letter));
+}
+
+#[test]
+fn a_checkpoint_whose_blobs_nobody_serves_does_not_stop_the_next() {
+    let mut cluster = cluster();
+    // The liar kept this one to itself, until its honest signers had dropped its blobs.
+    let state = State { transfers: 1_000, accounts: 2, manifest: Digest::default() };
+    let (claim, founding) = (StateClaim { time: 0, state }, &cluster.founding);
+    let sign =
+        |id: u16| (id, Signed::new(&founding.network, id, &founding.keys[usize::from(id)], claim).signature);
+    let checkpoint = Some(Checkpoint { claim, signatures: [0, 1, LIAR].map(sign).into() });
+    let page = Page { entries: vec![], until: Position::default(), needs: u64::MAX, checkpoint, end: None };
+    answer_poll(&mut cluster, 2, page);
+    assert!(cluster.run_until(60_000, |it| it.count(2, Event::Installing) > 0));
+    prune(&mut cluster, HONEST, 2);
+}
+
+#[test]
+fn repeating_an_old_certificate_delays_no_finishing() {
+    let mut cluster = cluster();
+    let receipt = cluster.pay(cluster.founding.transfer(BOB, 0, BOB, 1), HONEST);
+    cluster.run(6_000);
+    for _ in 0..500 {
+        cluster.tell(cluster.client(), [0], Request::Certify(receipt.certificate.clone()));
+        cluster.run(1);
+    }
+    cluster.vote(0, &cluster.batch(&[cluster.founding.transfer(ALICE, 0, SHOP, 7)])).unwrap();
+    assert!(cluster.run_until(2_000, |it| it.account(0, SHOP).balance == 7));
+}
+
+#[test]
+fn a_proof_that_everyone_passed_over_blocks_no_read() {
+    let mut cluster = Cluster::new(Founding::new(31, &[100, 100, 0, 0], Parameters::default()));
+    let (honest, liars): (Vec<_>, Vec<_>) = cluster.validators().partition(|validator| *validator < 21);
+    liars.iter().for_each(|&liar| cluster.crash(liar));
+    let [lower, higher] = [0, 1].map(|sequence| {
+        let [first, second] = [SHOP, RIVAL].map(|to| cluster.founding.transfer(ALICE, sequence, to, 1));
+        Equivocation { first, second }
+    });
+    let deliver = |proof: Equivocation| Request::Deliver(Entry::Equivocation(proof.into()));
+
+    // One validator lists the higher proof. The others fetch it, and pass it over for the lower one.
+    cluster.tell(cluster.client(), [0], deliver(higher));
+    cluster.tell(cluster.client(), honest[1..].iter().copied(), deliver(lower));
+    cluster.run(3_000);
+    cluster.pay(lower.second, &honest);
+
+    // Now the higher slot is next. Only one validator holds the rival, and with the liars dark that is enough.
+    cluster.vote(0, &cluster.batch(&[higher.second])).unwrap();
+    cluster.tell(
+        cluster.client(),
+        honest[1..].iter().copied(),
+        Request::Vote(cluster.batch(&[higher.first])),
+    );
+    let began = cluster.now();
+    assert!(cluster.read(SHOP, &honest).expect("the read ends").counters.undecided);
+    assert!(cluster.now() < began + 2_500, "one try at finishing finds the contest");
+}
+
+#[test]
+fn reads_that_never_meet_do_not_crowd_out_others() {
+    let mut cluster = Cluster::new(Founding::new(19, &[100], Parameters::default()));
+    let query = Query { nonce: Nonce::default(), account: cluster.founding.address(ALICE) };
+    // Each party is one connection. The read needs all thirteen of its validators.
+    for flooder in 1..19 {
+        (0..128).for_each(|_| _ = cluster.tell(flooder, [0], Request::Read(Read { queries: vec![query] })));
+    }
+    cluster.run(100);
+    assert_eq!(cluster.read(ALICE, &(0..13).collect::<Vec<_>>()).map(|balance| balance.amount), Some(100));
+}
