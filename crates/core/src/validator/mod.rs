@@ -109,7 +109,10 @@ impl Machine for Validator {
         self.now = now;
         match input {
             Input::Ask(..) if self.outbox.is_full() => {}
-            Input::Ask(caller, ask) => self.on_ask(caller, None, ask.into_inner()),
+            Input::Ask(Caller { connection, peer }, ask) => {
+                let Ask { id, request } = ask.into_inner();
+                self.on_ask(Return { connection, id, letter: None }, peer, request);
+            }
             Input::Answer(peer, answer) => {
                 self.post.hear(peer, now.steady);
                 self.on_answer(peer, answer.into_inner());
@@ -131,9 +134,8 @@ impl Machine for Validator {
 }
 
 impl Validator {
-    fn on_ask(&mut self, caller: Caller, letter_to: Option<ValidatorId>, Ask { id, request }: Ask) {
-        let to = Return { connection: caller.connection, id, letter_to };
-        let peer = caller.peer.filter(|peer| *peer != self.me);
+    fn on_ask(&mut self, to: Return, peer: Option<ValidatorId>, request: Request) {
+        let peer = peer.filter(|peer| *peer != self.me);
         if let Err(rejection) = self.admit(&request, peer).and_then(|()| self.serve(to, peer, request)) {
             self.reply_at_once(to, Reply::Rejected(rejection));
         }
@@ -191,7 +193,7 @@ impl Validator {
             }
             Request::Blob(name) => self.outbox.at_once(Effect::Job(Job::lookup(to, Lookup::Blob(name)))),
             Request::Relay => self.post.offer(to, self.now.steady),
-            Request::Letter(letter) => self.on_letter(to.connection, letter),
+            Request::Letter(letter) => self.on_letter(to, letter),
             Request::Follow { from, checkpoint } => self.on_follow(to, from, checkpoint),
             Request::Fetch(ids) => self.on_fetch(to, &ids),
             Request::Report { through, fence, after } => {

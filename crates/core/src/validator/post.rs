@@ -4,7 +4,7 @@
 //! P5 must hold for a sender that reaches a quorum whose members cannot reach each other. Letters are
 //! signed in both directions, so their carrier can drop or repeat them, and nothing else.
 
-use super::{Audience, Caller, Connection, Effect, Event, Validator};
+use super::{Audience, Connection, Effect, Event, Validator};
 use lantern_protocol::{
     Millis, Signed, ValidatorId, decode, encode,
     wire::{Answer, Ask, Letter, Mail, Reply, Request},
@@ -22,8 +22,8 @@ const MAX_CARRIERS: usize = 16;
 pub(super) struct Return {
     pub connection: Connection,
     pub id: u64,
-    /// The ask came in a letter from this validator.
-    pub letter_to: Option<ValidatorId>,
+    /// If the ask came in a letter: who wrote it, and the id that it had inside.
+    pub letter: Option<(ValidatorId, u64)>,
 }
 
 #[derive(Debug)]
@@ -87,10 +87,9 @@ impl Validator {
     }
 
     fn addressed(&self, to: Return, reply: Reply) -> Effect {
-        let answer = Answer { id: to.id, reply };
-        match to.letter_to {
-            None => Effect::Answer(to.connection, answer),
-            Some(peer) => self.letter(to, peer, &Mail::Answer(answer)),
+        match to.letter {
+            None => Effect::Answer(to.connection, Answer { id: to.id, reply }),
+            Some((peer, id)) => self.letter(to, peer, &Mail::Answer(Answer { id, reply })),
         }
     }
 
@@ -128,13 +127,15 @@ impl Validator {
     }
 
     /// Opens a letter, whose contents were verified with it.
-    pub(super) fn on_letter(&mut self, connection: Connection, letter: Signed<Letter>) {
+    pub(super) fn on_letter(&mut self, carrier: Return, letter: Signed<Letter>) {
         let Signed { signer, statement: Letter { to, mail }, .. } = letter;
         if to != self.me || signer == self.me {
             return;
         }
         match decode(&mail).expect("a verified letter decodes") {
-            Mail::Ask(ask) => self.on_ask(Caller { connection, peer: Some(signer) }, Some(signer), ask),
+            Mail::Ask(Ask { id, request }) => {
+                self.on_ask(Return { letter: Some((signer, id)), ..carrier }, Some(signer), request)
+            }
             Mail::Answer(answer) => self.on_answer(signer, answer),
         }
     }
