@@ -36,9 +36,12 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
         return Ok(());
     }
 
-    let balance = client.read(address).await?;
-    let (undecided, more) =
-        if balance.counters.undecided { undecided(&client, address).await? } else { (vec![], false) };
+    let (mut balance, mut undecided, mut more) = (client.read(address).await?, Vec::new(), false);
+    if balance.counters.undecided {
+        (undecided, more) = list_undecided(&client, address).await?;
+        // A transfer that settled between the read and the list would be in neither.
+        balance = client.read(address).await?;
+    }
     let mut text =
         format!("{} (verified: a quorum signed it just now)", prose::amount(network, balance.amount));
     if !undecided.is_empty() {
@@ -68,7 +71,7 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
     Ok(())
 }
 
-async fn undecided(client: &Client, address: Address) -> Result<(Vec<Undecided>, bool)> {
+async fn list_undecided(client: &Client, address: Address) -> Result<(Vec<Undecided>, bool)> {
     let (mut all, mut after) = (Vec::new(), None);
     loop {
         let list = client.undecided(address, after).await?;

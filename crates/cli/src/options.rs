@@ -43,7 +43,7 @@ pub struct ClientOptions {
     #[arg(long, value_name = "URL")]
     gateway: Vec<String>,
     /// How long to keep trying
-    #[arg(long, default_value_t = 15, value_name = "SECONDS")]
+    #[arg(long, env = "LANTERN_TIMEOUT", default_value_t = 15, value_name = "SECONDS")]
     timeout: u32,
 }
 

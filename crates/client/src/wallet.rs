@@ -1,7 +1,7 @@
 //! The wallet: sign once, store, then send the same bytes until the slot is decided.
 //!
 //! Two signed transfers for one slot can freeze an account for good, and honest people do it by retrying.
-//! So a wallet never takes a signature back. It checks all that it can before it signs (`sign.rs`), keeps
+//! So a wallet never takes a signature back. It checks all that it can before it signs (`sync.rs`, `sign.rs`), keeps
 //! what it signed in a durable outbox (`outbox.rs`), and sends only from there (`send.rs`).
 
 mod key_file;
@@ -9,6 +9,7 @@ mod outbox;
 mod phrase;
 mod send;
 mod sign;
+mod sync;
 
 pub use key_file::KeyFile;
 pub use phrase::{Phrase, slip10};

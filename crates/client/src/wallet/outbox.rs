@@ -6,7 +6,7 @@
 
 use super::{Fate, Received, Sent};
 use crate::{Error, Paid};
-use borsh::BorshDeserialize;
+use borsh::{BorshDeserialize, BorshSerialize};
 use lantern_protocol::{Bundle, Certificate, Inclusion, Receipt, SignedTransfer, decode, encode};
 use rusqlite::{Connection, OptionalExtension as _, Result, Row, TransactionBehavior, params, types::Type};
 use std::{path::Path, time::Duration};
@@ -35,7 +35,7 @@ const SCHEMA: &str = "
     );";
 
 /// What the account's counters will be once all that it has signed has settled.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, borsh::BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Tally {
     pub next: u64,
     pub debited: u128,

@@ -1,6 +1,6 @@
 //! Sending. Only the outbox is ever sent, oldest first, so every way of paying is also a way of resuming.
 
-use super::{Payment, Sent, Wallet};
+use super::{Payment, Sent, Wallet, sync::Synced};
 use crate::{Error, Hint};
 use lantern_protocol::{Bundle, MAX_RUN, Receipt, SignedTransfer, Verified, Verify as _, api::Code};
 use tokio::time::timeout;
@@ -25,10 +25,7 @@ impl Wallet {
         payments: &[Payment],
         mut progress: impl FnMut(usize),
     ) -> Result<Vec<Sent>, Error> {
-        let known = self.known(payments.into()).await?;
-        if known.iter().any(Option::is_none) {
-            self.check(payments, &known).await?;
-        }
+        self.sign_first(0, payments).await?;
         let mut done = Vec::with_capacity(payments.len());
         for run in payments.chunks(MAX_RUN) {
             let sequences: Vec<_> =
@@ -49,15 +46,12 @@ impl Wallet {
     /// Finds the account's pending transfers, in the outbox and on the network, and sees each one decided.
     /// Signs nothing, so it needs no passphrase. Returns how many there were.
     pub async fn finish(&self) -> Result<usize, Error> {
-        let (_, tally) = self.sync().await?;
-        match tally.next.checked_sub(1) {
-            Some(last) => self.send_through(last).await,
-            None => Ok(0),
-        }
+        let Synced { tally, adopted, .. } = self.sync().await?;
+        Ok(adopted + self.send_through(tally.next.saturating_sub(1)).await?)
     }
 
     /// Sends until nothing up to `sequence` is pending. Returns how many transfers it sent.
-    async fn send_through(&self, sequence: u64) -> Result<usize, Error> {
+    pub(super) async fn send_through(&self, sequence: u64) -> Result<usize, Error> {
         let mut count = 0;
         loop {
             let turn = timeout(self.client.patience(), self.sending.lock()).await;
@@ -93,8 +87,8 @@ impl Wallet {
         };
         self.transact(move |books| Ok(bundles.iter().try_for_each(|bundle| books.decide(bundle))?)).await?;
         if let Err(Error::Pending(Hint { code: Some(Code::ReceiptExpired), .. })) = outcome
-            && let Ok(balance) = self.client.read(self.address()).await
-            && self.transact(move |books| Ok(books.settle_before(balance.counters.next)?)).await? > 0
+            && let Ok(counters) = self.counters().await
+            && self.transact(move |books| Ok(books.settle_before(counters.next)?)).await? > 0
         {
             return Ok(());
         }

@@ -1,0 +1,118 @@
+//! The genesis ceremony, from the operators' keys to a folder that each verifies alone.
+
+mod harness;
+
+use harness::{Outcome, lantern};
+use lantern_protocol::{Address, SecretKey};
+use serde_json::Value;
+use std::fs;
+use tempfile::TempDir;
+
+struct Ceremony(TempDir);
+
+const ALL: &str = "0.json 1.json 2.json 3.json";
+
+impl Ceremony {
+    fn new() -> Self {
+        let ceremony = Self(tempfile::tempdir().unwrap());
+        (0..4).for_each(|operator| ceremony.describe(operator, "--network-name harbor"));
+        ceremony.write("balances.csv", &format!("address,amount\n{},1.50\n{}, 7\n", address(1), address(2)));
+        ceremony
+    }
+
+    fn run(&self, args: &str) -> Outcome {
+        Outcome::of(&mut lantern(self.0.path(), args))
+    }
+
+    fn describe(&self, n: u8, options: &str) {
+        self.run(&format!(
+            "genesis describe --name op{n} --endpoint host{n}:7400 --key {n}.key --out {n}.json {options}"
+        ))
+        .ok();
+    }
+
+    fn assemble(&self, args: &str) -> Outcome {
+        self.run(&format!("genesis assemble --network-name harbor --balances balances.csv {args}"))
+    }
+
+    fn write(&self, name: &str, text: &str) {
+        fs::write(self.0.path().join(name), text).unwrap();
+    }
+
+    fn edit(&self, name: &str, from: &str, to: &str) {
+        let text = fs::read_to_string(self.0.path().join(name)).unwrap();
+        assert!(text.contains(from));
+        self.write(name, &text.replace(from, to));
+    }
+}
+
+fn address(seed: u8) -> Address {
+    SecretKey::from_seed(&[seed; 32]).address()
+}
+
+#[test]
+fn the_same_inputs_in_any_order_give_the_same_network() {
+    let ceremony = Ceremony::new();
+    let made = ceremony.assemble(ALL).ok();
+    assert_eq!(made["genesis"]["supply"], "850");
+    ceremony.write("balances.csv", &format!("{},7.00\r\n{},1.5", address(2), address(1)));
+    assert_eq!(ceremony.assemble("3.json 1.json 0.json 2.json --out again").ok()["id"], made["id"]);
+
+    let id = made["id"].as_str().unwrap();
+    ceremony.run(&format!("genesis verify network --balances balances.csv --key 2.key --id {id}")).ok();
+    ceremony.assemble(ALL).fails("not empty");
+}
+
+#[test]
+fn bad_descriptors_are_refused() {
+    let ceremony = Ceremony::new();
+    ceremony.assemble("0.json 1.json 2.json").fails("from 4 to 1024");
+    ceremony.assemble(&format!("{ALL} 2.json")).fails("the same key");
+    ceremony.describe(4, "--network-name elsewhere");
+    ceremony.assemble(&format!("{ALL} 4.json")).fails("elsewhere");
+    ceremony.describe(5, "--network-name harbor --test");
+    ceremony.assemble(&format!("{ALL} 5.json")).fails("test key");
+
+    let descriptor: Value =
+        serde_json::from_slice(&fs::read(ceremony.0.path().join("3.json")).unwrap()).unwrap();
+    ceremony.edit("3.json", "host3", "thief");
+    ceremony.assemble(ALL).fails("altered");
+    ceremony.edit("3.json", descriptor["key"].as_str().unwrap(), &Address::default().to_string());
+    ceremony.assemble(ALL).fails("small order");
+}
+
+#[test]
+fn bad_balances_are_refused_and_leave_nothing_behind() {
+    let (ceremony, one, two) = (Ceremony::new(), address(1), address(2));
+    for (rows, words) in [
+        (format!("{one},1\n{two},1\n{one},2\n"), "more than one row"),
+        (format!("{one},1\n{},1\n", Address::default()), "line 2: a key has small order"),
+        (format!("{one},184467440737095516.15\n{two},0.01\n"), "overflows"),
+        (format!("address,amount\n{one},1\n{two}q,1\n"), "line 3: this is not a Lantern Pay address"),
+        (format!("{one},1,000\n"), "third column"),
+        (format!("{one},0.001\n"), "at most 2 digits"),
+        (String::new(), "no rows"),
+    ] {
+        ceremony.write("balances.csv", &rows);
+        ceremony.assemble(ALL).fails(words);
+        assert!(!ceremony.0.path().join("network").exists());
+    }
+}
+
+#[test]
+fn an_operator_catches_a_dishonest_assembler() {
+    let ceremony = Ceremony::new();
+    let made = ceremony.assemble(ALL).ok();
+    ceremony.describe(4, "--network-name harbor");
+    ceremony.run("genesis verify --key 4.key").fails("not in its committee");
+    ceremony.write("agreed.csv", &format!("{},7\n{},1.50\n", address(1), address(2)));
+    ceremony.run("genesis verify --balances agreed.csv").fails("not those in agreed.csv");
+
+    for (from, to, words) in [("\"850\"", "\"851\"", "add up to 850"), ("op1", "someone", "its committee")] {
+        ceremony.edit("network/genesis.json", from, to);
+        ceremony.run("genesis verify").fails(words);
+        ceremony.edit("network/genesis.json", to, from);
+    }
+    ceremony.write(&format!("network/state/{}", made["genesis"]["state"]["manifest"].as_str().unwrap()), "x");
+    ceremony.run("genesis verify").fails("does not match its hash");
+}

@@ -1,0 +1,202 @@
+//! A network of real processes, for tests. Everything that it starts dies with it.
+//!
+//! Use it from any test file in this folder with `mod harness;`.
+
+#![allow(dead_code, reason = "each test file uses a part of it")]
+
+use lantern_client::{Client, KeyFile};
+use lantern_net::NetworkFolder;
+use lantern_protocol::{Address, Network, SecretKey, SignedTransfer, Transfer};
+use serde_json::Value;
+use std::{
+    collections::BTreeMap,
+    fs::File,
+    ops::{Deref, DerefMut},
+    path::{Path, PathBuf},
+    process::{Child, Command, Stdio},
+    time::{Duration, Instant},
+};
+use tempfile::TempDir;
+
+/// Only a test that is failing waits this long.
+pub const PATIENCE: Duration = Duration::from_secs(120);
+
+/// `lantern` with `args`, split at spaces, to be run in `folder`.
+pub fn lantern(folder: &Path, args: &str) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_lantern"));
+    command.current_dir(folder).args(args.split_whitespace()).stdin(Stdio::null());
+    command.env("LANTERN_NETWORK", "localnet/network").env("LANTERN_WALLET", "localnet/wallets/alice");
+    command
+}
+
+/// What a command printed with `--json`, and its exit code.
+pub struct Outcome {
+    pub code: Option<i32>,
+    pub lines: Vec<Value>,
+}
+
+impl Outcome {
+    pub fn of(command: &mut Command) -> Self {
+        let output = command.arg("--json").stderr(Stdio::inherit()).output().unwrap();
+        let lines = serde_json::Deserializer::from_slice(&output.stdout).into_iter();
+        Self { code: output.status.code(), lines: lines.map(Result::unwrap).collect() }
+    }
+
+    /// The last result of a command that must have succeeded.
+    #[track_caller]
+    pub fn ok(mut self) -> Value {
+        assert_eq!(self.code, Some(0), "{:?}", self.lines);
+        self.lines.pop().unwrap_or_default()
+    }
+
+    /// The error of a command that must have failed, saying `words`.
+    #[track_caller]
+    pub fn fails(mut self, words: &str) -> Value {
+        let error = self.lines.pop().unwrap_or_default();
+        let says = error["error"].as_str().is_some_and(|text| text.contains(words));
+        assert!(self.code != Some(0) && says, "expected {words:?}, got {error}");
+        error
+    }
+}
+
+/// A process that is killed, as by `kill -9`, when dropped.
+pub struct Process(Child);
+
+impl Process {
+    pub fn spawn(command: &mut Command) -> Self {
+        Self(command.spawn().unwrap())
+    }
+}
+
+impl Deref for Process {
+    type Target = Child;
+
+    fn deref(&self) -> &Child {
+        &self.0
+    }
+}
+
+impl DerefMut for Process {
+    fn deref_mut(&mut self) -> &mut Child {
+        &mut self.0
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        _ = self.0.kill();
+        _ = self.0.wait();
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Server {
+    Validator(u16),
+    Gateway(usize),
+}
+
+/// The folder of a localnet, with each server under the test's control. Alice and Bob open with 1000.00.
+pub struct Net {
+    running: BTreeMap<Server, Process>,
+    pub folder: NetworkFolder,
+    dir: TempDir,
+}
+
+impl Net {
+    /// Founds a network with these options of `lantern localnet`, and starts nothing.
+    pub fn prepare(options: &str) -> Self {
+        let dir = tempfile::tempdir().unwrap();
+        Outcome::of(&mut lantern(dir.path(), &format!("localnet --prepare --port 0 {options}"))).ok();
+        let folder = NetworkFolder::load(&dir.path().join("localnet/network")).unwrap();
+        Self { running: BTreeMap::new(), folder, dir }
+    }
+
+    /// Founds a network, starts it all, and waits until a quorum answers.
+    pub fn start(options: &str) -> Self {
+        let mut net = Self::prepare(options);
+        net.network().validators().for_each(|id| net.launch(Server::Validator(id)));
+        (0..net.folder.peers.gateways.len()).for_each(|index| net.launch(Server::Gateway(index)));
+        net.balance(net.address("alice"));
+        net
+    }
+
+    pub fn launch(&mut self, server: Server) {
+        let (command, config) = match server {
+            Server::Validator(id) => ("validator", format!("localnet/validators/{id}/validator.toml")),
+            Server::Gateway(index) => ("gateway", format!("localnet/gateways/{index}/gateway.toml")),
+        };
+        let log = File::options().append(true).create(true).open(self.path(&format!("{server:?}.log")));
+        let mut command = self.command(&format!("{command} --config {config}"));
+        command.env("LANTERN_TETHERED", "1").stdin(Stdio::piped()).stdout(Stdio::null()).stderr(log.unwrap());
+        self.running.insert(server, Process::spawn(&mut command));
+    }
+
+    pub fn kill(&mut self, server: Server) {
+        self.running.remove(&server).expect("it is running");
+    }
+
+    pub fn kill_all(&mut self) {
+        self.running.clear();
+    }
+
+    /// A path in the folder where commands run.
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.dir.path().join(name)
+    }
+
+    /// A command, which uses Alice's wallet unless it names another.
+    pub fn command(&self, args: &str) -> Command {
+        lantern(self.dir.path(), args)
+    }
+
+    /// Runs a command, which waits as long as a loaded machine may need, unless it says otherwise.
+    pub fn run(&self, args: &str) -> Outcome {
+        Outcome::of(self.command(args).env("LANTERN_TIMEOUT", PATIENCE.as_secs().to_string()))
+    }
+
+    pub fn network(&self) -> &Network {
+        &self.folder.network
+    }
+
+    pub fn client(&self) -> Client {
+        Client::new(self.network().clone(), &self.folder.peers.gateways).unwrap().with_patience(PATIENCE)
+    }
+
+    pub fn key(&self, wallet: &str) -> SecretKey {
+        KeyFile::load(&self.path("localnet/wallets").join(wallet)).unwrap().phrase("").unwrap().key(0)
+    }
+
+    pub fn address(&self, wallet: &str) -> Address {
+        self.key(wallet).address()
+    }
+
+    /// Signs behind the back of `wallet`.
+    pub fn sign(&self, wallet: &str, sequence: u64, recipient: Address, amount: u64) -> SignedTransfer {
+        let (key, reference) = (self.key(wallet), Default::default());
+        Transfer { sender: key.address(), sequence, recipient, amount, reference }.sign(self.network(), &key)
+    }
+
+    /// A quorum read, in the smallest unit.
+    pub fn balance(&self, address: Address) -> u64 {
+        self.run(&format!("balance {address}")).ok()["balance"].as_str().unwrap().parse().unwrap()
+    }
+}
+
+impl Drop for Net {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            self.dir.disable_cleanup(true);
+            eprintln!("the servers' logs are in {}", self.dir.path().display());
+        }
+    }
+}
+
+/// Waits until `condition` holds.
+#[track_caller]
+pub fn eventually(what: &str, mut condition: impl FnMut() -> bool) {
+    let start = Instant::now();
+    while !condition() {
+        assert!(start.elapsed() < PATIENCE, "gave up waiting until {what}");
+        std::thread::sleep(Duration::from_millis(50));
+    }
+}

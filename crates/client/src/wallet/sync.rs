@@ -1,0 +1,79 @@
+//! Learning what the key has signed elsewhere: before this folder was restored, or in a copy of it.
+//!
+//! A quorum read finishes every lock of the account that the quorum holds. A look through every gateway
+//! finds others. **The limit:** a transfer that was signed elsewhere, and that nobody shows, cannot be found.
+
+use super::{Wallet, outbox::Tally};
+use crate::Error;
+use lantern_protocol::Counters;
+use std::collections::BTreeMap;
+
+/// Where the account stands.
+pub struct Synced {
+    /// What it has at least been credited.
+    pub credited: u128,
+    pub tally: Tally,
+    /// How many transfers, signed elsewhere, were found and finished.
+    pub adopted: usize,
+}
+
+impl Wallet {
+    /// Reads the account, and catches up if the network knows more than the outbox does.
+    pub(super) async fn sync(&self) -> Result<Synced, Error> {
+        let counters = self.counters().await?;
+        if counters.undecided {
+            let proof = self.client.look(self.address()).await?.proof;
+            if let Some(proof) = proof.filter(|proof| proof.slot().sequence >= counters.next) {
+                return Err(Error::Contested(Box::new(proof)));
+            }
+        }
+        match self.transact(|books| Ok(books.tally()?)).await? {
+            Some(tally) if tally.next > counters.next || tally == tally_of(&counters) => {
+                Ok(Synced { credited: counters.credited, tally, adopted: 0 })
+            }
+            _ => self.catch_up().await,
+        }
+    }
+
+    /// Finishes all that anyone shows signed, and only then takes over the network's counters.
+    async fn catch_up(&self) -> Result<Synced, Error> {
+        let shown = self.client.survey(self.address()).await?.into_iter().flat_map(|view| view.pending);
+        let shown: BTreeMap<_, _> = shown.map(|signed| (signed.transfer.sequence, signed)).collect();
+        let mut counters = self.counters().await?;
+        // What the read has just finished is adopted too, so that the history shows it.
+        let settled = shown.range(..counters.next).map(|(_, signed)| *signed);
+        let open = (counters.next..).map_while(|sequence| shown.get(&sequence).copied());
+        let found: Vec<_> = settled.chain(open).collect();
+        let mut adopted = 0;
+        if let Some(last) = found.last().map(|signed| signed.transfer.sequence) {
+            self.transact(move |books| {
+                for signed in &found {
+                    if books.by_sequence(signed.transfer.sequence)?.is_none() {
+                        books.insert(None, signed)?;
+                    }
+                }
+                Ok(())
+            })
+            .await?;
+            adopted = self.send_through(last).await?;
+        }
+
+        // A read's medians can come from different moments. Two reads that agree name one moment.
+        while tally_of(&std::mem::replace(&mut counters, self.counters().await?)) != tally_of(&counters) {}
+        self.transact(move |books| {
+            let ours = books.tally()?.filter(|ours| ours.next > counters.next);
+            let tally = ours.unwrap_or(tally_of(&counters));
+            books.set_tally(tally)?;
+            Ok(Synced { credited: counters.credited, tally, adopted })
+        })
+        .await
+    }
+
+    pub(super) async fn counters(&self) -> Result<Counters, Error> {
+        Ok(self.client.read(self.address()).await?.counters)
+    }
+}
+
+fn tally_of(counters: &Counters) -> Tally {
+    Tally { next: counters.next, debited: counters.debited }
+}

@@ -1,0 +1,201 @@
+//! A committee in a mutex, and gateways to it that behave as they are told.
+
+use axum::{
+    Json, Router,
+    extract::{Path, State, WebSocketUpgrade, ws::Message},
+    http::StatusCode,
+    response::{IntoResponse as _, Response},
+    routing::{get, post},
+};
+use lantern_client::Client;
+use lantern_protocol::{api::*, *};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Mutex, MutexGuard},
+    time::Duration,
+};
+
+/// What every account opens with, except [`unopened`].
+pub const FUNDS: u64 = 1_000;
+pub const RESERVE: u64 = 10;
+
+pub fn key(seed: u8) -> SecretKey {
+    SecretKey::from_seed(&[seed; 32])
+}
+
+pub fn unopened() -> Address {
+    key(0xee).address()
+}
+
+pub fn genesis() -> Genesis {
+    Genesis {
+        version: Genesis::VERSION,
+        name: "fake".into(),
+        test: true,
+        decimals: 2,
+        epoch: 0,
+        validators: (0..4).map(|id| Member { name: String::new(), key: key(id).address() }).collect(),
+        parameters: Parameters { reserve: RESERVE, ..Parameters::default() },
+        supply: 0,
+        state: ChunkWriter::new(1).finish(&mut |_, _| {}),
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Manner {
+    Honest,
+    /// Never answers.
+    Silent,
+    /// Answers with too few signatures.
+    Forges,
+    /// Answers with valid proofs of something else: another slot, another nonce, another recipient.
+    Replays,
+    /// Says this of every transfer, with no proof, and passes none on.
+    Refuses(Code),
+}
+
+#[derive(Default)]
+pub struct Ledger {
+    pub settled: BTreeMap<Slot, Transfer>,
+    /// Locks that only a look shows.
+    pub locks: Vec<SignedTransfer>,
+    /// Every transfer that any gateway was ever sent.
+    pub seen: Vec<Transfer>,
+}
+
+#[derive(Clone)]
+pub struct Fake {
+    pub network: Network,
+    ledger: Arc<Mutex<Ledger>>,
+    manner: Manner,
+}
+
+impl Fake {
+    pub fn new() -> Self {
+        Self { network: Network::new(genesis()).unwrap(), ledger: Arc::default(), manner: Manner::Honest }
+    }
+
+    pub fn ledger(&self) -> MutexGuard<'_, Ledger> {
+        self.ledger.lock().unwrap()
+    }
+
+    /// A client with one new gateway for each of `manners`.
+    pub async fn client(&self, manners: &[Manner]) -> Client {
+        let mut urls = Vec::new();
+        for &manner in manners {
+            let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+            urls.push(format!("http://{}", listener.local_addr().unwrap()));
+            let router = match manner {
+                Manner::Silent => Router::new().fallback(std::future::pending::<()>),
+                _ => router().with_state(Self { manner, ..self.clone() }),
+            };
+            tokio::spawn(axum::serve(listener, router).into_future());
+        }
+        Client::new(self.network.clone(), &urls).unwrap().with_hedge(Duration::from_millis(50))
+    }
+
+    fn signers(&self) -> std::ops::Range<ValidatorId> {
+        0..if self.manner == Manner::Forges { 2 } else { 3 }
+    }
+
+    fn bundle(&self, mut transfer: Transfer) -> Bundle {
+        if self.manner == Manner::Replays {
+            (transfer.sender, transfer.recipient) = (key(0xdd).address(), key(0xdd).address());
+        }
+        let batch = Batch::new(1, vec![transfer]).unwrap();
+        let vote = |voter| Vote::new(&self.network, voter, &key(voter as u8), &batch.header(), Vec::new());
+        let certificate = Certificate { header: batch.header(), votes: self.signers().map(vote).collect() };
+        Bundle { inclusions: vec![Prover::new(&batch).inclusion(0)], certificate }
+    }
+
+    fn submit(&self, transfer: Transfer) -> Result<Bundle, Code> {
+        let mut ledger = self.ledger();
+        ledger.seen.push(transfer);
+        match self.manner {
+            Manner::Refuses(code) => Err(code),
+            Manner::Honest if *ledger.settled.entry(transfer.slot()).or_insert(transfer) != transfer => {
+                Err(Code::Conflict)
+            }
+            _ => Ok(self.bundle(transfer)),
+        }
+    }
+
+    fn counters(&self, account: Address) -> Counters {
+        let opening = if account == unopened() { 0 } else { FUNDS };
+        let mut counters = Counters { credited: opening.into(), ..Counters::default() };
+        for transfer in self.ledger().settled.values() {
+            counters.next += u64::from(transfer.sender == account);
+            counters.debited += u128::from(transfer.amount * u64::from(transfer.sender == account));
+            counters.credited += u128::from(transfer.amount * u64::from(transfer.recipient == account));
+        }
+        counters
+    }
+}
+
+fn router() -> Router<Fake> {
+    Router::new()
+        .route("/v1/transfers", post(pay))
+        .route("/v1/stream", get(stream))
+        .route("/v1/reads", post(read))
+        .route("/v1/accounts/{address}", get(look))
+        .route("/v1/accounts/{address}/receipts/{sequence}", get(receipt))
+        .route("/v1/accounts/{address}/payments", get(payments))
+}
+
+fn respond(outcome: Result<Bundle, Code>) -> Response {
+    let problem = |code| {
+        let [title, detail, next] = Default::default();
+        Problem { code, status: 409, title, detail, next, retry: false, retry_after_ms: None, proof: None }
+    };
+    match outcome {
+        Ok(bundle) => Json(bundle.receipts().next()).into_response(),
+        Err(code) => (StatusCode::CONFLICT, Json(problem(code))).into_response(),
+    }
+}
+
+async fn pay(State(fake): State<Fake>, Json(signed): Json<SignedTransfer>) -> Response {
+    respond(fake.submit(signed.transfer))
+}
+
+async fn receipt(State(fake): State<Fake>, Path((sender, sequence)): Path<(Address, u64)>) -> Response {
+    let settled = fake.ledger().settled.get(&Slot { sender, sequence }).copied();
+    respond(settled.map(|transfer| fake.bundle(transfer)).ok_or(Code::NotFound))
+}
+
+async fn stream(State(fake): State<Fake>, upgrade: WebSocketUpgrade) -> Response {
+    upgrade.on_upgrade(async move |mut socket| {
+        let Some(Ok(message)) = socket.recv().await else { return };
+        for SignedTransfer { transfer, .. } in decode::<Submit>(&message.into_data()).unwrap() {
+            let refused =
+                |code| Outcome::Unconfirmed { slots: vec![transfer.slot()], code, retry_after_ms: None };
+            let outcome = fake.submit(transfer).map_or_else(refused, Outcome::Confirmed);
+            _ = socket.send(Message::binary(encode(&outcome))).await;
+        }
+    })
+}
+
+async fn read(State(fake): State<Fake>, Json(mut query): Json<Query>) -> Json<ReadProof> {
+    if fake.manner == Manner::Replays {
+        query.nonce = Nonce::default();
+    }
+    let counters = fake.counters(query.account);
+    let readout = Readout { leaves: 1, root: Read { queries: vec![query] }.tree(&[counters]).root() };
+    let witness = |signer| {
+        let signature = Signed::new(&fake.network, signer, &key(signer as u8), readout).signature;
+        Witness { signer, counters, path: Vec::new(), signature }
+    };
+    Json(ReadProof { leaf: 0, leaves: 1, witnesses: fake.signers().map(witness).collect() })
+}
+
+async fn look(State(fake): State<Fake>, Path(address): Path<Address>) -> Json<AccountView> {
+    let pending = if fake.manner == Manner::Honest { fake.ledger().locks.clone() } else { Vec::new() };
+    Json(AccountView { verified: true, address, exists: true, next: 0, balance: 0, pending, proof: None })
+}
+
+async fn payments(State(fake): State<Fake>, Path(address): Path<Address>) -> String {
+    let paid: Vec<_> =
+        fake.ledger().settled.values().filter(|paid| paid.recipient == address).copied().collect();
+    let bundles = paid.into_iter().map(|transfer| fake.bundle(transfer)).collect();
+    let event = PaymentEvent { bundles, cursor: format!("{:?}", fake.manner), gap: false };
+    format!(": hello\n\ndata: {}\n\n", serde_json::to_string(&event).unwrap())
+}

@@ -1,0 +1,132 @@
+use crate::fake::{FUNDS, Fake, Manner, Manner::*, RESERVE, key, unopened};
+use futures_util::future::join_all;
+use lantern_client::{Error, Fate, KeyFile, Payment, Phrase, Wallet};
+use lantern_protocol::{SignedTransfer, Transfer, api::Code};
+use std::collections::BTreeMap;
+use tempfile::TempDir;
+
+struct Scene {
+    fake: Fake,
+    phrase: Phrase,
+    folder: TempDir,
+}
+
+impl Scene {
+    fn new() -> Self {
+        let (phrase, folder) = (Phrase::generate(), tempfile::tempdir().unwrap());
+        KeyFile::create(folder.path(), &phrase, 0, None).unwrap();
+        Self { fake: Fake::new(), phrase, folder }
+    }
+
+    /// Opens the folder afresh, as another process would.
+    async fn open(&self, manners: &[Manner]) -> Wallet {
+        Wallet::open(self.folder.path(), self.fake.client(manners).await).unwrap()
+    }
+
+    /// A transfer that the same key signs somewhere else.
+    fn elsewhere(&self, sequence: u64, amount: u64) -> SignedTransfer {
+        let (own, recipient) = (self.phrase.key(0), key(9).address());
+        let transfer =
+            Transfer { sender: own.address(), sequence, recipient, amount, reference: Default::default() };
+        transfer.sign(&self.fake.network, &own)
+    }
+
+    fn assert_never_signed_twice(&self) {
+        let (ledger, mut slots) = (self.fake.ledger(), BTreeMap::new());
+        for transfer in ledger.seen.iter().chain(ledger.locks.iter().map(|lock| &lock.transfer)) {
+            assert_eq!(*slots.entry(transfer.slot()).or_insert(transfer), transfer);
+        }
+    }
+}
+
+fn payment(amount: u64, key_name: &str) -> Payment {
+    Payment { recipient: key(8).address(), amount, key: Some(key_name.into()), ..Payment::default() }
+}
+
+#[tokio::test]
+async fn a_refused_transfer_keeps_its_slot_and_goes_with_the_next_payment() {
+    let scene = Scene::new();
+    let refused = scene.open(&[Refuses(Code::Invalid)]).await.pay(payment(100, "a")).await;
+    assert!(matches!(refused, Err(Error::Pending(_))));
+
+    let wallet = scene.open(&[Honest]).await;
+    assert_eq!(wallet.pay(payment(200, "b")).await.unwrap().transfer().sequence, 1);
+    assert_eq!(wallet.pay(payment(100, "a")).await.unwrap().transfer().sequence, 0);
+    assert!(matches!(wallet.pay(payment(101, "a")).await, Err(Error::KeyReused(_))));
+    assert_eq!(scene.fake.ledger().settled.len(), 2);
+    scene.assert_never_signed_twice();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn racing_wallets_neither_share_a_slot_nor_overdraw_nor_pay_a_key_twice() {
+    let scene = Scene::new();
+    let wallets = [scene.open(&[Honest]).await, scene.open(&[Honest]).await, scene.open(&[Honest]).await];
+    let tasks = (0..60).map(|task| {
+        let wallet = wallets[task % 3].clone();
+        tokio::spawn(async move { wallet.pay(payment(100, &(task / 3).to_string())).await })
+    });
+    let mut paid = 0;
+    for outcome in join_all(tasks).await {
+        match outcome.unwrap() {
+            Ok(_) => paid += 1,
+            Err(error) => assert!(matches!(error, Error::InsufficientFunds { .. }), "{error}"),
+        }
+    }
+    assert_eq!(scene.fake.ledger().settled.len() as u64, (FUNDS - RESERVE) / 100);
+    assert_eq!(paid, 3 * scene.fake.ledger().settled.len(), "each caller of a paid key has its receipt");
+    scene.assert_never_signed_twice();
+}
+
+#[tokio::test]
+async fn nothing_is_signed_that_could_not_settle() {
+    let scene = Scene::new();
+    let wallet = scene.open(&[Honest]).await;
+    assert!(matches!(wallet.pay(payment(0, "a")).await, Err(Error::Invalid(_))));
+    let one_too_many = wallet.pay(payment(FUNDS - RESERVE + 1, "a")).await;
+    assert!(matches!(one_too_many, Err(Error::InsufficientFunds { .. })));
+    let together = wallet.pay_all(&[payment(500, "a"), payment(500, "b")], |_| {}).await;
+    assert!(matches!(together, Err(Error::InsufficientFunds { .. })));
+    let dust = wallet.pay(Payment { recipient: unopened(), ..payment(RESERVE - 1, "a") }).await;
+    assert!(matches!(dust, Err(Error::RecipientUnopened { .. })));
+    assert!(wallet.sent(1).await.unwrap().is_empty());
+    wallet.pay(payment(FUNDS - RESERVE, "a")).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_restored_wallet_finishes_what_any_gateway_shows_before_it_signs() {
+    let scene = Scene::new();
+    let settled = scene.elsewhere(0, 300).transfer;
+    scene.fake.ledger().settled.insert(settled.slot(), settled);
+    scene.fake.ledger().locks = vec![scene.elsewhere(1, 300), scene.elsewhere(2, 300)];
+
+    // The first gateway hides the locks. The hedge is long, so that the second has time to show them.
+    let client = scene.fake.client(&[Refuses(Code::Pending), Honest]).await;
+    let client = client.with_hedge(std::time::Duration::from_secs(5));
+    let wallet = Wallet::open(scene.folder.path(), client).unwrap();
+    assert!(matches!(wallet.pay(payment(91, "a")).await, Err(Error::InsufficientFunds { .. })));
+    assert_eq!(scene.fake.ledger().settled.len(), 3);
+    assert_eq!(wallet.pay(payment(90, "a")).await.unwrap().transfer().sequence, 3);
+    scene.assert_never_signed_twice();
+}
+
+#[tokio::test]
+async fn a_beaten_transfer_is_reported_and_frees_its_funds() {
+    let scene = Scene::new();
+    let wallet = scene.open(&[Honest]).await;
+    wallet.sign(&[payment(900, "a")]).await.unwrap();
+    wallet.client().pay(&scene.elsewhere(0, 50)).await.unwrap();
+    assert!(matches!(wallet.pay(payment(900, "a")).await, Err(Error::Beaten(_))));
+    assert_eq!(wallet.find("a").await.unwrap().unwrap().fate, Fate::Beaten);
+    assert_eq!(wallet.pay(payment(900, "b")).await.unwrap().transfer().sequence, 1);
+}
+
+#[tokio::test]
+async fn an_expired_receipt_is_believed_only_with_a_read_that_shows_the_slot_settled() {
+    let scene = Scene::new();
+    let wallet = scene.open(&[Refuses(Code::ReceiptExpired)]).await;
+    assert!(matches!(wallet.pay(payment(100, "a")).await, Err(Error::Pending(_))));
+    let transfer = wallet.find("a").await.unwrap().unwrap().signed.transfer;
+    scene.fake.ledger().settled.insert(transfer.slot(), transfer);
+    assert!(matches!(wallet.pay(payment(100, "a")).await, Err(Error::ReceiptExpired)));
+    assert!(wallet.pending(1).await.unwrap().is_empty());
+}
