@@ -27,7 +27,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args, out: Output) -> Result<()> {
-    let (address, client) = (args.wallet.account(args.address)?, args.client.connect().await?);
+    let (address, client) = (args.wallet.account(args.address)?, args.client.connect()?);
     let network = client.network();
     if args.unverified {
         let view = client.look(address).await?;

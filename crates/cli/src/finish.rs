@@ -21,7 +21,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args, out: Output) -> Result<()> {
-    let client = args.client.connect().await?;
+    let client = args.client.connect()?;
     if let Some(path) = args.transfer {
         let receipt = client.pay(&read_json(&path, "a signed transfer")?).await?;
         let prose =

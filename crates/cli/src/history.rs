@@ -25,7 +25,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args, out: Output) -> Result<()> {
-    let wallet = args.wallet.open(args.client.connect().await?)?;
+    let wallet = args.wallet.open(args.client.connect()?)?;
     let (network, limit) = (wallet.client().network(), args.limit as usize);
     if args.collect > 0 {
         match wallet.collect(Duration::from_secs(args.collect.into())).await {

@@ -42,14 +42,19 @@ pub struct ClientOptions {
     /// A gateway to use in place of those in peers.toml; may be repeated
     #[arg(long, value_name = "URL")]
     gateway: Vec<String>,
+    /// Speak to the validators, with no gateway
+    #[arg(long, conflicts_with = "gateway")]
+    direct: bool,
     /// How long to keep trying
     #[arg(long, env = "LANTERN_TIMEOUT", default_value_t = 15, value_name = "SECONDS")]
     timeout: u32,
 }
 
 impl ClientOptions {
-    pub async fn connect(&self) -> Result<Client> {
-        let client = if self.gateway.is_empty() {
+    pub fn connect(&self) -> Result<Client> {
+        let client = if self.direct {
+            Client::direct(&self.folder.network)?
+        } else if self.gateway.is_empty() {
             let NetworkFolder { network, peers } = self.folder.load()?;
             Client::new(network, &peers.gateways)?
         } else {

@@ -32,7 +32,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args, out: Output) -> Result<()> {
-    let client = args.client.connect().await?;
+    let client = args.client.connect()?;
     let network = client.network().clone();
     let (payment, expired) = args.payment(&network)?;
     let wallet = args.wallet.open(client)?;

@@ -28,7 +28,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args, out: Output) -> Result<()> {
-    let client = args.client.connect().await?;
+    let client = args.client.connect()?;
     let network = client.network().clone();
     let mut payments = table::read(&args.file, network.genesis().decimals, out, |row| {
         ensure!(row.amount > 0, Invalid::ZeroAmount);

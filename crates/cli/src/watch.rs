@@ -27,7 +27,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args, out: Output) -> Result<()> {
-    let (address, client) = (args.wallet.account(args.address)?, args.client.connect().await?);
+    let (address, client) = (args.wallet.account(args.address)?, args.client.connect()?);
     let mut payments = client.payments(address, args.cursor.clone());
     let (mut seen, mut left, mut cursor) = (Seen::default(), args.count.unwrap_or(u64::MAX), args.cursor);
     while left > 0 {

@@ -57,8 +57,10 @@ pub enum Error {
     KeyReused(String),
     #[error("`{0}` is not a gateway's URL, such as https://gateway.example")]
     Url(String),
-    #[error("no gateway is known; name at least one")]
+    #[error("no gateway is known; name at least one, or speak to the validators directly")]
     NoGateway,
+    #[error("cannot speak to the validators directly: {0}")]
+    Direct(lantern_gateway::Error),
 
     // The wallet's folder.
     #[error("the passphrase is wrong; try again, or restore the wallet from its recovery phrase")]
@@ -92,7 +94,9 @@ impl Error {
             Self::ReceiptExpired => "receipt_expired",
             Self::Beaten(_) => "beaten",
             Self::Unanswered(_) => "unanswered",
-            Self::Invalid(_) | Self::Url(_) | Self::NoGateway | Self::Phrase(_) => "invalid",
+            Self::Invalid(_) | Self::Url(_) | Self::NoGateway | Self::Direct(_) | Self::Phrase(_) => {
+                "invalid"
+            }
             Self::InsufficientFunds { .. } => "insufficient_funds",
             Self::RecipientUnopened { .. } => "recipient_unopened",
             Self::KeyReused(_) => "key_reused",

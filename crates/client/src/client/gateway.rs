@@ -47,6 +47,10 @@ impl Gateway {
             // Loading the system's roots is slow, and fails where there are none.
             http = http.tls_certs_only([]);
         }
+        if urls.iter().all(|url| url.starts_with("http://127.0.0.1:")) {
+            // A proxy named in the environment would look for this machine's gateway on its own.
+            http = http.no_proxy();
+        }
         let http = http.build().map_err(|error| Error::Url(format!("{first} ({error})")))?;
         Ok(urls.iter().map(|&url| Self { url: url.into(), http: http.clone() }).collect())
     }
