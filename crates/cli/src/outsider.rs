@@ -40,7 +40,7 @@ impl<'a> Outsider<'a> {
                 answer.verify(&self.folder.network)?;
                 match answer.reply {
                     _ if answer.id != self.asked => bail!("it answered another question"),
-                    Reply::Rejected(Rejection::Busy | Rejection::NotReady) => time::sleep(PAUSE).await,
+                    Reply::Rejected(Rejection::Busy) => time::sleep(PAUSE).await,
                     Reply::Rejected(rejection) => bail!(rejection),
                     reply => return Ok(reply),
                 }

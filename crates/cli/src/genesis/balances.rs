@@ -26,6 +26,8 @@ impl Balances {
         if let Some(pair) = rows.windows(2).find(|pair| pair[0].0 == pair[1].0) {
             bail!("{} has more than one row; merge them", pair[0].0);
         }
+        // An account exists once it has been paid, so an empty one is no part of any state.
+        rows.retain(|(_, balance)| *balance > 0);
         let supply = rows.iter().try_fold(0u64, |supply, (_, balance)| supply.checked_add(*balance));
         let supply =
             supply.context("the supply overflows: it must be less than 2^64 of the smallest unit")?;

@@ -2,7 +2,7 @@
 
 use crate::{
     genesis::balances::Balances,
-    options::{cannot_write, create_folder},
+    options::create_folder,
     output::Output,
 };
 use anyhow::{Context as _, Result, ensure};
@@ -126,8 +126,11 @@ impl Folder {
         for index in 0..gateways.into() {
             let (path, listen) = (self.gateway(index), ports.take(if index == 0 { preferred } else { 0 })?);
             fs::create_dir_all(path.with_file_name(""))?;
-            let config = format!("network = {:?}\nlisten = \"{listen}\"\n", self.network());
-            fs::write(&path, config).with_context(|| cannot_write(&path))?;
+            let mut config = lantern_gateway::Config::new("../../network", listen);
+            if path.exists() {
+                config = lantern_gateway::Config { listen, ..lantern_net::read_toml(&path)? };
+            }
+            config.save(&path)?;
             folder.peers.gateways.push(format!("http://{listen}"));
         }
         for id in folder.network.validators() {
