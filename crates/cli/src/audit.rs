@@ -8,7 +8,7 @@ use anyhow::{Context as _, Result, bail, ensure};
 use futures_util::{StreamExt as _, stream};
 use lantern_net::NetworkFolder;
 use lantern_protocol::{
-    Checkpoint, Digest, Manifest, decode, decode_chunk,
+    Checkpoint, Digest, Manifest, State, decode, decode_chunk,
     wire::{Reply, Request},
 };
 use serde_json::json;
@@ -33,22 +33,19 @@ pub struct Args {
 /// A validator that may hold the blobs. One that fails to send one is not asked again.
 type Source<'a> = Mutex<Option<Outsider<'a>>>;
 
+#[derive(Debug, thiserror::Error)]
+#[error("no validator sent the blob {0}; a newer checkpoint may have replaced this one, so try again")]
+struct Missing(Digest);
+
 pub async fn run(args: Args, out: Output) -> Result<()> {
     let folder = args.folder.load()?;
     let network = &folder.network;
-    let (checkpoint, sources) = newest(&folder).await?;
-    let state = checkpoint.as_ref().map_or(network.genesis().state, |checkpoint| checkpoint.claim.state);
-
-    let manifest: Manifest = decode(&fetch(&sources, 0, state.manifest).await?)?;
-    let (bar, mut sums) = (out.progress("adding up", manifest.len() as u64), Sums::default());
-    let chunks = manifest.into_iter().enumerate().map(|(index, name)| fetch(&sources, index, name));
-    let mut chunks = pin!(stream::iter(chunks).buffered(WIDTH));
-    while let Some(chunk) = chunks.next().await {
-        sums.add(&decode_chunk(&chunk?)?).context("the audit FAILED")?;
-        bar.inc(1);
+    let mut audited = audit(&folder, out).await;
+    if audited.as_ref().is_err_and(|error| error.is::<Missing>()) {
+        // Validators keep one checkpoint, and the next may have replaced it half way through.
+        audited = audit(&folder, out).await;
     }
-    drop(bar);
-    sums.check(network, &state).context("the audit FAILED")?;
+    let (checkpoint, state) = audited?;
 
     let source = match &checkpoint {
         Some(Checkpoint { claim, signatures }) => format!(
@@ -67,6 +64,22 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
         format!("{source}\nIts {} balances add up to {total}: exactly the genesis supply.", state.accounts),
     );
     Ok(())
+}
+
+async fn audit(folder: &NetworkFolder, out: Output) -> Result<(Option<Checkpoint>, State)> {
+    let (checkpoint, sources) = newest(folder).await?;
+    let state =
+        checkpoint.as_ref().map_or(folder.network.genesis().state, |checkpoint| checkpoint.claim.state);
+    let manifest: Manifest = decode(&fetch(&sources, 0, state.manifest).await?)?;
+    let (bar, mut sums) = (out.progress("adding up", manifest.len() as u64), Sums::default());
+    let chunks = manifest.into_iter().enumerate().map(|(index, name)| fetch(&sources, index, name));
+    let mut chunks = pin!(stream::iter(chunks).buffered(WIDTH));
+    while let Some(chunk) = chunks.next().await {
+        sums.add(&decode_chunk(&chunk?)?).context("the audit FAILED")?;
+        bar.inc(1);
+    }
+    sums.check(&folder.network, &state).context("the audit FAILED")?;
+    Ok((checkpoint, state))
 }
 
 /// The newest checkpoint that any validator shows, and the validators that answered.
@@ -101,5 +114,5 @@ async fn fetch(sources: &[Source<'_>], first: usize, name: Digest) -> Result<Vec
             _ => *source = None,
         }
     }
-    bail!("no validator sent the blob {name}; a newer checkpoint may have replaced this one, so try again")
+    bail!(Missing(name))
 }

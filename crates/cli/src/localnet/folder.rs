@@ -1,10 +1,6 @@
 //! A localnet's folder: `network/`, `validators/N/`, `gateways/N/` and `wallets/NAME/`. All keys are test keys.
 
-use crate::{
-    genesis::balances::Balances,
-    options::create_folder,
-    output::Output,
-};
+use crate::{genesis::balances::Balances, options::create_folder, output::Output};
 use anyhow::{Context as _, Result, ensure};
 use lantern_client::Phrase;
 use lantern_net::{KeyFile, NetworkFolder, Peers};
