@@ -1,14 +1,19 @@
 //! Runs the rules that ship, in one thread and in simulated time.
 //!
-//! A [`Cluster`] is validators with their disks, clocks and wires. A test drives one by hand. The
-//! [`liars`] wrap a validator, here or in a real process.
+//! A [`Cluster`] is validators with their disks, clocks and wires. A test drives one by hand. [`simulate`]
+//! adds gateways, wallets, attackers and faults, all chosen by one seed, and has the checker judge the
+//! record. [`sweep`] does that for many seeds. The [`liars`] wrap a validator, here or in a real process.
 
 mod cluster;
 mod dice;
 mod disk;
 mod founding;
 pub mod liars;
+mod sweep;
+mod world;
 
 pub use cluster::{Cluster, Conditions, Party};
 pub use disk::MemoryDisk;
 pub use founding::Founding;
+pub use sweep::{Failure, Sweep, sweep};
+pub use world::{Options, Outcome, simulate};

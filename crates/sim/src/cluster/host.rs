@@ -137,6 +137,7 @@ impl Cluster {
                 }
                 Effect::Reload => return self.reload(validator),
                 Effect::Event(event) => {
+                    self.narrate(format_args!("validator {validator}: {event:?}"));
                     let host = self.host_mut(validator);
                     *host.events.entry(event).or_default() += 1;
                     if !host.is_faulty {

@@ -104,6 +104,8 @@ pub struct Cluster {
     pub(crate) inbox: VecDeque<(Party, ValidatorId, Verified<Answer>)>,
     /// How often each rare path was taken.
     pub(crate) paths: BTreeMap<&'static str, u64>,
+    /// Whether each event is told on standard error.
+    pub narrates: bool,
 }
 
 impl Cluster {
@@ -131,6 +133,7 @@ impl Cluster {
             watch: Default::default(),
             inbox: VecDeque::new(),
             paths: BTreeMap::new(),
+            narrates: false,
         };
         for validator in cluster.validators() {
             cluster.add_host(validator);
@@ -237,6 +240,20 @@ impl Cluster {
             (_, Happening::Chore(chore)) => self.do_chore(party, chore),
         }
         true
+    }
+
+    pub(crate) fn parties(&self) -> usize {
+        self.stations.len()
+    }
+
+    pub(crate) fn is_amnesiac(&self, validator: Party) -> bool {
+        self.host(validator).is_amnesiac
+    }
+
+    pub(crate) fn narrate(&self, what: std::fmt::Arguments) {
+        if self.narrates {
+            eprintln!("{:>6} {what}", self.now);
+        }
     }
 
     pub(crate) fn reach(&mut self, path: &'static str) {

@@ -6,7 +6,8 @@
 use super::{Cluster, Party};
 use lantern_core::validator::{Effect, Record};
 use lantern_protocol::{
-    Account, Address, Batch, Certificate, Digest, Entry, Header, Slot, State, Transfer, Vote, decode,
+    Account, Address, Batch, Bundle, Certificate, Digest, Entry, Header, Prover, Slot, State, Transfer, Vote,
+    decode,
     wire::{Answer, Ask, Mail, Reply, Request},
 };
 use std::{
@@ -27,9 +28,9 @@ type Frontier = BTreeMap<Address, u64>;
 pub(crate) struct Watch {
     pub violations: Vec<String>,
     pub sightings: Vec<Sighting>,
-    pub batches: BTreeMap<Header, Arc<Batch>>,
+    batches: BTreeMap<Header, Arc<Batch>>,
     /// Every certificate that a validator has logged, as an archive would keep them.
-    pub certificates: Vec<Certificate>,
+    certificates: Vec<Certificate>,
     votes: BTreeSet<(Header, Party, [u8; 64])>,
     /// What each honest validator has voted for, since it last lost its disk.
     voted: BTreeMap<Party, BTreeMap<Slot, Transfer>>,
@@ -52,6 +53,17 @@ fn contains(greater: &Frontier, lesser: &Frontier) -> bool {
 impl Cluster {
     pub(super) fn is_watched(&self, party: Party) -> bool {
         self.stations[usize::from(party)].host.as_ref().is_some_and(|host| !host.is_faulty)
+    }
+
+    /// The receipt for `slot`, if any validator has ever logged it.
+    pub(crate) fn archived(&self, slot: Slot) -> Option<Bundle> {
+        self.watch.certificates.iter().find_map(|certificate| {
+            let batch = self.watch.batches.get(&certificate.header)?;
+            let leaf = batch.transfers().iter().position(|transfer| transfer.slot() == slot)?;
+            let inclusion = Prover::new(batch).inclusion(leaf);
+            let is_covered = certificate.covers(&self.founding.network, inclusion.run, inclusion.offset);
+            is_covered.then(|| Bundle { inclusions: vec![inclusion], certificate: certificate.clone() })
+        })
     }
 
     pub(super) fn watch_ask(&mut self, from: Party, ask: &Ask) {

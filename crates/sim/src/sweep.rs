@@ -1,0 +1,111 @@
+//! Many seeds, side by side. A sweep fails if any seed does, or if it never takes some rare path: a fault
+//! that no longer strikes would otherwise pass for a promise kept.
+
+use crate::{Options, Outcome, simulate};
+use lantern_core::validator::Event;
+use lantern_protocol::Millis;
+use serde::Serialize;
+use std::{collections::BTreeMap, fmt, ops::Range, sync::Mutex, thread};
+
+/// The simulator's own rare paths. Every [`Event`] of a validator is one too.
+const PATHS: [&str; 12] = [
+    "blackout",
+    "caught_double_vote",
+    "invalid_message",
+    "lost_unsynced_writes",
+    "payment_feed",
+    "pocketed",
+    "pruned",
+    "read",
+    "receipt_expired",
+    "rolled_back",
+    "twins",
+    "vote_held_across_recovery",
+];
+
+/// A sweep of at least this many seeds must take every rare path.
+const THOROUGH: u64 = 400;
+
+/// A seed that broke a promise.
+#[derive(Clone, Debug, Serialize)]
+pub struct Failure {
+    /// The seed.
+    pub seed: u64,
+    /// What it broke.
+    pub violations: Vec<String>,
+}
+
+/// What came of a range of seeds.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Sweep {
+    /// How many seeds ran.
+    pub seeds: u64,
+    /// How many violations they found.
+    pub violations: usize,
+    /// The seeds that found them.
+    pub failures: Vec<Failure>,
+    /// How often each rare path was taken.
+    pub paths: BTreeMap<&'static str, u64>,
+    /// The rare paths that should have been taken, and were not.
+    pub missed: Vec<&'static str>,
+    /// The longest that any calm took to finish, in simulated time.
+    pub longest_calm_ms: Millis,
+}
+
+/// Runs `seeds` on `threads` threads.
+pub fn sweep(seeds: Range<u64>, threads: usize, options: Options) -> Sweep {
+    let (seeds, sweep) = (Mutex::new(seeds), Mutex::new(Sweep::default()));
+    let next = || seeds.lock().expect("nothing panics with the lock").next();
+    let work = || {
+        while let Some(seed) = next() {
+            let outcome = attempt(seed, options);
+            sweep.lock().expect("nothing panics with the lock").add(seed, outcome);
+        }
+    };
+    thread::scope(|scope| (0..threads).for_each(|_| drop(scope.spawn(work))));
+    let mut sweep = sweep.into_inner().expect("nothing panics with the lock");
+    sweep.failures.sort_by_key(|failure| failure.seed);
+    if sweep.seeds >= THOROUGH {
+        let rare = Event::ALL.iter().map(|event| event.name()).chain(PATHS);
+        sweep.missed = rare.filter(|path| !sweep.paths.contains_key(path)).collect();
+    }
+    sweep
+}
+
+/// Runs a seed on a thread named for it, so that a panic names the seed even where it aborts the process.
+fn attempt(seed: u64, options: Options) -> Outcome {
+    let thread = thread::Builder::new().name(format!("seed {seed}")).spawn(move || simulate(seed, options));
+    thread.expect("a thread can be started").join().unwrap_or_else(|panic| {
+        let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
+        Outcome { violations: vec![format!("Panic: {}", message.unwrap_or_default())], ..Outcome::default() }
+    })
+}
+
+impl Sweep {
+    /// Whether every promise held, and every rare path was taken.
+    pub fn passed(&self) -> bool {
+        self.failures.is_empty() && self.missed.is_empty()
+    }
+
+    fn add(&mut self, seed: u64, Outcome { violations, paths, calm, .. }: Outcome) {
+        self.seeds += 1;
+        self.violations += violations.len();
+        self.longest_calm_ms = self.longest_calm_ms.max(calm);
+        paths.into_iter().for_each(|(path, count)| *self.paths.entry(path).or_default() += count);
+        if !violations.is_empty() {
+            self.failures.push(Failure { seed, violations });
+        }
+    }
+}
+
+impl fmt::Display for Sweep {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.paths.iter().try_for_each(|(path, count)| writeln!(f, "{path:<28}{count:>12}"))?;
+        self.missed.iter().try_for_each(|path| writeln!(f, "{path:<28}{:>12}", "MISSED"))?;
+        for Failure { seed, violations } in &self.failures {
+            violations.iter().try_for_each(|violation| writeln!(f, "seed {seed}: {violation}"))?;
+        }
+        let Self { seeds, violations, longest_calm_ms, .. } = self;
+        write!(f, "{seeds} seeds, {violations} violations; the longest calm took {longest_calm_ms} ms")
+    }
+}

@@ -1,0 +1,171 @@
+//! The gateway that ships, and the ways in which one may cheat. The first is always honest.
+
+use super::Scene;
+use crate::{Party, dice::Dice};
+use lantern_core::gateway::{Call, Effect, Gateway, Input, Response, Settings, Ticket};
+use lantern_protocol::{
+    Batch, Certificate, Millis, ValidatorId, Verified,
+    api::Code,
+    wire::{Answer, Ask, Request},
+};
+use std::sync::Arc;
+
+/// The gateway that is always honest.
+pub const HONEST: usize = 0;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Cheat {
+    /// Ignores half the wallets, and carries no letters.
+    Censors,
+    /// Alters receipts, proofs, batches and certificates.
+    Forges,
+    /// Keeps certificates from some validators or all, and receipts from their senders.
+    Withholds,
+}
+
+struct Process {
+    party: Party,
+    gateway: Gateway,
+    cheat: Option<Cheat>,
+    due: Millis,
+    /// Which links it takes to be up.
+    links: Vec<bool>,
+}
+
+pub struct Gateways(Vec<Process>);
+
+impl Gateways {
+    pub fn new(scene: &mut Scene) -> Self {
+        let cheats =
+            [None, Some(Cheat::Censors), Some(Cheat::Forges), Some(Cheat::Withholds), Some(Cheat::Withholds)];
+        let cheats = [None, scene.dice.pick(&cheats)];
+        Self(cheats.map(|cheat| Process::start(scene.cluster.add_client(), cheat, scene)).into())
+    }
+
+    pub fn any(&self, dice: &mut Dice) -> usize {
+        dice.below(self.0.len())
+    }
+
+    pub fn restart_one(&mut self, scene: &mut Scene) {
+        let at = self.any(&mut scene.dice);
+        scene.cluster.narrate(format_args!("gateway {at} restarts"));
+        scene.cluster.hang_up(self.0[at].party);
+        self.0[at] = Process::start(self.0[at].party, self.0[at].cheat, scene);
+    }
+
+    pub fn deadline(&self) -> Millis {
+        self.0.iter().map(|process| process.due).min().unwrap_or(Millis::MAX)
+    }
+
+    /// A link breaks when its validator stops. A cut goes unnoticed.
+    pub fn notice_links(&mut self, scene: &Scene) {
+        for process in &mut self.0 {
+            for validator in scene.cluster.validators() {
+                let up = scene.cluster.is_running(validator);
+                if std::mem::replace(&mut process.links[usize::from(validator)], up) != up {
+                    process.handle(scene, Input::Link { validator, up });
+                }
+            }
+        }
+    }
+
+    pub fn handle(&mut self, scene: &Scene, gateway: usize, input: Input) {
+        let process = &mut self.0[gateway];
+        if process.cheat != Some(Cheat::Censors)
+            || !matches!(input, Input::Submit { client, .. } if client % 2 == 0)
+        {
+            process.handle(scene, input);
+        }
+    }
+
+    pub fn call(&mut self, scene: &Scene, gateway: usize, ticket: Ticket, call: Call) {
+        self.handle(scene, gateway, Input::Call { client: ticket, ticket, call });
+    }
+
+    pub fn hear(&mut self, scene: &Scene, party: Party, from: ValidatorId, answer: Verified<Answer>) {
+        if let Some(process) = self.0.iter_mut().find(|process| process.party == party) {
+            process.handle(scene, Input::Answer(from, answer));
+        }
+    }
+
+    /// Runs the gateways that are due, and returns what they tell their clients.
+    pub fn tick(&mut self, scene: &mut Scene) -> Vec<Effect> {
+        let (now, mut told) = (scene.now(), Vec::new());
+        for process in self.0.iter_mut().filter(|process| process.due <= now) {
+            process.gateway.tick(scene.cluster.time(process.party));
+            process.due = process.gateway.deadline().max(now + scene.plan.conditions.tick);
+            while let Some(mut effect) = process.gateway.poll() {
+                if process.cheat.is_some_and(|cheat| !cheat.lets_through(&mut effect, &mut scene.dice)) {
+                    continue;
+                }
+                match effect {
+                    Effect::Send { to, ask } => scene.cluster.send(process.party, to, &ask),
+                    effect => told.push(effect),
+                }
+            }
+        }
+        told
+    }
+}
+
+impl Process {
+    fn start(party: Party, cheat: Option<Cheat>, scene: &mut Scene) -> Self {
+        let gateway =
+            Gateway::new(scene.cluster.founding.network.clone(), Settings::default(), scene.dice.any());
+        scene.cluster.narrate(format_args!("party {party} is a gateway: {cheat:?}"));
+        Self { party, gateway, cheat, due: scene.now(), links: vec![true; scene.plan.validators] }
+    }
+
+    fn handle(&mut self, scene: &Scene, input: Input) {
+        self.gateway.handle(scene.cluster.time(self.party), input);
+        self.due = scene.now();
+    }
+}
+
+impl Cheat {
+    /// May alter `effect`, and says whether it happens at all.
+    fn lets_through(self, effect: &mut Effect, dice: &mut Dice) -> bool {
+        match (self, effect) {
+            (Self::Censors, Effect::Send { ask, .. }) => return !matches!(ask.request, Request::Letter(_)),
+            (Self::Withholds, Effect::Send { to, ask: Ask { request: Request::Certify(_), .. } }) => {
+                let share = dice.pick(&[0, 30, 70]);
+                to.retain(|_| dice.percent(share));
+            }
+            (Self::Withholds, Effect::Confirmed { .. }) => return dice.percent(70),
+            (Self::Forges, effect) if dice.percent(40) => forge(effect, dice),
+            _ => {}
+        }
+        true
+    }
+}
+
+fn forge(effect: &mut Effect, dice: &mut Dice) {
+    match effect {
+        Effect::Confirmed { bundle, .. } if dice.percent(30) => bundle.inclusions[0].transfer.amount += 1,
+        Effect::Confirmed { bundle, .. } => cheapen(&mut bundle.certificate, dice),
+        Effect::Unconfirmed { failure, .. } => failure.code = Code::Conflict,
+        Effect::Send { ask: Ask { request: Request::Certify(certificate), .. }, .. } => {
+            cheapen(certificate, dice)
+        }
+        Effect::Send { ask: Ask { request: Request::Vote(signed), .. }, .. } => {
+            let mut transfers = signed.batch.transfers().to_vec();
+            transfers[0].recipient = transfers[0].sender;
+            signed.batch =
+                Arc::new(Batch::new(signed.batch.header().issued, transfers).expect("the runs are the same"));
+        }
+        Effect::Answered { result: Ok(Response::Read(proof)), .. } => match dice.below(3) {
+            0 => proof.witnesses.iter_mut().for_each(|witness| witness.counters.credited += 1),
+            1 => proof.witnesses[1] = proof.witnesses[0].clone(),
+            _ => drop(proof.witnesses.pop()),
+        },
+        _ => {}
+    }
+}
+
+/// Takes one voter out of a certificate, and may fill the place with another's vote.
+fn cheapen(certificate: &mut Certificate, dice: &mut Dice) {
+    certificate.votes.remove(0);
+    if dice.percent(50) {
+        certificate.votes.insert(0, certificate.votes[0].clone());
+    }
+}

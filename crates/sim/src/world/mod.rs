@@ -1,0 +1,131 @@
+//! One run: a storm, and then a calm.
+//!
+//! In the storm anything may fail, and only safety is owed. In the calm the wires and machines behave, the
+//! liars go on lying, and all that is honest must finish within [`PATIENCE`]. The checker judges the record.
+
+mod calm;
+mod gateways;
+mod plan;
+mod plots;
+mod readers;
+mod scene;
+mod schemes;
+mod storm;
+mod wallets;
+
+use calm::Calm;
+use gateways::Gateways;
+use lantern_core::gateway::Effect;
+use lantern_protocol::Millis;
+use plan::Plan;
+use plots::Plot;
+use readers::Readers;
+use scene::Scene;
+use std::collections::BTreeMap;
+use storm::Storm;
+use wallets::Wallets;
+
+/// How long the calm may take to finish everything. It allows for a recovery behind a clock that ran ahead,
+/// and for the longest waits between tries.
+const PATIENCE: Millis = 30_000;
+
+/// How often the wallets, the attackers and the weather act of their own accord.
+const BEAT: Millis = 40;
+
+/// What a seed does not choose.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Options {
+    /// Whether `f + 1` validators lie. Then the double spend succeeds, and must be reported.
+    pub too_many_liars: bool,
+    /// Whether to tell each fault and event on standard error.
+    pub narrate: bool,
+}
+
+/// What came of one seed.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Outcome {
+    /// The promises that were broken, and how.
+    pub violations: Vec<String>,
+    /// How often each rare path was taken.
+    pub paths: BTreeMap<&'static str, u64>,
+    /// How long the calm took to finish everything.
+    pub calm: Millis,
+    /// A hash of every message and its time. A replay has the same.
+    pub trace: u64,
+}
+
+/// Runs one seed.
+pub fn simulate(seed: u64, options: Options) -> Outcome {
+    let mut scene = Scene::new(Plan::new(seed, options), options);
+    let mut world = World {
+        gateways: Gateways::new(&mut scene),
+        wallets: Wallets::new(&scene),
+        readers: Readers::default(),
+        plots: schemes::hatch(&mut scene),
+        storm: Storm::new(&mut scene),
+        calm: Calm::default(),
+        scene,
+    };
+    let mut beat = 0;
+    while !world.calm.is_over() {
+        world.advance(beat);
+        if world.scene.now() >= beat {
+            world.beat();
+            beat += BEAT;
+        }
+    }
+    world.scene.judge(world.calm.length())
+}
+
+struct World {
+    scene: Scene,
+    gateways: Gateways,
+    wallets: Wallets,
+    readers: Readers,
+    plots: Vec<Plot>,
+    storm: Storm,
+    calm: Calm,
+}
+
+impl World {
+    /// Runs the validators until a client has something to do, or until `end`.
+    fn advance(&mut self, end: Millis) {
+        let Self { scene, gateways, wallets, readers, plots, .. } = self;
+        let end = end.min(gateways.deadline());
+        while scene.cluster.inbox.is_empty() && scene.cluster.step(end) {
+            scene.record_sightings();
+        }
+        while let Some((party, from, answer)) = scene.cluster.inbox.pop_front() {
+            match plots.iter_mut().find(|plot| plot.party == party) {
+                Some(plot) => plot.hear(scene, from, answer.into_inner()),
+                None => gateways.hear(scene, party, from, answer),
+            }
+        }
+        for effect in gateways.tick(scene) {
+            match effect {
+                Effect::Confirmed { bundle, .. } => wallets.confirm(scene, &bundle),
+                Effect::Unconfirmed { ticket, slots, failure } => {
+                    wallets.unconfirm(scene, gateways, ticket, &slots, failure.code);
+                }
+                Effect::Answered { ticket, result } => readers.hear(scene, gateways, ticket, result),
+                Effect::Payments { event, .. } => readers.hear_payments(scene, event),
+                Effect::Caught(_) => scene.cluster.reach("caught_double_vote"),
+                Effect::Send { .. } => unreachable!("gateways send their own asks"),
+            }
+        }
+    }
+
+    fn beat(&mut self) {
+        let Self { scene, gateways, wallets, readers, plots, storm, calm } = self;
+        scene.restart_crashed();
+        gateways.notice_links(scene);
+        plots.iter_mut().for_each(|plot| plot.advance(scene));
+        wallets.beat(scene, gateways);
+        readers.beat(scene, gateways);
+        if scene.is_stormy() {
+            storm.beat(scene, gateways);
+        } else {
+            calm.beat(scene, gateways, wallets, readers, plots);
+        }
+    }
+}

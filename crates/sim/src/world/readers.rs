@@ -1,0 +1,128 @@
+//! Merchants: they read accounts, look for receipts, and follow payments, through any gateway.
+
+use super::{Gateways, Scene, gateways::HONEST};
+use lantern_checker::Event;
+use lantern_core::gateway::{Call, Failure, Input, Response, Ticket};
+use lantern_protocol::{
+    Millis, Nonce, Query, Slot,
+    api::{PaymentEvent, UndecidedQuery},
+    encode,
+};
+use std::collections::BTreeMap;
+
+/// Lower tickets are the wallets'.
+const FIRST_TICKET: Ticket = 1_000;
+const READ_AGAIN: Millis = 2_000;
+
+#[derive(Default)]
+pub struct Readers {
+    tickets: Ticket,
+    reading: BTreeMap<Ticket, (usize, Query)>,
+    /// A wallet that must be read before the run is over, and when to try again.
+    wanted: Option<(usize, Millis)>,
+}
+
+impl Readers {
+    pub fn insist(&mut self, scene: &mut Scene) {
+        self.wanted = Some((scene.dice.below(scene.plan.wallets), 0));
+    }
+
+    pub fn are_satisfied(&self) -> bool {
+        self.wanted.is_none()
+    }
+
+    pub fn beat(&mut self, scene: &mut Scene, gateways: &mut Gateways) {
+        let (wallet, gateway) = (scene.dice.below(scene.plan.balances.len()), gateways.any(&mut scene.dice));
+        if scene.is_stormy() && scene.happens(4_000) {
+            scene.to_read.push(wallet);
+        }
+        for wallet in std::mem::take(&mut scene.to_read) {
+            self.read(scene, gateways, gateway, wallet);
+        }
+        if let Some((wallet, at)) = self.wanted.filter(|(_, at)| *at <= scene.now()) {
+            self.wanted = Some((wallet, at.max(scene.now()) + READ_AGAIN));
+            self.read(scene, gateways, HONEST, wallet);
+        }
+        if scene.is_stormy() && scene.happens(6_000) {
+            let (account, ticket) = (scene.cluster.founding.address(wallet), self.ticket());
+            match scene.dice.below(8) {
+                0 => gateways.handle(
+                    scene,
+                    gateway,
+                    Input::Subscribe { client: ticket, ticket, account, cursor: None },
+                ),
+                1..4 => gateways.call(scene, gateway, ticket, Call::Look(account)),
+                _ => gateways.call(
+                    scene,
+                    gateway,
+                    ticket,
+                    Call::Receipt(Slot { sender: account, sequence: 0 }),
+                ),
+            }
+        }
+    }
+
+    pub fn hear(
+        &mut self,
+        scene: &mut Scene,
+        gateways: &mut Gateways,
+        ticket: Ticket,
+        result: Result<Response, Failure>,
+    ) {
+        let network = scene.cluster.founding.network.clone();
+        if let Ok(Response::Receipt(receipt)) = &result
+            && scene.cluster.frame(scene.cluster.client(), &**receipt).is_some()
+        {
+            scene.record(&Event::Receipt(encode(receipt)));
+        }
+        let Some((wallet, query)) = self.reading.remove(&ticket) else { return };
+        let proved = match result {
+            Ok(Response::Read(proof)) => proof.verify(&network, &query).ok().map(|balance| (proof, balance)),
+            _ => None,
+        };
+        scene.cluster.narrate(format_args!("read of wallet {wallet}: {:?}", proved.as_ref().map(|it| it.1)));
+        scene.record(&Event::ReadEnded {
+            query: bytes(&query),
+            proof: proved.as_ref().map(|it| encode(&it.0)),
+        });
+        let Some((_, balance)) = proved else { return };
+        scene.cluster.reach("read");
+        self.wanted.take_if(|(wanted, _)| *wanted == wallet);
+        if balance.counters.undecided {
+            gateways.call(
+                scene,
+                HONEST,
+                self.ticket(),
+                Call::Undecided(UndecidedQuery { query, after: None }),
+            );
+        }
+    }
+
+    pub fn hear_payments(&mut self, scene: &mut Scene, event: PaymentEvent) {
+        for bundle in &event.bundles {
+            if scene.cluster.frame(scene.cluster.client(), bundle).is_some() {
+                scene.cluster.reach("payment_feed");
+                scene.record(&Event::Bundle(encode(bundle)));
+            }
+        }
+    }
+
+    fn read(&mut self, scene: &mut Scene, gateways: &mut Gateways, gateway: usize, wallet: usize) {
+        let query =
+            Query { nonce: Nonce(scene.dice.bytes()), account: scene.cluster.founding.address(wallet) };
+        scene.cluster.narrate(format_args!("read of wallet {wallet} begins"));
+        scene.record(&Event::ReadBegan { query: bytes(&query), opening: scene.plan.balances[wallet] });
+        let ticket = self.ticket();
+        self.reading.insert(ticket, (wallet, query));
+        gateways.call(scene, gateway, ticket, Call::Read(query));
+    }
+
+    fn ticket(&mut self) -> Ticket {
+        self.tickets += 1;
+        FIRST_TICKET + self.tickets
+    }
+}
+
+fn bytes(query: &Query) -> [u8; 48] {
+    encode(query).try_into().expect("a query is a nonce and an address")
+}

@@ -1,0 +1,138 @@
+//! What every actor shares: the cluster, the plan, and the record.
+
+use super::{
+    Options, Outcome, PATIENCE,
+    plan::{Plan, Role},
+};
+use crate::{Cluster, Founding, Party, cluster::Sighting, dice::Dice};
+use lantern_checker::{Act, Checker, Comparison, Event, Fault, Ledger, Setup};
+use lantern_protocol::{Address, Millis, Receipt, SignedTransfer, Transfer, ValidatorId, encode};
+use std::collections::BTreeMap;
+
+pub struct Scene {
+    pub cluster: Cluster,
+    pub plan: Plan,
+    pub dice: Dice,
+    checker: Checker,
+    /// The next sequence that each account must reach.
+    pub owed: BTreeMap<Address, u64>,
+    /// Receipts that attackers have shown to the wallets that they pay, which may spend the money.
+    pub shown: Vec<Receipt>,
+    /// The wallets that someone wants read at once.
+    pub to_read: Vec<usize>,
+    /// When each validator that is down starts again.
+    restarts: BTreeMap<Party, Millis>,
+}
+
+impl Scene {
+    pub fn new(plan: Plan, options: Options) -> Self {
+        let mut dice = plan.dice.clone();
+        let founding = Founding::new(plan.validators, &plan.balances, plan.parameters.clone());
+        let setup = Setup {
+            genesis: encode(founding.network.genesis()),
+            liars: plan.faulty.keys().copied().collect(),
+            patience: PATIENCE * 1_000,
+            sees_every_vote: true,
+            ..Setup::default()
+        };
+        let mut cluster = Cluster::stopped(founding, plan.conditions, dice.any());
+        cluster.narrates = options.narrate;
+        cluster.narrate(format_args!("{plan:?}"));
+        for (&validator, role) in &plan.faulty {
+            cluster.corrupt(validator, if let Role::Liar(kind) = role { Some(*kind) } else { None });
+        }
+        plan.honest.iter().for_each(|&validator| cluster.start(validator));
+        if plan.validators == 100 {
+            cluster.reach("full_committee");
+        }
+        let checker = Checker::new(setup).expect("the genesis is well formed");
+        let (owed, shown, to_read, restarts) = Default::default();
+        let mut scene = Self { cluster, plan, dice, checker, owed, shown, to_read, restarts };
+        scene.record(&Event::Outage);
+        scene
+    }
+
+    pub fn now(&self) -> Millis {
+        self.cluster.now()
+    }
+
+    pub fn is_stormy(&self) -> bool {
+        self.now() < self.plan.storm
+    }
+
+    /// Whether something that comes every `gap`, on average, comes in this beat.
+    pub fn happens(&mut self, gap: Millis) -> bool {
+        self.dice.within(1..=gap) <= super::BEAT
+    }
+
+    pub fn record(&mut self, event: &Event) {
+        self.record_sightings();
+        self.checker.record(self.now() * 1_000, event);
+    }
+
+    pub fn record_sightings(&mut self) {
+        let at = self.now() * 1_000;
+        for sighting in self.cluster.watch.sightings.drain(..) {
+            let event = match sighting {
+                Sighting::Batch(batch) => Event::Batch(encode(&batch)),
+                Sighting::Vote(header, vote) => Event::Vote(encode(&(header, vote))),
+            };
+            self.checker.record(at, &event);
+        }
+    }
+
+    pub fn sign(&mut self, from: usize, sequence: u64, to: usize, amount: u64, act: Act) -> SignedTransfer {
+        let signed = self.cluster.founding.transfer(from, sequence, to, amount);
+        self.cluster.narrate(format_args!("{act:?}: wallet {from} #{sequence} pays {amount} to {to}"));
+        self.record(&Event::Sent(signed.transfer.to_bytes(), act));
+        if matches!(act, Act::Pay | Act::Abandon) {
+            self.owe(&signed.transfer);
+        }
+        signed
+    }
+
+    pub fn owe(&mut self, transfer: &Transfer) {
+        let next = self.owed.entry(transfer.sender).or_default();
+        *next = (transfer.sequence + 1).max(*next);
+    }
+
+    /// Tells the checker of a fault, and cuts the validator's power for `span`.
+    pub fn take_down(&mut self, validator: ValidatorId, fault: Fault, span: Millis) {
+        self.cluster.narrate(format_args!("validator {validator}: {fault:?}, for {span} ms"));
+        self.record(&Event::Fault(validator, fault));
+        self.cluster.crash(validator);
+        self.restarts.insert(validator, self.now() + span);
+    }
+
+    pub fn restart_crashed(&mut self) {
+        let (now, is_stormy) = (self.now(), self.is_stormy());
+        for (validator, _) in self.restarts.extract_if(.., |_, at| *at <= now || !is_stormy) {
+            self.cluster.start(validator);
+        }
+    }
+
+    pub fn accounts(&self, validator: ValidatorId) -> Vec<u8> {
+        self.cluster.validator(validator).accounts().flat_map(encode).collect()
+    }
+
+    pub fn violate(&mut self, how: String) {
+        self.cluster.watch.violations.push(how);
+    }
+
+    pub fn judge(mut self, calm: Millis) -> Outcome {
+        self.record_sightings();
+        let ledger = |accounts: &[u8]| {
+            let mut ledger = Ledger::new(Comparison::Exact);
+            ledger.add(accounts);
+            ledger
+        };
+        let opening: Vec<_> = self.cluster.founding.accounts.iter().flat_map(encode).collect();
+        let finals: Vec<_> = self.plan.honest.iter().map(|&id| (id, ledger(&self.accounts(id)))).collect();
+        for id in self.cluster.validators() {
+            self.cluster.narrate(format_args!("validator {id}: {:?}", self.cluster.validator(id).status()));
+        }
+        let mut violations = self.checker.finish().judge(&ledger(&opening), finals).violations();
+        violations.append(&mut self.cluster.watch.violations);
+        Outcome { violations, trace: self.cluster.trace(), paths: self.cluster.paths, calm }
+    }
+}
