@@ -7,5 +7,6 @@ pub mod merchant;
 pub mod merge;
 pub mod prepare;
 pub mod ready;
+pub mod sim;
 pub mod state;
 pub mod up;

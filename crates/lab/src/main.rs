@@ -38,6 +38,8 @@ enum Command {
     Bench(Box<bench::Args>),
     /// Open and pay invoices at one merchant service, kill it, and check that each was paid once.
     Merchant(commands::merchant::Args),
+    /// Run validators, gateways, wallets and liars in simulated time, under faults that each seed chooses.
+    Sim(commands::sim::Args),
     /// Many machines, step 1: make this machine's share of a network.
     Prepare(prepare::Args),
     /// Many machines, step 2: run this machine's nodes until stopped.
@@ -61,6 +63,7 @@ fn main() -> Result<ExitCode> {
     match command {
         Command::Bench(args) => until_stopped(bench::run(*args, json)),
         Command::Merchant(args) => until_stopped(args.run()),
+        Command::Sim(args) => commands::sim::run(args, json),
         Command::Prepare(args) => prepare::run(args, json),
         Command::Up(args) => until_stopped(up::run(args)),
         Command::Ready(args) => until_stopped(ready::run(args)),

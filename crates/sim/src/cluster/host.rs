@@ -140,7 +140,7 @@ impl Cluster {
                     self.narrate(format_args!("validator {validator}: {event:?}"));
                     let host = self.host_mut(validator);
                     *host.events.entry(event).or_default() += 1;
-                    if !host.is_faulty {
+                    if host.lie.is_none() {
                         self.reach(event.name());
                     }
                 }

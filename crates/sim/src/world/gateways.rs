@@ -4,7 +4,7 @@ use super::Scene;
 use crate::{Party, dice::Dice};
 use lantern_core::gateway::{Call, Effect, Gateway, Input, Response, Settings, Ticket};
 use lantern_protocol::{
-    Batch, Certificate, Millis, ValidatorId, Verified,
+    Batch, Certificate, Millis, SignedTransfer, ValidatorId, Verified,
     api::Code,
     wire::{Answer, Ask, Request},
 };
@@ -76,6 +76,15 @@ impl Gateways {
         {
             process.handle(scene, input);
         }
+    }
+
+    pub fn submit(&mut self, scene: &mut Scene, gateway: usize, wallet: usize, signed: &Vec<SignedTransfer>) {
+        let transfers = scene.cluster.frame(scene.cluster.client(), signed).expect("senders sign well");
+        self.handle(
+            scene,
+            gateway,
+            Input::Submit { client: wallet as u64, ticket: wallet as u64, transfers },
+        );
     }
 
     pub fn call(&mut self, scene: &Scene, gateway: usize, ticket: Ticket, call: Call) {

@@ -18,6 +18,8 @@ pub enum Step {
     Wait(Millis),
     /// Issues a batch of these transfers.
     Issue(Vec<SignedTransfer>),
+    /// Hands transfers to an ordinary gateway.
+    Submit(Vec<SignedTransfer>),
     /// Sends the batch that was issued at this index.
     Show(usize, Vec<ValidatorId>),
     /// Waits a while for a validator's vote on the last batch.
@@ -101,6 +103,7 @@ impl Plot {
                 scene.cluster.narrate(format_args!("party {} shows batch {flight} to {to:?}", self.party));
                 scene.cluster.tell(self.party, to, Request::Vote(self.flights[flight].0.clone()));
             }
+            Step::Submit(transfers) => scene.to_submit.push(transfers),
             Step::Insist(keeper) => self.insist(scene, keeper),
             Step::Crash(victim) if scene.is_stormy() => scene.take_down(victim, Fault::Crash, 0),
             Step::Wipe(victim) if scene.is_stormy() => {

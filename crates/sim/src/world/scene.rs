@@ -20,6 +20,8 @@ pub struct Scene {
     pub shown: Vec<Receipt>,
     /// The wallets that someone wants read at once.
     pub to_read: Vec<usize>,
+    /// Transfers that attackers want to hand to the ordinary gateways.
+    pub to_submit: Vec<Vec<SignedTransfer>>,
     /// When each validator that is down starts again.
     restarts: BTreeMap<Party, Millis>,
 }
@@ -46,8 +48,8 @@ impl Scene {
             cluster.reach("full_committee");
         }
         let checker = Checker::new(setup).expect("the genesis is well formed");
-        let (owed, shown, to_read, restarts) = Default::default();
-        let mut scene = Self { cluster, plan, dice, checker, owed, shown, to_read, restarts };
+        let (owed, shown, to_read, to_submit, restarts) = Default::default();
+        let mut scene = Self { cluster, plan, dice, checker, owed, shown, to_read, to_submit, restarts };
         scene.record(&Event::Outage);
         scene
     }

@@ -9,7 +9,7 @@ use lantern_checker::Act;
 use lantern_protocol::{Millis, SignedTransfer, ValidatorId};
 
 pub fn hatch(scene: &mut Scene) -> Vec<Plot> {
-    let schemes = [abandon, withhold, withhold, overdraw, split, split, across_crash, across_recovery];
+    let schemes = [abandon, withhold, withhold, overdraw, split, split, race, across_crash, across_recovery];
     let wallets = scene.plan.wallets..scene.plan.balances.len();
     let plot = |wallet| {
         let start = Step::Wait(scene.dice.within(300..=scene.plan.storm * 2 / 3));
@@ -65,6 +65,18 @@ fn split(scene: &mut Scene, wallet: usize) -> Vec<Step> {
         steps.extend([Step::Wait(pause(scene)), Step::Show(1, one), Step::Show(0, other)]);
     }
     [steps, cash_in(scene)].concat()
+}
+
+/// Sends two rival runs through the ordinary gateways, again and again. Half the honest validators may hold
+/// one of them already.
+fn race(scene: &mut Scene, wallet: usize) -> Vec<Step> {
+    let runs = [10, 20].map(|amount| run(scene, wallet, amount, Act::Equivocate));
+    let holders = if scene.dice.percent(50) { halves(scene, None).1 } else { Vec::new() };
+    let mut steps = vec![Step::Issue(runs[0].clone()), Step::Show(0, holders)];
+    for run in [1, 0, 0, 1] {
+        steps.extend([Step::Submit(runs[run].clone()), Step::Wait(scene.dice.pick(&[0, 0, 100, 1_000]))]);
+    }
+    steps
 }
 
 /// Cuts a validator's power the moment that its vote is out, in the hope that it votes again.

@@ -3,7 +3,7 @@
 
 use super::{Gateways, Scene, gateways::HONEST};
 use lantern_checker::{Act, Event};
-use lantern_core::gateway::{Call, Input, Ticket};
+use lantern_core::gateway::{Call, Ticket};
 use lantern_protocol::{Address, Bundle, Millis, Receipt, SignedTransfer, Slot, Verify, api::Code, encode};
 use std::collections::BTreeMap;
 
@@ -43,6 +43,10 @@ impl Wallets {
     pub fn beat(&mut self, scene: &mut Scene, gateways: &mut Gateways) {
         for receipt in std::mem::take(&mut scene.shown) {
             self.credit(receipt);
+        }
+        for transfers in std::mem::take(&mut scene.to_submit) {
+            let gateway = gateways.any(&mut scene.dice);
+            gateways.submit(scene, gateway, self.0.len(), &transfers);
         }
         if scene.is_stormy() && scene.happens(scene.plan.payment_gap) {
             self.pay_some(scene, gateways);
@@ -116,7 +120,8 @@ impl Wallets {
             }
             // It may hold the only certificate for what the validators lack.
             Code::InsufficientFunds | Code::MissingPredecessor if !scene.is_stormy() => {
-                for receipt in std::mem::take(&mut self.0[index as usize].receipts) {
+                let Some(wallet) = self.0.get_mut(index as usize) else { return };
+                for receipt in std::mem::take(&mut wallet.receipts) {
                     let receipt = receipt.verified(&scene.cluster.founding.network).expect("it was verified");
                     gateways.call(scene, HONEST, index, Call::Deliver(receipt));
                 }
@@ -137,12 +142,6 @@ impl Wallets {
 impl Wallet {
     fn submit(&mut self, scene: &mut Scene, gateways: &mut Gateways, gateway: usize, index: usize) {
         self.resend_at = scene.now() + RESEND;
-        let pending: Vec<_> = self.pending.values().copied().collect();
-        let transfers = scene.cluster.frame(scene.cluster.client(), &pending).expect("it signs well");
-        gateways.handle(
-            scene,
-            gateway,
-            Input::Submit { client: index as u64, ticket: index as u64, transfers },
-        );
+        gateways.submit(scene, gateway, index, &self.pending.values().copied().collect());
     }
 }

@@ -1,0 +1,40 @@
+//! Runs the deterministic simulator over a range of seeds.
+
+use anyhow::{Context, Result, ensure};
+use lantern_sim::{Options, sweep};
+use std::{num::NonZeroUsize, ops::Range, process::ExitCode, thread::available_parallelism};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// FROM..TO, without TO, or a single seed.
+    #[arg(long, default_value = "0..1000", value_parser = seeds)]
+    seeds: Range<u64>,
+    /// How many seeds run at once. The default is one for each core.
+    #[arg(long)]
+    threads: Option<NonZeroUsize>,
+    /// Let f + 1 validators lie. The double spend then succeeds, and the run fails.
+    #[arg(long)]
+    too_many_liars: bool,
+    /// Tell each fault and event on standard error. Use it to replay one seed.
+    #[arg(long)]
+    narrate: bool,
+}
+
+pub fn run(Args { seeds, threads, too_many_liars, narrate }: Args, json: bool) -> Result<ExitCode> {
+    let threads = threads.map_or_else(available_parallelism, Ok)?;
+    let sweep = sweep(seeds, threads.get(), Options { too_many_liars, narrate });
+    println!("{sweep}");
+    if json {
+        println!("{}", serde_json::to_string(&sweep)?);
+    }
+    Ok(if sweep.passed() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn seeds(text: &str) -> Result<Range<u64>> {
+    let seeds = match text.split_once("..") {
+        Some((from, to)) => from.parse()?..to.parse()?,
+        None => text.parse()?..text.parse::<u64>()?.checked_add(1).context("the seed is too large")?,
+    };
+    ensure!(!seeds.is_empty(), "the range holds no seed");
+    Ok(seeds)
+}
