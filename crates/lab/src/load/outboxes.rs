@@ -29,8 +29,10 @@ pub struct Outboxes {
 
 struct Outbox {
     pending: VecDeque<Due>,
-    /// Where they went, unless they wait to be sent again.
+    /// Where they last went, if any gateway answered.
     gateway: Option<usize>,
+    /// Whether nothing is sent until the deadline.
+    held: bool,
     /// The sequence up to which that gateway has been given them.
     sent: u64,
     /// How many gateways it has given up on.
@@ -73,7 +75,16 @@ impl Outboxes {
             let deadline = now + if gateway.is_some() { PATIENCE } else { PAUSE };
             self.timers.push(Reverse((deadline, sender)));
             let pending = VecDeque::with_capacity(1);
-            Outbox { pending, gateway, sent: 0, moves: 0, timeouts: 0, deadline, timer: deadline }
+            Outbox {
+                pending,
+                gateway,
+                held: false,
+                sent: 0,
+                moves: 0,
+                timeouts: 0,
+                deadline,
+                timer: deadline,
+            }
         });
         outbox.pending.push_back(due);
         outbox.send(&mut self.gateways);
@@ -87,7 +98,7 @@ impl Outboxes {
         let due = outbox.pending.remove(index);
         if outbox.pending.is_empty() {
             self.outboxes.remove(&transfer.sender);
-        } else if outbox.gateway.is_some() && index == 0 {
+        } else if outbox.gateway.is_some() && !outbox.held && index == 0 {
             // Only the oldest counts as progress, or a busy sender would never notice one left behind.
             (outbox.timeouts, outbox.deadline) = (0, outbox.deadline.max(now + PATIENCE));
             outbox.send(&mut self.gateways);
@@ -99,9 +110,12 @@ impl Outboxes {
     pub fn release(&mut self, gateway: usize, slot: Slot, code: Code, at: Micros) -> Option<Transfer> {
         let outbox = self.outboxes.get_mut(&slot.sender).filter(|it| it.gateway == Some(gateway))?;
         let transfer = outbox.pending[outbox.find(slot.sequence)?].signed.transfer;
-        // Another gateway would say the same about the ledger.
-        outbox.moves += usize::from(!matches!(code, Code::InsufficientFunds | Code::MissingPredecessor));
-        outbox.withdraw(slot.sender, at, &mut self.timers);
+        outbox.sent = outbox.sent.min(slot.sequence);
+        if !outbox.held {
+            // Another gateway would say the same about the ledger.
+            outbox.moves += usize::from(!matches!(code, Code::InsufficientFunds | Code::MissingPredecessor));
+            outbox.hold(slot.sender, at, &mut self.timers);
+        }
         Some(transfer)
     }
 
@@ -115,7 +129,8 @@ impl Outboxes {
         self.gateways.answering[gateway] = answering;
         if !answering {
             for (&sender, outbox) in self.outboxes.iter_mut().filter(|(_, it)| it.gateway == Some(gateway)) {
-                outbox.withdraw(sender, now, &mut self.timers);
+                outbox.sent = 0;
+                outbox.hold(sender, now, &mut self.timers);
             }
         }
     }
@@ -128,12 +143,7 @@ impl Outboxes {
                 continue;
             };
             if outbox.deadline <= now {
-                if outbox.gateway.is_some() {
-                    (outbox.moves, outbox.timeouts) = (outbox.moves + 1, (outbox.timeouts + 1).min(3));
-                }
-                (outbox.gateway, outbox.sent) = (self.gateways.choose(&sender, outbox.moves), 0);
-                outbox.deadline = now + outbox.gateway.map_or(PAUSE, |_| PATIENCE << outbox.timeouts);
-                self.resent += outbox.send(&mut self.gateways);
+                self.resent += outbox.retry(&sender, &mut self.gateways, now);
             }
             outbox.timer = outbox.deadline;
             self.timers.push(Reverse((outbox.timer, sender)));
@@ -153,7 +163,7 @@ impl Outbox {
 
     /// Gives the gateway what it lacks, up to one longest run. Returns how many that was.
     fn send(&mut self, gateways: &mut Gateways) -> u64 {
-        let Some(gateway) = self.gateway else { return 0 };
+        let Some(gateway) = self.gateway.filter(|_| !self.held) else { return 0 };
         let from = self.pending.partition_point(|due| due.signed.transfer.sequence < self.sent);
         let unsent = self.pending.range(from..self.pending.len().min(MAX_RUN).max(from));
         let count = unsent.len() as u64;
@@ -164,13 +174,23 @@ impl Outbox {
         count
     }
 
-    fn withdraw(
-        &mut self,
-        sender: Address,
-        until: Micros,
-        timers: &mut BinaryHeap<Reverse<(Micros, Address)>>,
-    ) {
-        (self.gateway, self.deadline, self.timer) = (None, until, until);
+    /// Acts on the deadline. Returns how many transfers went again.
+    fn retry(&mut self, sender: &Address, gateways: &mut Gateways, now: Micros) -> u64 {
+        let timed_out = !std::mem::take(&mut self.held) && self.gateway.is_some();
+        if timed_out {
+            (self.moves, self.timeouts) = (self.moves + 1, (self.timeouts + 1).min(3));
+        }
+        let gateway = gateways.choose(sender, self.moves);
+        // A gateway that asked for a retry still has whatever it did not let go of.
+        if timed_out || gateway != self.gateway {
+            (self.gateway, self.sent) = (gateway, 0);
+        }
+        self.deadline = now + gateway.map_or(PAUSE, |_| PATIENCE << self.timeouts);
+        self.send(gateways)
+    }
+
+    fn hold(&mut self, sender: Address, until: Micros, timers: &mut BinaryHeap<Reverse<(Micros, Address)>>) {
+        (self.held, self.deadline, self.timer) = (true, until, until);
         timers.push(Reverse((until, sender)));
     }
 }

@@ -44,14 +44,14 @@ impl Checking {
         let mut recorder = copy.map(create).transpose().context("creating the record")?;
         let mut checker = Checker::new(setup)?;
         let (queue, events) = sync_channel(QUEUE);
-        let thread = std::thread::spawn(move || {
+        let thread = std::thread::Builder::new().name("checker".into()).spawn(move || {
             while let Some((at, event)) = events.recv()? {
                 checker.record(at, &event);
                 recorder.as_mut().map(|recorder| recorder.record(at, &event)).transpose()?;
             }
             recorder.map(Recorder::finish).transpose()?;
             Ok(checker.finish())
-        });
+        })?;
         Ok(Self { record: Record { clock, queue }, thread })
     }
 
