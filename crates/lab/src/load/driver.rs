@@ -80,7 +80,8 @@ impl Driver {
         let mut ticks = interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
         loop {
-            while let Ok((gateway, news)) = self.news.try_recv() {
+            for _ in 0..self.news.len() {
+                let (gateway, news) = self.news.try_recv()?;
                 self.hear(gateway, news);
             }
             let now = self.run.clock.now();
@@ -195,11 +196,10 @@ impl Driver {
                 self.run.record.add(Event::Bundle(bundle));
                 self.confirm(&transfers, now);
             }
-            News::Released(slots, code, retry_after_ms) => {
-                let again = Outboxes::retry_time(now, retry_after_ms);
+            News::Released(slots, why) => {
                 for slot in slots {
-                    if let Some(transfer) = self.outboxes.release(gateway, slot, code, again)
-                        && matches!(code, Code::Conflict | Code::Invalid)
+                    if let Some(transfer) = self.outboxes.release(gateway, slot, why, now)
+                        && matches!(why.code, Code::Conflict | Code::Invalid)
                     {
                         self.run.record.add(Event::Refused(transfer.to_bytes()));
                     }

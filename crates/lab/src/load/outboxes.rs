@@ -17,10 +17,22 @@ use std::{
 const PATIENCE: Micros = SECOND;
 /// How long it waits when no gateway answers, or one asks for a retry without saying when.
 const PAUSE: Micros = SECOND / 20;
+const MAX_SETBACKS: u32 = 6;
+/// The most senders that act in one call. A crowd of retries must not hold up the rows that come due.
+const MAX_WOKEN: usize = 1024;
+
+/// Why a gateway let go of a transfer.
+#[derive(Clone, Copy, Debug)]
+pub struct Setback {
+    /// The reason.
+    pub code: Code,
+    /// How long it said to wait.
+    pub retry_after_ms: Option<u32>,
+}
 
 /// The transfers of every sender that still lack a receipt.
 pub struct Outboxes {
-    outboxes: HashMap<Address, Outbox>,
+    outboxes: HashMap<Address, Outbox, ahash::RandomState>,
     timers: BinaryHeap<Reverse<(Micros, Address)>>,
     gateways: Gateways,
     /// How many transfers have been sent again since this was last cleared.
@@ -37,8 +49,8 @@ struct Outbox {
     sent: u64,
     /// How many gateways it has given up on.
     moves: usize,
-    /// How many times in a row it has waited in vain.
-    timeouts: u32,
+    /// How many of those since its last receipt, up to [`MAX_SETBACKS`]. Each doubles its waits.
+    setbacks: u32,
     /// When it will next act, unless a receipt comes.
     deadline: Micros,
     /// Its live entry in the timers, which is never after the deadline.
@@ -59,7 +71,7 @@ impl Outboxes {
         let order = near.iter().copied().chain((0..count).filter(|index| !near.contains(index))).collect();
         let (answering, outgoing) = (vec![false; count], vec![Vec::new(); count]);
         let gateways = Gateways { order, near: near.len(), answering, outgoing };
-        Self { outboxes: HashMap::new(), timers: BinaryHeap::new(), gateways, resent: 0 }
+        Self { outboxes: HashMap::default(), timers: BinaryHeap::new(), gateways, resent: 0 }
     }
 
     /// Whether every transfer has its receipt.
@@ -81,7 +93,7 @@ impl Outboxes {
                 held: false,
                 sent: 0,
                 moves: 0,
-                timeouts: 0,
+                setbacks: 0,
                 deadline,
                 timer: deadline,
             }
@@ -100,28 +112,27 @@ impl Outboxes {
             self.outboxes.remove(&transfer.sender);
         } else if outbox.gateway.is_some() && !outbox.held && index == 0 {
             // Only the oldest counts as progress, or a busy sender would never notice one left behind.
-            (outbox.timeouts, outbox.deadline) = (0, outbox.deadline.max(now + PATIENCE));
+            (outbox.setbacks, outbox.deadline) = (0, outbox.deadline.max(now + PATIENCE));
             outbox.send(&mut self.gateways);
         }
         due
     }
 
     /// Takes the word of `gateway` that it has let go of `slot`. Returns the transfer, if it was waiting.
-    pub fn release(&mut self, gateway: usize, slot: Slot, code: Code, at: Micros) -> Option<Transfer> {
+    pub fn release(&mut self, gateway: usize, slot: Slot, why: Setback, now: Micros) -> Option<Transfer> {
         let outbox = self.outboxes.get_mut(&slot.sender).filter(|it| it.gateway == Some(gateway))?;
         let transfer = outbox.pending[outbox.find(slot.sequence)?].signed.transfer;
         outbox.sent = outbox.sent.min(slot.sequence);
         if !outbox.held {
-            // Another gateway would say the same about the ledger.
-            outbox.moves += usize::from(!matches!(code, Code::InsufficientFunds | Code::MissingPredecessor));
-            outbox.hold(slot.sender, at, &mut self.timers);
+            let mut pause = why.retry_after_ms.map_or(PATIENCE, |ms| (Micros::from(ms) * 1_000).max(PAUSE));
+            // Another gateway would say the same about the ledger. Otherwise, back off and move on.
+            if !matches!(why.code, Code::InsufficientFunds | Code::MissingPredecessor) {
+                pause = pause.max(rand::random_range(0..=PAUSE << outbox.setbacks));
+                outbox.give_up();
+            }
+            outbox.hold(slot.sender, now + pause, &mut self.timers);
         }
         Some(transfer)
-    }
-
-    /// When to send again, if a gateway said `retry_after_ms` at `now`.
-    pub fn retry_time(now: Micros, retry_after_ms: Option<u32>) -> Micros {
-        now + retry_after_ms.map_or(PATIENCE, |ms| (Micros::from(ms) * 1_000).max(PAUSE))
     }
 
     /// Notes whether `gateway` answers. If it has stopped, its senders move at once.
@@ -137,7 +148,10 @@ impl Outboxes {
 
     /// Sends again whatever has waited long enough.
     pub fn wake(&mut self, now: Micros) {
-        while let Some(&Reverse((timer, sender))) = self.timers.peek().filter(|next| next.0.0 <= now) {
+        for _ in 0..MAX_WOKEN {
+            let Some(&Reverse((timer, sender))) = self.timers.peek().filter(|next| next.0.0 <= now) else {
+                return;
+            };
             self.timers.pop();
             let Some(outbox) = self.outboxes.get_mut(&sender).filter(|it| it.timer == timer) else {
                 continue;
@@ -178,15 +192,19 @@ impl Outbox {
     fn retry(&mut self, sender: &Address, gateways: &mut Gateways, now: Micros) -> u64 {
         let timed_out = !std::mem::take(&mut self.held) && self.gateway.is_some();
         if timed_out {
-            (self.moves, self.timeouts) = (self.moves + 1, (self.timeouts + 1).min(3));
+            self.give_up();
         }
         let gateway = gateways.choose(sender, self.moves);
         // A gateway that asked for a retry still has whatever it did not let go of.
         if timed_out || gateway != self.gateway {
             (self.gateway, self.sent) = (gateway, 0);
         }
-        self.deadline = now + gateway.map_or(PAUSE, |_| PATIENCE << self.timeouts);
+        self.deadline = now + gateway.map_or(PAUSE, |_| PATIENCE << self.setbacks.min(3));
         self.send(gateways)
+    }
+
+    fn give_up(&mut self) {
+        (self.moves, self.setbacks) = (self.moves + 1, (self.setbacks + 1).min(MAX_SETBACKS));
     }
 
     fn hold(&mut self, sender: Address, until: Micros, timers: &mut BinaryHeap<Reverse<(Micros, Address)>>) {

@@ -3,10 +3,11 @@
 //! The gateway is untrusted, so only verified receipts come out: each bundle's votes are checked once,
 //! then each transfer's path. A gateway that stops answering pings is reported, dead or not.
 
+use super::outboxes::Setback;
 use futures_util::{Sink, SinkExt, Stream, StreamExt};
 use lantern_protocol::{
     Network, Slot, Transfer, Verify,
-    api::{Code, Outcome, Submit},
+    api::{Outcome, Submit},
     decode, encode,
 };
 use std::{sync::Arc, time::Duration};
@@ -30,7 +31,7 @@ pub enum News {
     /// It proved these transfers, with the bundle that has these bytes.
     Confirmed(Vec<Transfer>, Vec<u8>),
     /// It let go of these slots, and may have said when to send them again.
-    Released(Vec<Slot>, Code, Option<u32>),
+    Released(Vec<Slot>, Setback),
     /// It sent something that is no outcome, or a receipt that does not verify.
     Forged(String),
 }
@@ -112,7 +113,7 @@ impl Connection {
                 Ok(News::Confirmed(transfers, bytes[1..].to_vec()))
             }
             Outcome::Unconfirmed { slots, code, retry_after_ms } => {
-                Ok(News::Released(slots, code, retry_after_ms))
+                Ok(News::Released(slots, Setback { code, retry_after_ms }))
             }
         }
     }

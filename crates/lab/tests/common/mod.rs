@@ -4,7 +4,7 @@ use serde_json::Value;
 use std::{
     path::Path,
     process::Command,
-    sync::{Mutex, MutexGuard, Once},
+    sync::{Mutex, MutexGuard},
 };
 
 const LAB: &str = env!("CARGO_BIN_EXE_lantern-lab");
@@ -17,14 +17,13 @@ pub fn alone() -> MutexGuard<'static, ()> {
 
 /// The lab, run in `folder` with the words of `line`.
 pub fn lab(folder: &Path, line: &str) -> Command {
-    // Cargo builds only this package's binaries for its tests, and the lab needs `lantern` beside it.
-    static BUILD: Once = Once::new();
-    BUILD.call_once(|| {
+    // The lab needs `lantern` beside it. `cargo test --workspace` builds that, but `-p lantern-lab` does not.
+    if !Path::new(LAB).with_file_name("lantern").exists() {
         let mut build = Command::new(env!("CARGO"));
         build.args(["build", "--quiet", "--workspace", "--bin", "lantern"]);
         build.args((!cfg!(debug_assertions)).then_some("--release"));
         assert!(build.status().unwrap().success());
-    });
+    }
     let mut command = Command::new(LAB);
     command.current_dir(folder).args(line.split_whitespace()).arg("--json");
     command

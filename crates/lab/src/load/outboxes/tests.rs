@@ -2,6 +2,8 @@ use super::*;
 use crate::traffic::{Act, Row};
 use lantern_protocol::{Reference, Signature};
 
+const OVERLOADED: Setback = Setback { code: Code::Overloaded, retry_after_ms: Some(1) };
+
 fn due(sequence: u64) -> Due {
     let (sender, recipient, reference) = (Address([0; 32]), Address([9; 32]), Reference([0; 16]));
     let transfer = Transfer { sender, sequence, recipient, amount: 1, reference };
@@ -23,7 +25,7 @@ fn the_same_bytes_go_elsewhere_when_a_gateway_dies_stalls_or_is_overloaded() {
     let setbacks: [fn(&mut Outboxes); 3] = [
         |outboxes| outboxes.set_answering(1, false, 0),
         |_| {},
-        |outboxes| _ = outboxes.release(1, due(0).signed.transfer.slot(), Code::Overloaded, PAUSE),
+        |outboxes| _ = outboxes.release(1, due(0).signed.transfer.slot(), OVERLOADED, 0),
     ];
     for (setback, when) in setbacks.into_iter().zip([0, PATIENCE, PAUSE]) {
         let mut outboxes = waiting();
