@@ -51,6 +51,11 @@ impl Peer {
         Self { listed, end, ..Self::default() }
     }
 
+    /// Whether a poll sent after `time` has been answered, and we hold all that it listed.
+    pub fn is_exhausted_since(&self, time: Millis) -> bool {
+        self.polled_at > time && self.poll.is_none() && self.lacking.is_empty() && !self.is_blocked
+    }
+
     /// We hold all that came before this.
     pub fn cursor(&self) -> Position {
         Position { index: self.lacking.front().map_or(self.listed.index, |it| it.0), ..self.listed }

@@ -33,12 +33,14 @@ pub(super) struct Post {
     heard: Vec<Millis>,
     /// Who offered to carry letters, and until when. They take turns, so that one liar cannot block all.
     carriers: VecDeque<(Return, Millis)>,
+    /// The carrier that last brought an answer.
+    proven: Option<Connection>,
 }
 
 impl Post {
     /// `first_id` is unpredictable, so no answer from an earlier life can be replayed into this one.
     pub fn new(peers: usize, first_id: u64) -> Self {
-        Self { last_id: first_id, heard: vec![0; peers], carriers: VecDeque::new() }
+        Self { last_id: first_id, heard: vec![0; peers], carriers: VecDeque::new(), proven: None }
     }
 
     pub fn new_id(&mut self) -> u64 {
@@ -65,11 +67,15 @@ impl Post {
         self.carriers.push_front((carrier, now + OFFER));
     }
 
-    fn carrier(&mut self, now: Millis) -> Option<Return> {
+    /// The proven carrier, and the next of the others. A letter that is lost counts against its addressee,
+    /// so turns alone would let one censor make every peer look as if it stalls.
+    fn carriers(&mut self, now: Millis) -> impl Iterator<Item = Return> + use<> {
         self.carriers.retain(|&(_, until)| now < until);
-        let next = self.carriers.pop_front()?;
-        self.carriers.push_back(next);
-        Some(next.0)
+        let is_proven = |(carrier, _): &(Return, Millis)| Some(carrier.connection) == self.proven;
+        let proven = self.carriers.iter().copied().find(is_proven);
+        let next = self.carriers.iter().position(|it| !is_proven(it)).and_then(|at| self.carriers.remove(at));
+        self.carriers.extend(next);
+        proven.into_iter().chain(next).map(|(carrier, _)| carrier)
     }
 }
 
@@ -107,10 +113,11 @@ impl Validator {
             Audience::One(peer) => peer..peer + 1,
             Audience::All => self.network.validators(),
         };
-        for peer in peers.filter(|&peer| peer != self.me) {
-            if !self.post.reaches(peer, self.now.steady)
-                && let Some(carrier) = self.post.carrier(self.now.steady)
-            {
+        for peer in peers {
+            if peer == self.me || self.post.reaches(peer, self.now.steady) {
+                continue;
+            }
+            for carrier in self.post.carriers(self.now.steady) {
                 effects.push(self.letter(carrier, peer, &Mail::Ask(ask.clone())));
                 self.outbox.count(Event::Relayed);
             }
@@ -136,7 +143,10 @@ impl Validator {
             Mail::Ask(Ask { id, request }) => {
                 self.on_ask(Return { letter: Some((signer, id)), ..carrier }, Some(signer), request)
             }
-            Mail::Answer(answer) => self.on_answer(signer, answer),
+            Mail::Answer(answer) => {
+                self.post.proven = Some(carrier.connection);
+                self.on_answer(signer, answer);
+            }
         }
     }
 }

@@ -15,6 +15,8 @@ use lantern_protocol::{
 };
 
 const ASK_AGAIN: Millis = 500;
+/// A feed that has not reached its report's position after this long never will.
+const GIVE_UP: Millis = 2_000;
 /// The least time between two reports to one peer.
 const PACE: Millis = 100;
 /// A report ends with the account that takes it past this many locks and ids.
@@ -23,7 +25,8 @@ const PAGE: usize = 4096;
 #[derive(Debug)]
 enum Progress {
     Asking { id: u64, after: Option<Address>, at: Millis },
-    Following(Box<Report>),
+    /// With the time at which it came.
+    Following(Box<Report>, Millis),
     Complete,
 }
 
@@ -108,7 +111,7 @@ impl Validator {
             && let progress = &mut rejoin.peers[usize::from(peer)]
             && matches!(progress, Progress::Asking { id: asked, .. } if *asked == id)
         {
-            *progress = Progress::Following(report);
+            *progress = Progress::Following(report, self.now.steady);
         }
     }
 
@@ -145,7 +148,7 @@ impl Validator {
                 *at = now + ASK_AGAIN;
                 self.ask(Audience::One(peer), *id, Request::Report { through, fence, after: *after });
             }
-            Progress::Following(report) if self.follow_to(peer, report.position) => {
+            Progress::Following(report, _) if self.follow_to(peer, report.position) => {
                 let after =
                     report.held.last().map(|held| held.locks[0].transfer.sender).filter(|_| report.more);
                 std::mem::take(&mut report.held).into_iter().for_each(|held| self.adopt(held));
@@ -154,11 +157,9 @@ impl Validator {
                     None => Progress::Complete,
                 };
             }
-            // The peer has recovered since, so that position will never be reached.
-            Progress::Following(report)
-                if self.follower.peer(peer).cursor().incarnation > report.position.incarnation =>
-            {
-                *progress = Progress::Asking { id: self.post.new_id(), after: None, at: now + ASK_AGAIN };
+            // Its feed ends short of that position. It lied, or has lost its disk since, and may do better now.
+            Progress::Following(_, came) if self.follower.peer(peer).is_exhausted_since(*came + GIVE_UP) => {
+                *progress = Progress::Asking { id: self.post.new_id(), after: None, at: now };
             }
             _ => {}
         }

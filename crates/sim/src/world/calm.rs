@@ -96,13 +96,6 @@ impl Calm {
                 scene.cluster.corrupt(validator, (!needs_truce).then_some(*kind));
             }
         }
-        // Nothing is promised about a liar that reforms, so its false reports must be forgotten too.
-        for &validator in &scene.plan.forgetful {
-            if needs_truce && scene.cluster.is_amnesiac(validator) {
-                scene.cluster.crash(validator);
-                scene.cluster.start(validator);
-            }
-        }
         match (needs_truce, scene.plan.has_islands) {
             (true, _) => Stage::Truce,
             (false, true) => Stage::Islands,
