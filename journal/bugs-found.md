@@ -8,3 +8,22 @@ Before it computes a state, a validator deletes the blobs of its last draft. Tha
 the jobs that write the new state did not. So the deletion ran second, and removed the new blobs. The
 validator signed a state that it did not hold, and panicked at its next cut. Both jobs now start at once, in
 order. Found by the first scripted run that made two checkpoints (`the_whole_cluster_restarts`).
+
+## One false report shut its sender out for ever
+
+Seeds 254, 732, 3049, 3899 and 5244. A validator that rejoins takes one report from each peer, and follows
+the peer to the position in it. If that position was false, it waited for ever, even once the peer had been
+repaired. With another validator in recovery, the two then waited for each other. It now asks again once it
+holds all that the peer lists and is still short.
+
+Two guesses were wrong on the way. The first blamed the simulator, and restarted the recovering validator
+when the liar reformed. The seed still failed, since the one that was stuck had merely restarted, so that
+change was taken out again. The second was the first fix: it looked for a moment with no poll under way, and
+with slow ticks there never is one (seeds 4071, 7787, 8591, 8812 and 9708).
+
+## One censoring gateway slowed catching up to a crawl
+
+Seed 1678: validators reached the gateways but not each other, and a payment took over 30 s. Carriers of
+letters took turns, so a gateway that dropped letters lost half of them. Each loss counted as a stall of the
+honest *addressee*, whose rest doubled up to 8 s. Each letter now goes by the carrier that last brought an
+answer, and by the next of the others. The seed's calm went from over 30 s to 3.1 s.

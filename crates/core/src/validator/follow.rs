@@ -29,6 +29,8 @@ const SAVE_CURSORS: Millis = 5_000;
 pub(super) struct Peer {
     /// We have seen the list of entries up to here, and hold all but `lacking`.
     listed: Position,
+    /// When the poll was sent that brought that.
+    listed_at: Millis,
     /// Each with its index, and the time from which to fetch it.
     lacking: VecDeque<(u64, EntryId, Millis)>,
     /// The id of the poll under way. A poll that is sent again keeps it, so a slow answer still counts.
@@ -53,7 +55,7 @@ impl Peer {
 
     /// Whether a poll sent after `time` has been answered, and we hold all that it listed.
     pub fn is_exhausted_since(&self, time: Millis) -> bool {
-        self.polled_at > time && self.poll.is_none() && self.lacking.is_empty() && !self.is_blocked
+        self.listed_at > time && self.lacking.is_empty()
     }
 
     /// We hold all that came before this.
@@ -143,7 +145,7 @@ impl Validator {
         if page.until.incarnation != feed.listed.incarnation {
             feed.lacking.clear();
         }
-        feed.listed = page.until;
+        (feed.listed, feed.listed_at) = (page.until, feed.polled_at);
         feed.in_haste |= page.entries.len() == MAX_PAGE;
         let lacking = page.entries.into_iter().filter(|(_, id)| !self.feed.knows(id));
         feed.lacking.extend(lacking.map(|(index, id)| (index, id, fetch_at)));

@@ -24,7 +24,11 @@ const PAGE: usize = 4096;
 
 #[derive(Debug)]
 enum Progress {
-    Asking { id: u64, after: Option<Address>, at: Millis },
+    Asking {
+        id: u64,
+        after: Option<Address>,
+        at: Millis,
+    },
     /// With the time at which it came.
     Following(Box<Report>, Millis),
     Complete,

@@ -143,7 +143,8 @@ impl Cluster {
         cluster
     }
 
-    pub(crate) fn add_client(&mut self) -> Party {
+    /// A new party that can [tell](Self::tell) validators things.
+    pub fn add_client(&mut self) -> Party {
         self.stations.push(Station::default());
         self.stations.len() as Party - 1
     }

@@ -68,10 +68,9 @@ impl Cluster {
 
     pub(super) fn watch_ask(&mut self, from: Party, ask: &Ask) {
         match &ask.request {
-            Request::Vote(signed) => {
-                if self.watch.batches.insert(signed.batch.header(), signed.batch.clone()).is_none() {
-                    self.watch.sightings.push(Sighting::Batch(signed.batch.clone()));
-                }
+            Request::Vote(signed) if !self.watch.batches.contains_key(&signed.batch.header()) => {
+                self.watch.batches.insert(signed.batch.header(), signed.batch.clone());
+                self.watch.sightings.push(Sighting::Batch(signed.batch.clone()));
             }
             Request::Certify(certificate) => self.watch_own_vote(from, certificate),
             Request::Endorse(endorsement) => self.watch_endorsement(from, &endorsement.statement.state),

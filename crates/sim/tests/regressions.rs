@@ -1,0 +1,53 @@
+//! One scripted test for each bug that a seed found. `journal/bugs-found.md` tells them.
+
+use lantern_core::validator::Event;
+use lantern_protocol::{
+    Parameters,
+    wire::{Reply, Request},
+};
+use lantern_sim::{Cluster, Founding, liars::Kind};
+
+fn cluster() -> Cluster {
+    Cluster::new(Founding::new(4, &[100, 100, 0], Parameters::default()))
+}
+
+#[test]
+fn a_false_report_does_not_shut_out_its_sender_for_ever() {
+    let mut cluster = cluster();
+    cluster.crash(2);
+    // The liar gives a position that can never be reached in about one report of ten.
+    for _ in 0..60 {
+        cluster.corrupt(3, Some(Kind::LiesInRecovery));
+        cluster.crash(0);
+        cluster.start(0);
+        cluster.run(200);
+        cluster.corrupt(3, None);
+        assert!(cluster.run_until(10_000, |it| it.is_voting(0)));
+    }
+}
+
+#[test]
+fn a_carrier_that_drops_letters_makes_no_peer_look_as_if_it_stalls() {
+    let mut cluster = cluster();
+    cluster.isolate(3);
+    for sequence in 0..40 {
+        cluster.pay(cluster.founding.transfer(0, sequence, 2, 1), &[0, 1, 2]);
+    }
+    cluster.run(2_000);
+    let (carrier, censor) = (cluster.client(), cluster.add_client());
+    let mut ids = Vec::new();
+    while cluster.account(3, 2).balance < 40 {
+        assert!(cluster.now() < 30_000);
+        if cluster.now().is_multiple_of(100) {
+            cluster.tell(censor, [3], Request::Relay);
+            ids.push(cluster.tell(carrier, [3], Request::Relay));
+        }
+        for id in ids.clone() {
+            while let Some((_, Reply::Letter(letter))) = cluster.await_reply(id, cluster.now()) {
+                ids.push(cluster.tell(carrier, [letter.statement.to], Request::Letter(letter)));
+            }
+        }
+        cluster.run(1);
+    }
+    assert_eq!(cluster.count(3, Event::Stalled), 0);
+}

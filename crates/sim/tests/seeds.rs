@@ -1,0 +1,43 @@
+//! A bounded share of the simulator's seeds, and every seed that ever failed.
+
+use lantern_sim::{Options, simulate, sweep};
+
+#[test]
+fn the_first_seeds_keep_every_promise_and_take_every_rare_path() {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
+    let sweep = sweep(0..400, threads, Options::default());
+    assert!(sweep.passed(), "{sweep}");
+}
+
+/// `journal/bugs-found.md` tells what each found. A seed's run changes with the code, so each bug also has
+/// a scripted test in `regressions.rs`.
+#[test]
+fn every_seed_that_ever_failed_passes() {
+    for seed in [254, 732, 1678, 3049, 3899, 4071, 5244, 7787, 8591, 8812, 9708] {
+        assert_eq!(simulate(seed, Options::default()).violations, [""; 0], "seed {seed}");
+    }
+}
+
+#[test]
+fn a_committee_of_a_hundred_keeps_every_promise() {
+    let outcome = simulate(1_999, Options::default());
+    assert!(outcome.paths.contains_key("full_committee"));
+    assert_eq!(outcome.violations, [""; 0]);
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    let run = |seed| simulate(seed, Options::default());
+    for seed in 0..12 {
+        assert_eq!(run(seed), run(seed));
+        assert_ne!(run(seed).trace, run(seed + 1).trace);
+    }
+}
+
+#[test]
+fn with_one_liar_too_many_the_double_spend_succeeds_and_is_reported() {
+    let sweep = sweep(0..20, 2, Options { too_many_liars: true, ..Options::default() });
+    let is_double_spend = |it: &String| it.starts_with("P3") && it.contains("so is another transfer");
+    let reported = sweep.failures.iter().filter(|failure| failure.violations.iter().any(is_double_spend));
+    assert!(reported.count() >= 5, "{sweep}");
+}
