@@ -18,7 +18,7 @@ wrong, it reports a stuck transfer under P2 rather than P6, and it cannot replay
 An equivocator's transfer may be finished by the validators with no client watching. The expected ledger then has 3^k values,
 and one global sum would hide which. Asking validators for the receipts would trust them, and receipts expire. So the
 fingerprint has 2,048 cells, and the outcomes are solved for, cell by cell: sequences say how many settled, sums say which.
-The test has 600 equivocators who all pay the same amount, half of them to the same merchant. The solver only proposes an
+The test has 600 equivocators who all pay the same amount, each with one rival to the same merchant. The solver only proposes an
 outcome, and the ledgers are then compared in full. So it can raise a false alarm if it gives up, but cannot hide a violation.
 
 ## What counts as certified

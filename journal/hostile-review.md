@@ -32,7 +32,7 @@ Validators A and B and the liar certify a transfer to a merchant, and the certif
 liar reports two other transfers for that slot first, and A keeps only two. A read marked by A, C and the liar then misses the
 transfer, and does not say "undecided". A votes for none of the three, so nothing is spent twice, and the certificate settles
 when it is delivered. Keeping two rivals from each peer would close it for one lost disk, but not for two in a row, and a
-report would no longer fit in a frame. The model check reproduces it.
+report might no longer fit in a frame. The model check reproduces it.
 
 ## 5. Floods
 - Sixteen connections could fill every place for reads, by never sending the second round. Fixed: the oldest read makes way.
