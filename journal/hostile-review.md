@@ -37,6 +37,9 @@ report might no longer fit in a frame. The model check reproduces it.
 ## 5. Floods
 - Sixteen connections could fill every place for reads, by never sending the second round. Fixed: the oldest read makes way.
 - Each request for a report costs a pass over every lock, and a liar could ask without pause. Fixed: ten a second for each peer.
+- That fix opened a hole of its own. A gateway that had once carried an honest validator's request could repeat the letter,
+  use up its turns, and keep it from ever joining. Fixed, with a test: letters are paced apart from a peer's own link. A
+  lying carrier can still crowd out a validator that has letters alone.
 - Sixteen offers to carry letters push out every honest carrier. A stated limit.
 
 ## 6. The undecided list is read later than the marks

@@ -44,8 +44,9 @@ pub(super) struct Peer {
     pub checkpoint: Option<Checkpoint>,
     /// Whether its feed is of no use without that checkpoint.
     pub is_blocked: bool,
-    /// When it may next ask for a report, which takes a pass over every lock.
-    pub may_report_at: Millis,
+    /// When it may next ask for a report, which takes a pass over every lock: on its own link, and by
+    /// letter. They are apart because any carrier can repeat a letter, and so use up that turn.
+    pub may_report_at: [Millis; 2],
 }
 
 impl Peer {

@@ -74,7 +74,7 @@ impl Validator {
         fence: bool,
         after: Option<Address>,
     ) {
-        let may_report_at = &mut self.follower.peer(asker).may_report_at;
+        let may_report_at = &mut self.follower.peer(asker).may_report_at[usize::from(to.letter.is_some())];
         if self.now.steady < *may_report_at {
             return self.reply_at_once(to, Reply::Rejected(Rejection::Busy));
         }

@@ -92,3 +92,29 @@ fn reads_that_never_meet_do_not_crowd_out_others() {
     cluster.run(100);
     assert_eq!(cluster.read(ALICE, &(0..13).collect::<Vec<_>>()).map(|balance| balance.amount), Some(100));
 }
+
+#[test]
+fn replaying_its_letters_does_not_keep_a_validator_from_joining() {
+    let mut cluster = cluster();
+    cluster.isolate(0);
+    cluster.crash(0);
+    cluster.start(0);
+    let (offer, end) = (cluster.tell(cluster.client(), [0], Request::Relay), cluster.now() + 3_000);
+    let mut letters = std::collections::BTreeMap::new();
+    while let Some((_, Reply::Letter(letter))) = cluster.await_reply(offer, end) {
+        if let Ok(Mail::Ask(Ask { request: Request::Report { .. }, .. })) = decode(&letter.statement.mail) {
+            letters.insert(letter.statement.to, letter);
+        }
+    }
+    assert_eq!(letters.len(), 3);
+    for millisecond in 0..1_500 {
+        if millisecond == 250 {
+            cluster.heal();
+        }
+        for (&to, letter) in &letters {
+            cluster.tell(cluster.client(), [to], Request::Letter(letter.clone()));
+        }
+        cluster.run(1);
+    }
+    assert!(cluster.is_voting(0));
+}
