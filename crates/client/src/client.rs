@@ -102,7 +102,7 @@ impl Client {
                         (_, Some(proof)) if self.contests(proof, &signed.transfer) => {
                             return Ok(Err(Error::Contested(proof.clone())));
                         }
-                        _ => return Err(miss),
+                        _ => return Err(gateway.lied("it claims a conflict, and shows no proof")),
                     }
                 }
                 answer => self.check_receipt(&gateway, answer?, signed.transfer.slot())?,

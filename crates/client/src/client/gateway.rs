@@ -12,8 +12,9 @@ use std::{fmt::Display, sync::Arc, time::Duration};
 /// The most that a gateway may send as one answer, message or event.
 pub const MAX_ANSWER: usize = 64 << 20;
 
-/// How long a connection may be silent before it counts as dead. An idle feed speaks more often.
-pub const SILENCE: Duration = Duration::from_secs(20);
+/// How long a connection may be silent before it counts as dead. A gateway lets go of a transfer sooner,
+/// and an idle feed speaks twice as often.
+pub const SILENCE: Duration = Duration::from_secs(12);
 
 /// How long to leave a gateway alone after a miss, unless it asks for longer.
 pub const PAUSE: Duration = Duration::from_millis(200);

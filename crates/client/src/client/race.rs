@@ -7,6 +7,7 @@ use super::{
 };
 use crate::Hint;
 use futures_util::{StreamExt as _, stream::FuturesUnordered};
+use lantern_protocol::api::Code;
 use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 use tokio::time::{sleep, timeout};
 
@@ -42,8 +43,7 @@ impl Client {
                     }
                     (index, Err(miss)) => {
                         running.extend(miss.retry.map(|pause| start(index, pause)));
-                        // A reason from a live gateway says more than the silence of a dead one.
-                        if miss.hint.code.is_some() || hint.code.is_none() {
+                        if weight(&miss.hint) >= weight(&hint) {
                             hint = miss.hint;
                         }
                     }
@@ -51,5 +51,16 @@ impl Client {
             }
         };
         timeout(self.patience, race).await.ok().flatten().ok_or(hint)
+    }
+}
+
+/// Callers look into a conflict or an expired receipt, so a liar's other excuses must not drown those out.
+/// And any reason says more than silence.
+fn weight(hint: &Hint) -> u8 {
+    match hint.code {
+        Some(Code::Conflict) => 3,
+        Some(Code::ReceiptExpired) => 2,
+        Some(_) => 1,
+        None => 0,
     }
 }

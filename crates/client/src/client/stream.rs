@@ -9,7 +9,7 @@ use super::{
 use crate::Error;
 use futures_util::{SinkExt as _, StreamExt as _};
 use lantern_protocol::{
-    Bundle, MAX_RUN, SignedTransfer, Slot, Verified, Verify as _,
+    Bundle, Invalid, MAX_RUN, SignedTransfer, Slot, Verified, Verify as _,
     api::{Code, Outcome, Submit},
     decode, encode,
 };
@@ -41,7 +41,11 @@ impl Client {
     ) -> Result<(), Error> {
         for transfers in transfers.chunks(MAX_RUN) {
             SignedTransfer::verify_all(&self.network, transfers)?;
-            let open = transfers.iter().map(|signed| (signed.transfer.slot(), *signed)).collect();
+            let open: BTreeMap<_, _> =
+                transfers.iter().map(|signed| (signed.transfer.slot(), *signed)).collect();
+            if open.len() < transfers.len() {
+                return Err(Invalid::Order.into());
+            }
             let run = Mutex::new(Run { open, bundles: Vec::new() });
             let outcome = self.pay_run(&run).await;
             run.into_inner().expect("no holder panics").bundles.into_iter().for_each(&mut confirmed);

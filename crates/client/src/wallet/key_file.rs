@@ -124,7 +124,10 @@ impl KeyFile {
 /// The costs are RFC 9106's second recommendation. Changing them takes a new [`VERSION`].
 fn cipher(passphrase: &str, salt: &[u8; 16]) -> XChaCha20Poly1305 {
     let costs = Params::new(64 << 10, 3, 4, None).expect("these costs are in range");
-    let mut key = Zeroizing::new([0; 32]);
+    // Keyboards differ in how they spell an accent.
+    let mut passphrase = passphrase.into();
+    bip39::Mnemonic::normalize_utf8_cow(&mut passphrase);
+    let (passphrase, mut key) = (Zeroizing::new(passphrase.into_owned()), Zeroizing::new([0; 32]));
     Argon2::new(Algorithm::Argon2id, Version::V0x13, costs)
         .hash_password_into(passphrase.as_bytes(), salt, &mut *key)
         .expect("these lengths are in range");

@@ -5,7 +5,7 @@
 
 use super::{Wallet, outbox::Tally};
 use crate::Error;
-use lantern_protocol::Counters;
+use lantern_protocol::{Counters, Slot};
 use std::collections::BTreeMap;
 
 /// Where the account stands.
@@ -22,8 +22,11 @@ impl Wallet {
     pub(super) async fn sync(&self) -> Result<Synced, Error> {
         let counters = self.counters().await?;
         if counters.undecided {
-            let proof = self.client.look(self.address()).await?.proof;
-            if let Some(proof) = proof.filter(|proof| proof.slot().sequence >= counters.next) {
+            // Starting at our own slot skips the frozen accounts that pay us, which anyone can multiply.
+            let next = Slot { sender: self.address(), sequence: counters.next };
+            let list = self.client.undecided(next.sender, before(next)).await?;
+            let mut proofs = list.transfers.into_iter().map(|undecided| undecided.proof);
+            if let Some(proof) = proofs.find(|it| it.slot().sender == next.sender && it.slot() >= next) {
                 return Err(Error::Contested(Box::new(proof)));
             }
         }
@@ -72,6 +75,16 @@ impl Wallet {
     pub(super) async fn counters(&self) -> Result<Counters, Error> {
         Ok(self.client.read(self.address()).await?.counters)
     }
+}
+
+/// The slot that comes just before `slot`, in the order of all accounts' slots.
+fn before(Slot { mut sender, sequence }: Slot) -> Option<Slot> {
+    if sequence == 0 {
+        let last = sender.0.iter().rposition(|&byte| byte > 0)?;
+        sender.0[last] -= 1;
+        sender.0[last + 1..].fill(u8::MAX);
+    }
+    Some(Slot { sender, sequence: sequence.wrapping_sub(1) })
 }
 
 fn tally_of(counters: &Counters) -> Tally {

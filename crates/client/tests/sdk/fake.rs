@@ -59,6 +59,8 @@ pub struct Ledger {
     pub settled: BTreeMap<Slot, Transfer>,
     /// Locks that only a look shows.
     pub locks: Vec<SignedTransfer>,
+    /// Whether receipts can no longer be fetched.
+    pub pruned: bool,
     /// Every transfer that any gateway was ever sent.
     pub seen: Vec<Transfer>,
 }
@@ -159,7 +161,8 @@ async fn pay(State(fake): State<Fake>, Json(signed): Json<SignedTransfer>) -> Re
 
 async fn receipt(State(fake): State<Fake>, Path((sender, sequence)): Path<(Address, u64)>) -> Response {
     let settled = fake.ledger().settled.get(&Slot { sender, sequence }).copied();
-    respond(settled.map(|transfer| fake.bundle(transfer)).ok_or(Code::NotFound))
+    let kept = settled.filter(|_| !fake.ledger().pruned);
+    respond(kept.map(|transfer| fake.bundle(transfer)).ok_or(Code::NotFound))
 }
 
 async fn stream(State(fake): State<Fake>, upgrade: WebSocketUpgrade) -> Response {

@@ -60,7 +60,7 @@ fn a_phrase_gives_the_address_that_the_typescript_sdk_derives() {
 #[test]
 fn a_key_at_rest_opens_with_its_passphrase_alone_and_is_never_replaced() {
     let (folder, phrase) = (tempfile::tempdir().unwrap(), Phrase::generate());
-    KeyFile::create(folder.path(), &phrase, 0, Some("secret")).unwrap();
+    KeyFile::create(folder.path(), &phrase, 0, Some("caf\u{e9}")).unwrap();
     let again = KeyFile::create(folder.path(), &Phrase::generate(), 0, None);
     assert!(matches!(again, Err(Error::WalletExists(_))));
 
@@ -68,8 +68,8 @@ fn a_key_at_rest_opens_with_its_passphrase_alone_and_is_never_replaced() {
     assert!(!fs::read_to_string(&path).unwrap().contains(&phrase.reveal()[..20]));
     assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o077, 0);
     let file = KeyFile::load(folder.path()).unwrap();
-    assert!(matches!(file.phrase("Secret"), Err(Error::Passphrase)));
-    assert_eq!(file.phrase("secret").unwrap().reveal(), phrase.reveal());
+    assert!(matches!(file.phrase("cafe"), Err(Error::Passphrase)));
+    assert_eq!(file.phrase("cafe\u{301}").unwrap().reveal(), phrase.reveal());
 }
 
 #[test]

@@ -2,7 +2,7 @@ use crate::fake::{FUNDS, Fake, Manner, Manner::*, RESERVE, key, unopened};
 use futures_util::future::join_all;
 use lantern_client::{Error, Fate, KeyFile, Payment, Phrase, Wallet};
 use lantern_protocol::{SignedTransfer, Transfer, api::Code};
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 use tempfile::TempDir;
 
 struct Scene {
@@ -101,7 +101,7 @@ async fn a_restored_wallet_finishes_what_any_gateway_shows_before_it_signs() {
 
     // The first gateway hides the locks. The hedge is long, so that the second has time to show them.
     let client = scene.fake.client(&[Refuses(Code::Pending), Honest]).await;
-    let client = client.with_hedge(std::time::Duration::from_secs(5));
+    let client = client.with_hedge(Duration::from_secs(5));
     let wallet = Wallet::open(scene.folder.path(), client).unwrap();
     assert!(matches!(wallet.pay(payment(91, "a")).await, Err(Error::InsufficientFunds { .. })));
     assert_eq!(scene.fake.ledger().settled.len(), 3);
@@ -129,4 +129,18 @@ async fn an_expired_receipt_is_believed_only_with_a_read_that_shows_the_slot_set
     scene.fake.ledger().settled.insert(transfer.slot(), transfer);
     assert!(matches!(wallet.pay(payment(100, "a")).await, Err(Error::ReceiptExpired)));
     assert!(wallet.pending(1).await.unwrap().is_empty());
+}
+
+#[tokio::test]
+async fn a_liar_cannot_keep_a_wallet_waiting_for_a_receipt_that_has_expired() {
+    for lie in [Code::Invalid, Code::Conflict] {
+        let scene = Scene::new();
+        let transfer = scene.open(&[Honest]).await.sign(&[payment(100, "a")]).await.unwrap()[0].transfer;
+        scene.fake.ledger().settled.insert(transfer.slot(), transfer);
+        scene.fake.ledger().pruned = true;
+        // The liar speaks last.
+        let client = scene.fake.client(&[Refuses(Code::ReceiptExpired), Refuses(lie)]).await;
+        let client = client.with_hedge(Duration::from_secs(60));
+        assert_eq!(Wallet::open(scene.folder.path(), client).unwrap().finish().await.unwrap(), 1);
+    }
 }
