@@ -27,3 +27,10 @@ Seed 1678: validators reached the gateways but not each other, and a payment too
 letters took turns, so a gateway that dropped letters lost half of them. Each loss counted as a stall of the
 honest *addressee*, whose rest doubled up to 8 s. Each letter now goes by the carrier that last brought an
 answer, and by the next of the others. The seed's calm went from over 30 s to 3.1 s.
+
+## A payment could be missing from a merchant's feed, in silence
+
+Found by reading, while teaching the simulator to demand a complete feed. An excerpt settles several
+transfers of a run, but holds a receipt only for the last. A validator that never saw the batch then has
+nothing to show the other recipients, and its feed skipped them. A lying gateway can arrange that. The page
+now says that it has a gap. The voters' feeds still hold the receipt, and the payer can still ask for it.

@@ -2,7 +2,7 @@
 
 use lantern_core::validator::Event;
 use lantern_protocol::{
-    Parameters,
+    Digest, Entry, Excerpt, Parameters, Position,
     wire::{Reply, Request},
 };
 use lantern_sim::{Cluster, Founding, liars::Kind};
@@ -50,4 +50,25 @@ fn a_carrier_that_drops_letters_makes_no_peer_look_as_if_it_stalls() {
         cluster.run(1);
     }
     assert_eq!(cluster.count(3, Event::Stalled), 0);
+}
+
+#[test]
+fn a_payment_that_settled_without_a_receipt_is_a_gap_in_its_recipients_feed() {
+    let mut cluster = cluster();
+    cluster.isolate(0);
+    let run = [cluster.founding.transfer(0, 0, 2, 7), cluster.founding.transfer(0, 1, 1, 1)];
+    let batch = cluster.batch(&run);
+    let receipt = Cluster::receipt(&batch, 1, &cluster.collect(&batch, &[1, 2], &[3]));
+    let excerpt = Excerpt { start: Digest::default(), transfers: run.map(|it| it.transfer).into(), receipt };
+    cluster.deliver(0, Entry::Excerpt(Box::new(excerpt))).unwrap();
+    assert_eq!(cluster.account(0, 2).balance, 7);
+
+    let mut feed = |wallet| {
+        let accounts = vec![cluster.founding.address(wallet)];
+        match cluster.ask(0, Request::Payments { accounts, from: Position::default() }) {
+            Some(Reply::Payments(page)) => (page.bundles.len(), page.gap),
+            other => panic!("{other:?}"),
+        }
+    };
+    assert_eq!([feed(2), feed(1)], [(0, true), (1, false)]);
 }

@@ -21,8 +21,6 @@ use std::{
     sync::Arc,
 };
 
-/// A slice of the ledger ends with the shard that takes it past this many accounts.
-const SLICE: usize = 32_768;
 /// The most entries, or parked accounts, that fit in a cut.
 const MAX_LISTED: usize = 65_536;
 
@@ -194,11 +192,11 @@ impl Validator {
         Edge { covered, keep_from, written: self.outbox.written() }
     }
 
-    /// Copies a few shards for the builder, with all that settled since the last copy. Votes wait only
+    /// Copies about a chunk's worth of shards for the builder, with all that settled since the last copy. Votes wait only
     /// for the copy, and the ledger is never held still.
     fn next_slice(&mut self, builder: Box<Builder>) {
         let (mut accounts, mut end) = (Vec::new(), builder.next_shard());
-        while end < SHARDS && accounts.len() < SLICE {
+        while end < SHARDS && accounts.len() < self.network.parameters().chunk_accounts as usize {
             accounts.extend_from_slice(self.ledger.shard(end));
             end += 1;
         }

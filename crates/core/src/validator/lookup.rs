@@ -62,12 +62,16 @@ impl Lookup {
             }
             Self::Payments(accounts, stretch) => {
                 let accounts: BTreeSet<_> = accounts.into_iter().collect();
+                let (wanted, mut is_unproved) = (|it: &Transfer| accounts.contains(&it.recipient), false);
                 let (bundles, until, gap) = stretch.scan(disk, |entry| {
-                    let bundle = bundle(network, &entry, |transfer| accounts.contains(&transfer.recipient))?;
+                    // Only the last transfer of an excerpt has a receipt. The others must not pass in silence.
+                    is_unproved |= matches!(entry, Entry::Excerpt(_))
+                        && entry.transfers().iter().rev().skip(1).any(wanted);
+                    let bundle = bundle(network, &entry, wanted)?;
                     let votes = entry_weight(&entry) - size_of_val(entry.transfers());
                     Some((votes + bundle.inclusions.len() * INCLUSION_BYTES, bundle))
                 });
-                Reply::Payments(Payments { bundles, until, end: stretch.end, gap })
+                Reply::Payments(Payments { bundles, until, end: stretch.end, gap: gap || is_unproved })
             }
             Self::Export(stretch) => {
                 let (entries, until, gap) = stretch.scan(disk, |entry| Some((entry_weight(&entry), entry)));
@@ -84,7 +88,7 @@ impl Stretch {
     fn scan<T>(
         self,
         disk: &dyn Disk,
-        pick: impl Fn(Entry) -> Option<(usize, T)>,
+        mut pick: impl FnMut(Entry) -> Option<(usize, T)>,
     ) -> (Vec<T>, Position, bool) {
         let (mut index, mut gap) = (self.from.max(disk.first()), self.gap || self.from < disk.first());
         let last = self.end.index.min(index + MAX_PAGE as u64);

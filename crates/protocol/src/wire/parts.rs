@@ -84,7 +84,7 @@ pub struct Payments {
     pub until: Position,
     /// Where the feed ends now.
     pub end: Position,
-    /// Whether something before this stretch is no longer kept, and so was skipped.
+    /// Whether a payment may have been skipped: it is no longer kept, or it settled here with no receipt.
     pub gap: bool,
 }
 

@@ -13,6 +13,8 @@ enum Stage {
     Truce,
     /// Gateways reach every validator, and no validator reaches another. Payments must go through.
     Islands,
+    /// Payments go on until every honest validator has a checkpoint of at least this many transfers.
+    Checkpoint(u64),
     /// Everything must finish, and every honest ledger must agree.
     Whole,
     Over,
@@ -43,25 +45,26 @@ impl Calm {
         readers: &mut Readers,
         plots: &[Plot],
     ) {
-        let unfinished = match self.stage {
-            Stage::Storm | Stage::Over => None,
-            Stage::Truce => (recovering(scene) > 0).then_some("P10 Amnesia: a recovery"),
-            Stage::Islands | Stage::Whole if !wallets.are_idle() => Some("P5 Live: a payment"),
-            Stage::Islands => None,
-            Stage::Whole if !plots.iter().all(Plot::is_over) => {
-                Some("P6 Finishable: handing over a transfer")
-            }
-            Stage::Whole if !readers.are_satisfied() => Some("P8 Fresh: a read"),
-            Stage::Whole => (!is_settled(scene)).then_some("P9 Catch-up: settling at every honest validator"),
-        };
-        let next = match (unfinished, self.stage) {
-            (Some(_), _) if scene.now() < self.since + PATIENCE => return,
+        if matches!(self.stage, Stage::Checkpoint(_)) && scene.happens(300) {
+            wallets.pay_some(scene, gateways);
+        }
+        // Liars may draw several turns in a row, so a checkpoint gets longer.
+        let patience = if matches!(self.stage, Stage::Checkpoint(_)) { 3 * PATIENCE } else { PATIENCE };
+        let next = match (self.unfinished(scene, wallets, readers, plots), self.stage) {
+            (Some(_), _) if scene.now() < self.since + patience => return,
             (Some(what), stage) => {
-                scene.violate(format!("{what} did not end within {PATIENCE} ms of calm ({stage:?})"));
+                scene.violate(format!("{what} did not end within {patience} ms of calm ({stage:?})"));
                 Stage::Over
             }
             (None, Stage::Storm | Stage::Truce) => self.mend(scene),
             (None, Stage::Islands) => Stage::Whole,
+            (None, Stage::Whole) if std::mem::take(&mut scene.plan.awaits_checkpoint) => {
+                // The turns are short, so they need clocks and wires to match.
+                scene.cluster.validators().for_each(|id| scene.cluster.skew(id, 0));
+                scene.cluster.conditions.latency = scene.plan.conditions.latency.min(20);
+                Stage::Checkpoint(scene.cluster.validator(scene.plan.honest[0]).status().settled + 1)
+            }
+            (None, Stage::Checkpoint(_)) => Stage::Whole,
             (None, Stage::Whole | Stage::Over) => Stage::Over,
         };
         if self.stage != Stage::Storm {
@@ -76,8 +79,34 @@ impl Calm {
         }
         match next {
             Stage::Islands => scene.cluster.validators().for_each(|id| scene.cluster.isolate(id)),
-            Stage::Whole => readers.insist(scene),
+            Stage::Whole => readers.insist(scene, gateways),
             _ => {}
+        }
+    }
+
+    /// What the present stage still waits for.
+    fn unfinished(
+        &self,
+        scene: &Scene,
+        wallets: &Wallets,
+        readers: &Readers,
+        plots: &[Plot],
+    ) -> Option<&str> {
+        let lacks = |transfers, &id| scene.cluster.validator(id).status().checkpoint < transfers;
+        match self.stage {
+            Stage::Storm | Stage::Over => None,
+            Stage::Truce => (recovering(scene) > 0).then_some("P10 Amnesia: a recovery"),
+            Stage::Checkpoint(transfers) => {
+                scene.plan.honest.iter().any(|id| lacks(transfers, id)).then_some("Checkpoints: making one")
+            }
+            Stage::Islands | Stage::Whole if !wallets.are_idle() => Some("P5 Live: a payment"),
+            Stage::Islands => None,
+            Stage::Whole if !plots.iter().all(Plot::is_over) => {
+                Some("P6 Finishable: handing over a transfer")
+            }
+            Stage::Whole if readers.owes_read() => Some("P8 Fresh: a read"),
+            Stage::Whole if !is_settled(scene) => Some("P9 Catch-up: settling at every honest validator"),
+            Stage::Whole => readers.lacks_payments(scene).then_some("Feed: listing a merchant's payments"),
         }
     }
 
@@ -112,7 +141,7 @@ fn is_settled(scene: &Scene) -> bool {
     let settled = |id| scene.cluster.validator(id).status().settled;
     let has_all_owed = |id| {
         let next = |address| scene.cluster.validator(id).look(address).account.map_or(0, |it| it.next);
-        scene.owed.iter().all(|(address, owed)| next(address) >= *owed)
+        scene.owed.keys().all(|slot| next(&slot.sender) > slot.sequence)
     };
     let first = settled(scene.plan.honest[0]);
     scene

@@ -119,8 +119,11 @@ impl Gateways {
 
 impl Process {
     fn start(party: Party, cheat: Option<Cheat>, scene: &mut Scene) -> Self {
-        let gateway =
-            Gateway::new(scene.cluster.founding.network.clone(), Settings::default(), scene.dice.any());
+        let gateway = Gateway::new(
+            scene.cluster.founding.network.clone(),
+            Settings { feed_sources: scene.plan.validators, ..Settings::default() },
+            scene.dice.any(),
+        );
         scene.cluster.narrate(format_args!("party {party} is a gateway: {cheat:?}"));
         Self { party, gateway, cheat, due: scene.now(), links: vec![true; scene.plan.validators] }
     }

@@ -108,7 +108,7 @@ impl World {
                     wallets.unconfirm(scene, gateways, ticket, &slots, failure.code);
                 }
                 Effect::Answered { ticket, result } => readers.hear(scene, gateways, ticket, result),
-                Effect::Payments { event, .. } => readers.hear_payments(scene, event),
+                Effect::Payments { ticket, event } => readers.hear_payments(scene, ticket, event),
                 Effect::Caught(_) => scene.cluster.reach("caught_double_vote"),
                 Effect::Send { .. } => unreachable!("gateways send their own asks"),
             }

@@ -8,6 +8,9 @@ use std::collections::BTreeMap;
 /// What each attacker's wallet opens with.
 pub const STAKE: u64 = 100;
 
+/// More log than any run writes.
+const NEVER: u64 = 1 << 30;
+
 /// How a validator counts among the `f`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
@@ -39,6 +42,10 @@ pub struct Plan {
     pub payment_gap: Millis,
     /// Whether the calm begins with validators that reach the gateways but not each other.
     pub has_islands: bool,
+    /// Whether the run ends with payments that go on until there is a new checkpoint.
+    pub awaits_checkpoint: bool,
+    /// Whether a merchant must find all its payments in a feed.
+    pub awaits_feed: bool,
 }
 
 impl Plan {
@@ -61,9 +68,9 @@ impl Plan {
         let opening = |wallet| if wallet == 0 || dice.percent(40) { 1_000 } else { 0 };
         let mut balances: Vec<_> = (0..wallets).map(opening).collect();
         balances.resize(wallets + 2 + dice.below(4), STAKE);
+        let parameters = parameters(&mut dice);
         Self {
             validators,
-            parameters: parameters(&mut dice),
             conditions: conditions(&mut dice),
             faulty,
             honest,
@@ -73,6 +80,9 @@ impl Plan {
             storm: dice.within(3_000..=if validators > 10 { 7_000 } else { 14_000 }),
             payment_gap: dice.pick(&[250, 500, 1_000]),
             has_islands: dice.percent(15),
+            awaits_checkpoint: dice.percent(15) && parameters.checkpoint_bytes < NEVER,
+            awaits_feed: dice.percent(20),
+            parameters,
             dice,
         }
     }
@@ -110,7 +120,7 @@ fn parameters(dice: &mut Dice) -> Parameters {
         skew_ms: dice.pick(&[200, 500, 2_000]),
         delay_ms: dice.pick(&[600, 1_000, 3_000]),
         checkpoint_turn_ms: dice.pick(&[900, 1_500, 3_000]),
-        checkpoint_bytes: dice.pick(&[1_000, 2_000, 4_000, 12_000, 1 << 30]),
+        checkpoint_bytes: dice.pick(&[1_000, 2_000, 4_000, 12_000, NEVER]),
         chunk_accounts: dice.pick(&[1, 3, 100]),
         reserve: dice.pick(&[0, 0, 0, 3]),
     }

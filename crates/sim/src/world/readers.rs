@@ -4,11 +4,11 @@ use super::{Gateways, Scene, gateways::HONEST};
 use lantern_checker::Event;
 use lantern_core::gateway::{Call, Failure, Input, Response, Ticket};
 use lantern_protocol::{
-    Millis, Nonce, Query, Slot,
+    Address, Millis, Nonce, Query, Slot,
     api::{PaymentEvent, UndecidedQuery},
     encode,
 };
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// Lower tickets are the wallets'.
 const FIRST_TICKET: Ticket = 1_000;
@@ -20,15 +20,32 @@ pub struct Readers {
     reading: BTreeMap<Ticket, (usize, Query)>,
     /// A wallet that must be read before the run is over, and when to try again.
     wanted: Option<(usize, Millis)>,
+    /// A merchant that follows its payments from the oldest, and has been told of no gap.
+    merchant: Option<(Ticket, Address)>,
+    listed: BTreeSet<Slot>,
 }
 
 impl Readers {
-    pub fn insist(&mut self, scene: &mut Scene) {
-        self.wanted = Some((scene.dice.below(scene.plan.wallets), 0));
+    /// Asks what must be answered, now that it is calm.
+    pub fn insist(&mut self, scene: &mut Scene, gateways: &mut Gateways) {
+        let wallet = scene.dice.below(scene.plan.wallets);
+        self.wanted = Some((wallet, 0));
+        if std::mem::take(&mut scene.plan.awaits_feed) {
+            let (ticket, account) = (self.ticket(), scene.cluster.founding.address(wallet));
+            let cursor = Some("oldest".parse().expect("that is a cursor"));
+            scene.cluster.narrate(format_args!("wallet {wallet} follows its payments"));
+            gateways.handle(scene, HONEST, Input::Subscribe { client: ticket, ticket, account, cursor });
+            self.merchant = Some((ticket, account));
+        }
     }
 
-    pub fn are_satisfied(&self) -> bool {
-        self.wanted.is_none()
+    pub fn owes_read(&self) -> bool {
+        self.wanted.is_some()
+    }
+
+    pub fn lacks_payments(&self, scene: &Scene) -> bool {
+        let Some((_, merchant)) = &self.merchant else { return false };
+        scene.owed.iter().any(|(slot, recipient)| recipient == merchant && !self.listed.contains(slot))
     }
 
     pub fn beat(&mut self, scene: &mut Scene, gateways: &mut Gateways) {
@@ -98,7 +115,12 @@ impl Readers {
         }
     }
 
-    pub fn hear_payments(&mut self, scene: &mut Scene, event: PaymentEvent) {
+    pub fn hear_payments(&mut self, scene: &mut Scene, ticket: Ticket, event: PaymentEvent) {
+        if self.merchant.is_some_and(|(subscription, _)| subscription == ticket) {
+            let inclusions = event.bundles.iter().flat_map(|bundle| &bundle.inclusions);
+            self.listed.extend(inclusions.map(|inclusion| inclusion.transfer.slot()));
+            self.merchant.take_if(|_| event.gap);
+        }
         for bundle in &event.bundles {
             if scene.cluster.frame(scene.cluster.client(), bundle).is_some() {
                 scene.cluster.reach("payment_feed");

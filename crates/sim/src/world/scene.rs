@@ -6,7 +6,7 @@ use super::{
 };
 use crate::{Cluster, Founding, Party, cluster::Sighting, dice::Dice};
 use lantern_checker::{Act, Checker, Comparison, Event, Fault, Ledger, Setup};
-use lantern_protocol::{Address, Millis, Receipt, SignedTransfer, Transfer, ValidatorId, encode};
+use lantern_protocol::{Address, Millis, Receipt, SignedTransfer, Slot, Transfer, ValidatorId, encode};
 use std::collections::BTreeMap;
 
 pub struct Scene {
@@ -14,8 +14,8 @@ pub struct Scene {
     pub plan: Plan,
     pub dice: Dice,
     checker: Checker,
-    /// The next sequence that each account must reach.
-    pub owed: BTreeMap<Address, u64>,
+    /// The transfers that must settle, each with its recipient.
+    pub owed: BTreeMap<Slot, Address>,
     /// Receipts that attackers have shown to the wallets that they pay, which may spend the money.
     pub shown: Vec<Receipt>,
     /// The wallets that someone wants read at once.
@@ -94,8 +94,7 @@ impl Scene {
     }
 
     pub fn owe(&mut self, transfer: &Transfer) {
-        let next = self.owed.entry(transfer.sender).or_default();
-        *next = (transfer.sequence + 1).max(*next);
+        self.owed.insert(transfer.slot(), transfer.recipient);
     }
 
     /// Tells the checker of a fault, and cuts the validator's power for `span`.
