@@ -57,6 +57,11 @@ impl Ledger {
         ]
     }
 
+    /// Adds the transfer that has these bytes.
+    pub fn apply(&mut self, transfer: &[u8; 96]) {
+        self.settle(&Transfer::new(transfer));
+    }
+
     pub(crate) fn settle(&mut self, transfer: &Transfer) {
         self.transfers += 1;
         for ((cell, counter), amount) in self.terms(transfer) {
@@ -66,7 +71,7 @@ impl Ledger {
     }
 
     /// Adds `other` to this.
-    pub(crate) fn absorb(&mut self, other: &Self) {
+    pub fn absorb(&mut self, other: &Self) {
         assert_eq!(self.comparison, other.comparison, "one run has one comparison");
         self.supply += other.supply;
         self.transfers += other.transfers;

@@ -8,5 +8,6 @@ pub mod merge;
 pub mod prepare;
 pub mod ready;
 pub mod sim;
+pub mod solo;
 pub mod state;
 pub mod up;

@@ -10,6 +10,7 @@ mod line;
 mod load;
 mod measure;
 mod report;
+mod solo;
 mod summary;
 mod testnet;
 mod traffic;
@@ -36,6 +37,8 @@ struct Cli {
 enum Command {
     /// Start a network on this machine, drive it, and check the record.
     Bench(Box<bench::Args>),
+    /// Give one real validator a whole network's load, with the lab playing the rest.
+    Solo(Box<commands::solo::Args>),
     /// Open and pay invoices at one merchant service, kill it, and check that each was paid once.
     Merchant(commands::merchant::Args),
     /// Run validators, gateways, wallets and liars in simulated time, under faults that each seed chooses.
@@ -62,6 +65,7 @@ fn main() -> Result<ExitCode> {
     let Cli { json, command } = Cli::parse();
     match command {
         Command::Bench(args) => until_stopped(bench::run(*args, json)),
+        Command::Solo(args) => until_stopped(commands::solo::run(*args, json)),
         Command::Merchant(args) => until_stopped(args.run()),
         Command::Sim(args) => commands::sim::run(args, json),
         Command::Prepare(args) => prepare::run(args, json),

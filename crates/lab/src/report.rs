@@ -17,6 +17,7 @@ use history::Histories;
 use lantern_checker::Verdict;
 use lantern_protocol::{Millis, ValidatorId};
 use serde::Serialize;
+use serde_json::{Map, Value};
 
 /// The figures of a run. `docs/lab.md` defines each. One that is infinite or absent is `null`.
 #[derive(Debug, Serialize)]
@@ -39,6 +40,7 @@ pub struct Figures {
     validators: u16,
     wallets: u64,
     seconds: f64,
+    offered_per_s: f64,
     crashed: u64,
     unstuck: u64,
     reads: u64,
@@ -49,13 +51,31 @@ pub struct Figures {
     gateway_cpu_us: Option<f64>,
     gateway_rss_mib: Option<f64>,
     load_cpu_us: f64,
-    promises: Verdict,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    promises: Option<Verdict>,
+    /// What only some kinds of run measure.
+    #[serde(flatten)]
+    more: Map<String, Value>,
 }
 
 /// All that is known about a finished run.
 pub struct Report {
     figures: Figures,
     run: Merged,
+}
+
+/// What a load measured, apart from any record.
+pub struct Measured {
+    /// The network's making.
+    pub spec: Spec,
+    /// The time of day at which the run began.
+    pub start_ms: Millis,
+    /// How long the load lasted.
+    pub span: Micros,
+    /// Each second of it.
+    pub timeline: Timeline,
+    /// The processor time that the load used.
+    pub load_cpu_ms: u64,
 }
 
 /// The summaries' measures, merged.
@@ -80,15 +100,8 @@ impl Report {
         let (comparison, mut violations, mut ledgers) = (loads[0].comparison, Vec::new(), Vec::new());
         for state in states {
             ledgers.extend(state.ledgers);
-            for note in state.notes {
-                match note {
-                    Note::Sample(node, sample) => run.histories.add(node, sample),
-                    Note::Mark(mark) => run.marks.push(mark),
-                    Note::Failure(failure) => violations.push(failure),
-                }
-            }
+            violations.extend(run.read(state.notes));
         }
-        run.marks.sort_by_key(|mark| mark.at_ms);
         let unseen = |id: &ValidatorId| ledgers.iter().all(|(seen, _)| seen != id);
         let unseen: Vec<_> = run.spec.with(Conduct::Honest).into_iter().filter(unseen).collect();
         if !unseen.is_empty() {
@@ -101,11 +114,50 @@ impl Report {
         checked.for_each(|other| all.merge(other));
         let verdict = all.judge(&opening_ledger(opening, comparison)?, ledgers);
         violations.extend(verdict.violations());
-        Ok(Self { figures: run.figures(verdict, violations), run })
+        Ok(Self { figures: run.figures(Some(verdict), violations), run })
+    }
+
+    /// The report of a run that made its own checks, and found `violations`.
+    pub fn without_checker(measured: Measured, notes: Vec<Note>, mut violations: Vec<String>) -> Self {
+        let mut run = Merged::new(measured);
+        violations.extend(run.read(notes));
+        Self { figures: run.figures(None, violations), run }
+    }
+
+    /// Adds the keys of the object `more` to the figures.
+    pub fn with(mut self, more: Value) -> Self {
+        self.figures.more.extend(more.as_object().cloned().unwrap_or_default());
+        self
     }
 }
 
 impl Merged {
+    fn new(Measured { spec, start_ms, span, timeline, load_cpu_ms }: Measured) -> Self {
+        Self {
+            spec,
+            start_ms,
+            span,
+            timeline,
+            load_cpu_ms,
+            histories: Histories::default(),
+            marks: Vec::new(),
+        }
+    }
+
+    /// Takes in one machine's `notes`. Returns the failures among them.
+    fn read(&mut self, notes: Vec<Note>) -> Vec<String> {
+        let mut failures = Vec::new();
+        for note in notes {
+            match note {
+                Note::Sample(node, sample) => self.histories.add(node, sample),
+                Note::Mark(mark) => self.marks.push(mark),
+                Note::Failure(failure) => failures.push(failure),
+            }
+        }
+        self.marks.sort_by_key(|mark| mark.at_ms);
+        failures
+    }
+
     fn of_loads(loads: &[LoadSummary]) -> Result<Self> {
         let first = loads.first().context("there is no summary of a load")?;
         let key = |load: &LoadSummary| (load.spec.id(), load.start_ms, load.span, load.shard.count);
@@ -116,18 +168,16 @@ impl Merged {
         ensure!(shards.iter().copied().eq(0..count), "each of {count} shards is needed once, not {shards:?}");
         let mut timeline = Timeline::default();
         loads.iter().for_each(|load| timeline.merge(&load.timeline));
-        Ok(Self {
+        Ok(Self::new(Measured {
             spec: first.spec.clone(),
             start_ms: first.start_ms,
             span: first.span,
             timeline,
             load_cpu_ms: loads.iter().map(|load| load.cpu_ms).sum(),
-            histories: Histories::default(),
-            marks: Vec::new(),
-        })
+        }))
     }
 
-    fn figures(&self, promises: Verdict, violations: Vec<String>) -> Figures {
+    fn figures(&self, promises: Option<Verdict>, violations: Vec<String>) -> Figures {
         let (total, seconds) = (self.timeline.total(), self.span as f64 / SECOND as f64);
         let (start, end) = (self.start_ms, self.start_ms + self.span.div_ceil(1_000));
         let (honest, gateways) = (self.honest(), self.histories.of(self.spec.gateways()));
@@ -156,6 +206,7 @@ impl Merged {
             validators: self.spec.validators,
             wallets: self.spec.funds.wallets,
             seconds,
+            offered_per_s: round(total.confirm.due as f64 / seconds.max(1e-3)),
             crashed: total.unstick.due,
             unstuck: total.unstick.finished,
             reads: total.read.finished,
@@ -171,6 +222,7 @@ impl Merged {
             gateway_rss_mib: history::peak_mib(&gateways, |sample| sample.peak_rss_kib),
             load_cpu_us: per_transfer(self.load_cpu_ms as f64),
             promises,
+            more: Map::new(),
         }
     }
 
@@ -217,6 +269,7 @@ fn growth(series: &[u64]) -> Option<f64> {
     Some(round((level(3 * quarter)? - level(quarter)?) / (2 * quarter) as f64))
 }
 
-fn round(figure: f64) -> f64 {
+/// Rounds to two places.
+pub fn round(figure: f64) -> f64 {
     (figure * 100.0).round() / 100.0
 }

@@ -13,7 +13,7 @@ mod spec;
 
 pub use files::Files;
 pub use host::Host;
-pub use ledgers::{final_state, opening_ledger};
+pub use ledgers::{add_chunk, final_state, opening_ledger};
 pub use monitor::{Monitor, Note, Sample};
 pub use process::{Process, Tether, Usage, lantern, raise_file_limit};
 pub use proxy::Cuts;

@@ -6,6 +6,7 @@ mod generator;
 mod signer;
 mod trace;
 
+pub use generator::Mix;
 pub use signer::{Due, Schedule};
 
 use crate::{
@@ -13,7 +14,6 @@ use crate::{
     wallets::{Funds, Wallet},
 };
 use anyhow::{Result, bail};
-use generator::Mix;
 use serde::Deserialize;
 use std::path::PathBuf;
 

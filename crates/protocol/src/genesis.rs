@@ -185,6 +185,12 @@ impl Network {
         0..self.size() as ValidatorId
     }
 
+    /// A validator that everyone agrees on, in an order in which no choice of ids can line liars up.
+    pub fn draw(&self, purpose: &str, turn: u64, draw: u8) -> ValidatorId {
+        let Digest([a, b, c, d, ..]) = Digest::of(&[b"draw", &encode(&(self.id(), purpose, turn, draw))]);
+        (u32::from_le_bytes([a, b, c, d]) as usize % self.size()) as ValidatorId
+    }
+
     /// The key of `validator`, if there is one.
     pub fn key(&self, validator: ValidatorId) -> Option<&Address> {
         self.genesis.validators.get(usize::from(validator)).map(|member| &member.key)

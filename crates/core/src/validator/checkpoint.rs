@@ -98,7 +98,7 @@ impl Validator {
         let parameters = self.network.parameters();
         let turn = self.now.wall / parameters.checkpoint_turn_ms;
         let is_due = self.growth() >= parameters.checkpoint_bytes;
-        if !is_due || !self.can_take_cut(turn) || self.draw("checkpoint", turn, 0) != self.me {
+        if !is_due || !self.can_take_cut(turn) || self.network.draw("checkpoint", turn, 0) != self.me {
             return;
         }
         let since = self.now.steady.saturating_sub(2 * self.cut_margin());
@@ -133,7 +133,10 @@ impl Validator {
         let turn = time / parameters.checkpoint_turn_ms;
         let is_timely = self.check_time(time).is_ok() && self.now.wall < time + parameters.checkpoint_turn_ms;
         let is_wanted = self.growth() >= parameters.checkpoint_bytes / 4;
-        if is_timely && is_wanted && self.can_take_cut(turn) && self.draw("checkpoint", turn, 0) == cut.signer
+        if is_timely
+            && is_wanted
+            && self.can_take_cut(turn)
+            && self.network.draw("checkpoint", turn, 0) == cut.signer
         {
             self.checkpointer.turn = turn;
             self.checkpointer.stage = Stage::Settling(cut, self.now.steady);

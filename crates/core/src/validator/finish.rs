@@ -7,8 +7,7 @@
 
 use super::{Audience, Event, Validator, duty::Duty, overdue::Overdue};
 use lantern_protocol::{
-    Address, Digest, Entry, Equivocation, Millis, SignedBatch, SignedTransfer, ValidatorId, encode,
-    wire::Request,
+    Address, Entry, Equivocation, Millis, SignedBatch, SignedTransfer, ValidatorId, wire::Request,
 };
 
 const TURN: Millis = 250;
@@ -136,7 +135,7 @@ impl Validator {
             |&validator: &ValidatorId| validator == self.me || self.post.reaches(validator, self.now.steady);
         // Holders that see the same peers as dark pass over the same ones. If most are, ask anyway: a
         // gateway may be carrying our letters.
-        let draws = (0..8 * ON_DUTY).map(|draw| self.draw("duty", turn, draw));
+        let draws = (0..8 * ON_DUTY).map(|draw| self.network.draw("duty", turn, draw));
         let mut chosen = Vec::new();
         for validator in draws.clone().filter(is_up).chain(draws) {
             if chosen.len() < ON_DUTY.into() && !chosen.contains(&validator) {
@@ -144,12 +143,5 @@ impl Validator {
             }
         }
         chosen
-    }
-
-    /// A validator that everyone agrees on, in an order in which no choice of ids can line liars up.
-    pub(super) fn draw(&self, purpose: &str, turn: u64, draw: u8) -> ValidatorId {
-        let Digest([a, b, c, d, ..]) =
-            Digest::of(&[b"draw", &encode(&(self.network.id(), purpose, turn, draw))]);
-        (u32::from_le_bytes([a, b, c, d]) as usize % self.network.size()) as ValidatorId
     }
 }

@@ -70,7 +70,8 @@ impl fmt::Display for Figures {
         writeln!(f, "read       {reads}: {}", self.read_ms)?;
         writeln!(f, "validator  {cpu} µs a transfer, {rss} MiB of memory, {disk} MiB of disk")?;
         writeln!(f, "faults     {faults}; caught up in {} s; seed {seed}", show(self.catch_up_s))?;
-        write!(f, "{}", self.promises)?;
+        self.more.iter().try_for_each(|(key, figure)| writeln!(f, "{key:<10} {figure}"))?;
+        self.promises.iter().try_for_each(|promises| write!(f, "{promises}"))?;
         self.violations.iter().try_for_each(|violation| writeln!(f, "VIOLATION  {violation}"))
     }
 }

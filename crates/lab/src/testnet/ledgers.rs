@@ -26,11 +26,16 @@ pub fn opening_ledger(opening: &Opening, comparison: Comparison) -> Result<Ledge
     let blob = |name: &lantern_protocol::Digest| fs::read(opening.blobs.join(name.to_string()));
     let mut ledger = Ledger::new(comparison);
     for name in decode::<Manifest>(&blob(&opening.state.manifest)?)? {
-        let accounts = encode(&decode_chunk(&blob(&name)?)?);
-        // Skips the length of the list.
-        ledger.add(&accounts[4..]);
+        add_chunk(&mut ledger, &blob(&name)?)?;
     }
     Ok(ledger)
+}
+
+/// Adds the accounts in one `chunk` of a state to `ledger`.
+pub fn add_chunk(ledger: &mut Ledger, chunk: &[u8]) -> Result<()> {
+    // Skips the length of the list.
+    ledger.add(&encode(&decode_chunk(chunk)?)[4..]);
+    Ok(())
 }
 
 /// Lets the validators of `files` come to rest, and sums up what became of the machine's nodes.

@@ -1,0 +1,248 @@
+//! `lantern-lab solo`: one real validator takes a whole network's load, and the lab plays the rest.
+
+use super::bench::{HOST, Scratch, free_ports};
+use crate::{
+    faults::{Fault, Mark},
+    line::Line,
+    measure::{Clock, SECOND, Timeline, unix_ms},
+    report::{Measured, Report, round},
+    solo::{Cores, Gateway, Outcome, Peers, REAL, Stage, bare_verify_us},
+    testnet::{Files, Host, Node, Note, Shape, Spec, Usage, final_state, opening_ledger},
+    traffic::{Mix, Schedule, Shard},
+};
+use anyhow::{Result, ensure};
+use futures_util::future::{join_all, try_join_all};
+use lantern_protocol::{Backend, Millis, Network};
+use serde_json::{Value, json};
+use std::{path::PathBuf, process::ExitCode, sync::Arc, time::Duration};
+
+/// Where the played nodes are. It is not [`HOST`], so none of them is started as a process.
+const PLAYED: &str = "127.0.0.2";
+const NODE: Node = Node::Validator(REAL);
+/// How many payments a second are watched until they settle.
+const PROBES_PER_SECOND: f64 = 100.0;
+/// How many seconds of load the peers keep for fetching, behind what the validator has settled.
+const KEPT_SECONDS: u64 = 20;
+
+/// The arguments of `solo`.
+#[derive(Debug, clap::Args)]
+#[command(
+    mut_arg("validators", |arg| arg.long("committee").help("How many validators there are, the real one included")),
+    mut_arg("faulty", |arg| arg.hide(true))
+)]
+pub struct Args {
+    #[command(flatten)]
+    shape: Shape,
+    /// Transfers a second.
+    #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]
+    rate: u64,
+    /// How long the load lasts.
+    #[arg(long, value_parser = clap::value_parser!(u64).range(1..=86_400))]
+    seconds: u64,
+    /// How many gateways the lab plays.
+    #[arg(long, default_value_t = 12, value_parser = clap::value_parser!(u16).range(1..=64))]
+    gateways: u16,
+    /// How often each of them sends a batch.
+    #[arg(long, default_value_t = 60, value_parser = clap::value_parser!(u64).range(1..=1_000))]
+    batch_ms: u64,
+    /// Pin the validator to this many cores, and the lab to the rest.
+    #[arg(long)]
+    cores: Option<usize>,
+    /// What checks the validator's signatures: fast or conservative.
+    #[arg(long, default_value = "fast", value_parser = |name: &str| serde_json::from_value::<Backend>(name.into()))]
+    signatures: Backend,
+    /// Kill the validator this many seconds in, and start it again at once.
+    #[arg(long, value_name = "T")]
+    restart_at: Option<u64>,
+    /// How many seconds after the load the last payments may take.
+    #[arg(long, default_value_t = 30)]
+    patience: u64,
+    /// Decides the traffic and the keys [default: a new one].
+    #[arg(long)]
+    seed: Option<u64>,
+    /// Where to keep opening states between runs [default: nowhere].
+    #[arg(long)]
+    cache: Option<PathBuf>,
+    /// Where to write the results and the log. The store is here too, until the run ends.
+    #[arg(long)]
+    out: PathBuf,
+}
+
+/// What the load came to.
+struct Played {
+    clock: Clock,
+    outcomes: Vec<Outcome>,
+    killed_ms: Option<Millis>,
+    cpu_ms: u64,
+}
+
+/// Starts the validator, plays the rest, and checks what it ends with.
+pub async fn run(args: Args, json: bool) -> Result<ExitCode> {
+    let spec = args.spec()?;
+    eprintln!(
+        "seed {}: one validator of {}, with {} wallets",
+        spec.seed, spec.validators, spec.funds.wallets
+    );
+    let scratch = Scratch::create(&args.out)?;
+    let opening = spec.funds.opening(args.cache.as_ref().unwrap_or(&scratch.0))?;
+    let files = Files::create(
+        &scratch.0.join("nodes"),
+        spec.clone(),
+        HOST.into(),
+        opening.state,
+        Some(&opening.blobs),
+    )?;
+    args.configure(&files)?;
+    let (folder, cores) = (files.folder()?, Cores::share(args.cores)?);
+    let bare_us =
+        cores.as_validator(|| bare_verify_us(&folder.network.clone().with_backend(args.signatures)))?;
+
+    let (stage, audit) = Stage::new(spec.clone(), folder.clone())?;
+    let (stage, line) = (Arc::new(stage), Line::open(&folder, REAL));
+    let peers = Peers::start(&stage).await?;
+    let mut host = cores.as_validator(|| Host::start(files, &args.out.join("logs")))?;
+    host.files.clone().ready(|| host.check()).await?;
+    let gateways = args.arm(&stage, &spec, &folder.network).await?;
+    let played = args.play(gateways, &stage, &mut host, &cores).await?;
+
+    eprintln!("checking the validator's state");
+    args.let_catch_up(&stage, &mut host).await?;
+    let state = final_state(&host.files, spec.fingerprint()).await?;
+    peers.stop().await;
+    let mut violations = stage.close();
+    let last = state.ledgers.first().map(|(_, ledger)| ledger);
+    let (wrong, compared) = audit.judge(&opening_ledger(&opening, spec.fingerprint())?, last, &line).await;
+    violations.extend(wrong);
+    drop(host);
+
+    let mut more = args.figures(&played, &cores, bare_us);
+    more["checkpoint_compared"] = compared.into();
+    let (start_ms, span, timeline) = (played.clock.start_ms, args.seconds * SECOND, args.timeline(&played));
+    let measured = Measured { spec, start_ms, span, timeline, load_cpu_ms: played.cpu_ms };
+    Report::without_checker(measured, state.notes, violations).with(more).publish(&args.out, json)
+}
+
+impl Args {
+    fn spec(&self) -> Result<Spec> {
+        ensure!(self.restart_at.is_none_or(|at| at < self.seconds), "the restart is due after the load");
+        let (size, seed) = (self.shape.validators, self.seed.unwrap_or_else(|| rand::random::<u32>().into()));
+        let validators = (0..size).map(|id| if id == REAL { HOST } else { PLAYED }.into()).collect();
+        let gateways = vec![PLAYED.into(); self.gateways.into()];
+        let spec =
+            self.shape.clone().on(validators, gateways, free_ports(2 * (size + self.gateways))?, seed)?;
+        ensure!(spec.faulty() == 0, "the lab plays only honest validators");
+        Ok(spec)
+    }
+
+    /// The validator chooses its threads for the cores that it finds, as it does when it ships.
+    fn configure(&self, files: &Files) -> Result<()> {
+        let usual = lantern_node::Config::load(&files.config(NODE))?;
+        let config = lantern_node::Config {
+            signatures: self.signatures,
+            verify_threads: None,
+            io_threads: None,
+            ..usual
+        };
+        Ok(config.save(&files.config(NODE))?)
+    }
+
+    async fn arm(&self, stage: &Arc<Stage>, spec: &Spec, network: &Network) -> Result<Vec<Gateway>> {
+        eprintln!("signing ahead");
+        let mix =
+            Mix { rate: self.rate, seconds: self.seconds, crash_rate: 0.0, hot_sender_rate: 0, cheats: 0 };
+        let arm = |index: u16| {
+            let rows =
+                mix.rows(spec.funds, Shard { index: index.into(), count: self.gateways.into() }, spec.seed)?;
+            let schedule = Schedule::start(Arc::new(network.clone()), rows)?;
+            Ok(Gateway::arm(stage.clone(), index, schedule, PROBES_PER_SECOND / self.rate as f64))
+        };
+        Ok(join_all((0..self.gateways).map(arm).collect::<Result<Vec<_>>>()?).await)
+    }
+
+    async fn play(
+        &self,
+        gateways: Vec<Gateway>,
+        stage: &Stage,
+        host: &mut Host,
+        cores: &Cores,
+    ) -> Result<Played> {
+        let cpu_ms = || Usage::of(std::process::id()).unwrap_or_default().cpu_ms;
+        let (clock, before) = (Clock::starting_at(unix_ms() + 500)?, cpu_ms());
+        let (interval, deadline) = (self.batch_ms * 1_000, (self.seconds + self.patience) * SECOND);
+        let play = |(gateway, nth): (Gateway, u64)| {
+            tokio::spawn(gateway.play(clock, interval * nth / u64::from(self.gateways), interval, deadline))
+        };
+        let mut all = std::pin::pin!(try_join_all(gateways.into_iter().zip(1..).map(play)));
+        let (mut second, mut killed_ms) = (0, None);
+        loop {
+            tokio::select! {
+                outcomes = &mut all => {
+                    let outcomes = outcomes?.into_iter().collect::<Result<_>>()?;
+                    return Ok(Played { clock, outcomes, killed_ms, cpu_ms: cpu_ms() - before });
+                }
+                () = clock.reach(second * SECOND) => host.check()?,
+            }
+            if self.restart_at == Some(second) {
+                killed_ms = Some(restart(stage, host, cores)?);
+            }
+            if let Some(status) = host.monitor.status(NODE) {
+                stage.forget(status.settled.saturating_sub(KEPT_SECONDS * self.rate));
+                if second % 10 == 0 {
+                    let (certified, settled, held) = (stage.certified(), status.settled, status.checkpoint);
+                    eprintln!(
+                        "{second:5} s  certified {certified}, settled {settled}, in a checkpoint {held}"
+                    );
+                }
+            }
+            second += 1;
+        }
+    }
+
+    /// Waits, within reason, until the validator has settled all that was certified.
+    async fn let_catch_up(&self, stage: &Stage, host: &mut Host) -> Result<()> {
+        let give_up = unix_ms() + (180 + self.patience) * 1_000;
+        while host.monitor.status(NODE).is_none_or(|it| it.settled < stage.certified()) && unix_ms() < give_up
+        {
+            host.check()?;
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        Ok(())
+    }
+
+    fn timeline(&self, played: &Played) -> Timeline {
+        let mut timeline = Timeline::default();
+        // Every second holds exactly the rate, whether or not the gateways got as far as taking it up.
+        (0..self.seconds).for_each(|second| timeline.at(second * SECOND).confirm.due = self.rate);
+        played.outcomes.iter().for_each(|outcome| timeline.merge(&outcome.timeline));
+        timeline
+    }
+
+    fn figures(&self, played: &Played, cores: &Cores, bare_us: f64) -> Value {
+        let since_kill = |at_ms: Option<Millis>| Some((at_ms? - played.killed_ms?) as f64 / 1e3);
+        let back = |nth: usize| played.outcomes.iter().map(move |outcome| outcome.back_ms[nth]);
+        let sum = |count: fn(&Outcome) -> u64| played.outcomes.iter().map(count).sum::<u64>();
+        json!({
+            "cores": cores.count(),
+            "signatures": self.signatures,
+            "bare_verify_us": round(bare_us),
+            "batches": sum(|outcome| outcome.batches),
+            "restart_s": since_kill(back(0).flatten().min()),
+            "current_s": since_kill(back(1).collect::<Option<Vec<_>>>().and_then(|all| all.into_iter().max())),
+            "missed": sum(|outcome| outcome.missed),
+        })
+    }
+}
+
+/// Kills the validator and starts it again. Returns the time of day of the kill.
+fn restart(stage: &Stage, host: &mut Host, cores: &Cores) -> Result<Millis> {
+    let mark = |at_ms, undone| Note::Mark(Mark { at_ms, node: NODE, fault: Fault::Kill, undone });
+    let killed_ms = unix_ms();
+    // A dying process may yet cast a vote, which must not be taken for the next one's.
+    host.pause(NODE, true)?;
+    stage.killed(killed_ms);
+    host.monitor.note(&mark(killed_ms, false));
+    host.kill(NODE);
+    cores.as_validator(|| host.revive(NODE))?;
+    host.monitor.note(&mark(unix_ms(), true));
+    Ok(killed_ms)
+}

@@ -1,0 +1,52 @@
+//! Shares the machine's cores out between the real validator and the lab. A core here is what the kernel
+//! calls a CPU, which may be one of a physical core's two threads.
+
+use anyhow::{Result, ensure};
+use rustix::{
+    process::Pid,
+    thread::{CpuSet, sched_getaffinity, sched_setaffinity},
+};
+use std::fs;
+
+/// Who runs where.
+pub struct Cores {
+    validator: CpuSet,
+    lab: CpuSet,
+}
+
+impl Cores {
+    /// Keeps the first `count` cores for the validator, and moves the lab to the rest. With no count, both
+    /// may use all.
+    pub fn share(count: Option<usize>) -> Result<Self> {
+        let all = sched_getaffinity(None)?;
+        let Some(count) = count else { return Ok(Self { validator: all, lab: all }) };
+        ensure!(
+            (1..all.count() as usize).contains(&count),
+            "--cores must leave the lab one of {}",
+            all.count()
+        );
+        let (mut validator, mut lab) = (CpuSet::new(), all);
+        for core in (0..CpuSet::MAX_CPU).filter(|&core| all.is_set(core)).take(count) {
+            validator.set(core);
+            lab.unset(core);
+        }
+        for thread in fs::read_dir("/proc/self/task")? {
+            // This fails only for a thread that has just ended.
+            _ = sched_setaffinity(Pid::from_raw(thread?.file_name().to_string_lossy().parse()?), &lab);
+        }
+        Ok(Self { validator, lab })
+    }
+
+    /// How many the validator may use.
+    pub fn count(&self) -> u32 {
+        self.validator.count()
+    }
+
+    /// Runs `start` on the validator's cores. A process that it starts stays there.
+    pub fn as_validator<T>(&self, start: impl FnOnce() -> Result<T>) -> Result<T> {
+        sched_setaffinity(None, &self.validator)?;
+        let started = start();
+        sched_setaffinity(None, &self.lab)?;
+        started
+    }
+}

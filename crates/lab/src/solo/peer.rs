@@ -1,0 +1,165 @@
+//! The played peers. Each has its own key, its own port and its own connection in each direction, so the
+//! real validator pays for them what it would for real ones.
+//!
+//! They answer its polls, fetches and requests for reports, and they poll its feed. They hold no locks and
+//! finish no transfers, since the played gateways abandon none.
+
+use super::{REAL, Stage};
+use crate::{line::lock, testnet::Node};
+use anyhow::{Context, Result};
+use lantern_net::{Acceptor, Connection, Frame, Link, LinkEvent, LinkLimits, Outbox};
+use lantern_protocol::{
+    Position, ValidatorId, decode,
+    wire::{Answer, Ask, MAX_FRAME, Page, Rejection, Reply, Report, Request},
+};
+use std::{
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+use tokio::{
+    net::{TcpListener, TcpStream},
+    task::JoinSet,
+    time::{Instant, MissedTickBehavior, interval_at, sleep},
+};
+
+/// How often a real validator polls each feed.
+const POLL: Duration = Duration::from_millis(250);
+/// One peer speaks for all in taking up what the real validator tells everyone.
+const FIRST: ValidatorId = REAL + 1;
+
+/// The peers, who play until this is dropped.
+pub struct Peers(JoinSet<()>);
+
+struct Peer {
+    stage: Arc<Stage>,
+    id: ValidatorId,
+    link: Link,
+    /// How far it has read the real validator's feed.
+    cursor: Arc<Mutex<Position>>,
+}
+
+type Everyone = Arc<[Peer]>;
+
+impl Peers {
+    /// Starts every peer.
+    pub async fn start(stage: &Arc<Stage>) -> Result<Self> {
+        let everyone: Everyone = (FIRST..stage.spec.validators).map(|id| Peer::dial(stage, id)).collect();
+        let mut peers = Self(JoinSet::new());
+        for (index, peer) in everyone.iter().enumerate() {
+            let node = Node::Validator(peer.id);
+            let listener = TcpListener::bind((stage.spec.host(node), stage.spec.port(node))).await;
+            peers.0.spawn(listen(
+                everyone.clone(),
+                index,
+                listener.with_context(|| format!("playing {node}"))?,
+            ));
+            peers.0.spawn(follow(everyone.clone(), index));
+        }
+        peers.0.spawn(propose(everyone));
+        Ok(peers)
+    }
+
+    /// Stops them.
+    pub async fn stop(mut self) {
+        self.0.shutdown().await;
+    }
+}
+
+async fn listen(everyone: Everyone, index: usize, listener: TcpListener) {
+    let peer = &everyone[index];
+    let acceptor = Acceptor::new(peer.stage.key(peer.id));
+    // Only the real validator calls, and it has one connection at a time.
+    while let Ok((socket, _)) = listener.accept().await {
+        _ = peer.serve(&everyone, &acceptor, socket).await;
+    }
+}
+
+async fn follow(everyone: Everyone, index: usize) {
+    let peer = &everyone[index];
+    let mut polls = interval_at(Instant::now() + POLL * index as u32 / everyone.len() as u32, POLL);
+    polls.set_missed_tick_behavior(MissedTickBehavior::Skip);
+    loop {
+        polls.tick().await;
+        let (from, checkpoint) = (*lock(&peer.cursor), lock(&peer.stage.cuts).checkpoint);
+        peer.tell(Request::Follow { from, checkpoint });
+    }
+}
+
+async fn propose(everyone: Everyone) {
+    loop {
+        sleep(Duration::from_millis(50)).await;
+        if let Some(cut) = everyone[0].stage.propose() {
+            everyone[usize::from(cut.signer - FIRST)].tell(Request::Propose(cut));
+        }
+    }
+}
+
+impl Peer {
+    fn dial(stage: &Arc<Stage>, id: ValidatorId) -> Self {
+        let cursor = Arc::<Mutex<Position>>::default();
+        let (reader, read) = (stage.clone(), cursor.clone());
+        let dialer = stage.folder.dialer(REAL, Some(stage.key(id)));
+        let link = Link::spawn(dialer, LinkLimits::default(), move |event| {
+            if let LinkEvent::Received(received) = event
+                && let Ok(Answer { reply: Reply::Page(page), .. }) = decode(&received.bytes)
+            {
+                *lock(&read) = page.until;
+                if id == FIRST && !page.entries.iter().all(|(_, id)| lock(&reader.feed).knows(id)) {
+                    reader.violate("the validator's feed lists an entry that nobody certified".into());
+                }
+            }
+        });
+        Self { stage: stage.clone(), id, link, cursor }
+    }
+
+    fn tell(&self, request: Request) {
+        self.link.send(Frame::new(&Ask { id: 0, request }));
+    }
+
+    async fn serve(&self, everyone: &[Self], acceptor: &Acceptor, socket: TcpStream) -> Result<()> {
+        let Connection { mut reader, writer, .. } = acceptor.accept(socket).await?;
+        let outbox = Outbox::new(2 * MAX_FRAME);
+        let answer = async {
+            loop {
+                let Ask { id, request } = decode(&reader.next().await?)?;
+                if let Some(reply) = self.answer(everyone, request) {
+                    outbox.send(Frame::new(&Answer { id, reply }));
+                }
+            }
+        };
+        tokio::select! {
+            Err(error) = writer.drain(&outbox) => Err(error.into()),
+            ended = answer => ended,
+        }
+    }
+
+    fn answer(&self, everyone: &[Self], request: Request) -> Option<Reply> {
+        let stage = &self.stage;
+        match request {
+            Request::Follow { from, .. } => {
+                let (entries, until) = lock(&stage.feed).page(from);
+                let end = Some(stage.sign(self.id, until));
+                return Some(Reply::Page(Box::new(Page { entries, until, needs: 0, checkpoint: None, end })));
+            }
+            Request::Fetch(ids) => return Some(Reply::Entries(lock(&stage.feed).fetch(&ids))),
+            Request::Report { .. } => {
+                let position = lock(&stage.feed).end();
+                return Some(Reply::Report(Box::new(Report {
+                    position,
+                    held: vec![],
+                    more: false,
+                    yours: None,
+                })));
+            }
+            Request::Blob(_) => return Some(Reply::Rejected(Rejection::NotKept)),
+            Request::Propose(cut) if self.id == FIRST => stage.on_cut(&cut.statement),
+            Request::Endorse(claim) if self.id == FIRST && stage.endorses(&claim.statement) => {
+                everyone
+                    .iter()
+                    .for_each(|peer| peer.tell(Request::Endorse(stage.sign(peer.id, claim.statement))));
+            }
+            _ => {}
+        }
+        None
+    }
+}

@@ -1,0 +1,31 @@
+//! One real validator, with the lab playing the rest.
+
+mod common;
+
+use common::{alone, assert_clean, succeed};
+
+#[test]
+fn it_votes_checkpoints_and_ends_with_the_right_state() {
+    let (_machine, folder) = (alone(), tempfile::tempdir().unwrap());
+    let result = succeed(
+        folder.path(),
+        "solo --committee 31 --wallets 5000 --rate 1000 --seconds 15 --gateways 3 --out run \
+         --checkpoint-kib 256 --checkpoint-turn-ms 3000",
+    );
+    assert_clean(&result, 15_000);
+    assert_eq!(result["missed"], 0);
+    assert!(result["checkpoints"].as_u64() > Some(0));
+    assert!(result["bare_verify_us"].as_f64() > Some(0.0));
+}
+
+#[test]
+fn it_fetches_what_it_missed_while_it_restarted() {
+    let (_machine, folder) = (alone(), tempfile::tempdir().unwrap());
+    let result = succeed(
+        folder.path(),
+        "solo --committee 4 --wallets 5000 --rate 1000 --seconds 10 --gateways 3 --out run --restart-at 2 \
+         --signatures conservative",
+    );
+    assert_clean(&result, 10_000);
+    assert!(result["missed"].as_u64() > Some(0));
+}
