@@ -107,7 +107,8 @@ fn cells(network: &Network, view: &ValidatorView) -> [String; 8] {
         None => "unreachable",
         Some(Phase::Joining) => "joining",
         Some(Phase::Recovering) => "recovering",
-        Some(Phase::Voting) => "voting",
+        Some(Phase::Voting) if view.voting => "voting",
+        Some(Phase::Voting) => "wrong clock",
     };
     let member = network.genesis().validators.get(usize::from(view.id));
     [

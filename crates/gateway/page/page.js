@@ -27,9 +27,9 @@ async function amount(units) {
   return decimals ? `${whole}.${digits.slice(-decimals)}` : whole;
 }
 
-function state({ reachable, status }) {
+function state({ reachable, voting, status }) {
   if (!reachable || !status) return ["Unreachable", "bad"];
-  if (status.phase === "voting") return ["Voting", "good"];
+  if (status.phase === "voting") return voting ? ["Voting", "good"] : ["Wrong clock", "bad"];
   return [status.phase === "joining" ? "Joining" : "Recovering", "warn"];
 }
 
@@ -104,7 +104,12 @@ async function refresh() {
   setTimeout(refresh, 1000);
 }
 
-const note = (text) => element("p", { className: "note" }, text);
+/** Small print. Words between backticks are a command. */
+function note(text) {
+  const parts = text.split("`").map((part, at) => (at % 2 ? element("code", {}, part) : part));
+  return element("p", { className: "note" }, ...parts);
+}
+
 const verdict = (className, text) => element("p", { className }, element("b", {}, text));
 
 function facts(pairs) {

@@ -7,6 +7,7 @@ pub mod merchant;
 pub mod merge;
 pub mod prepare;
 pub mod ready;
+pub mod requests;
 pub mod sim;
 pub mod solo;
 pub mod state;

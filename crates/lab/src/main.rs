@@ -43,6 +43,8 @@ enum Command {
     Merchant(commands::merchant::Args),
     /// Run validators, gateways, wallets and liars in simulated time, under faults that each seed chooses.
     Sim(commands::sim::Args),
+    /// Pay one gateway with a request for each payment, perhaps beside a flood.
+    Requests(commands::requests::Args),
     /// Many machines, step 1: make this machine's share of a network.
     Prepare(prepare::Args),
     /// Many machines, step 2: run this machine's nodes until stopped.
@@ -68,6 +70,7 @@ fn main() -> Result<ExitCode> {
         Command::Solo(args) => until_stopped(commands::solo::run(*args, json)),
         Command::Merchant(args) => until_stopped(args.run()),
         Command::Sim(args) => commands::sim::run(args, json),
+        Command::Requests(args) => until_stopped(args.run()),
         Command::Prepare(args) => prepare::run(args, json),
         Command::Up(args) => until_stopped(up::run(args)),
         Command::Ready(args) => until_stopped(ready::run(args)),

@@ -208,6 +208,8 @@ pub struct ValidatorView {
     pub name: String,
     /// Whether it has answered in the last few seconds.
     pub reachable: bool,
+    /// Whether it is reachable, has caught up, and has a clock close enough to take this gateway's batches.
+    pub voting: bool,
     /// How long it took to answer the last status request.
     #[schema(value_type = Option<u64>)]
     pub round_trip_ms: Option<Millis>,

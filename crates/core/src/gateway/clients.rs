@@ -3,7 +3,8 @@
 //! A transfer is *stalled* once more than `f` validators have refused it. Stalled transfers take no room
 //! in the window, but each client may keep only so many, and tries them more rarely the more it has.
 //! Beyond that they are let go at once and count as waste. A client that wastes more than it pays is
-//! turned away for a while.
+//! turned away for a while. Since waste shows only a round trip later, what a client may hold grows with
+//! what it has lately had confirmed.
 
 use super::{Client, Failure};
 use lantern_protocol::{MAX_RUN, Millis, api::Code};
@@ -16,6 +17,10 @@ const MAX_STALLED: (usize, usize) = (2 * MAX_RUN, 16 * MAX_RUN);
 const DEBT_FORGIVEN: Millis = 1_000;
 const MAX_DEBT: Millis = 5_000;
 
+/// What a client may hold before it has had anything confirmed, and what it may for a while after a debt.
+const TRUST: (usize, usize) = (4 * MAX_RUN, 256);
+const DEBT_REMEMBERED: Millis = 10_000;
+
 /// What a client may spend on calls each millisecond, and how many milliseconds it may save up.
 const ALLOWANCE: (u64, Millis) = (10, 1_000);
 
@@ -25,6 +30,9 @@ struct Tab {
     stalled: usize,
     stalled_senders: u64,
     debt_until: Millis,
+    distrusted_until: Millis,
+    /// Its confirmed transfers, halved every second or so.
+    earned: usize,
     /// The time, in units of allowance, by which its calls will have been paid for.
     spent_until: u64,
 }
@@ -58,7 +66,9 @@ impl Clients {
         let all = self.held.saturating_sub(self.stalled) + checking.0;
         let own = tab.held.saturating_sub(tab.stalled) + checking.1;
         let share = (window / (self.holders + 1).max(8)).max(1).saturating_sub(own);
-        window.saturating_sub(all).max(share.min((window + window / 4).saturating_sub(all)))
+        let fair = window.saturating_sub(all).max(share.min((window + window / 4).saturating_sub(all)));
+        let trust = if now < tab.distrusted_until { TRUST.1 } else { TRUST.0 };
+        fair.min((trust + tab.earned).saturating_sub(own))
     }
 
     pub fn hold(&mut self, client: Client) {
@@ -71,6 +81,7 @@ impl Clients {
     pub fn release(&mut self, client: Client, confirmed: bool) {
         let tab = self.tabs.get_mut(&client).expect("a client that holds a transfer has a tab");
         tab.held -= 1;
+        tab.earned += usize::from(confirmed);
         tab.debt_until = tab.debt_until.saturating_sub(confirmed.into());
         self.holders -= usize::from(tab.held == 0);
         self.held -= 1;
@@ -83,6 +94,9 @@ impl Clients {
         let crowded = self.stalled + transfers > MAX_STALLED.1 && tab.stalled + transfers > 16;
         if crowded || tab.stalled + transfers > MAX_STALLED.0 {
             tab.debt_until = (tab.debt_until.max(now) + transfers as Millis).min(now + MAX_DEBT);
+            if tab.debt_until > now + DEBT_FORGIVEN {
+                tab.distrusted_until = now + DEBT_REMEMBERED;
+            }
             return false;
         }
         tab.stalled += transfers;
@@ -116,7 +130,9 @@ impl Clients {
 
     pub fn forget_idle(&mut self, now: Millis) {
         self.tabs.retain(|_, tab| {
-            tab.held + tab.stalled > 0 || tab.debt_until > now || tab.spent_until > now * ALLOWANCE.0
+            tab.earned /= 2;
+            let owes = tab.debt_until.max(tab.distrusted_until) > now || tab.spent_until > now * ALLOWANCE.0;
+            owes || tab.held + tab.stalled + tab.earned > 0
         });
     }
 }

@@ -5,7 +5,7 @@ use super::context::AskId;
 use lantern_protocol::{
     Millis, Network, Position, ValidatorId,
     api::ValidatorView,
-    wire::{Phase, Reply, Status},
+    wire::{Phase, Rejection, Reply, Status},
 };
 use std::collections::VecDeque;
 
@@ -27,6 +27,8 @@ struct Peer {
     status: Option<Status>,
     /// How far its clock was ahead of ours.
     clock_offset: i64,
+    /// When it last turned a batch down for its time of issue, unless it has voted since.
+    mistimed: Option<Millis>,
     /// When it was last offered a relay.
     relayed: Option<Millis>,
 }
@@ -100,9 +102,11 @@ impl Peers {
         peer.heard = Some(now);
         match reply {
             Reply::Vote { header, .. } => {
+                peer.mistimed = None;
                 let sample = wall.saturating_sub(header.issued).min(60_000);
                 peer.vote_time = Some(peer.vote_time.map_or(sample, |old| (3 * old + sample + 2) / 4));
             }
+            Reply::Rejected(Rejection::Early | Rejection::Fenced) => peer.mistimed = Some(now),
             Reply::Status(status) => {
                 if let Some((_, sent)) = self.polls.iter().find(|(poll, _)| *poll == id) {
                     let then = wall.saturating_sub((now - sent) / 2);
@@ -117,9 +121,7 @@ impl Peers {
 
     /// The validators that say that they vote, nearest first.
     pub fn voting(&self, now: Millis) -> Vec<ValidatorId> {
-        let votes = |peer: &Peer| peer.status.as_ref().is_some_and(|status| status.phase == Phase::Voting);
-        let mut voting: Vec<_> =
-            self.up().filter(|&id| self.peer(id).is_reachable(now) && votes(self.peer(id))).collect();
+        let mut voting: Vec<_> = self.up().filter(|&id| self.peer(id).is_serving(now)).collect();
         voting.sort_by_key(|&id| self.peer(id).round_trip);
         voting
     }
@@ -156,6 +158,7 @@ impl Peers {
             id,
             name: member.name.clone(),
             reachable: peer.is_reachable(now),
+            voting: peer.is_serving(now) && peer.takes_batches(now, network.parameters().skew_ms),
             round_trip_ms: peer.round_trip,
             vote_ms: peer.vote_time,
             lag: peer.status.as_ref().map(|status| front.saturating_sub(status.settled)),
@@ -171,6 +174,15 @@ impl Peers {
 }
 
 impl Peer {
+    fn is_serving(&self, now: Millis) -> bool {
+        self.is_reachable(now) && self.status.as_ref().is_some_and(|status| status.phase == Phase::Voting)
+    }
+
+    /// A validator whose clock is wrong says that it votes, and turns every batch down.
+    fn takes_batches(&self, now: Millis, skew: Millis) -> bool {
+        self.clock_offset > -(skew as i64) && self.mistimed.is_none_or(|at| now >= at + SILENT_AFTER)
+    }
+
     fn is_reachable(&self, now: Millis) -> bool {
         !self.down && self.heard.is_some_and(|heard| now < heard + SILENT_AFTER)
     }

@@ -128,8 +128,8 @@ impl Pool {
             .transfers
             .insert(at, Pooled { signed, since: context.now, client, ticket, echoes: Vec::new() });
         context.clients.hold(client);
-        if at == 0 {
-            // Whatever is in flight lacks this predecessor.
+        if at == 0 || sender.flying.is_some_and(|flying| signed.transfer.sequence < flying.end) {
+            // Whatever is in flight lacks this transfer.
             sender.flying = None;
             self.turns.now(address, sender);
         } else if sender.turn == Turn::None && sender.stall.is_none() {

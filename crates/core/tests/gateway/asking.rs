@@ -90,3 +90,10 @@ fn a_client_that_floods_calls_is_refused_and_another_is_not() {
     world.effects.clear();
     assert!(world.call(Call::Look(wallet(1).address())).is_ok());
 }
+
+#[test]
+fn a_validator_whose_clock_is_far_behind_does_not_count_as_voting() {
+    // A scripted validator's clock stands at zero.
+    let views = paid().gateways[0].validators();
+    assert!(views.iter().all(|view| view.reachable && !view.voting));
+}

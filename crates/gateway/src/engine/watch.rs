@@ -3,8 +3,7 @@
 use lantern_core::gateway::{Gateway, Meter};
 use lantern_protocol::{
     DoubleVote, Millis, Network,
-    api::{Code, GatewayView, NetworkStatus, ValidatorView},
-    wire::Phase,
+    api::{Code, GatewayView, NetworkStatus},
 };
 use std::{
     collections::{HashMap, VecDeque},
@@ -71,10 +70,8 @@ impl Watch {
 
     pub fn snapshot(&self, now: Instant, gateway: &Gateway) -> Snapshot {
         let (validators, meter) = (gateway.validators(), gateway.meter().clone());
-        let votes = |view: &&ValidatorView| {
-            view.reachable && view.status.as_ref().is_some_and(|status| status.phase == Phase::Voting)
-        };
-        let (quorum, voting) = (self.network.quorum() as u16, validators.iter().filter(votes).count() as u16);
+        let (quorum, voting) =
+            (self.network.quorum() as u16, validators.iter().filter(|view| view.voting).count() as u16);
         let status = NetworkStatus {
             network: self.network.id(),
             name: self.network.genesis().name.clone(),

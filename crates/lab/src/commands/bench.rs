@@ -125,3 +125,16 @@ pub fn free_ports(count: u16) -> Result<u16> {
     let free = |first: &u16| (*first..first + count).all(|port| TcpListener::bind((HOST, port)).is_ok());
     (0..100).map(|_| rand::random_range(10_000..32_000 - count)).find(free).context("there are no free ports")
 }
+
+/// Starts a network on this machine, with its logs under `out`, and waits until it is ready.
+pub async fn start_network(shape: &Shape, gateways: u16, scratch: &Path, out: &Path) -> Result<Host> {
+    let port = free_ports(2 * (shape.validators + gateways))?;
+    let gateways = vec![HOST.into(); gateways.into()];
+    let spec = shape.clone().on(vec![HOST.into()], gateways, port, rand::random::<u32>().into())?;
+    let opening = spec.funds.opening(scratch)?;
+    let files =
+        Files::create(&scratch.join("nodes"), spec, HOST.into(), opening.state, Some(&opening.blobs))?;
+    let mut host = Host::start(files, &out.join("logs"))?;
+    host.files.clone().ready(|| host.check()).await?;
+    Ok(host)
+}

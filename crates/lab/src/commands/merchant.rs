@@ -7,10 +7,10 @@
 mod audit;
 mod shop;
 
-use super::bench::{HOST, Scratch, free_ports};
+use super::bench::{HOST, Scratch, free_ports, start_network};
 use crate::{
     measure::{Clock, Micros, SECOND},
-    testnet::{Files, Host, Process, Shape, Usage, lantern},
+    testnet::{Files, Process, Shape, Usage, lantern},
     wallets,
 };
 use anyhow::{Context, Result};
@@ -62,7 +62,7 @@ impl Args {
     /// Runs the benchmark. Fails if any payment was lost or counted twice.
     pub async fn run(self) -> Result<ExitCode> {
         let scratch = Scratch::create(&self.out)?;
-        let host = self.start_network(&scratch.0).await?;
+        let host = start_network(&self.shape, 2, &scratch.0, &self.out).await?;
         let folder = host.files.folder()?;
         let client = Client::new(folder.network, &folder.peers.gateways)?.with_patience(PATIENCE);
 
@@ -82,19 +82,6 @@ impl Args {
         fs::write(self.out.join("report.json"), serde_json::to_vec_pretty(&report)?)?;
         println!("{report}\n{}", serde_json::to_string(&report)?);
         Ok(if report.violations.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
-    }
-
-    async fn start_network(&self, scratch: &Path) -> Result<Host> {
-        const GATEWAYS: u16 = 2;
-        let port = free_ports(2 * (self.shape.validators + GATEWAYS))?;
-        let gateways = vec![HOST.into(); GATEWAYS.into()];
-        let spec = self.shape.clone().on(vec![HOST.into()], gateways, port, rand::random::<u32>().into())?;
-        let opening = spec.funds.opening(scratch)?;
-        let files =
-            Files::create(&scratch.join("nodes"), spec, HOST.into(), opening.state, Some(&opening.blobs))?;
-        let mut host = Host::start(files, &self.out.join("logs"))?;
-        host.files.clone().ready(|| host.check()).await?;
-        Ok(host)
     }
 
     /// Writes `merchant.toml`, and returns it with the socket that its webhooks go to.

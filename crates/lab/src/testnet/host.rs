@@ -2,7 +2,7 @@
 
 use super::{
     Files, Monitor, Node, Note,
-    process::{self, Process},
+    process::{self, Process, Usage},
 };
 use anyhow::{Context, Result, bail};
 use lantern_protocol::wire::Phase;
@@ -41,6 +41,11 @@ impl Host {
     /// Whether `node` has said, since it last started, that it votes.
     pub fn votes(&self, node: Node) -> bool {
         self.monitor.status(node).is_some_and(|status| status.phase == Phase::Voting)
+    }
+
+    /// What `node` has used so far, if it runs.
+    pub fn usage(&self, node: Node) -> Option<Usage> {
+        Usage::of(self.processes.get(&node)?.id())
     }
 
     /// Starts `node`, unless it runs.

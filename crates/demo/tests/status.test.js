@@ -1,0 +1,64 @@
+// The gateway's status page, in real Chromium, while validators fail.
+
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { readFileSync } from "node:fs";
+import { join } from "node:path";
+import { test } from "node:test";
+import { chromium } from "playwright-core";
+import { startDemo } from "./demo.js";
+
+test("the status page", { timeout: 600_000 }, async (t) => {
+  const demo = await startDemo(t);
+  const [gateway] = readFileSync(join(demo.folder, "localnet/network/peers.toml"), "utf8").match(/http:[^"]*/);
+  const lantern = (...words) => JSON.parse(execFileSync(process.env.LANTERN, [...words, "--json"], { cwd: demo.folder }));
+  const browser = await chromium.launch({ executablePath: process.env.CHROMIUM });
+  t.after(() => browser.close());
+  const [page, complaints] = [await browser.newPage({ viewport: { width: 1100, height: 720 } }), []];
+  page.setDefaultTimeout(90_000);
+  page.on("pageerror", (error) => complaints.push(error.message));
+  page.on("console", (line) => line.text().includes("Content Security") && complaints.push(line.text()));
+  const look = async (name) => {
+    assert.ok((await page.evaluate(() => document.documentElement.scrollWidth)) <= page.viewportSize().width);
+    if (process.env.SCREENSHOTS) await page.screenshot({ path: join(process.env.SCREENSHOTS, name), fullPage: true });
+  };
+
+  await page.goto(gateway);
+  await page.getByRole("heading", { name: "The network can lose 1 more validator" }).waitFor();
+
+  const { address } = lantern("address", "--wallet", "localnet/wallets/alice");
+  await page.getByLabel("Address").fill(address.slice(0, -1));
+  await page.getByRole("button", { name: "Look up" }).click();
+  await page.getByText("mistyped").waitFor();
+  await page.getByLabel("Address").fill(address);
+  await page.getByRole("button", { name: "Look up" }).click();
+  await page.getByText("Transfers sent").waitFor();
+
+  const receipt = await (await fetch(`${gateway}/v1/accounts/${address}/receipts/0`)).text();
+  await page.getByLabel("Receipt").fill(receipt.replace('"amount":"', '"amount":"1'));
+  await page.getByRole("button", { name: "Check" }).click();
+  await page.getByText("do not match the hash").waitFor();
+  await page.getByLabel("Receipt").fill(receipt);
+  await page.getByRole("button", { name: "Check" }).click();
+  await page.getByText("Valid. This transfer is final.").waitFor();
+  await look("status.png");
+
+  process.kill(demo.pids[0], "SIGKILL");
+  await page.getByRole("heading", { name: "Payments stop if one more validator fails" }).waitFor();
+  await page.getByRole("cell", { name: "Unreachable" }).waitFor();
+
+  // No validator here lies, so the browser is handed a status in which one was caught.
+  await page.route("**/v1/status", async (route) => {
+    const double_votes = [{ voter: 2, first: JSON.parse(receipt) }];
+    await route.fulfill({ json: { ...(await (await route.fetch()).json()), double_votes } });
+  });
+  await page.getByRole("link", { name: "Download the proof" }).waitFor();
+  await page.unrouteAll({ behavior: "wait" });
+
+  process.kill(demo.pids[1], "SIGKILL");
+  await page.setViewportSize({ width: 360, height: 740 });
+  await page.emulateMedia({ colorScheme: "dark" });
+  await page.getByRole("heading", { name: "Payments have stopped: 1 more must return" }).waitFor();
+  await look("status-phone.png");
+  assert.deepEqual(complaints, []);
+});
