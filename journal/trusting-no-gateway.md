@@ -33,6 +33,11 @@ The client could call the gateway's engine as a library, which needs a second ve
 instead starts a whole gateway in its own process, on a loopback port. That is six lines, and there is still one path to
 test. It costs one local HTTP hop, and the SDK links the gateway's crate.
 
+## The feed
+
+Receipts come in bundles, and a bundle's votes are checked once. `lantern watch` took, verified and printed 100,001 payments
+in 2.9 s, with 1.9 s of CPU. That was one run on a loaded machine, with 4 validators and bundles from a payout, which are large.
+
 ## Exports
 
 A validator's feed can hold a transfer more than once, and positions mean nothing at another validator. A cursor alone would

@@ -39,6 +39,20 @@ The wallet signs once for each key that the caller gives. For a payout we though
 changes when someone mends a row, and its name changes with a rename; either pays everybody again. So `--id` is required, and
 a row that differs from what was signed under its key stops the payout.
 
+## Measured
+
+A localnet of 4 validators, release build, one run each. The 32-core machine had a load average above 400, so the wall times
+are noisy.
+
+| | Wall | The wallet's CPU |
+|---|---|---|
+| A payout of 100,000 rows | 7.9 s | 3.0 s |
+| Resuming one that was killed near row 28,000, after every validator restarted | 6.7 s | 2.8 s |
+| Finishing 4,096 transfers that had settled before such a restart | 7.0 s | 0.7 s |
+
+The last is the slow case: restarted validators do not vote again on what has settled, so each receipt is fetched alone. The
+outbox takes about 800 bytes for each transfer of a payout, with its receipt.
+
 ## What went wrong
 
 - **A false "nothing was signed".** The first version checked funds twice: early, to fail fast, and again under the lock.
