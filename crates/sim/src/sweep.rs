@@ -50,6 +50,8 @@ pub struct Sweep {
     pub missed: Vec<&'static str>,
     /// The longest that any calm took to finish, in simulated time.
     pub longest_calm_ms: Millis,
+    /// The seed of that calm.
+    pub slowest_seed: u64,
 }
 
 /// Runs `seeds` on `threads` threads.
@@ -90,7 +92,8 @@ impl Sweep {
     fn add(&mut self, seed: u64, Outcome { violations, paths, calm, .. }: Outcome) {
         self.seeds += 1;
         self.violations += violations.len();
-        self.longest_calm_ms = self.longest_calm_ms.max(calm);
+        (self.longest_calm_ms, self.slowest_seed) =
+            (self.longest_calm_ms, self.slowest_seed).max((calm, seed));
         paths.into_iter().for_each(|(path, count)| *self.paths.entry(path).or_default() += count);
         if !violations.is_empty() {
             self.failures.push(Failure { seed, violations });
@@ -105,7 +108,10 @@ impl fmt::Display for Sweep {
         for Failure { seed, violations } in &self.failures {
             violations.iter().try_for_each(|violation| writeln!(f, "seed {seed}: {violation}"))?;
         }
-        let Self { seeds, violations, longest_calm_ms, .. } = self;
-        write!(f, "{seeds} seeds, {violations} violations; the longest calm took {longest_calm_ms} ms")
+        let Self { seeds, violations, longest_calm_ms, slowest_seed, .. } = self;
+        write!(
+            f,
+            "{seeds} seeds, {violations} violations; the longest calm was {longest_calm_ms} ms (seed {slowest_seed})"
+        )
     }
 }
