@@ -34,3 +34,9 @@ Found by reading, while teaching the simulator to demand a complete feed. An exc
 transfers of a run, but holds a receipt only for the last. A validator that never saw the batch then has
 nothing to show the other recipients, and its feed skipped them. A lying gateway can arrange that. The page
 now says that it has a gap. The voters' feeds still hold the receipt, and the payer can still ask for it.
+
+## A false alarm: the run ended too soon
+
+Seed 7910 reported that validators had settled different transfers. The simulator had ended the calm once all
+had settled the same *number*, while two late certificates were still crossing. It now waits until they have
+settled the same ones. The deadline and the checks are unchanged, so a real fork is still reported.

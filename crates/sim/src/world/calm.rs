@@ -4,6 +4,7 @@ use super::{Gateways, PATIENCE, Plot, Readers, Scene, Wallets, plan::Role};
 use crate::Party;
 use lantern_checker::Event;
 use lantern_protocol::Millis;
+use std::collections::BTreeMap;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 enum Stage {
@@ -137,16 +138,12 @@ fn recovering(scene: &Scene) -> usize {
     scene.plan.forgetful.iter().filter(|&&id| scene.cluster.is_amnesiac(id)).count()
 }
 
+/// Whether every honest validator votes, and has settled the same transfers, all that are owed among them.
 fn is_settled(scene: &Scene) -> bool {
-    let settled = |id| scene.cluster.validator(id).status().settled;
-    let has_all_owed = |id| {
-        let next = |address| scene.cluster.validator(id).look(address).account.map_or(0, |it| it.next);
-        scene.owed.keys().all(|slot| next(&slot.sender) > slot.sequence)
+    let frontier = |id| -> BTreeMap<_, _> {
+        scene.cluster.validator(id).accounts().map(|account| (account.address, account.next)).collect()
     };
-    let first = settled(scene.plan.honest[0]);
-    scene
-        .plan
-        .honest
-        .iter()
-        .all(|&id| scene.cluster.is_voting(id) && settled(id) == first && has_all_owed(id))
+    let first = frontier(scene.plan.honest[0]);
+    scene.owed.keys().all(|slot| first.get(&slot.sender) > Some(&slot.sequence))
+        && scene.plan.honest.iter().all(|&id| scene.cluster.is_voting(id) && frontier(id) == first)
 }
