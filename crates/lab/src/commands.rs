@@ -5,6 +5,7 @@ pub mod liar;
 pub mod load;
 pub mod merchant;
 pub mod merge;
+pub mod plot;
 pub mod prepare;
 pub mod ready;
 pub mod requests;

@@ -9,8 +9,9 @@ mod probe;
 mod progress;
 mod reads;
 mod record;
-mod stream;
+pub mod stream;
 
+pub use outboxes::Setback;
 pub use record::Record;
 
 use crate::{

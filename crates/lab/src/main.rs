@@ -9,6 +9,7 @@ mod faults;
 mod line;
 mod load;
 mod measure;
+mod pressure;
 mod report;
 mod solo;
 mod summary;
@@ -45,6 +46,8 @@ enum Command {
     Sim(commands::sim::Args),
     /// Pay one gateway with a request for each payment, perhaps beside a flood.
     Requests(commands::requests::Args),
+    /// Draw runs as an SVG picture: over time, or one figure against another.
+    Plot(commands::plot::Args),
     /// Many machines, step 1: make this machine's share of a network.
     Prepare(prepare::Args),
     /// Many machines, step 2: run this machine's nodes until stopped.
@@ -71,6 +74,7 @@ fn main() -> Result<ExitCode> {
         Command::Merchant(args) => until_stopped(args.run()),
         Command::Sim(args) => commands::sim::run(args, json),
         Command::Requests(args) => until_stopped(args.run()),
+        Command::Plot(args) => commands::plot::run(args),
         Command::Prepare(args) => prepare::run(args, json),
         Command::Up(args) => until_stopped(up::run(args)),
         Command::Ready(args) => until_stopped(ready::run(args)),

@@ -77,7 +77,7 @@ impl Shard {
 pub struct Traffic {
     /// Transfers a second.
     #[arg(long, requires = "seconds", required_unless_present = "trace")]
-    rate: Option<u64>,
+    pub rate: Option<u64>,
     /// How long the load lasts.
     #[arg(long, requires = "rate")]
     seconds: Option<u64>,

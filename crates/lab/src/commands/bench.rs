@@ -3,6 +3,7 @@
 use crate::{
     faults::{self, Episode, inject},
     load::{self, Load},
+    pressure,
     report::Report,
     testnet::{Conduct, Cuts, Files, Host, Node, Shape, final_state},
     traffic::{Shard, Traffic},
@@ -34,6 +35,8 @@ pub struct Args {
     load: load::Options,
     #[command(flatten)]
     faults: faults::Options,
+    #[command(flatten)]
+    pressure: pressure::Options,
     /// Decides the traffic and the keys [default: a new one].
     #[arg(long)]
     seed: Option<u64>,
@@ -74,7 +77,8 @@ pub async fn run(mut args: Args, json: bool) -> Result<ExitCode> {
     let port = free_ports(2 * (args.shape.validators + args.gateways))?;
     let spec = args.shape.on(vec![HOST.into()], vec![HOST.into(); args.gateways.into()], port, seed)?;
     let hostile = chaos || !spec.with(Conduct::Lying).is_empty();
-    let rows = args.traffic.rows(spec.funds, Shard::WHOLE, seed, hostile)?;
+    let mut pressure = args.pressure.plan(spec.funds, args.traffic.rate.unwrap_or_default())?;
+    let rows = pressure.beside(|funds| args.traffic.rows(funds, Shard::WHOLE, seed, hostile))?;
     let plan = args.faults.plan(&spec, rows.span)?;
     let comparison =
         if spec.funds.wallets + rows.count <= EXACT { Comparison::Exact } else { spec.fingerprint() };
@@ -95,6 +99,8 @@ pub async fn run(mut args: Args, json: bool) -> Result<ExitCode> {
     let mut host = Host::start(files, &args.out.join("logs"))?;
     host.files.clone().ready(|| host.check()).await?;
 
+    pressure.arm(&folder, rows.span).await?;
+    let (span, route) = (rows.span, folder.clone());
     let (near, away) = ((0..args.gateways.into()).collect(), away(&plan));
     let load = Load { options: args.load, spec, folder, shard: Shard::WHOLE, near, away, comparison };
     let armed = load.arm(rows)?;
@@ -102,14 +108,17 @@ pub async fn run(mut args: Args, json: bool) -> Result<ExitCode> {
     let (record, load) = armed.start(clock)?;
     // On a task of its own, since injecting a fault may block this one.
     let load = tokio::spawn(load);
+    let pressed = pressure.start(route, clock, record.clone(), span);
     inject(&mut host, &cuts, &plan, clock, Some(&record)).await?;
-    let load = load.await??;
+    let (load, pressed) = (load.await??, pressed.await?);
 
     eprintln!("letting the network settle");
     host.note_deaths();
     let state = final_state(&host.files, comparison).await?;
     drop(host);
-    Report::new(vec![load.summary().await?], vec![state], &opening)?.publish(&args.out, json)
+    let load = load.summary().await?;
+    let more = pressed.figures(&load.timeline);
+    Report::new(vec![load], vec![state], &opening)?.with(more).publish(&args.out, json)
 }
 
 /// The validators that are taken away for a long time, and then need a while to catch up.

@@ -42,6 +42,11 @@ struct Connection {
     news: mpsc::Sender<(usize, News)>,
 }
 
+/// Where the gateway at `gateway` serves its stream.
+pub fn url(gateway: &str) -> String {
+    format!("{}/v1/stream", gateway.trim_end_matches('/').replacen("http", "ws", 1))
+}
+
 /// Keeps a stream open to gateway `index` at `url`, until `news` is closed. Returns where to submit.
 pub fn open(
     index: usize,
@@ -49,7 +54,7 @@ pub fn open(
     network: Arc<Network>,
     news: mpsc::Sender<(usize, News)>,
 ) -> mpsc::Sender<Submit> {
-    let url = format!("{}/v1/stream", url.trim_end_matches('/').replacen("http", "ws", 1));
+    let url = self::url(url);
     let (submits, mut queue) = mpsc::channel(4096);
     let connection = Connection { index, network, news };
     tokio::spawn(async move {

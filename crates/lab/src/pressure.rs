@@ -1,0 +1,130 @@
+//! Pressure: a surge of other payers, or one client that floods, beside a run's honest load.
+//!
+//! It has wallets of its own, the last of the funded ones, and threads of its own. Its figures are kept
+//! apart from the honest load's, but the checker holds the final states to all that it paid.
+
+mod abuse;
+mod surge;
+
+use crate::{
+    load::Record,
+    measure::{Clock, Micros, Timeline},
+    traffic::{Row, Rows},
+    wallets::{Funds, Wallet},
+};
+use abuse::Abuse;
+use anyhow::{Context, Result, ensure};
+use lantern_net::NetworkFolder;
+use serde_json::{Value, json};
+use std::{ops::Range, sync::Arc};
+use surge::{Surge, Surging};
+use tokio::sync::oneshot;
+
+/// The options that add pressure.
+#[derive(Clone, Debug, clap::Args)]
+#[group(id = "pressure", multiple = false, conflicts_with = "trace")]
+pub struct Options {
+    /// One client floods every gateway and every validator, for as long as the load lasts.
+    #[arg(long)]
+    abuse: Option<Abuse>,
+    /// Between two seconds, other payers bring the load up to FACTOR times the rate.
+    #[arg(long, value_name = "FACTOR@FROM..TO")]
+    surge: Option<Surge>,
+}
+
+/// The pressure on one run, which may be none.
+pub struct Pressure {
+    options: Options,
+    funds: Funds,
+    wallets: Range<Wallet>,
+    surging: Option<Surging>,
+}
+
+/// What the pressure works with.
+struct Scene {
+    folder: NetworkFolder,
+    clock: Clock,
+    record: Record,
+    /// When the honest load ends.
+    span: Micros,
+}
+
+/// What came of it.
+pub enum Pressed {
+    /// There was none.
+    Nothing,
+    /// A flood, with its figures.
+    Flood(Value),
+    /// A surge.
+    Surge(surge::Tally),
+}
+
+impl Options {
+    /// Sets wallets aside, for a load of `rate` a second.
+    pub fn plan(self, funds: Funds, rate: u64) -> Result<Pressure> {
+        let count = match (self.abuse, self.surge) {
+            (Some(Abuse::TinyBatches), _) => funds.wallets.div_ceil(4),
+            (_, Some(surge)) => surge.payments(rate),
+            _ => 0,
+        };
+        let needed = count.saturating_mul(4).div_ceil(3);
+        ensure!(funds.wallets >= needed, "each payment of a surge takes a wallet: give --wallets {needed}");
+        Ok(Pressure { options: self, funds, wallets: funds.wallets - count..funds.wallets, surging: None })
+    }
+}
+
+impl Pressure {
+    /// The honest `rows`, drawn for the wallets that are left. New wallets move up, past those set aside.
+    pub fn beside(&self, rows: impl FnOnce(Funds) -> Result<Rows>) -> Result<Rows> {
+        let Range { start, end } = self.wallets;
+        let rows = rows(Funds { wallets: start, ..self.funds })?;
+        let shift = move |wallet| if wallet < start { wallet } else { wallet + (end - start) };
+        let shifted =
+            rows.rows.map(move |row| row.map(|row| Row { from: shift(row.from), to: shift(row.to), ..row }));
+        Ok(Rows { rows: Box::new(shifted), ..rows })
+    }
+
+    /// Signs ahead, for a load that lasts `span`.
+    pub async fn arm(&mut self, folder: &NetworkFolder, span: Micros) -> Result<()> {
+        if let Some(surge) = self.options.surge {
+            self.surging =
+                Some(surge.arm(Arc::new(folder.network.clone()), self.wallets.clone(), span).await?);
+        }
+        Ok(())
+    }
+
+    /// Starts it. Returns its end.
+    pub fn start(
+        self,
+        folder: NetworkFolder,
+        clock: Clock,
+        record: Record,
+        span: Micros,
+    ) -> impl Future<Output = Result<Pressed>> {
+        let (scene, (tell, told)) = (Arc::new(Scene { folder, clock, record, span }), oneshot::channel());
+        let press = async move {
+            Ok(match (self.options.abuse, self.surging) {
+                (Some(abuse), _) => Pressed::Flood(abuse.flood(scene, self.wallets).await?),
+                (_, Some(surging)) => Pressed::Surge(surging.play(&scene).await?),
+                _ => Pressed::Nothing,
+            })
+        };
+        // Not on the honest load's threads, or its latencies would include waiting for these tasks.
+        std::thread::spawn(move || {
+            let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build();
+            _ = tell.send(runtime.context("starting threads").and_then(|runtime| runtime.block_on(press)));
+        });
+        async { told.await? }
+    }
+}
+
+impl Pressed {
+    /// The keys that it adds to a result, given the `honest` load's timeline.
+    pub fn figures(&self, honest: &Timeline) -> Value {
+        match self {
+            Self::Nothing => json!({}),
+            Self::Flood(figures) => json!({ "abuse": figures }),
+            Self::Surge(tally) => json!({ "surge": tally.figures(honest) }),
+        }
+    }
+}

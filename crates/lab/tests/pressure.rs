@@ -1,0 +1,33 @@
+//! Floods and surges: whatever they cost in time, every honest payment is confirmed and the books add up.
+
+mod common;
+
+use common::{alone, assert_clean, succeed};
+use serde_json::Value;
+
+fn bench(pressure: &str) -> Value {
+    let (_machine, folder) = (alone(), tempfile::tempdir().unwrap());
+    let line = format!(
+        "bench --validators 4 --gateways 1 --wallets 8000 --rate 200 --seconds 3 --out run {pressure}"
+    );
+    let result = succeed(folder.path(), &line);
+    assert_clean(&result, 600);
+    result
+}
+
+#[test]
+fn honest_payments_outlast_every_flood() {
+    for kind in ["forged", "unfunded", "tiny-batches", "reads", "idle"] {
+        let abuse = &bench(&format!("--abuse {kind}"))["abuse"];
+        assert!(abuse["to_gateways_per_s"].as_u64() > Some(0), "{abuse}");
+        assert!(abuse["to_validators_per_s"].as_u64() > Some(0), "{abuse}");
+    }
+}
+
+#[test]
+fn each_payment_of_a_surge_is_confirmed_or_told_when_to_retry() {
+    let surge = &bench("--surge 26@1..2")["surge"];
+    assert_eq!(surge["offered"], 5_000);
+    assert_eq!(surge["unanswered"], 0);
+    assert_eq!(surge["refused_without_retry_time"], 0);
+}
