@@ -1,5 +1,6 @@
 //! `lantern-lab plot`: pictures of runs, drawn from their records alone.
 
+mod axis;
 mod chart;
 
 use crate::measure::median;

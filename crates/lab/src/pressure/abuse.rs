@@ -10,10 +10,11 @@ use crate::{
 use anyhow::Result;
 use futures_util::{SinkExt, StreamExt, future::join_all};
 use lantern_checker::{Act, Event};
+use lantern_net::Frame;
 use lantern_protocol::{
     Address, MAX_QUERIES, Network, Nonce, Position, Query, Read, Reference, SignedBatch, SignedTransfer,
-    Transfer, encode,
-    wire::{Reply, Request},
+    Transfer, ValidatorId, encode,
+    wire::{Ask, Reply, Request},
 };
 use rayon::prelude::*;
 use serde::Serialize;
@@ -115,9 +116,9 @@ impl Flood {
         }
         let batches = lists.iter().map(|list| SignedBatch::new(unix_ms(), list.clone()));
         let batches: Arc<[_]> = batches.collect::<Result<_, _>>()?;
-        self.ask_validators(tasks, LIST, move || {
-            Request::Vote(batches[rand::random_range(0..batches.len())].clone())
-        });
+        let request = move || Request::Vote(batches[rand::random_range(0..batches.len())].clone());
+        // A validator stops reading a connection that sent a forgery, so a forger keeps making new ones.
+        self.ask_validators(tasks, LIST, is_forged, request);
         Ok(())
     }
 
@@ -184,7 +185,7 @@ impl Flood {
                 }
             });
         }
-        self.ask_validators(tasks, 1, || match rand::random() {
+        self.ask_validators(tasks, 1, false, || match rand::random() {
             true => Request::Read(Read { queries: (0..MAX_QUERIES).map(|_| query()).collect() }),
             false => Request::Export(Position::default()),
         });
@@ -213,25 +214,38 @@ impl Flood {
         }
     }
 
-    /// Keeps each validator asked for `request`s, each of which counts as `weight`.
+    /// Keeps each validator asked for `request`s, each of which counts as `weight`. If it `redials`, each goes
+    /// on a new connection.
     fn ask_validators(
         self: &Arc<Self>,
         tasks: &mut JoinSet<()>,
         weight: u64,
+        redials: bool,
         request: impl Fn() -> Request + Clone + Send + 'static,
     ) {
         for validator in (0..OPEN).flat_map(|_| 0..self.lines.len()) {
             let (flood, request) = (self.clone(), request.clone());
             tasks.spawn(async move {
                 loop {
-                    let asking = flood.lines[validator].ask(request());
-                    match asking.await {
-                        Some(_) => _ = flood.to_validators.fetch_add(weight, Relaxed),
-                        None => sleep(PAUSE).await,
+                    let request = request();
+                    let answered = if redials {
+                        flood.ask_afresh(validator as ValidatorId, request).await.is_ok()
+                    } else {
+                        flood.lines[validator].ask(request).await.is_some()
+                    };
+                    match answered {
+                        true => _ = flood.to_validators.fetch_add(weight, Relaxed),
+                        false => sleep(PAUSE).await,
                     }
                 }
             });
         }
+    }
+
+    async fn ask_afresh(&self, validator: ValidatorId, request: Request) -> Result<Vec<u8>> {
+        let mut connection = self.scene.folder.dialer(validator, None).connect().await?;
+        connection.writer.write(&[Frame::new(&Ask { id: 0, request })]).await?;
+        Ok(connection.reader.next().await?)
     }
 
     /// Writes `lists` to the stream at `url` as fast as it takes them, and throws the outcomes away.

@@ -1,12 +1,9 @@
 //! Draws a chart. No point is left out: one that is infinite is a cross on the top edge.
 
+use super::axis::{Axis, number};
 use crate::measure::median;
 use anyhow::{Result, ensure};
-use plotters::{
-    coord::ranged1d::{AsRangedCoord, ValueFormatter},
-    prelude::*,
-};
-use std::ops::Range;
+use plotters::prelude::*;
 
 const SIZE: (u32, u32) = (900, 440);
 const FONT: &str = "sans-serif";
@@ -54,27 +51,18 @@ pub struct Chart {
     pub spans: Vec<Span>,
 }
 
-type Canvas<'a, 'b, X, Y> = ChartContext<'a, SVGBackend<'b>, Cartesian2d<X, Y>>;
+type Canvas<'a, 'b> = ChartContext<'a, SVGBackend<'b>, Cartesian2d<Axis, Axis>>;
 
 impl Chart {
     pub fn svg(&self) -> Result<String> {
         let points = || self.series.iter().flat_map(|series| &series.points);
         ensure!(points().next().is_some(), "there is nothing to draw");
-        let x = range(points().map(|point| point.x), self.logarithmic.0, if self.dots { 1.04 } else { 1.0 });
-        let y = range(points().map(|point| point.y).chain(self.target), self.logarithmic.1, 1.25);
-        match self.logarithmic {
-            (false, false) => self.draw(x, y),
-            (false, true) => self.draw(x, y.log_scale()),
-            (true, false) => self.draw(x.log_scale(), y),
-            (true, true) => self.draw(x.log_scale(), y.log_scale()),
-        }
-    }
-
-    fn draw<X, Y>(&self, x: X, y: Y) -> Result<String>
-    where
-        X: AsRangedCoord<Value = f64, CoordDescType: ValueFormatter<f64>>,
-        Y: AsRangedCoord<Value = f64, CoordDescType: ValueFormatter<f64>>,
-    {
+        let x = Axis::holding(
+            points().map(|point| point.x),
+            self.logarithmic.0,
+            if self.dots { 1.04 } else { 1.0 },
+        );
+        let y = Axis::holding(points().map(|point| point.y).chain(self.target), self.logarithmic.1, 1.25);
         let mut svg = String::new();
         let area = SVGBackend::with_string(&mut svg, SIZE).into_drawing_area();
         area.fill(&WHITE)?;
@@ -109,10 +97,7 @@ impl Chart {
         Ok(svg)
     }
 
-    fn annotate<X: Ranged<ValueType = f64>, Y: Ranged<ValueType = f64>>(
-        &self,
-        canvas: &mut Canvas<X, Y>,
-    ) -> Result<()> {
+    fn annotate(&self, canvas: &mut Canvas) -> Result<()> {
         let (x, y) = (canvas.x_range(), canvas.y_range());
         for (row, span) in self.spans.iter().filter(|span| span.from <= x.end).enumerate() {
             let (from, until) = (span.from.max(x.start), span.until.min(x.end));
@@ -135,12 +120,7 @@ impl Chart {
         Ok(())
     }
 
-    fn plot<X: Ranged<ValueType = f64>, Y: Ranged<ValueType = f64>>(
-        &self,
-        canvas: &mut Canvas<X, Y>,
-        series: &Series,
-        colour: RGBColor,
-    ) -> Result<()> {
+    fn plot(&self, canvas: &mut Canvas, series: &Series, colour: RGBColor) -> Result<()> {
         let (y, mut points) = (canvas.y_range(), series.points.clone());
         points.sort_by(|a, b| a.x.total_cmp(&b.x));
         let place = |point: &Point| (point.x, point.y.clamp(y.start, y.end));
@@ -158,17 +138,4 @@ impl Chart {
         canvas.draw_series(infinite.iter().map(|it| Cross::new(place(it), 5, colour.stroke_width(2))))?;
         Ok(())
     }
-}
-
-/// An axis that holds all the finite `values`, times `room`. A linear one starts at zero.
-fn range(values: impl Iterator<Item = f64>, logarithmic: bool, room: f64) -> Range<f64> {
-    let values: Vec<_> = values.filter(|value| value.is_finite() && *value > 0.0).collect();
-    let [least, most] = [f64::min, f64::max].map(|pick| values.iter().copied().reduce(pick).unwrap_or(1.0));
-    if logarithmic { least / room / 1.1..most * room * room } else { 0.0..most * room }
-}
-
-/// A number as short as it can be written: 1.5M, 150k, 2.5.
-fn number(value: &f64) -> String {
-    let (unit, suffix) = [(1e6, "M"), (1e3, "k")].into_iter().find(|it| *value >= it.0).unwrap_or((1.0, ""));
-    format!("{}{suffix}", (value / unit * 1e3).round() / 1e3)
 }
