@@ -165,9 +165,9 @@ impl Cluster {
                 self.handle(validator, Input::Tick);
             }
             Chore::Sync(end) => {
-                let host = self.host(validator);
-                if host.is_amnesiac && host.disk.end() == end && self.is_voting(validator) {
-                    self.host_mut(validator).is_amnesiac = false;
+                if self.disk(validator).end() == end {
+                    self.watch_durable(validator);
+                    self.host_mut(validator).is_amnesiac &= !self.is_voting(validator);
                 }
                 self.host_mut(validator).disk.sync(end);
                 self.handle(validator, Input::Synced(end));

@@ -34,6 +34,8 @@ pub(crate) struct Watch {
     votes: BTreeSet<(Header, Party, [u8; 64])>,
     /// What each honest validator has voted for, since it last lost its disk.
     voted: BTreeMap<Party, BTreeMap<Slot, Transfer>>,
+    /// How many certified transfers each held, settled or parked, when its whole log was last durable.
+    held: BTreeMap<Party, u64>,
     /// The last state that each signed.
     endorsed: BTreeMap<Party, Frontier>,
     checkpoints: BTreeMap<Digest, Frontier>,
@@ -42,6 +44,7 @@ pub(crate) struct Watch {
 impl Watch {
     pub(super) fn forget(&mut self, validator: Party) {
         self.voted.remove(&validator);
+        self.held.remove(&validator);
         self.endorsed.remove(&validator);
     }
 }
@@ -124,8 +127,20 @@ impl Cluster {
         self.watch.voted.entry(from).or_default().extend(covered.map(|it| (it.slot(), it)));
     }
 
+    /// All of the validator's log is durable. It must hold no fewer transfers than the last time.
+    pub(super) fn watch_durable(&mut self, validator: Party) {
+        let status = self.validator(validator).status();
+        let held = status.settled + status.parked;
+        if self.watch.held.insert(validator, held) > Some(held) && self.is_watched(validator) {
+            self.watch
+                .violations
+                .push(format!("P2 Durable: validator {validator} lost a certified transfer"));
+        }
+    }
+
     /// Each vote that left must be a lock, or a settled slot, in what was restored from the disk.
     pub(super) fn watch_start(&mut self, validator: Party) {
+        self.watch_durable(validator);
         let is_forgotten = |transfer: &&Transfer| {
             let look = self.validator(validator).look(&transfer.sender);
             look.account.is_none_or(|account| account.next <= transfer.sequence)
