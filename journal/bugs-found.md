@@ -40,3 +40,18 @@ now says that it has a gap. The voters' feeds still hold the receipt, and the pa
 Seed 7910 reported that validators had settled different transfers. The simulator had ended the calm once all
 had settled the same *number*, while two late certificates were still crossing. It now waits until they have
 settled the same ones. The deadline and the checks are unchanged, so a real fork is still reported.
+
+## Five stalling liars could stop a validator from ever catching up
+
+No seed failed. Seed 6707 merely had the slowest calm of ten thousand, 17 s, and its story showed two stalling
+liars taking turns to be asked for one entry. The pointer that was meant to rotate the sources went a full
+circle on each call, so the order never changed. A stall holds an entry for 2 s and earns at most 8 s of rest,
+so five liars at the front of the order hold it for ever. Installing had the same flaw with three: it gives up
+after 6 s, and began again from the same peer. Either breaks P9, and needs more liars side by side than the
+small committees have. Both were confirmed by scripted tests with 16 validators. Sources are now tried in a
+secret order that is new each time.
+
+Trying peers with the fewest strikes first looked better, and was dropped: liars that answer just in time
+would keep a clean record, fill every slot, and starve an honest peer that had stalled once.
+
+The lesson is to read the slowest seed as well as the failing ones. A sweep now names it.

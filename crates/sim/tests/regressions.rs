@@ -72,3 +72,33 @@ fn a_payment_that_settled_without_a_receipt_is_a_gap_in_its_recipients_feed() {
     };
     assert_eq!([feed(2), feed(1)], [(0, true), (1, false)]);
 }
+
+/// Sixteen validators. Validator 0 has missed `payments`, and the five after it have turned to stalling.
+fn behind_five_that_stall(parameters: Parameters, payments: u64) -> Cluster {
+    let mut cluster = Cluster::new(Founding::new(16, &[100, 100, 0], parameters));
+    cluster.isolate(0);
+    let voters: Vec<_> = (1..16).collect();
+    for sequence in 0..payments {
+        cluster.pay(cluster.founding.transfer(0, sequence, 2, 1), &voters);
+        cluster.run(400);
+    }
+    cluster.run(3_000);
+    (1..=5).for_each(|liar| cluster.corrupt(liar, Some(Kind::Stalls)));
+    cluster.run(1_000);
+    cluster.heal();
+    cluster
+}
+
+#[test]
+fn liars_that_stall_in_turn_hold_up_no_entry() {
+    let mut cluster = behind_five_that_stall(Parameters::default(), 1);
+    assert!(cluster.run_until(30_000, |it| it.account(0, 2).balance == 1));
+}
+
+#[test]
+fn liars_that_stall_in_turn_hold_up_no_checkpoint() {
+    let parameters =
+        Parameters { checkpoint_turn_ms: 1_500, checkpoint_bytes: 1_000, ..Parameters::default() };
+    let mut cluster = behind_five_that_stall(parameters, 20);
+    assert!(cluster.run_until(30_000, |it| it.count(0, Event::Installed) > 0));
+}

@@ -68,8 +68,6 @@ impl Peer {
 #[derive(Debug, Default)]
 pub(super) struct Follower {
     pub peers: Vec<Peer>,
-    /// Who is first in line to be fetched from.
-    turn: usize,
     saved_at: Millis,
     saved_with: u64,
 }
@@ -168,9 +166,7 @@ impl Validator {
             return;
         }
         let mut claimed: BTreeSet<_> = peers.iter().flat_map(|peer| peer.source.claimed()).copied().collect();
-        for _ in 0..self.network.size() {
-            self.follower.turn = (self.follower.turn + 1) % self.network.size();
-            let peer = self.follower.turn as ValidatorId;
+        for peer in self.sources_in_line() {
             if is_due(self.follower.peer(peer)) && self.fetch_from(peer, &mut claimed) {
                 room -= 1;
                 if room == 0 {

@@ -30,7 +30,6 @@ pub(super) struct Installer {
     storing: BTreeSet<Digest>,
     chunks: Option<usize>,
     sources: Vec<Source>,
-    turn: usize,
     progressed_at: Millis,
     is_adopting: bool,
 }
@@ -103,7 +102,6 @@ impl Validator {
                 storing: BTreeSet::new(),
                 chunks: None,
                 sources: self.network.validators().map(|_| Source::default()).collect(),
-                turn: usize::from(self.me),
                 progressed_at: now,
                 is_adopting: false,
             });
@@ -114,8 +112,8 @@ impl Validator {
     }
 
     fn fetch_blobs(&mut self) {
-        let (now, peers) = (self.now.steady, self.network.size());
-        let Some(installer) = &mut self.installer else { return };
+        let (now, line) = (self.now.steady, self.installer.is_some().then(|| self.sources_in_line()));
+        let Some((installer, line)) = self.installer.as_mut().zip(line) else { return };
         for source in &mut installer.sources {
             if source.expire(now) {
                 self.outbox.count(Event::Stalled);
@@ -128,7 +126,7 @@ impl Validator {
             installer.missing.iter().filter(|it| !claimed.contains(it) && !installer.storing.contains(it));
         let mut wanted: Vec<_> = unclaimed.take(MAX_FETCHES.saturating_sub(busy)).copied().collect();
         let mut asks = Vec::new();
-        for peer in (1..=peers).map(|step| (installer.turn + step) % peers).collect::<Vec<_>>() {
+        for peer in line.into_iter().map(usize::from) {
             // A peer keeps its last checkpoint but one until it starts on the next.
             let theirs = self.follower.peers[peer].checkpoint.as_ref().map(|it| it.claim.state.transfers);
             if theirs >= Some(installer.checkpoint.claim.state.transfers)
@@ -137,7 +135,6 @@ impl Validator {
             {
                 let id = self.post.new_id();
                 installer.sources[peer].begin(id, vec![name], now);
-                installer.turn = peer;
                 asks.push((peer as ValidatorId, id, name));
             }
         }

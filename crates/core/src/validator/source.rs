@@ -3,7 +3,8 @@
 //! A peer earns a wider window by delivering. One that stalls loses its claim on what it was asked for,
 //! and rests for twice as long each time. So a liar costs a bounded amount, and holds up nobody else.
 
-use lantern_protocol::{Digest, Millis};
+use super::Validator;
+use lantern_protocol::{Digest, Millis, ValidatorId};
 
 /// After this long, a fetch no longer counts towards the number under way.
 const PROMPT: Millis = 500;
@@ -77,5 +78,15 @@ impl Source {
 
     pub fn rest(&mut self, until: Millis) {
         self.resting_until = self.resting_until.max(until);
+    }
+}
+
+impl Validator {
+    /// The peers, in a secret order that is new each time. In any fixed order, a few liars at the front
+    /// could stall in turn, each rested by the time that the last had let go, and nobody else be asked.
+    pub(super) fn sources_in_line(&self) -> Vec<ValidatorId> {
+        let mut peers: Vec<_> = self.others().collect();
+        peers.sort_by_cached_key(|peer| self.hasher.hash_one((self.now.steady, peer)));
+        peers
     }
 }
