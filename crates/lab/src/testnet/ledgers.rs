@@ -19,7 +19,7 @@ const ACCOUNT: usize = 64;
 /// How long nothing must settle: when no lock is open, when one may yet be finished, and when validators differ.
 const REST: [Duration; 3] = [Duration::from_millis(500), Duration::from_secs(5), Duration::from_secs(45)];
 /// How long validators that keep changing are waited for.
-const LONGEST: Duration = Duration::from_secs(480);
+const LONGEST: Duration = Duration::from_secs(240);
 
 /// The ledger of the genesis.
 pub fn opening_ledger(opening: &Opening, comparison: Comparison) -> Result<Ledger> {
