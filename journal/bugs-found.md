@@ -30,7 +30,8 @@ answer, and by the next of the others. The seed's calm went from over 30 s to 3.
 
 ## A payment could be missing from a merchant's feed, in silence
 
-Found by reading, while teaching the simulator to demand a complete feed. An excerpt settles several
+Found by reading, while teaching the simulator to demand a complete feed; seed 6494 then failed on a build
+without the fix. An excerpt settles several
 transfers of a run, but holds a receipt only for the last. A validator that never saw the batch then has
 nothing to show the other recipients, and its feed skipped them. A lying gateway can arrange that. The page
 now says that it has a gap. The voters' feeds still hold the receipt, and the payer can still ask for it.

@@ -102,7 +102,13 @@ impl Readers {
             query: bytes(&query),
             proof: proved.as_ref().map(|it| encode(&it.0)),
         });
-        let Some((_, balance)) = proved else { return };
+        let Some((proof, balance)) = proved else { return };
+        // The checker works out its own median, so the one that the client believes is checked here.
+        let honest = proof.witnesses.iter().filter(|witness| scene.plan.honest.contains(&witness.signer));
+        let sides: Vec<_> = honest.map(|it| it.counters.debited.cmp(&balance.counters.debited)).collect();
+        if sides.iter().all(|side| side.is_lt()) || sides.iter().all(|side| side.is_gt()) {
+            scene.violate(format!("P8 Fresh: a read of wallet {wallet} lies beyond every honest witness"));
+        }
         scene.cluster.reach("read");
         self.wanted.take_if(|(wanted, _)| *wanted == wallet);
         if balance.counters.undecided {
