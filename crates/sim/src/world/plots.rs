@@ -22,8 +22,8 @@ pub enum Step {
     Submit(Vec<SignedTransfer>),
     /// Sends the batch that was issued at this index.
     Show(usize, Vec<ValidatorId>),
-    /// Waits a while for a validator's vote on the last batch.
-    AwaitVote(ValidatorId),
+    /// Waits a while for these validators' votes on the last batch.
+    AwaitVotes(Vec<ValidatorId>),
     /// Issues the last batch anew until this validator has accepted all of it.
     Insist(ValidatorId),
     Crash(ValidatorId),
@@ -88,8 +88,9 @@ impl Plot {
         let waited = scene.now() - self.since;
         match step {
             Step::Wait(span) => waited >= *span || (*span > VOTE && !scene.is_stormy()),
-            Step::AwaitVote(voter) => {
-                waited >= VOTE || self.flights.last().is_some_and(|it| it.1.contains_key(voter))
+            Step::AwaitVotes(voters) => {
+                let (_, votes) = self.flights.last().expect("a batch was issued");
+                waited >= VOTE || voters.iter().all(|voter| votes.contains_key(voter))
             }
             Step::AwaitJoin(validator) => scene.cluster.is_voting(*validator),
             _ => true,
@@ -119,7 +120,7 @@ impl Plot {
                 scene.to_read.extend((0..scene.plan.wallets).filter(is_paid));
             }
             Step::Deliver => self.deliver(scene),
-            Step::Wait(_) | Step::AwaitVote(_) | Step::AwaitJoin(_) | Step::Crash(_) | Step::Wipe(_) => {}
+            Step::Wait(_) | Step::AwaitVotes(_) | Step::AwaitJoin(_) | Step::Crash(_) | Step::Wipe(_) => {}
         }
     }
 

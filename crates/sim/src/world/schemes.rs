@@ -30,7 +30,7 @@ fn withhold(scene: &mut Scene, wallet: usize) -> Vec<Step> {
     let (voters, _) = halves(scene, None);
     let transfers = run(scene, wallet, 10, Act::Abandon);
     let mut steps = vec![Step::Issue(transfers), Step::Show(0, voters.clone())];
-    steps.extend(voters.into_iter().map(Step::AwaitVote));
+    steps.push(Step::AwaitVotes(voters));
     steps.extend([Step::Cash { spendable: true }, Step::Read, Step::Insist(keeper(scene))]);
     [steps, deliveries(scene)].concat()
 }
@@ -104,7 +104,7 @@ fn twice(scene: &mut Scene, wallet: usize, victim: ValidatorId, blow: Step) -> V
     early.push(victim);
     other.push(victim);
     let [first, second] = rivals(scene, wallet);
-    let before = [first, Step::Show(0, early), Step::AwaitVote(victim), blow, Step::AwaitJoin(victim)];
+    let before = [first, Step::Show(0, early), Step::AwaitVotes(vec![victim]), blow, Step::AwaitJoin(victim)];
     [&before[..], &[second, Step::Show(0, late), Step::Show(1, other)], &cash_in(scene)].concat()
 }
 
