@@ -26,7 +26,7 @@ macro_rules! as_text {
         impl utoipa::PartialSchema for $name {
             fn schema() -> utoipa::openapi::RefOr<utoipa::openapi::Schema> {
                 let text = utoipa::openapi::ObjectBuilder::new().schema_type(utoipa::openapi::Type::String);
-                text.pattern(Some($pattern)).into()
+                text.pattern(Some($pattern)).examples([Self::default().to_string()]).into()
             }
         }
 

@@ -45,6 +45,14 @@ pub struct Slot {
     pub sequence: u64,
 }
 
+impl Slot {
+    /// Checks that a transfer could have this sequence.
+    pub fn check_sequence(&self) -> Result<(), Invalid> {
+        // Leaves room to add a run's length, and is exact as a JSON number in any language.
+        require(self.sequence < 1 << 53, Invalid::Sequence)
+    }
+}
+
 /// An order to move money.
 #[derive(
     Clone,
@@ -109,8 +117,7 @@ impl Transfer {
     /// Checks all that needs neither a signature nor a ledger.
     pub fn check_fields(&self) -> Result<(), Invalid> {
         require(self.amount > 0, Invalid::ZeroAmount)?;
-        // Leaves room to add a run's length, and is exact as a JSON number in any language.
-        require(self.sequence < 1 << 53, Invalid::Sequence)?;
+        self.slot().check_sequence()?;
         require(!self.sender.is_weak() && !self.recipient.is_weak(), Invalid::WeakKey)
     }
 

@@ -46,6 +46,10 @@ const MIN_WINDOW: usize = 1_024;
 /// One slow disk write is not overload: the window shrinks only after this many late steps in a row.
 const LATE_STEPS: u32 = 3;
 
+/// The window outgrows what finishes only after this many calm steps in a row. Sooner, and the lull that
+/// follows shrinking it would be taken for the end of the overload.
+const CALM_STEPS: u32 = 30;
+
 /// How many transfers are admitted at once.
 ///
 /// While batches are late, the window is what was confirmed in the last `target` milliseconds. By Little's
@@ -62,6 +66,7 @@ pub struct Window {
     /// The longest wait that this step has seen.
     worst: Millis,
     late_steps: u32,
+    calm_steps: u32,
     next_step: Millis,
 }
 
@@ -75,6 +80,7 @@ impl Window {
             confirmed: [0].into(),
             worst: 0,
             late_steps: 0,
+            calm_steps: 0,
             next_step: 0,
         }
     }
@@ -106,8 +112,8 @@ impl Window {
     }
 
     pub fn tick(&mut self, now: Millis) {
-        // After a long idle spell, a hundred quiet steps are as good as any more.
-        self.next_step = self.next_step.max(now.saturating_sub(100 * STEP));
+        // After a long idle spell, two hundred quiet steps are as good as any more.
+        self.next_step = self.next_step.max(now.saturating_sub(200 * STEP));
         while now >= self.next_step {
             self.step();
             self.next_step += STEP;
@@ -120,8 +126,9 @@ impl Window {
         };
         let finishes = within_target(5).max(within_target(20));
         self.late_steps = if self.worst > self.target { self.late_steps.saturating_add(1) } else { 0 };
+        self.calm_steps = if self.worst < self.target / 2 { self.calm_steps.saturating_add(1) } else { 0 };
         let size = match self.late_steps {
-            0 if self.worst < self.target / 2 => finishes.max(self.size + self.size / 16),
+            0 if self.calm_steps >= CALM_STEPS => finishes.max(self.size + self.size / 16),
             0 => finishes.max(self.size),
             1..LATE_STEPS => self.size,
             _ => finishes.min(self.size),

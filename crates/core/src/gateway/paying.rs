@@ -86,7 +86,7 @@ impl Paying {
                 Err(Unpooled::Crowded) => Code::Overloaded.into(),
                 Err(Unpooled::Rival(first)) => {
                     // The sender equivocated, but this may be the one of the two that was certified.
-                    let proof = Box::new(Equivocation { first, second: signed });
+                    let proof = Box::new(Equivocation { first: *first, second: signed });
                     let asked = context.clients.charge(context.now, client, 5).and_then(|()| {
                         self.lookups.ask(signed.transfer.slot(), Asker::Rival(ticket, proof.clone()), &[])
                     });

@@ -126,10 +126,14 @@ impl Peers {
         voting
     }
 
+    pub fn is_prompt(&self, validator: ValidatorId) -> bool {
+        self.peer(validator).round_trip.is_some_and(|round_trip| round_trip < PROMPT)
+    }
+
     /// Those that vote and answer within a second.
     pub fn prompt(&self, now: Millis) -> Vec<ValidatorId> {
         let mut voting = self.voting(now);
-        voting.retain(|&id| self.peer(id).round_trip < Some(PROMPT));
+        voting.retain(|&id| self.is_prompt(id));
         voting
     }
 

@@ -89,7 +89,7 @@ pub struct Pool {
 /// Why a transfer was not pooled.
 pub enum Unpooled {
     /// This other transfer has its slot.
-    Rival(SignedTransfer),
+    Rival(Box<SignedTransfer>),
     Crowded,
 }
 
@@ -277,7 +277,7 @@ impl Pooled {
     /// The slot has been submitted again.
     fn echo(&mut self, ticket: Ticket, signed: &SignedTransfer) -> Result<(), Unpooled> {
         if self.signed.transfer != signed.transfer {
-            return Err(Unpooled::Rival(self.signed));
+            return Err(Unpooled::Rival(Box::new(self.signed)));
         }
         if self.tickets().all(|known| known != ticket) {
             if self.echoes.len() == MAX_ECHOES {

@@ -96,9 +96,7 @@ impl Reads {
         let Some(round) = self.rounds.get_mut(&id) else { return Vec::new() };
         match reply {
             Reply::Mark(mark) if mark.signer == from && mark.statement.read == round.digest => {
-                if round.marks.insert(from, mark).is_none() {
-                    round.unmet.push(from);
-                }
+                round.unmet.extend(round.marks.insert(from, mark).is_none().then_some(from));
             }
             Reply::Readout(counters, readout)
                 if readout.signer == from

@@ -9,18 +9,18 @@ use lantern_protocol::{
     wire::{Letter, Request},
 };
 
-const OFFER_EVERY: Millis = 1_000;
+/// For a validator that answers promptly, and for one that does not. That one is more likely overloaded
+/// than cut off, and letters would add to its load.
+const OFFER_EVERY: (Millis, Millis) = (1_000, 10_000);
 const OFFER_LASTS: Millis = 15_000;
 
 /// Offers to carry letters for validators that seem unable to catch up by themselves.
 pub fn offer(context: &mut Context, mut behind: Vec<ValidatorId>) {
     let now = context.now;
-    behind.retain(|&validator| match context.peers.relayed(validator) {
-        Some(relayed) if relayed.is_none_or(|at| now >= at + OFFER_EVERY) => {
-            *relayed = Some(now);
-            true
-        }
-        _ => false,
+    behind.retain(|&validator| {
+        let every = if context.peers.is_prompt(validator) { OFFER_EVERY.0 } else { OFFER_EVERY.1 };
+        let due = context.peers.relayed(validator).filter(|last| last.is_none_or(|at| now >= at + every));
+        due.map(|last| *last = Some(now)).is_some()
     });
     context.ask(behind, Request::Relay);
 }

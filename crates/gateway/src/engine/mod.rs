@@ -17,8 +17,8 @@ use crate::{
 use driver::{Driver, Message, Sink};
 use lantern_core::gateway::{Call, Client, Failure, Response, Ticket};
 use lantern_protocol::{
-    Address, DoubleVote, MAX_BATCH, Network, Query, ReadProof, Receipt, SecretKey, Signed, SignedTransfer,
-    Slot, UndecidedPage, Verified, Verify,
+    Address, DoubleVote, Invalid, MAX_BATCH, Network, Query, ReadProof, Receipt, SecretKey, Signed,
+    SignedTransfer, Slot, UndecidedPage, Verified, Verify,
     api::{AccountView, Code, Delivered, NetworkStatus, Outcome, PaymentEvent, Problem, UndecidedQuery},
 };
 use std::{
@@ -93,7 +93,7 @@ impl Engine {
 
     /// Gets a receipt for `signed`. Sending it again never pays twice.
     pub async fn pay(&self, signed: SignedTransfer) -> Result<Receipt, Problem> {
-        signed.transfer.check_fields().map_err(|error| problem(Code::Invalid, error))?;
+        signed.transfer.check_fields().map_err(invalid)?;
         let (sink, result) = oneshot::channel();
         let (client, ticket, room) = (self.client, self.ticket(), self.room(1).await);
         self.send(Message::Submit {
@@ -126,6 +126,7 @@ impl Engine {
 
     /// Finds the receipt for `slot`.
     pub async fn receipt(&self, slot: Slot) -> Result<Receipt, Problem> {
+        slot.check_sequence().map_err(invalid)?;
         match self.call(Call::Receipt(slot)).await? {
             Response::Receipt(receipt) => Ok(*receipt),
             other => unreachable!("a lookup ended in {other:?}"),
@@ -150,6 +151,7 @@ impl Engine {
 
     /// Gets one page of an account's undecided transfers from each of a quorum.
     pub async fn undecided(&self, query: UndecidedQuery) -> Result<Vec<Signed<UndecidedPage>>, Problem> {
+        query.after.iter().try_for_each(Slot::check_sequence).map_err(invalid)?;
         match self.call(Call::Undecided(query)).await? {
             Response::Undecided(pages) => Ok(pages),
             other => unreachable!("a page ended in {other:?}"),
@@ -185,7 +187,7 @@ impl Engine {
             let _turn = turn;
             receipt.verified(&network)
         });
-        checked.await.map_err(|_| stopped())?.map_err(|error| problem(Code::Invalid, error))
+        checked.await.map_err(|_| stopped())?.map_err(invalid)
     }
 
     pub(crate) async fn snapshot(&self) -> Result<Snapshot, Problem> {
@@ -228,6 +230,10 @@ impl Engine {
 
 async fn wait<T>(result: oneshot::Receiver<Result<T, Failure>>) -> Result<T, Problem> {
     result.await.map_err(|_| stopped())?.map_err(explain)
+}
+
+fn invalid(error: Invalid) -> Problem {
+    problem(Code::Invalid, error)
 }
 
 fn stopped() -> Problem {
