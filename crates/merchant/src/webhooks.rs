@@ -8,11 +8,21 @@ use base64::{Engine, prelude::BASE64_STANDARD};
 use hmac::{Hmac, KeyInit, Mac};
 use reqwest::{Client, Url, header::CONTENT_TYPE, redirect::Policy};
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 use sha2::Sha256;
 use std::{collections::HashSet, sync::Arc, time::Duration};
-use tokio::{task::JoinSet, time::sleep};
+use tokio::{
+    sync::mpsc::{Receiver, Sender, channel},
+    task::JoinSet,
+    time::{Instant, sleep, timeout_at},
+};
 
 const MAX_IN_FLIGHT: usize = 256;
+const MAX_UNSTORED: usize = 4096;
+const STORE_INTERVAL: Duration = Duration::from_millis(100);
+const PAGE: usize = 1000;
+const DUE: &str = "WHERE due_at <= $1 AND (due_at, number) > ($2, $3) ORDER BY due_at, number LIMIT 1000";
+const REWIND: Duration = Duration::from_secs(1);
 const TIMEOUT: Duration = Duration::from_secs(15);
 /// The pause after each failure: about three days in all.
 const RETRY_SECONDS: [u64; 13] = [1, 2, 5, 15, 60, 300, 1800, 7200, 18_000, 36_000, 50_400, 72_000, 86_400];
@@ -36,10 +46,23 @@ impl Endpoint {
 
 /// Delivers the events, if there is an endpoint.
 pub async fn deliver(merchant: Arc<Merchant>) -> Result<(), Error> {
-    match &merchant.courier {
-        Some(courier) => courier.run(&merchant.books).await,
-        None => Ok(()),
-    }
+    let Merchant { books, courier: Some(courier), .. } = &*merchant else { return Ok(()) };
+    let (ended, mut outcomes) = channel(MAX_UNSTORED);
+    // Room for all that can end between two queries. With less, the two halves could wait for each other.
+    let (stored, numbers) = channel(2 * MAX_UNSTORED + MAX_IN_FLIGHT + PAGE);
+    // Storing outcomes waits its turn behind payments. Delivery must not wait for that.
+    let store = async {
+        let mut events = Vec::new();
+        while outcomes.recv_many(&mut events, MAX_UNSTORED).await > 0 {
+            books.update_events(&events).await?;
+            for event in events.drain(..) {
+                stored.send(event.number).await.ok();
+            }
+            sleep(STORE_INTERVAL).await;
+        }
+        Ok(())
+    };
+    tokio::try_join!(courier.dispatch(books, ended, numbers), store).map(drop)
 }
 
 /// Delivers events to one endpoint.
@@ -64,32 +87,39 @@ impl Courier {
         })
     }
 
-    /// Delivers events as they fall due. A slow delivery holds up no other.
-    async fn run(&self, books: &Books) -> Result<(), Error> {
-        let (mut attempts, mut in_flight) = (JoinSet::new(), HashSet::new());
-        let due = format!("WHERE due_at <= $1 ORDER BY due_at LIMIT {MAX_IN_FLIGHT}");
+    /// Starts an attempt for each event that falls due, and sends it to `ended` afterwards. An event is
+    /// held, and not tried again, until its number comes back as `stored`.
+    async fn dispatch(
+        &self,
+        books: &Books,
+        ended: Sender<Event>,
+        mut stored: Receiver<u64>,
+    ) -> Result<(), Error> {
+        let (mut attempts, mut held) = (JoinSet::new(), HashSet::new());
+        let (mut after, mut rewind_at) = ((0, 0), Instant::now());
         loop {
-            for event in books.select::<Event>(&due, &[now().into()]).await? {
-                if in_flight.len() < MAX_IN_FLIGHT && in_flight.insert(event.number) {
-                    attempts.spawn(self.clone().attempt(event));
+            // Only before the query, whose rows would otherwise be stale.
+            while let Ok(number) = stored.try_recv() {
+                held.remove(&number);
+            }
+            let due: Vec<Event> = books.select(DUE, &[now(), after.0, after.1].map(Value::from)).await?;
+            let is_last_page = due.len() < PAGE;
+            for event in due {
+                after = (event.due_at.unwrap_or_default(), event.number);
+                if attempts.len() == MAX_IN_FLIGHT {
+                    attempts.join_next().await;
+                }
+                if held.insert(event.number) {
+                    let (attempt, ended) = (self.clone().attempt(event), ended.clone());
+                    attempts.spawn(async move { ended.send(attempt.await).await.is_ok() });
                 }
             }
-            let first = tokio::select! {
-                Some(first) = attempts.join_next() => Some(first),
-                () = books.new_events.notified() => None,
-                () = sleep(Duration::from_millis(500)) => None,
-            };
-            if first.is_some() {
-                // Attempts that began together end together. Let them share one write.
-                sleep(Duration::from_millis(5)).await;
-            }
-            let rest = std::iter::from_fn(|| attempts.try_join_next());
-            let ended: Vec<_> = first.into_iter().chain(rest).flatten().collect();
-            if !ended.is_empty() {
-                books.update_events(&ended).await?;
-            }
-            for event in ended {
-                in_flight.remove(&event.number);
+            if is_last_page {
+                timeout_at(rewind_at, books.new_events.notified()).await.ok();
+                // A retry can be stored with a time that the query has already passed.
+                if rewind_at <= Instant::now() {
+                    (after, rewind_at) = ((0, 0), Instant::now() + REWIND);
+                }
             }
         }
     }

@@ -66,4 +66,4 @@ CREATE TABLE IF NOT EXISTS events (
     delivered_at BIGINT,
     error TEXT
 );
-CREATE INDEX IF NOT EXISTS due_events ON events (due_at) WHERE due_at IS NOT NULL;
+CREATE INDEX IF NOT EXISTS due_events ON events (due_at, number) WHERE due_at IS NOT NULL;

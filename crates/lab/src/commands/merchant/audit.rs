@@ -16,6 +16,8 @@ pub struct Report {
     confirm_ms: Spread,
     /// Until a plain subscription had it.
     subscription_ms: Spread,
+    /// Until the write that marked the invoice began, on the service's own word.
+    marked_ms: Spread,
     /// Until the shop had the `invoice.paid` webhook.
     paid_ms: Spread,
     kills: u8,
@@ -49,6 +51,7 @@ impl Report {
             paid: paid.finished,
             confirm_ms: latencies(|sale| sale.confirmed).spread(),
             subscription_ms: latencies(|sale| sale.seen).spread(),
+            marked_ms: latencies(|sale| sale.marked).spread(),
             paid_ms: paid.spread(),
             kills,
             repeated_webhooks: sales.by_invoice.values().map(|sale| sale.webhooks.saturating_sub(1)).sum(),
@@ -82,6 +85,7 @@ impl fmt::Display for Report {
         writeln!(f, "paid          {} of {} invoices; kills: {}", self.paid, self.offered, self.kills)?;
         writeln!(f, "receipt       {}", self.confirm_ms)?;
         writeln!(f, "subscription  {}", self.subscription_ms)?;
+        writeln!(f, "marked        {}", self.marked_ms)?;
         writeln!(f, "webhook       {}", self.paid_ms)?;
         match &self.violations[..] {
             [] => write!(f, "None was lost or counted twice."),

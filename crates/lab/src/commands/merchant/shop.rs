@@ -35,6 +35,8 @@ pub struct Sale {
     pub confirmed: Option<Micros>,
     /// When a plain subscription had it.
     pub seen: Option<Micros>,
+    /// When the service says that it marked it paid.
+    pub marked: Option<Micros>,
     /// When the shop first heard that it was paid.
     pub paid: Option<Micros>,
     /// The ids of the events that said so.
@@ -148,6 +150,7 @@ async fn take_webhook(
     match (webhook.kind, serde_json::from_value::<Invoice>(webhook.data)) {
         (Kind::InvoicePaid, Ok(invoice)) if invoice.received == PRICE.into() => {
             let sale = sales.by_invoice.entry(invoice.id).or_default();
+            sale.marked = invoice.paid_at.map(|time| time.saturating_sub(shop.clock.start_ms) * 1_000);
             sale.paid.get_or_insert(shop.clock.now());
             sale.events.extend(headers.get("webhook-id").map(|id| id.as_bytes().to_vec()));
             sale.webhooks += 1;
