@@ -28,6 +28,10 @@ use tokio::sync::{Mutex, MutexGuard, Notify};
 const SQLITE_SETTINGS: &str = "PRAGMA busy_timeout = 10000; PRAGMA journal_mode = WAL; \
     PRAGMA synchronous = FULL; PRAGMA cache_size = -65536; PRAGMA wal_autocheckpoint = 8192";
 
+/// A plan made while a table was small would go on scanning all of it. Forbidding scans inflates the
+/// estimated cost of those that remain, which must not then be compiled.
+const POSTGRES_SETTINGS: &str = "SET enable_seqscan = off; SET jit = off";
+
 /// The merchant's database.
 pub struct Books {
     readers: AnyPool,
@@ -111,8 +115,8 @@ impl Books {
         let turn = self.writer.lock().await;
         let mut db = turn.begin().await?;
         // Takes the database's own lock, in case another process writes too.
-        db.execute("UPDATE totals SET events = events").await?;
-        let totals = sql::select(&mut db, "", &[]).await?.pop().ok_or(sqlx::Error::RowNotFound)?;
+        let lock = "UPDATE totals SET events = events RETURNING *".into();
+        let totals = sql::run(&mut db, lock, &[]).await?.pop().ok_or(sqlx::Error::RowNotFound)?;
         Ok(Write { books: self, db, _turn: turn, totals, now: now(), invoices: vec![], events: vec![] })
     }
 }
@@ -120,10 +124,8 @@ impl Books {
 async fn connect(url: &str, connections: u32) -> Result<AnyPool, sqlx::Error> {
     let options = AnyPoolOptions::new().max_connections(connections).after_connect(|db, _| {
         Box::pin(async move {
-            if db.backend_name() == "SQLite" {
-                db.execute(SQLITE_SETTINGS).await?;
-            }
-            Ok(())
+            let settings = if sql::is_sqlite(db) { SQLITE_SETTINGS } else { POSTGRES_SETTINGS };
+            db.execute(settings).await.map(drop)
         })
     });
     options.connect(url).await

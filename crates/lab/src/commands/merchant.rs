@@ -79,7 +79,7 @@ impl Args {
         let cpu_ms = cpu_ms?;
         let report =
             Report::new(&shop, self.rate * self.seconds, self.kills, cpu_ms + used_ms(&service)).await?;
-        fs::write(self.out.join("report.json"), serde_json::to_vec_pretty(&report)?)?;
+        fs::write(self.out.join("result.json"), serde_json::to_vec_pretty(&report)?)?;
         println!("{report}\n{}", serde_json::to_string(&report)?);
         Ok(if report.violations.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     }

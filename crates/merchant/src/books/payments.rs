@@ -13,6 +13,8 @@ use base64::{Engine, prelude::BASE64_STANDARD};
 use lantern_protocol::{Bundle, Inclusion, Millis, Receipt, Reference, Transfer, Verified, decode, encode};
 use std::collections::{HashMap, HashSet};
 
+const MAX_CURSOR: usize = 4096;
+
 impl Books {
     /// Records the payments in `bundles` that are new, and with them the feed's `cursor`. Says how many.
     pub async fn record(&self, bundles: &[Verified<Bundle>], cursor: Option<&str>) -> Result<usize, Error> {
@@ -36,7 +38,8 @@ impl Books {
         sql::put(&mut write.db, &payments).await?;
         sql::put(&mut write.db, &stored).await?;
         write.invoices.extend(invoices.into_values());
-        if let Some(cursor) = cursor {
+        // A gateway chose it, and one that the database refused would stop the feed for good.
+        if let Some(cursor) = cursor.filter(|cursor| cursor.len() <= MAX_CURSOR && !cursor.contains('\0')) {
             write.totals.feed_cursor = Some(cursor.into());
         }
         write.commit().await?;

@@ -1,7 +1,7 @@
-//! Records to rows and back, many to a statement, in SQL that SQLite and PostgreSQL both speak.
+//! Records to rows and back. A record's columns are its JSON fields.
 //!
-//! A record's columns are its JSON fields. Statements are built from our own names only; every value
-//! is a bound parameter.
+//! A batch of any size is one statement, with the batch as one JSON parameter. How to unpack that is
+//! all that differs between SQLite and PostgreSQL. Statements are built from our own names only.
 
 use crate::{
     Invoice,
@@ -9,14 +9,7 @@ use crate::{
 };
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::{Map, Value, json};
-use sqlx::{
-    Any, AnyConnection, AssertSqlSafe, Column, Error, Row,
-    any::{AnyArguments, AnyRow},
-    query::Query,
-};
-
-/// SQLite takes quadratic time in a statement's numbered parameters.
-const MAX_ROWS: usize = 64;
+use sqlx::{AnyConnection, AssertSqlSafe, Column, Error, Row, any::AnyRow};
 
 /// A type that has a table, whose primary key is `id`.
 pub trait Record: Serialize + DeserializeOwned + Send + Sync {
@@ -43,77 +36,68 @@ records! {
     Totals: "account" in "totals"
 }
 
+pub fn is_sqlite(db: &AnyConnection) -> bool {
+    db.backend_name() == "SQLite"
+}
+
+/// Runs `sql` with `values`, which are numbers or text, and gives the records that it returns.
+pub async fn run<R: Record>(db: &mut AnyConnection, sql: String, values: &[Value]) -> Result<Vec<R>, Error> {
+    let query = values.iter().fold(sqlx::query(AssertSqlSafe(sql)), |query, value| match value.as_str() {
+        Some(text) => query.bind(text),
+        None => query.bind(value.as_i64().unwrap_or(i64::MAX)),
+    });
+    query.fetch_all(db).await?.iter().map(from_row).collect()
+}
+
 /// The records that `clause` picks.
 pub async fn select<R: Record>(
     db: &mut AnyConnection,
     clause: &str,
     values: &[Value],
 ) -> Result<Vec<R>, Error> {
-    let query = sqlx::query(AssertSqlSafe(format!("SELECT * FROM {} {clause}", R::TABLE)));
-    let query = values.iter().fold(query, |query, value| bind(query, "", value));
-    query.fetch_all(db).await?.iter().map(from_row).collect()
+    run(db, format!("SELECT * FROM {} {clause}", R::TABLE), values).await
 }
 
-/// The records whose `column` is one of `keys`.
+/// The records whose text `column` is one of `keys`.
 pub async fn find<R: Record>(
     db: &mut AnyConnection,
     column: &str,
     keys: &[impl Serialize + Sync],
 ) -> Result<Vec<R>, Error> {
-    let mut found = Vec::new();
-    for keys in chunks(keys) {
-        let values: Vec<_> = keys.iter().map(|key| json!(key)).collect();
-        let clause = format!("WHERE {column} IN {}", parameters(0, keys.len()));
-        found.extend(select(db, &clause, &values).await?);
+    if keys.is_empty() {
+        return Ok(Vec::new());
     }
-    Ok(found)
+    let among = if is_sqlite(db) {
+        "IN (SELECT value FROM json_each($1))"
+    } else {
+        "= ANY(ARRAY(SELECT json_array_elements_text($1::json)))"
+    };
+    select(db, &format!("WHERE {column} {among}"), &[to_parameter(keys)]).await
 }
 
 /// Writes `records`, whose ids must differ, over any that have the same ids.
 pub async fn put<R: Record>(db: &mut AnyConnection, records: &[R]) -> Result<(), Error> {
-    for records in chunks(records) {
-        let rows: Vec<_> = records.iter().map(to_fields).collect();
-        let names: Vec<_> = rows[0].keys().map(String::as_str).collect();
-        let tuples: Vec<_> = (0..rows.len()).map(|row| parameters(row * names.len(), names.len())).collect();
-        let changing = names.iter().filter(|&&name| name != "id");
-        let updates: Vec<_> = changing.map(|name| format!("{name} = excluded.{name}")).collect();
-        let (table, names, tuples, updates) =
-            (R::TABLE, names.join(","), tuples.join(","), updates.join(","));
-        let sql =
-            format!("INSERT INTO {table} ({names}) VALUES {tuples} ON CONFLICT (id) DO UPDATE SET {updates}");
-        let query = sqlx::query(AssertSqlSafe(sql));
-        let query = rows.iter().flatten().fold(query, |query, (name, value)| bind(query, name, value));
-        query.execute(&mut *db).await?;
-    }
-    Ok(())
+    let Some(Value::Object(fields)) = records.first().map(|first| json!(first)) else { return Ok(()) };
+    let list = |item: fn(&String) -> String| {
+        fields.keys().filter(|&name| name != "id").map(item).collect::<Vec<_>>().join(", ")
+    };
+    let (table, names) = (R::TABLE, list(String::clone));
+    let rows = if is_sqlite(db) {
+        format!(
+            "value ->> 'id', {} FROM json_each($1) WHERE true",
+            list(|name| format!("value ->> '{name}'"))
+        )
+    } else {
+        format!("id, {names} FROM json_populate_recordset(NULL::{table}, $1::json)")
+    };
+    let updates = list(|name| format!("{name} = excluded.{name}"));
+    let sql =
+        format!("INSERT INTO {table} (id, {names}) SELECT {rows} ON CONFLICT (id) DO UPDATE SET {updates}");
+    run::<R>(db, sql, &[to_parameter(records)]).await.map(drop)
 }
 
-/// Splits `items` into powers of two, so that a few prepared statements serve every batch.
-fn chunks<T>(mut items: &[T]) -> Vec<&[T]> {
-    let mut chunks = Vec::new();
-    while let Some(power) = items.len().min(MAX_ROWS).checked_ilog2() {
-        chunks.extend(items.split_off(..1 << power));
-    }
-    chunks
-}
-
-fn parameters(before: usize, count: usize) -> String {
-    let numbers: Vec<_> = (1..=count).map(|number| format!("${}", before + number)).collect();
-    format!("({})", numbers.join(","))
-}
-
-fn bind<'q>(query: Query<'q, Any, AnyArguments>, name: &str, value: &Value) -> Query<'q, Any, AnyArguments> {
-    match value {
-        Value::Number(number) => query.bind(number.as_i64().unwrap_or(i64::MAX)),
-        // PostgreSQL wants even a null typed. Times are the only integers that can be null.
-        Value::Null if name.ends_with("_at") => query.bind(None::<i64>),
-        text => query.bind(text.as_str().map(String::from)),
-    }
-}
-
-fn to_fields(record: &impl Record) -> Map<String, Value> {
-    let Value::Object(fields) = json!(record) else { unreachable!("a record is a struct") };
-    fields
+fn to_parameter(batch: &[impl Serialize]) -> Value {
+    serde_json::to_string(batch).expect("records and their keys are plain JSON").into()
 }
 
 fn from_row<R: Record>(row: &AnyRow) -> Result<R, Error> {

@@ -1,6 +1,9 @@
 //! Compares what the shop saw with the service's own statement. Each order must be in both, once.
 
-use super::shop::{Sale, Sales, Shop};
+use super::{
+    LEAD,
+    shop::{Sale, Sales, Shop},
+};
 use crate::measure::{Latencies, Micros, Spread};
 use anyhow::Result;
 use lantern_protocol::Reference;
@@ -11,7 +14,10 @@ use std::{collections::HashMap, fmt};
 #[derive(Serialize)]
 pub struct Report {
     offered: u64,
+    confirmed: u64,
     paid: u64,
+    /// From the order, which came earlier, until the shop had the invoice.
+    open_ms: Spread,
     /// Until the payer had the receipt.
     confirm_ms: Spread,
     /// Until a plain subscription had it.
@@ -45,11 +51,13 @@ impl Report {
             spans.for_each(|span| latencies.finish(span));
             latencies
         };
-        let paid = latencies(|sale| sale.paid);
+        let (confirmed, paid) = (latencies(|sale| sale.confirmed), latencies(|sale| sale.paid));
         Ok(Self {
             offered,
+            confirmed: confirmed.finished,
             paid: paid.finished,
-            confirm_ms: latencies(|sale| sale.confirmed).spread(),
+            open_ms: latencies(|sale| Some(sale.opened? + LEAD)).spread(),
+            confirm_ms: confirmed.spread(),
             subscription_ms: latencies(|sale| sale.seen).spread(),
             marked_ms: latencies(|sale| sale.marked).spread(),
             paid_ms: paid.spread(),
@@ -83,6 +91,7 @@ fn violations(sales: &Sales, statement: &str, offered: usize) -> Result<Vec<Stri
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(f, "paid          {} of {} invoices; kills: {}", self.paid, self.offered, self.kills)?;
+        writeln!(f, "invoice       {}", self.open_ms)?;
         writeln!(f, "receipt       {}", self.confirm_ms)?;
         writeln!(f, "subscription  {}", self.subscription_ms)?;
         writeln!(f, "marked        {}", self.marked_ms)?;

@@ -31,6 +31,8 @@ const RETRY: Duration = Duration::from_millis(50);
 pub struct Sale {
     /// When its payment was due.
     pub due: Micros,
+    /// When the shop had the invoice.
+    pub opened: Option<Micros>,
     /// When the payer had the receipt.
     pub confirmed: Option<Micros>,
     /// When a plain subscription had it.
@@ -85,7 +87,9 @@ impl Shop {
     /// Opens an invoice now, and has a wallet pay it when it is `due`.
     pub async fn sell(self: Arc<Self>, order: u64, due: Micros) {
         let reference = self.open_invoice(order).await.id;
-        self.sales().by_invoice.entry(reference).or_default().due = due;
+        self.sales()
+            .by_invoice
+            .insert(reference, Sale { due, opened: Some(self.clock.now()), ..Sale::default() });
         self.clock.reach(due).await;
         let (key, sequence) = (wallets::key(order % self.wallets), order / self.wallets);
         let recipient = self.config.account;

@@ -1,0 +1,16 @@
+//! The merchant service as a real process, killed under load. Asserts nothing about speed.
+
+mod common;
+
+use common::{alone, assert_clean, succeed};
+use tempfile::tempdir;
+
+#[test]
+fn no_invoice_is_lost_or_paid_twice_across_kills() {
+    let (_alone, folder) = (alone(), tempdir().unwrap());
+    let line =
+        "merchant --validators 4 --wallets 1000 --rate 200 --seconds 4 --kills 3 --down-ms 300 --out out";
+    let result = succeed(folder.path(), line);
+    assert_clean(&result, 800);
+    assert_eq!(result["paid"], 800);
+}
