@@ -1,0 +1,36 @@
+# When may an invoice expire?
+
+A gateway cannot forge a payment, but it can leave one out. The service can also be down past a deadline.
+Either way, a timer would tell a customer who paid in time that the invoice has expired. BTCPay's users
+report late, partial and excess payments again and again, so we wanted the rule to be exact.
+
+| Option | Why not, or why |
+|---|---|
+| Validators enforce the deadline | A half-signed transfer could become impossible to finish, and freeze its account. |
+| Expire by our clock, and let a payment reopen the invoice | The shop has restocked by then. A status that can change back cannot be acted on. |
+| Expire once the feed has caught up | Only the gateway says that it has. |
+| **Expire after a quorum read** | A read that began past the deadline proves the total credited by then. When the books reach it, nothing is outstanding. |
+
+The same comparison catches a feed that withholds. If the books stand still for 2 s below the quorum's sum, a
+search replays the other gateways from their oldest entry, beside the live feed. After 12 s more the money is
+reported as missing, and invoices expire again: one lost receipt must not keep every invoice open for ever.
+The test gives the receipt only to the gateway that the service does not follow, and restarts it after the
+deadline. The invoice ends paid, with no other event.
+
+These were reasoned, not measured. Two limits remain, and the guide states both.
+
+- Sums cannot say *which* payment is missing, and later payments can cover for one. We looked at counting only
+  batches issued before the read ended. Clocks may differ by 2 s, so a busy shop would still have 2 s of
+  takings as slack. It was not worth an index.
+- "In time" is the batch's time of issue, which the payer's gateway chooses. Using our own clock would make
+  every payment during our outage late. So a payer can backdate, but only until the invoice has expired.
+
+We also weighed taking the opening balance from a read at first start. The feed then replays older payments
+on top of it, and that surplus would hide real losses. So it is a setting, and zero for a new wallet.
+
+## A bug between two correct parts
+
+After a part payment, the checkout page shows a link for the rest. `lantern pay` keyed each link by its
+reference, so that nobody pays an order twice, and refused the rest as "a different payment". Only the browser
+test, which scans the QR code from its pixels and pays it, had both halves. The key now includes the amount.
+A rest that exactly equals the first part still looks like a repeat, and needs `--key`.
