@@ -28,9 +28,14 @@ These were reasoned, not measured. Two limits remain, and the guide states both.
 We also weighed taking the opening balance from a read at first start. The feed then replays older payments
 on top of it, and that surplus would hide real losses. So it is a setting, and zero for a new wallet.
 
-## A bug between two correct parts
+## Bugs between correct parts
 
 After a part payment, the checkout page shows a link for the rest. `lantern pay` keyed each link by its
 reference, so that nobody pays an order twice, and refused the rest as "a different payment". Only the browser
 test, which scans the QR code from its pixels and pays it, had both halves. The key now includes the amount.
 A rest that exactly equals the first part still looks like a repeat, and needs `--key`.
+
+The same test later failed with the code unchanged, and then in 6 of 12 runs made side by side. It presses
+"Get test funds" and then "Pay" at once. When the payment's balance read beat the faucet, the wallet said
+"not enough" beside a balance of 100.00. A quick person would see the same, so the test stayed as it was, and
+the wallet's "Pay" now waits for funds that are on their way.

@@ -59,8 +59,14 @@ function review(account: Account, input: string): void {
     autocomplete: "off",
     placeholder: network.formatAmount(0n),
   });
-  const confirm = () => pay(account, link, link.amount ?? network.parseAmount(typed.value));
-  const funds = button("Get test funds", "", () => account.getTestFunds(), alert);
+  // Someone who asks for funds and pays at once means the payment to come second.
+  let funding: Promise<void> | undefined;
+  const funds = button("Get test funds", "", () => (funding = account.getTestFunds()), alert);
+  const confirm = async () => {
+    const amount = link.amount ?? network.parseAmount(typed.value);
+    await Promise.allSettled([funding]);
+    await pay(account, link, amount);
+  };
   account.onChange = () => {
     const held = account.balance?.amount;
     balance.textContent = held === undefined ? "…" : network.formatAmount(held);
