@@ -14,7 +14,12 @@ use anyhow::{Result, ensure};
 use futures_util::future::{join_all, try_join_all};
 use lantern_protocol::{Backend, Millis, Network};
 use serde_json::{Value, json};
-use std::{path::PathBuf, process::ExitCode, sync::Arc, time::Duration};
+use std::{
+    path::{Path, PathBuf},
+    process::ExitCode,
+    sync::Arc,
+    time::Duration,
+};
 
 /// Where the played nodes are. It is not [`HOST`], so none of them is started as a process.
 const PLAYED: &str = "127.0.0.2";
@@ -104,6 +109,8 @@ pub async fn run(args: Args, json: bool) -> Result<ExitCode> {
     host.files.clone().ready(|| host.check()).await?;
     let gateways = args.arm(&stage, &spec, &folder.network).await?;
     let played = args.play(gateways, &stage, &mut host, &cores).await?;
+
+    save_metrics(&host.files, &args.out).await?;
 
     eprintln!("checking the validator's state");
     args.let_catch_up(&stage, &mut host).await?;
@@ -226,11 +233,23 @@ impl Args {
             "signatures": self.signatures,
             "bare_verify_us": round(bare_us),
             "batches": sum(|outcome| outcome.batches),
+            "held_back": round(sum(|it| it.turns.1) as f64 / sum(|it| it.turns.0).max(1) as f64),
             "restart_s": since_kill(back(0).flatten().min()),
             "current_s": since_kill(back(1).collect::<Option<Vec<_>>>().and_then(|all| all.into_iter().max())),
             "missed": sum(|outcome| outcome.missed),
         })
     }
+}
+
+/// Keeps the validator's own account of where its time went.
+async fn save_metrics(files: &Files, out: &Path) -> Result<()> {
+    let request =
+        reqwest::Client::builder().no_proxy().build()?.get(format!("http://{}/metrics", files.admin(NODE)));
+    // One that is restarting may not listen yet.
+    if let Ok(response) = request.send().await {
+        std::fs::write(out.join("metrics.txt"), response.bytes().await?)?;
+    }
+    Ok(())
 }
 
 /// Kills the validator and starts it again. Returns the time of day of the kill.

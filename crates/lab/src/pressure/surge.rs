@@ -27,6 +27,7 @@ use std::{
     ops::Range,
     str::FromStr,
     sync::Arc,
+    time::Duration,
 };
 use tokio::sync::mpsc;
 
@@ -63,7 +64,7 @@ impl FromStr for Surge {
 
 /// A surge that is signed ahead.
 pub struct Surging {
-    schedule: Schedule,
+    unsent: VecDeque<Due>,
     waiting: HashMap<Address, Waiting>,
     /// When each payer will send again, soonest first.
     timers: VecDeque<(Micros, Address)>,
@@ -108,12 +109,18 @@ impl Surge {
             })
         };
         let rows = Rows { rows: Box::new((0..count).map(row)), count, span, merchants: Vec::new() };
-        let schedule = Schedule::start(network, rows)?;
-        schedule.filled().await;
+        // All of it, since a surge comes faster than the lab can sign.
+        let (mut schedule, mut unsent) = (Schedule::start(network, rows)?, VecDeque::new());
+        while !schedule.finished() {
+            match schedule.take(Micros::MAX)? {
+                Some(due) => unsent.push_back(due),
+                None => tokio::time::sleep(Duration::from_micros(TICK)).await,
+            }
+        }
         let (confirmed, refused, timeline) = Default::default();
         let tally =
             Tally { surge: self, offered: count, confirmed, refused, refused_without_a_time: 0, timeline };
-        Ok(Surging { schedule, waiting: HashMap::new(), timers: VecDeque::new(), tally })
+        Ok(Surging { unsent, waiting: HashMap::new(), timers: VecDeque::new(), tally })
     }
 }
 
@@ -130,17 +137,17 @@ impl Surging {
                 self.hear(scene, news)?;
             }
             let now = scene.clock.now();
-            if now > deadline || (self.schedule.finished() && self.waiting.is_empty()) {
+            if now > deadline || (self.unsent.is_empty() && self.waiting.is_empty()) {
                 break;
             }
-            self.send(now, stream)?;
+            self.send(now, stream);
             scene.clock.reach(now + TICK).await;
         }
         self.waiting.values().for_each(|waiting| note(scene, &waiting.due.signed));
         Ok(self.tally)
     }
 
-    fn send(&mut self, now: Micros, stream: &mpsc::Sender<Submit>) -> Result<()> {
+    fn send(&mut self, now: Micros, stream: &mpsc::Sender<Submit>) {
         let mut submit = Vec::new();
         while let Some((_, sender)) = self.timers.pop_front_if(|(at, _)| *at <= now) {
             if let Some(waiting) = self.waiting.get_mut(&sender) {
@@ -148,14 +155,13 @@ impl Surging {
                 submit.push(waiting.due.signed);
             }
         }
-        while let Some(due) = self.schedule.take(now)? {
+        while let Some(due) = self.unsent.pop_front_if(|due| due.row.at_us <= now) {
             submit.push(due.signed);
             self.waiting.insert(due.signed.transfer.sender, Waiting { due, is_resent: false });
         }
         self.timers.extend(submit.iter().map(|signed| (now + AGAIN, signed.transfer.sender)));
         // If the queue is full, the timers send them again.
         submit.chunks(MAX_BATCH).for_each(|chunk| _ = stream.try_send(chunk.to_vec()));
-        Ok(())
     }
 
     fn hear(&mut self, scene: &Scene, news: News) -> Result<()> {

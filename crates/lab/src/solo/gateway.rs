@@ -37,6 +37,8 @@ pub struct Outcome {
     pub timeline: Timeline,
     /// How many batches were certified.
     pub batches: u64,
+    /// How many turns it had to send a batch, and how many of them came while it could open no more.
+    pub turns: (u64, u64),
     /// How many payments were certified without the real validator, while it restarted.
     pub missed: u64,
     /// The times of day at which it then first voted, and first voted for a whole batch.
@@ -108,6 +110,8 @@ impl Gateway {
                 () = clock.reach(next) => {
                     next += (clock.now().saturating_sub(next) / interval + 1) * interval;
                     is_turn = true;
+                    self.outcome.turns.0 += 1;
+                    self.outcome.turns.1 += u64::from(self.flights.len() == MAX_FLIGHTS);
                     self.ask_again(clock.now());
                 }
             }
