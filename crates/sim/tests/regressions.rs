@@ -15,15 +15,17 @@ fn cluster() -> Cluster {
 fn a_false_report_does_not_shut_out_its_sender_for_ever() {
     let mut cluster = cluster();
     cluster.crash(2);
-    // The liar gives a position that can never be reached in about one report of ten.
-    for _ in 0..60 {
-        cluster.corrupt(3, Some(Kind::LiesInRecovery));
+    cluster.corrupt(3, Some(Kind::LiesInRecovery));
+    // Only some of the liar's reports give a position that can never be reached.
+    let is_misled = |cluster: &mut Cluster| {
+        cluster.run(1_000);
         cluster.crash(0);
         cluster.start(0);
-        cluster.run(200);
-        cluster.corrupt(3, None);
-        assert!(cluster.run_until(10_000, |it| it.is_voting(0)));
-    }
+        !cluster.run_until(1_500, |it| it.is_voting(0))
+    };
+    assert!((0..300).any(|_| is_misled(&mut cluster)));
+    cluster.corrupt(3, None);
+    assert!(cluster.run_until(10_000, |it| it.is_voting(0)));
 }
 
 #[test]
