@@ -22,6 +22,10 @@ const LIFETIME: Millis = 6_000;
 /// With no quorum of replies after this long, the batch is taken for lost.
 const LOST_AFTER: Millis = 1_500;
 
+/// The most by which the usual round trip outweighs a flight's own. Only certified batches are timed, so
+/// after an outage the usual one can be seconds too long, and stay so while nothing is certified.
+const STRAGGLERS: Millis = 500;
+
 /// Liars can make every vote cover a little more. Receipts are cut no more often than this, since each
 /// cut is another certificate for clients to check.
 const RECEIPTS_EVERY: Millis = 10;
@@ -231,7 +235,7 @@ impl Flight {
     /// When to stop waiting for those who have not replied. They may be dark, and their links not know it.
     fn deadline(&self, round_trip: Millis) -> Millis {
         let patience = match self.quorum_at {
-            Some(at) => 20 + 3 * round_trip.max(at - self.issued) / 2,
+            Some(at) => 20 + 3 * round_trip.clamp(at - self.issued, at - self.issued + STRAGGLERS) / 2,
             None => LOST_AFTER.max(3 * round_trip),
         };
         self.issued + patience.min(LIFETIME)

@@ -96,7 +96,10 @@ impl Lookups {
     pub fn tick(&mut self, context: &mut Context, round_trip: Millis) -> Vec<Found> {
         let mut found = Vec::new();
         self.open.retain(|&id, lookup| {
-            let Some(result) = lookup.advance(context, id, 100 + 2 * round_trip) else { return true };
+            let Some(result) = lookup.advance(context, id, (100 + 2 * round_trip).min(GIVE_UP_AFTER / 4))
+            else {
+                return true;
+            };
             let askers = self.wanted.remove(&lookup.slot).unwrap_or_default().askers;
             found.push(Found { slot: lookup.slot, result, askers });
             false

@@ -35,8 +35,6 @@ pub struct Source {
     pub served: Millis,
     /// Whether the subscriber has every payment in it before `position`.
     whole: bool,
-    /// Whether it has said that it skipped something.
-    gap: bool,
     /// When it answered the handover's read, and whether it has since been read to its end.
     met: Option<(Millis, bool)>,
 }
@@ -115,16 +113,15 @@ impl Subscriber {
         if ahead && !ended {
             return;
         }
-        source.gap |= page.gap;
         (source.position, source.served) = (page.until, context.now);
         source.live |= ended;
         if let Some((at, passed)) = &mut source.met {
             *passed |= ended && asked > *at;
         }
-        let gap = self.take_gap();
         let bundles: Vec<_> = bundles.iter().filter_map(|bundle| self.unseen(bundle)).collect();
-        if gap || !bundles.is_empty() {
-            self.emit(context, ticket, bundles, gap);
+        // One source's word is enough for a gap: it may be the only honest one.
+        if page.gap || !bundles.is_empty() {
+            self.emit(context, ticket, bundles, page.gap);
         }
     }
 
@@ -146,12 +143,8 @@ impl Subscriber {
             return;
         }
         if old().any(passed) {
-            // What every old source skipped is lost, whatever the new ones say.
-            let gap = old().filter(|source| passed(source)).all(|source| source.gap);
             self.sources.retain(|validator, _| to.contains(validator));
-            self.sources
-                .values_mut()
-                .for_each(|source| (source.whole, source.gap) = (true, source.gap || gap));
+            self.sources.values_mut().for_each(|source| source.whole = true);
         } else if old().all(silent) {
             if self.sources.values().all(silent) {
                 // It is this gateway that is cut off. The old sources may yet return.
@@ -165,16 +158,6 @@ impl Subscriber {
             self.sources.retain(|_, source| source.whole);
         }
         self.handover = None;
-    }
-
-    /// One source's word is not enough for a gap, since the others make up for it. Half of them is.
-    fn take_gap(&mut self) -> bool {
-        let whole = || self.sources.values().filter(|source| source.whole);
-        let gap = 2 * whole().filter(|source| source.gap).count() >= whole().count();
-        if gap {
-            self.sources.values_mut().for_each(|source| source.gap = false);
-        }
-        gap
     }
 
     fn unseen(&mut self, bundle: &Bundle) -> Option<Bundle> {
@@ -199,6 +182,6 @@ impl Subscriber {
 
 impl Source {
     fn new(now: Millis, position: Position, whole: bool) -> Self {
-        Self { position, live: false, served: now, whole, gap: false, met: None }
+        Self { position, live: false, served: now, whole, met: None }
     }
 }
