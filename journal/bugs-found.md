@@ -1,6 +1,6 @@
 # Bugs that the simulator found
 
-Each was in the rules that ship. Each has a regression test in `crates/sim/tests`.
+All but the false alarm were in the rules that ship. Each has a regression test, in `crates/sim/tests` or `crates/core/tests`.
 
 ## The first checkpoint deleted itself
 
@@ -56,3 +56,17 @@ Trying peers with the fewest strikes first looked better, and was dropped: liars
 would keep a clean record, fill every slot, and starve an honest peer that had stalled once.
 
 The lesson is to read the slowest seed as well as the failing ones. A sweep now names it.
+
+## After an outage, a gateway could take six seconds over each resent transfer
+
+Seed 14513, in the first sweep to get that far. A gateway waits for stragglers in proportion to its usual round
+trip, and learns that only from batches that get certified. The storm had stretched it to seconds. Then one
+validator was dark, and another had restarted and would only say "settled". So no batch was certified, the
+estimate never came down, and each receipt was looked up only after the whole wait. The usual round trip may
+now exceed a batch's own by 500 ms at most. The seed's calm went from over 30 s to 4.4 s.
+
+## Liars could hide a gap in a payment feed
+
+Seeds 42977 and 63039. A gateway reads `f + 1` feeds, and reported a gap only if half of them did. With two
+stalling sources and one honest one that had pruned, the merchant missed payments and was told nothing. Now one
+source's word is enough. The price is that a liar can raise a false alarm, which only prompts a reconciliation.

@@ -77,6 +77,21 @@ fn a_wiped_validator_installs_a_checkpoint_and_votes_again() {
 }
 
 #[test]
+fn a_parked_transfer_outlives_pruning() {
+    let mut cluster = cluster();
+    // Honest voters would soon supply the predecessor, so this certificate has none of them.
+    let batch = cluster.batch(&[cluster.founding.transfer(1, 1, 2, 50)]);
+    let certificate = cluster.collect(&batch, &[], &[1, 2, 3]);
+    assert_eq!(cluster.deliver(0, Cluster::receipt(&batch, 0, &certificate)), Ok(Delivery::Parked));
+    pay_many(&mut cluster, 0..30, ALL);
+    ALL.iter().for_each(|&validator| cluster.crash(validator));
+    ALL.iter().for_each(|&validator| cluster.start(validator));
+    settles(&mut cluster, 30);
+    cluster.pay(cluster.founding.transfer(1, 0, 2, 1), ALL);
+    settles(&mut cluster, 81);
+}
+
+#[test]
 fn peers_show_a_validator_that_its_disk_is_old() {
     let mut cluster = cluster();
     let backup = cluster.disk(3).clone();

@@ -10,10 +10,12 @@ fn the_first_seeds_keep_every_promise_and_take_every_rare_path() {
 }
 
 /// `journal/bugs-found.md` tells what each found. A seed's run changes with the code, so each bug also has
-/// a scripted test in `regressions.rs`.
+/// a scripted test.
 #[test]
 fn every_seed_that_ever_failed_passes() {
-    for seed in [254, 732, 1678, 3049, 3899, 4071, 5244, 6494, 6707, 7787, 7910, 8591, 8812, 9708, 14513, 42977] {
+    for seed in [
+        254, 732, 1678, 3049, 3899, 4071, 5244, 6494, 6707, 7787, 7910, 8591, 8812, 9708, 14513, 42977, 63039,
+    ] {
         assert_eq!(simulate(seed, Options::default()).violations, [""; 0], "seed {seed}");
     }
 }

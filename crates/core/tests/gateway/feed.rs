@@ -129,6 +129,17 @@ fn pruned_history_is_reported_as_a_gap() {
 }
 
 #[test]
+fn liars_cannot_outvote_the_one_honest_source_on_a_gap() {
+    let mut world = World::new(7, 20);
+    trade(&mut world, 3);
+    world.cast(0..2, Role::Censor);
+    world.validators[2].keeps = false;
+    subscribe(&mut world, 1, 1, Some("0.0.0-1.0.0-2.0.0"));
+    world.run(100);
+    assert!(events(&world, 1).any(|event| event.gap));
+}
+
+#[test]
 fn cursors_are_read_strictly() {
     for text in ["oldest", "0.0.0", "1.2.3-4.5.6"] {
         assert_eq!(text.parse::<Cursor>().unwrap().to_string(), text);

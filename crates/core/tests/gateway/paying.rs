@@ -141,6 +141,20 @@ fn a_settled_slot_ends_in_conflict_or_expiry() {
 }
 
 #[test]
+fn a_slow_spell_does_not_stretch_the_wait_for_a_dark_validator_for_good() {
+    let mut world = World::new(4, 4_000);
+    let transfer = world.transfer(1, 0, 2, 1);
+    world.submit(0, 1, vec![transfer]);
+    world.run(20_000);
+    world.round_trips.fill(20);
+    world.cast(0..1, Role::Dark);
+    world.validators[1].remembers = false;
+    world.submit(0, 1, vec![transfer]);
+    world.run(2_000);
+    assert_eq!(world.confirmed.len(), 2);
+}
+
+#[test]
 fn of_two_transfers_for_one_slot_one_is_confirmed_and_the_other_gets_the_proof() {
     let mut world = World::new(4, 20);
     let [first, second] = [2, 3].map(|to| world.transfer(1, 0, to, 1));
