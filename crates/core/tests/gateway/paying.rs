@@ -147,6 +147,8 @@ fn a_slow_spell_does_not_stretch_the_wait_for_a_dark_validator_for_good() {
     world.submit(0, 1, vec![transfer]);
     world.run(20_000);
     world.round_trips.fill(20);
+    // Links keep their order, so the last slow status poll must arrive first.
+    world.run(4_000);
     world.cast(0..1, Role::Dark);
     world.validators[1].remembers = false;
     world.submit(0, 1, vec![transfer]);
