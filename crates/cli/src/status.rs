@@ -61,7 +61,12 @@ async fn ask(network: &Network, url: &str) -> Result<NetworkStatus> {
 }
 
 async fn watch(NetworkFolder { network, peers }: &NetworkFolder) -> Result<NetworkStatus> {
-    let engine = Engine::start(Arc::new(network.clone()), &peers.validators, None, Settings::default())?;
+    let engine = Engine::start(
+        Arc::new(network.clone()),
+        &peers.validators,
+        None,
+        Settings { padding_kib: 0, ..Settings::default() },
+    )?;
     tokio::time::sleep(WATCH).await;
     engine.status().await.map_err(|problem| anyhow!(problem.detail))
 }

@@ -110,6 +110,8 @@ pub enum Request {
     Propose(Signed<Cut>),
     /// Validators only: a signature on the state at a cut. Gets no reply.
     Endorse(Signed<StateClaim>),
+    /// Bytes to be ignored, which open a new link's TCP window before any batch needs it. Gets no reply.
+    Padding(Vec<u8>),
 }
 
 /// What a validator says. It says nothing that its disk does not yet hold.

@@ -32,6 +32,9 @@ pub struct Settings {
     pub pending_hold_ms: Millis,
     /// How many validators a payment feed reads, up to `f + 1`. It misses nothing if one is honest.
     pub feed_sources: usize,
+    /// How much padding is sent down each new link. TCP starts slowly, and on a far link would otherwise
+    /// hold up the first second of a burst.
+    pub padding_kib: usize,
 }
 
 impl Default for Settings {
@@ -43,6 +46,7 @@ impl Default for Settings {
             refused_hold_ms: 3_000,
             pending_hold_ms: 8_000,
             feed_sources: 4,
+            padding_kib: 2048,
         }
     }
 }

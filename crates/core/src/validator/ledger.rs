@@ -79,7 +79,10 @@ impl Ledger {
             .filter_map(|(shard, hash)| Some((shard, shard.index.iter_hash(*hash).next()?)))
             .collect();
         let accounts: Vec<_> = found.iter().map(|&(shard, &at)| &shard.accounts[at as usize]).collect();
-        std::hint::black_box(accounts.iter().fold(0, |sum, account| sum ^ account.next));
+        // An account may lie across two cache lines.
+        std::hint::black_box(
+            accounts.iter().fold(0, |sum, account| sum ^ account.next ^ u64::from(account.address.0[0])),
+        );
     }
 
     /// Adds an account that does not exist yet.

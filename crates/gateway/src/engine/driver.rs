@@ -13,7 +13,7 @@ use lantern_net::{Frame, Link, Share};
 use lantern_protocol::{
     Address, Bundle, DoubleVote, Network, Receipt, SignedTransfer, Slot, ValidatorId, Verified,
     api::{Code, Outcome, PaymentEvent},
-    wire::Answer,
+    wire::{Answer, Ask, Request},
 };
 use std::{
     collections::HashMap,
@@ -64,6 +64,8 @@ pub enum Message {
     Stop,
 }
 
+const PADDING_KIB: usize = 256;
+
 /// Where a ticket's results go.
 pub enum Sink {
     Once(Once<Response>),
@@ -75,6 +77,8 @@ pub enum Sink {
 pub struct Driver {
     gateway: Gateway,
     links: Vec<Link>,
+    /// A frame of padding, and how many of them go down each new link.
+    padding: (Frame, usize),
     intake: Intake,
     watch: Watch,
     sinks: HashMap<Ticket, Sink, ahash::RandomState>,
@@ -85,7 +89,9 @@ pub struct Driver {
 impl Driver {
     pub fn new(network: Arc<Network>, settings: Settings, links: Vec<Link>, inbox: Sender<Message>) -> Self {
         let started = Instant::now();
+        let padding = Frame::new(&Ask { id: 0, request: Request::Padding(vec![0; PADDING_KIB << 10]) });
         let mut driver = Self {
+            padding: (padding, settings.padding_kib.div_ceil(PADDING_KIB)),
             gateway: Gateway::new(network.clone(), settings, rand::random()),
             links,
             intake: Intake::new(network.clone(), inbox),
@@ -120,6 +126,17 @@ impl Driver {
         }
     }
 
+    fn link(&mut self, validator: ValidatorId, up: bool) {
+        self.input(Input::Link { validator, up });
+        // Whatever the rules say first goes ahead of the padding.
+        self.gateway.tick(self.now.1);
+        self.carry_out();
+        let (padding, frames) = &self.padding;
+        for _ in 0..if up { *frames } else { 0 } {
+            self.links[usize::from(validator)].send(padding.clone());
+        }
+    }
+
     fn take(&mut self, message: Message) {
         match message {
             Message::Open(ticket, sink) => drop(self.sinks.insert(ticket, sink)),
@@ -151,7 +168,7 @@ impl Driver {
                 }
             }
             Message::Answer(from, answer, _share) => self.input(Input::Answer(from, answer)),
-            Message::Link(validator, up) => self.input(Input::Link { validator, up }),
+            Message::Link(validator, up) => self.link(validator, up),
             Message::Snapshot(sink, _room) => drop(sink.send(self.watch.snapshot(self.now.0, &self.gateway))),
             Message::Caught(proof) => self.watch.catch(*proof),
             Message::Stop => {}

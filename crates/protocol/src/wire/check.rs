@@ -30,6 +30,7 @@ impl Verify for Ask {
             | Request::Checkpoint
             | Request::Blob(_)
             | Request::Relay
+            | Request::Padding(_)
             | Request::Follow { .. }
             | Request::Report { .. } => Ok(()),
         }
