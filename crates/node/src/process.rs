@@ -19,6 +19,9 @@ use tokio::{
     sync::oneshot,
 };
 
+/// How many good signatures are remembered: several seconds of the fullest load.
+const MEMO: usize = 1 << 20;
+
 const LARGEST_SEGMENT: u64 = 32 << 20;
 const BACKLOG: u32 = 1024;
 
@@ -50,7 +53,7 @@ struct Files {
 impl Files {
     fn load(config: &Config) -> Result<Self, Error> {
         let folder = NetworkFolder::load(&config.network)?;
-        let network = Arc::new(folder.network.clone().with_backend(config.signatures));
+        let network = Arc::new(folder.network.clone().with_backend(config.signatures).with_memo(MEMO));
         let key = KeyFile::load_for(&config.key, &network)?;
         let me = network.validator(&key.address()).ok_or(Error::NotInCommittee(key.address()))?;
         let setup = Setup {

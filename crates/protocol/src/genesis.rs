@@ -4,15 +4,12 @@
 //! at least `f + 1` validators, so at least one honest one. Every promise rests on that.
 
 use crate::{
-    Address, Backend, Claim, Digest, Invalid, Millis, State, crypto::tag, decimal, encode, text::Amount,
-    verify::require,
+    Address, Backend, Claim, Digest, Invalid, Millis, State, crypto::tag, decimal, encode, memo::Memo,
+    text::Amount, verify::require,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use std::{
-    collections::{BTreeSet, HashSet},
-    sync::{Arc, Mutex},
-};
+use std::{collections::BTreeSet, sync::Arc};
 use utoipa::ToSchema;
 
 /// A validator's index in the committee.
@@ -102,8 +99,7 @@ pub struct Network {
     genesis: Genesis,
     id: Digest,
     backend: Backend,
-    /// The hashes of the claims that have held, if they are remembered.
-    held: Option<Arc<Mutex<HashSet<Digest>>>>,
+    memo: Option<Arc<Memo>>,
 }
 
 impl Network {
@@ -122,7 +118,7 @@ impl Network {
             id: Digest::of(&[tag::GENESIS, &encode(&genesis)]),
             genesis,
             backend: Backend::default(),
-            held: None,
+            memo: None,
         })
     }
 
@@ -131,23 +127,17 @@ impl Network {
         Self { backend, ..self }
     }
 
-    /// The same network, remembering every good signature, without bound. In a simulation one process
-    /// plays every party, and need check each signature only once.
-    pub fn with_memory(self) -> Self {
-        Self { held: Some(Arc::default()), ..self }
+    /// The same network, remembering up to `signatures` good ones, at eight bytes each.
+    pub fn with_memo(self, signatures: usize) -> Self {
+        Self { memo: Some(Arc::new(Memo::new(signatures))), ..self }
     }
 
     /// Whether every one of `claims` holds under `domain`.
     pub(crate) fn holds(&self, domain: &str, claims: &[Claim<'_>]) -> bool {
-        let Some(held) = &self.held else { return self.backend.verify(domain, claims) };
-        let mut held = held.lock().expect("verifying does not panic");
-        let name = |it: &Claim| {
-            Digest::of(&[&it.signer.0, &it.signature.0, &[domain.len() as u8], domain.as_bytes(), it.message])
-        };
-        let new: Vec<_> = claims.iter().filter(|claim| !held.contains(&name(claim))).copied().collect();
-        let holds = self.backend.verify(domain, &new);
-        held.extend(new.iter().filter(|_| holds).map(name));
-        holds
+        match &self.memo {
+            Some(memo) => memo.verify(self.backend, domain, claims),
+            None => self.backend.verify(domain, claims),
+        }
     }
 
     /// The hash of the genesis. Every signature covers it.

@@ -47,7 +47,7 @@ impl Founding {
             supply: balances.iter().sum(),
             state: writer.finish(put),
         };
-        let network = Network::new(genesis).expect("the genesis is valid").with_memory();
+        let network = Network::new(genesis).expect("the genesis is valid").with_memo(1 << 16);
         Self { network: Arc::new(network), keys, wallets, accounts, blobs }
     }
 

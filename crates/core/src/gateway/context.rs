@@ -66,7 +66,7 @@ impl Context {
     }
 
     pub fn batch_interval(&self) -> Millis {
-        self.settings.batch_interval_ms.unwrap_or(10 + self.network.size() as Millis / 2)
+        self.settings.batch_interval_ms.unwrap_or(10 + self.network.size() as Millis * 7 / 10)
     }
 
     /// Sends a new request to `to`.

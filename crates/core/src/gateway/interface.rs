@@ -19,7 +19,7 @@ pub type Ticket = u64;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
-    /// The time between batches under full load. Unset, it is 10 ms and half a millisecond for each
+    /// The time between batches under full load. Unset, it is 10 ms and 0.7 ms for each
     /// validator, since a certificate costs more in a larger committee.
     pub batch_interval_ms: Option<Millis>,
     /// Once batches take longer than this to certify, the gateway admits only what finishes within it.

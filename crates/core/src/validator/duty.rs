@@ -39,8 +39,9 @@ pub(super) struct Duty {
 
 impl Validator {
     pub(super) fn on_finish(&mut self, holder: ValidatorId, signed: &SignedBatch) {
+        let senders = self.worth_trying(signed);
         let Ok(verdict) = self.accept(signed) else { return };
-        self.gather(signed);
+        self.gather(senders);
         let conflicts = verdict.refusals.iter().filter_map(|refusal| match refusal {
             Refusal::Conflict(other) => self.contested.get(&other.transfer.sender).copied(),
             _ => None,
@@ -50,14 +51,13 @@ impl Validator {
         }
     }
 
-    pub(super) fn gather(&mut self, signed: &SignedBatch) {
+    pub(super) fn gather(&mut self, senders: Vec<Address>) {
         let duty = &mut self.finisher.duty;
         if duty.senders.is_empty() {
             duty.issue_at = self.now.steady + GATHER;
         }
-        let senders = signed.batch.transfers().iter().map(|transfer| transfer.sender);
         let room = MAX_BATCH.saturating_sub(duty.senders.len());
-        duty.senders.extend(senders.filter(|sender| self.locks.of(sender).is_some()).take(room));
+        duty.senders.extend(senders.into_iter().filter(|sender| self.locks.of(sender).is_some()).take(room));
     }
 
     pub(super) fn do_duty(&mut self) {

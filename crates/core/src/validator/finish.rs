@@ -19,6 +19,8 @@ const PATIENCE: std::ops::RangeInclusive<Millis> = 700..=5_000;
 /// The wait between the first few tries. It then doubles, up to a limit.
 const RETRY: Millis = 500;
 const PROMPT_TRIES: u32 = 3;
+/// One turn in this many takes every lock, or batches that a liar never certifies could put one off for ever.
+const TURNS_FOR_ALL: u64 = 11;
 const MAX_RETRY: Millis = 8_000;
 const MAX_RETRY_FROZEN: Millis = 600_000;
 
@@ -45,6 +47,10 @@ impl Finisher {
 
     pub fn patience(&self) -> Millis {
         (2 * self.round_trip()).clamp(*PATIENCE.start(), *PATIENCE.end())
+    }
+
+    fn wait(&self, tries: u32) -> Millis {
+        (RETRY * self.patience() / PATIENCE.start()) << tries.saturating_sub(PROMPT_TRIES).min(16)
     }
 }
 
@@ -91,7 +97,7 @@ impl Validator {
         self.outbox.count(Event::Overdue);
         for validator in self.on_duty(turn) {
             if validator == self.me {
-                self.gather(&batch);
+                self.gather(self.worth_trying(&batch));
             } else {
                 self.tell(Audience::One(validator), Request::Finish(batch.clone()));
             }
@@ -109,11 +115,21 @@ impl Validator {
         }
         stuck.extend(self.live_locks(&sender).take(PER_TURN));
         let is_frozen = self.is_frozen(&sender);
-        let wait = (RETRY * self.finisher.patience() / PATIENCE.start())
-            << tries.saturating_sub(PROMPT_TRIES).min(16);
-        let wait = wait.min(if is_frozen { MAX_RETRY_FROZEN } else { MAX_RETRY });
+        let wait = self.finisher.wait(tries).min(if is_frozen { MAX_RETRY_FROZEN } else { MAX_RETRY });
         // Half a turn early, so that a wait of two turns does not become three.
         self.finisher.overdue.try_again(&sender, self.now.steady + wait - TURN / 2, is_frozen);
+    }
+
+    /// The senders of `signed` whose locks are not in a batch that may yet be certified. Each holder backs
+    /// off by itself, but a hundred of them together would still fill every turn.
+    pub(super) fn worth_trying(&self, signed: &SignedBatch) -> Vec<Address> {
+        let is_turn_for_all = self.finisher.turn.is_multiple_of(TURNS_FOR_ALL);
+        let is_rested = |sender: &Address| {
+            let rest = self.finisher.wait(self.finisher.overdue.tries(sender)).min(MAX_RETRY) / 2;
+            self.locks.of(sender).is_none_or(|locked| self.now.steady >= locked.tried_at + rest)
+        };
+        let senders = signed.batch.runs().map(|run| signed.batch.transfers()[run.start].sender);
+        senders.filter(|sender| is_turn_for_all || is_rested(sender)).collect()
     }
 
     /// Draws what follows from locks that were adopted, or that have since come to the front.

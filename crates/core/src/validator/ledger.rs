@@ -10,6 +10,9 @@ use lantern_protocol::{Account, Address, Transfer};
 
 pub(super) const SHARDS: usize = 1024;
 
+/// How many transfers' accounts to warm at a time. Many more, and the first are cold again when used.
+pub(super) const WARM: usize = 64;
+
 pub(super) fn shard_of(address: &Address) -> usize {
     usize::from(u16::from_be_bytes([address.0[0], address.0[1]]) >> 6)
 }

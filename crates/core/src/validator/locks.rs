@@ -43,6 +43,9 @@ impl Lock {
 pub struct Locked {
     pub(super) locks: VecDeque<Lock>,
     pub(super) trails: Vec<Trail>,
+    /// When they were last in a batch, by the steady clock.
+    #[borsh(skip)]
+    pub(super) tried_at: Millis,
 }
 
 impl Locked {

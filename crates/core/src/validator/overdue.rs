@@ -40,6 +40,10 @@ impl Overdue {
         Some((sender, self.accounts[&sender].through, self.accounts[&sender].tries))
     }
 
+    pub fn tries(&self, sender: &Address) -> u32 {
+        self.accounts.get(sender).map_or(0, |account| account.tries)
+    }
+
     pub fn forget(&mut self, sender: &Address) {
         self.remove(sender);
     }

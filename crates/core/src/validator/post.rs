@@ -13,6 +13,8 @@ use std::collections::VecDeque;
 
 /// A peer that has not answered for this long is taken to be out of reach.
 const SILENCE: Millis = 1_500;
+/// After this long, letters are sent as well. Sooner, and a peer that is only busy would get them.
+const CUT_OFF: Millis = 4_000;
 /// How long an offer to carry letters stands.
 const OFFER: Millis = 5_000;
 const MAX_CARRIERS: usize = 16;
@@ -114,7 +116,7 @@ impl Validator {
             Audience::All => self.network.validators(),
         };
         for peer in peers {
-            if peer == self.me || self.post.reaches(peer, self.now.steady) {
+            if peer == self.me || self.now.steady < self.post.heard[usize::from(peer)] + CUT_OFF {
                 continue;
             }
             for carrier in self.post.carriers(self.now.steady) {

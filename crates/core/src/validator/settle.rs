@@ -4,7 +4,11 @@
 //! So the ledger is a function of the *set* of certified transfers, and a certificate may be delivered
 //! however late, often or out of order (P7). An entry goes in the feed only if it adds to that set.
 
-use super::{Event, Record, Validator, ledger::Applied, trail};
+use super::{
+    Event, Record, Validator,
+    ledger::{Applied, WARM},
+    trail,
+};
 use lantern_protocol::{
     Address, Certificate, Entry, EntryId, Equivocation, Excerpt, Transfer, ValidatorId,
     wire::{Delivery, Rejection},
@@ -110,9 +114,12 @@ impl Validator {
         if let Entry::Equivocation(proof) = &*learnt.entry {
             return self.contest(proof);
         }
-        self.ledger.warm(learnt.entry.transfers().iter().flat_map(|it| [&it.sender, &it.recipient]));
         let (mut settled, mut stirred, mut parked) = (Vec::new(), Vec::new(), false);
-        for leaf in learnt.entry.certified(&self.network).into_iter().flatten() {
+        for (step, leaf) in learnt.entry.certified(&self.network).into_iter().flatten().enumerate() {
+            if step.is_multiple_of(WARM) {
+                let ahead = learnt.entry.transfers()[leaf..].iter().take(WARM);
+                self.ledger.warm(ahead.flat_map(|it| [&it.sender, &it.recipient]));
+            }
             match self.apply(&learnt.entry.transfers()[leaf], learnt.index, &mut stirred) {
                 Applied::Now => settled.push(leaf as u16),
                 Applied::NotYet => parked |= self.parked.insert(learnt, leaf, source),

@@ -4,7 +4,7 @@
 //! by its settled balance, and meets no lock on a different transfer. Two quorums share an honest
 //! validator, and it locks one transfer per slot, so at most one is ever certified (P3).
 
-use super::{Event, Record, Validator, batches::Seen, locks::Lock, trail};
+use super::{Event, Record, Validator, batches::Seen, ledger::WARM, locks::Lock, trail};
 use lantern_protocol::{
     Address, Equivocation, Millis, Shortfall, SignedBatch, Transfer, Vote,
     wire::{Refusal, Rejection, Trail},
@@ -33,10 +33,13 @@ impl Validator {
         if self.parked.is_full() && self.locks.len() > MAX_LOCKED_WHILE_BEHIND {
             return Err(Rejection::Busy);
         }
-        self.ledger.warm(signed.batch.transfers().iter().map(|transfer| &transfer.sender));
         let mut verdict = Verdict { shortfalls: Vec::new(), refusals: Vec::new() };
         let (mut young, mut changed) = (Vec::new(), Vec::new());
         for (leaves, run) in signed.batch.runs().zip(0..) {
+            if usize::from(run).is_multiple_of(WARM) {
+                self.ledger
+                    .warm(signed.batch.transfers()[leaves.start..].iter().take(WARM).map(|it| &it.sender));
+            }
             let transfers = &signed.batch.transfers()[leaves.clone()];
             let next = self.ledger.next(&transfers[0].sender);
             let mut prefix = leaves.clone();
@@ -121,6 +124,7 @@ impl Validator {
         let last = transfers.last().filter(|last| last.sequence >= next)?;
         let issued = signed.batch.header().issued;
         let locked = self.locks.open(last.sender);
+        locked.tried_at = self.now.steady;
         let mut changed = false;
         for signed in prefix.map(|leaf| signed.get(leaf)).filter(|it| it.transfer.sequence >= next) {
             let (lock, is_new) = locked.get_or_insert(Lock { signed, rival: None, issued, adopted: false });

@@ -121,3 +121,16 @@ fn any_two_quorums_share_an_honest_validator() {
         assert!(network.quorum() <= size - network.faults(), "the honest alone make a quorum");
     }
 }
+
+#[test]
+fn remembering_good_signatures_changes_no_verdict() {
+    // With so few places, good and bad share them.
+    let network = network().with_memo(2);
+    let good = signed(ALICE, 0, 1250);
+    for _ in 0..2 {
+        for (why, transfer, invalid) in bad() {
+            assert_eq!(good.verify(&network), Ok(()));
+            assert_eq!(SignedTransfer::verify_all(&network, [&good, &transfer]), Err(invalid), "{why}");
+        }
+    }
+}

@@ -1,0 +1,56 @@
+//! The signatures that were lately found good, so that a repeat is not checked again.
+//!
+//! Under load a transfer comes several times: in a hot sender's overlapping runs, through a second gateway,
+//! and from each validator that thinks it stuck. All three grow with the delay, so paying in full for them
+//! turns a slow moment into a collapse.
+//!
+//! A fingerprint covers the domain, the signer, the message and the signature, and is keyed with a secret.
+//! So a forger can only guess at one, and is right once in 2^64 requests.
+
+use crate::{Backend, Claim};
+use siphasher::sip128::{Hasher128 as _, SipHasher13};
+use std::{
+    hash::Hasher as _,
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+};
+
+pub(crate) struct Memo {
+    secret: SipHasher13,
+    /// A newer fingerprint simply takes an older one's place. Zero is an empty place.
+    places: Box<[AtomicU64]>,
+}
+
+impl Memo {
+    pub fn new(places: usize) -> Self {
+        let places = (0..places).map(|_| AtomicU64::new(0)).collect();
+        Self { secret: SipHasher13::new_with_key(&rand::random()), places }
+    }
+
+    /// Gives the same verdict as `backend` does.
+    pub fn verify(&self, backend: Backend, domain: &str, claims: &[Claim<'_>]) -> bool {
+        let mut new: Vec<_> = claims.iter().map(|claim| (*claim, self.fingerprint(domain, claim))).collect();
+        new.retain(|(_, (place, fingerprint))| place.load(Relaxed) != *fingerprint);
+        let holds = backend.verify(domain, &new.iter().map(|(claim, _)| *claim).collect::<Vec<_>>());
+        if holds {
+            new.iter().for_each(|(_, (place, fingerprint))| place.store(*fingerprint, Relaxed));
+        }
+        holds
+    }
+
+    fn fingerprint(&self, domain: &str, claim: &Claim<'_>) -> (&AtomicU64, u64) {
+        let mut hasher = self.secret;
+        hasher.write(&claim.signer.0);
+        hasher.write(&claim.signature.0);
+        hasher.write_usize(domain.len());
+        hasher.write(domain.as_bytes());
+        hasher.write(claim.message);
+        let (place, fingerprint) = hasher.finish128().as_u64();
+        (&self.places[place as usize % self.places.len()], fingerprint.max(1))
+    }
+}
+
+impl std::fmt::Debug for Memo {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("Memo")
+    }
+}
