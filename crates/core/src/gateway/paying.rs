@@ -134,7 +134,7 @@ impl Paying {
 
     fn issue(&mut self, context: &mut Context) {
         let repeats = if self.window.is_late() { 0 } else { 64 + self.arrived / 10 };
-        let transfers = self.pool.next_runs(context.now, repeats, self.window.round_trip() / 2);
+        let transfers = self.pool.next_runs(context.now, repeats, self.window.round_trip() / 3);
         if transfers.is_empty() {
             return;
         }

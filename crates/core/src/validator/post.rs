@@ -13,7 +13,7 @@ use std::collections::VecDeque;
 
 /// A peer that has not answered for this long is taken to be out of reach.
 const SILENCE: Millis = 1_500;
-/// After this long, letters are sent as well. Sooner, and a peer that is only busy would get them.
+/// Batches go by letter only after this long. Signing them for every peer that is busy would feed an overload.
 const CUT_OFF: Millis = 4_000;
 /// How long an offer to carry letters stands.
 const OFFER: Millis = 5_000;
@@ -109,6 +109,8 @@ impl Validator {
     /// Asks peers. Asking for their data reveals none of ours, so only the other requests wait for a sync.
     pub(super) fn ask(&mut self, audience: Audience, id: u64, request: Request) {
         let harmless = matches!(request, Request::Follow { .. } | Request::Fetch(_) | Request::Blob(_));
+        let silence =
+            if matches!(request, Request::Vote(_) | Request::Finish(_)) { CUT_OFF } else { SILENCE };
         let ask = Ask { id, request };
         let mut effects = Vec::new();
         let peers = match audience {
@@ -116,7 +118,7 @@ impl Validator {
             Audience::All => self.network.validators(),
         };
         for peer in peers {
-            if peer == self.me || self.now.steady < self.post.heard[usize::from(peer)] + CUT_OFF {
+            if peer == self.me || self.now.steady < self.post.heard[usize::from(peer)] + silence {
                 continue;
             }
             for carrier in self.post.carriers(self.now.steady) {

@@ -36,7 +36,7 @@ fn offer(world: &mut World, rate: u64, span: Millis) -> (u64, Millis) {
 }
 
 #[test]
-fn at_full_load_a_large_committee_gets_a_batch_every_sixty_milliseconds() {
+fn at_full_load_a_large_committee_gets_a_batch_every_eighty_milliseconds() {
     let mut world = World::new(100, 200);
     world.cast(0..67, Role::Dark);
     for _ in 0..150 {
@@ -50,7 +50,7 @@ fn at_full_load_a_large_committee_gets_a_batch_every_sixty_milliseconds() {
     });
     let issued: Vec<_> = issued.collect();
     assert!(issued[1] - issued[0] <= 15, "the first batches go at once");
-    assert_eq!(issued[issued.len() - 1] - issued[issued.len() - 6], 5 * 60);
+    assert_eq!(issued[issued.len() - 1] - issued[issued.len() - 6], 5 * 80);
 }
 
 #[test]
