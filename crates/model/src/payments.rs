@@ -149,6 +149,8 @@ pub enum Flaw {
     RecoverWithoutFollowing,
     /// Of two reported locks it keeps the first, and votes for that.
     AdoptFirst,
+    /// Of three reported locks it keeps the first two.
+    NoSpares,
     /// It reports the locks that it voted for, but not those that it adopted.
     HideAdopted,
 }

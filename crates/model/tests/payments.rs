@@ -28,6 +28,7 @@ const TWO_LOSSES: Scenario =
     Scenario { batches: &[(1, &[ToMia]), (2, &[ToNed]), (3, &[ToNed])], losses: &[0, 1], ..QUIET };
 const READ_AFTER_LOSS: Scenario =
     Scenario { batches: &[(1, &[ToMia]), (2, &[ToNed])], losses: &[0], read: Some(Mia), ..QUIET };
+const READ_OF_THREE_RIVALS: Scenario = Scenario { spares: &[AllToNed], ..READ_AFTER_LOSS };
 
 macro_rules! sound {
     ($($(#[$attribute:meta])* $name:ident: $scenario:expr;)*) => {$(
@@ -57,6 +58,9 @@ sound! {
     two_lost_disks: TWO_LOSSES;
     a_read_and_a_lost_disk: READ_AFTER_LOSS;
     a_lost_disk_and_three_rivals: Scenario { spares: &[AllToNed], ..LOSS };
+    a_read_a_lost_disk_and_three_rivals: READ_OF_THREE_RIVALS;
+    #[ignore = "large"]
+    a_read_two_lost_disks_and_three_rivals: Scenario { losses: &[0, 1], ..READ_OF_THREE_RIVALS };
     #[ignore = "large"]
     a_crash_and_a_lost_disk: Scenario { crashes: 1, ..LOSS };
     #[ignore = "large"]
@@ -87,12 +91,6 @@ traps! {
     recovery_needs_a_quorum_of_others: LOSS, RecoverWithSelf => UNIQUE;
     recovery_must_follow_the_feeds: LOSS, RecoverWithoutFollowing => UNIQUE;
     conflicting_reports_must_silence_both: LOSS, AdoptFirst => UNIQUE;
+    a_third_rival_must_be_kept_for_reads: READ_OF_THREE_RIVALS, NoSpares => FRESH;
     adopted_locks_must_be_reported: TWO_LOSSES, HideAdopted => UNIQUE;
-}
-
-/// A stated limit, not a flaw. A recovering validator keeps two rivals for a slot. If the liar reports two
-/// first, a third that is certified in a pocket is dropped, and a read may miss it and say nothing.
-#[test]
-fn limit_a_third_rival_may_go_unlisted_after_a_lost_disk() {
-    breaks("a third rival", Scenario { spares: &[AllToNed], ..READ_AFTER_LOSS }, FRESH);
 }

@@ -14,7 +14,7 @@ pub use parts::{
 
 use crate::{
     Address, Certificate, Checkpoint, Counters, Cut, Digest, Entry, EntryId, Header, Mark, Millis, Position,
-    Query, Read, Readout, Receipt, Signed, SignedBatch, Slot, StateClaim, UndecidedPage, Vote,
+    Query, Read, Readout, Receipt, Signed, SignedBatch, Slot, StateClaim, TransferId, UndecidedPage, Vote,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -101,8 +101,8 @@ pub enum Request {
         through: Millis,
         /// Whether to fence at `through` first.
         fence: bool,
-        /// Resume after this account.
-        after: Option<Address>,
+        /// Resume after this transfer.
+        after: Option<(Slot, TransferId)>,
     },
     /// Validators only: it is your turn to finish these overdue transfers. Gets no reply.
     Finish(SignedBatch),

@@ -185,6 +185,9 @@ impl Validator {
             self.outbox.append(Record::Locks(locks.by_ref().take(1024).collect()));
         }
         drop(locks);
+        for spares in self.locks.spares.iter().copied().collect::<Vec<_>>().chunks(1024) {
+            self.outbox.append(Record::Spares(spares.to_vec()));
+        }
         let parked = self.parked.entries().filter(|learnt| learnt.index < covered).map(|it| it.entry.clone());
         let proofs = self.contested.values().map(|proof| Arc::new(Entry::Equivocation(Box::new(*proof))));
         for entry in parked.chain(proofs).collect::<Vec<_>>() {

@@ -3,10 +3,14 @@
 //! A slot's lock is never replaced, and goes only when the slot settles (P3). Even a contested slot stays
 //! locked: one honest vote in sight may belong to a certificate that a merchant already holds.
 
-use super::{Hasher, Map, trail};
+use super::{
+    Hasher, Map,
+    spares::{Place, Spares, place},
+    trail,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lantern_protocol::{
-    Address, Millis, SignedTransfer, Transfer,
+    Address, MAX_RUN, Millis, SignedTransfer, Transfer,
     wire::{Held, Trail},
 };
 use std::collections::VecDeque;
@@ -15,6 +19,7 @@ use std::collections::VecDeque;
 pub(super) struct Lock {
     pub signed: SignedTransfer,
     /// A second transfer that a forgotten vote may have been for. Then neither gets a vote.
+    /// Any more are among the spares.
     pub rival: Option<Box<SignedTransfer>>,
     /// No later than the issue of any batch in which it got a vote. A recovering peer needs only old locks.
     pub issued: Millis,
@@ -77,12 +82,6 @@ impl Locked {
         self.locks.iter().flat_map(Lock::candidates)
     }
 
-    pub(super) fn held(&self, next: u64) -> Held {
-        let mut trails = self.trails.clone();
-        trail::trim(&mut trails, next);
-        Held { locks: self.candidates().copied().collect(), trails }
-    }
-
     fn search(&self, sequence: u64) -> Result<usize, usize> {
         self.locks.binary_search_by_key(&sequence, Lock::sequence)
     }
@@ -90,41 +89,65 @@ impl Locked {
 
 /// Every account that has an open lock.
 #[derive(Debug)]
-pub(super) struct Locks(Map<Address, Locked>);
+pub(super) struct Locks {
+    accounts: Map<Address, Locked>,
+    pub spares: Spares,
+}
 
 impl Locks {
     pub fn new(hasher: Hasher) -> Self {
-        Self(Map::with_hasher(hasher))
+        Self { accounts: Map::with_hasher(hasher), spares: Spares::default() }
     }
 
     pub fn len(&self) -> usize {
-        self.0.len()
+        self.accounts.len()
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (&Address, &Locked)> {
-        self.0.iter()
+        self.accounts.iter()
     }
 
     pub fn of(&self, sender: &Address) -> Option<&Locked> {
-        self.0.get(sender)
+        self.accounts.get(sender)
     }
 
     /// The account's locks, for adding at least one.
     pub fn open(&mut self, sender: Address) -> &mut Locked {
-        self.0.entry(sender).or_default()
+        self.accounts.entry(sender).or_default()
+    }
+
+    /// What a report says of an account: its candidates beyond `after`, in order, as many as fit.
+    pub fn held(&self, sender: Address, next: u64, after: Option<Place>) -> Option<Held> {
+        let locked = self.of(&sender)?;
+        let candidates = locked.candidates().chain(self.spares.of(sender, after).take(2 * MAX_RUN));
+        let mut later: Vec<_> =
+            candidates.map(|it| (place(&it.transfer), it)).filter(|it| Some(it.0) > after).collect();
+        later.sort_unstable_by_key(|it| it.0);
+        let locks: Vec<_> = later.into_iter().map(|it| *it.1).take(2 * MAX_RUN).collect();
+        let mut trails = locked.trails.clone();
+        trail::trim(&mut trails, next);
+        (!locks.is_empty()).then_some(Held { locks, trails })
+    }
+
+    /// Keeps `signed` as a spare, if its slot has a lock with two others. Returns whether it was new.
+    pub fn keep_spare(&mut self, signed: SignedTransfer) -> bool {
+        let lock = self.of(&signed.transfer.sender).and_then(|locked| locked.get(signed.transfer.sequence));
+        let is_third =
+            |lock: &Lock| lock.candidates().filter(|it| it.transfer != signed.transfer).count() == 2;
+        lock.is_some_and(is_third) && self.spares.insert(signed)
     }
 
     /// Puts back an account's locks from the log, but for those before `next`.
     pub fn restore(&mut self, sender: Address, mut locked: Locked, next: u64) {
         locked.locks.retain(|lock| lock.sequence() >= next);
         if !locked.locks.is_empty() {
-            self.0.insert(sender, locked);
+            self.accounts.insert(sender, locked);
         }
     }
 
     /// Drops the lock on the slot that `settled` took. Returns whether that lock was on another transfer.
     pub fn release(&mut self, settled: &Transfer) -> bool {
-        let hashbrown::hash_map::Entry::Occupied(mut account) = self.0.entry(settled.sender) else {
+        let hashbrown::hash_map::Entry::Occupied(mut account) = self.accounts.entry(settled.sender) else {
             return false;
         };
         let locked = account.get_mut();
@@ -133,6 +156,9 @@ impl Locks {
             account.remove();
         } else if settled.sequence.is_multiple_of(256) {
             trail::trim(&mut locked.trails, settled.sequence + 1);
+        }
+        if lock.as_ref().is_some_and(|lock| lock.rival.is_some()) {
+            self.spares.release(settled.slot());
         }
         lock.is_some_and(|lock| lock.against(settled).is_some())
     }

@@ -40,6 +40,7 @@ mod rejoin;
 mod restore;
 mod settle;
 mod source;
+mod spares;
 mod trail;
 mod vote;
 

@@ -101,8 +101,9 @@ impl Validator {
         let mut slots = Map::with_hasher(self.hasher.clone());
         for Query { account, .. } in arrived.iter().flat_map(|reading| &reading.read.queries) {
             slots.entry(*account).or_insert_with(|| {
-                let senders =
-                    self.finisher.overdue.paying(*account, false, Address::default()).chain([*account]);
+                let senders = (self.finisher.overdue.paying(*account, false, Address::default()))
+                    .chain(self.locks.spares.paying(*account, Address::default()))
+                    .chain([*account]);
                 let last = |sender| Some(Slot { sender, sequence: self.locks.of(&sender)?.last() });
                 senders.filter_map(last).collect::<Vec<_>>()
             });
@@ -201,11 +202,26 @@ impl Validator {
         let mut transfers: Vec<_> =
             payers.filter(|it| *it != account).flat_map(listed).take(LIMIT + 1).collect();
         transfers.extend(listed(account).take(LIMIT + 1));
+        transfers.extend(self.undecided_spares(account, after).take(LIMIT + 1));
         let slot = |undecided: &Undecided| undecided.transfer.transfer.slot();
         transfers.sort_by_key(slot);
         let first_left_out = transfers.get(LIMIT).map(slot);
-        // Two rivals share a slot, and a page ends only between slots.
-        transfers.retain(|undecided| first_left_out.is_none_or(|left_out| slot(undecided) < left_out));
+        // Rivals share a slot, and a page ends only between slots. One with too many shows what fits.
+        let whole = transfers.partition_point(|it| first_left_out.is_none_or(|left_out| slot(it) < left_out));
+        transfers.truncate(if whole == 0 { LIMIT } else { whole });
         self.sign(UndecidedPage { query, after, transfers, more: first_left_out.is_some() })
+    }
+
+    fn undecided_spares(&self, account: Address, after: Option<Slot>) -> impl Iterator<Item = Undecided> {
+        let from = after.map(|slot| Slot { sequence: slot.sequence.saturating_add(1), ..slot });
+        let from = from.unwrap_or(Slot { sender: Address::default(), sequence: 0 });
+        let frozen = self.locks.spares.paying(account, from.sender).filter(|sender| self.is_frozen(sender));
+        frozen.flat_map(move |sender| {
+            let spares = self.locks.spares.to(account, from.max(Slot { sender, sequence: 0 }));
+            let proof = self.contested[&sender];
+            spares
+                .take_while(move |it| it.transfer.sender == sender)
+                .map(move |&transfer| Undecided { transfer, proof })
+        })
     }
 }

@@ -6,7 +6,8 @@
 use super::{Disk, locks::Locked};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lantern_protocol::{
-    Address, Batch, Certificate, Checkpoint, Entry, Millis, Position, Shortfall, Signed, SignedBatch, decode,
+    Address, Batch, Certificate, Checkpoint, Entry, Millis, Position, Shortfall, Signed, SignedBatch,
+    SignedTransfer, decode,
 };
 use std::sync::Arc;
 
@@ -29,6 +30,8 @@ pub enum Record {
     Founded,
     /// An operator declared that this disk may be old.
     Suspect,
+    /// Third and later candidates for slots that are locked: adopted, or carried past a checkpoint.
+    Spares(Vec<SignedTransfer>),
 }
 
 /// What decides whether a validator may vote, and on which batches.
@@ -70,6 +73,7 @@ impl Record {
             Self::Certified(_, certificate) => certificate_weight(certificate),
             Self::Learnt(entry) => entry_weight(entry),
             Self::Locks(accounts) => accounts.len() * 200,
+            Self::Spares(spares) => spares.len() * 160,
             Self::Cursors(cursors) => cursors.len() * 100,
             Self::Standing(_) | Self::Founded | Self::Suspect => 0,
         };

@@ -8,9 +8,15 @@
 //!
 //! Every other start does the same without the fence, with its own disk as one of the quorum.
 
-use super::{Audience, Event, Record, Validator, locks::Lock, post::Return, trail};
+use super::{
+    Audience, Event, Record, Validator,
+    locks::Lock,
+    post::Return,
+    spares::{Place, place},
+    trail,
+};
 use lantern_protocol::{
-    Address, Equivocation, MAX_RUN, Millis, Position, Signed, ValidatorId, Verify,
+    Equivocation, MAX_RUN, Millis, Position, Signed, ValidatorId, Verify,
     wire::{Held, Phase, Rejection, Reply, Report, Request},
 };
 
@@ -20,13 +26,15 @@ const GIVE_UP: Millis = 2_000;
 /// The least time between two reports to one peer.
 const PACE: Millis = 100;
 /// A report ends with the account that takes it past this many locks and ids.
-const PAGE: usize = 4096;
+const PAGE: usize = MAX_RUN;
+/// A peer's next page waits this long for each spare in its last. Liars can make up any number.
+const PAUSE_PER_SPARE: Millis = 1;
 
 #[derive(Debug)]
 enum Progress {
     Asking {
         id: u64,
-        after: Option<Address>,
+        after: Option<Place>,
         at: Millis,
     },
     /// With the time at which it came.
@@ -72,7 +80,7 @@ impl Validator {
         asker: ValidatorId,
         through: Millis,
         fence: bool,
-        after: Option<Address>,
+        after: Option<Place>,
     ) {
         let may_report_at = &mut self.follower.peer(asker).may_report_at[usize::from(to.letter.is_some())];
         if self.now.steady < *may_report_at {
@@ -90,19 +98,22 @@ impl Validator {
         }
         let mut binding: Vec<_> = (self.locks.iter())
             .filter(|(sender, locked)| {
-                Some(**sender) > after && locked.locks.iter().any(|it| it.issued <= through)
+                Some(**sender) >= after.map(|(slot, _)| slot.sender)
+                    && locked.locks.iter().any(|it| it.issued <= through)
             })
             .collect();
         binding.sort_unstable_by_key(|(sender, _)| **sender);
-        let mut size = 0;
-        let page =
-            binding.iter().map(|(sender, locked)| locked.held(self.ledger.next(sender))).take_while(|held| {
-                let has_room = size < PAGE;
-                size += held.locks.len() + held.trails.iter().map(|trail| trail.ids.len()).sum::<usize>();
-                has_room
-            });
-        let held: Vec<_> = page.collect();
-        let (more, yours) = (held.len() < binding.len(), self.follower.peer(asker).end.clone());
+        let (mut held, mut size) = (Vec::new(), 0);
+        for (&sender, _) in binding {
+            if size >= PAGE {
+                break;
+            }
+            let Some(part) = self.locks.held(sender, self.ledger.next(&sender), after) else { continue };
+            size += part.locks.len() + part.trails.iter().map(|trail| trail.ids.len()).sum::<usize>();
+            held.push(part);
+        }
+        // An account that was cut short fills the page, so the next page resumes inside it.
+        let (more, yours) = (size >= PAGE, self.follower.peer(asker).end.clone());
         self.reply(to, Reply::Report(Box::new(Report { position: self.position(), held, more, yours })));
     }
 
@@ -153,11 +164,13 @@ impl Validator {
                 self.ask(Audience::One(peer), *id, Request::Report { through, fence, after: *after });
             }
             Progress::Following(report, _) if self.follow_to(peer, report.position) => {
-                let after =
-                    report.held.last().map(|held| held.locks[0].transfer.sender).filter(|_| report.more);
-                std::mem::take(&mut report.held).into_iter().for_each(|held| self.adopt(held));
+                let last = report.held.last().and_then(|held| held.locks.last());
+                let after = last.filter(|_| report.more).map(|last| place(&last.transfer));
+                let spares: usize =
+                    std::mem::take(&mut report.held).into_iter().map(|held| self.adopt(held)).sum();
+                let at = now + PACE + spares as Millis * PAUSE_PER_SPARE;
                 *progress = match after {
-                    Some(_) => Progress::Asking { id: self.post.new_id(), after, at: now + PACE },
+                    Some(_) => Progress::Asking { id: self.post.new_id(), after, at },
                     None => Progress::Complete,
                 };
             }
@@ -169,11 +182,12 @@ impl Validator {
         }
     }
 
-    /// Takes on a peer's locks, as far as a vote of ours could have been on them.
-    fn adopt(&mut self, held: Held) {
+    /// Takes on a peer's locks, as far as a vote of ours could have been on them. Returns how many
+    /// spares that added.
+    fn adopt(&mut self, held: Held) -> usize {
         let sender = held.locks[0].transfer.sender;
-        let Some(next) = self.ledger.get(&sender).map(|account| account.next) else { return };
-        let mut changed = false;
+        let Some(next) = self.ledger.get(&sender).map(|account| account.next) else { return 0 };
+        let (mut changed, mut spares) = (false, Vec::new());
         for signed in
             held.locks.into_iter().filter(|it| (next..next + MAX_RUN as u64).contains(&it.transfer.sequence))
         {
@@ -194,9 +208,11 @@ impl Validator {
             if first.transfer != signed.transfer {
                 self.learn_equivocation(Equivocation { first, second: signed });
             }
+            // With our own disk in the quorum, we still know what we voted for.
+            spares.extend((self.standing.recovering && self.locks.keep_spare(signed)).then_some(signed));
         }
         if self.locks.of(&sender).is_none() {
-            return;
+            return 0;
         }
         let locked = self.locks.open(sender);
         for reported in held.trails {
@@ -207,5 +223,10 @@ impl Validator {
             self.outbox.append(Record::Locks(vec![(sender, locked.clone())]));
             self.make_overdue(sender);
         }
+        let added = spares.len();
+        if added > 0 {
+            self.outbox.append(Record::Spares(spares));
+        }
+        added
     }
 }

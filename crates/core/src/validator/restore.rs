@@ -144,6 +144,7 @@ impl Restore {
                     validator.locks.restore(sender, locked, validator.ledger.next(&sender));
                 }
             }
+            Record::Spares(spares) => spares.into_iter().for_each(|it| _ = validator.locks.keep_spare(it)),
             Record::Cursors(cursors) => {
                 let peers = validator.follower.peers.iter_mut().zip(cursors);
                 peers.for_each(|(peer, (cursor, end))| *peer = Peer::resume(cursor, end));

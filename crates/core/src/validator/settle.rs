@@ -91,7 +91,7 @@ impl Validator {
             return Some(Entry::Batch(seen.batch.clone(), receipt.certificate.clone()));
         }
         let sender = &receipt.transfer().sender;
-        let wider = trail::widen(self.locks.of(sender)?, self.ledger.next(sender), receipt)?;
+        let wider = trail::widen(&self.locks, self.ledger.next(sender), receipt)?;
         (wider.transfers.len() > transfers.len()).then(|| {
             self.outbox.count(Event::Widened);
             Entry::Excerpt(Box::new(wider))

@@ -5,8 +5,8 @@
 //! themselves are in the locks. So they can widen the receipt into an excerpt that convinces everyone.
 //! A trail is only ever a guess to try against the hash, so a false one does no harm.
 
-use super::locks::Locked;
-use lantern_protocol::{Digest, Excerpt, MAX_RUN, Receipt, running_hash, wire::Trail};
+use super::locks::Locks;
+use lantern_protocol::{Digest, Excerpt, MAX_RUN, Receipt, Slot, running_hash, wire::Trail};
 
 /// No more than this are adopted for one account, so that its report always fits in a frame.
 pub(super) const MAX_TRAILS: usize = 8;
@@ -43,9 +43,10 @@ pub(super) fn trim(trails: &mut Vec<Trail>, next: u64) {
     }
 }
 
-/// The receipt with its unsettled predecessors, from `next` on, if `locked` has what that takes.
-pub(super) fn widen(locked: &Locked, next: u64, receipt: &Receipt) -> Option<Excerpt> {
+/// The receipt with its unsettled predecessors, from `next` on, if `locks` have what that takes.
+pub(super) fn widen(locks: &Locks, next: u64, receipt: &Receipt) -> Option<Excerpt> {
     let last = *receipt.transfer();
+    let locked = locks.of(&last.sender)?;
     let first = last.sequence.checked_sub(receipt.inclusion.offset.into())?;
     let from = next.max(first);
     if from >= last.sequence {
@@ -59,7 +60,13 @@ pub(super) fn widen(locked: &Locked, next: u64, receipt: &Receipt) -> Option<Exc
     })?;
     let (settled, open) = ids.split_at((from - first) as usize);
     let locked_as = |(sequence, id): (u64, &Digest)| {
-        locked.get(sequence)?.candidates().map(|signed| signed.transfer).find(|it| it.id() == *id)
+        let spare = locks.spares.get((Slot { sender: last.sender, sequence }, *id));
+        locked
+            .get(sequence)?
+            .candidates()
+            .chain(spare)
+            .map(|signed| signed.transfer)
+            .find(|it| it.id() == *id)
     };
     let transfers = (from..).zip(open).map(locked_as).chain([Some(last)]).collect::<Option<_>>()?;
     let start = running_hash(Digest::default(), settled.iter().copied());

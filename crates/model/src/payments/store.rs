@@ -201,7 +201,8 @@ impl Store {
         }
         if lock.adopted || recovering {
             lock.issued = 0;
-            if lock.candidates.count_ones() < 2 && !scenario.has(Flaw::AdoptFirst) {
+            let keeps_spares = recovering && !scenario.has(Flaw::NoSpares);
+            if (lock.candidates.count_ones() < 2 || keeps_spares) && !scenario.has(Flaw::AdoptFirst) {
                 lock.candidates |= transfer.bit();
             }
         }

@@ -100,6 +100,7 @@ fn verify_letter(letter: &Signed<Letter>, network: &Network) -> Result<(), Inval
 
 impl Verify for Report {
     fn verify(&self, network: &Network) -> Result<(), Invalid> {
+        require(self.held.iter().map(|held| held.locks.len()).sum::<usize>() <= 3 * MAX_RUN, Invalid::Size)?;
         for Held { locks, trails } in &self.held {
             require((1..=2 * MAX_RUN).contains(&locks.len()), Invalid::Size)?;
             require(

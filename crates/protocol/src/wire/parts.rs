@@ -170,7 +170,8 @@ pub struct Trail {
 /// What binds a validator's votes on one account.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Held {
-    /// Its locks, all from one sender. Where it votes for neither of two, both are here.
+    /// Its locks, all from one sender, in order of sequence and id. Where it votes for none of several
+    /// rivals, all are here, or on the next page.
     pub locks: Vec<SignedTransfer>,
     /// What came before them in their runs.
     pub trails: Vec<Trail>,
@@ -183,7 +184,7 @@ pub struct Report {
     pub position: Position,
     /// Its open locks, in order of account.
     pub held: Vec<Held>,
-    /// Whether more accounts follow.
+    /// Whether more may follow.
     pub more: bool,
     /// The latest position that it has seen the asker sign.
     pub yours: Option<Signed<Position>>,

@@ -2,23 +2,26 @@
 
 use super::*;
 use lantern_protocol::{
-    Checkpoint, Digest, Entry, Equivocation, Nonce, Position, Query, Read, Signed, State, StateClaim, decode,
-    encode,
-    wire::{Answer, Ask, Letter, Mail, Page, Reply, Request},
+    Checkpoint, Digest, Entry, Equivocation, MAX_RUN, Nonce, Position, Query, Read, Signed, State,
+    StateClaim, decode, encode,
+    wire::{Answer, Ask, Held, Letter, Mail, Page, Reply, Report, Request},
 };
 
-/// Answers a validator's next poll of the liar's feed, by letter.
-fn answer_poll(cluster: &mut Cluster, validator: ValidatorId, page: Page) {
+/// Answers, by letter, a validator's next ask of the liar for which `answer` has a reply.
+fn answer_as_liar(cluster: &mut Cluster, validator: ValidatorId, answer: impl Fn(Request) -> Option<Reply>) {
     let offer = cluster.tell(cluster.client(), [validator], Request::Relay);
-    let id = loop {
+    let answer = loop {
         let Some((_, Reply::Letter(letter))) = cluster.await_reply(offer, cluster.now() + 4_000) else {
-            panic!("the liar is dark, so it is polled by letter");
+            panic!("the liar is dark, so it is asked by letter");
         };
-        if let Ok(Mail::Ask(Ask { id, request: Request::Follow { .. } })) = decode(&letter.statement.mail) {
-            break id;
+        if letter.statement.to == LIAR
+            && let Ok(Mail::Ask(Ask { id, request })) = decode(&letter.statement.mail)
+            && let Some(reply) = answer(request)
+        {
+            break Answer { id, reply };
         }
     };
-    let mail = encode(&Mail::Answer(Answer { id, reply: Reply::Page(page.into()) }));
+    let mail = encode(&Mail::Answer(answer));
     let (network, key) = (&cluster.founding.network, &cluster.founding.keys[usize::from(LIAR)]);
     let letter = Signed::new(network, LIAR, key, Letter { to: validator, mail });
     cluster.tell(cluster.client(), [validator], Request::Letter(letter));
@@ -34,7 +37,9 @@ fn a_checkpoint_whose_blobs_nobody_serves_does_not_stop_the_next() {
         |id: u16| (id, Signed::new(&founding.network, id, &founding.keys[usize::from(id)], claim).signature);
     let checkpoint = Some(Checkpoint { claim, signatures: [0, 1, LIAR].map(sign).into() });
     let page = Page { entries: vec![], until: Position::default(), needs: u64::MAX, checkpoint, end: None };
-    answer_poll(&mut cluster, 2, page);
+    answer_as_liar(&mut cluster, 2, |it| {
+        matches!(it, Request::Follow { .. }).then(|| Reply::Page(page.clone().into()))
+    });
     assert!(cluster.run_until(60_000, |it| it.count(2, Event::Installing) > 0));
     prune(&mut cluster, HONEST, 2);
 }
@@ -117,4 +122,58 @@ fn replaying_its_letters_does_not_keep_a_validator_from_joining() {
         cluster.run(1);
     }
     assert!(cluster.is_voting(0));
+}
+
+/// Has `victim` lose its disk and recover, with the liar's `decoys` as the first locks that it hears of.
+fn recover_amid(cluster: &mut Cluster, victim: ValidatorId, decoys: &[SignedTransfer]) {
+    cluster.wipe(victim);
+    cluster.isolate(victim);
+    cluster.start(victim);
+    cluster.run(6_000);
+    let held = vec![Held { locks: decoys.to_vec(), trails: vec![] }];
+    let report = Report { position: Position::default(), held, more: false, yours: None };
+    answer_as_liar(cluster, victim, |it| {
+        matches!(it, Request::Report { .. }).then(|| Reply::Report(report.clone().into()))
+    });
+    cluster.run(100);
+    cluster.heal();
+    joins(cluster, victim);
+}
+
+#[test]
+fn no_number_of_rivals_hides_a_pocketed_payment_after_lost_disks() {
+    let mut cluster = cluster();
+    let decoy = |amount| cluster.founding.transfer(ALICE, 0, RIVAL, amount as u64);
+    // Enough that the first to recover cannot report them all on one page.
+    let decoys: Vec<_> = (1..=2 * MAX_RUN).map(decoy).collect();
+    let paid = cluster.founding.transfer(ALICE, 0, SHOP, 100);
+    cluster.vote(2, &cluster.batch(&decoys[..1])).unwrap();
+    let receipt = pocket(&mut cluster, &[paid], &[0, 1]);
+
+    let query = Query { nonce: Nonce::default(), account: cluster.founding.address(SHOP) };
+    let lists_it = |cluster: &mut Cluster, validator| {
+        let id = cluster.tell(cluster.client(), [validator], Request::Read(Read { queries: vec![query] }));
+        let Some((_, Reply::Mark(mark))) = cluster.await_reply(id, cluster.now() + 5_000) else {
+            panic!("no mark")
+        };
+        assert_eq!(mark.statement.skipped, [0], "validator {validator} says that the read is undecided");
+        let Some(Reply::Undecided(page)) = cluster.ask(validator, Request::Undecided(query, None)) else {
+            panic!("no list")
+        };
+        assert_eq!(page.statement.transfers.iter().map(|it| it.transfer).collect::<Vec<_>>(), [paid]);
+    };
+    // Both honest voters forget it in turn. The second can learn of it only from the first.
+    for victim in [0, 1] {
+        recover_amid(&mut cluster, victim, &decoys);
+        lists_it(&mut cluster, victim);
+    }
+    prune(&mut cluster, HONEST, 2);
+    cluster.crash(1);
+    cluster.start(1);
+    joins(&mut cluster, 1);
+    lists_it(&mut cluster, 1);
+
+    cluster.deliver(0, receipt).unwrap();
+    settles(&mut cluster, HONEST, SHOP, 100);
+    assert!(!cluster.read(RIVAL, HONEST).unwrap().counters.undecided);
 }
