@@ -70,3 +70,10 @@ now exceed a batch's own by 500 ms at most. The seed's calm went from over 30 s 
 Seeds 42977 and 63039. A gateway reads `f + 1` feeds, and reported a gap only if half of them did. With two
 stalling sources and one honest one that had pruned, the merchant missed payments and was told nothing. Now one
 source's word is enough. The price is that a liar can raise a false alarm, which only prompts a reconciliation.
+
+## A stalling liar could put off an install for twelve turns
+
+Again no failure, but the slowest of 100,000 seeds: 35842, at 21 s. A validator is patient about installing
+while a quorum of feeds seems usable, and a liar that lists entries and never sends them seems usable. Both
+honest peers had pruned, so the validator fell behind and reads failed for twelve turns: two minutes, with the
+usual parameters. It now installs as soon as more than `f` peers say that it must. Its test is that seed.

@@ -20,6 +20,12 @@ fn every_seed_that_ever_failed_passes() {
     }
 }
 
+/// This seed once waited twelve turns to install, because a stalling liar's feed seemed usable.
+#[test]
+fn a_stalling_liar_does_not_put_off_an_install() {
+    assert!(simulate(35_842, Options::default()).calm < 15_000);
+}
+
 #[test]
 fn a_committee_of_a_hundred_keeps_every_promise() {
     let outcome = simulate(1_999, Options::default());
