@@ -49,6 +49,16 @@ impl Finisher {
         (2 * self.round_trip()).clamp(*PATIENCE.start(), *PATIENCE.end())
     }
 
+    /// Makes a wait that would pass over a turn for all end at one. Otherwise the tries could miss them all.
+    fn aim(&self, wait: Millis) -> Millis {
+        let until = |turn: u64| (turn.next_multiple_of(TURNS_FOR_ALL) - self.turn) * TURN;
+        if wait > TURNS_FOR_ALL * TURN {
+            until(self.turn + wait / TURN)
+        } else {
+            wait.min(until(self.turn + 1))
+        }
+    }
+
     fn wait(&self, tries: u32) -> Millis {
         (RETRY * self.patience() / PATIENCE.start()) << tries.saturating_sub(PROMPT_TRIES).min(16)
     }
@@ -116,6 +126,7 @@ impl Validator {
         stuck.extend(self.live_locks(&sender).take(PER_TURN));
         let is_frozen = self.is_frozen(&sender);
         let wait = self.finisher.wait(tries).min(if is_frozen { MAX_RETRY_FROZEN } else { MAX_RETRY });
+        let wait = self.finisher.aim(wait);
         // Half a turn early, so that a wait of two turns does not become three.
         self.finisher.overdue.try_again(&sender, self.now.steady + wait - TURN / 2, is_frozen);
     }
@@ -123,7 +134,8 @@ impl Validator {
     /// The senders of `signed` whose locks are not in a batch that may yet be certified. Each holder backs
     /// off by itself, but a hundred of them together would still fill every turn.
     pub(super) fn worth_trying(&self, signed: &SignedBatch) -> Vec<Address> {
-        let is_turn_for_all = self.finisher.turn.is_multiple_of(TURNS_FOR_ALL);
+        // By the holder's clock, which aimed at that turn.
+        let is_turn_for_all = (signed.batch.header().issued / TURN).is_multiple_of(TURNS_FOR_ALL);
         let is_rested = |sender: &Address| {
             let rest = self.finisher.wait(self.finisher.overdue.tries(sender)).min(MAX_RETRY) / 2;
             self.locks.of(sender).is_none_or(|locked| self.now.steady >= locked.tried_at + rest)

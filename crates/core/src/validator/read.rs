@@ -54,9 +54,8 @@ impl Validator {
         if theirs >= MAX_READS_PER_CONNECTION {
             return self.reply_at_once(to, Reply::Rejected(Rejection::Busy));
         }
-        // Honest reads end within a second, so the oldest belongs to someone who is only taking up room.
         if self.reads.len() >= MAX_READS {
-            self.reads.remove(0);
+            self.make_room();
         }
         self.reads.push(Reading {
             to,
@@ -68,6 +67,15 @@ impl Validator {
             marks: BTreeMap::new(),
             is_answered: false,
         });
+    }
+
+    /// Drops the oldest read of the connection that has the most, so that a flood pushes out its own.
+    fn make_room(&mut self) {
+        let mut held = Map::<_, usize>::with_hasher(self.hasher.clone());
+        self.reads.iter().for_each(|reading| *held.entry(reading.to.connection).or_default() += 1);
+        let most = held.values().max();
+        let oldest = self.reads.iter().position(|reading| held.get(&reading.to.connection) == most);
+        self.reads.remove(oldest.expect("someone has the most"));
     }
 
     pub(super) fn on_meet(&mut self, from: Return, marks: Vec<Signed<Mark>>) {

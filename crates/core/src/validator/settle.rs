@@ -187,15 +187,19 @@ impl Validator {
         self.feed.push(index, id, None);
     }
 
-    /// Keeps one proof for each existing account: the one for its lowest unsettled slot.
+    /// Keeps one proof for each existing account. Only one for its next slot replaces another, or a sender
+    /// could count down from any height, and every step would be an entry in every feed.
     fn contest(&mut self, proof: &Equivocation) -> bool {
         let slot = proof.slot();
-        let is_open = self.ledger.get(&slot.sender).is_some_and(|account| account.next <= slot.sequence);
-        let is_lowest = is_open && self.contested.get(&slot.sender).is_none_or(|kept| slot < kept.slot());
-        if is_lowest {
+        let Some(next) = self.ledger.get(&slot.sender).map(|account| account.next) else { return false };
+        let is_kept = match self.contested.get(&slot.sender) {
+            None => slot.sequence >= next,
+            Some(kept) => slot.sequence == next && slot < kept.slot(),
+        };
+        if is_kept {
             self.contested.insert(slot.sender, *proof);
             self.outbox.count(Event::Contested);
         }
-        is_lowest
+        is_kept
     }
 }

@@ -25,7 +25,7 @@ pub struct Store {
     receipts: Set,
     /// The batches whose ids it keeps.
     trails: Set,
-    /// Eve's lowest unsettled slot that it holds a proof for.
+    /// Eve's lowest unsettled slot that it holds a proof for. Of her two, the lower is her next.
     contested: Option<u8>,
     pub fence: Time,
 }

@@ -177,3 +177,55 @@ fn no_number_of_rivals_hides_a_pocketed_payment_after_lost_disks() {
     settles(&mut cluster, HONEST, SHOP, 100);
     assert!(!cluster.read(RIVAL, HONEST).unwrap().counters.undecided);
 }
+
+#[test]
+fn repeating_a_batch_that_is_never_certified_blocks_no_read() {
+    // The attacker chooses the moment, so try every turn of a whole round of turns.
+    for turn in 0..11 {
+        let mut cluster = cluster();
+        cluster.run(250 * turn);
+        let (client, dust) = (cluster.client(), cluster.founding.transfer(ALICE, 0, SHOP, 1));
+        let end = cluster.now() + 5_000;
+        while cluster.account(0, SHOP).balance == 0 {
+            assert!(cluster.now() < end, "begun in turn {turn}, the lock is finished");
+            cluster.tell(client, HONEST.iter().copied(), Request::Vote(cluster.batch(&[dust])));
+            cluster.run(50);
+        }
+    }
+}
+
+#[test]
+fn a_stream_of_reads_pushes_out_only_its_own() {
+    let mut cluster = Cluster::new(Founding::new(19, &[100], Parameters::default()));
+    let query = Query { nonce: Nonce::default(), account: cluster.founding.address(ALICE) };
+    let read = Request::Read(Read { queries: vec![query] });
+    let (client, everyone) = (cluster.client(), cluster.validators());
+    let id = cluster.tell(client, everyone.clone(), read.clone());
+    let mut marks = Vec::new();
+    while let Some((_, Reply::Mark(mark))) = cluster.await_reply(id, cluster.now() + 500) {
+        marks.push(mark);
+    }
+    // Between the honest read's two rounds come more reads than there is room for.
+    for flooder in 1..19 {
+        (0..128).for_each(|_| _ = cluster.tell(flooder, [0], read.clone()));
+    }
+    cluster.run(100);
+    marks.into_iter().for_each(|mark| _ = cluster.tell(client, [0], Request::Meet(vec![mark])));
+    assert!(matches!(cluster.await_reply(id, cluster.now() + 2_000), Some((0, Reply::Readout(..)))));
+}
+
+#[test]
+fn one_account_cannot_fill_every_feed_with_proofs() {
+    let mut cluster = cluster();
+    for sequence in (0..500).rev() {
+        let [first, second] = [SHOP, RIVAL].map(|to| cluster.founding.transfer(ALICE, sequence, to, 1));
+        let proof = Entry::Equivocation(Equivocation { first, second }.into());
+        cluster.ask(0, Request::Deliver(proof)).unwrap();
+    }
+    cluster.run(2_000);
+    for &validator in HONEST {
+        assert!(cluster.count(validator, Event::Contested) <= 2);
+        let look = cluster.validator(validator).look(&cluster.founding.address(ALICE));
+        assert_eq!(look.proof.unwrap().slot().sequence, 0);
+    }
+}
