@@ -1,0 +1,45 @@
+# The journal
+
+One page for each decision: the problem, the options, the numbers, and what we got wrong on the way. Each describes
+the day that it was written. [The design](../docs/design.md) describes the system as it is. Where a page speaks of
+"the starting design", it means the plan from which we began.
+
+## The validator
+
+- [Persist before sending](one-sync-gate.md): one gate for every message, and why an empty log means recovery.
+- [Voting again for what has settled](settled-resends.md): remembering 11 million slots, and the trap in it.
+- [Who finishes a stuck transfer](finishing.md): two validators on duty, not a hundred small batches.
+- [Agreeing on a state without an order](checkpoint-cuts.md): checkpoints by undoing the last few seconds.
+- [Telling a torn tail from damage](torn-or-damaged.md): why the log is our own.
+- [Who goes first on a busy validator](fair-queues.md): fair queueing by measured time.
+- [Links](links.md): one key for votes and TLS, and a buffer that saved nothing.
+- [Founding a network among strangers](genesis-ceremony.md): a genesis that anyone assembles and everyone verifies.
+
+## The gateway
+
+- [When a batch leaves](gateway-pace.md): the interval between batches, and what a hot sender does meanwhile.
+- [What a gateway admits](gateway-admission.md): overload, floods, and what a transfer costs it.
+- [A payment feed that survives its sources](payment-feed.md): changing validators without a clock.
+
+## Wallets and merchants
+
+- [A wallet that cannot sign twice](wallet-outbox.md): the outbox, and how much can safely be spent.
+- [A client that trusts no gateway](trusting-no-gateway.md): racing gateways, and believing only proof.
+- [The TypeScript outbox has no lock](typescript-outbox.md): write-once names, and a test that could not fail.
+- [Verifying in JavaScript](verifying-in-javascript.md): what a second client showed about the first.
+- [Two thousand invoices a second](merchant-batched-writes.md): one writer, and one transaction for all that waits.
+- [When may an invoice expire?](merchant-missing-payments.md): only after a quorum read.
+
+## Checking and measuring
+
+- [A hostile reading of the validator](hostile-review.md): six holes, and which are still open.
+- [Bugs that the simulator found](bugs-found.md): each with its seed, and the wrong guesses.
+- [Checking every state at n = 4](model-check.md): what made the model small enough, and what it leaves out.
+- [A history checker for 90 million transfers](history-checker.md): comparing ledgers that nobody can hold.
+- [Fuzzing](fuzzing.md): getting past the signatures.
+- [Measuring from outside](measuring-from-outside.md): a lab that is hard to flatter.
+
+## Designed, and not built
+
+- [Replacing a validator](design-replacing-a-validator.md), without consensus and without voiding a certificate.
+- [Spending past a contested slot](design-spending-past-a-contest.md), with all but the contested amount.
