@@ -21,6 +21,29 @@ fail() {
   exit 1
 }
 
+# Installs whichever of these commands is missing, from the Debian package of the same name.
+need() {
+  local command
+  for command; do command -v "$command" >/dev/null || apt_install "$command"; done
+}
+
+# Sets LANTERN to the binary under test. `scripts/test` has built one already.
+need_lantern() {
+  if [ -z "${LANTERN:-}" ]; then
+    cargo build --locked --bin lantern
+    LANTERN=${CARGO_TARGET_DIR:-target}/debug/lantern
+  fi
+  LANTERN=$(realpath "$LANTERN")
+  export LANTERN
+}
+
+# Sets CHROMIUM to a browser that the tests can drive.
+need_browser() {
+  command -v npm >/dev/null || fail "These tests need Node 20.19 or later."
+  [ -n "${CHROMIUM:-}" ] || need chromium
+  export CHROMIUM=${CHROMIUM:-$(command -v chromium)}
+}
+
 # Installs a folder's npm packages, unless those of its lock file are there already.
 npm_install() {
   [ "$1/node_modules/.package-lock.json" -nt "$1/package-lock.json" ] ||

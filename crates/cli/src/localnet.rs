@@ -10,12 +10,11 @@ use crate::{options::write_json, output::Output, prose};
 use anyhow::{Context as _, Result};
 use folder::Folder;
 use lantern_client::{Client, KeyFile, Payment, Wallet};
-use lantern_net::NetworkFolder;
+use lantern_net::{NetworkFolder, stop_signal};
 use lantern_protocol::Parameters;
 use processes::Processes;
 use serde_json::json;
 use std::{path::PathBuf, time::Duration};
-use tokio::signal::unix::{SignalKind, signal};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -59,12 +58,11 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
         return Ok(());
     }
 
-    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let stop = stop_signal()?;
     let mut processes = Processes::default();
     let outcome = tokio::select! {
         outcome = serve(&folder, &network, &args.shop, &mut processes, out) => outcome,
-        _ = interrupt.recv() => Ok(()),
-        _ = terminate.recv() => Ok(()),
+        () = stop => Ok(()),
     };
     processes.stop().await;
     outcome?;

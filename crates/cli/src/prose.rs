@@ -1,17 +1,16 @@
 //! How the protocol's things are put to people.
 
+use jiff::Timestamp;
 use lantern_client::format_amount;
 use lantern_protocol::{Equivocation, Network, Receipt, Reference, Transfer};
-use std::time::{Duration, UNIX_EPOCH};
 
 pub fn amount(network: &Network, units: impl Into<u128>) -> String {
     format_amount(units, network.genesis().decimals)
 }
 
 pub fn time(seconds: u64) -> String {
-    // The last second of the year 9999, beyond which the format ends.
-    let seconds = seconds.min(253_402_300_799);
-    humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(seconds)).to_string()
+    let time = i64::try_from(seconds).ok().and_then(|seconds| Timestamp::from_second(seconds).ok());
+    format!("{:.0}", time.unwrap_or(Timestamp::MAX))
 }
 
 /// " for" and the reference, if there is one.

@@ -1,11 +1,10 @@
 //! `gateway.toml`.
 
 use crate::Settings;
-use lantern_net::{FileError, read_toml};
+use lantern_net::{FileError, read_toml, write_toml};
 use lantern_protocol::Backend;
 use serde::{Deserialize, Serialize};
 use std::{
-    fs,
     net::{IpAddr, SocketAddr},
     path::{Path, PathBuf},
 };
@@ -91,7 +90,6 @@ impl Config {
 
     /// Writes it to `path`.
     pub fn save(&self, path: &Path) -> Result<(), FileError> {
-        let text = toml::to_string_pretty(self).map_err(|error| FileError::new(path, error))?;
-        fs::write(path, text).map_err(|error| FileError::new(path, error))
+        write_toml(path, self)
     }
 }

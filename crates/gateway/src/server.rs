@@ -1,13 +1,9 @@
 //! The gateway as a process.
 
 use crate::{Config, Engine, admin, evidence, http};
-use lantern_net::{FileError, KeyFile, NetworkFolder};
+use lantern_net::{FileError, KeyFile, NetworkFolder, bind, stop_signal};
 use std::{io, net::SocketAddr, sync::Arc};
-use tokio::{
-    net::{TcpListener, TcpSocket},
-    signal::unix::{SignalKind, signal},
-    task::JoinSet,
-};
+use tokio::{net::TcpListener, task::JoinSet};
 
 /// Why a gateway could not start.
 #[derive(Debug, thiserror::Error)]
@@ -23,13 +19,7 @@ pub enum Error {
 
 /// Runs a gateway until SIGTERM or Ctrl-C.
 pub async fn run(config: Config) -> Result<(), Error> {
-    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-    let stop = async move {
-        tokio::select! {
-            _ = terminate.recv() => {}
-            _ = interrupt.recv() => {}
-        }
-    };
+    let stop = stop_signal()?;
     Server::bind(config)?.serve(stop).await;
     Ok(())
 }
@@ -72,12 +62,6 @@ impl Server {
 }
 
 fn listen(address: SocketAddr) -> Result<TcpListener, Error> {
-    let bind = || {
-        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-        socket.set_reuseaddr(true)?;
-        socket.bind(address)?;
-        // When another gateway dies, its clients all arrive at once.
-        socket.listen(4_096)
-    };
-    bind().map_err(|error| Error::Listen(address, error))
+    // When another gateway dies, its clients all arrive at once.
+    bind(address).and_then(|socket| socket.listen(4_096)).map_err(|error| Error::Listen(address, error))
 }

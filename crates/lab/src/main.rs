@@ -21,7 +21,6 @@ use anyhow::{Result, bail};
 use clap::{Parser, Subcommand};
 use commands::{bench, merge, prepare, ready, state, up};
 use std::process::ExitCode;
-use tokio::signal::unix::{SignalKind, signal};
 
 /// Measures a Lantern Pay network, and tries to break it.
 #[derive(Parser)]
@@ -91,12 +90,10 @@ fn until_stopped(command: impl Future<Output = Result<ExitCode>>) -> Result<Exit
     testnet::raise_file_limit();
     let runtime = tokio::runtime::Runtime::new()?;
     let result = runtime.block_on(async {
-        let (mut interrupt, mut terminate) =
-            (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+        let stop = lantern_net::stop_signal()?;
         tokio::select! {
             result = command => result,
-            _ = interrupt.recv() => bail!("interrupted"),
-            _ = terminate.recv() => bail!("terminated"),
+            () = stop => bail!("stopped by a signal"),
         }
     });
     runtime.shutdown_background();

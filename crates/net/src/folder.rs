@@ -37,6 +37,15 @@ pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
     toml::from_str(&read(path)?).map_err(|error| FileError::new(path, error))
 }
 
+/// Writes a TOML file that holds no secret.
+pub fn write_toml(path: &Path, value: &impl Serialize) -> Result<(), FileError> {
+    write(path, &toml::to_string_pretty(value).map_err(|error| FileError::new(path, error))?)
+}
+
+fn write(path: &Path, text: &str) -> Result<(), FileError> {
+    fs::write(path, text).map_err(|error| FileError::new(path, error))
+}
+
 fn read(path: &Path) -> Result<String, FileError> {
     fs::read_to_string(path).map_err(|error| FileError::new(path, error))
 }
@@ -90,11 +99,8 @@ impl NetworkFolder {
     pub fn save(&self, path: &Path) -> Result<(), FileError> {
         fs::create_dir_all(path).map_err(|error| FileError::new(path, error))?;
         let genesis = serde_json::to_string_pretty(self.network.genesis()).expect("a genesis is JSON");
-        let peers = toml::to_string_pretty(&self.peers).expect("lists of strings are TOML");
-        [(GENESIS, genesis + "\n"), (PEERS, peers)].into_iter().try_for_each(|(name, text)| {
-            let path = path.join(name);
-            fs::write(&path, text).map_err(|error| FileError::new(&path, error))
-        })
+        write(&path.join(GENESIS), &(genesis + "\n"))?;
+        write_toml(&path.join(PEERS), &self.peers)
     }
 
     /// Where the folder at `path` keeps the blobs of the genesis state, each named by its hash in hex.

@@ -13,11 +13,13 @@ mod frame;
 mod key_file;
 mod link;
 mod outbox;
+mod process;
 mod tls;
 
 pub use connection::{Acceptor, Connection, Dialer, Error};
-pub use folder::{FileError, NetworkFolder, Peers, read_toml};
+pub use folder::{FileError, NetworkFolder, Peers, read_toml, write_toml};
 pub use frame::{Budget, Frame, Reader, Received, Share};
 pub use key_file::KeyFile;
 pub use link::{Link, LinkEvent, LinkLimits};
 pub use outbox::{Outbox, Writer};
+pub use process::{bind, stop_signal};

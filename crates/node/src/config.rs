@@ -1,6 +1,6 @@
 //! A validator's settings. `deploy/validator.toml` explains each to an operator.
 
-use lantern_net::{FileError, read_toml};
+use lantern_net::{FileError, read_toml, write_toml};
 use lantern_protocol::{Address, Backend};
 use serde::{Deserialize, Serialize};
 use std::{
@@ -92,8 +92,7 @@ impl Config {
 
     /// Writes the file at `path`.
     pub fn save(&self, path: &Path) -> Result<(), FileError> {
-        let text = toml::to_string(self).map_err(|error| FileError::new(path, error))?;
-        std::fs::write(path, text).map_err(|error| FileError::new(path, error))
+        write_toml(path, self)
     }
 }
 

@@ -8,14 +8,13 @@ use crate::{
     serve, verify, writer,
 };
 use lantern_core::validator::{Identity, Machine, Record, Validator};
-use lantern_net::{Acceptor, FileError, KeyFile, NetworkFolder};
+use lantern_net::{Acceptor, FileError, KeyFile, NetworkFolder, bind, stop_signal};
 use lantern_protocol::{Address, Digest, ValidatorId};
 use lantern_store::{Setup, Store};
 use std::{io, net::SocketAddr, path::PathBuf, sync::Arc};
 use tokio::{
     net::{TcpListener, TcpSocket},
     runtime::{self, Runtime},
-    signal::unix::{SignalKind, signal},
     sync::oneshot,
 };
 
@@ -106,10 +105,11 @@ pub async fn run_wrapped(
     config: Config,
     wrap: impl FnMut(Validator, &Identity) -> Box<dyn Machine> + Send + 'static,
 ) -> Result<(), Error> {
-    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let stop = stop_signal()?;
     let files = Files::load(&config)?;
     let store = Store::lock(files.setup.clone())?;
-    let socket = bind(config.listen)?;
+    // It does not listen yet: while the ledger loads, callers are better refused than kept.
+    let socket = bind(config.listen).map_err(|error| Error::Listen(config.listen, error))?;
     let admin = TcpListener::bind(config.admin).await.map_err(|error| Error::Listen(config.admin, error))?;
     tracing::info!(
         validator = files.identity.me, network = %files.folder.network.id(),
@@ -125,8 +125,7 @@ pub async fn run_wrapped(
     spawn("rules", move || sender.send(live(&theirs, &files, store.into(), socket, wrap)));
     tokio::select! {
         outcome = &mut ended => return outcome.expect("a panic ends the process"),
-        _ = terminate.recv() => {}
-        _ = interrupt.recv() => {}
+        () = stop => {}
     }
     hub.unverified.close();
     hub.verified.close();
@@ -136,14 +135,6 @@ pub async fn run_wrapped(
     }
     tracing::info!("stopped");
     Ok(())
-}
-
-/// Claims the port, without listening yet: while the ledger loads, callers are better refused than kept.
-fn bind(address: SocketAddr) -> Result<TcpSocket, Error> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    socket.set_reuseaddr(true)?;
-    socket.bind(address).map_err(|error| Error::Listen(address, error))?;
-    Ok(socket)
 }
 
 /// The life of the thread that runs the rules.

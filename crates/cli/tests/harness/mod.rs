@@ -9,11 +9,12 @@ use lantern_net::NetworkFolder;
 use lantern_protocol::{Address, Network, SecretKey, SignedTransfer, Transfer};
 use serde_json::Value;
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fs::File,
     ops::{Deref, DerefMut},
     path::{Path, PathBuf},
     process::{Child, Command, Stdio},
+    sync::Mutex,
     time::{Duration, Instant},
 };
 use tempfile::TempDir;
@@ -102,13 +103,29 @@ pub struct Net {
     dir: TempDir,
 }
 
+fn ports(dir: &Path, folder: &NetworkFolder) -> BTreeSet<u16> {
+    let config =
+        |id| lantern_node::Config::load(&dir.join(format!("localnet/validators/{id}/validator.toml")));
+    let admins = folder.network.validators().map(|id| config(id).unwrap().admin.port());
+    let public = folder.peers.validators.iter().chain(&folder.peers.gateways);
+    public.map(|address| address.rsplit_once(':').unwrap().1.parse().unwrap()).chain(admins).collect()
+}
+
 impl Net {
     /// Founds a network with these options of `lantern localnet`, and starts nothing.
     pub fn prepare(options: &str) -> Self {
         let dir = tempfile::tempdir().unwrap();
-        Outcome::of(&mut lantern(dir.path(), &format!("localnet --prepare --port 0 {options}"))).ok();
-        let folder = NetworkFolder::load(&dir.path().join("localnet/network")).unwrap();
-        Self { running: BTreeMap::new(), folder, dir }
+        // A port is free until its server starts, and again while it is down, so two tests could draw the same.
+        static DRAWN: Mutex<BTreeSet<u16>> = Mutex::new(BTreeSet::new());
+        loop {
+            Outcome::of(&mut lantern(dir.path(), &format!("localnet --prepare --port 0 {options}"))).ok();
+            let folder = NetworkFolder::load(&dir.path().join("localnet/network")).unwrap();
+            let (ports, mut drawn) = (ports(dir.path(), &folder), DRAWN.lock().unwrap());
+            if drawn.is_disjoint(&ports) {
+                drawn.extend(ports);
+                return Self { running: BTreeMap::new(), folder, dir };
+            }
+        }
     }
 
     /// Founds a network, starts it all, and waits until a quorum answers.

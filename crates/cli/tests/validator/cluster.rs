@@ -55,10 +55,7 @@ pub struct Cluster {
 
 /// Holds a port without listening: a validator can bind it, and the kernel gives it to nobody else.
 fn reserve_port() -> TcpSocket {
-    let socket = TcpSocket::new_v4().unwrap();
-    socket.set_reuseaddr(true).unwrap();
-    socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
-    socket
+    lantern_net::bind(([127, 0, 0, 1], 0).into()).unwrap()
 }
 
 fn genesis(state: &Path, checkpoint_bytes: u64) -> Genesis {
