@@ -32,12 +32,14 @@ the day that it was written. [The design](../docs/design.md) describes the syste
 
 ## Checking and measuring
 
-- [A hostile reading of the validator](hostile-review.md): six holes, and which are still open.
+- [A hostile reading of the validator](hostile-review.md): the holes that it found, and their fixes.
 - [Bugs that the simulator found](bugs-found.md): each with its seed, and the wrong guesses.
+- [The simulator](simulator.md): making a seed cheap, and planting bugs to show that it can fail.
 - [Checking every state at n = 4](model-check.md): what made the model small enough, and what it leaves out.
 - [A history checker for 90 million transfers](history-checker.md): comparing ledgers that nobody can hold.
 - [Fuzzing](fuzzing.md): getting past the signatures.
 - [Measuring from outside](measuring-from-outside.md): a lab that is hard to flatter.
+- [Playing the other 99](playing-the-other-99.md): one real validator at full scale.
 
 ## Designed, and not built
 

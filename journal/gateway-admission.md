@@ -53,4 +53,6 @@ neither has a gateway with 100 links at these rates.
 
 It passed at first, but only because it could not make an address with a right checksum, so nearly every request was
 refused. Given one example address, it found that a page of undecided transfers could be asked for after a sequence
-of 2^63, which validators then signed. Such sequences are now refused.
+of 2^63, which validators then signed. Such sequences are now refused. That broke the Rust wallet, which
+named the slot before its first by the sequence 2^64 − 1: frozen at sequence zero, it said "no gateway gave an answer" and
+showed no proof. The first run of all the tests together caught it.

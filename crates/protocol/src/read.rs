@@ -115,7 +115,7 @@ impl Counters {
     /// Checks that `next` is exact as a JSON number. Otherwise one liar in a quorum could make the whole
     /// proof unverifiable in JavaScript.
     pub(crate) fn check_fields(&self) -> Result<(), Invalid> {
-        require(self.next < 1 << 53, Invalid::Sequence)
+        require(self.next <= Slot::MAX_SEQUENCE, Invalid::Sequence)
     }
 }
 

@@ -46,10 +46,12 @@ pub struct Slot {
 }
 
 impl Slot {
+    /// The highest sequence. It leaves room to add a run's length, and is exact as a JSON number in any language.
+    pub const MAX_SEQUENCE: u64 = (1 << 53) - 1;
+
     /// Checks that a transfer could have this sequence.
     pub fn check_sequence(&self) -> Result<(), Invalid> {
-        // Leaves room to add a run's length, and is exact as a JSON number in any language.
-        require(self.sequence < 1 << 53, Invalid::Sequence)
+        require(self.sequence <= Self::MAX_SEQUENCE, Invalid::Sequence)
     }
 }
 

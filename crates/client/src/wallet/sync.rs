@@ -84,7 +84,7 @@ fn before(Slot { mut sender, sequence }: Slot) -> Option<Slot> {
         sender.0[last] -= 1;
         sender.0[last + 1..].fill(u8::MAX);
     }
-    Some(Slot { sender, sequence: sequence.wrapping_sub(1) })
+    Some(Slot { sender, sequence: sequence.checked_sub(1).unwrap_or(Slot::MAX_SEQUENCE) })
 }
 
 fn tally_of(counters: &Counters) -> Tally {

@@ -2,8 +2,8 @@
 
 use super::{Answer, Ask, Held, Letter, MAX_PAGE, MAX_WATCHED, Mail, Refusal, Reply, Report, Request};
 use crate::{
-    Counters, Invalid, MAX_QUERIES, MAX_RUN, Network, Signed, SignedTransfer, UndecidedPage, Verify, Vote,
-    decode, verify::require,
+    Counters, Invalid, MAX_QUERIES, MAX_RUN, Network, Signed, SignedTransfer, Slot, UndecidedPage, Verify,
+    Vote, decode, verify::require,
 };
 
 impl Verify for Ask {
@@ -108,7 +108,7 @@ impl Verify for Report {
                 Invalid::Order,
             )?;
             require(trails.iter().all(|trail| trail.ids.len() <= 2 * MAX_RUN), Invalid::Size)?;
-            require(trails.iter().all(|trail| trail.first < 1 << 53), Invalid::Sequence)?;
+            require(trails.iter().all(|trail| trail.first <= Slot::MAX_SEQUENCE), Invalid::Sequence)?;
         }
         SignedTransfer::verify_all(network, self.held.iter().flat_map(|held| &held.locks))
     }
