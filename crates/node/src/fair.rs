@@ -95,6 +95,14 @@ impl<T> FairQueue<T> {
         }
     }
 
+    /// Charges the source of `lane` alone: the rest of its class did nothing.
+    pub fn fine(&self, lane: Lane, time: Duration) {
+        let [class, source, _] = lane.path();
+        if let Some(class) = self.root.lock().as_mut().and_then(|root| root.children.get_mut(&class)) {
+            class.charge(&[source], time.as_nanos() * lane.class.price());
+        }
+    }
+
     /// Waits for work, until `deadline` if there is one.
     pub fn pop(&self, deadline: Option<Instant>) -> Result<Option<T>, Closed> {
         let mut root = self.root.lock();

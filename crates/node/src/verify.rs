@@ -11,7 +11,7 @@ use lantern_core::validator::{Caller, Input};
 use lantern_net::{Frame, Outbox, Share};
 use lantern_protocol::{
     Invalid, Network, ValidatorId, Verified, Verify, decode,
-    wire::{Answer, Rejection, Reply},
+    wire::{Answer, Ask, Rejection, Reply, Request},
 };
 use parking_lot::Mutex;
 use std::{
@@ -23,7 +23,8 @@ use std::{
 /// A low guess at what a byte costs to verify. The rest is charged once it is known.
 const TIME_PER_BYTE: Duration = Duration::from_nanos(10);
 
-/// For each invalid message, its connection goes unread for this many times what the message took.
+/// For each invalid message, its connection goes unread for this many times what the message took. Its
+/// source is charged as much, so dialling again wins it no time that anyone else wants.
 const FINE: u32 = 100;
 const LEAST_FINE: Duration = Duration::from_millis(50);
 
@@ -109,6 +110,12 @@ fn is_batch(ask: &[u8]) -> bool {
     ask.get(size_of::<u64>()) == Some(&0)
 }
 
+/// Whether an invalid message is a letter that a validator did sign. Its carrier need not have read it, and
+/// a fine would let a liar pause any honest gateway's link.
+fn is_writers_fault(message: &[u8], network: &Network) -> bool {
+    matches!(decode(message), Ok(Ask { request: Request::Letter(letter), .. }) if letter.verify(network).is_ok())
+}
+
 fn estimate(bytes: &[u8]) -> Duration {
     TIME_PER_BYTE * bytes.len() as u32
 }
@@ -151,20 +158,16 @@ fn verify(hub: &Hub, Unverified { inlet, arrived, bytes, shares, .. }: Unverifie
             if hub.metrics.invalid(lane.class).is_power_of_two() && lane.class == Class::Peer {
                 tracing::warn!(peer = lane.source, %invalid, "a peer sent an invalid message");
             }
-            *inlet.fine.lock() += LEAST_FINE.max(FINE * took);
+            if !is_writers_fault(&bytes, &hub.network) {
+                let fine = LEAST_FINE.max(FINE * took);
+                *inlet.fine.lock() += fine;
+                hub.unverified.fine(lane, fine);
+            }
             inlet.reject(&bytes, Rejection::Invalid(invalid));
             None
         }
     }
 }
 
-#[test]
-fn a_batch_is_known_by_one_byte_of_its_ask() {
-    use lantern_protocol::{SecretKey, Signature, SignedBatch, SignedTransfer, Transfer, encode, wire};
-    let key = SecretKey::from_seed(&[1; 32]).address();
-    let transfer =
-        Transfer { sender: key, sequence: 0, recipient: key, amount: 1, reference: <_>::default() };
-    let batch = SignedBatch::new(0, vec![SignedTransfer { transfer, signature: Signature::default() }]);
-    assert!(is_batch(&encode(&wire::Ask { id: u64::MAX, request: wire::Request::Vote(batch.unwrap()) })));
-    assert!(!is_batch(&encode(&wire::Ask { id: 0, request: wire::Request::Status })));
-}
+#[cfg(test)]
+mod tests;

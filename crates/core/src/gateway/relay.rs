@@ -1,7 +1,8 @@
 //! Carrying letters between validators that can reach the gateway but not each other.
 //!
 //! A letter is signed by its writer, so the gateway adds nothing and need not read it. It carries only
-//! letters from or to a validator that it lately offered to help, so it cannot be used as a pipe.
+//! letters from or to a validator that it lately offered to help, and only so many bytes from each
+//! writer. So a liar cannot use it as a pipe, or fill the links that its batches need.
 
 use super::context::Context;
 use lantern_protocol::{
@@ -13,6 +14,10 @@ use lantern_protocol::{
 /// than cut off, and letters would add to its load.
 const OFFER_EVERY: (Millis, Millis) = (1_000, 10_000);
 const OFFER_LASTS: Millis = 15_000;
+/// The bytes a millisecond that all writers together may send. Each has an equal part.
+const POSTAGE: u64 = 32 << 10;
+/// What a letter costs beyond its mail.
+const ENVELOPE: usize = 128;
 
 /// Offers to carry letters for validators that seem unable to catch up by themselves.
 pub fn offer(context: &mut Context, mut behind: Vec<ValidatorId>) {
@@ -30,7 +35,14 @@ pub fn carry(context: &mut Context, from: ValidatorId, letter: Signed<Letter>) {
     let offered = [from, to].into_iter().any(|validator| {
         context.peers.relayed(validator).and_then(|at| *at).is_some_and(|at| now < at + OFFER_LASTS)
     });
-    if offered && letter.signer == from && to != from && context.peers.is_up(to) {
+    let (bytes, rate) =
+        (ENVELOPE + letter.statement.mail.len(), POSTAGE.div_ceil(context.network.size() as u64));
+    if offered
+        && letter.signer == from
+        && to != from
+        && context.peers.is_up(to)
+        && context.peers.pay_postage(from, bytes, rate, now)
+    {
         context.ask(vec![to], Request::Letter(letter));
     }
 }

@@ -205,4 +205,17 @@ fn letters_are_carried_only_for_a_validator_that_keeps_saying_not_yet() {
     let offers: Vec<_> = world.requests().filter(|(_, request)| **request == Request::Relay).collect();
     assert!(!offers.is_empty() && offers.iter().all(|(to, _)| *to == [1]));
     assert!(hand_over(&mut world));
+
+    // Its letters share a link with our batches, so a liar must not be able to fill it.
+    let letter = world.validators[1].sign(Letter { to: 3, mail: vec![0; 1 << 20] });
+    let answer = Answer { id: 0, reply: Reply::Letter(letter) }.verified(&world.network).unwrap();
+    let carried = |world: &World| {
+        world.requests().filter(|(to, it)| *to == [3] && matches!(it, Request::Letter(_))).count()
+    };
+    (0..50).for_each(|_| world.input(0, Input::Answer(1, answer.clone())));
+    let at_once = carried(&world);
+    assert!((1..10).contains(&at_once), "{at_once}");
+    world.run(1_000);
+    world.input(0, Input::Answer(1, answer));
+    assert_eq!(carried(&world), at_once + 1);
 }
