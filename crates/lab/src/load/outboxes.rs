@@ -17,7 +17,6 @@ use std::{
 const PATIENCE: Micros = SECOND;
 /// How long it waits when no gateway answers, or one asks for a retry without saying when.
 const PAUSE: Micros = SECOND / 20;
-const MAX_SETBACKS: u32 = 6;
 /// The most senders that act in one call. A crowd of retries must not hold up the rows that come due.
 const MAX_WOKEN: usize = 1024;
 
@@ -49,8 +48,8 @@ struct Outbox {
     sent: u64,
     /// How many gateways it has given up on.
     moves: usize,
-    /// How many of those since its last receipt, up to [`MAX_SETBACKS`]. Each doubles its waits.
-    setbacks: u32,
+    /// How many times in a row it has waited in vain.
+    timeouts: u32,
     /// When it will next act, unless a receipt comes.
     deadline: Micros,
     /// Its live entry in the timers, which is never after the deadline.
@@ -93,7 +92,7 @@ impl Outboxes {
                 held: false,
                 sent: 0,
                 moves: 0,
-                setbacks: 0,
+                timeouts: 0,
                 deadline,
                 timer: deadline,
             }
@@ -112,7 +111,7 @@ impl Outboxes {
             self.outboxes.remove(&transfer.sender);
         } else if outbox.gateway.is_some() && !outbox.held && index == 0 {
             // Only the oldest counts as progress, or a busy sender would never notice one left behind.
-            (outbox.setbacks, outbox.deadline) = (0, outbox.deadline.max(now + PATIENCE));
+            (outbox.timeouts, outbox.deadline) = (0, outbox.deadline.max(now + PATIENCE));
             outbox.send(&mut self.gateways);
         }
         due
@@ -124,12 +123,10 @@ impl Outboxes {
         let transfer = outbox.pending[outbox.find(slot.sequence)?].signed.transfer;
         outbox.sent = outbox.sent.min(slot.sequence);
         if !outbox.held {
-            let mut pause = why.retry_after_ms.map_or(PATIENCE, |ms| (Micros::from(ms) * 1_000).max(PAUSE));
-            // Another gateway would say the same about the ledger. Otherwise, back off and move on.
-            if !matches!(why.code, Code::InsufficientFunds | Code::MissingPredecessor) {
-                pause = pause.max(rand::random_range(0..=PAUSE << outbox.setbacks));
-                outbox.give_up();
-            }
+            let pause = why.retry_after_ms.map_or(PATIENCE, |ms| (Micros::from(ms) * 1_000).max(PAUSE));
+            // Another gateway would say the same about the ledger.
+            outbox.moves +=
+                usize::from(!matches!(why.code, Code::InsufficientFunds | Code::MissingPredecessor));
             outbox.hold(slot.sender, now + pause, &mut self.timers);
         }
         Some(transfer)
@@ -192,19 +189,15 @@ impl Outbox {
     fn retry(&mut self, sender: &Address, gateways: &mut Gateways, now: Micros) -> u64 {
         let timed_out = !std::mem::take(&mut self.held) && self.gateway.is_some();
         if timed_out {
-            self.give_up();
+            (self.moves, self.timeouts) = (self.moves + 1, (self.timeouts + 1).min(3));
         }
         let gateway = gateways.choose(sender, self.moves);
         // A gateway that asked for a retry still has whatever it did not let go of.
         if timed_out || gateway != self.gateway {
             (self.gateway, self.sent) = (gateway, 0);
         }
-        self.deadline = now + gateway.map_or(PAUSE, |_| PATIENCE << self.setbacks.min(3));
+        self.deadline = now + gateway.map_or(PAUSE, |_| PATIENCE << self.timeouts);
         self.send(gateways)
-    }
-
-    fn give_up(&mut self) {
-        (self.moves, self.setbacks) = (self.moves + 1, (self.setbacks + 1).min(MAX_SETBACKS));
     }
 
     fn hold(&mut self, sender: Address, until: Micros, timers: &mut BinaryHeap<Reverse<(Micros, Address)>>) {

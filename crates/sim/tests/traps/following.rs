@@ -2,8 +2,8 @@
 
 use super::*;
 use lantern_protocol::{
-    Entry,
-    wire::{Refusal, Reply, Request},
+    Entry, Signed,
+    wire::{Letter, Refusal, Reply, Request},
 };
 
 #[test]
@@ -23,8 +23,8 @@ fn two_certificates_for_one_batch_can_cover_different_transfers() {
     settles(&mut cluster, HONEST, SHOP, 20);
 }
 
-#[test]
-fn a_missed_credit_reaches_a_validator_that_can_reach_no_other() {
+/// Validators that cannot reach each other, and a debit that validator 2 refuses for want of a credit.
+fn a_missed_credit() -> (Cluster, SignedTransfer) {
     let mut cluster = cluster();
     scatter(&mut cluster);
     let credit = cluster.founding.transfer(ALICE, 0, SHOP, 10);
@@ -35,15 +35,35 @@ fn a_missed_credit_reaches_a_validator_that_can_reach_no_other() {
     let debit = cluster.founding.transfer(SHOP, 0, RIVAL, 10);
     cluster.run(5_000);
     assert_eq!(cluster.vote(2, &cluster.batch(&[debit])).unwrap().1, [Refusal::Unfunded { available: 0 }]);
+    (cluster, debit)
+}
 
-    // The client carries letters, which it cannot forge and need not read.
-    let (client, end) = (cluster.client(), cluster.now() + 5_000);
-    let offer = cluster.tell(client, [2], Request::Relay);
+/// The client carries a letter from validator 2, and its answer. It cannot forge them, and need not read them.
+fn carry(cluster: &mut Cluster, letter: Signed<Letter>) {
+    if letter.statement.to != LIAR
+        && let Some(Reply::Letter(answer)) = cluster.ask(letter.statement.to, Request::Letter(letter))
+    {
+        cluster.tell(cluster.client(), [2], Request::Letter(answer));
+    }
+}
+
+#[test]
+fn a_missed_credit_reaches_a_validator_that_can_reach_no_other() {
+    let (mut cluster, debit) = a_missed_credit();
+    let (offer, end) = (cluster.tell(cluster.client(), [2], Request::Relay), cluster.now() + 5_000);
     while let Some((_, Reply::Letter(letter))) = cluster.await_reply(offer, end) {
-        if letter.statement.to != LIAR
-            && let Some(Reply::Letter(answer)) = cluster.ask(letter.statement.to, Request::Letter(letter))
-        {
-            cluster.tell(client, [2], Request::Letter(answer));
+        carry(&mut cluster, letter);
+    }
+    cluster.pay(debit, HONEST);
+}
+
+#[test]
+fn a_missed_credit_arrives_even_if_only_the_first_letter_of_each_offer_is_carried() {
+    let (mut cluster, debit) = a_missed_credit();
+    let end = cluster.now() + 10_000;
+    while cluster.now() < end && cluster.account(2, SHOP).balance == 0 {
+        if let Some(Reply::Letter(letter)) = cluster.ask(2, Request::Relay) {
+            carry(&mut cluster, letter);
         }
     }
     cluster.pay(debit, HONEST);
