@@ -33,6 +33,7 @@ the day that it was written. [The design](../docs/design.md) describes the syste
 ## Checking and measuring
 
 - [A hostile reading of the validator](hostile-review.md): the holes that it found, and their fixes.
+- [Tests that were changed after they failed](replaced-tests.md): each checked by someone else, and two undone.
 - [Bugs that the simulator found](bugs-found.md): each with its seed, and the wrong guesses.
 - [The simulator](simulator.md): making a seed cheap, and planting bugs to show that it can fail.
 - [Checking every state at n = 4](model-check.md): what made the model small enough, and what it leaves out.

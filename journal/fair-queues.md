@@ -22,8 +22,8 @@ now stands before the verifiers, the rules and the disk lookups.
 - A message holds a share of its connection's 4 MiB until the rules have taken it. Then the connection is not read.
 - Strangers share 128 MiB, taken only once a frame has wholly arrived. Taken on its length, a few connections that never
   finish a frame would hold it all.
-- An invalid message leaves its connection unread for a hundred times what it cost. Reconnecting dodges that pause, but not
-  the time already charged to the address.
+- An invalid message leaves its connection unread for a hundred times what it cost. Reconnecting dodges that pause, so the
+  address is charged the same fine in the queue.
 - A batch that has waited a second is refused unread. If it is certified without us, following it costs no sender signatures.
 
 ## What it does not do

@@ -27,15 +27,25 @@ nor be seen as contested, and reads of its recipient waited for it.
 - Third: it tells everyone once for each batch, news or not. At most 16 senders a batch are told of, so a larger burst takes
   several tries.
 
-## 4. A third rival can go unlisted (a stated limit)
+## 4. A third rival could go unlisted (fixed, after first being called a limit)
 Validators A and B and the liar certify a transfer to a merchant, and the certificate stays in a pocket. A loses its disk. The
-liar reports two other transfers for that slot first, and A keeps only two. A read marked by A, C and the liar then misses the
-transfer, and does not say "undecided". A votes for none of the three, so nothing is spent twice, and the certificate settles
-when it is delivered. Keeping two rivals from each peer would close it for one lost disk, but not for two in a row, and a
-report might no longer fit in a frame. The model check reproduces it.
+liar reports two other transfers for that slot first, and A kept only two. A read marked by A, C and the liar then missed the
+transfer, and did not say "undecided". Nothing was spent twice. The model check reproduced it. The options were:
+- *Keep two from each peer.* That closes it for one lost disk. After a second, the only honest report that names the transfer
+  is A's, among all that the liars told A. No cap on a report survives that.
+- *Say "undecided" to every read, once anything was dropped.* It passes the model and tells no merchant anything. One liar could
+  switch it on for good.
+- *Have each reporter sign each lock,* and keep one for each signer. That is a true bound, but it costs a signature for every
+  reported lock. Not built.
+- *Keep them all.* We took this. The third and later are *spares*, kept apart from the locks, and only during recovery.
+
+A report now resumes inside an account, so a page holds at most 12,288 transfers whatever the liars said. Memory is bounded by
+rate, not by a constant: after its first page a peer can add 1,000 spares a second, for as long as a recovery lasts. They stay
+until their slot settles, and they lengthen later reports. A slot with over 64 rivals to one recipient lists only 64 of them.
+The test has both honest voters lose their disks in turn, amid 8,192 decoys.
 
 ## 5. Floods
-- Sixteen connections could fill every place for reads, by never sending the second round. Fixed: the oldest read makes way.
+- Sixteen connections could fill every place for reads, by never sending the second round. Fixed, but see 8.
 - Each request for a report costs a pass over every lock, and a liar could ask without pause. Fixed: ten a second for each peer.
 - That fix opened a hole of its own. A gateway that had once carried an honest validator's request could repeat the letter,
   use up its turns, and keep it from ever joining. Fixed, with a test: letters are paced apart from a peer's own link. A
@@ -45,3 +55,41 @@ report might no longer fit in a frame. The model check reproduces it.
 ## 6. The undecided list is read later than the marks
 A skipped lock that settles in between is in neither the counters nor the list. A client that is told "undecided" and finds
 the list empty should read again.
+
+# A second reading
+
+It covered the rules again, every later change, the process around them and the store. It too found no double spend and no
+fork. Each hole below has a test that was seen to fail before its fix.
+
+## 7. One sender could block a merchant's reads (fixed)
+To survive overload, the validator on duty passes over a lock that was lately in a batch, but for one turn in eleven. So a sender
+pays a merchant one coin, repeats the batch and never certifies it. Holders back off, and their tries can miss every eleventh
+turn: for about 80 s, by our count. Reads of the merchant wait for that lock, and give up after 10 s. Now a wait that would pass
+over such a turn ends at one, and the holder's clock says which turn it is. The attack still delays a read by about 3 s.
+Our first fix rounded long waits down, and failed the test of backing off. They are now rounded up.
+
+## 8. A stream of reads pushed out the honest ones (fixed)
+When every place was taken, the oldest read made way. So 2,048 small requests between an honest read's two rounds ended it.
+Now the connection with the most reads loses its oldest.
+
+## 9. One account could fill every feed (fixed)
+A proof on a lower slot replaced the one kept, and each replacement was an entry that every validator fetched and logged. A
+sender could count down from 2^53. Now only a proof on the account's next slot replaces another.
+
+## 10. A liar could pause an honest gateway's links (fixed)
+A gateway carries letters unread. A validator that found one invalid fined the connection, for a hundred times the cost and at
+least 50 ms. So a liar that said "not yet" could silence any gateway towards every validator. Now a carrier is fined only if the
+letter's own signature is wrong. Having gateways read letters would also do, but they would then check one batch 99 times.
+Valid letters had no limit either, and share a link with batches. A gateway now carries 32 MB/s, in equal parts for each writer.
+
+## 11. Dialling again dodged a fine (fixed)
+The fine is now also charged to the address in the fair queue, so a forger goes last whenever another address has work. Pausing
+the address was rejected: honest callers behind it would have paid. A forger that is alone still gets the idle time.
+
+## Left open
+- A frozen account keeps every lock behind its contested slot, for good: up to 4,096, near 1 MB, rewritten at each checkpoint.
+  Only the reserve and the amounts price that. This is from reading, and was not measured.
+- A liar can report locks that nobody holds, on accounts that it controls, for as long as a validator is rejoining.
+
+In the store we traced a crash between every two steps of a sync, a new segment, a prune, a new base and a wipe, and found
+nothing. That was a reading, not a test.

@@ -46,8 +46,8 @@ sides for them. A test runs two liars of four, and demands that P3 is reported b
 - **The load made an overload worse.** On a starved machine, at 40,000 a second, 600,000 payments piled up.
   Wallets retried at a fixed pace, up to 436,000 in a second, and the load's loop stalled for seconds at a
   time. 215,492 payments waited over 30 s, and the run failed P5. We blamed the loop's own cost first, but
-  its threads had used under half a core. Real wallets back off, so these now do, and each turn of the loop
-  takes a bounded number of retries. That overload has not been repeated since.
+  its threads had used under half a core. Each turn of the loop now takes a bounded number of retries. We
+  also made the wallets back off, and [that was undone](replaced-tests.md).
 - **The first chaos run found a crash** in 15 s: a validator panicked on a missing manifest, just after its
   first checkpoint. The simulator found the same bug within minutes. A node that ends by itself is a
   violation, even if chaos later restarts it.

@@ -30,13 +30,13 @@ Signing at once only helps the attacker, and signatures on a state that is alrea
 | Checkpoints of three transfers, restarts | 2,269,184 | no |
 | A read of runs and a lost disk | 2,992,198 | no |
 
-Every property holds in all of them. Each of 26 weakened rules gives a counterexample.
+Every property holds in all of them. Each of 27 weakened rules gives a counterexample.
 `cargo test --release -p lantern-model -- --include-ignored --nocapture` prints the counts and the schedules.
 
 ## What it found
-One scenario fails with the rules as they ship: a read, a lost disk and three rivals for one slot. It is the fourth hole in
-[the review](hostile-review.md), suspected there and confirmed here in thirteen steps. It is not fixed. It is a stated limit,
-and the test now asserts that the counterexample exists. No double spend follows from it.
+One scenario failed: a read, a lost disk and three rivals for one slot. It is the fourth hole in
+[the review](hostile-review.md), suspected there and confirmed here in thirteen steps. At first we called it a limit, and
+[made the test assert the failure](replaced-tests.md). The rule is now fixed, and the old one is among the weakened rules.
 
 ## What it does not show
 It is a model written from the code, not the code. It has runs of at most two, one read and no timers, paging or floods.
