@@ -21,7 +21,8 @@ gateway confirmed about 33,000 a second, which is what one core gives at the 7.8
 
 ## Floods
 
-`lantern-lab requests --rate 1000 --flood KIND`, four validators, the honest payments' p99:
+`lantern-lab requests --rate 1000` beside a flood, four validators, the honest payments' p99. Those floods have since
+given way to `bench --abuse`, which also floods the validators.
 
 | Flood | p99 |
 |---|---|

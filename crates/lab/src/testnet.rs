@@ -6,6 +6,7 @@
 mod files;
 mod host;
 mod ledgers;
+mod local;
 mod monitor;
 mod process;
 mod proxy;
@@ -14,6 +15,7 @@ mod spec;
 pub use files::Files;
 pub use host::Host;
 pub use ledgers::{add_chunk, final_state, opening_ledger};
+pub use local::{HOST, Scratch, free_ports};
 pub use monitor::{Monitor, Note, Sample};
 pub use process::{Process, Tether, Usage, lantern, raise_file_limit};
 pub use proxy::Cuts;

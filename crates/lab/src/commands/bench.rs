@@ -5,19 +5,13 @@ use crate::{
     load::{self, Load},
     pressure,
     report::Report,
-    testnet::{Conduct, Cuts, Files, Host, Node, Shape, final_state},
+    testnet::{Conduct, Cuts, Host, Node, Scratch, Shape, final_state},
     traffic::{Shard, Traffic},
 };
-use anyhow::{Context, Result};
+use anyhow::Result;
 use lantern_checker::Comparison;
-use std::{
-    fs,
-    net::TcpListener,
-    path::{Path, PathBuf},
-    process::ExitCode,
-};
+use std::{path::PathBuf, process::ExitCode};
 
-pub const HOST: &str = "127.0.0.1";
 /// Up to this many wallets and transfers, ledgers are compared account by account.
 const EXACT: u64 = 300_000;
 
@@ -48,25 +42,6 @@ pub struct Args {
     out: PathBuf,
 }
 
-/// A folder that is deleted when this is dropped.
-pub struct Scratch(pub PathBuf);
-
-impl Scratch {
-    pub fn create(parent: &Path) -> Result<Self> {
-        let path = parent.join(format!("scratch-{}", std::process::id()));
-        fs::create_dir_all(&path).with_context(|| format!("creating {}", path.display()))?;
-        Ok(Self(path))
-    }
-}
-
-impl Drop for Scratch {
-    fn drop(&mut self) {
-        if let Err(error) = fs::remove_dir_all(&self.0) {
-            eprintln!("{} was not deleted: {error}", self.0.display());
-        }
-    }
-}
-
 /// Starts a network, drives it, lets it settle, and checks the record.
 pub async fn run(mut args: Args, json: bool) -> Result<ExitCode> {
     let seed = args.seed.unwrap_or_else(|| rand::random::<u32>().into());
@@ -74,8 +49,7 @@ pub async fn run(mut args: Args, json: bool) -> Result<ExitCode> {
     if chaos {
         args.shape.hasten_checkpoints();
     }
-    let port = free_ports(2 * (args.shape.validators + args.gateways))?;
-    let spec = args.shape.on(vec![HOST.into()], vec![HOST.into(); args.gateways.into()], port, seed)?;
+    let spec = args.shape.here(args.gateways, seed)?;
     let hostile = chaos || !spec.with(Conduct::Lying).is_empty();
     let mut pressure = args.pressure.plan(spec.funds, args.traffic.rate.unwrap_or_default())?;
     let rows = pressure.beside(|funds| args.traffic.rows(funds, Shard::WHOLE, seed, hostile))?;
@@ -85,14 +59,7 @@ pub async fn run(mut args: Args, json: bool) -> Result<ExitCode> {
 
     eprintln!("seed {seed}: starting {} validators with {} wallets", spec.validators, spec.funds.wallets);
     let scratch = Scratch::create(&args.out)?;
-    let opening = spec.funds.opening(args.cache.as_ref().unwrap_or(&scratch.0))?;
-    let files = Files::create(
-        &scratch.0.join("nodes"),
-        spec.clone(),
-        HOST.into(),
-        opening.state,
-        Some(&opening.blobs),
-    )?;
+    let (files, opening) = scratch.found(&spec, args.cache.as_deref())?;
     let cuts = Cuts::new(plan.iter().filter(|episode| episode.cuts()).map(|episode| episode.node));
     files.route(&cuts)?;
     let folder = cuts.route(&files.folder()?, None)?;
@@ -127,23 +94,4 @@ fn away(plan: &[Episode]) -> Vec<u16> {
     outages
         .filter_map(|episode| if let Node::Validator(id) = episode.node { Some(id) } else { None })
         .collect()
-}
-
-/// The first of `count` free ports in a row, below those that the system hands out by itself.
-pub fn free_ports(count: u16) -> Result<u16> {
-    let free = |first: &u16| (*first..first + count).all(|port| TcpListener::bind((HOST, port)).is_ok());
-    (0..100).map(|_| rand::random_range(10_000..32_000 - count)).find(free).context("there are no free ports")
-}
-
-/// Starts a network on this machine, with its logs under `out`, and waits until it is ready.
-pub async fn start_network(shape: &Shape, gateways: u16, scratch: &Path, out: &Path) -> Result<Host> {
-    let port = free_ports(2 * (shape.validators + gateways))?;
-    let gateways = vec![HOST.into(); gateways.into()];
-    let spec = shape.clone().on(vec![HOST.into()], gateways, port, rand::random::<u32>().into())?;
-    let opening = spec.funds.opening(scratch)?;
-    let files =
-        Files::create(&scratch.join("nodes"), spec, HOST.into(), opening.state, Some(&opening.blobs))?;
-    let mut host = Host::start(files, &out.join("logs"))?;
-    host.files.clone().ready(|| host.check()).await?;
-    Ok(host)
 }

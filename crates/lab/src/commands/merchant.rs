@@ -7,10 +7,9 @@
 mod audit;
 mod shop;
 
-use super::bench::{HOST, Scratch, free_ports, start_network};
 use crate::{
     measure::{Clock, Micros, SECOND},
-    testnet::{Files, Process, Shape, Usage, lantern},
+    testnet::{Files, HOST, Process, Scratch, Shape, Usage, free_ports, lantern},
     wallets,
 };
 use anyhow::{Context, Result};
@@ -62,7 +61,7 @@ impl Args {
     /// Runs the benchmark. Fails if any payment was lost or counted twice.
     pub async fn run(self) -> Result<ExitCode> {
         let scratch = Scratch::create(&self.out)?;
-        let host = start_network(&self.shape, 2, &scratch.0, &self.out).await?;
+        let host = scratch.start(&self.shape, 2, &self.out).await?;
         let folder = host.files.folder()?;
         let client = Client::new(folder.network, &folder.peers.gateways)?.with_patience(PATIENCE);
 

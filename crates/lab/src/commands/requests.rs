@@ -1,19 +1,16 @@
-//! `lantern-lab requests`: one gateway, with every payment its own HTTP request, perhaps beside a flood.
+//! `lantern-lab requests`: one gateway, with every payment its own HTTP request.
 //!
 //! Each payment comes from a new sender, on the first connection that is free, and is timed from when it
 //! was due until its receipt is verified. Nothing is sent twice, so a refusal counts as infinitely slow.
 
-use super::bench::{Scratch, start_network};
 use crate::{
     measure::{Clock, Latencies, SECOND, unix_ms},
-    testnet::{Node, Shape},
+    testnet::{Node, Scratch, Shape},
     wallets,
 };
 use anyhow::{Context as _, Result, ensure};
-use futures_util::{SinkExt as _, StreamExt as _};
 use lantern_protocol::{
-    Certificate, Header, Network, Nonce, Query, Receipt, SignedTransfer, Transfer, Verified, Verify as _,
-    encode,
+    Certificate, Header, Network, Receipt, SignedTransfer, Transfer, Verified, Verify as _,
 };
 use rayon::prelude::*;
 use serde_json::json;
@@ -27,8 +24,7 @@ use std::{
     },
     time::Duration,
 };
-use tokio::{net::TcpStream, task::JoinSet, time::interval};
-use tokio_tungstenite::tungstenite::Message;
+use tokio::task::JoinSet;
 
 /// The arguments of `lantern-lab requests`.
 #[derive(Debug, clap::Args)]
@@ -44,24 +40,9 @@ pub struct Args {
     /// How many requests can be open at once.
     #[arg(long, default_value_t = 2_048)]
     connections: usize,
-    /// What one other client sends the same gateway meanwhile, as fast as it can.
-    #[arg(long)]
-    flood: Option<Flood>,
     /// Where the logs go.
     #[arg(long)]
     out: PathBuf,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
-enum Flood {
-    /// Streams transfers, of which one in each thousand is forged.
-    Forged,
-    /// Streams well-signed transfers that no balance covers.
-    Unfunded,
-    /// Asks for quorum reads, 256 at a time.
-    Reads,
-    /// Opens connections and says nothing.
-    Idle,
 }
 
 struct Run {
@@ -81,15 +62,10 @@ impl Args {
         let offered = self.rate * self.seconds;
         ensure!(offered <= self.shape.funds.wallets, "each payment needs a wallet of its own");
         let scratch = Scratch::create(&self.out)?;
-        let host = start_network(&self.shape, 1, &scratch.0, &self.out).await?;
+        let host = scratch.start(&self.shape, 1, &self.out).await?;
         let folder = host.files.folder()?;
         let (network, url) = (folder.network, folder.peers.gateways[0].clone());
         let transfers = sign(&network, 0..offered);
-        let mut flooding = JoinSet::new();
-        if let Some(flood) = self.flood {
-            let empty = self.shape.funds.wallets;
-            flooding.spawn(flood.run(url.clone(), sign(&network, empty..empty + 100_000)));
-        }
         let used = || host.usage(Node::Gateway(0)).context("the gateway has died");
         let (before, clock, (next, certificates)) =
             (used()?, Clock::starting_at(unix_ms() + 2_000)?, Default::default());
@@ -97,9 +73,6 @@ impl Args {
         let payers: JoinSet<_> = (0..self.connections).map(|_| run.clone().pay()).collect();
         let waits = payers.join_all().await.into_iter().collect::<Result<Vec<_>>>()?;
         let (waits, after) = (Latencies::sum(&waits), used()?);
-        if let Some(ended) = flooding.try_join_next() {
-            ended?.context("the flood ended early")?;
-        }
         let cpu_us = (after.cpu_ms - before.cpu_ms) * 1_000 / waits.finished.max(1);
         let (confirmed, confirm_ms) = (waits.finished, waits.spread());
         println!("{confirmed} of {offered} confirmed, {confirm_ms}; the gateway spent {cpu_us} µs on each");
@@ -152,50 +125,4 @@ impl Run {
 /// A client that does not load the system's root certificates, which thousands of them cannot afford.
 fn plain_client() -> reqwest::Result<reqwest::Client> {
     reqwest::Client::builder().tls_certs_only([]).no_proxy().timeout(Duration::from_secs(30)).build()
-}
-
-impl Flood {
-    /// Never ends, unless it fails. `unfunded` are well-signed transfers from empty wallets.
-    async fn run(self, url: String, mut unfunded: Vec<SignedTransfer>) -> Result<()> {
-        match self {
-            Self::Forged | Self::Unfunded => {
-                if self == Self::Forged {
-                    unfunded.iter_mut().step_by(1_000).for_each(|signed| signed.transfer.amount += 1);
-                }
-                let (socket, _) =
-                    tokio_tungstenite::connect_async(url.replace("http", "ws") + "/v1/stream").await?;
-                let (mut sink, outcomes) = socket.split();
-                tokio::spawn(outcomes.count());
-                // 200,000 a second, which is a quarter of a gigabit.
-                let mut ticks = interval(Duration::from_millis(5));
-                for transfers in unfunded.chunks(1_000).cycle() {
-                    ticks.tick().await;
-                    sink.send(Message::binary(encode(&transfers))).await?;
-                }
-            }
-            Self::Reads => {
-                let (client, account) = (plain_client()?, wallets::key(0).address());
-                let read = async |client: reqwest::Client, url: String, account| -> Result<()> {
-                    loop {
-                        let query = Query { nonce: Nonce(rand::random()), account };
-                        client.post(format!("{url}/v1/reads")).json(&query).send().await?.bytes().await?;
-                    }
-                };
-                let mut readers: JoinSet<_> =
-                    (0..256).map(|_| read(client.clone(), url.clone(), account)).collect();
-                readers.join_next().await.context("there are readers")???;
-            }
-            Self::Idle => {
-                // From another loopback address, as an attacker would have one of its own.
-                let mut open = std::collections::VecDeque::<TcpStream>::new();
-                loop {
-                    let socket = tokio::net::TcpSocket::new_v4()?;
-                    socket.bind(([127, 0, 1, rand::random_range(1..=4)], 0).into())?;
-                    open.push_front(socket.connect(url.trim_start_matches("http://").parse()?).await?);
-                    open.truncate(17_000);
-                }
-            }
-        }
-        Ok(())
-    }
 }

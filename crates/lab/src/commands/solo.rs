@@ -1,13 +1,14 @@
 //! `lantern-lab solo`: one real validator takes a whole network's load, and the lab plays the rest.
 
-use super::bench::{HOST, Scratch, free_ports};
 use crate::{
     faults::{Fault, Mark},
     line::Line,
     measure::{Clock, SECOND, Timeline, unix_ms},
     report::{Measured, Report, round},
     solo::{Cores, Gateway, Outcome, Peers, REAL, Stage, bare_verify_us},
-    testnet::{Files, Host, Node, Note, Shape, Spec, Usage, final_state, opening_ledger},
+    testnet::{
+        Files, HOST, Host, Node, Note, Scratch, Shape, Spec, Usage, final_state, free_ports, opening_ledger,
+    },
     traffic::{Mix, Schedule, Shard},
 };
 use anyhow::{Result, ensure};
@@ -89,14 +90,7 @@ pub async fn run(args: Args, json: bool) -> Result<ExitCode> {
         spec.seed, spec.validators, spec.funds.wallets
     );
     let scratch = Scratch::create(&args.out)?;
-    let opening = spec.funds.opening(args.cache.as_ref().unwrap_or(&scratch.0))?;
-    let files = Files::create(
-        &scratch.0.join("nodes"),
-        spec.clone(),
-        HOST.into(),
-        opening.state,
-        Some(&opening.blobs),
-    )?;
+    let (files, opening) = scratch.found(&spec, args.cache.as_deref())?;
     args.configure(&files)?;
     let (folder, cores) = (files.folder()?, Cores::share(args.cores)?);
     let bare_us =

@@ -1,0 +1,60 @@
+//! A network that lives wholly on this machine, and leaves only its logs behind.
+
+use super::{Files, Host, Shape, Spec};
+use crate::wallets::Opening;
+use anyhow::{Context, Result};
+use std::{
+    fs,
+    net::TcpListener,
+    path::{Path, PathBuf},
+};
+
+pub const HOST: &str = "127.0.0.1";
+
+/// The first of `count` free ports in a row, below those that the system hands out by itself.
+pub fn free_ports(count: u16) -> Result<u16> {
+    let free = |first: &u16| (*first..first + count).all(|port| TcpListener::bind((HOST, port)).is_ok());
+    (0..100).map(|_| rand::random_range(10_000..32_000 - count)).find(free).context("there are no free ports")
+}
+
+impl Shape {
+    /// This shape, on free ports of this machine.
+    pub fn here(self, gateways: u16, seed: u64) -> Result<Spec> {
+        let port = free_ports(2 * (self.validators + gateways))?;
+        self.on(vec![HOST.into()], vec![HOST.into(); gateways.into()], port, seed)
+    }
+}
+
+/// A folder that is deleted when this is dropped.
+pub struct Scratch(PathBuf);
+
+impl Scratch {
+    pub fn create(parent: &Path) -> Result<Self> {
+        let path = parent.join(format!("scratch-{}", std::process::id()));
+        fs::create_dir_all(&path).with_context(|| format!("creating {}", path.display()))?;
+        Ok(Self(path))
+    }
+
+    /// Writes the nodes' files here. The opening state is here too, unless there is a `cache`.
+    pub fn found(&self, spec: &Spec, cache: Option<&Path>) -> Result<(Files, Opening)> {
+        let opening = spec.funds.opening(cache.unwrap_or(&self.0))?;
+        let root = self.0.join("nodes");
+        Ok((Files::create(&root, spec.clone(), HOST.into(), opening.state, Some(&opening.blobs))?, opening))
+    }
+
+    /// Starts a new network, with its logs under `out`, and waits until it is ready.
+    pub async fn start(&self, shape: &Shape, gateways: u16, out: &Path) -> Result<Host> {
+        let (files, _) = self.found(&shape.clone().here(gateways, rand::random::<u32>().into())?, None)?;
+        let mut host = Host::start(files, &out.join("logs"))?;
+        host.files.clone().ready(|| host.check()).await?;
+        Ok(host)
+    }
+}
+
+impl Drop for Scratch {
+    fn drop(&mut self) {
+        if let Err(error) = fs::remove_dir_all(&self.0) {
+            eprintln!("{} was not deleted: {error}", self.0.display());
+        }
+    }
+}
