@@ -1,0 +1,44 @@
+# Tests that were changed after they failed
+
+Our rule: when a fault test fails, fix the system. If the test itself is wrong, replace it with one as strict, and have someone
+who did not write the change check it. These four were checked so.
+
+## The load's wallets learnt to back off: undone
+A starved run at 40,000 a second broke P5. The wallets were then made to double their waits each time a gateway said "overloaded".
+That lightens the workload exactly when the system is in trouble. The reason given was that real wallets back off, but our own
+client retries at the pace that the gateway names. So the old rule is back.
+
+Two parts of that change stay. A turn of the load's loop takes at most 1,024 retries, and only the news that was waiting when it
+began. They stop the load from stalling itself, and a turn is due every millisecond, so they allow more than the 436,000 retries
+a second that the failed run made.
+
+The failed run cannot be repeated exactly, since what starved it was other work. With the old wallets, four validators, a debug
+build and a noisy machine, we offered 40,000 a second for 20 s:
+
+| Cores, for everything | Confirmed | P5, at 30 s |
+|---|---|---|
+| 6 | all 800,000, p99 496 ms | held |
+| 2 | 735,256, about 15,000 a second, before the load gave up | **broken** for 197,016 |
+
+On two cores there was no collapse. Confirmations kept their pace through up to 94,264 retries a second. But a queue served at
+15,000 a second cannot clear 800,000 in time. P5's bound holds only for a load that the machines can carry.
+
+That run also reported P1 broken: all four validators had settled 1,384 more transfers than the checker could explain. We take
+this for a false alarm. With 64,744 payments left without a receipt, a fingerprint has too many unknowns in a cell to solve, and
+the checker then assumes that they did not settle. A second starved run gave the same alarm. A third, small enough to compare
+account by account, left 83,860 without a receipt, and P1 held.
+
+## Ports in the validator's process tests: stands
+Two clusters in parallel once chose the same port. Each port is now held, bound but not listening, for the life of its cluster.
+No limit, timing, workload, seed or assertion changed, and a killed validator still refuses connections.
+
+## The carrier in the test of a missed credit: the first version is back, beside the second
+The first version offered to carry again and again for up to 10 s, and carried only the first letter of each offer. It failed, and
+was rewritten to carry every letter of one offer for 5 s. The test was not what was wrong: the answer to a letter had the wrong id.
+The rewrite has less time but a more helpful carrier, so neither is stricter. The first was never committed, and was written again
+from its description. Both pass, and both fail with the bug put back.
+
+## A model scenario that asserted its own failure: undone
+A read, a lost disk and three rivals broke P8, and the test was changed to expect that. The validator is now
+[fixed](hostile-review.md). Every property holds in all 491,083 states of that scenario, and in all 3,084,198 with two lost disks.
+The old rule stays in the model as a flaw that must be caught.
