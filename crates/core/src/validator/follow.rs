@@ -10,8 +10,7 @@ use lantern_protocol::{
 };
 use std::collections::{BTreeSet, VecDeque};
 
-/// How often each feed is polled: as a rule, when a reader or a backlog waits, and when a poll is lost.
-const POLL: Millis = 250;
+/// How often each feed is polled when a reader or a backlog waits, and when a poll is lost.
 const POLL_IN_HASTE: Millis = 40;
 const POLL_AGAIN: Millis = 1_000;
 /// An entry that a peer lists is most often on its way from a gateway. Wait this long before fetching it.
@@ -23,6 +22,12 @@ const WASTE: usize = 32 << 10;
 /// A peer whose entries crowd the parked ones gets one fetch, of one entry, this often.
 const CROWDING_PAUSE: Millis = 2_000;
 const SAVE_CURSORS: Millis = 5_000;
+
+/// How often each feed is polled as a rule. Nearly every entry is in every feed, so in a large committee
+/// it is enough to poll *some* peer often.
+pub fn poll_interval(validators: usize) -> Millis {
+    (8 * validators as Millis).clamp(250, 1_000)
+}
 
 /// One peer's feed, as far as we have read it.
 #[derive(Debug, Default)]
@@ -111,15 +116,18 @@ impl Validator {
 
     fn poll_feed(&mut self, peer: ValidatorId) {
         let (now, checkpoint) = (self.now.steady, self.checkpoint_transfers());
+        let (peers, interval) = (self.network.size(), poll_interval(self.network.size()));
         let feed = self.follower.peer(peer);
         while feed.lacking.pop_front_if(|(_, id, _)| self.feed.knows(id)).is_some() {}
-        let pause = match (feed.poll, feed.in_haste) {
-            (Some(_), _) => POLL_AGAIN,
-            (None, true) => POLL_IN_HASTE,
-            (None, false) => POLL,
+        // Each peer has its own moment in the interval, so that the polls are spread over it.
+        let round = |time: Millis| (time + interval * Millis::from(peer) / peers as Millis) / interval;
+        let is_due = match (feed.poll, feed.in_haste) {
+            _ if feed.polled_at == 0 => true,
+            (Some(_), _) => now >= feed.polled_at + POLL_AGAIN,
+            (None, true) => now >= feed.polled_at + POLL_IN_HASTE,
+            (None, false) => round(now) > round(feed.polled_at),
         };
-        let is_first = feed.polled_at == 0;
-        if (is_first || now >= feed.polled_at + pause) && feed.lacking.len() < MAX_PAGE {
+        if is_due && feed.lacking.len() < MAX_PAGE {
             (feed.polled_at, feed.in_haste) = (now.max(1), false);
             let (id, from) = (*feed.poll.get_or_insert_with(|| self.post.new_id()), feed.listed);
             self.ask(Audience::One(peer), id, Request::Follow { from, checkpoint });

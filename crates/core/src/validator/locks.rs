@@ -111,6 +111,12 @@ impl Locks {
         self.accounts.get(sender)
     }
 
+    /// Brings the locks of `senders` into the processor's cache, as `Ledger::warm` does their accounts.
+    pub fn warm<'a>(&self, senders: impl Iterator<Item = &'a Address>) {
+        let locks: Vec<_> = senders.filter_map(|sender| self.of(sender)?.locks.front()).collect();
+        std::hint::black_box(locks.iter().fold(0, |sum, lock| sum ^ lock.sequence() ^ lock.issued));
+    }
+
     /// The account's locks, for adding at least one.
     pub fn open(&mut self, sender: Address) -> &mut Locked {
         self.accounts.entry(sender).or_default()

@@ -45,6 +45,7 @@ mod trail;
 mod vote;
 
 pub use driver::{Audience, Caller, Connection, Disk, Effect, Event, Input, Machine, TICK};
+pub use follow::poll_interval;
 pub use job::{Done, Job};
 pub use record::{Base, Record, Standing};
 pub use restore::{Damaged, Identity, Restore};

@@ -118,6 +118,7 @@ impl Validator {
         for (step, leaf) in learnt.entry.certified(&self.network).into_iter().flatten().enumerate() {
             if step.is_multiple_of(WARM) {
                 let ahead = learnt.entry.transfers()[leaf..].iter().take(WARM);
+                self.locks.warm(ahead.clone().map(|it| &it.sender));
                 self.ledger.warm(ahead.flat_map(|it| [&it.sender, &it.recipient]));
             }
             match self.apply(&learnt.entry.transfers()[leaf], learnt.index, &mut stirred) {

@@ -7,6 +7,7 @@
 use super::{REAL, Stage};
 use crate::{line::lock, testnet::Node};
 use anyhow::{Context, Result};
+use lantern_core::validator::poll_interval;
 use lantern_net::{Acceptor, Connection, Frame, Link, LinkEvent, LinkLimits, Outbox};
 use lantern_protocol::{
     Position, ValidatorId, decode,
@@ -22,8 +23,6 @@ use tokio::{
     time::{Instant, MissedTickBehavior, interval_at, sleep},
 };
 
-/// How often a real validator polls each feed.
-const POLL: Duration = Duration::from_millis(250);
 /// One peer speaks for all in taking up what the real validator tells everyone.
 const FIRST: ValidatorId = REAL + 1;
 
@@ -76,7 +75,8 @@ async fn listen(everyone: Everyone, index: usize, listener: TcpListener) {
 
 async fn follow(everyone: Everyone, index: usize) {
     let peer = &everyone[index];
-    let mut polls = interval_at(Instant::now() + POLL * index as u32 / everyone.len() as u32, POLL);
+    let poll = Duration::from_millis(poll_interval(everyone.len() + 1));
+    let mut polls = interval_at(Instant::now() + poll * index as u32 / everyone.len() as u32, poll);
     polls.set_missed_tick_behavior(MissedTickBehavior::Skip);
     loop {
         polls.tick().await;
