@@ -35,7 +35,7 @@ pub struct Parameters {
     /// W: how long a batch may take to arrive. No fence is raised over anything younger.
     #[schema(value_type = u64)]
     pub delay_ms: Millis,
-    /// How long each validator's turn to propose a cut lasts.
+    /// The time between chances to propose a cut. Computing a state under load should take less.
     #[schema(value_type = u64)]
     pub checkpoint_turn_ms: Millis,
     /// How much log makes a new checkpoint due.
@@ -54,7 +54,7 @@ impl Default for Parameters {
         Self {
             skew_ms: 2_000,
             delay_ms: 3_000,
-            checkpoint_turn_ms: 10_000,
+            checkpoint_turn_ms: 30_000,
             checkpoint_bytes: 1536 << 20,
             chunk_accounts: 32_768,
             reserve: 0,

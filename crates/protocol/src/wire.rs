@@ -99,7 +99,7 @@ pub enum Request {
     Report {
         /// Only locks from batches issued up to this time matter.
         through: Millis,
-        /// Whether to fence at `through` first.
+        /// Whether to fence at `through` first. Without a fence, no locks are reported.
         fence: bool,
         /// Resume after this transfer.
         after: Option<(Slot, TransferId)>,

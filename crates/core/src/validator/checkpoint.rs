@@ -21,6 +21,8 @@ use std::{
     sync::Arc,
 };
 
+/// Each turn has a proposer, and understudies in case it is dark.
+const PROPOSERS: u64 = 3;
 /// The most entries, or parked accounts, that fit in a cut.
 const MAX_LISTED: usize = 65_536;
 
@@ -53,6 +55,8 @@ pub(super) struct Checkpointer {
     pub floor: Millis,
     /// The state that we signed last, and when, until it is a checkpoint or its blobs are dropped.
     draft: Option<(StateClaim, Edge, Millis)>,
+    /// When a signature on the draft last came.
+    matched_at: Millis,
     /// The latest signature from each validator.
     endorsements: BTreeMap<ValidatorId, Signed<StateClaim>>,
     /// How much had been written to the log at the base's cut.
@@ -68,7 +72,8 @@ impl Checkpointer {
 impl Validator {
     /// How far apart two validators' ledgers may be, in time, and still agree on a cut.
     pub(super) fn cut_margin(&self) -> Millis {
-        self.network.parameters().checkpoint_turn_ms / 3
+        let parameters = self.network.parameters();
+        (parameters.checkpoint_turn_ms / 3).min(parameters.delay_ms)
     }
 
     /// How much the log has grown since the base's cut.
@@ -94,11 +99,39 @@ impl Validator {
         }
     }
 
+    /// Who may propose at `time`, if anyone, and from when. Cuts come only at the start of a turn, so that
+    /// the slowest signer has the rest of it. Each understudy steps in if no cut has come by its moment.
+    fn proposer(&self, time: Millis) -> Option<(ValidatorId, Millis)> {
+        let length = self.network.parameters().checkpoint_turn_ms;
+        let moment = (self.cut_margin() / PROPOSERS).max(1);
+        let rank = time % length / moment;
+        let proposer = self.network.draw("checkpoint", time / length, rank as u8);
+        (rank < PROPOSERS).then_some((proposer, time - time % length + rank * moment))
+    }
+
+    /// Whether the others could agree on a cut of ours, and are not still computing the last.
+    fn is_fit_to_propose(&self) -> bool {
+        let (now, length) = (self.now.steady, self.network.parameters().checkpoint_turn_ms);
+        let Checkpointer { floor, draft, matched_at, .. } = self.checkpointer;
+        let is_gathering = draft.is_some_and(|(claim, ..)| {
+            now < matched_at + length / 3 && self.now.wall < claim.time + length + length / 2
+        });
+        let ahead = self
+            .follower
+            .peers
+            .iter()
+            .filter(|peer| peer.is_ahead_since(now.saturating_sub(self.cut_margin() / 3)));
+        !is_gathering && now >= floor + 2 * self.cut_margin() && ahead.count() <= self.network.faults()
+    }
+
     fn propose(&mut self) {
         let parameters = self.network.parameters();
         let turn = self.now.wall / parameters.checkpoint_turn_ms;
-        let is_due = self.growth() >= parameters.checkpoint_bytes;
-        if !is_due || !self.can_take_cut(turn) || self.network.draw("checkpoint", turn, 0) != self.me {
+        let is_due = self.growth() >= parameters.checkpoint_bytes && self.can_take_cut(turn);
+        if !is_due
+            || self.proposer(self.now.wall).is_none_or(|it| it.0 != self.me)
+            || !self.is_fit_to_propose()
+        {
             return;
         }
         let since = self.now.steady.saturating_sub(2 * self.cut_margin());
@@ -131,12 +164,17 @@ impl Validator {
     pub(super) fn on_cut(&mut self, cut: Signed<Cut>) {
         let (parameters, time) = (self.network.parameters(), cut.statement.time);
         let turn = time / parameters.checkpoint_turn_ms;
-        let is_timely = self.check_time(time).is_ok() && self.now.wall < time + parameters.checkpoint_turn_ms;
+        let is_timely =
+            self.check_time(time).is_ok() && self.now.wall < time + self.cut_margin() + parameters.skew_ms;
         let is_wanted = self.growth() >= parameters.checkpoint_bytes / 4;
         if is_timely
             && is_wanted
             && self.can_take_cut(turn)
-            && self.network.draw("checkpoint", turn, 0) == cut.signer
+            && self.proposer(time).is_some_and(|(proposer, from)| {
+                // By our own clock, or an understudy could speak first.
+                proposer == cut.signer
+                    && (from.is_multiple_of(parameters.checkpoint_turn_ms) || self.now.wall >= from)
+            })
         {
             self.checkpointer.turn = turn;
             self.checkpointer.stage = Stage::Settling(cut, self.now.steady);
@@ -229,11 +267,14 @@ impl Validator {
     }
 
     pub(super) fn on_endorsement(&mut self, endorsement: Signed<StateClaim>) {
-        let Checkpointer { endorsements, draft, .. } = &mut self.checkpointer;
+        let Checkpointer { endorsements, draft, matched_at, .. } = &mut self.checkpointer;
         if endorsements
             .get(&endorsement.signer)
             .is_none_or(|kept| kept.statement.time < endorsement.statement.time)
         {
+            if draft.is_some_and(|(claim, ..)| claim == endorsement.statement) {
+                *matched_at = self.now.steady;
+            }
             endorsements.insert(endorsement.signer, endorsement);
         }
         let Some((claim, ..)) = *draft else { return };

@@ -64,6 +64,11 @@ impl Peer {
         self.listed_at > time && self.lacking.is_empty()
     }
 
+    /// Whether it lists an entry that we have been due to fetch since `time`.
+    pub fn is_ahead_since(&self, time: Millis) -> bool {
+        self.lacking.front().is_some_and(|it| it.2 <= time)
+    }
+
     /// We hold all that came before this.
     pub fn cursor(&self) -> Position {
         Position { index: self.lacking.front().map_or(self.listed.index, |it| it.0), ..self.listed }

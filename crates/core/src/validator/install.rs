@@ -16,6 +16,9 @@ const MAX_FETCHES: usize = 12;
 const STALL: Millis = 6_000;
 /// How long a few peers' feeds may be of no use to us before we install for their sake.
 const PATIENT_TURNS: u64 = 12;
+/// A validator that is current installs, for its disk's sake, at this many times the log that makes a
+/// checkpoint due. That is more than one missed checkpoint leaves, since up to `f` may miss the same one.
+const OVERGROWN: u64 = 4;
 /// About what one account takes in a chunk.
 const ACCOUNT_BYTES: u64 = 40;
 
@@ -72,7 +75,7 @@ impl Validator {
         self.is_far_behind(checkpoint)
             || is_true
             || (self.others().any(is_blocked) && (is_urgent || is_old))
-            || self.growth() / 2 > parameters.checkpoint_bytes
+            || self.growth() / OVERGROWN > parameters.checkpoint_bytes
     }
 
     /// The newest checkpoint that an honest peer must hold. Failing that, each peer's in turn.

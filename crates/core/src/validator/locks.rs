@@ -23,8 +23,6 @@ pub(super) struct Lock {
     pub rival: Option<Box<SignedTransfer>>,
     /// No later than the issue of any batch in which it got a vote. A recovering peer needs only old locks.
     pub issued: Millis,
-    /// Whether it came from a peer's report, and has had no vote from this validator since.
-    pub adopted: bool,
 }
 
 impl Lock {

@@ -6,7 +6,9 @@
 //! certificate, an honest member of that quorum has already voted with it, and reports the lock or has
 //! settled it. The validator follows them, adopts their locks, and only then votes.
 //!
-//! Every other start does the same without the fence, with its own disk as one of the quorum.
+//! Every other start only follows a quorum, of which its own disk is one, and asks each peer for the last
+//! position that it signed. If that shows the disk to be old, it recovers. If not, it adopts no locks: its
+//! own are on its disk, and a disk that is old where nobody can tell counts among the `f` in any case.
 
 use super::{
     Audience, Event, Record, Validator,
@@ -96,12 +98,23 @@ impl Validator {
             self.outbox.append(Record::Standing(self.standing));
             self.outbox.count(Event::Fenced);
         }
+        let (held, more) = if fence { self.binding(through, after) } else { (Vec::new(), false) };
+        let yours = self.follower.peer(asker).end.clone();
+        self.reply(to, Reply::Report(Box::new(Report { position: self.position(), held, more, yours })));
+    }
+
+    /// One page of the locks from batches issued `through` a time, and whether more may follow.
+    fn binding(&self, through: Millis, after: Option<Place>) -> (Vec<Held>, bool) {
         let mut binding: Vec<_> = (self.locks.iter())
             .filter(|(sender, locked)| {
                 Some(**sender) >= after.map(|(slot, _)| slot.sender)
                     && locked.locks.iter().any(|it| it.issued <= through)
             })
             .collect();
+        if binding.len() > PAGE + 1 {
+            binding.select_nth_unstable_by_key(PAGE + 1, |(sender, _)| **sender);
+            binding.truncate(PAGE + 1);
+        }
         binding.sort_unstable_by_key(|(sender, _)| **sender);
         let (mut held, mut size) = (Vec::new(), 0);
         for (&sender, _) in binding {
@@ -113,8 +126,7 @@ impl Validator {
             held.push(part);
         }
         // An account that was cut short fills the page, so the next page resumes inside it.
-        let (more, yours) = (size >= PAGE, self.follower.peer(asker).end.clone());
-        self.reply(to, Reply::Report(Box::new(Report { position: self.position(), held, more, yours })));
+        (held, size >= PAGE)
     }
 
     pub(super) fn on_report(&mut self, peer: ValidatorId, id: u64, report: Box<Report>) {
@@ -164,6 +176,7 @@ impl Validator {
                 self.ask(Audience::One(peer), *id, Request::Report { through, fence, after: *after });
             }
             Progress::Following(report, _) if self.follow_to(peer, report.position) => {
+                report.held.retain(|_| fence);
                 let last = report.held.last().and_then(|held| held.locks.last());
                 let after = last.filter(|_| report.more).map(|last| place(&last.transfer));
                 let spares: usize =
@@ -191,25 +204,19 @@ impl Validator {
         for signed in
             held.locks.into_iter().filter(|it| (next..next + MAX_RUN as u64).contains(&it.transfer.sequence))
         {
-            let new = Lock { signed, rival: None, issued: 0, adopted: true };
+            let new = Lock { signed, rival: None, issued: 0 };
             let (lock, is_new) = self.locks.open(sender).get_or_insert(new);
             let (first, mut event) = (lock.signed, is_new.then_some(Event::Adopted));
-            // With our own disk in the quorum, our own vote stands. Otherwise it may have been for either.
-            let may_be_ours = lock.adopted || self.standing.recovering;
-            if first.transfer != signed.transfer && lock.rival.is_none() && may_be_ours {
+            if first.transfer != signed.transfer && lock.rival.is_none() {
                 lock.rival = Some(Box::new(signed));
                 event = Some(Event::Silenced);
             }
-            changed |= event.is_some() || (may_be_ours && lock.issued > 0);
-            if may_be_ours {
-                lock.issued = 0;
-            }
+            changed |= event.is_some() | (std::mem::take(&mut lock.issued) > 0);
             event.into_iter().for_each(|event| self.outbox.count(event));
             if first.transfer != signed.transfer {
                 self.learn_equivocation(Equivocation { first, second: signed });
             }
-            // With our own disk in the quorum, we still know what we voted for.
-            spares.extend((self.standing.recovering && self.locks.keep_spare(signed)).then_some(signed));
+            spares.extend(self.locks.keep_spare(signed).then_some(signed));
         }
         if self.locks.of(&sender).is_none() {
             return 0;

@@ -127,10 +127,9 @@ impl Validator {
         locked.tried_at = self.now.steady;
         let mut changed = false;
         for signed in prefix.map(|leaf| signed.get(leaf)).filter(|it| it.transfer.sequence >= next) {
-            let (lock, is_new) = locked.get_or_insert(Lock { signed, rival: None, issued, adopted: false });
+            let (lock, is_new) = locked.get_or_insert(Lock { signed, rival: None, issued });
             assert!(lock.signed.transfer == signed.transfer, "a vote is only ever for the locked transfer");
-            changed |= is_new || lock.adopted || issued < lock.issued;
-            lock.adopted = false;
+            changed |= is_new || issued < lock.issued;
             if issued < lock.issued {
                 // Straight to zero, or ever older batches could each cost a record.
                 lock.issued = 0;
