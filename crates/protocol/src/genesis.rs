@@ -62,6 +62,13 @@ impl Default for Parameters {
     }
 }
 
+impl Parameters {
+    /// How far apart two validators' ledgers may be, in time, and still agree on a cut.
+    pub fn cut_margin(&self) -> Millis {
+        (self.checkpoint_turn_ms / 3).min(self.delay_ms)
+    }
+}
+
 /// The founding document of a network.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -179,6 +186,17 @@ impl Network {
     pub fn draw(&self, purpose: &str, turn: u64, draw: u8) -> ValidatorId {
         let Digest([a, b, c, d, ..]) = Digest::of(&[b"draw", &encode(&(self.id(), purpose, turn, draw))]);
         (u32::from_le_bytes([a, b, c, d]) as usize % self.size()) as ValidatorId
+    }
+
+    /// Who may propose a cut at `time`, if anyone, and from when. Cuts come only at the start of a turn, so
+    /// that the slowest signer has the rest of it. Two understudies follow, in case no cut has come.
+    pub fn proposer(&self, time: Millis) -> Option<(ValidatorId, Millis)> {
+        const PROPOSERS: u64 = 3;
+        let length = self.parameters().checkpoint_turn_ms;
+        let moment = (self.parameters().cut_margin() / PROPOSERS).max(1);
+        let rank = time % length / moment;
+        let from = time - time % length + rank * moment;
+        (rank < PROPOSERS).then(|| (self.draw("checkpoint", time / length, rank as u8), from))
     }
 
     /// The key of `validator`, if there is one.

@@ -21,8 +21,6 @@ use std::{
     sync::Arc,
 };
 
-/// Each turn has a proposer, and understudies in case it is dark.
-const PROPOSERS: u64 = 3;
 /// The most entries, or parked accounts, that fit in a cut.
 const MAX_LISTED: usize = 65_536;
 
@@ -72,8 +70,7 @@ impl Checkpointer {
 impl Validator {
     /// How far apart two validators' ledgers may be, in time, and still agree on a cut.
     pub(super) fn cut_margin(&self) -> Millis {
-        let parameters = self.network.parameters();
-        (parameters.checkpoint_turn_ms / 3).min(parameters.delay_ms)
+        self.network.parameters().cut_margin()
     }
 
     /// How much the log has grown since the base's cut.
@@ -99,16 +96,6 @@ impl Validator {
         }
     }
 
-    /// Who may propose at `time`, if anyone, and from when. Cuts come only at the start of a turn, so that
-    /// the slowest signer has the rest of it. Each understudy steps in if no cut has come by its moment.
-    fn proposer(&self, time: Millis) -> Option<(ValidatorId, Millis)> {
-        let length = self.network.parameters().checkpoint_turn_ms;
-        let moment = (self.cut_margin() / PROPOSERS).max(1);
-        let rank = time % length / moment;
-        let proposer = self.network.draw("checkpoint", time / length, rank as u8);
-        (rank < PROPOSERS).then_some((proposer, time - time % length + rank * moment))
-    }
-
     /// Whether the others could agree on a cut of ours, and are not still computing the last.
     fn is_fit_to_propose(&self) -> bool {
         let (now, length) = (self.now.steady, self.network.parameters().checkpoint_turn_ms);
@@ -129,7 +116,7 @@ impl Validator {
         let turn = self.now.wall / parameters.checkpoint_turn_ms;
         let is_due = self.growth() >= parameters.checkpoint_bytes && self.can_take_cut(turn);
         if !is_due
-            || self.proposer(self.now.wall).is_none_or(|it| it.0 != self.me)
+            || self.network.proposer(self.now.wall).is_none_or(|it| it.0 != self.me)
             || !self.is_fit_to_propose()
         {
             return;
@@ -170,7 +157,7 @@ impl Validator {
         if is_timely
             && is_wanted
             && self.can_take_cut(turn)
-            && self.proposer(time).is_some_and(|(proposer, from)| {
+            && self.network.proposer(time).is_some_and(|(proposer, from)| {
                 // By our own clock, or an understudy could speak first.
                 proposer == cut.signer
                     && (from.is_multiple_of(parameters.checkpoint_turn_ms) || self.now.wall >= from)

@@ -15,7 +15,7 @@ const MAX_FETCHES: usize = 12;
 /// With no new blob for this long, look for another checkpoint.
 const STALL: Millis = 6_000;
 /// How long a few peers' feeds may be of no use to us before we install for their sake.
-const PATIENT_TURNS: u64 = 12;
+const PATIENT_TURNS: u64 = 4;
 /// A validator that is current installs, for its disk's sake, at this many times the log that makes a
 /// checkpoint due. That is more than one missed checkpoint leaves, since up to `f` may miss the same one.
 const OVERGROWN: u64 = 4;

@@ -41,7 +41,7 @@ impl Stage {
     pub(super) fn propose(&self) -> Option<Signed<Cut>> {
         let (parameters, time) = (self.network().parameters(), unix_ms());
         let turn = time / parameters.checkpoint_turn_ms;
-        let proposer = self.network().draw("checkpoint", turn, 0);
+        let (proposer, _) = self.network().proposer(time)?;
         let (mut cuts, feed) = (lock(&self.cuts), lock(&self.feed));
         if proposer == REAL || turn <= cuts.turn || feed.written - cuts.written < parameters.checkpoint_bytes
         {
@@ -49,7 +49,7 @@ impl Stage {
         }
         cuts.turn = turn;
         cuts.open(Open { time, transfers: Some(feed.transfers()), written: feed.written });
-        Some(self.sign(proposer, feed.cut(time, time - 2 * parameters.checkpoint_turn_ms / 3)))
+        Some(self.sign(proposer, feed.cut(time, time - 2 * parameters.cut_margin())))
     }
 
     /// Notes a cut that the real validator proposed.
