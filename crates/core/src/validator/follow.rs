@@ -107,10 +107,11 @@ impl Validator {
     }
 
     pub(super) fn follow(&mut self) {
+        // Fetches go first: on a path that carries little, they matter more than news of what else we lack.
+        self.fetch_lacking();
         for peer in self.others() {
             self.poll_feed(peer);
         }
-        self.fetch_lacking();
         // Only when entries were learnt, or idle validators would keep each other's logs growing.
         let Follower { saved_at, saved_with, .. } = self.follower;
         if self.now.steady >= saved_at + SAVE_CURSORS && self.ledger.transfers() != saved_with {
