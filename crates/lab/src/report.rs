@@ -6,7 +6,7 @@ mod history;
 mod output;
 
 use crate::{
-    faults::Mark,
+    faults::{Fault, Mark},
     measure::{Micros, SECOND, Spread, Timeline, median},
     summary::{LoadSummary, StateSummary},
     testnet::{Conduct, Node, Note, Spec, opening_ledger},
@@ -34,6 +34,7 @@ pub struct Figures {
     validator_rss_mib: Option<f64>,
     validator_disk_mib: Option<f64>,
     catch_up_s: Option<f64>,
+    rebuild_s: Option<f64>,
     faults: usize,
     violations: Vec<String>,
     seed: u64,
@@ -199,7 +200,8 @@ impl Merged {
             validator_cpu_us: median(honest.iter().filter_map(cpu_us)).map(round),
             validator_rss_mib: history::peak_mib(&honest, |sample| sample.peak_rss_kib),
             validator_disk_mib: history::peak_mib(&honest, |sample| sample.disk_kib),
-            catch_up_s: self.catch_up_s().map(round),
+            catch_up_s: self.current_after(Fault::Outage).map(round),
+            rebuild_s: self.current_after(Fault::Wipe).map(round),
             faults: self.spec.faulty() + self.marks.iter().filter(|mark| !mark.undone).count(),
             violations,
             seed: self.spec.seed,
@@ -247,11 +249,11 @@ impl Merged {
         due.zip(self.settled()).map(|(due, settled)| due.saturating_sub(settled)).collect()
     }
 
-    /// The longest time from the end of an outage until its validator was within a second of the others.
-    fn catch_up_s(&self) -> Option<f64> {
+    /// The longest time from the end of such a `fault` until its validator was within a second of the others.
+    fn current_after(&self, fault: Fault) -> Option<f64> {
         let honest = self.honest();
         let others = |at_ms: Millis| median(honest.iter().filter_map(|it| it.settled(at_ms - 1_000)));
-        let ends = self.marks.iter().filter(|mark| mark.undone && mark.fault == crate::faults::Fault::Outage);
+        let ends = self.marks.iter().filter(|mark| mark.undone && mark.fault == fault);
         let times = ends.map(|end| {
             let history = self.histories.of([end.node]).pop()?;
             let mut since = history.counts().filter(|&(at_ms, _)| at_ms >= end.at_ms);

@@ -69,7 +69,8 @@ impl fmt::Display for Figures {
         writeln!(f, "unstuck    {unstuck} of {crashed}: {}", self.unstick_ms)?;
         writeln!(f, "read       {reads}: {}", self.read_ms)?;
         writeln!(f, "validator  {cpu} µs a transfer, {rss} MiB of memory, {disk} MiB of disk")?;
-        writeln!(f, "faults     {faults}; caught up in {} s; seed {seed}", show(self.catch_up_s))?;
+        let (catch_up, rebuild) = (show(self.catch_up_s), show(self.rebuild_s));
+        writeln!(f, "faults     {faults}; caught up in {catch_up} s, rebuilt in {rebuild} s; seed {seed}")?;
         self.more.iter().try_for_each(|(key, figure)| writeln!(f, "{key:<10} {figure}"))?;
         self.promises.iter().try_for_each(|promises| write!(f, "{promises}"))?;
         self.violations.iter().try_for_each(|violation| writeln!(f, "VIOLATION  {violation}"))

@@ -32,16 +32,22 @@ pub enum Conduct {
 pub struct Faulty {
     count: u16,
     conduct: Conduct,
+    /// The one lie that they all tell, as an index into [`Kind::ALL`]. Otherwise they tell a mixture.
+    lie: Option<usize>,
 }
 
 impl FromStr for Faulty {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
-        let parse = |(count, conduct): (&str, &str)| {
-            Some(Self { count: count.parse().ok()?, conduct: Conduct::from_str(conduct, false).ok()? })
+        let parse = |(count, name): (&str, &str)| {
+            let lie = Kind::ALL.iter().position(|kind| kind.to_string() == name);
+            let conduct = Conduct::from_str(name, false).ok().or(lie.map(|_| Conduct::Lying))?;
+            Some(Self { count: count.parse().ok()?, conduct, lie })
         };
-        text.split_once(':').and_then(parse).ok_or("expected K:dark, K:slow or K:lying".into())
+        text.split_once(':')
+            .and_then(parse)
+            .ok_or("expected K:dark, K:slow, K:lying, or K and a liar's name".into())
     }
 }
 
@@ -84,7 +90,7 @@ pub struct Shape {
     pub validators: u16,
     #[command(flatten)]
     pub funds: Funds,
-    /// Makes K validators, spread evenly over the ids, dark, slow or lying.
+    /// Makes K validators, spread evenly over the ids, dark, slow, lying, or one named liar.
     #[arg(long, value_name = "K:CONDUCT")]
     faulty: Option<Faulty>,
     /// The most disk that each validator may use. Checkpoints are made often enough to keep to it.
@@ -198,6 +204,7 @@ impl Spec {
         match self.conduct(validator) {
             Conduct::Honest | Conduct::Dark => None,
             Conduct::Slow => Some(Kind::Slow),
+            Conduct::Lying if let Some(lie) = self.faulty?.lie => Kind::ALL.get(lie).copied(),
             Conduct::Lying if self.faulty() == 1 => Some(Kind::Fickle),
             Conduct::Lying => {
                 Some(Kind::mixed(self.with(Conduct::Lying).partition_point(|&id| id < validator)))
