@@ -1,7 +1,8 @@
 //! Senders that misbehave. Each does a gateway's job for itself, and records every vote that it sees.
 //!
 //! A row may come due before its sender's earlier transfers or credits have settled. So each act is
-//! tried again until an honest validator has taken it up: only then has it happened.
+//! tried again until an honest validator has taken it up: only then has it happened. If all that took up a
+//! crashed transfer lose their disks before it settles, nobody need hold it, and it has not happened yet.
 
 use super::{Run, probe, reads};
 use crate::{
@@ -10,7 +11,7 @@ use crate::{
     traffic::Due,
     wallets,
 };
-use futures_util::future::{join, join_all};
+use futures_util::future::{BoxFuture, join, join_all};
 use lantern_checker::{Act, Event};
 use lantern_protocol::{
     Certificate, MAX_BATCH, Prover, Receipt, SignedBatch, SignedTransfer, Transfer, ValidatorId, Verify,
@@ -18,7 +19,11 @@ use lantern_protocol::{
     wire::{Refusal, Reply, Request},
 };
 use rand::seq::SliceRandom;
-use std::{collections::HashSet, sync::Arc, time::Duration};
+use std::{
+    collections::{HashMap, HashSet},
+    sync::Arc,
+    time::Duration,
+};
 use tokio::time::sleep;
 
 const PAUSE: Duration = Duration::from_millis(100);
@@ -47,12 +52,13 @@ pub async fn crash(run: Arc<Run>, mut rows: Vec<Due>) {
             let (run, request) = (run.clone(), Request::Vote(attempt.batch.clone()));
             tokio::spawn(async move { run.line(id).ask(request).await });
         }
+        let amnesias = run.record.amnesias();
         attempt.show(&run, &honest).await;
         let transfers = attempt.batch.batch.transfers().iter().zip(0..);
-        let taken: HashSet<_> =
-            transfers.filter(|&(_, leaf)| attempt.taken(&run, leaf)).map(|it| it.0).collect();
-        for due in rows.extract_if(.., |due| taken.contains(&due.signed.transfer)) {
-            run.tasks.spawn(probe::unstick(run.clone(), due.signed.transfer.slot(), due.row.at_us));
+        let taken: HashMap<_, _> = transfers.filter(|&(_, leaf)| attempt.taken(&run, leaf)).collect();
+        for due in rows.extract_if(.., |due| taken.contains_key(&due.signed.transfer)) {
+            let holders = attempt.holders(&run, taken[&due.signed.transfer]).collect();
+            run.tasks.spawn(watch(run.clone(), due, holders, amnesias));
         }
         if rows.is_empty() {
             return;
@@ -62,6 +68,20 @@ pub async fn crash(run: Arc<Run>, mut rows: Vec<Due>) {
         }
         sleep(PAUSE).await;
     }
+}
+
+/// Times a crashed transfer. It is shown again only if all its `holders` lose their disks first.
+fn watch(run: Arc<Run>, due: Due, holders: Vec<ValidatorId>, amnesias: usize) -> BoxFuture<'static, ()> {
+    Box::pin(async move {
+        let slot = due.signed.transfer.slot();
+        tokio::select! {
+            () = probe::unstick(run.clone(), slot, due.row.at_us) => {}
+            () = run.record.forgotten(&holders, amnesias), if !holders.is_empty() => {
+                eprintln!("{:8}only {holders:?} held a crashed transfer, and lost it", "");
+                crash(run.clone(), vec![due]).await;
+            }
+        }
+    })
 }
 
 /// The sender gets a certificate, and gives it only to the recipient, who then reads its balance.
@@ -174,8 +194,13 @@ impl Attempt {
 
     /// Whether an honest validator has locked or settled the transfer at `leaf`.
     fn taken(&self, run: &Run, leaf: u16) -> bool {
-        self.votes.iter().any(|(vote, _)| run.is_honest(vote.voter) && vote.covers(leaf, 0))
-            || self.refused(run, leaf, &Refusal::Settled)
+        self.holders(run, leaf).next().is_some() || self.refused(run, leaf, &Refusal::Settled)
+    }
+
+    /// The honest validators that voted for the transfer at `leaf`.
+    fn holders(&self, run: &Run, leaf: u16) -> impl Iterator<Item = ValidatorId> {
+        let covering = self.votes.iter().filter(move |(vote, _)| vote.covers(leaf, 0));
+        covering.map(|(vote, _)| vote.voter).filter(|&voter| run.is_honest(voter))
     }
 
     fn refused(&self, run: &Run, leaf: u16, reason: &Refusal) -> bool {

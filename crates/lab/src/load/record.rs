@@ -4,7 +4,8 @@
 
 use crate::measure::{Clock, Micros};
 use anyhow::{Context, Result, anyhow};
-use lantern_checker::{Checker, Event, Recorder, Setup, Summary};
+use lantern_checker::{Checker, Event, Fault, Recorder, Setup, Summary};
+use lantern_protocol::ValidatorId;
 use std::{
     fs::File,
     io::BufWriter,
@@ -12,6 +13,7 @@ use std::{
     sync::mpsc::{SyncSender, sync_channel},
     thread::JoinHandle,
 };
+use tokio::sync::watch;
 
 /// If the checker falls this far behind, the load waits for it, and its latencies show that.
 const QUEUE: usize = 1 << 20;
@@ -21,6 +23,8 @@ const QUEUE: usize = 1 << 20;
 pub struct Record {
     clock: Clock,
     queue: SyncSender<Option<(Micros, Event)>>,
+    /// The validators that lost their disks, in order.
+    amnesias: watch::Sender<Vec<ValidatorId>>,
 }
 
 /// The checker at work.
@@ -32,8 +36,22 @@ pub struct Checking {
 impl Record {
     /// Adds an event that happens now.
     pub fn add(&self, event: Event) {
+        if let Event::Fault(validator, Fault::Amnesia) = event {
+            self.amnesias.send_modify(|all| all.push(validator));
+        }
         // If the checker has failed, `finish` says why.
         _ = self.queue.send(Some((self.clock.now(), event)));
+    }
+
+    /// How many disks have been lost so far.
+    pub fn amnesias(&self) -> usize {
+        self.amnesias.borrow().len()
+    }
+
+    /// Waits until each of `validators` has lost its disk, not counting the first `before` losses.
+    pub async fn forgotten(&self, validators: &[ValidatorId], before: usize) {
+        let all_lost = |lost: &Vec<_>| validators.iter().all(|it| lost[before..].contains(it));
+        self.amnesias.subscribe().wait_for(all_lost).await.expect("this is the sender");
     }
 }
 
@@ -52,7 +70,7 @@ impl Checking {
             recorder.map(Recorder::finish).transpose()?;
             Ok(checker.finish())
         })?;
-        Ok(Self { record: Record { clock, queue }, thread })
+        Ok(Self { record: Record { clock, queue, amnesias: watch::Sender::default() }, thread })
     }
 
     /// Where to add events.
