@@ -69,8 +69,7 @@ async fn accounts(State(hub): Shared) -> Result<Body, Unavailable> {
     hub.status().ok_or(LOADING)?;
     Ok(Body::from_stream(stream::try_unfold((hub, 0), |(hub, shard)| async move {
         let (sender, copy) = oneshot::channel();
-        let question =
-            Work::Inspect(Box::new(move |it| drop(sender.send(it.shard(shard).map(<[_]>::to_vec)))));
+        let question = Work::Inspect(Box::new(move |it| drop(sender.send(it.shard(shard)))));
         hub.verified.push(Lane::OWN, Duration::ZERO, question);
         let Some(accounts) = copy.await.map_err(io::Error::other)? else { return io::Result::Ok(None) };
         let mut bytes = Vec::with_capacity(size_of_val(&accounts[..]));

@@ -228,7 +228,7 @@ impl Validator {
     fn next_slice(&mut self, builder: Box<Builder>) {
         let (mut accounts, mut end) = (Vec::new(), builder.next_shard());
         while end < SHARDS && accounts.len() < self.network.parameters().chunk_accounts as usize {
-            accounts.extend_from_slice(self.ledger.shard(end));
+            self.ledger.shard(end).for_each(|page| accounts.extend_from_slice(page));
             end += 1;
         }
         let steps = self.recent.since_slice.replace(Vec::new()).expect("a state is being computed");

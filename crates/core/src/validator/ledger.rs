@@ -20,8 +20,33 @@ pub(super) fn shard_of(address: &Address) -> usize {
 /// A dense list and an index into it take two thirds of the memory of one table of accounts.
 #[derive(Clone, Debug, Default)]
 struct Shard {
-    accounts: Vec<Account>,
+    accounts: Pages,
     index: HashTable<u32>,
+}
+
+/// A list that grows without moving. Shards fill at the same pace, so if each moved to a larger block, none
+/// would fit in a block that another had left, and the allocator would keep gigabytes of them.
+#[derive(Clone, Debug, Default)]
+struct Pages(Vec<Vec<Account>>);
+
+impl Pages {
+    const SIZE: usize = 512;
+
+    fn get(&self, at: u32) -> &Account {
+        &self.0[at as usize / Self::SIZE][at as usize % Self::SIZE]
+    }
+
+    fn get_mut(&mut self, at: u32) -> &mut Account {
+        &mut self.0[at as usize / Self::SIZE][at as usize % Self::SIZE]
+    }
+
+    fn push(&mut self, account: Account) {
+        if self.0.last().is_none_or(|page| page.len() == Self::SIZE) {
+            // The first page starts small, so that a small ledger is small.
+            self.0.push(Vec::with_capacity(if self.0.is_empty() { 1 } else { Self::SIZE }));
+        }
+        self.0.last_mut().expect("there is a page with room").push(account);
+    }
 }
 
 #[derive(Debug)]
@@ -45,7 +70,7 @@ impl Ledger {
     /// An empty ledger, with room for about `accounts`.
     pub fn new(hasher: Hasher, accounts: u64) -> Self {
         let room = accounts as usize / SHARDS * 33 / 32;
-        let shard = |_| Shard { accounts: Vec::with_capacity(room), index: HashTable::with_capacity(room) };
+        let shard = |_| Shard { accounts: Pages::default(), index: HashTable::with_capacity(room) };
         Self { hasher, shards: (0..SHARDS).map(shard).collect(), accounts: 0, transfers: 0 }
     }
 
@@ -59,12 +84,13 @@ impl Ledger {
         self.transfers
     }
 
-    pub fn shard(&self, shard: usize) -> &[Account] {
-        &self.shards[shard].accounts
+    /// The accounts of one shard, a page at a time.
+    pub fn shard(&self, shard: usize) -> impl Iterator<Item = &[Account]> {
+        self.shards[shard].accounts.0.iter().map(Vec::as_slice)
     }
 
     pub fn get(&self, address: &Address) -> Option<&Account> {
-        self.find(address).map(|at| &self.shards[shard_of(address)].accounts[at])
+        self.find(address).map(|at| self.shards[shard_of(address)].accounts.get(at))
     }
 
     /// The account's next sequence.
@@ -81,7 +107,7 @@ impl Ledger {
             .iter()
             .filter_map(|(shard, hash)| Some((shard, shard.index.iter_hash(*hash).next()?)))
             .collect();
-        let accounts: Vec<_> = found.iter().map(|&(shard, &at)| &shard.accounts[at as usize]).collect();
+        let accounts: Vec<_> = found.iter().map(|&(shard, &at)| shard.accounts.get(at)).collect();
         // An account may lie across two cache lines.
         std::hint::black_box(
             accounts.iter().fold(0, |sum, account| sum ^ account.next ^ u64::from(account.address.0[0])),
@@ -91,12 +117,8 @@ impl Ledger {
     /// Adds an account that does not exist yet.
     pub fn insert(&mut self, account: Account) {
         let Shard { accounts, index } = &mut self.shards[shard_of(&account.address)];
-        if accounts.len() == accounts.capacity() {
-            // Doubling would waste gigabytes.
-            accounts.reserve_exact(accounts.len() / 8 + 1);
-        }
-        let rehash = |&at: &u32| self.hasher.hash_one(accounts[at as usize].address);
-        let at = u32::try_from(accounts.len()).expect("a shard holds fewer than 2^32 accounts");
+        let rehash = |&at: &u32| self.hasher.hash_one(accounts.get(at).address);
+        let at = u32::try_from(index.len()).expect("a shard holds fewer than 2^32 accounts");
         index.insert_unique(self.hasher.hash_one(account.address), at, rehash);
         accounts.push(account);
         self.accounts += 1;
@@ -130,12 +152,12 @@ impl Ledger {
     }
 
     fn get_mut(&mut self, address: &Address) -> Option<&mut Account> {
-        self.find(address).map(|at| &mut self.shards[shard_of(address)].accounts[at])
+        self.find(address).map(|at| self.shards[shard_of(address)].accounts.get_mut(at))
     }
 
-    fn find(&self, address: &Address) -> Option<usize> {
+    fn find(&self, address: &Address) -> Option<u32> {
         let Shard { accounts, index } = &self.shards[shard_of(address)];
-        let is_it = |&at: &u32| accounts[at as usize].address == *address;
-        index.find(self.hasher.hash_one(address), is_it).map(|&at| at as usize)
+        let is_it = |&at: &u32| accounts.get(at).address == *address;
+        index.find(self.hasher.hash_one(address), is_it).copied()
     }
 }

@@ -314,12 +314,12 @@ impl Validator {
 
     /// Every account, in no particular order.
     pub fn accounts(&self) -> impl Iterator<Item = &Account> {
-        (0..ledger::SHARDS).flat_map(|shard| self.ledger.shard(shard))
+        (0..ledger::SHARDS).flat_map(|shard| self.ledger.shard(shard)).flatten()
     }
 
     /// One part of [`Self::accounts`], by a number from zero up, for a driver that must not stop for all.
-    pub fn shard(&self, shard: usize) -> Option<&[Account]> {
-        (shard < ledger::SHARDS).then(|| self.ledger.shard(shard))
+    pub fn shard(&self, shard: usize) -> Option<Vec<Account>> {
+        (shard < ledger::SHARDS).then(|| self.ledger.shard(shard).flatten().copied().collect())
     }
 
     /// The checkpoint that its log is replayed on, and how far the log may be pruned.
