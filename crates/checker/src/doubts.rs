@@ -18,6 +18,9 @@ const COMBINATIONS: usize = 1 << 13;
 /// The most wrong guesses before the search gives up.
 const GUESSES: usize = 256;
 
+/// The most unknowns that the search holds, at about 56 bytes each. Every open guess has a copy of them all.
+const ROOM: usize = 1 << 22;
+
 /// Consecutive slots of one sender, of which some prefix settled.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct Doubt {
@@ -27,10 +30,10 @@ pub struct Doubt {
     pub owed: usize,
 }
 
-/// The doubtful transfers that best explain why `actual` is not `expected`.
-pub fn resolve(doubts: &[Doubt], expected: &Ledger, actual: &Ledger) -> Vec<Transfer> {
+/// The doubtful transfers that best explain why `actual` is not `expected`, unless the search gave up.
+pub fn resolve(doubts: &[Doubt], expected: &Ledger, actual: &Ledger) -> Option<Vec<Transfer>> {
     if doubts.is_empty() {
-        return Vec::new();
+        return Some(Vec::new());
     }
     let excess = actual.less(expected);
     let lengths = doubts.iter().map(|doubt| {
@@ -39,11 +42,11 @@ pub fn resolve(doubts: &[Doubt], expected: &Ledger, actual: &Ledger) -> Vec<Tran
             .map(|length| vec![(cell, one.wrapping_mul(length as u128))])
             .collect()
     });
-    let lengths = solve(lengths.collect(), &excess);
+    let lengths = solve(lengths.collect(), &excess)?;
     let slots: Vec<_> =
         doubts.iter().zip(lengths).flat_map(|(doubt, more)| &doubt.slots[..doubt.owed + more]).collect();
     let sums = slots.iter().map(|slot| slot.iter().map(|it| expected.terms(it)[1..].to_vec()).collect());
-    slots.iter().zip(solve(sums.collect(), &excess)).map(|(slot, choice)| slot[choice]).collect()
+    Some(slots.iter().zip(solve(sums.collect(), &excess)?).map(|(slot, choice)| slot[choice]).collect())
 }
 
 /// For each unknown, the options not yet ruled out.
@@ -56,7 +59,7 @@ struct Cell {
 }
 
 /// Picks an option, which is a list of terms, for each unknown, so that they add up to `excess`.
-fn solve(unknowns: Vec<Vec<Vec<Term>>>, excess: &BTreeMap<Address, Counters>) -> Vec<usize> {
+fn solve(unknowns: Vec<Vec<Vec<Term>>>, excess: &BTreeMap<Address, Counters>) -> Option<Vec<usize>> {
     let mut cells: BTreeMap<_, Cell> = BTreeMap::new();
     for (unknown, options) in unknowns.iter().enumerate() {
         for (option, terms) in options.iter().enumerate() {
@@ -75,24 +78,28 @@ fn solve(unknowns: Vec<Vec<Vec<Term>>>, excess: &BTreeMap<Address, Counters>) ->
     let mut live: Live = unknowns.iter().map(|options| (0..options.len()).collect()).collect();
     // If nothing fits, the cells that do still narrow the choice, so the report blames the right account.
     if narrow(&cells, &mut live) {
-        live = search(&cells, &live, &mut { GUESSES }).unwrap_or(live);
+        live = search(&cells, &live, &mut { GUESSES }, ROOM)?.unwrap_or(live);
     }
-    live.iter().map(|options| options[0]).collect()
+    Some(live.iter().map(|options| options[0]).collect())
 }
 
-fn search(cells: &[Cell], live: &Live, guesses: &mut usize) -> Option<Live> {
-    let Some(unknown) = live.iter().position(|options| options.len() > 1) else { return Some(live.clone()) };
+/// Whether there is a solution, and which, unless the guesses or the room run out first.
+fn search(cells: &[Cell], live: &Live, guesses: &mut usize, room: usize) -> Option<Option<Live>> {
+    let Some(unknown) = live.iter().position(|options| options.len() > 1) else {
+        return Some(Some(live.clone()));
+    };
+    let room = room.checked_sub(live.len())?;
     for &option in &live[unknown] {
         let mut guess = live.clone();
         guess[unknown] = vec![option];
         if narrow(cells, &mut guess)
-            && let Some(solution) = search(cells, &guess, guesses)
+            && let Some(solution) = search(cells, &guess, guesses, room)?
         {
-            return Some(solution);
+            return Some(Some(solution));
         }
         *guesses = guesses.checked_sub(1)?;
     }
-    None
+    Some(None)
 }
 
 /// Rules out every option that some cell cannot add up with. Says whether each cell still can.

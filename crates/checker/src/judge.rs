@@ -6,7 +6,7 @@
 use crate::{
     Address, Fault, Ledger, Micros, Promise, Summary, ValidatorId, Verdict,
     bytes::{CREDITED, NEXT, Transfer, name},
-    doubts::resolve,
+    doubts::{Doubt, resolve},
     watch::Watch,
 };
 use std::collections::{BTreeMap, HashMap, VecDeque};
@@ -32,14 +32,22 @@ impl Summary {
                 continue;
             }
             let chosen = resolve(&self.doubts, &expected, &ledger);
-            let mut explained = expected.clone();
-            chosen.iter().for_each(|transfer| explained.settle(transfer));
-            if !self.compare(validator, &ledger, &explained, &mut verdict) {
+            let is_possible = match &chosen {
+                Some(chosen) => {
+                    let mut explained = expected.clone();
+                    chosen.iter().for_each(|transfer| explained.settle(transfer));
+                    self.compare(validator, &ledger, &explained, &mut verdict)
+                }
+                None => self.count(validator, &ledger, &expected, &mut verdict),
+            };
+            if !is_possible {
                 continue;
             }
             match &sound {
                 None => {
-                    self.check_detail(opening, &ledger, &chosen, &mut verdict);
+                    if let Some(chosen) = chosen {
+                        self.check_detail(opening, &ledger, &chosen, &mut verdict);
+                    }
                     sound = Some((validator, ledger));
                 }
                 Some((other, sound))
@@ -53,6 +61,33 @@ impl Summary {
         }
         self.check_laggards(&heights, &mut verdict);
         verdict
+    }
+
+    /// For a state with too many doubts to work out. Says whether it holds a possible number of transfers.
+    ///
+    /// The run fails either way, since that state goes unchecked. If the number is possible, the blame is on
+    /// whatever left the doubts: payments that were never confirmed, or else rivals.
+    fn count(
+        &self,
+        validator: ValidatorId,
+        actual: &Ledger,
+        expected: &Ledger,
+        verdict: &mut Verdict,
+    ) -> bool {
+        let plus = |more: fn(&Doubt) -> usize| {
+            expected.transfers + self.doubts.iter().map(more).sum::<usize>() as u128
+        };
+        let (has, least, most) = (actual.transfers, plus(|it| it.owed), plus(|it| it.slots.len()));
+        let promise = match has {
+            _ if has < least => Promise::Durable,
+            _ if has > most => Promise::Confirmed,
+            _ if self.verdict.broken(Promise::Live) => Promise::Live,
+            _ => Promise::Unique,
+        };
+        let how =
+            format!("validator {validator} settled {has} transfers, where {least} to {most} could have");
+        verdict.violate_first(promise, format!("{how}: too many are in doubt to check which"));
+        (least..=most).contains(&has)
     }
 
     /// Reports how `actual` differs from `expected`, and says whether they are the same.

@@ -114,6 +114,14 @@ impl Verdict {
             finding.examples.push(how.to_string());
         }
     }
+
+    /// Notes a violation that must be told, however many came before it.
+    pub(crate) fn violate_first(&mut self, promise: Promise, how: String) {
+        let finding = &mut self.0[promise as usize];
+        finding.violations += 1;
+        finding.examples.insert(0, how);
+        finding.examples.truncate(EXAMPLES);
+    }
 }
 
 impl Serialize for Verdict {

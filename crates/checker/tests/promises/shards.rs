@@ -57,6 +57,23 @@ fn hundreds_of_equivocations_that_ended_unseen_are_worked_out() {
 }
 
 #[test]
+fn too_many_payments_in_doubt_fail_the_run_under_the_promise_that_left_them() {
+    let mut run = Run::new(Setup { comparison: FINGERPRINT, ..setup() });
+    let paid = run.pay(transfer(0, 0, 1, 5));
+    let unconfirmed: Vec<_> = (100..60_000).map(|n| run.send(transfer(n, 0, 20, 0), Act::Pay)).collect();
+    let summary = run.summary();
+    let judged = |finals: &[&[Transfer]]| {
+        judge(&summary, FINGERPRINT, &finals.iter().map(|it| accounts(it)).collect::<Vec<_>>())
+    };
+    let [one, other] = [&unconfirmed[..30_000], &unconfirmed[1..30_001]].map(|it| [&[paid], it].concat());
+    assert_broken(&judged(&[&one, &one]), &[Live]);
+    assert_broken(&judged(&[&one, &other]), &[Unique, Live]);
+    assert_broken(&judged(&[&[]]), &[Durable, Live]);
+    let unsigned = transfer(1, 0, 2, 5);
+    assert_broken(&judged(&[&[&[paid, unsigned], &unconfirmed[..]].concat()]), &[Confirmed, Live]);
+}
+
+#[test]
 fn rivals_that_differ_only_by_a_swap_are_not_mistaken_for_a_violation() {
     let mut run = Run::new(setup());
     let rivals =
