@@ -47,6 +47,8 @@ enum Stage {
 #[derive(Debug, Default)]
 pub(super) struct Checkpointer {
     stage: Stage,
+    /// The first understudy's cut that came before its moment, by our clock.
+    early: Option<Signed<Cut>>,
     /// The last turn in which a cut was taken up. One a turn bounds what proposers can make us do.
     turn: u64,
     /// Nothing settled at or before this is ever undone.
@@ -79,6 +81,9 @@ impl Validator {
     }
 
     pub(super) fn checkpoint(&mut self) {
+        if let Some(cut) = self.checkpointer.early.take() {
+            self.on_cut(cut);
+        }
         self.propose();
         if let Stage::Settling(cut, arrived) = &self.checkpointer.stage {
             let (proposer, position, is_late) =
@@ -154,17 +159,16 @@ impl Validator {
         let is_timely =
             self.check_time(time).is_ok() && self.now.wall < time + self.cut_margin() + parameters.skew_ms;
         let is_wanted = self.growth() >= parameters.checkpoint_bytes / 4;
-        if is_timely
-            && is_wanted
-            && self.can_take_cut(turn)
-            && self.network.proposer(time).is_some_and(|(proposer, from)| {
-                // By our own clock, or an understudy could speak first.
-                proposer == cut.signer
-                    && (from.is_multiple_of(parameters.checkpoint_turn_ms) || self.now.wall >= from)
-            })
-        {
+        if !is_timely || !is_wanted || !self.can_take_cut(turn) {
+            return;
+        }
+        let Some((_, from)) = self.network.proposer(time).filter(|it| it.0 == cut.signer) else { return };
+        // An understudy waits by our own clock, or it could speak first. But its clock may just be ahead.
+        if from.is_multiple_of(parameters.checkpoint_turn_ms) || self.now.wall >= from {
             self.checkpointer.turn = turn;
             self.checkpointer.stage = Stage::Settling(cut, self.now.steady);
+        } else if self.checkpointer.early.as_ref().is_none_or(|kept| time < kept.statement.time) {
+            self.checkpointer.early = Some(cut);
         }
     }
 

@@ -36,6 +36,11 @@ impl Cluster {
         self.host_mut(validator).paused_until = self.now + span;
     }
 
+    /// Holds up a validator's work on states for `span`. It votes and follows as usual.
+    pub fn stall_jobs(&mut self, validator: Party, span: Millis) {
+        self.host_mut(validator).stalled_until = self.now + span;
+    }
+
     /// Cuts a validator's power. It stays down until it is [started](Self::start).
     pub fn crash(&mut self, validator: Party) {
         self.stop(validator);

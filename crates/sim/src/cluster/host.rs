@@ -19,6 +19,8 @@ pub(super) struct Host {
     /// Whether it counts among the `f`, so that nothing is expected of it.
     pub is_faulty: bool,
     pub paused_until: Millis,
+    /// No job that runs in order starts before this.
+    pub stalled_until: Millis,
     pub events: BTreeMap<Event, u64>,
     /// Whether it has lost its disk, and not joined since.
     pub is_amnesiac: bool,
@@ -41,7 +43,7 @@ pub(super) enum Chore {
 impl Host {
     pub fn new(id: ValidatorId, disk: MemoryDisk) -> Self {
         let (machine, lie, is_faulty, paused_until, events, is_amnesiac) = Default::default();
-        let (latest_wall, jobs, synced_at) = Default::default();
+        let (stalled_until, latest_wall, jobs, synced_at) = Default::default();
         Self {
             id,
             machine,
@@ -49,6 +51,7 @@ impl Host {
             lie,
             is_faulty,
             paused_until,
+            stalled_until,
             events,
             is_amnesiac,
             latest_wall,
@@ -175,6 +178,9 @@ impl Cluster {
             Chore::Lookup(job) => {
                 let done = self.work(validator, job);
                 self.handle(validator, Input::Done(done));
+            }
+            Chore::Work if self.now < self.host(validator).stalled_until => {
+                self.schedule(self.host(validator).stalled_until, validator, Happening::Chore(Chore::Work));
             }
             Chore::Work => {
                 let job = self.host_mut(validator).jobs[0].take().expect("each job runs once");

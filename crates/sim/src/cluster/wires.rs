@@ -5,7 +5,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use lantern_core::validator::{Caller, Connection};
 use lantern_protocol::{
     Millis, ValidatorId, Verified, Verify, decode,
-    wire::{Answer, Ask, MAX_FRAME},
+    wire::{Answer, Ask, MAX_FRAME, Reply},
 };
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -23,6 +23,7 @@ pub(super) struct Wires {
     pub diverted: BTreeMap<(Party, ValidatorId), Party>,
     /// When the last message arrives, by sender and then by receiver. Only stragglers are out of order.
     arrivals: Vec<Vec<Millis>>,
+    reported_locks: usize,
     frame: Vec<u8>,
     trace: DefaultHasher,
 }
@@ -31,6 +32,11 @@ impl Cluster {
     /// A hash of every message so far, and of when it was sent.
     pub(crate) fn trace(&self) -> u64 {
         self.wires.trace.finish()
+    }
+
+    /// How many locks have been sent in reports.
+    pub fn reported_locks(&self) -> usize {
+        self.wires.reported_locks
     }
 
     pub(crate) fn send(&mut self, from: Party, to: impl IntoIterator<Item = ValidatorId>, ask: &Ask) {
@@ -48,6 +54,9 @@ impl Cluster {
     }
 
     pub(super) fn answer(&mut self, from: Party, connection: Connection, answer: &Answer) {
+        if let Reply::Report(report) = &answer.reply {
+            self.wires.reported_locks += report.held.iter().map(|held| held.locks.len()).sum::<usize>();
+        }
         let (to, id) = (connection as Party, self.host(from).id);
         if Connection::from(self.station(to).life) != connection >> Party::BITS {
             return;

@@ -1,0 +1,117 @@
+//! The steps of the outage that `journal/full-scale.md` tells of, with the usual turns and margins.
+
+use lantern_core::validator::Event;
+use lantern_protocol::{Millis, Parameters, ValidatorId};
+use lantern_sim::{Cluster, Founding};
+
+const TURN: Millis = 30_000;
+const ALL: [ValidatorId; 4] = [0, 1, 2, 3];
+
+/// Four validators, for which a checkpoint is due after this much log.
+fn cluster(checkpoint_bytes: u64) -> Cluster {
+    let parameters = Parameters { checkpoint_bytes, ..Parameters::default() };
+    assert_eq!(parameters.checkpoint_turn_ms, TURN);
+    Cluster::new(Founding::new(4, &[100], parameters))
+}
+
+fn pay(cluster: &mut Cluster, voters: &[ValidatorId]) {
+    let next = cluster.account(voters[0], 0).next;
+    cluster.pay(cluster.founding.transfer(0, next, 0, 1), voters);
+}
+
+/// Pays once a second until the next turn is `lead` away.
+fn approach_turn(cluster: &mut Cluster, voters: &[ValidatorId], lead: Millis) {
+    let start = (cluster.now() + lead + 1).next_multiple_of(TURN);
+    while cluster.now() + lead + 1_100 < start {
+        pay(cluster, voters);
+        cluster.run(1_000);
+    }
+    cluster.run(start - lead - cluster.now());
+}
+
+fn total(cluster: &Cluster, event: Event) -> u64 {
+    ALL.iter().map(|&id| cluster.count(id, event)).sum()
+}
+
+#[test]
+fn a_builder_that_takes_most_of_a_turn_misses_no_cut() {
+    let mut cluster = cluster(1_000);
+    for turn in 1..=6 {
+        approach_turn(&mut cluster, &ALL, 100);
+        cluster.stall_jobs(3, 25_000);
+        assert!(cluster.run_until(4_000, |it| total(it, Event::Proposed) == turn));
+    }
+    cluster.run(26_000);
+    assert_eq!(ALL.map(|id| cluster.count(id, Event::Endorsed)), [6; 4]);
+    assert_eq!(total(&cluster, Event::Installing), 0);
+}
+
+#[test]
+fn one_missed_checkpoint_causes_no_install() {
+    let mut cluster = cluster(40_000);
+    // As in earnest, there is older log to follow from.
+    cluster.conditions.pruning = None;
+    while cluster.count(0, Event::Checkpointed) < 1 {
+        approach_turn(&mut cluster, &ALL, 100);
+        cluster.isolate(3);
+        cluster.run(4_000);
+        cluster.heal();
+    }
+    while cluster.count(0, Event::Checkpointed) < 2 {
+        approach_turn(&mut cluster, &ALL, 100);
+        cluster.run(4_000);
+    }
+    assert_eq!(cluster.count(3, Event::Checkpointed), 1);
+    assert_eq!(cluster.validator(3).status().checkpoint, cluster.validator(0).status().checkpoint);
+    assert_eq!(total(&cluster, Event::Installing), 0);
+}
+
+#[test]
+fn an_understudy_whose_clock_is_ahead_is_still_heard() {
+    let mut cluster = cluster(1_000);
+    let cast = |it: &Cluster| {
+        let start = it.time(it.client()).wall.next_multiple_of(TURN);
+        [0, 1_000].map(|moment| it.founding.network.proposer(start + moment).unwrap().0)
+    };
+    approach_turn(&mut cluster, &ALL, 2_000);
+    while cast(&cluster)[0] == cast(&cluster)[1] {
+        approach_turn(&mut cluster, &ALL, 2_000);
+    }
+    let [dark, understudy] = cast(&cluster);
+    let before = cluster.count(understudy, Event::Checkpointed);
+    cluster.crash(dark);
+    cluster.skew(understudy, 1_900);
+    cluster.run(10_000);
+    assert_eq!(cluster.count(understudy, Event::Checkpointed), before + 1);
+}
+
+#[test]
+fn a_clock_at_the_edge_of_the_allowed_skew_spoils_only_some_turns() {
+    for skew in [-1_900, 1_900] {
+        let mut cluster = cluster(1_000);
+        cluster.crash(3);
+        cluster.skew(0, skew);
+        (0..13).for_each(|_| approach_turn(&mut cluster, &ALL[..3], 100));
+        assert!(cluster.count(0, Event::Checkpointed) >= 4, "of 12 turns, at a skew of {skew}");
+    }
+}
+
+#[test]
+fn more_than_f_restart_beside_many_locks_and_are_sent_none() {
+    const SENDERS: usize = 10_000;
+    let mut cluster = Cluster::new(Founding::new(4, &vec![10; SENDERS], Parameters::default()));
+    [2, 3].into_iter().for_each(|id| cluster.crash(id));
+    let transfers: Vec<_> = (0..SENDERS).map(|from| cluster.founding.transfer(from, 0, 0, 1)).collect();
+    for part in transfers.chunks(SENDERS / 2) {
+        cluster.collect(&cluster.batch(part), &[0, 1], &[]);
+    }
+    assert_eq!(cluster.validator(0).status().locked, SENDERS as u64);
+
+    // A peer answers one request for a report each 100 ms, and both asked when the cluster began.
+    cluster.run(200);
+    [2, 3].into_iter().for_each(|id| cluster.start(id));
+    assert!(cluster.run_until(100, |it| it.is_voting(2) && it.is_voting(3)));
+    assert_eq!(cluster.reported_locks(), 0);
+    let is_done = |it: &Cluster| ALL.iter().all(|&id| it.validator(id).status().settled == SENDERS as u64);
+    assert!(cluster.run_until(60_000, is_done), "the holders finish their locks");
+}
