@@ -10,6 +10,7 @@ pub struct Lock {
     /// The one that was locked first.
     first: Set,
     issued: Time,
+    /// Whether it has had no vote since it was reported. Only a flaw looks at this.
     adopted: bool,
 }
 
@@ -178,19 +179,19 @@ impl Store {
     }
 
     /// Adopts a peer's report: all the locks of each account that has one issued by `through`.
-    pub fn adopt_report(&mut self, peer: &Self, through: Time, recovering: bool, scenario: &Scenario) {
+    pub fn adopt_report(&mut self, peer: &Self, through: Time, scenario: &Scenario) {
         let is_shown = |lock: &&Lock| !(lock.adopted && scenario.has(Flaw::HideAdopted));
         for locks in [&peer.locks[..2], &peer.locks[2..]] {
             if locks.iter().any(|lock| lock.candidates != 0 && lock.issued <= through) {
                 let reported = locks.iter().filter(is_shown).flat_map(|lock| [lock.first, lock.candidates]);
-                reported.flat_map(members).for_each(|it| self.adopt(TRANSFERS[it], recovering, scenario));
+                reported.flat_map(members).for_each(|it| self.adopt(TRANSFERS[it], scenario));
             }
         }
         self.trails |= peer.trails;
         self.settle(scenario);
     }
 
-    pub fn adopt(&mut self, transfer: Transfer, recovering: bool, scenario: &Scenario) {
+    pub fn adopt(&mut self, transfer: Transfer, scenario: &Scenario) {
         let exists = transfer.sender() == Account::Eve || self.balance(Account::Mia) > 0;
         if self.is_taken(transfer) || !exists {
             return;
@@ -199,12 +200,11 @@ impl Store {
         if lock.candidates == 0 {
             *lock = Lock { candidates: transfer.bit(), first: transfer.bit(), issued: 0, adopted: true };
         }
-        if lock.adopted || recovering {
-            lock.issued = 0;
-            let keeps_spares = recovering && !scenario.has(Flaw::NoSpares);
-            if (lock.candidates.count_ones() < 2 || keeps_spares) && !scenario.has(Flaw::AdoptFirst) {
-                lock.candidates |= transfer.bit();
-            }
+        lock.issued = 0;
+        if (lock.candidates.count_ones() < 2 || !scenario.has(Flaw::NoSpares))
+            && !scenario.has(Flaw::AdoptFirst)
+        {
+            lock.candidates |= transfer.bit();
         }
         if lock.first != transfer.bit() {
             self.contest(transfer.slot());

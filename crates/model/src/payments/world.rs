@@ -112,11 +112,12 @@ impl World {
     }
 
     pub fn report(&mut self, asker: usize, peer: usize, scenario: &Scenario) -> Option<()> {
-        let (recovering, through) = match (self.nodes[asker].phase, self.nodes[peer].phase) {
-            (Phase::Recovering(_), Phase::Voting) => (true, self.nodes[asker].store.fence),
-            (Phase::Joining(_), Phase::Voting | Phase::Joining(_)) => (false, self.now),
+        let recovering = match (self.nodes[asker].phase, self.nodes[peer].phase) {
+            (Phase::Recovering(_), Phase::Voting) => true,
+            (Phase::Joining(_), Phase::Voting | Phase::Joining(_)) => false,
             _ => return None,
         };
+        let through = self.nodes[asker].store.fence;
         if recovering && !scenario.has(Flaw::NoFence) {
             self.nodes[peer].store.fence = self.nodes[peer].store.fence.max(through);
         }
@@ -124,7 +125,9 @@ impl World {
         if !scenario.has(Flaw::RecoverWithoutFollowing) {
             node.store.follow(&theirs, scenario);
         }
-        node.store.adopt_report(&theirs, through, recovering, scenario);
+        if recovering {
+            node.store.adopt_report(&theirs, through, scenario);
+        }
         if let Phase::Joining(heard) | Phase::Recovering(heard) = &mut node.phase {
             *heard |= 1 << peer;
         }
@@ -196,8 +199,8 @@ impl World {
             Step::Report(asker, peer) => self.report(asker, peer, scenario)?,
             Step::Lie(to, transfer) => {
                 let Node { phase, store, .. } = &mut self.nodes[to];
-                (*phase != Phase::Voting).then_some(())?;
-                store.adopt(transfer, matches!(phase, Phase::Recovering(_)), scenario);
+                matches!(phase, Phase::Recovering(_)).then_some(())?;
+                store.adopt(transfer, scenario);
             }
             Step::Join(validator) => {
                 self.join(validator, scenario)?;
