@@ -39,6 +39,7 @@ the day that it was written. [The design](../docs/design.md) describes the syste
 - [Checking every state at n = 4](model-check.md): what made the model small enough, and what it leaves out.
 - [A history checker for 90 million transfers](history-checker.md): comparing ledgers that nobody can hold.
 - [Fuzzing](fuzzing.md): getting past the signatures.
+- [Accounts in pages](ledger-pages.md): 1.6 GiB that only a long run could show.
 - [Measuring from outside](measuring-from-outside.md): a lab that is hard to flatter.
 - [Playing the other 99](playing-the-other-99.md): one real validator at full scale.
 
