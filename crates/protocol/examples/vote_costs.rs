@@ -21,7 +21,8 @@ fn key(index: u16) -> SecretKey {
 }
 
 fn network(keys: &[SecretKey]) -> Network {
-    let member = |key: &SecretKey| Member { name: String::new(), key: key.address() };
+    let member =
+        |key: &SecretKey| Member { name: String::new(), key: key.address(), vote_key: key.vote_key() };
     let genesis = Genesis {
         version: Genesis::VERSION,
         name: "vote costs".into(),
@@ -78,10 +79,8 @@ fn main() {
         };
         let votes: Vec<_> = (0..network.quorum() as u16).map(vote).collect();
         let gather = || {
-            for vote in votes.chunks(1) {
-                Vote::verify_all(&network, &header, vote).expect("the vote is valid");
-            }
-            Certificate { header, votes: votes.clone() }
+            Vote::verify_all(&network, &header, &votes).expect("the votes are valid");
+            Certificate { header, votes: votes.clone() }.aggregated()
         };
         let receipt = Receipt { inclusion: Prover::new(&batch).inclusion(0), certificate: gather() };
         let (certificate, receipt) = (encode(&receipt.certificate), encode(&receipt));

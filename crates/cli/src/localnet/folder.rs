@@ -111,7 +111,11 @@ impl Folder {
         fs::create_dir_all(path.with_file_name(""))?;
         key.create(&path.with_file_name(&config.key))?;
         config.save(&path)?;
-        Ok(Member { name: format!("validator {id}"), key: key.key().address() })
+        Ok(Member {
+            name: format!("validator {id}"),
+            key: key.key().address(),
+            vote_key: key.key().vote_key(),
+        })
     }
 
     /// Gives every server a port that is free now. Addresses are no part of the genesis.

@@ -87,7 +87,7 @@ impl Tally {
                 votes.remove(at);
             }
         }
-        self.gather(votes.into_iter())
+        self.gather(votes.into_iter()).aggregated()
     }
 
     fn gather<'a>(&self, votes: impl Iterator<Item = &'a Vote>) -> Certificate {
