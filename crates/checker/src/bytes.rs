@@ -193,24 +193,10 @@ pub struct Vote<'a> {
     pub voter: ValidatorId,
     /// Four bytes for each: the run, and how much of it was accepted.
     pub shortfalls: &'a [u8],
-    /// Its own signature, or the sum of all in its certificate.
-    pub signature: [u8; 48],
+    pub signature: [u8; 64],
 }
 
 impl<'a> Vote<'a> {
-    pub fn read_certificate(reader: &mut Reader<'a>) -> Option<Vec<Self>> {
-        let sized = |unit: usize, reader: &mut Reader<'a>| {
-            reader.u32().and_then(|count| reader.take(unit * count as usize))
-        };
-        let groups = reader.list(|reader| Some((sized(4, reader)?, sized(1, reader)?)))?;
-        let (signature, mut votes) = (reader.array()?, Vec::new());
-        for (shortfalls, bitmap) in groups {
-            let voters = (0..8 * bitmap.len()).filter(|voter| bitmap[voter / 8] >> (voter % 8) & 1 == 1);
-            votes.extend(voters.map(|voter| Self { voter: voter as u16, shortfalls, signature }));
-        }
-        Some(votes)
-    }
-
     pub fn read(reader: &mut Reader<'a>) -> Option<Self> {
         let (voter, count) = (reader.u16()?, reader.u32()?);
         Some(Self { voter, shortfalls: reader.take(4 * count as usize)?, signature: reader.array()? })

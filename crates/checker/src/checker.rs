@@ -113,8 +113,7 @@ impl Checker {
     }
 
     fn confirm(&mut self, at: Micros, bytes: &[u8], inclusions: fn(&mut Reader) -> Option<Vec<Inclusion>>) {
-        let parsed =
-            parse(bytes, |it| Some((inclusions(it)?, Header::read(it)?, Vote::read_certificate(it)?)));
+        let parsed = parse(bytes, |it| Some((inclusions(it)?, Header::read(it)?, it.list(Vote::read)?)));
         let Some((inclusions, header, votes)) = parsed else {
             return self.summary.verdict.violate(Promise::Confirmed, "a malformed receipt was accepted");
         };

@@ -4,7 +4,6 @@ use crate::{
     ValidatorId,
     bytes::{Hash, Header, Reader, Vote, hash, parse},
 };
-use blst::min_sig as bls;
 use ed25519_consensus::{Signature, VerificationKey, batch};
 use std::collections::HashSet;
 
@@ -15,7 +14,6 @@ pub struct Committee {
     network: Hash,
     epoch: u64,
     keys: Vec<VerificationKey>,
-    vote_keys: Vec<bls::PublicKey>,
     pub supply: u64,
     good: HashSet<Hash>,
 }
@@ -39,20 +37,9 @@ impl Committee {
         parse(genesis, |reader| {
             let (_version, _name, _test_and_decimals) = (reader.u16()?, text(reader)?, reader.take(2)?);
             let epoch = reader.u64()?;
-            let members = reader.list(|member| {
-                let key: VerificationKey = text(member).and(member.array::<32>())?.try_into().ok()?;
-                Some((key, bls::PublicKey::key_validate(member.take(96)?).ok()?))
-            })?;
-            let (keys, vote_keys) = members.into_iter().unzip();
+            let keys = reader.list(|member| text(member).and(member.array::<32>())?.try_into().ok())?;
             let (_parameters, supply, _state) = (reader.take(44)?, reader.u64()?, reader.take(48)?);
-            Some(Self {
-                network: hash(&[&[4], genesis]),
-                epoch,
-                keys,
-                vote_keys,
-                supply,
-                good: HashSet::new(),
-            })
+            Some(Self { network: hash(&[&[4], genesis]), epoch, keys, supply, good: HashSet::new() })
         })
         .filter(|committee| !committee.keys.is_empty())
     }
@@ -72,39 +59,16 @@ impl Committee {
         Claim { signer, message, signature }
     }
 
-    /// All of `votes` if their one signature holds for `header`, and otherwise none.
+    /// Those of `votes` that are really on `header`, one for each voter.
     pub fn genuine<'a>(&mut self, header: &Header, votes: Vec<Vote<'a>>) -> Vec<Vote<'a>> {
-        if self.sum_holds(header, &votes).is_some() { votes } else { Vec::new() }
-    }
-
-    fn sum_holds(&mut self, header: &Header, votes: &[Vote]) -> Option<()> {
-        let voters: Vec<_> = votes.iter().flat_map(|vote| vote.voter.to_le_bytes()).collect();
-        let groups = || votes.chunk_by(|a, b| a.shortfalls == b.shortfalls);
-        let message = |group: &[Vote]| {
-            let count = (group[0].shortfalls.len() as u32 / 4).to_le_bytes();
-            [&self.network[..], &self.epoch.to_le_bytes(), &header.0, &count, group[0].shortfalls].concat()
+        let claim = |vote: &Vote| {
+            let count = (vote.shortfalls.len() as u32 / 4).to_le_bytes();
+            let ballot = [&self.epoch.to_le_bytes()[..], &header.0, &count, vote.shortfalls];
+            self.claim(vote.voter, "lantern/vote", &ballot, vote.signature)
         };
-        let messages: Vec<_> = groups().map(message).collect();
-        let sizes: Vec<_> = groups().flat_map(|group| group.len().to_le_bytes()).collect();
-        let id = hash(&[&votes.first()?.signature, &hash(&[&voters]), &hash(&[&sizes]), &messages.concat()]);
-        if self.good.contains(&id) {
-            return Some(());
-        }
-        let is_distinct = votes.iter().map(|vote| vote.voter).collect::<HashSet<_>>().len() == votes.len();
-        let sum = |group: &[Vote]| {
-            let keys: Option<Vec<_>> =
-                group.iter().map(|it| self.vote_keys.get(usize::from(it.voter))).collect();
-            Some(bls::AggregatePublicKey::aggregate(&keys?, false).ok()?.to_public_key())
-        };
-        let keys: Vec<_> = groups().map(sum).collect::<Option<_>>()?;
-        let verdict = bls::Signature::uncompress(&votes[0].signature).ok()?.aggregate_verify(
-            true,
-            &messages.iter().map(Vec::as_slice).collect::<Vec<_>>(),
-            b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_",
-            &keys.iter().collect::<Vec<_>>(),
-            false,
-        );
-        (is_distinct && verdict == blst::BLST_ERROR::BLST_SUCCESS).then(|| _ = self.good.insert(id))
+        let claims: Vec<_> = votes.iter().map(claim).collect();
+        let verdicts = self.verify(&claims);
+        votes.into_iter().zip(verdicts).filter_map(|(vote, holds)| holds.then_some(vote)).collect()
     }
 
     /// Whether each claim holds, and is its signer's first that does.

@@ -21,8 +21,7 @@ fn key(index: u16) -> SecretKey {
 }
 
 fn network(keys: &[SecretKey]) -> Network {
-    let member =
-        |key: &SecretKey| Member { name: String::new(), key: key.address(), vote_key: key.vote_key() };
+    let member = |key: &SecretKey| Member { name: String::new(), key: key.address() };
     let genesis = Genesis {
         version: Genesis::VERSION,
         name: "vote costs".into(),
@@ -79,8 +78,10 @@ fn main() {
         };
         let votes: Vec<_> = (0..network.quorum() as u16).map(vote).collect();
         let gather = || {
-            Vote::verify_all(&network, &header, &votes).expect("the votes are valid");
-            Certificate { header, votes: votes.clone() }.aggregated()
+            for vote in votes.chunks(1) {
+                Vote::verify_all(&network, &header, vote).expect("the vote is valid");
+            }
+            Certificate { header, votes: votes.clone() }
         };
         let receipt = Receipt { inclusion: Prover::new(&batch).inclusion(0), certificate: gather() };
         let (certificate, receipt) = (encode(&receipt.certificate), encode(&receipt));

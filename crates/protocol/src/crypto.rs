@@ -109,24 +109,12 @@ as_text!(Address, "^(lp1[02-9ac-hj-np-z]{58}|LP1[02-9AC-HJ-NP-Z]{58})$");
 
 /// An Ed25519 secret key. It is wiped when dropped, and cannot be printed or serialised.
 #[derive(Clone)]
-pub struct SecretKey(fast::SigningKey, std::sync::OnceLock<Box<blst::min_sig::SecretKey>>);
+pub struct SecretKey(fast::SigningKey);
 
 impl SecretKey {
     /// The key for an RFC 8032 seed.
     pub fn from_seed(seed: &[u8; 32]) -> Self {
-        Self(from_bytes(seed), Default::default())
-    }
-
-    /// The public half of the key for votes.
-    pub fn vote_key(&self) -> crate::VoteKey {
-        crate::VoteKey(self.for_votes().sk_to_pk().compress())
-    }
-
-    pub(crate) fn for_votes(&self) -> &blst::min_sig::SecretKey {
-        self.1.get_or_init(|| {
-            let secret = self.sign("lantern/vote-key", &[]);
-            Box::new(blst::min_sig::SecretKey::key_gen(&secret.0, &[]).expect("64 bytes are enough"))
-        })
+        Self(from_bytes(seed))
     }
 
     /// The public half.

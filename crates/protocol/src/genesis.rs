@@ -21,10 +21,8 @@ pub type ValidatorId = u16;
 pub struct Member {
     /// Its operator's name, for people.
     pub name: String,
-    /// The key that signs its other statements and its TLS handshakes.
+    /// The key that signs its votes and its TLS handshakes.
     pub key: Address,
-    /// The key that signs its votes.
-    pub vote_key: crate::VoteKey,
 }
 
 /// What all validators must agree on, apart from the committee and the balances.
@@ -109,7 +107,6 @@ pub struct Network {
     id: Digest,
     backend: Backend,
     memo: Option<Arc<Memo>>,
-    pub(crate) vote_keys: Vec<blst::min_sig::PublicKey>,
 }
 
 impl Network {
@@ -124,14 +121,7 @@ impl Network {
         let spans = [skew_ms, delay_ms, checkpoint_turn_ms];
         require(spans.iter().all(|span| (1..=3_600_000).contains(span)), Invalid::Parameter)?;
         require((1..=65_536).contains(&chunk_accounts) && genesis.decimals <= 18, Invalid::Parameter)?;
-        let vote_key = |member: &Member| blst::min_sig::PublicKey::key_validate(&member.vote_key.0).ok();
         Ok(Self {
-            vote_keys: genesis
-                .validators
-                .iter()
-                .map(vote_key)
-                .collect::<Option<_>>()
-                .ok_or(Invalid::WeakKey)?,
             id: Digest::of(&[tag::GENESIS, &encode(&genesis)]),
             genesis,
             backend: Backend::default(),

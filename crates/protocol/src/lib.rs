@@ -9,7 +9,6 @@
 
 pub mod api;
 mod batch;
-mod bls;
 mod checkpoint;
 mod crypto;
 mod double_vote;
@@ -26,7 +25,6 @@ mod vote;
 pub mod wire;
 
 pub use batch::{Batch, Header, MAX_BATCH, MAX_RUN, SignedBatch, running_hash};
-pub use bls::{VoteKey, VoteSignature};
 pub use checkpoint::{Account, Checkpoint, ChunkWriter, Cut, Manifest, State, StateClaim, decode_chunk};
 pub use crypto::{Address, Backend, Claim, Digest, SecretKey, Signature};
 pub use double_vote::{DoubleVote, Support};

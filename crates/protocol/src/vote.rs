@@ -6,12 +6,12 @@
 //! certify a transfer without those before it.
 
 use crate::{
-    Batch, Header, Invalid, Network, SecretKey, Statement, ValidatorId, Verify, VoteSignature, bls,
-    verify::require,
+    Batch, Header, Invalid, Network, SecretKey, Signature, Statement, ValidatorId, Verify,
+    verify::{require, verify_distinct},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use std::{io, ops::Range};
+use std::ops::Range;
 use utoipa::ToSchema;
 
 /// A run that a vote did not accept whole.
@@ -34,7 +34,7 @@ pub struct Vote {
     /// What it did not accept, in rising order of run.
     pub shortfalls: Vec<Shortfall>,
     /// Its signature over the network, the epoch, the header and the shortfalls.
-    pub signature: VoteSignature,
+    pub signature: Signature,
 }
 
 #[derive(BorshSerialize)]
@@ -57,8 +57,8 @@ impl Vote {
         header: &Header,
         shortfalls: Vec<Shortfall>,
     ) -> Self {
-        let signature = VoteSignature::new(key.for_votes(), &message(network, header, &shortfalls));
-        Self { voter, signature, shortfalls }
+        let ballot = Ballot { epoch: network.genesis().epoch, header, shortfalls: &shortfalls };
+        Self { voter, signature: key.sign(Ballot::DOMAIN, &ballot.message(network)), shortfalls }
     }
 
     /// Whether it accepts the transfer at `offset` in `run`.
@@ -69,117 +69,28 @@ impl Vote {
 
     /// Checks `votes`, in rising order of voter, against the batch that has `header`.
     pub fn verify_all(network: &Network, header: &Header, votes: &[Self]) -> Result<(), Invalid> {
-        check_shapes(network, header, votes)?;
-        require(Self::sift(network, header, votes.iter()).len() == votes.len(), Invalid::Signature)
-    }
-
-    /// The voters of those of `votes` that are valid. Like votes are checked together, and one by one only
-    /// if that fails.
-    pub fn sift<'a>(
-        network: &Network,
-        header: &Header,
-        votes: impl Iterator<Item = &'a Self>,
-    ) -> Vec<ValidatorId> {
-        let shaped = votes.filter(|vote| check_shapes(network, header, std::slice::from_ref(vote)).is_ok());
-        let mut valid = Vec::new();
-        for (shortfalls, votes) in groups(shaped) {
-            let message = message(network, header, shortfalls);
-            let signed = |vote: &Self| (network.vote_keys[usize::from(vote.voter)], vote.signature);
-            let all: Vec<_> = votes.iter().map(|vote| signed(vote)).collect();
-            let all_hold = bls::each_holds(&message, &all).is_some();
-            let holds = |vote: &Self| {
-                all_hold || (all.len() > 1 && bls::each_holds(&message, &[signed(vote)]).is_some())
-            };
-            valid.extend(votes.into_iter().filter(|vote| holds(vote)).map(|vote| vote.voter));
+        for Self { shortfalls, .. } in votes {
+            require(shortfalls.is_sorted_by(|a, b| a.run < b.run), Invalid::Order)?;
+            require(shortfalls.last().is_none_or(|last| u32::from(last.run) < header.leaves), Invalid::Size)?;
         }
-        valid
-    }
-}
-
-fn message(network: &Network, header: &Header, shortfalls: &[Shortfall]) -> Vec<u8> {
-    Ballot { epoch: network.genesis().epoch, header, shortfalls }.message(network)
-}
-
-fn check_shapes(network: &Network, header: &Header, votes: &[Vote]) -> Result<(), Invalid> {
-    require(votes.is_sorted_by(|a, b| a.voter < b.voter), Invalid::Order)?;
-    for Vote { voter, shortfalls, .. } in votes {
-        require(network.key(*voter).is_some(), Invalid::Signer)?;
-        require(shortfalls.is_sorted_by(|a, b| a.run < b.run), Invalid::Order)?;
-        require(shortfalls.last().is_none_or(|last| u32::from(last.run) < header.leaves), Invalid::Size)?;
-    }
-    Ok(())
-}
-
-/// The votes, grouped by their shortfalls.
-fn groups<'a>(votes: impl Iterator<Item = &'a Vote>) -> Vec<(&'a [Shortfall], Vec<&'a Vote>)> {
-    let mut groups: Vec<(&[Shortfall], Vec<_>)> = Vec::new();
-    for vote in votes {
-        match groups.iter_mut().find(|group| group.0 == vote.shortfalls) {
-            Some(group) => group.1.push(vote),
-            None => groups.push((&vote.shortfalls, vec![vote])),
-        }
-    }
-    groups
-}
-
-/// A certificate's bytes: the header, each different list of shortfalls with a bitmap of its voters, and
-/// one signature.
-type Packed = (Header, Vec<(Vec<Shortfall>, Vec<u8>)>, VoteSignature);
-
-impl BorshSerialize for Certificate {
-    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let pack = |(shortfalls, votes): (&[Shortfall], Vec<&Vote>)| {
-            let mut bitmap = Vec::new();
-            for voter in votes.iter().map(|vote| usize::from(vote.voter)) {
-                bitmap.resize(bitmap.len().max(voter / 8 + 1), 0u8);
-                bitmap[voter / 8] |= 1 << (voter % 8);
-            }
-            (shortfalls.to_vec(), bitmap)
-        };
-        let packed: Packed =
-            (self.header, groups(self.votes.iter()).into_iter().map(pack).collect(), self.signature());
-        BorshSerialize::serialize(&packed, writer)
-    }
-}
-
-impl BorshDeserialize for Certificate {
-    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (header, groups, mut signature) = Packed::deserialize_reader(reader)?;
-        let mut votes = Vec::new();
-        for (shortfalls, bitmap) in groups {
-            let is_small = bitmap.len() <= 128 && votes.len() < 1024 && shortfalls.len() <= crate::MAX_BATCH;
-            require(is_small, Invalid::Size).map_err(io::Error::other)?;
-            for voter in (0..8 * bitmap.len()).filter(|voter| bitmap[voter / 8] >> (voter % 8) & 1 == 1) {
-                let signature = std::mem::take(&mut signature);
-                votes.push(Vote { voter: voter as u16, shortfalls: shortfalls.clone(), signature });
-            }
-        }
-        votes.sort_by_key(|vote| vote.voter);
-        Ok(Self { header, votes })
+        let epoch = network.genesis().epoch;
+        let ballots = votes
+            .iter()
+            .map(|vote| (vote.voter, Ballot { epoch, header, shortfalls: &vote.shortfalls }, vote.signature));
+        verify_distinct(network, ballots)
     }
 }
 
 /// At least a quorum of votes on one batch.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
 pub struct Certificate {
     /// The batch.
     pub header: Header,
-    /// The votes, in rising order of voter. Only the sum of their signatures matters.
+    /// The votes, in rising order of voter.
     pub votes: Vec<Vote>,
 }
 
 impl Certificate {
-    /// The same certificate, with its signatures added up once and for all.
-    pub fn aggregated(mut self) -> Self {
-        let mut sum = self.signature();
-        self.votes.iter_mut().for_each(|vote| vote.signature = std::mem::take(&mut sum));
-        self
-    }
-
-    fn signature(&self) -> VoteSignature {
-        VoteSignature::sum(self.votes.iter().map(|vote| vote.signature))
-    }
-
     /// Whether a quorum of the votes accepts the transfer at `offset` in `run`.
     pub fn covers(&self, network: &Network, run: u16, offset: u16) -> bool {
         self.votes.iter().filter(|vote| vote.covers(run, offset)).count() >= network.quorum()
@@ -198,13 +109,7 @@ impl Certificate {
 impl Verify for Certificate {
     fn verify(&self, network: &Network) -> Result<(), Invalid> {
         require(self.votes.len() >= network.quorum(), Invalid::Quorum)?;
-        check_shapes(network, &self.header, &self.votes)?;
-        let claim = |(shortfalls, votes): (_, Vec<&Vote>)| {
-            let keys = votes.iter().map(|vote| &network.vote_keys[usize::from(vote.voter)]).collect();
-            (message(network, &self.header, shortfalls), keys)
-        };
-        let claims: Vec<_> = groups(self.votes.iter()).into_iter().map(claim).collect();
-        self.signature().holds(&claims).ok_or(Invalid::Signature)
+        Vote::verify_all(network, &self.header, &self.votes)
     }
 }
 

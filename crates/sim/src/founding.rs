@@ -35,11 +35,7 @@ impl Founding {
         let (mut blobs, mut writer) = (BTreeMap::new(), ChunkWriter::new(parameters.chunk_accounts));
         let put = &mut |name, bytes: &[u8]| drop(blobs.insert(name, bytes.into()));
         accounts.iter().for_each(|account| writer.push(account, put));
-        let member = |(key, id): (&SecretKey, u16)| Member {
-            name: format!("v{id}"),
-            key: key.address(),
-            vote_key: key.vote_key(),
-        };
+        let member = |(key, id): (&SecretKey, u16)| Member { name: format!("v{id}"), key: key.address() };
         let genesis = Genesis {
             version: Genesis::VERSION,
             name: "simulated".into(),

@@ -17,14 +17,13 @@ pub struct Descriptor {
     test: bool,
     name: String,
     pub key: Address,
-    vote_key: lantern_protocol::VoteKey,
     pub endpoint: String,
     signature: Signature,
 }
 
 impl Descriptor {
     pub fn member(&self) -> Member {
-        Member { name: self.name.clone(), key: self.key, vote_key: self.vote_key }
+        Member { name: self.name.clone(), key: self.key }
     }
 
     /// Checks that this is an offer for the network with this name, and of this kind.
@@ -41,7 +40,7 @@ impl Descriptor {
     }
 
     fn message(&self) -> Vec<u8> {
-        encode(&(&self.network, self.test, &self.name, self.key, self.vote_key, &self.endpoint))
+        encode(&(&self.network, self.test, &self.name, self.key, &self.endpoint))
     }
 }
 
@@ -77,7 +76,6 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         test: file.is_test(),
         name: args.name,
         key: file.key().address(),
-        vote_key: file.key().vote_key(),
         endpoint: args.endpoint,
         signature: Signature::default(),
     };

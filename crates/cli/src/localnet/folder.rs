@@ -111,11 +111,7 @@ impl Folder {
         fs::create_dir_all(path.with_file_name(""))?;
         key.create(&path.with_file_name(&config.key))?;
         config.save(&path)?;
-        Ok(Member {
-            name: format!("validator {id}"),
-            key: key.key().address(),
-            vote_key: key.key().vote_key(),
-        })
+        Ok(Member { name: format!("validator {id}"), key: key.key().address() })
     }
 
     /// Gives every server a port that is free now. Addresses are no part of the genesis.

@@ -14,7 +14,7 @@ use super::{
     tally::Tally,
 };
 use lantern_protocol::{
-    Entry, Equivocation, Millis, SignedBatch, Slot, ValidatorId, Vote,
+    Entry, Equivocation, Millis, SignedBatch, Slot, ValidatorId,
     api::Code,
     wire::{Refusal, Rejection, Reply, Request},
 };
@@ -86,8 +86,6 @@ pub struct Flight {
     spared: Vec<ValidatorId>,
     /// When the last of the voters were asked.
     asked_at: Millis,
-    /// Votes whose signatures wait to be checked together.
-    unchecked: Vec<(Vote, Vec<Refusal>)>,
     replies: usize,
     not_ready: Vec<ValidatorId>,
     busy: usize,
@@ -118,7 +116,6 @@ impl Flight {
             awaited,
             spared,
             asked_at: context.now,
-            unchecked: Vec::new(),
             replies: 0,
             not_ready: Vec::new(),
             busy: 0,
@@ -146,7 +143,7 @@ impl Flight {
             Reply::Vote { header, vote, refusals }
                 if header == self.batch.batch.header() && vote.voter == from =>
             {
-                self.unchecked.push((vote, refusals));
+                self.tally.add(vote, refusals);
             }
             Reply::Rejected(Rejection::NotReady) => self.not_ready.push(from),
             Reply::Rejected(Rejection::Busy) => self.busy += 1,
@@ -165,18 +162,6 @@ impl Flight {
     /// Whether three quarters of it are covered. A few stragglers say nothing of the network's speed.
     pub fn is_mostly_covered(&self) -> bool {
         4 * self.covered >= 3 * self.batch.signatures.len()
-    }
-
-    /// Checks the votes that wait, once they may make a quorum, or the time is up.
-    pub fn sift(&mut self, context: &Context, round_trip: Millis) {
-        let is_enough = self.replies >= context.network.quorum() || context.now >= self.deadline(round_trip);
-        if is_enough && !self.open.is_empty() && !self.unchecked.is_empty() {
-            let votes = self.unchecked.iter().map(|it| &it.0);
-            let valid = Vote::sift(&context.network, &self.batch.batch.header(), votes);
-            for (vote, refusals) in self.unchecked.drain(..).filter(|it| valid.contains(&it.0.voter)) {
-                self.tally.add(vote, refusals);
-            }
-        }
     }
 
     /// Asks the spared to vote, if the others' votes are late, or fall short where more could help.
@@ -291,7 +276,7 @@ impl Flight {
     }
 
     fn unheard(&self) -> impl Iterator<Item = ValidatorId> {
-        self.awaited.iter().chain(&self.spared).chain(self.unchecked.iter().map(|it| &it.0.voter)).copied()
+        self.awaited.iter().chain(&self.spared).copied()
     }
 
     /// When to stop waiting for those who have not replied. They may be dark, and their links not know it.

@@ -87,7 +87,7 @@ impl Tally {
                 votes.remove(at);
             }
         }
-        self.gather(votes.into_iter()).aggregated()
+        self.gather(votes.into_iter())
     }
 
     fn gather<'a>(&self, votes: impl Iterator<Item = &'a Vote>) -> Certificate {

@@ -117,13 +117,7 @@ impl Validator {
     fn certify(&mut self, header: Header) {
         let tallies = &mut self.finisher.duty.tallies;
         let tally = tallies.get_mut(&header).expect("the batch is being tallied");
-        let valid = Vote::sift(&self.network, &header, tally.votes.values());
-        tally.votes.retain(|voter, _| valid.contains(voter));
-        if tally.votes.len() < self.network.quorum() {
-            tally.send_at = None;
-            return;
-        }
-        let certificate = Certificate { header, votes: tally.votes.values().cloned().collect() }.aggregated();
+        let certificate = Certificate { header, votes: tally.votes.values().cloned().collect() };
         let shortfalls = certificate.shortfalls(&self.network);
         tally.send_at = None;
         if tally.sent.replace(shortfalls.clone()).as_ref() == Some(&shortfalls) {

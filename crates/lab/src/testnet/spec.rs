@@ -263,11 +263,7 @@ impl Spec {
     /// The network, given its opening `state`.
     pub fn folder(&self, state: State) -> Result<NetworkFolder> {
         let validators = (0..self.validators).map(Node::Validator);
-        let member = |node: Node| Member {
-            name: node.to_string(),
-            key: self.key(node).key().address(),
-            vote_key: self.key(node).key().vote_key(),
-        };
+        let member = |node: Node| Member { name: node.to_string(), key: self.key(node).key().address() };
         let genesis = Genesis {
             version: Genesis::VERSION,
             name: format!("lab-{}", self.seed),

@@ -3,7 +3,7 @@
 use super::{Answer, Ask, Held, Letter, MAX_PAGE, MAX_WATCHED, Mail, Refusal, Reply, Report, Request};
 use crate::{
     Counters, Invalid, MAX_QUERIES, MAX_RUN, Network, Signed, SignedTransfer, Slot, UndecidedPage, Verify,
-    decode, verify::require,
+    Vote, decode, verify::require,
 };
 
 impl Verify for Ask {
@@ -40,9 +40,9 @@ impl Verify for Ask {
 impl Verify for Answer {
     fn verify(&self, network: &Network) -> Result<(), Invalid> {
         match &self.reply {
-            // Whoever counts the votes sifts them first: a pairing for each would cost too much.
-            Reply::Vote { vote, refusals, .. } => {
+            Reply::Vote { header, vote, refusals } => {
                 require(refusals.len() == vote.shortfalls.len(), Invalid::Size)?;
+                Vote::verify_all(network, header, std::slice::from_ref(vote))?;
                 SignedTransfer::verify_all(network, refusals.iter().filter_map(conflict))
             }
             Reply::Receipt(receipt) => receipt.verify(network),

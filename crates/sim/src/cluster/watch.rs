@@ -31,7 +31,7 @@ pub(crate) struct Watch {
     batches: BTreeMap<Header, Arc<Batch>>,
     /// Every certificate that a validator has logged, as an archive would keep them.
     certificates: Vec<Certificate>,
-    votes: BTreeSet<(Header, Party, [u8; 48])>,
+    votes: BTreeSet<(Header, Party, [u8; 64])>,
     /// What each honest validator has voted for, since it last lost its disk.
     voted: BTreeMap<Party, BTreeMap<Slot, Transfer>>,
     /// How many certified transfers each held, settled or parked, when its whole log was last durable.

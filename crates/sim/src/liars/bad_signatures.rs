@@ -8,17 +8,17 @@ pub struct BadSignatures;
 impl Lie for BadSignatures {
     fn reply(&mut self, mouth: &mut Mouth, to: To, mut reply: Reply) {
         let signed = match &mut reply {
-            Reply::Vote { vote, .. } => Some((&mut vote.voter, &mut vote.signature.0[..])),
-            Reply::Mark(mark) => Some((&mut mark.signer, &mut mark.signature.0[..])),
-            Reply::Readout(_, readout) => Some((&mut readout.signer, &mut readout.signature.0[..])),
-            Reply::Undecided(page) => Some((&mut page.signer, &mut page.signature.0[..])),
-            Reply::Letter(letter) => Some((&mut letter.signer, &mut letter.signature.0[..])),
-            Reply::Page(page) => page.end.as_mut().map(|end| (&mut end.signer, &mut end.signature.0[..])),
+            Reply::Vote { vote, .. } => Some((&mut vote.voter, &mut vote.signature)),
+            Reply::Mark(mark) => Some((&mut mark.signer, &mut mark.signature)),
+            Reply::Readout(_, readout) => Some((&mut readout.signer, &mut readout.signature)),
+            Reply::Undecided(page) => Some((&mut page.signer, &mut page.signature)),
+            Reply::Letter(letter) => Some((&mut letter.signer, &mut letter.signature)),
+            Reply::Page(page) => page.end.as_mut().map(|end| (&mut end.signer, &mut end.signature)),
             _ => None,
         };
         match (signed, mouth.dice.below(4)) {
             (Some((signer, _)), 0) => *signer = mouth.dice.below(mouth.identity.network.size() + 1) as u16,
-            (Some((_, signature)), 1 | 2) => signature[mouth.dice.below(signature.len())] ^= 1,
+            (Some((_, signature)), 1 | 2) => signature.0[mouth.dice.below(64)] ^= 1,
             _ => {}
         }
         mouth.reply(to, reply);
