@@ -3,9 +3,6 @@
 //! Each run goes its own way. It gains leaves as a quorum covers them. It is *retried* as soon as its next
 //! leaf cannot be covered, which may be long before far validators answer. It is *judged* once a quorum
 //! has answered, when enough is known to name a reason. Late votes still count after both.
-//!
-//! Some validators may be *spared* the vote, and so the senders' signatures. They get the batch with its
-//! certificate instead. They are all asked after all as soon as the others' votes are late or short.
 
 use super::{
     Failure,
@@ -14,7 +11,7 @@ use super::{
     tally::Tally,
 };
 use lantern_protocol::{
-    Entry, Equivocation, Millis, SignedBatch, Slot, ValidatorId,
+    Equivocation, Millis, SignedBatch, Slot, ValidatorId,
     api::Code,
     wire::{Refusal, Rejection, Reply, Request},
 };
@@ -82,10 +79,6 @@ pub struct Flight {
     open: Vec<(usize, usize, Stage)>,
     /// Who was asked and has not replied.
     awaited: Vec<ValidatorId>,
-    /// Who has not been asked.
-    spared: Vec<ValidatorId>,
-    /// When the last of the voters were asked.
-    asked_at: Millis,
     replies: usize,
     not_ready: Vec<ValidatorId>,
     busy: usize,
@@ -103,8 +96,7 @@ pub struct Flight {
 impl Flight {
     pub fn launch(context: &mut Context, batch: SignedBatch) -> (AskId, Self) {
         let tally = Tally::new(&batch.batch, context.network.quorum());
-        let [awaited, spared] = context.peers.choose_voters(context.now, context.settings.spares);
-        let id = context.ask(awaited.clone(), Request::Vote(batch.clone()));
+        let id = context.ask_all(Request::Vote(batch.clone()));
         context.meter.batches += 1;
         context.meter.batched += batch.signatures.len() as u64;
         let flight = Self {
@@ -113,9 +105,7 @@ impl Flight {
             issued: context.now,
             open: tally.runs().iter().map(|run| (run.start, run.end, Stage::Flying)).collect(),
             tally,
-            awaited,
-            spared,
-            asked_at: context.now,
+            awaited: context.peers.up().collect(),
             replies: 0,
             not_ready: Vec::new(),
             busy: 0,
@@ -164,37 +154,6 @@ impl Flight {
         4 * self.covered >= 3 * self.batch.signatures.len()
     }
 
-    /// Asks the spared to vote, if the others' votes are late, or fall short where more could help.
-    pub fn widen(&mut self, context: &mut Context, round_trip: Millis) {
-        if self.spared.is_empty() {
-            return;
-        }
-        let (quorum, faults) = (context.network.quorum(), context.network.faults());
-        let is_late = context.now >= self.issued + 20 + 3 * round_trip / 2;
-        let hoped = if is_late { 0 } else { self.awaited.len() };
-        let needs_more = |leaf| {
-            let refused = self.tally.refused(leaf);
-            refused <= faults && self.tally.votes() + hoped - refused < quorum
-        };
-        // Before a quorum has replied, a refusal that everyone will make looks like that of a few.
-        let is_known = is_late || (self.dirty && self.quorum_at.is_some());
-        if !is_known || !self.open.iter().any(|&(leaf, end, _)| (leaf..end).any(needs_more)) {
-            return;
-        }
-        let useful = self.tally.useful_voters();
-        for validator in context.network.validators() {
-            let is_excused =
-                self.spared.contains(&validator) || (!is_late && self.awaited.contains(&validator));
-            if !is_excused && !useful.contains(&validator) {
-                context.peers.doubt(validator, context.now);
-            }
-        }
-        context.ask_again(self.id, self.spared.clone(), Request::Vote(self.batch.clone()));
-        self.awaited.append(&mut self.spared);
-        self.awaited.sort_unstable();
-        self.asked_at = context.now;
-    }
-
     pub fn count(&mut self, context: &Context, window: &Window) -> Option<Count> {
         let overdue = context.now >= self.deadline(window.round_trip());
         let resting = self.gained_at.is_some_and(|at| context.now < at + RECEIPTS_EVERY);
@@ -205,7 +164,7 @@ impl Flight {
         let (possible, quorum) = (self.tally.votes() + self.reachable(context), context.network.quorum());
         // A refused run does not wait for slow or silent validators. Under overload all are slow, and
         // retrying would only add to it.
-        let soon = self.unheard().filter(|&it| context.peers.votes_soon(it, context.now)).count();
+        let soon = self.awaited.iter().filter(|&&it| context.peers.votes_soon(it, context.now)).count();
         let likely = Some(self.tally.votes() + soon).filter(|&it| it >= quorum && !window.is_late());
         let (mut count, mut open) = (Count::default(), std::mem::take(&mut self.open));
         open.retain_mut(|(leaf, end, stage)| {
@@ -251,9 +210,7 @@ impl Flight {
     pub fn certify(&mut self, context: &mut Context) {
         let last_covered = |run: &std::ops::Range<usize>| run.clone().rfind(|&at| self.tally.is_covered(at));
         let certificate = self.tally.certificate(self.tally.runs().iter().filter_map(last_covered));
-        let (spared, voters) = context.peers.up().partition(|it| self.spared.contains(it));
-        context.ask(voters, Request::Certify(certificate.clone()));
-        context.ask(spared, Request::Deliver(Entry::Batch(self.batch.batch.clone(), certificate)));
+        context.ask_all(Request::Certify(certificate));
         context.meter.certificates += 1;
         (self.uncertified_since, self.certified) = (None, true);
     }
@@ -272,11 +229,7 @@ impl Flight {
 
     /// How many may yet vote.
     fn reachable(&self, context: &Context) -> usize {
-        self.unheard().filter(|&validator| context.peers.is_up(validator)).count()
-    }
-
-    fn unheard(&self) -> impl Iterator<Item = ValidatorId> {
-        self.awaited.iter().chain(&self.spared).copied()
+        self.awaited.iter().filter(|&&validator| context.peers.is_up(validator)).count()
     }
 
     /// When to stop waiting for those who have not replied. They may be dark, and their links not know it.
@@ -285,7 +238,7 @@ impl Flight {
             Some(at) => 20 + 3 * round_trip.clamp(at - self.issued, at - self.issued + STRAGGLERS) / 2,
             None => LOST_AFTER.max(3 * round_trip),
         };
-        (self.asked_at + patience).min(self.issued + LIFETIME)
+        self.issued + patience.min(LIFETIME)
     }
 
     fn short(&self, context: &Context, leaf: usize, stage: Stage) -> Short {

@@ -35,8 +35,6 @@ pub struct Settings {
     /// How much padding is sent down each new link. TCP starts slowly, and on a far link would otherwise
     /// hold up the first second of a burst.
     pub padding_kib: usize,
-    /// If set, only a quorum and this many spares are asked to vote at first. The rest check no sender.
-    pub spares: Option<usize>,
 }
 
 impl Default for Settings {
@@ -49,7 +47,6 @@ impl Default for Settings {
             pending_hold_ms: 8_000,
             feed_sources: 4,
             padding_kib: 2048,
-            spares: None,
         }
     }
 }

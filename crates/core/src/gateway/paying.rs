@@ -154,7 +154,6 @@ impl Paying {
     /// Acts on whatever has become of one flight.
     fn follow(&mut self, context: &mut Context, flight: &mut Flight) {
         self.window.waited(flight.waiting(context).unwrap_or(0));
-        flight.widen(context, self.window.round_trip());
         let was_covered = flight.is_mostly_covered();
         if let Some(count) = flight.count(context, &self.window) {
             if flight.is_mostly_covered() && !was_covered {

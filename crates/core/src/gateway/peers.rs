@@ -18,12 +18,8 @@ const SILENT_AFTER: Millis = 4_000;
 /// Links take a moment to open and to mend. Only after this is the lack of a quorum reported.
 const OUTAGE_AFTER: Millis = 2_000;
 
-/// A validator whose vote was late or short is asked last for this long.
-const DOUBTED_FOR: Millis = 5_000;
-
 #[derive(Clone, Default)]
 struct Peer {
-    doubted_until: Millis,
     down: bool,
     heard: Option<Millis>,
     round_trip: Option<Millis>,
@@ -46,21 +42,12 @@ pub struct Peers {
     /// The latest status polls, and when each was sent.
     polls: VecDeque<(AskId, Millis)>,
     next_poll: Millis,
-    /// How many batches have had their voters chosen.
-    turn: usize,
 }
 
 impl Peers {
     pub fn new(network: &Network) -> Self {
         let peers = vec![Peer::default(); network.size()];
-        Self {
-            peers,
-            quorum: network.quorum(),
-            short_since: None,
-            polls: VecDeque::new(),
-            next_poll: 0,
-            turn: 0,
-        }
+        Self { peers, quorum: network.quorum(), short_since: None, polls: VecDeque::new(), next_poll: 0 }
     }
 
     /// Returns whether that was news.
@@ -89,27 +76,6 @@ impl Peers {
         let peer = self.peer(validator);
         let heard = peer.heard.is_none_or(|heard| now < heard + POLL_EVERY + PROMPT);
         !peer.down && heard && peer.vote_time < Some(PROMPT)
-    }
-
-    /// Whom to ask to vote, and whom to spare for now, each in rising order. Those who answer well take
-    /// turns to be spared.
-    pub fn choose_voters(&mut self, now: Millis, spares: Option<usize>) -> [Vec<ValidatorId>; 2] {
-        let mut asked: Vec<_> = self.up().collect();
-        let wanted = spares.map_or(usize::MAX, |spares| self.quorum.saturating_add(spares)).min(asked.len());
-        self.turn = (self.turn + asked.len() - wanted).checked_rem(asked.len()).unwrap_or(0);
-        asked.rotate_left(self.turn);
-        asked.sort_by_key(|&id| {
-            let peer = self.peer(id);
-            !(peer.is_serving(now) && self.is_prompt(id) && now >= peer.doubted_until)
-        });
-        let mut spared = asked.split_off(wanted);
-        asked.sort_unstable();
-        spared.sort_unstable();
-        [asked, spared]
-    }
-
-    pub fn doubt(&mut self, validator: ValidatorId, now: Millis) {
-        self.peers[usize::from(validator)].doubted_until = now + DOUBTED_FOR;
     }
 
     pub fn has_quorum(&self) -> bool {

@@ -50,14 +50,6 @@ impl Tally {
         self.votes.len() - self.refused(leaf) >= self.quorum
     }
 
-    /// Who voted, and refused at most a fiftieth of the runs more than the median vote did.
-    pub fn useful_voters(&self) -> Vec<ValidatorId> {
-        let mut counts: Vec<_> = self.votes.iter().map(|(vote, _)| vote.shortfalls.len()).collect();
-        counts.sort_unstable();
-        let usual = counts.get(counts.len() / 2).map_or(0, |median| median + self.runs.len() / 50 + 1);
-        self.votes.iter().filter(|(vote, _)| vote.shortfalls.len() <= usual).map(|it| it.0.voter).collect()
-    }
-
     /// Who stopped exactly at `leaf`, and why.
     pub fn refusals(&self, leaf: usize) -> impl Iterator<Item = (ValidatorId, &Refusal)> {
         let (run, offset) = self.place(leaf);

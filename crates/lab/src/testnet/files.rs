@@ -139,9 +139,8 @@ impl Files {
         let listen = SocketAddr::new(loopback.unwrap_or(Ipv4Addr::UNSPECIFIED.into()), spec.port(node));
         if let Node::Gateway(_) = node {
             let (key, admin) = (Some("key".into()), Some(self.admin(node)));
-            let mut config =
+            let config =
                 lantern_gateway::Config { key, admin, ..lantern_gateway::Config::new("network", listen) };
-            config.tuning.spares = spec.spares;
             return Ok(config.save(&self.config(node))?);
         }
         let usual = lantern_node::Config::default();

@@ -96,9 +96,6 @@ pub struct Shape {
     /// The most disk that each validator may use. Checkpoints are made often enough to keep to it.
     #[arg(long)]
     disk_budget_mib: Option<u32>,
-    /// Gateways ask only a quorum and this many spares to vote, and the rest only if they must.
-    #[arg(long)]
-    spares: Option<usize>,
     /// How much log makes a checkpoint due.
     #[arg(long)]
     checkpoint_kib: Option<u64>,
@@ -119,8 +116,6 @@ pub struct Spec {
     faulty: Option<Faulty>,
     /// The most disk that each validator may use, if not the default.
     pub disk_budget_mib: Option<u32>,
-    /// How many validators beyond a quorum are asked to vote, if not all.
-    pub spares: Option<usize>,
     parameters: Parameters,
     /// The validators are dealt out to these in turn.
     validator_hosts: Vec<String>,
@@ -145,7 +140,7 @@ impl Shape {
         port: u16,
         seed: u64,
     ) -> Result<Spec> {
-        let Self { validators, funds, faulty, disk_budget_mib, spares, .. } = self;
+        let Self { validators, funds, faulty, disk_budget_mib, .. } = self;
         ensure!(faulty.is_none_or(|faulty| faulty.count < validators), "some validator must be honest");
         let ports = 2 * (usize::from(validators) + gateway_hosts.len());
         ensure!(usize::from(port) + ports <= 1 << 16, "there are too few ports above {port}");
@@ -157,7 +152,6 @@ impl Shape {
             funds,
             faulty,
             disk_budget_mib,
-            spares,
             parameters,
             validator_hosts,
             gateway_hosts,
