@@ -5,6 +5,7 @@
 //! broken. `docs/lab.md` describes the commands.
 
 mod commands;
+mod examine;
 mod faults;
 mod line;
 mod load;
@@ -55,6 +56,8 @@ enum Command {
     Ready(ready::Args),
     /// Many machines, step 4: run one shard of the load, and check its record.
     Load(commands::load::Args),
+    /// Many machines, beside step 4: run a shard of clients that check each answer as it comes.
+    Examine(examine::Args),
     /// Many machines, step 5: sum up this machine's nodes.
     State(state::Args),
     /// Many machines, step 6: merge the summaries into a report.
@@ -78,6 +81,7 @@ fn main() -> Result<ExitCode> {
         Command::Up(args) => until_stopped(up::run(args)),
         Command::Ready(args) => until_stopped(ready::run(args)),
         Command::Load(args) => until_stopped(commands::load::run(args, json)),
+        Command::Examine(args) => until_stopped(examine::run(args)),
         Command::State(args) => until_stopped(state::run(args, json)),
         Command::Merge(args) => merge::run(args, json),
         Command::Liar(args) => until_stopped(commands::liar::run(args)),

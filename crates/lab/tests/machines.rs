@@ -52,3 +52,22 @@ fn machines_that_share_nothing_make_one_checked_run() {
     assert_clean(&succeed(folder, &format!("{merge} 1.state")), 600);
     assert!(!lab(folder, merge).output().unwrap().status.success(), "a missing state voids the run");
 }
+
+#[test]
+fn the_examining_clients_find_nothing_wrong_across_a_lost_disk() {
+    let (_alone, folder) = (alone(), tempfile::tempdir().unwrap());
+    let (folder, host, port) = (folder.path(), HOSTS[0], rand::random_range(10_000..30_000));
+    let network = format!("--validators 4 --wallets 5000 --seed 1 --port {port} --dir net --cache cache");
+    succeed(
+        folder,
+        &format!("prepare {network} --validator-hosts {host} --gateway-hosts {host} --host {host}"),
+    );
+
+    let start = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 5;
+    let run = format!("--dir net --start-at {start} --seconds 10");
+    let _up = Running(lab(folder, &format!("up {run} --wipe-at 2")).spawn().unwrap());
+    let checks = succeed(folder, &format!("examine {run} --shard 0 --shards 1 --out load"));
+    assert!(checks["P8 a read after a receipt is exact"]["tried"].as_u64() > Some(0));
+    succeed(folder, "state --dir net --out state");
+    assert_clean(&succeed(folder, "merge --cache cache --out out load state"), 0);
+}

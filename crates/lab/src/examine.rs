@@ -1,0 +1,209 @@
+//! `lantern-lab examine`: a shard of a few suspicious clients, which plays no traffic.
+//!
+//! The load judges a run by where it ends. These clients ask while the faults happen, of accounts that
+//! nobody else pays, so they know each answer exactly. They are told of no fault: they notice.
+
+mod payer;
+mod pocket;
+mod voter;
+
+use crate::{
+    line::{Line, lock},
+    measure::{Clock, Micros, SECOND, Timeline, unix_ms},
+    summary::{LoadSummary, Summary},
+    testnet::{Conduct, Files, Spec},
+    traffic::{Mix, Shard},
+    wallets::{self, Wallet},
+};
+use anyhow::{Result, ensure};
+use futures_util::future::{join_all, join3};
+use lantern_checker::{Act, Checker, Event, Setup};
+use lantern_client::Client;
+use lantern_protocol::{
+    Address, Balance, Reference, SignedBatch, SignedTransfer, Transfer, ValidatorId, Vote, encode,
+    wire::{Reply, Request},
+};
+use serde::Serialize;
+use std::{
+    collections::BTreeMap,
+    path::PathBuf,
+    process::ExitCode,
+    sync::{Arc, Mutex},
+};
+
+/// The wallets from here up are paid by nobody else.
+const PRIVATE: Wallet = 1 << 60;
+const PAYERS: u64 = 16;
+const PATIENCE: Micros = 30 * SECOND;
+/// How many failures of one check are told in full.
+const EXAMPLES: u64 = 4;
+
+/// The arguments of `examine`. The shards and times are as for `load`.
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// The folder that `prepare` made.
+    #[arg(long)]
+    dir: PathBuf,
+    /// Which shard this is. No load may run the same one.
+    #[arg(long)]
+    shard: u64,
+    /// How many shards there are, this one included.
+    #[arg(long)]
+    shards: u64,
+    /// When to start, in seconds since 1970.
+    #[arg(long)]
+    start_at: u64,
+    /// How long the load lasts. What was withheld is delivered after that.
+    #[arg(long)]
+    seconds: u64,
+    /// The summary to write, for `merge`.
+    #[arg(long)]
+    out: PathBuf,
+}
+
+/// What the clients share.
+struct Exam {
+    spec: Spec,
+    shard: Shard,
+    clock: Clock,
+    span: Micros,
+    client: Client,
+    /// A client for each gateway alone.
+    singles: Vec<Client>,
+    lines: Vec<Line>,
+    checker: Mutex<Checker>,
+    checks: Mutex<BTreeMap<&'static str, Check>>,
+    /// Each payer's transfers, with when they were confirmed.
+    confirmed: Mutex<Vec<(Micros, Transfer)>>,
+    pockets: Mutex<Vec<Arc<pocket::Pocket>>>,
+}
+
+#[derive(Default, Serialize)]
+struct Check {
+    tried: u64,
+    failed: u64,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    examples: Vec<String>,
+}
+
+/// Runs the clients, prints how each check fared, and writes the shard's summary.
+pub async fn run(args: Args) -> Result<ExitCode> {
+    ensure!(args.shard < args.shards, "--shard counts from zero, and must be below --shards");
+    let exam = Arc::new(Exam::new(&args)?);
+    exam.clock.reach(0).await;
+    let payers = join_all((0..PAYERS).map(|index| payer::pay(&exam, index)));
+    let voters = exam.spec.with(Conduct::Honest).into_iter().map(|id| voter::press(&exam, id));
+    join3(payers, join_all(voters), pocket::fill(&exam)).await;
+    pocket::empty(&exam).await;
+
+    let Exam { spec, shard, clock, span, checker, checks, .. } =
+        Arc::into_inner(exam).expect("every client has ended");
+    let checks = checks.into_inner()?;
+    println!("{}", serde_json::to_string(&checks)?);
+    let told = |(name, check): (&str, Check)| {
+        check.examples.into_iter().map(|it| format!("{name}: {it}")).collect::<Vec<_>>()
+    };
+    let summary = LoadSummary {
+        comparison: spec.fingerprint(),
+        spec,
+        shard,
+        start_ms: clock.start_ms,
+        span,
+        timeline: Timeline::default(),
+        cpu_ms: 0,
+        checked: checker.into_inner()?.finish(),
+        violations: checks.into_iter().flat_map(told).collect(),
+    };
+    Summary::Load(Box::new(summary)).save(&args.out)?;
+    Ok(ExitCode::SUCCESS)
+}
+
+impl Exam {
+    fn new(args: &Args) -> Result<Self> {
+        let (files, shard) = (Files::open(&args.dir)?, Shard { index: args.shard, count: args.shards });
+        let (folder, spec) = (files.folder()?, files.spec);
+        let needed = (PAYERS + args.seconds * pocket::PER_SECOND) * shard.count;
+        ensure!(spec.funds.wallets >= needed, "so long a run needs {needed} wallets");
+        // The other shards' reads of their merchants are bounded only if this one vouches for them too.
+        let idle = Mix { rate: 0, seconds: 0, crash_rate: 0.0, hot_sender_rate: 0, cheats: 0 };
+        let merchants = idle.rows(spec.funds, shard, spec.seed)?.merchants;
+        let watched = merchants.into_iter().map(|wallet| wallets::key(wallet).address().0).collect();
+        let setup = Setup {
+            genesis: encode(folder.network.genesis()),
+            liars: spec.with(Conduct::Lying),
+            patience: PATIENCE,
+            comparison: spec.fingerprint(),
+            shard: Some(lantern_checker::Shard { watched, clock_error: SECOND / 10 }),
+            ..Setup::default()
+        };
+        let client = |gateways| Client::new(folder.network.clone(), gateways);
+        Ok(Self {
+            clock: Clock::starting_at_second(args.start_at)?,
+            span: args.seconds * SECOND,
+            client: client(&folder.peers.gateways)?,
+            singles: folder.peers.gateways.chunks(1).map(client).collect::<Result<_, _>>()?,
+            lines: folder.network.validators().map(|id| Line::open(&folder, id)).collect(),
+            checker: Mutex::new(Checker::new(setup)?),
+            checks: Mutex::default(),
+            confirmed: Mutex::default(),
+            pockets: Mutex::default(),
+            spec,
+            shard,
+        })
+    }
+
+    fn is_running(&self) -> bool {
+        self.clock.now() < self.span
+    }
+
+    fn record(&self, event: &Event) {
+        lock(&self.checker).record(self.clock.now(), event);
+    }
+
+    /// Counts one try of the check `name`, and tells how it failed unless it `held`.
+    fn check(&self, name: &'static str, held: bool, how: impl FnOnce() -> String) {
+        let mut checks = lock(&self.checks);
+        let check = checks.entry(name).or_default();
+        check.tried += 1;
+        check.failed += u64::from(!held);
+        if !held && check.failed <= EXAMPLES {
+            check.examples.push(format!("at {} ms, {}", self.clock.now() / 1_000, how()));
+            eprintln!("{name}: {}", check.examples[check.examples.len() - 1]);
+        }
+    }
+
+    /// Counts something that shows what the checks met.
+    fn saw(&self, name: &'static str) {
+        self.check(name, true, String::new);
+    }
+
+    /// Has this shard's funded wallet `index` sign a transfer to the private wallet `to`.
+    fn sign(&self, index: u64, sequence: u64, to: u64, amount: u64, act: Act) -> SignedTransfer {
+        let key = wallets::key(index * self.shard.count + self.shard.index);
+        let recipient = wallets::key(PRIVATE + to).address();
+        let transfer =
+            Transfer { sender: key.address(), sequence, recipient, amount, reference: Reference::default() };
+        self.record(&Event::Sent(transfer.to_bytes(), act));
+        transfer.sign(self.client.network(), &key)
+    }
+
+    async fn read(&self, account: Address) -> Option<Balance> {
+        let read = self.client.read(account).await;
+        self.check("P8 a read is answered within 30 s", read.is_ok(), || format!("{read:?}"));
+        read.ok()
+    }
+
+    async fn ask(&self, validator: ValidatorId, request: Request) -> Option<Reply> {
+        self.lines[usize::from(validator)].ask(request).await
+    }
+
+    async fn vote(&self, validator: ValidatorId, batch: &SignedBatch) -> Option<Vote> {
+        let reply = self.ask(validator, Request::Vote(batch.clone())).await?;
+        if let Reply::Vote { vote, .. } = reply { Some(vote) } else { None }
+    }
+}
+
+/// A batch of transfers from different senders, issued now.
+fn batch(transfers: Vec<SignedTransfer>) -> SignedBatch {
+    SignedBatch::new(unix_ms(), transfers).expect("the transfers are well formed")
+}
