@@ -43,6 +43,11 @@ the day that it was written. [The design](../docs/design.md) describes the syste
 - [Measuring from outside](measuring-from-outside.md): a lab that is hard to flatter.
 - [Playing the other 99](playing-the-other-99.md): one real validator at full scale.
 
+## Built both ways
+
+- [Everyone votes, though fewer could](checking-fewer.md): a tenth saved in calm, and nothing with f dark.
+- [Ed25519 lists, not BLS aggregates](vote-signatures.md): smaller receipts, at a cost that liars set.
+
 ## Designed, and not built
 
 - [Replacing a validator](design-replacing-a-validator.md), without consensus and without voiding a certificate.
