@@ -32,7 +32,7 @@ It needs one number: never undo anything settled before the last cut, or before 
 signer that lost its disk, for free.
 
 ## What it costs
-- A validator more than a third of a turn (3.3 s) out of step computes a different state, and misses that checkpoint. If
+- A validator more than 3 s out of step computes a different state, and misses that checkpoint. If
   it misses several, its log outgrows its budget, and it fetches one instead.
 - The starting design asks that a cut "replays with nothing parked". We check only that no balance is negative. A liar
   could name a cut in which two transfers fund each other and the credit that started them is left out. That state holds
@@ -41,6 +41,8 @@ signer that lost its disk, for free.
 ## Mistakes on the way
 - The cut's time was first the start of the turn. Anyone may ask for a fence at `now − W`, so a liar could have fenced off
   every cut proposed more than W into its turn. It is now the moment of proposal.
+- An understudy's cut was dropped if it came before its moment by the signer's clock. So an understudy was heard only if its
+  clock led no signer's by more than the time that a message takes. The cut now waits for its moment.
 - The fence was first checked only when the cut arrived. A validator could then fence for a recovering peer, report its
   position, and only afterwards settle and sign the cut, which the peer would never have caught up to. It is checked again
   once the cut is settled.

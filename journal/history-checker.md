@@ -19,7 +19,13 @@ An equivocator's transfer may be finished by the validators with no client watch
 and one global sum would hide which. Asking validators for the receipts would trust them, and receipts expire. So the
 fingerprint has 2,048 cells, and the outcomes are solved for, cell by cell: sequences say how many settled, sums say which.
 The test has 600 equivocators who all pay the same amount, each with one rival to the same merchant. The solver only proposes an
-outcome, and the ledgers are then compared in full. So it can raise a false alarm if it gives up, but cannot hide a violation.
+outcome, and the ledgers are then compared in full. So it cannot hide a violation.
+
+It can give up, though. Starved runs that left tens of thousands of payments unconfirmed then reported P1 broken, because the
+checker went on as if none of them had settled. And each open guess held a copy of every unknown, which took one run to 55 GB.
+A correct history with 59,900 unconfirmed payments, written by hand, passed 12 GB in the old checker. The search now has room for
+about 235 MB. When it gives up, the run still fails, under P5 if payments went unconfirmed, and says that the state went
+unchecked. The supply, the range of possible counts and the validators' agreement are checked even then.
 
 ## What counts as certified
 Honest votes on one batch, plus every liar, seen or not. The honest validators cannot tell whether the liars signed, so they

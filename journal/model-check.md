@@ -16,7 +16,7 @@ Signing at once only helps the attacker, and signatures on a state that is alrea
 | Scenario | States | In CI |
 |---|---|---|
 | Rival runs, and money spent on arrival | 8,635 | yes |
-| A crash | 14,478 | yes |
+| A crash | 10,182 | yes |
 | A lost disk | 53,340 | yes |
 | A lost disk, and three rivals | 98,651 | yes |
 | Two lost disks, one after the other | 35,738 | yes |
@@ -25,8 +25,8 @@ Signing at once only helps the attacker, and signatures on a state that is alrea
 | A read and a lost disk | 263,485 | yes |
 | A read, a lost disk and three rivals | 491,083 | yes |
 | Checkpoints of two transfers, restarts, a lost disk | 687,174 | yes |
-| A crash and a lost disk | 905,855 | no |
-| A read and a crash | 1,029,460 | no |
+| A crash and a lost disk | 765,843 | no |
+| A read and a crash | 795,652 | no |
 | Rival runs and a lost disk | 1,069,537 | no |
 | Checkpoints of three transfers, restarts | 2,269,184 | no |
 | A read of runs and a lost disk | 2,992,198 | no |

@@ -48,12 +48,19 @@ fn a_builder_that_takes_most_of_a_turn_misses_no_cut() {
 
 #[test]
 fn one_missed_checkpoint_causes_no_install() {
-    let mut cluster = cluster(40_000);
+    // Cuts come only with turns, so how far the log overshoots depends on the size.
+    [25_000, 30_000, 35_000, 40_000].into_iter().for_each(miss_one_checkpoint);
+}
+
+fn miss_one_checkpoint(checkpoint_bytes: u64) {
+    let mut cluster = cluster(checkpoint_bytes);
     // As in earnest, there is older log to follow from.
     cluster.conditions.pruning = None;
     while cluster.count(0, Event::Checkpointed) < 1 {
         approach_turn(&mut cluster, &ALL, 100);
         cluster.isolate(3);
+        // Or it might propose for itself, and compute the same state.
+        pay(&mut cluster, &ALL[..3]);
         cluster.run(4_000);
         cluster.heal();
     }
