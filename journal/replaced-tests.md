@@ -28,6 +28,10 @@ this for a false alarm. With 64,744 payments left without a receipt, a fingerpri
 the checker then assumes that they did not settle. A second starved run gave the same alarm. A third, small enough to compare
 account by account, left 83,860 without a receipt, and P1 held.
 
+It was a false alarm. With everything on one core, and 40,000 a second for 10 s, a run compared account by account left 192,820
+without a receipt, and P1, P2 and P4 held. The same load with a fingerprint left 164,344, and [the checker](history-checker.md) now
+fails it under P5 alone, in under 1 GB. A search that gives up always fails the run.
+
 ## Ports in the validator's process tests: stands
 Two clusters in parallel once chose the same port. Each port is now held, bound but not listening, for the life of its cluster.
 No limit, timing, workload, seed or assertion changed, and a killed validator still refuses connections.
@@ -43,7 +47,7 @@ A read, a lost disk and three rivals broke P8, and the test was changed to expec
 [fixed](hostile-review.md). Every property holds in all 491,083 states of that scenario, and in all 3,084,198 with two lost disks.
 The old rule stays in the model as a flaw that must be caught.
 
-## A crashed transfer whose only holder lost its disk: replaced, and not yet checked by another
+## A crashed transfer whose only holder lost its disk: stands
 Chaos seed 4, on four validators, reported P6 broken: one crashed transfer of 277 never settled. It was due in second 13, when two
 validators were paused, and a third was wiped at 14.5 s. A crashed sender reaches two of four, and the lab let it vanish once one
 honest validator had voted. If that one is then wiped, the transfer exists nowhere, and P6 promises nothing. The run kept no record
@@ -52,3 +56,22 @@ of the votes, so that this was the cause is an inference.
 The checker is unchanged, and every crashed transfer must still settle. The lab now notes who voted for each. Only if every one of
 them loses its disk first is the transfer shown again, and the lab prints that. It did so three times in the next six runs, so the case
 is common. One thing is weaker: had such a holder already passed the transfer on, a failure to finish it would now be hidden.
+
+## A second check, by someone who wrote none of these
+
+| Change | Verdict |
+|---|---|
+| A crashed transfer is shown again | As strict, but for the case named above and one like it: a restored backup counts as a lost disk, though it may still hold the lock. Both need every holder to lose its disk first. The transfer is still timed from when it was first due. |
+| The wallets' back-off, undone | As strict. Compared with the file from before the back-off, every wait is the same. Only the 1,024 retries a turn differ. A starved load takes fewer than 1,000 turns a second, so there that cap can slow its retries, though never its rows. |
+| The first-letter test of a missed credit | Adds to the other test, whose limit and assertions are unchanged. Nobody can compare it with the uncommitted original. |
+| The model's three rivals | Stricter. Every property must hold, and the old rule must still be caught. |
+| The calm ends when ledgers agree (seed 7910) | Stricter. Equal sequences for every account imply equal counts. What is owed, the deadline and the checker are unchanged. A lasting difference is reported at the deadline. |
+| An attacker waits once for all its votes | As strict, by measurement. It may now wait less for stragglers. Over seeds 0 to 599 attackers pocketed 668 certificates, against 672 the old way, and both ways passed. |
+| `a_slow_spell_...` waits 4 s more in its setup | As strict for its bug. The 2 s limit is unchanged, and the test fails with the cap on stragglers taken out. It does not test the same fix's cap on a lookup's wait. |
+| A batch every eighty milliseconds, not sixty | Not a fault test. It pins a default that was changed on purpose, as exactly as before. |
+
+## The outage's own tests: not yet checked by another
+`crates/sim/tests/outage.rs` failed three times while it was written, each time in its setup. A paused validator was no slow builder,
+so jobs can now be stalled. A restart fell within the 100 ms between two reports. And a validator that was meant to miss a checkpoint
+proposed the same state itself. No assertion changed. Four of its five tests fail with the old rule put back. The fifth, on skew,
+guards no fix.

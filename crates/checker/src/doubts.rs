@@ -77,7 +77,10 @@ fn solve(unknowns: Vec<Vec<Vec<Term>>>, excess: &BTreeMap<Address, Counters>) ->
     let cells: Vec<_> = cells.into_values().collect();
     let mut live: Live = unknowns.iter().map(|options| (0..options.len()).collect()).collect();
     // If nothing fits, the cells that do still narrow the choice, so the report blames the right account.
-    if narrow(&cells, &mut live) {
+    // The first options may all fit, as when no doubtful transfer settled. That takes no room to see.
+    if narrow(&cells, &mut live)
+        && !narrow(&cells, &mut live.iter().map(|options| vec![options[0]]).collect())
+    {
         live = search(&cells, &live, &mut { GUESSES }, ROOM)?.unwrap_or(live);
     }
     Some(live.iter().map(|options| options[0]).collect())

@@ -67,6 +67,10 @@ fn too_many_payments_in_doubt_fail_the_run_under_the_promise_that_left_them() {
     };
     let [one, other] = [&unconfirmed[..30_000], &unconfirmed[1..30_001]].map(|it| [&[paid], it].concat());
     assert_broken(&judged(&[&one, &one]), &[Live]);
+    assert!(
+        judged(&[&one]).to_string().contains("in doubt")
+            && !judged(&[&[paid]]).to_string().contains("in doubt")
+    );
     assert_broken(&judged(&[&one, &other]), &[Unique, Live]);
     assert_broken(&judged(&[&[]]), &[Durable, Live]);
     let unsigned = transfer(1, 0, 2, 5);
