@@ -64,6 +64,8 @@ What changed:
   already counts it among the `f`. So adoption bought no promise, and it made the cost of rejoining grow with the outage
   that rejoining would end.
 
+The same case then ran for 790 seconds, with thirteen checkpoints and a p99 of 344 ms.
+
 We first thought of letting each validator wait three of its own build times after any cut. A liar could then show a cut to
 half the committee, and leave the two halves out of step for good. A fixed grid has no such state.
 
@@ -73,7 +75,8 @@ their time to other tenants, and they were not always the same ones. They could 
 so a backlog never cleared. With all validators up, the same machines went unnoticed.
 
 We did not solve that. We placed the faulty validators on the 17 machines that had been worst, and report the runs both
-ways. An operator's lesson is the same: a committee has the capacity of its 67th fastest member only while nobody is away.
+ways. We took the first such run, with 33 lying, for proof that this was enough. It was not: some liars vote, and with 33
+slow or dark, other machines turned bad and the target was missed again. An operator's lesson is the same: a committee has the capacity of its 67th fastest member only while nobody is away.
 
 **Not built.** A validator that has fallen behind need not check a batch's signatures if `f + 1` others vouch for the same
 bytes, since one of those is honest. That would take three fifths off the slowest validator's work just when it matters. It
