@@ -70,8 +70,12 @@ is common. One thing is weaker: had such a holder already passed the transfer on
 | `a_slow_spell_...` waits 4 s more in its setup | As strict for its bug. The 2 s limit is unchanged, and the test fails with the cap on stragglers taken out. It does not test the same fix's cap on a lookup's wait. |
 | A batch every eighty milliseconds, not sixty | Not a fault test. It pins a default that was changed on purpose, as exactly as before. |
 
-## The outage's own tests: not yet checked by another
+## The outage's own tests: they stand
 `crates/sim/tests/outage.rs` failed three times while it was written, each time in its setup. A paused validator was no slow builder,
 so jobs can now be stalled. A restart fell within the 100 ms between two reports. And a validator that was meant to miss a checkpoint
 proposed the same state itself. No assertion changed. Four of its five tests fail with the old rule put back. The fifth, on skew,
 guards no fix.
+
+Someone who wrote none of them then planted five bugs, one at a time, and each test failed on at least one. The bugs were: proposing
+when not fit to, installing at twice the log, dropping an early cut, allowing a cut no skew, and reporting locks without a fence. With
+none planted, all five pass. The earlier setups were not compared with these.
