@@ -77,3 +77,11 @@ Again no failure, but the slowest of 100,000 seeds: 35842, at 21 s. A validator 
 while a quorum of feeds seems usable, and a liar that lists entries and never sends them seems usable. Both
 honest peers had pruned, so the validator fell behind and reads failed for twelve turns: two minutes, with the
 usual parameters. It now installs as soon as more than `f` peers say that it must. Its test is that seed.
+
+## A subscriber that had read everything was not told of an install
+
+Seed 40973, the one failure in a second sweep of 100,000, run after the code was meant to be frozen. A checkpoint brings
+transfers that are in no entry, so a feed must report a gap there. The gap was placed where the log ended when the last blob
+arrived, and was reported to readers *before* that index. A reader exactly at the end was not before it. Nor was one that read
+on while the base was being written. Both of a merchant's sources installed, and it missed payments in silence. The gap is now
+placed where the new ledger takes over, and a reader at that very index is told.

@@ -104,3 +104,22 @@ fn liars_that_stall_in_turn_hold_up_no_checkpoint() {
     let mut cluster = behind_five_that_stall(parameters, 20);
     assert!(cluster.run_until(30_000, |it| it.count(0, Event::Installed) > 0));
 }
+
+#[test]
+fn a_subscriber_at_the_very_end_of_a_feed_is_told_of_an_install() {
+    let parameters =
+        Parameters { checkpoint_turn_ms: 1_500, checkpoint_bytes: 1_000, ..Parameters::default() };
+    let mut cluster = Cluster::new(Founding::new(4, &[100, 100, 0], parameters));
+    cluster.isolate(3);
+    for sequence in 0..30 {
+        cluster.pay(cluster.founding.transfer(0, sequence, 2, 1), &[0, 1, 2]);
+        cluster.run(400);
+    }
+    let (accounts, from) = (vec![cluster.founding.address(2)], cluster.validator(3).status().position);
+    cluster.heal();
+    assert!(cluster.run_until(60_000, |it| it.count(3, Event::Installed) > 0));
+    cluster.run(100);
+    assert!(cluster.run_until(60_000, |it| it.is_voting(3)));
+    let Some(Reply::Payments(page)) = cluster.ask(3, Request::Payments { accounts, from }) else { panic!() };
+    assert!(page.gap);
+}

@@ -280,7 +280,7 @@ impl Validator {
     fn stretch(&self, cursor: Position) -> Stretch {
         let end = self.position();
         let from = if cursor.incarnation == end.incarnation { cursor.index.min(end.index) } else { 0 };
-        Stretch { from, end, gap: self.base.as_ref().is_some_and(|base| from < base.installed.index) }
+        Stretch { from, end, gap: self.base.as_ref().is_some_and(|base| base.installed.is_after(from)) }
     }
 
     fn sign<T: Statement>(&self, statement: T) -> Signed<T> {

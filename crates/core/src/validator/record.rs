@@ -62,7 +62,15 @@ pub struct Base {
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct Installed {
     pub(super) transfers: u64,
+    /// The index of the first record that was written on top of them.
     pub(super) index: u64,
+}
+
+impl Installed {
+    /// Whether a reader whose next record is `from` has yet to pass the jump.
+    pub(super) fn is_after(&self, from: u64) -> bool {
+        self.transfers > 0 && from <= self.index
+    }
 }
 
 impl Record {

@@ -187,7 +187,10 @@ impl Restore {
             validator.make_overdue(sender);
         }
         // Only replay shows how much of the log a checkpoint that was just installed covers.
-        if let Some(base) = validator.base.clone().filter(|base| base.covered < base.installed.index) {
+        if let Some(base) = validator.base.as_mut().filter(|base| base.covered < base.installed.index) {
+            // The old ledger went on serving its feed until this moment, so the jump is here.
+            base.installed.index = end;
+            let base = base.clone();
             let (covered, written) = self.first_news.unwrap_or((end, validator.outbox.written()));
             let edge = validator.carry(covered);
             validator.rebase(base.checkpoint, Edge { written, ..edge });
