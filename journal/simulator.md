@@ -13,8 +13,9 @@ set, and the ledger is copied in slices of one chunk.
 
 Seeds 0 to 99,999 found no violation and took every rare path. They took 4,047 s of CPU, or 40 ms each, and
 470 s on 16 threads of a crowded machine. Fifty had 100 validators. They held 26 million votes, 634,000
-checkpoint adoptions, 99,000 installs and 107,000 recoveries. That sweep came before the last fix in
-`bugs-found.md`; seeds 0 to 9,999 passed again after it. Earlier sweeps found most of the bugs there, one of them no sooner than seed 42977.
+checkpoint adoptions, 99,000 installs and 107,000 recoveries. That sweep came before the last two fixes in
+`bugs-found.md`; seeds 0 to 9,999 passed again after the first of them. A second full sweep, after the changes for a committee of 100,
+failed at seed 40973. A third, on the commit that fixed that (`e741adb`), had no violation. Earlier sweeps found most of the bugs there, one of them no sooner than seed 42977.
 
 With `f + 1` liars, 15 of the first 40 seeds double spent, and the checker reported it.
 
