@@ -98,9 +98,9 @@ impl fmt::Display for Transfer {
     }
 }
 
-/// The time of issue, the number of leaves and the root, as they are signed.
+/// The time of issue, the number of leaves, the root and the seal, as they are signed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Header(pub [u8; 44]);
+pub struct Header(pub [u8; 76]);
 
 impl Header {
     pub fn read(reader: &mut Reader) -> Option<Self> {

@@ -29,7 +29,7 @@ pub struct Config {
     pub archive: bool,
     /// What checks signatures.
     pub signatures: Backend,
-    /// The keys of gateways that go before strangers when the validator is busy.
+    /// The keys of gateways that go before strangers when the validator is busy, and whose vouches it uses.
     pub gateways: Vec<Address>,
     /// The most connections from strangers at once.
     pub max_strangers: NonZeroU16,

@@ -41,9 +41,7 @@ impl Jobs {
         let disk = storage.clone();
         let mut threads = vec![spawn("checkpoint", move || {
             // Every validator computes a state at the same moment, and votes must not wait for a core.
-            // Only Linux gives each thread a priority of its own.
-            #[cfg(target_os = "linux")]
-            rustix::process::setpriority_process(None, 10).ok();
+            crate::hub::give_way(10);
             for job in jobs {
                 let done = Input::Done(job.run(&disk.hub.network, &*disk));
                 disk.hub.verified.push(Lane::OWN, Duration::ZERO, Work::Disk(disk.load, done));

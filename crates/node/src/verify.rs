@@ -1,11 +1,13 @@
 //! The threads that decode and verify, which is most of a validator's work.
 //!
 //! One connection's messages are verified side by side, and then put back in order, so that a
-//! certificate never overtakes its batch.
+//! certificate never overtakes its batch. Only a vouch jumps the queue: it joins its batch if that is still
+//! waiting, and is otherwise dropped unread. So a validator that keeps up checks every signature itself,
+//! and one that falls behind checks as many as it has time for.
 
 use crate::{
     fair::{Class, FairQueue, Lane},
-    hub::{Hub, Work},
+    hub::{Hub, Work, give_way},
 };
 use lantern_core::validator::{Caller, Input};
 use lantern_net::{Frame, Outbox, Share};
@@ -15,7 +17,7 @@ use lantern_protocol::{
 };
 use parking_lot::Mutex;
 use std::{
-    collections::VecDeque,
+    collections::{HashMap, VecDeque},
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -28,8 +30,12 @@ const TIME_PER_BYTE: Duration = Duration::from_nanos(10);
 const FINE: u32 = 100;
 const LEAST_FINE: Duration = Duration::from_millis(50);
 
-/// A batch that has waited this long is refused unread: its vote would come too late to be of use.
+/// A batch that has waited this long with no vouch is refused unread: the whole network is overloaded.
 const SHED_AFTER: Duration = Duration::from_secs(1);
+
+/// The byte after an ask's id, by which these two are known without the cost of decoding them.
+const BATCH: u8 = 0;
+const VOUCH: u8 = 22;
 
 /// Which way a connection was dialled, and so what comes in on it.
 pub(crate) enum Origin {
@@ -44,6 +50,8 @@ pub(crate) struct Inlet {
     pub lane: Lane,
     origin: Origin,
     order: Mutex<Order>,
+    /// The batches that no thread has begun on, by the ids of their asks, each with its vouch if that has come.
+    waiting: Mutex<HashMap<u64, Option<Vouch>>>,
     fine: Mutex<Duration>,
 }
 
@@ -57,6 +65,8 @@ struct Order {
 /// The room that a message takes, in its connection's budget and perhaps in a shared one.
 pub(crate) type Shares = [Option<Share>; 2];
 
+type Vouch = (Vec<u8>, Shares);
+
 /// A message that waits to be verified.
 pub(crate) struct Unverified {
     inlet: Arc<Inlet>,
@@ -68,11 +78,27 @@ pub(crate) struct Unverified {
 
 impl Inlet {
     pub fn new(lane: Lane, origin: Origin) -> Arc<Self> {
-        Arc::new(Self { lane, origin, order: Mutex::default(), fine: Mutex::default() })
+        Arc::new(Self {
+            lane,
+            origin,
+            order: Mutex::default(),
+            waiting: Mutex::default(),
+            fine: Mutex::default(),
+        })
     }
 
     pub fn receive(self: &Arc<Self>, hub: &Hub, bytes: Vec<u8>, shares: Shares) {
         hub.metrics.received(self.lane.class, bytes.len());
+        // Only listed gateways may vouch. If more than f validators ever lie, they still cannot forge a
+        // sender's signature without one.
+        match peek(&bytes).filter(|_| self.lane.class == Class::Gateway) {
+            Some((id, BATCH)) => drop(self.waiting.lock().entry(id).or_default()),
+            Some((id, VOUCH)) => {
+                self.waiting.lock().entry(id).and_modify(|vouch| *vouch = Some((bytes, shares)));
+                return;
+            }
+            _ => {}
+        }
         let mut order = self.order.lock();
         let number = order.first + order.messages.len() as u64;
         order.messages.push_back(None);
@@ -105,9 +131,10 @@ impl Inlet {
     }
 }
 
-/// Whether an ask is for a vote, without the cost of decoding it.
-fn is_batch(ask: &[u8]) -> bool {
-    ask.get(size_of::<u64>()) == Some(&0)
+/// An ask's id, and which request it is.
+fn peek(ask: &[u8]) -> Option<(u64, u8)> {
+    let (id, request) = ask.split_first_chunk()?;
+    Some((u64::from_le_bytes(*id), *request.first()?))
 }
 
 /// Whether an invalid message is a letter that a validator did sign. Its carrier need not have read it, and
@@ -127,8 +154,15 @@ fn check<T: borsh::BorshDeserialize + Verify>(
     decode::<T>(bytes)?.verified(network)
 }
 
+fn check_vouched(batch: &[u8], vouch: &[u8], network: &Network) -> Result<Verified<Ask>, Invalid> {
+    let Ask { request: Request::Vouch(votes), .. } = decode(vouch)? else { return Err(Invalid::Encoding) };
+    decode::<Ask>(batch)?.vouched(network, &votes)
+}
+
 /// The life of one verifying thread.
 pub(crate) fn run(hub: &Hub) {
+    // When cores are short the queue must form here, where vouches shorten it, and not before the rules.
+    give_way(5);
     while let Ok(Some(message)) = hub.unverified.pop(None) {
         let (inlet, number) = (message.inlet.clone(), message.number);
         inlet.finish(number, verify(hub, message), &hub.verified);
@@ -138,15 +172,21 @@ pub(crate) fn run(hub: &Hub) {
 fn verify(hub: &Hub, Unverified { inlet, arrived, bytes, shares, .. }: Unverified) -> Option<Work> {
     let (started, lane) = (Instant::now(), inlet.lane);
     hub.metrics.verify_wait.observe((started - arrived).as_secs_f64());
-    let input = match inlet.origin {
-        Origin::Caller(..) if started - arrived > SHED_AFTER && is_batch(&bytes) => {
+    let batch = peek(&bytes).filter(|&(_, request)| request == BATCH);
+    let vouch = batch.and_then(|(id, _)| inlet.waiting.lock().remove(&id)?);
+    let asked = |peer, ask| Input::Ask(Caller { connection: lane.connection, peer }, ask);
+    let input = match (&inlet.origin, vouch) {
+        (&Origin::Caller(peer, _), Some((vouch, _shares))) => {
+            hub.metrics.vouched.inc();
+            check_vouched(&bytes, &vouch, &hub.network).map(|ask| asked(peer, ask))
+        }
+        (Origin::Caller(..), None) if started - arrived > SHED_AFTER && batch.is_some() => {
             hub.metrics.shed.inc();
             inlet.reject(&bytes, Rejection::Busy);
             return None;
         }
-        Origin::Caller(peer, _) => check(&bytes, &hub.network)
-            .map(|ask| Input::Ask(Caller { connection: lane.connection, peer }, ask)),
-        Origin::Callee(peer) => check(&bytes, &hub.network).map(|answer| Input::Answer(peer, answer)),
+        (&Origin::Caller(peer, _), None) => check(&bytes, &hub.network).map(|ask| asked(peer, ask)),
+        (&Origin::Callee(peer), _) => check(&bytes, &hub.network).map(|answer| Input::Answer(peer, answer)),
     };
     let took = started.elapsed();
     hub.unverified.charge(lane, took.saturating_sub(estimate(&bytes)));

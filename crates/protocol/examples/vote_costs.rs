@@ -44,7 +44,7 @@ fn batch() -> Batch {
     };
     let mut transfers: Vec<_> = (0..LEAVES).map(pay).collect();
     transfers.sort_by_key(Transfer::slot);
-    Batch::new(1, transfers).expect("the batch is in order")
+    Batch::new(1, transfers, <_>::default()).expect("the batch is in order")
 }
 
 /// The median time of `work`, in microseconds.

@@ -46,6 +46,8 @@ pub struct Header {
     pub leaves: u32,
     /// The root of the tree over them.
     pub root: Digest,
+    /// The hash of their senders' signatures, so that a vote speaks for those too.
+    pub seal: Digest,
 }
 
 /// Well-formed runs that match their header. Decoding checks both, so no other kind exists.
@@ -56,15 +58,15 @@ pub struct Batch {
 }
 
 impl Batch {
-    /// The batch of `transfers`, which are already in order.
-    pub fn new(issued: Millis, transfers: Vec<Transfer>) -> Result<Self, Invalid> {
+    /// The batch of `transfers`, which are already in order, and whose signatures have that `seal`.
+    pub fn new(issued: Millis, transfers: Vec<Transfer>, seal: Digest) -> Result<Self, Invalid> {
         require((1..=MAX_BATCH).contains(&transfers.len()), Invalid::Size)?;
         transfers.iter().try_for_each(Transfer::check_fields)?;
         let in_order = |a: &Transfer, b: &Transfer| a.sender < b.sender || b.follows(a);
         require(transfers.is_sorted_by(in_order), Invalid::Order)?;
         require(runs(&transfers).all(|run| run.len() <= MAX_RUN), Invalid::Size)?;
         let root = tree(&transfers).1.root();
-        Ok(Self { header: Header { issued, leaves: transfers.len() as u32, root }, transfers })
+        Ok(Self { header: Header { issued, leaves: transfers.len() as u32, root, seal }, transfers })
     }
 
     /// Its header.
@@ -89,7 +91,7 @@ impl Batch {
 impl BorshDeserialize for Batch {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (header, transfers): (Header, _) = BorshDeserialize::deserialize_reader(reader)?;
-        let batch = Self::new(header.issued, transfers).map_err(io::Error::other)?;
+        let batch = Self::new(header.issued, transfers, header.seal).map_err(io::Error::other)?;
         require(batch.header == header, Invalid::Root).map_err(io::Error::other)?;
         Ok(batch)
     }
@@ -154,11 +156,15 @@ impl SignedBatch {
     /// The batch of `signed`, given in any order. Each sender's transfers must be consecutive.
     pub fn new(issued: Millis, mut signed: Vec<SignedTransfer>) -> Result<Self, Invalid> {
         signed.sort_unstable_by_key(|signed| signed.transfer.slot());
-        let batch = Batch::new(issued, signed.iter().map(|signed| signed.transfer).collect())?;
-        Ok(Self {
-            batch: Arc::new(batch),
-            signatures: signed.iter().map(|signed| signed.signature).collect(),
-        })
+        let signatures: Arc<[_]> = signed.iter().map(|signed| signed.signature).collect();
+        let transfers = signed.iter().map(|signed| signed.transfer).collect();
+        Ok(Self { batch: Arc::new(Batch::new(issued, transfers, seal(&signatures))?), signatures })
+    }
+
+    /// Checks that these are the signatures that the header names, good or not.
+    pub(crate) fn check_seal(&self) -> Result<(), Invalid> {
+        require(self.signatures.len() == self.batch.transfers.len(), Invalid::Size)?;
+        require(seal(&self.signatures) == self.batch.header.seal, Invalid::Root)
     }
 
     /// The signed transfer at `leaf`.
@@ -167,9 +173,14 @@ impl SignedBatch {
     }
 }
 
+fn seal(signatures: &[Signature]) -> Digest {
+    let bytes: Vec<_> = signatures.iter().map(|signature| signature.0).collect();
+    Digest::of(&[tag::SEAL, bytes.as_flattened()])
+}
+
 impl Verify for SignedBatch {
     fn verify(&self, network: &Network) -> Result<(), Invalid> {
-        require(self.signatures.len() == self.batch.transfers.len(), Invalid::Size)?;
+        self.check_seal()?;
         verify_senders(network, self.batch.transfers.iter().zip(self.signatures.iter()))
     }
 }

@@ -61,6 +61,7 @@ pub(crate) mod tag {
     pub const GENESIS: &[u8] = &[4];
     pub const ENTRY: &[u8] = &[5];
     pub const READ: &[u8] = &[6];
+    pub const SEAL: &[u8] = &[7];
 }
 
 /// An Ed25519 public key: the name of an account or of a validator.

@@ -22,6 +22,7 @@ mod text;
 mod transfer;
 mod verify;
 mod vote;
+mod vouch;
 pub mod wire;
 
 pub use batch::{Batch, Header, MAX_BATCH, MAX_RUN, SignedBatch, running_hash};

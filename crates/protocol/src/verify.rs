@@ -1,6 +1,6 @@
 //! Verification, and the type that proves it happened.
 //!
-//! The rules accept only [`Verified`] input, and only [`Verify::verified`] makes one. So the costly
+//! The rules accept only [`Verified`] input, and only a check in this crate makes one. So the costly
 //! checks can run on any thread, and none can be forgotten.
 
 use crate::{Claim, Network, SecretKey, Signature, SignedTransfer, ValidatorId, encode};
@@ -60,7 +60,7 @@ pub trait Verify: Sized {
 
 /// A value that passed [`Verify::verify`].
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Verified<T>(T);
+pub struct Verified<T>(pub(crate) T);
 
 impl<T> Verified<T> {
     /// Gives up the proof, and returns the value.

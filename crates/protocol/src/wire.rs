@@ -112,6 +112,9 @@ pub enum Request {
     Endorse(Signed<StateClaim>),
     /// Bytes to be ignored, which open a new link's TCP window before any batch needs it. Gets no reply.
     Padding(Vec<u8>),
+    /// Others' votes on the batch that was sent under the same id, in case it still waits to be checked. See
+    /// [`Ask::vouched`]. Gets no reply.
+    Vouch(Vec<Vote>),
 }
 
 /// What a validator says. It says nothing that its disk does not yet hold.

@@ -18,7 +18,7 @@ export interface Vote {
 }
 
 export interface Certificate {
-  header: { issued: number; leaves: number; root: Hex };
+  header: { issued: number; leaves: number; root: Hex; seal: Hex };
   votes: Vote[];
 }
 
@@ -75,6 +75,7 @@ function checkVotes(network: Network, { header, votes }: Certificate): void {
     u64(header.issued),
     u32(header.leaves),
     hex(header.root, 32),
+    hex(header.seal, 32),
   );
   const claims = votes.map(({ voter, shortfalls, signature }) => {
     const inOrder = shortfalls.every(({ run }, at) => run < (shortfalls[at + 1]?.run ?? header.leaves));

@@ -106,7 +106,7 @@ impl Run {
     pub fn bundle(&self, transfers: &[Transfer], voters: &[u16]) -> Bundle {
         let mut transfers = transfers.to_vec();
         transfers.sort_by_key(Transfer::slot);
-        let batch = Batch::new(self.now, transfers).unwrap();
+        let batch = Batch::new(self.now, transfers, <_>::default()).unwrap();
         let (header, prover) = (batch.header(), Prover::new(&batch));
         let votes =
             voters.iter().map(|&id| Vote::new(&self.network, id, &key(id), &header, vec![])).collect();
@@ -127,7 +127,7 @@ impl Run {
     /// Sends `transfer` in a batch of its own, and records the votes of `voters`, but no receipt.
     pub fn collect(&mut self, transfer: Transfer, voters: &[u16]) {
         let Certificate { header, votes } = self.bundle(&[transfer], voters).certificate;
-        self.event(Event::Batch(encode(&Batch::new(header.issued, vec![transfer]).unwrap())));
+        self.event(Event::Batch(encode(&Batch::new(header.issued, vec![transfer], header.seal).unwrap())));
         votes.iter().for_each(|vote| self.event(Event::Vote(encode(&(header, vote)))));
     }
 

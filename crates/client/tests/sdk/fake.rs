@@ -104,7 +104,7 @@ impl Fake {
         if self.manner == Manner::Replays {
             (transfer.sender, transfer.recipient) = (key(0xdd).address(), key(0xdd).address());
         }
-        let batch = Batch::new(1, vec![transfer]).unwrap();
+        let batch = Batch::new(1, vec![transfer], <_>::default()).unwrap();
         let vote = |voter| Vote::new(&self.network, voter, &key(voter as u8), &batch.header(), Vec::new());
         let certificate = Certificate { header: batch.header(), votes: self.signers().map(vote).collect() };
         Bundle { inclusions: vec![Prover::new(&batch).inclusion(0)], certificate }

@@ -30,6 +30,9 @@ const STRAGGLERS: Millis = 500;
 /// cut is another certificate for clients to check.
 const RECEIPTS_EVERY: Millis = 10;
 
+/// A batch is vouched for only if it has this many signatures for each vote that would replace them.
+const WORTH_VOUCHING: usize = 4;
+
 /// A run that this flight may not finish.
 pub struct Short {
     pub flight: AskId,
@@ -91,6 +94,7 @@ pub struct Flight {
     /// Since when receipts are out that the validators have no certificate for.
     pub uncertified_since: Option<Millis>,
     certified: bool,
+    vouched: bool,
 }
 
 impl Flight {
@@ -116,12 +120,13 @@ impl Flight {
             covered: 0,
             uncertified_since: None,
             certified: false,
+            vouched: false,
         };
         (id, flight)
     }
 
     /// Takes a validator's first reply. Anything but its own vote on this batch is no vote.
-    pub fn hear(&mut self, context: &Context, from: ValidatorId, reply: Reply) {
+    pub fn hear(&mut self, context: &mut Context, from: ValidatorId, reply: Reply) {
         let Ok(at) = self.awaited.binary_search(&from) else { return };
         self.awaited.remove(at);
         self.replies += 1;
@@ -134,10 +139,22 @@ impl Flight {
                 if header == self.batch.batch.header() && vote.voter == from =>
             {
                 self.tally.add(vote, refusals);
+                self.vouch(context);
             }
             Reply::Rejected(Rejection::NotReady) => self.not_ready.push(from),
             Reply::Rejected(Rejection::Busy) => self.busy += 1,
             _ => {}
+        }
+    }
+
+    /// Shows the first `f + 1` votes to those who have yet to reply. Any that has not begun on the batch is
+    /// spared its signatures, so the slowest validator that a quorum needs does not set the network's rate.
+    fn vouch(&mut self, context: &mut Context) {
+        let count = context.network.faults() + 1;
+        let is_wanted = !self.vouched && self.batch.signatures.len() >= WORTH_VOUCHING * count;
+        if is_wanted && let Some(votes) = self.tally.vouch(count) {
+            context.ask_again(self.id, self.awaited.clone(), Request::Vouch(votes));
+            self.vouched = true;
         }
     }
 

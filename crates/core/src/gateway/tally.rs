@@ -6,6 +6,9 @@
 use lantern_protocol::{Batch, Certificate, Header, ValidatorId, Vote, wire::Refusal};
 use std::ops::Range;
 
+/// With this many shortfalls for each transfer, a vouch is about a fifth as long as its batch.
+const VOUCH_SHORTFALLS: usize = 8;
+
 pub struct Tally {
     header: Header,
     quorum: usize,
@@ -65,10 +68,18 @@ impl Tally {
         self.gather(self.votes.iter().map(|(vote, _)| vote).filter(|vote| vote.covers(run, offset)))
     }
 
+    /// The `count` shortest votes, unless liars have made them too long to be worth sending.
+    pub fn vouch(&self, count: usize) -> Option<Vec<Vote>> {
+        let shortest = self.shortest_first();
+        let vouch = shortest.get(..count)?;
+        let shortfalls: usize = vouch.iter().map(|vote| vote.shortfalls.len()).sum();
+        (shortfalls <= VOUCH_SHORTFALLS * self.refused.len())
+            .then(|| self.gather(vouch.iter().copied()).votes)
+    }
+
     /// A small certificate that covers `leaves`, all of which are covered.
     pub fn certificate(&self, leaves: impl Iterator<Item = usize>) -> Certificate {
-        let mut votes: Vec<_> = self.votes.iter().map(|(vote, _)| vote).collect();
-        votes.sort_by_key(|vote| vote.shortfalls.len());
+        let mut votes = self.shortest_first();
         // A leaf that every vote covers is covered by any quorum of them.
         let slack = |leaf| (self.place(leaf), self.votes.len() - self.refused(leaf) - self.quorum);
         let mut needed: Vec<_> = leaves.filter(|&leaf| self.refused(leaf) > 0).map(slack).collect();
@@ -80,6 +91,12 @@ impl Tally {
             }
         }
         self.gather(votes.into_iter())
+    }
+
+    fn shortest_first(&self) -> Vec<&Vote> {
+        let mut votes: Vec<_> = self.votes.iter().map(|(vote, _)| vote).collect();
+        votes.sort_by_key(|vote| vote.shortfalls.len());
+        votes
     }
 
     fn gather<'a>(&self, votes: impl Iterator<Item = &'a Vote>) -> Certificate {

@@ -151,7 +151,7 @@ impl Validator {
             R::Follow { .. } | R::Fetch(_) | R::Report { .. } | R::Finish(_) | R::Propose(_) | R::Endorse(_)
         );
         let is_ready = match request {
-            R::Status | R::Relay | R::Letter(_) | R::Padding(_) => true,
+            R::Status | R::Relay | R::Letter(_) | R::Padding(_) | R::Vouch(_) => true,
             // What these carry proves itself.
             R::Certify(_) | R::Checkpoint | R::Blob(_) => true,
             // If joining validators did not answer these, a whole cluster that restarts would deadlock.
@@ -206,7 +206,8 @@ impl Validator {
             Request::Finish(signed) => self.on_finish(peer.ok_or(Rejection::Forbidden)?, &signed),
             Request::Propose(cut) => self.on_cut(cut),
             Request::Endorse(endorsement) => self.on_endorsement(endorsement),
-            Request::Padding(_) => {}
+            // These have done their work by the time that they get here.
+            Request::Padding(_) | Request::Vouch(_) => {}
         }
         Ok(())
     }

@@ -219,3 +219,21 @@ fn letters_are_carried_only_for_a_validator_that_keeps_saying_not_yet() {
     world.input(0, Input::Answer(1, answer));
     assert_eq!(carried(&world), at_once + 1);
 }
+
+#[test]
+fn those_who_have_yet_to_vote_are_sent_one_vouch_that_holds() {
+    let mut world = World::new(7, 10);
+    world.round_trips[4..].fill(200);
+    let transfers = (0..20).map(|from| world.transfer(from, 0, 99, 1)).collect();
+    world.submit(0, 0, transfers);
+    world.run(500);
+    let mut sent = world.requests().filter(|(_, it)| matches!(it, Request::Vote(_) | Request::Vouch(_)));
+    let (Some((_, batch)), Some((to, Request::Vouch(votes))), None) = (sent.next(), sent.next(), sent.next())
+    else {
+        panic!("expected one batch and one vouch");
+    };
+    assert_eq!((to, votes.len()), (&[3, 4, 5, 6][..], 3));
+    assert!(
+        lantern_protocol::wire::Ask { id: 0, request: batch.clone() }.vouched(&world.network, votes).is_ok()
+    );
+}

@@ -52,7 +52,7 @@ impl Committee {
         self.ledger.send_modify(|ledger| {
             assert_eq!(*ledger.entry(transfer.slot()).or_insert(transfer), transfer, "an equivocation");
         });
-        let batch = Batch::new(issued, vec![transfer]).unwrap();
+        let batch = Batch::new(issued, vec![transfer], <_>::default()).unwrap();
         let header = batch.header();
         let votes = (0..3).map(|id| Vote::new(&self.network, id, &key(id as u8), &header, vec![])).collect();
         Receipt { inclusion: Prover::new(&batch).inclusion(0), certificate: Certificate { header, votes } }

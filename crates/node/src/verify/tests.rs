@@ -2,7 +2,7 @@ use super::*;
 use crate::Config;
 use lantern_protocol::{
     Digest, Genesis, Member, SecretKey, Signature, Signed, SignedBatch, SignedTransfer, State, Transfer,
-    encode, wire::Letter,
+    Vote, encode, wire::Letter,
 };
 
 fn key(validator: u8) -> SecretKey {
@@ -63,12 +63,57 @@ fn a_forger_that_dials_again_still_goes_last() {
     assert!((0..100).all(|_| next(&hub).inlet.lane.source == other));
 }
 
+/// A batch with a forged signature, and a vouch for it. Only too many liars could make that, but it shows
+/// which check ran.
+fn forgery(hub: &Hub, id: u64, voters: u8) -> [Vec<u8>; 2] {
+    let sender = key(9).address();
+    let transfer = Transfer { sender, sequence: 0, recipient: sender, amount: 1, reference: <_>::default() };
+    let signed =
+        SignedBatch::new(0, vec![SignedTransfer { transfer, signature: Signature::default() }]).unwrap();
+    let vote =
+        |voter| Vote::new(&hub.network, u16::from(voter), &key(voter), &signed.batch.header(), Vec::new());
+    let vouch = Request::Vouch((0..voters).map(vote).collect());
+    [Request::Vote(signed), vouch].map(|request| encode(&Ask { id, request }))
+}
+
+fn dial_listed() -> Arc<Inlet> {
+    let lane = Lane { class: Class::Gateway, source: 0, connection: 0 };
+    Inlet::new(lane, Origin::Caller(None, Outbox::new(1 << 20)))
+}
+
+/// Whether the first of `messages` reaches the rules, if all arrive before any is begun.
+fn passes(hub: &Hub, inlet: &Arc<Inlet>, messages: impl IntoIterator<Item = Vec<u8>>) -> bool {
+    messages.into_iter().for_each(|bytes| inlet.receive(hub, bytes, [None, None]));
+    verify(hub, next(hub)).is_some()
+}
+
 #[test]
-fn a_batch_is_known_by_one_byte_of_its_ask() {
-    let key = SecretKey::from_seed(&[1; 32]).address();
-    let transfer =
-        Transfer { sender: key, sequence: 0, recipient: key, amount: 1, reference: <_>::default() };
-    let batch = SignedBatch::new(0, vec![SignedTransfer { transfer, signature: Signature::default() }]);
-    assert!(is_batch(&encode(&Ask { id: u64::MAX, request: Request::Vote(batch.unwrap()) })));
-    assert!(!is_batch(&encode(&Ask { id: 0, request: Request::Status })));
+fn a_vouch_spares_a_waiting_batch_its_signatures_however_long_it_waited() {
+    let (hub, gateway) = (hub(), dial_listed());
+    forgery(&hub, 7, 2).into_iter().for_each(|bytes| gateway.receive(&hub, bytes, [None, None]));
+    let stale = Unverified { arrived: Instant::now() - 2 * SHED_AFTER, ..next(&hub) };
+    assert!(verify(&hub, stale).is_some());
+    assert!(gateway.waiting.lock().is_empty());
+}
+
+#[test]
+fn a_short_vouch_is_refused_and_fined() {
+    let (hub, gateway) = (hub(), dial_listed());
+    assert!(!passes(&hub, &gateway, forgery(&hub, 7, 1)));
+    assert!(gateway.take_fine() >= LEAST_FINE);
+}
+
+#[test]
+fn a_strangers_vouch_is_not_used() {
+    let hub = hub();
+    assert!(!passes(&hub, &dial(0, 0), forgery(&hub, 7, 2)));
+}
+
+#[test]
+fn a_vouch_for_no_waiting_batch_is_not_kept() {
+    let (hub, gateway) = (hub(), dial_listed());
+    let [batch, vouch] = forgery(&hub, 7, 2);
+    let [_, for_another] = forgery(&hub, 8, 2);
+    assert!(!passes(&hub, &gateway, [vouch, batch, for_another]));
+    assert!(gateway.waiting.lock().is_empty());
 }

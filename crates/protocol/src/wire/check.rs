@@ -22,7 +22,9 @@ impl Verify for Ask {
             Request::Fetch(ids) => require(ids.len() <= MAX_PAGE, Invalid::Size),
             Request::Propose(cut) => cut.verify(network),
             Request::Endorse(claim) => claim.verify(network),
-            Request::Receipt(_)
+            // A vouch is checked with its batch, or not used.
+            Request::Vouch(_)
+            | Request::Receipt(_)
             | Request::Look(_)
             | Request::Undecided(..)
             | Request::Export(_)

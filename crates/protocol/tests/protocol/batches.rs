@@ -3,6 +3,8 @@
 use crate::fixture::*;
 use lantern_protocol::{Invalid::*, *};
 
+const SEAL: Digest = Digest([0; 32]);
+
 fn run(sender: u8, length: usize) -> Vec<Transfer> {
     let first = transfer(sender, 0, 1);
     (0..length as u64).map(|sequence| Transfer { sequence, ..first }).collect()
@@ -14,7 +16,7 @@ fn in_order(runs: &[Vec<Transfer>]) -> Vec<Transfer> {
 
 #[test]
 fn the_largest_batch_and_the_longest_run_fit_in_a_frame() {
-    let batch = Batch::new(ISSUED, in_order(&[run(ALICE, MAX_RUN), run(BOB, MAX_RUN)])).unwrap();
+    let batch = Batch::new(ISSUED, in_order(&[run(ALICE, MAX_RUN), run(BOB, MAX_RUN)]), SEAL).unwrap();
     assert_eq!(batch.runs().collect::<Vec<_>>(), [0..MAX_RUN, MAX_RUN..MAX_BATCH]);
     assert!(encode(&batch).len() + 64 * MAX_BATCH < wire::MAX_FRAME / 2);
     assert_eq!(decode(&encode(&batch)), Ok(batch));
@@ -32,7 +34,7 @@ fn the_root_is_that_of_the_specification_at_any_size() {
                 leaves.push(Digest::of(&[&[0], &encode(&(run, offset, running))]));
             }
         }
-        assert_eq!(Batch::new(ISSUED, transfers).unwrap().header().root, crate::merkle::root(&leaves));
+        assert_eq!(Batch::new(ISSUED, transfers, SEAL).unwrap().header().root, crate::merkle::root(&leaves));
     }
 }
 
@@ -53,16 +55,16 @@ fn malformed_runs_make_no_batch() {
         ("a sequence that would wrap", vec![transfer(ALICE, u64::MAX, 1), transfer(ALICE, 0, 1)], Sequence),
     ];
     for (name, transfers, reason) in cases {
-        assert_eq!(Batch::new(ISSUED, transfers), Err(reason), "{name}");
+        assert_eq!(Batch::new(ISSUED, transfers, SEAL), Err(reason), "{name}");
     }
 }
 
 #[test]
-fn only_the_time_can_change_without_breaking_the_root() {
+fn only_the_time_and_the_seal_can_change_without_breaking_the_root() {
     let bytes = encode(&batch().batch);
     for at in 0..bytes.len() {
         let decoded = decode::<Batch>(&spoilt(&bytes, |it| it[at] ^= 1));
-        assert_eq!(decoded.is_ok(), at < size_of::<Millis>(), "byte {at}");
+        assert_eq!(decoded.is_ok(), (0..8).contains(&at) || (44..76).contains(&at), "byte {at}");
     }
 }
 
@@ -74,9 +76,14 @@ fn one_bad_signature_spoils_the_batch() {
         batch: good.batch.clone(),
         signatures: spoilt(&good.signatures.to_vec(), spoil).into(),
     };
+    let sealed = |spoilt: SignedBatch| {
+        SignedBatch::new(ISSUED, (0..5).map(|leaf| spoilt.get(leaf)).collect()).unwrap()
+    };
+    let missealed = Batch::new(ISSUED, good.batch.transfers().to_vec(), SEAL).unwrap();
     assert_refused(vec![
-        ("one is wrong", with(|it| it[4].0[40] ^= 1), Invalid::Signature),
-        ("two are swapped", with(|it| it.swap(0, 1)), Invalid::Signature),
+        ("one is wrong", sealed(with(|it| it[4].0[40] ^= 1)), Invalid::Signature),
+        ("two are swapped", sealed(with(|it| it.swap(0, 1))), Invalid::Signature),
+        ("the seal is of others", SignedBatch { batch: missealed.into(), ..good.clone() }, Invalid::Root),
         ("one is missing", with(|it| it.truncate(4)), Size),
         ("one is extra", with(|it| it.push(it[0])), Size),
     ]);

@@ -10,4 +10,5 @@ mod receipts;
 mod signatures;
 mod transfers;
 mod vectors;
+mod vouches;
 mod wire;

@@ -162,8 +162,9 @@ fn forge(effect: &mut Effect, dice: &mut Dice) {
         Effect::Send { ask: Ask { request: Request::Vote(signed), .. }, .. } => {
             let mut transfers = signed.batch.transfers().to_vec();
             transfers[0].recipient = transfers[0].sender;
+            let header = signed.batch.header();
             signed.batch =
-                Arc::new(Batch::new(signed.batch.header().issued, transfers).expect("the runs are the same"));
+                Arc::new(Batch::new(header.issued, transfers, header.seal).expect("the runs are the same"));
         }
         Effect::Answered { result: Ok(Response::Read(proof)), .. } => match dice.below(3) {
             0 => proof.witnesses.iter_mut().for_each(|witness| witness.counters.credited += 1),

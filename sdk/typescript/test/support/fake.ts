@@ -93,7 +93,8 @@ export class Ledger extends EventEmitter {
 function certify(transfer: Transfer): Receipt {
   const [prior, issued] = [new Uint8Array(32), Date.now()];
   const root = hash("leaf", u32(0), hash("run", prior, hex(transferId(transfer), 32)));
-  const ballot = network.message(join(u64(network.genesis.epoch), u64(issued), u32(1), root, u32(0)));
+  const seal = new Uint8Array(32);
+  const ballot = network.message(join(u64(network.genesis.epoch), u64(issued), u32(1), root, seal, u32(0)));
   const votes = QUORUM.map((key, voter) => ({
     voter,
     shortfalls: [],
@@ -101,7 +102,7 @@ function certify(transfer: Transfer): Receipt {
   }));
   return {
     inclusion: { transfer, run: 0, offset: 0, prior: bytesToHex(prior), leaf: 0, path: [] },
-    certificate: { header: { issued, leaves: 1, root: bytesToHex(root) }, votes },
+    certificate: { header: { issued, leaves: 1, root: bytesToHex(root), seal: bytesToHex(seal) }, votes },
   };
 }
 

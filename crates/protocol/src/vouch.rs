@@ -1,0 +1,24 @@
+//! Vouching: how a validator that has fallen behind is spared the senders' signatures.
+//!
+//! An honest validator votes on a batch only if every signature in it is good, whatever it then accepts.
+//! Its vote signs the header, and the header's seal names those signatures. Among `f + 1` voters one is
+//! honest, so their votes prove the signatures good, at a thirtieth of the cost of checking them. The
+//! first honest voter had no such proof, and checked for itself.
+
+use crate::{
+    Invalid, Network, Verified, Vote,
+    verify::require,
+    wire::{Ask, Request},
+};
+
+impl Ask {
+    /// Checks a request for a vote by the votes of others, in rising order of voter. Whatever passes would
+    /// also pass [`Verify::verify`](crate::Verify::verify), unless more than `f` validators lie.
+    pub fn vouched(self, network: &Network, vouch: &[Vote]) -> Result<Verified<Self>, Invalid> {
+        let Request::Vote(signed) = &self.request else { return Err(Invalid::Encoding) };
+        require(vouch.len() > network.faults(), Invalid::Quorum)?;
+        signed.check_seal()?;
+        Vote::verify_all(network, &signed.batch.header(), vouch)?;
+        Ok(Verified(self))
+    }
+}
