@@ -50,7 +50,8 @@ signer that lost its disk, for free.
   signers had dropped its blobs, then show it and serve nothing: every honest validator would try to fetch it for ever,
   and no checkpoint would be made again. Now only an install that more than `f` peers back can block a cut.
 
-Turns were first 10 s long, which [stopped a full-size network](full-scale.md#seven-minutes-in-the-network-stopped).
+Turns were first 10 s long, which [stopped a full-size network](full-scale.md#seven-minutes-in-the-network-stopped). The cure for that let
+liars [waste honest turns too](wasted-turns.md).
 
 ## Blobs
 A state is stored as chunks named by their hash. That was chosen to keep the driver small, and gave three things for

@@ -6,9 +6,9 @@
 use crate::{
     disk::Storage,
     fair::{FairQueue, Lane},
-    hub::{Work, spawn},
+    hub::{Work, give_way, spawn},
 };
-use lantern_core::validator::{Connection, Input, Job};
+use lantern_core::validator::{Connection, Done, Input, Job};
 use std::{
     collections::HashMap,
     sync::{Arc, mpsc},
@@ -40,10 +40,10 @@ impl Jobs {
         let lookups = Arc::new(FairQueue::new());
         let disk = storage.clone();
         let mut threads = vec![spawn("checkpoint", move || {
-            // Every validator computes a state at the same moment, and votes must not wait for a core.
-            crate::hub::give_way(10);
             for job in jobs {
-                let done = Input::Done(job.run(&disk.hub.network, &*disk));
+                let (can_wait, storage) = (job.can_wait(), disk.clone());
+                let run = move || job.run(&storage.hub.network, &*storage);
+                let done = Input::Done(if can_wait { yielding(run) } else { run() });
                 disk.hub.verified.push(Lane::OWN, Duration::ZERO, Work::Disk(disk.load, done));
             }
         })];
@@ -80,6 +80,16 @@ impl Jobs {
         drop(self.in_order);
         self.threads.into_iter().for_each(|thread| thread.join().expect("a panic ends the process"));
     }
+}
+
+/// Every validator computes a state at the same moment, and votes should not wait for a core. A thread may
+/// lower its priority but never raise it again, so this takes a new one.
+fn yielding(run: impl FnOnce() -> Done + Send + 'static) -> Done {
+    let thread = spawn("checkpoint", || {
+        give_way(10);
+        run()
+    });
+    thread.join().expect("a panic ends the process")
 }
 
 fn look_up(lookups: &FairQueue<(Lane, Job)>, storage: &Storage) {

@@ -1,8 +1,9 @@
 //! The disk budget.
 //!
 //! Old log serves receipts and lagging peers, so as much is kept as fits beside two states: the base's and
-//! the next. Nothing is pruned that the rules still need. If that alone outgrows the budget, no checkpoint
-//! has been possible for too long, and the validator stops rather than fill its operator's disk.
+//! the next. Nothing is pruned that the rules still need. If that alone nears the budget, the validator stops
+//! voting, and so waits for a checkpoint without writing more. If the log grows all the same, or no checkpoint
+//! comes though an honest proposer must have had a turn, it stops rather than fill its operator's disk.
 
 use crate::{
     disk::{Storage, or_halt},
@@ -23,6 +24,9 @@ use std::{
 const PERIOD: Duration = Duration::from_millis(100);
 const WARN_EVERY: Duration = Duration::from_secs(30);
 
+/// How long a validator that has stopped voting waits for a checkpoint, beyond the turns that liars can waste.
+const GRACE: Duration = Duration::from_secs(300);
+
 /// What an account takes in a state, once its counters have grown.
 const ACCOUNT_BYTES: u64 = 44;
 
@@ -35,14 +39,20 @@ pub(crate) struct Pruner {
     thread: JoinHandle<()>,
 }
 
+#[derive(Default)]
+struct Watch {
+    warned_at: Option<Instant>,
+    cramped_since: Option<Instant>,
+}
+
 impl Pruner {
     pub fn start(storage: Arc<Storage>, keep_from: u64) -> Self {
         let ((stop, stopped), keep_from) = (mpsc::channel(), Arc::new(AtomicU64::new(keep_from)));
         let permitted = keep_from.clone();
         let thread = spawn("pruner", move || {
-            let mut warned = None;
+            let mut watch = Watch::default();
             while stopped.recv_timeout(PERIOD) == Err(RecvTimeoutError::Timeout) {
-                keep_to_budget(&storage, permitted.load(Relaxed), &mut warned);
+                keep_to_budget(&storage, permitted.load(Relaxed), &mut watch);
             }
         });
         Self { keep_from, stop, thread }
@@ -59,7 +69,7 @@ impl Pruner {
     }
 }
 
-fn keep_to_budget(storage: &Storage, keep_from: u64, warned: &mut Option<Instant>) {
+fn keep_to_budget(storage: &Storage, keep_from: u64, watch: &mut Watch) {
     let Storage { hub, store, log, .. } = storage;
     let (blobs, free) = (store.blobs().bytes(), or_halt(store.free_bytes()));
     let states = blobs.max(2 * ACCOUNT_BYTES * hub.status().map_or(0, |status| status.accounts));
@@ -79,14 +89,30 @@ fn keep_to_budget(storage: &Storage, keep_from: u64, warned: &mut Option<Instant
         hub.verified.push(Lane::OWN, Duration::ZERO, Work::Disk(storage.load, Input::Pruned(start)));
     }
     let (budget_mib, needed_mib) = (budget >> 20, needed >> 20);
-    if store.blobs().bytes() + log.bytes_from(keep_from) > budget - budget / 32 {
+    let is_cramped = needed > budget - budget / 16;
+    if is_cramped != watch.cramped_since.is_some() {
+        watch.cramped_since = is_cramped.then(Instant::now);
+        hub.verified.push(Lane::OWN, Duration::ZERO, Work::Disk(storage.load, Input::Cramped(is_cramped)));
+        match is_cramped {
+            true => {
+                tracing::error!(needed_mib, budget_mib, "no more votes until a checkpoint frees the disk")
+            }
+            false => tracing::info!(needed_mib, budget_mib, "there is room to vote again"),
+        }
+    }
+    // Liars can have `2f` turns in a row. One more may have begun already, and the next must end.
+    let turns = 2 * hub.network.faults() as u64 + 2;
+    let patience = Duration::from_millis(turns * hub.network.parameters().checkpoint_turn_ms) + GRACE;
+    if store.blobs().bytes() + log.bytes_from(keep_from) > budget - budget / 32
+        || watch.cramped_since.is_some_and(|since| since.elapsed() > patience)
+    {
         halt(format_args!(
             "the disk budget of {budget_mib} MiB is spent, and nothing can be pruned before the next \
              checkpoint; raise disk_budget_mib and start again: nothing was lost"
         ));
     }
-    if needed > budget / 5 * 4 && warned.is_none_or(|at| at.elapsed() > WARN_EVERY) {
-        *warned = Some(Instant::now());
+    if needed > budget / 5 * 4 && watch.warned_at.is_none_or(|at| at.elapsed() > WARN_EVERY) {
+        watch.warned_at = Some(Instant::now());
         tracing::warn!(needed_mib, budget_mib, "the disk budget is nearly spent; raise disk_budget_mib");
     }
 }

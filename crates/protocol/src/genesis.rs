@@ -188,6 +188,15 @@ impl Network {
         (u32::from_le_bytes([a, b, c, d]) as usize % self.size()) as ValidatorId
     }
 
+    /// Whose turn this is. Each round of `n` turns is a new shuffle of the committee, so no more than `2f` in a
+    /// row can be liars'.
+    fn deal(&self, turn: u64) -> ValidatorId {
+        let (size, mut order) = (self.size() as u64, Vec::from_iter(self.validators()));
+        let round = (turn / size).to_le_bytes();
+        order.sort_by_cached_key(|id| Digest::of(&[b"deal", &self.id.0, &round, &id.to_le_bytes()]));
+        order[(turn % size) as usize]
+    }
+
     /// Who may propose a cut at `time`, if anyone, and from when. Cuts come only at the start of a turn, so
     /// that the slowest signer has the rest of it. Two understudies follow, in case no cut has come.
     pub fn proposer(&self, time: Millis) -> Option<(ValidatorId, Millis)> {
@@ -196,7 +205,11 @@ impl Network {
         let moment = (self.parameters().cut_margin() / PROPOSERS).max(1);
         let rank = time % length / moment;
         let from = time - time % length + rank * moment;
-        (rank < PROPOSERS).then(|| (self.draw("checkpoint", time / length, rank as u8), from))
+        match rank {
+            0 => Some((self.deal(time / length), from)),
+            1..PROPOSERS => Some((self.draw("checkpoint", time / length, rank as u8), from)),
+            _ => None,
+        }
     }
 
     /// The key of `validator`, if there is one.

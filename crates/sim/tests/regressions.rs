@@ -123,3 +123,59 @@ fn a_subscriber_at_the_very_end_of_a_feed_is_told_of_an_install() {
     let Some(Reply::Payments(page)) = cluster.ask(3, Request::Payments { accounts, from }) else { panic!() };
     assert!(page.gap);
 }
+
+/// Validator 3 has missed several checkpoints, and has just begun to fetch one. Wallet 2 is paid throughout.
+fn fetching_a_checkpoint() -> Cluster {
+    let parameters =
+        Parameters { checkpoint_turn_ms: 1_500, checkpoint_bytes: 1_000, ..Parameters::default() };
+    let mut cluster = Cluster::new(Founding::new(4, &[100, 100, 0], parameters));
+    cluster.isolate(3);
+    for sequence in 0..30 {
+        cluster.pay(cluster.founding.transfer(0, sequence, 2, 1), &[0, 1, 2]);
+        cluster.run(400);
+    }
+    cluster.run(5_000);
+    cluster.heal();
+    assert!(cluster.run_until(60_000, |it| it.count(3, Event::Installing) > 0));
+    cluster
+}
+
+/// Whether validator 3 reports a gap after `from`, and where its page ends.
+fn export(cluster: &mut Cluster, from: Position) -> (bool, Position) {
+    assert!(cluster.run_until(60_000, |it| it.is_voting(3)));
+    let Some(Reply::Export(page)) = cluster.ask(3, Request::Export(from)) else { panic!("no page") };
+    (page.gap, page.until)
+}
+
+#[test]
+fn a_restart_soon_after_an_install_reports_no_second_gap() {
+    // The base is written again after an install, and the power may go before that or after.
+    for stall in [0, 60_000] {
+        let mut cluster = fetching_a_checkpoint();
+        cluster.conditions.pruning = None;
+        // News that the checkpoint lacks, so that replay will still begin before the jump.
+        cluster.pay(cluster.founding.transfer(1, 0, 2, 1), &[3, 0, 1]);
+        assert!(cluster.run_until(60_000, |it| it.count(3, Event::Installed) > 0));
+        assert!(cluster.run_until(1_000, |it| it.account(3, 2).balance > 1));
+        cluster.stall_jobs(3, stall);
+        let (gap, past) = export(&mut cluster, Position::default());
+        assert!(gap);
+        cluster.run(100);
+        cluster.crash(3);
+        cluster.start(3);
+        assert!(!export(&mut cluster, past).0, "with jobs stalled for {stall} ms");
+    }
+}
+
+#[test]
+fn a_subscriber_that_reads_on_while_a_checkpoint_is_installed_is_told_of_it() {
+    let mut cluster = fetching_a_checkpoint();
+    assert!(cluster.run_until(60_000, |it| it.validator(3).status().fetching.is_some_and(|it| it.0 > 0)));
+    // The last blob is stored, and the old ledger goes on serving while the base waits to be written.
+    cluster.stall_jobs(3, 300);
+    cluster.pay(cluster.founding.transfer(1, 0, 2, 1), &[3, 0, 1]);
+    let (gap, end) = export(&mut cluster, Position::default());
+    assert!(!gap && cluster.count(3, Event::Installed) == 0);
+    assert!(cluster.run_until(60_000, |it| it.account(3, 2).balance > 1));
+    assert!(export(&mut cluster, end).0);
+}

@@ -1,12 +1,12 @@
 //! The disk budget: pruning below checkpoints, and what happens without them.
 
 use crate::{
-    cluster::{ALL, Cluster, eventually, wallet},
+    cluster::{ALL, Cluster, eventually, key_file, wallet},
     wire::batch,
 };
 use lantern_node::Config;
 use lantern_protocol::{
-    Slot, ValidatorId,
+    Certificate, Entry, Slot, ValidatorId, Vote,
     wire::{Rejection, Reply, Request},
 };
 use std::{fs, num::NonZeroU32};
@@ -78,4 +78,36 @@ async fn without_checkpoints_it_warns_and_then_stops_with_nothing_lost() {
     }
     cluster.restart(&ALL).await;
     cluster.assert_settled(&ALL, next + 4_000).await;
+}
+
+#[tokio::test]
+async fn near_the_budget_it_stops_voting_until_a_checkpoint_comes() {
+    let mut cluster = Cluster::with(200_000, |_| {}).await;
+    cluster.kill(&ALL);
+    let mut config = cluster.config(0);
+    small(&mut config);
+    config.save(&cluster.path(0, "validator.toml")).unwrap();
+    cluster.restart(&ALL).await;
+    // Two validators can make no checkpoint, and no certificate either. The test signs those itself.
+    cluster.kill(&[2, 3]);
+    let mut next = 0;
+    while !cluster.log(0).contains("no more votes") {
+        let batch = batch(&cluster.run(1, next..next + 200, 1)).batch;
+        let (network, header) = (&cluster.folder.network, batch.header());
+        let votes = [1, 2, 3].map(|id| Vote::new(network, id, &key_file(id).key(), &header, vec![])).into();
+        cluster.deliver(0, &Entry::Batch(batch, Certificate { header, votes })).await;
+        next += 200;
+        let used = disk_used(&cluster, 0) as f64;
+        let has_looked = async || used < 1.5e6 || cluster.metric(0, "disk_used_bytes").await >= used;
+        eventually("a look at the disk", async || has_looked().await.then_some(())).await;
+    }
+    let run = cluster.run(2, 0..1, 1);
+    let is_refused =
+        async || cluster.ask(0, Request::Vote(batch(&run))).await == Some(Reply::Rejected(Rejection::Busy));
+    eventually("a refusal", async || is_refused().await.then_some(())).await;
+
+    cluster.restart(&[2, 3]).await;
+    cluster.pay(&ALL, &run).await;
+    cluster.assert_settled(&ALL, next + 1).await;
+    assert!(cluster.status(0).await.checkpoint > 0);
 }

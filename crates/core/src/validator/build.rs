@@ -9,7 +9,9 @@ use super::{
     ledger::{SHARDS, shard_of},
     recent::Step,
 };
-use lantern_protocol::{Account, Address, ChunkWriter, Digest, Entry, Network, Slot, State, Transfer};
+use lantern_protocol::{
+    Account, Address, ChunkWriter, Digest, Entry, Millis, Network, Slot, State, Transfer,
+};
 use std::sync::Arc;
 
 /// One side of a transfer that is to be undone.
@@ -26,6 +28,18 @@ struct Hint {
     undoable: Vec<Step>,
     listed: Vec<Arc<Entry>>,
     parked: Vec<Slot>,
+}
+
+/// Some shards of the ledger, for the state at the cut that has this `time`.
+#[derive(Debug)]
+pub(super) struct Slice {
+    pub time: Millis,
+    /// All that settled since the last slice.
+    pub steps: Vec<Step>,
+    /// The shards up to `end`, as they were after those.
+    pub accounts: Vec<Account>,
+    pub end: usize,
+    pub can_wait: bool,
 }
 
 #[derive(Debug)]
@@ -62,14 +76,9 @@ impl Builder {
         self.next_shard
     }
 
-    /// Writes out `accounts`, the shards up to `end` as they were after `steps`.
-    pub fn build(
-        mut self: Box<Self>,
-        steps: &[Step],
-        mut accounts: Vec<Account>,
-        end: usize,
-        disk: &dyn Disk,
-    ) -> Built {
+    /// Writes out the next slice.
+    pub fn build(mut self: Box<Self>, slice: Slice, disk: &dyn Disk) -> Built {
+        let Slice { steps, mut accounts, end, .. } = slice;
         if let Some(hint) = self.hint.take() {
             self.undo_beyond(&hint);
         }

@@ -39,6 +39,9 @@ pub enum Input {
     Synced(u64),
     /// The records before this index are gone. A driver may prune up to the `keep_from` of [`Validator::base`].
     Pruned(u64),
+    /// Whether what cannot be pruned has nearly spent the disk. While it has, the validator votes on nothing,
+    /// so that it lives to see the next checkpoint.
+    Cramped(bool),
     /// A job ended.
     Done(Done),
     /// Time passed.

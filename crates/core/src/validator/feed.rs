@@ -13,6 +13,17 @@ use std::collections::VecDeque;
 /// How many entries that held no news are remembered, so as not to fetch them again.
 const MAX_PASSED_OVER: usize = 1 << 17;
 
+/// The feed stays listed from this many checkpoints back. A peer that is fetching one, or has just installed
+/// it, must not be made to start again because another has been made meanwhile.
+const MAX_COVERS: usize = 4;
+
+/// A checkpoint with this many `transfers` holds all that was listed before `index`.
+#[derive(Clone, Copy, Debug)]
+struct Cover {
+    index: u64,
+    transfers: u64,
+}
+
 #[derive(Debug)]
 struct Listed {
     index: u64,
@@ -23,8 +34,8 @@ struct Listed {
 
 #[derive(Debug)]
 pub(super) struct Feed {
-    /// Every entry from this index on is listed.
-    start: u64,
+    /// Oldest first, and the last is the base's. Every entry from the first on is listed.
+    covers: VecDeque<Cover>,
     listed: VecDeque<Listed>,
     /// The entries that need not be fetched, with the index of those that are listed.
     known: Map<EntryId, Option<u64>>,
@@ -33,9 +44,10 @@ pub(super) struct Feed {
 }
 
 impl Feed {
-    pub fn new(hasher: Hasher, start: u64) -> Self {
-        let known = Map::with_hasher(hasher);
-        Self { start, listed: VecDeque::new(), known, passed_over: VecDeque::new(), signed_end: None }
+    /// A feed that begins at `index`, on top of a state with this many `transfers`.
+    pub fn new(hasher: Hasher, index: u64, transfers: u64) -> Self {
+        let (covers, known) = ([Cover { index, transfers }].into(), Map::with_hasher(hasher));
+        Self { covers, listed: VecDeque::new(), known, passed_over: VecDeque::new(), signed_end: None }
     }
 
     pub fn knows(&self, id: &EntryId) -> bool {
@@ -63,14 +75,24 @@ impl Feed {
         self.from(index).map(|listed| listed.body).fold(index, u64::min)
     }
 
-    /// Whether an entry that is listed needs a record before `first`.
-    pub fn needs_before(&self, first: u64) -> bool {
-        self.oldest_body(self.start) < first
+    /// Takes note of a new base.
+    pub fn cover(&mut self, index: u64, transfers: u64) {
+        self.covers.push_back(Cover { index, transfers });
+        if self.covers.len() > MAX_COVERS {
+            self.shorten();
+        }
     }
 
-    /// Stops listing the entries before `start`, which a checkpoint covers.
-    pub fn start_at(&mut self, start: u64) {
-        self.start = self.start.max(start);
+    /// Stops listing whatever needs a record before `first`.
+    pub fn on_pruned(&mut self, first: u64) {
+        while self.covers.len() > 1 && self.oldest_body(self.covers[0].index) < first {
+            self.shorten();
+        }
+    }
+
+    fn shorten(&mut self) {
+        self.covers.pop_front();
+        let start = self.covers[0].index;
         while let Some(Listed { index, id, .. }) = self.listed.pop_front_if(|listed| listed.index < start) {
             // An entry that was carried past the checkpoint is listed again, further on.
             if self.known.get(&id) == Some(&Some(index)) {
@@ -89,16 +111,14 @@ impl Validator {
     pub(super) fn on_follow(&mut self, to: Return, cursor: Position, theirs: u64) {
         let end = Position { index: self.outbox.synced(), ..self.position() };
         let mut from = if cursor.incarnation == end.incarnation && cursor <= end { cursor.index } else { 0 };
+        // Checkpoints form a chain, so theirs holds all that any smaller one covers.
+        let held = self.feed.covers.iter().rfind(|cover| cover.transfers <= theirs);
+        from = from.max(held.map_or(0, |cover| cover.index));
         let (mut needs, mut checkpoint) = (0, None);
-        if let Some(base) = &self.base {
-            let ours = base.checkpoint.claim.state.transfers;
-            if theirs >= ours {
-                // Checkpoints form a chain, so theirs holds all that ours covers.
-                from = from.max(base.covered);
-            } else {
-                needs = if from < self.feed.start { ours } else { base.installed.transfers };
-                checkpoint = Some(base.checkpoint.clone());
-            }
+        if let Some(base) = self.base.as_ref().filter(|_| theirs < self.checkpoint_transfers()) {
+            let first = self.feed.covers[0];
+            needs = base.installed.transfers.max(if from < first.index { first.transfers } else { 0 });
+            checkpoint = Some(base.checkpoint.clone());
         }
         let mut durable = self.feed.from(from).take_while(|listed| listed.index < end.index);
         let wanted = if needs > theirs { 0 } else { MAX_PAGE };

@@ -3,7 +3,11 @@
 //! Each entry proves itself, so no peer is trusted (P9). A peer that lists what it cannot deliver only
 //! holds back our cursor in its own feed. What it was asked for is soon asked of another, and it rests.
 
-use super::{Audience, Event, Record, Validator, record::entry_weight, source::Source};
+use super::{
+    Audience, Event, Record, Validator,
+    record::entry_weight,
+    source::{PROMPT, Source},
+};
 use lantern_protocol::{
     Checkpoint, Entry, EntryId, Millis, Position, Signed, ValidatorId,
     wire::{MAX_PAGE, Page, Request},
@@ -172,6 +176,7 @@ impl Validator {
                 self.list_again(peer);
             }
         }
+        self.fetch_for_a_cut();
         let peers = &self.follower.peers;
         let is_due =
             |peer: &Peer| peer.source.is_free(now) && peer.lacking.front().is_some_and(|it| it.2 <= now);
@@ -185,6 +190,20 @@ impl Validator {
                 room -= 1;
                 if room == 0 {
                     break;
+                }
+            }
+        }
+    }
+
+    /// Liars can claim an entry in turn, and stall. That only delays catching up, but it could spoil every cut.
+    /// So what a cut depends on, and is overdue, is asked of whoever lists it.
+    fn fetch_for_a_cut(&mut self) {
+        let now = self.now.steady;
+        let is_overdue = |it: &Peer| it.source.is_free(now) && it.is_ahead_since(now.saturating_sub(PROMPT));
+        if !self.is_installing() && self.follower.peers.iter().any(is_overdue) {
+            for peer in self.awaited_for_a_cut() {
+                if is_overdue(self.follower.peer(peer)) {
+                    self.fetch_from(peer, &mut BTreeSet::new());
                 }
             }
         }

@@ -96,7 +96,7 @@ impl Validator {
         self.installer
             .take_if(|it| now >= it.progressed_at + STALL && it.storing.is_empty() && !it.is_adopting);
         if !self.is_bound_to_install()
-            && self.has_room_for_a_state()
+            && self.has_room_to_fetch()
             && let Some((checkpoint, is_backed)) = self.best_checkpoint()
             && (is_backed || self.installer.is_none())
             && self.is_worth_installing(checkpoint)
@@ -186,7 +186,7 @@ impl Validator {
         }
         installer.is_adopting = true;
         let checkpoint = installer.checkpoint.clone();
-        let installed = Installed { transfers: checkpoint.claim.state.transfers, index: self.outbox.end() };
+        let installed = Installed::pending(checkpoint.claim.state.transfers);
         let (covered, keep_from) = self.base.as_ref().map_or((0, 0), |base| (base.covered, base.keep_from));
         self.start_job(Job::install(Base { checkpoint, covered, keep_from, installed }));
     }

@@ -2,12 +2,11 @@
 
 use super::{
     Base, Disk,
-    build::{Builder, Built},
+    build::{Builder, Built, Slice},
     lookup::Lookup,
     post::Return,
-    recent::Step,
 };
-use lantern_protocol::{Account, Digest, Manifest, Network, ValidatorId, decode, wire::Reply};
+use lantern_protocol::{Digest, Manifest, Millis, Network, ValidatorId, decode, wire::Reply};
 
 /// Something for the driver to run on another thread.
 #[derive(Debug)]
@@ -20,7 +19,7 @@ pub struct Done(pub(super) Outcome);
 #[derive(Debug)]
 enum Work {
     Lookup(Return, Lookup),
-    Build(Box<Builder>, Vec<Step>, Vec<Account>, usize),
+    Build(Box<Builder>, Slice),
     Retain(Digest),
     Survey(ValidatorId, Digest, Vec<u8>, Digest),
     Store(ValidatorId, Digest, Vec<u8>),
@@ -32,7 +31,7 @@ enum Work {
 pub(super) enum Outcome {
     Nothing,
     Reply(Return, Reply),
-    Built(Built),
+    Built(Millis, Built),
     Stored(ValidatorId, Digest, Stored),
     Adopted(Base),
     Installed,
@@ -50,9 +49,8 @@ impl Job {
         Self(Work::Lookup(to, lookup))
     }
 
-    /// Writes `accounts`, the shards up to `end` as they were after `steps`, into a state.
-    pub(super) fn build(builder: Box<Builder>, steps: Vec<Step>, accounts: Vec<Account>, end: usize) -> Self {
-        Self(Work::Build(builder, steps, accounts, end))
+    pub(super) fn build(builder: Box<Builder>, slice: Slice) -> Self {
+        Self(Work::Build(builder, slice))
     }
 
     /// Deletes every blob but those of the state with this manifest.
@@ -79,18 +77,21 @@ impl Job {
     }
 
     /// The connection that a lookup is for. Lookups only read: they may run side by side, and be dropped.
-    /// Every other job must run, one at a time and in order, and can have a low priority.
+    /// Every other job must run, one at a time and in order.
     pub fn lookup_for(&self) -> Option<super::Connection> {
         if let Work::Lookup(to, _) = &self.0 { Some(to.connection) } else { None }
+    }
+
+    /// Whether it should have a low priority. A job that always had one could starve, and the disk would fill.
+    pub fn can_wait(&self) -> bool {
+        matches!(&self.0, Work::Build(_, slice) if slice.can_wait)
     }
 
     /// Does the work.
     pub fn run(self, network: &Network, disk: &dyn Disk) -> Done {
         Done(match self.0 {
             Work::Lookup(to, lookup) => Outcome::Reply(to, lookup.run(network, disk)),
-            Work::Build(builder, steps, accounts, end) => {
-                Outcome::Built(builder.build(&steps, accounts, end, disk))
-            }
+            Work::Build(builder, slice) => Outcome::Built(slice.time, builder.build(slice, disk)),
             Work::Retain(manifest) => {
                 retain(disk, &[manifest]);
                 Outcome::Nothing

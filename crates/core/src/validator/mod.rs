@@ -12,6 +12,7 @@
 //! | `follow` | Follow every peer's feed, and trust none. | P5, P9 |
 //! | `rejoin` | Fence, then vote. | P10 |
 //! | `checkpoint` | Sign only states that contain all those signed before. | P2, P9 |
+//! | `turns` | The best cut wins, so liars waste only their own turns. | |
 //!
 //! `driver` says what a process or a simulator must do to run one.
 
@@ -42,6 +43,7 @@ mod settle;
 mod source;
 mod spares;
 mod trail;
+mod turns;
 mod vote;
 
 pub use driver::{Audience, Caller, Connection, Disk, Effect, Event, Input, Machine, TICK};
@@ -97,6 +99,9 @@ pub struct Validator {
     replaying: bool,
 
     base: Option<Base>,
+    /// Whether the disk is nearly spent.
+    is_cramped: bool,
+    turns: turns::Turns,
     checkpointer: checkpoint::Checkpointer,
     installer: Option<install::Installer>,
 
@@ -120,7 +125,8 @@ impl Machine for Validator {
                 self.on_answer(peer, answer.into_inner());
             }
             Input::Synced(index) => self.outbox.on_synced(index),
-            Input::Pruned(first) => self.on_pruned(first),
+            Input::Pruned(first) => self.feed.on_pruned(first),
+            Input::Cramped(is_cramped) => self.is_cramped = is_cramped,
             Input::Done(Done(outcome)) => self.on_done(outcome),
             Input::Tick => self.tick(),
         }
@@ -232,7 +238,7 @@ impl Validator {
         match outcome {
             Outcome::Nothing => {}
             Outcome::Reply(to, reply) => self.reply_at_once(to, reply),
-            Outcome::Built(built) => self.on_built(built),
+            Outcome::Built(time, built) => self.on_built(time, built),
             Outcome::Stored(peer, name, stored) => self.on_stored(peer, name, stored),
             Outcome::Adopted(base) => self.on_adopted(base),
             Outcome::Installed => self.on_installed(),

@@ -32,6 +32,8 @@ pub enum Record {
     Suspect,
     /// Third and later candidates for slots that are locked: adopted, or carried past a checkpoint.
     Spares(Vec<SignedTransfer>),
+    /// The first record on top of an installed checkpoint that has this many transfers.
+    Jump(u64),
 }
 
 /// What decides whether a validator may vote, and on which batches.
@@ -67,6 +69,15 @@ pub struct Installed {
 }
 
 impl Installed {
+    /// The old ledger serves its feed until the last moment, so only the next start can place the jump.
+    pub(super) fn pending(transfers: u64) -> Self {
+        Self { transfers, index: u64::MAX }
+    }
+
+    pub(super) fn is_pending(&self) -> bool {
+        self.index == u64::MAX
+    }
+
     /// Whether a reader whose next record is `from` has yet to pass the jump.
     pub(super) fn is_after(&self, from: u64) -> bool {
         self.transfers > 0 && from <= self.index
@@ -83,7 +94,7 @@ impl Record {
             Self::Locks(accounts) => accounts.len() * 200,
             Self::Spares(spares) => spares.len() * 160,
             Self::Cursors(cursors) => cursors.len() * 100,
-            Self::Standing(_) | Self::Founded | Self::Suspect => 0,
+            Self::Standing(_) | Self::Founded | Self::Suspect | Self::Jump(_) => 0,
         };
         bytes as u64 + 64
     }

@@ -56,6 +56,8 @@ pub struct Restore {
     is_trusted: bool,
     /// The first entry that the checkpoint does not hold, and how much of the log comes before it.
     first_news: Option<(u64, u64)>,
+    /// Where an earlier start placed the jump to the base's checkpoint.
+    jump: Option<u64>,
 }
 
 impl Restore {
@@ -83,7 +85,7 @@ impl Restore {
             history: History::new(hasher.clone(), fingerprints.first_chunk().expect("a hash has 16 bytes")),
             batches: Batches::new(hasher.clone()),
             recent: Default::default(),
-            feed: Feed::new(hasher.clone(), covered),
+            feed: Feed::new(hasher.clone(), covered, state.transfers),
             follower: Follower::new(network.size()),
             finisher: Default::default(),
             reads: Vec::new(),
@@ -92,6 +94,8 @@ impl Restore {
             joined_at: 0,
             replaying: true,
             base,
+            is_cramped: false,
+            turns: Default::default(),
             checkpointer: Default::default(),
             installer: None,
             post: Post::new(network.size(), first_id),
@@ -100,7 +104,7 @@ impl Restore {
             hasher,
             network,
         };
-        Self { validator, bodies: BTreeMap::new(), is_trusted: false, first_news: None }
+        Self { validator, bodies: BTreeMap::new(), is_trusted: false, first_news: None, jump: None }
     }
 
     /// The state to load.
@@ -151,6 +155,7 @@ impl Restore {
                 peers.for_each(|(peer, (cursor, end))| *peer = Peer::resume(cursor, end));
             }
             Record::Standing(standing) => (validator.standing, self.is_trusted) = (standing, true),
+            Record::Jump(to) => self.jump = (to == validator.checkpoint_transfers()).then_some(index),
             Record::Founded => self.is_trusted = true,
             Record::Suspect => self.is_trusted = false,
         }
@@ -187,9 +192,10 @@ impl Restore {
             validator.make_overdue(sender);
         }
         // Only replay shows how much of the log a checkpoint that was just installed covers.
-        if let Some(base) = validator.base.as_mut().filter(|base| base.covered < base.installed.index) {
-            // The old ledger went on serving its feed until this moment, so the jump is here.
-            base.installed.index = end;
+        if let Some(base) = validator.base.as_mut().filter(|base| base.installed.is_pending()) {
+            // The log keeps its place until the base does. A jump that moved would be reported twice.
+            let jump = Record::Jump(base.installed.transfers);
+            base.installed.index = self.jump.unwrap_or_else(|| validator.outbox.append(jump));
             let base = base.clone();
             let (covered, written) = self.first_news.unwrap_or((end, validator.outbox.written()));
             let edge = validator.carry(covered);

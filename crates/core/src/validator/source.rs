@@ -7,7 +7,7 @@ use super::Validator;
 use lantern_protocol::{Digest, Millis, ValidatorId};
 
 /// After this long, a fetch no longer counts towards the number under way.
-const PROMPT: Millis = 500;
+pub(super) const PROMPT: Millis = 500;
 /// After this long, what it asked for may be asked of another peer. A late answer is still taken.
 const CLAIM: Millis = 2_000;
 const FIRST_REST: Millis = 500;

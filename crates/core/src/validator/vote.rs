@@ -30,7 +30,7 @@ impl Validator {
     /// Locks and records all of `signed` that the rules allow.
     pub(super) fn accept(&mut self, signed: &SignedBatch) -> Result<Verdict, Rejection> {
         self.check_time(signed.batch.header().issued)?;
-        if self.parked.is_full() && self.locks.len() > MAX_LOCKED_WHILE_BEHIND {
+        if self.is_cramped || (self.parked.is_full() && self.locks.len() > MAX_LOCKED_WHILE_BEHIND) {
             return Err(Rejection::Busy);
         }
         let mut verdict = Verdict { shortfalls: Vec::new(), refusals: Vec::new() };

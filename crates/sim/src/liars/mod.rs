@@ -12,6 +12,7 @@ mod recovery;
 mod refuses;
 mod signs_everything;
 mod slow;
+mod spoils_checkpoints;
 mod stalls;
 mod wrong_batch;
 
@@ -53,6 +54,8 @@ pub enum Kind {
     Stalls,
     /// Takes two seconds over everything, and is otherwise honest.
     Slow,
+    /// Shows its cuts to too few, and signs too late.
+    SpoilsCheckpoints,
     /// Is each of the others in turn.
     Fickle,
 }
@@ -90,6 +93,7 @@ impl Kind {
             Self::LiesInCheckpoints => Box::<checkpoints::LiesInCheckpoints>::default(),
             Self::Stalls => Box::new(stalls::Stalls),
             Self::Slow => Box::<slow::Slow>::default(),
+            Self::SpoilsCheckpoints => Box::<spoils_checkpoints::SpoilsCheckpoints>::default(),
             Self::Fickle => Box::<fickle::Fickle>::default(),
         }
     }

@@ -1,0 +1,119 @@
+//! Turns: who proposes a cut, and which cut a signer takes up.
+//!
+//! The best cut wins: a later turn's, and within a turn the proposer's before an understudy's. Whatever was
+//! under way gives way to it. So nothing that liars did earlier, or do meanwhile, can make a signer miss an
+//! honest proposer's cut. They can waste their own turns, and each validator has one turn in a round.
+//!
+//! A turn has three moments to propose, and a signer takes up at most one cut for each. That bounds its work.
+
+use super::{Audience, Event, Validator};
+use lantern_protocol::{Cut, Millis, Signed, Slot, ValidatorId, wire::Request};
+use std::{cmp::Reverse, collections::BTreeSet};
+
+/// The most entries, or parked accounts, that fit in a cut.
+const MAX_LISTED: usize = 65_536;
+
+/// A cut's turn, and the start of its moment within that. The greater is the better.
+type Rank = (u64, Reverse<Millis>);
+
+#[derive(Debug, Default)]
+pub(super) struct Turns {
+    /// The rank of the last cut that was taken up.
+    rank: Rank,
+    /// The first understudy's cut that came before its moment, by our clock.
+    early: Option<Signed<Cut>>,
+    /// The cut that we are following its proposer to, and when it arrived.
+    pub settling: Option<(Signed<Cut>, Millis)>,
+}
+
+impl Validator {
+    pub(super) fn take_turn(&mut self) {
+        if let Some(cut) = self.turns.early.take() {
+            self.on_cut(cut);
+        }
+        if self.is_checkpoint_due()
+            && let Some((proposer, rank)) = self.rank(self.now.wall)
+            && proposer == self.me
+            && self.can_take_cut(rank)
+            && self.is_fit_to_propose()
+        {
+            self.propose(rank);
+        }
+    }
+
+    /// Who may propose at `time`, and how that cut would rank.
+    fn rank(&self, time: Millis) -> Option<(ValidatorId, Rank)> {
+        let ((proposer, from), length) = (self.network.proposer(time)?, self.turn_length());
+        Some((proposer, (time / length, Reverse(from % length))))
+    }
+
+    fn is_checkpoint_due(&self) -> bool {
+        self.growth() >= self.network.parameters().checkpoint_bytes
+    }
+
+    fn can_take_cut(&self, rank: Rank) -> bool {
+        rank > self.turns.rank && !self.is_build_overrunning() && !self.is_bound_to_install()
+    }
+
+    /// Whether the others could agree on a cut of ours. Liars can seem to be ahead, and so can a few honest
+    /// peers that they have told a secret. A validator that really lags finds every honest peer ahead.
+    fn is_fit_to_propose(&self) -> bool {
+        let since = self.now.steady.saturating_sub(self.cut_margin() / 3);
+        let ahead = self.follower.peers.iter().filter(|peer| peer.is_ahead_since(since));
+        self.now.steady >= self.checkpointer.floor + 2 * self.cut_margin()
+            && ahead.count() + 1 < self.network.quorum()
+    }
+
+    /// The peers whose entries a cut depends on just now, so that no liar's claim may hold them up. A signer
+    /// needs its proposer's. A proposer needs all that any signer will have held for too long to undo.
+    pub(super) fn awaited_for_a_cut(&self) -> Vec<ValidatorId> {
+        let (wall, length) = (self.now.wall, self.turn_length());
+        let is_ours = |(proposer, _)| proposer == self.me;
+        if length - wall % length <= 2 * self.cut_margin()
+            && self.is_checkpoint_due()
+            && self.is_fit_to_propose()
+            && self.rank(wall.next_multiple_of(length)).is_some_and(is_ours)
+        {
+            return self.others().collect();
+        }
+        self.turns.settling.iter().map(|(cut, _)| cut.signer).collect()
+    }
+
+    fn propose(&mut self, rank: Rank) {
+        let since = self.now.steady.saturating_sub(2 * self.cut_margin());
+        let steps = self.recent.steps().filter(|step| step.at >= since && step.settled().next().is_some());
+        let entries: BTreeSet<_> = steps.map(|step| step.learnt.id).collect();
+        let next = |&sender| Slot { sender, sequence: self.ledger.next(&sender) };
+        let parked: Vec<_> = self.parked.senders().take(MAX_LISTED + 1).map(next).collect();
+        if entries.len().max(parked.len()) > MAX_LISTED {
+            // It is far behind, and the others could not undo that much.
+            self.turns.rank = rank;
+            return;
+        }
+        let entries = entries.into_iter().collect();
+        let cut = self.sign(Cut { time: self.now.wall, position: self.position(), entries, parked });
+        self.outbox.count(Event::Proposed);
+        self.tell(Audience::All, Request::Propose(cut.clone()));
+        self.on_cut(cut);
+    }
+
+    pub(super) fn on_cut(&mut self, cut: Signed<Cut>) {
+        let (parameters, time) = (self.network.parameters(), cut.statement.time);
+        let is_timely =
+            self.check_time(time).is_ok() && self.now.wall < time + self.cut_margin() + parameters.skew_ms;
+        if !is_timely || self.growth() < parameters.checkpoint_bytes / 4 {
+            return;
+        }
+        let is_wanted = |&(proposer, rank): &_| proposer == cut.signer && self.can_take_cut(rank);
+        let Some((_, rank @ (turn, Reverse(moment)))) = self.rank(time).filter(is_wanted) else { return };
+        let is_understudy = moment > 0;
+        if is_understudy && !self.is_checkpoint_due() {
+            // The proposer had no reason to speak. Were that an opening, liars would make most checkpoints.
+        } else if !is_understudy || self.now.wall >= turn * self.turn_length() + moment {
+            (self.turns.rank, self.turns.settling) = (rank, Some((cut, self.now.steady)));
+        } else if self.turns.early.as_ref().is_none_or(|kept| time < kept.statement.time) {
+            // An understudy waits by our own clock, or it could speak first. But its clock may just be ahead.
+            self.turns.early = Some(cut);
+        }
+    }
+}

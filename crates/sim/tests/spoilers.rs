@@ -1,0 +1,102 @@
+//! Liars that put off checkpoints, with the usual turns and margins. They can waste their own turns, and no others.
+
+use lantern_core::validator::Event;
+use lantern_protocol::{Millis, Parameters, ValidatorId};
+use lantern_sim::{Cluster, Founding, liars::Kind};
+
+const TURN: Millis = 30_000;
+/// Each turn is watched from this long before it starts.
+const LEAD: Millis = 1_200;
+const TURNS: usize = 105;
+const HONEST: [ValidatorId; 5] = [0, 2, 3, 5, 6];
+const LIARS: [ValidatorId; 2] = [1, 4];
+
+/// Seven validators, for which a checkpoint is always due. It takes all five honest ones to make one.
+fn cluster() -> Cluster {
+    let parameters = Parameters { checkpoint_bytes: 1_000, chunk_accounts: 1, ..Parameters::default() };
+    let mut cluster = Cluster::new(Founding::new(7, &[100; 1 + TURNS], parameters));
+    cluster.conditions.tick = 50;
+    LIARS.into_iter().for_each(|liar| cluster.corrupt(liar, Some(Kind::SpoilsCheckpoints)));
+    cluster
+}
+
+/// Plays turns, and marks each: `.` if it gave every honest validator a checkpoint, else `L` if it was a
+/// liar's, else `!`. A `trick` is played 3.6 s before the next.
+fn play(mut cluster: Cluster, trick: impl Fn(&mut Cluster, usize)) -> String {
+    let made = |it: &Cluster| HONEST.map(|id| it.count(id, Event::Checkpointed));
+    cluster.run(TURN - cluster.now() - LEAD);
+    let turn = |turn| {
+        let (before, begun) = (made(&cluster), cluster.now());
+        let wall = cluster.time(cluster.client()).wall + LEAD;
+        let is_a_liars = LIARS.contains(&cluster.founding.network.proposer(wall).unwrap().0);
+        for beat in 1..=TURN / LEAD {
+            let next = cluster.account(HONEST[0], 0).next;
+            cluster.pay(cluster.founding.transfer(0, next, 0, 1), &HONEST);
+            cluster.run(begun + beat * LEAD - cluster.now());
+            if beat == TURN / LEAD - 2 {
+                trick(&mut cluster, turn);
+            }
+        }
+        match made(&cluster).iter().zip(before).all(|(now, before)| *now > before) {
+            true => '.',
+            false if is_a_liars => 'L',
+            false => '!',
+        }
+    };
+    let marks = (0..TURNS).map(turn).collect();
+    assert_eq!(cluster.violations(), [""; 0]);
+    marks
+}
+
+#[track_caller]
+fn only_liars_turns_fail(marks: &str) {
+    println!("{marks}");
+    assert!(marks.contains("LL"), "the liars spoil turns, even in a row: {marks}");
+    assert!(!marks.contains('!'), "an honest proposer's turn was lost: {marks}");
+}
+
+#[test]
+fn liars_spoil_no_honest_turn() {
+    only_liars_turns_fail(&play(cluster(), |_, _| {}));
+}
+
+#[test]
+fn nor_when_a_state_takes_most_of_a_turn() {
+    let mut cluster = cluster();
+    // A hundred slices, which come to about 24 s.
+    cluster.conditions.job = 235;
+    only_liars_turns_fail(&play(cluster, |_, _| {}));
+}
+
+#[test]
+fn nor_when_a_signer_hears_a_lying_understudy_first() {
+    let mut cluster = cluster();
+    cluster.skew(HONEST[0], 1_500);
+    cluster.conditions.job = 50;
+    only_liars_turns_fail(&play(cluster, |_, _| {}));
+}
+
+#[test]
+fn nor_when_one_signer_is_handed_a_receipt_that_liars_list_and_never_send() {
+    let hand_over = |cluster: &mut Cluster, turn: usize| {
+        // The slot is contested, so that nobody can finish it, and only the feeds can spread it.
+        let [paid, rival] = [1, 2].map(|it| cluster.batch(&[cluster.founding.transfer(1 + turn, 0, 0, it)]));
+        cluster.collect(&rival, &[&HONEST[3..], &LIARS].concat(), &[]);
+        let receipt = Cluster::receipt(&paid, 0, &cluster.collect(&paid, &HONEST[..3], &LIARS));
+        for holder in LIARS.into_iter().chain([HONEST[4]]) {
+            cluster.deliver(holder, receipt.clone()).unwrap();
+        }
+    };
+    only_liars_turns_fail(&play(cluster(), hand_over));
+}
+
+#[test]
+fn every_validator_gets_a_turn_before_any_gets_another() {
+    let network = Founding::new(100, &[100], Parameters::default()).network;
+    let round =
+        |round: u64| (0..100).map(|turn| network.proposer((100 * round + turn) * TURN).unwrap().0).collect();
+    let [mut first, second]: [Vec<_>; 2] = [7, 8].map(round);
+    assert_ne!(first, second);
+    first.sort_unstable();
+    assert!(first.into_iter().eq(network.validators()));
+}

@@ -1,0 +1,61 @@
+# Liars that put off checkpoints
+
+## The problem
+At 150,000 transfers a second the log grows by 25 MB a second, and the default budget holds 260 seconds of it. That is six
+chances to make a checkpoint. If all six failed, every validator stopped until its operator raised the budget.
+
+We knew from reading the rules that liars could waste more turns than their own. So we wrote the liar, `spoils-checkpoints`, and
+played 105 turns with two of seven lying (`crates/sim/tests/spoilers.rs`). A dot is a checkpoint, `L` a liar's turn that failed, and
+`!` an honest one that failed. These are the first 63, where a state takes 24 s:
+
+    before  .L.L...LL!.LL!..L!!!...LL!L.LL!!!........L!L...L!...L!...L!!.L!
+    after   .L...LL..L.L.......L..L.L..L..L....L.L.....LL..L......L....L...
+
+| Honest turns lost, of about 75 | Before | After |
+|---|---|---|
+| A state takes no time | 15 | 0 |
+| A state takes 24 s | 26 | 0 |
+| One clock is 1.5 s ahead | 6 | 0 |
+
+There were five ways in, and we had known only of the first.
+
+1. A proposer held off while its last state was still gathering signatures. Liars signed late.
+2. A signer that was still computing, or had just finished, ignored a new cut. A liar's cut may come 8 s late, and take 3 s more to settle.
+3. A signer took the first cut of a turn. A lying understudy could reach one signer before the honest proposer, and one is enough.
+4. A proposer that more than `f` peers were ahead of stayed silent. That is the liars and one honest peer.
+5. Liars could hand a withheld receipt to one signer, list it themselves, and stall the proposer's fetch for two seconds each. The
+   signer had then held it too long to undo. This one could be tried in *every* turn.
+
+## Options
+- **Agree on the cut first, cheaply, and compute only then.** A wasted attempt would cost a second, and not a turn. But liars can
+  agree and then not sign, so every honest signer must be *able* to compute whatever a quorum agreed to. That takes graded time
+  windows, relayed cuts and locks between attempts. It is consensus, which this system exists to avoid.
+- **Keep the proposer that last succeeded.** An honest one would stay for ever. But a liar can succeed for two thirds of the
+  committee and leave out the rest, and validators need not agree on who last succeeded.
+- **Strike off a proposer that failed.** Liars would behave until six of them came in a row.
+- **One fixed order, drawn from the genesis.** The longest run of liars is then three to five, for ever. But whoever is last to
+  publish a key can try keys until the order suits.
+- **Hold off only once for each checkpoint.** A liar shows its cut to the next proposer alone, so it is always somebody's first time.
+- **Prune below a state that only we signed.** No liar could fill a disk. But a third of the honest validators could then be unable to
+  catch up without a checkpoint, which cannot be made without them.
+- **Shorter turns when the disk is nearly spent.** Turns shorter than a build are what [stopped the network](full-scale.md) before.
+- **The best cut wins, and a full disk pauses.** Chosen.
+
+## What we built
+A later turn's cut beats an earlier one's, and the proposer's beats an understudy's, whatever is under way. Nobody holds off. The
+floor that keeps the chain now moves when a state is signed, and not when it is begun, so a build can be dropped. A signer begins at
+most three builds in a turn. Just before its turn a proposer asks every peer for what is overdue, whoever else has been asked.
+
+The hold-off was there for builds that take longer than a turn. Those were slow because they had a low priority: one took 55 s here
+beside a compiler, and 8 to 13 s without. A build now yields only while it is on course to end in half a turn. One that has had
+nearly a whole turn is not dropped, since no liar can cause that.
+
+## What is left
+We wanted liars to cost a turn or two whatever they do, and **did not get that**. They cost their own turns. Every validator has one
+in a round, so `k` in a row have a chance of at most 0.33^k, and 66 is the most. Six is under one checkpoint in 770, or about once a
+day at the full rate. So running out of disk had to stop being fatal. At 15/16 of its budget a validator now refuses to vote, which
+stops the log, and it goes on after the next checkpoint. That is a pause of some 20 s, and 30 more for each further liar. With
+16 GiB it takes fourteen in a row, or one checkpoint in five million.
+
+If the slowest signer of a quorum needs more than a turn even at full priority, no checkpoint is made until that pause frees its
+processor. Before, it had a turn and a half.
