@@ -75,7 +75,7 @@ impl Driver<'_> {
             self.tick()?;
         }
         match self.hub.verified.pop(Some(self.next_tick)) {
-            Ok(Some(Work::Message(lane, input, _shares))) => self.handle(lane, input),
+            Ok(Some(Work::Message(lane, input, _shares, _ahead))) => self.handle(lane, input),
             Ok(Some(Work::Disk(load, input))) if load == self.load => self.handle(Lane::OWN, input),
             Ok(Some(Work::Found(load, lane, done))) if load == self.load => {
                 self.jobs.found(lane.connection);

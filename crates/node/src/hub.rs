@@ -4,6 +4,7 @@ use crate::{
     Config,
     callers::Callers,
     fair::{FairQueue, Lane},
+    headway::{Ahead, Headway},
     metrics::Metrics,
     verify::{Shares, Unverified},
 };
@@ -23,7 +24,7 @@ use std::{
 /// Something for the thread that runs the rules.
 pub(crate) enum Work {
     /// An ask or an answer.
-    Message(Lane, Input, Shares),
+    Message(Lane, Input, Shares, Option<Ahead>),
     /// News from the disk, for the load with this number. After a reload it is no longer true.
     Disk(u64, Input),
     /// A lookup ended, for the load with this number.
@@ -37,6 +38,7 @@ pub(crate) struct Hub {
     pub network: Arc<Network>,
     pub unverified: FairQueue<Unverified>,
     pub verified: FairQueue<Work>,
+    pub headway: Arc<Headway>,
     pub callers: Callers,
     pub metrics: Metrics,
     /// What the rules last said of themselves, and when. Nothing while the ledger loads.
@@ -49,6 +51,7 @@ impl Hub {
         Self {
             unverified: FairQueue::new(),
             verified: FairQueue::new(),
+            headway: Arc::default(),
             callers: Callers::new(config.max_strangers.get().into()),
             metrics: Metrics::new(&network),
             status: Mutex::default(),

@@ -16,6 +16,7 @@ mod config;
 mod disk;
 mod drive;
 mod fair;
+mod headway;
 mod hub;
 mod jobs;
 mod metrics;

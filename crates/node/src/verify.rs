@@ -166,6 +166,7 @@ pub(crate) fn run(hub: &Hub) {
     while let Ok(Some(message)) = hub.unverified.pop(None) {
         let (inlet, number) = (message.inlet.clone(), message.number);
         inlet.finish(number, verify(hub, message), &hub.verified);
+        hub.headway.wait();
     }
 }
 
@@ -192,7 +193,10 @@ fn verify(hub: &Hub, Unverified { inlet, arrived, bytes, shares, .. }: Unverifie
     hub.unverified.charge(lane, took.saturating_sub(estimate(&bytes)));
     hub.metrics.worked("verify", lane.class, took);
     match input {
-        Ok(input) => Some(Work::Message(lane, input, shares)),
+        Ok(input) => {
+            let ahead = (lane.class == Class::Gateway).then(|| hub.headway.add(bytes.len()));
+            Some(Work::Message(lane, input, shares, ahead))
+        }
         Err(invalid) => {
             // Ever more rarely, so that a liar cannot fill the journal.
             if hub.metrics.invalid(lane.class).is_power_of_two() && lane.class == Class::Peer {
