@@ -15,6 +15,7 @@ the day that it was written. [The design](../docs/design.md) describes the syste
 - [Who goes first on a busy validator](fair-queues.md): fair queueing by measured time.
 - [Links](links.md): one key for votes and TLS, and a buffer that saved nothing.
 - [Getting to 100 validators at 150,000 a second](full-scale.md): what broke only at full size.
+- [Sparing the slowest validator](vouching.md): taking signatures on `f + 1` votes, and where the queue must form.
 - [Founding a network among strangers](genesis-ceremony.md): a genesis that anyone assembles and everyone verifies.
 
 ## The gateway

@@ -78,7 +78,4 @@ We did not solve that. We placed the faulty validators on the 17 machines that h
 ways. We took the first such run, with 33 lying, for proof that this was enough. It was not: some liars vote, and with 33
 slow or dark, other machines turned bad and the target was missed again. An operator's lesson is the same: a committee has the capacity of its 67th fastest member only while nobody is away.
 
-**Not built.** A validator that has fallen behind need not check a batch's signatures if `f + 1` others vouch for the same
-bytes, since one of those is honest. That would take three fifths off the slowest validator's work just when it matters. It
-needs a second signature in each vote, over the senders' signatures, or a lying gateway could leave a validator holding
-locks that it can never finish.
+[Vouching](vouching.md) came next, and is our answer to it.
