@@ -79,7 +79,7 @@ pub struct Mark {
 #[group(skip)]
 pub struct Options {
     /// Kill, pause, cut off, restart, wipe and roll back nodes, as drawn from this seed.
-    #[arg(long, value_name = "SEED", conflicts_with_all = ["kill_gateway_at", "kill_validators", "wipe_at", "restart_at", "rolling_restart"])]
+    #[arg(long, value_name = "SEED", conflicts_with_all = ["kill_gateway_at", "kill_validators", "wipe_at", "restart_at", "stall_at", "rolling_restart"])]
     pub chaos: Option<u64>,
     /// Cut one honest validator off for this long, from ten seconds in.
     #[arg(long, value_name = "SECONDS")]
@@ -96,8 +96,11 @@ pub struct Options {
     /// Kill one honest validator, and start it again at once.
     #[arg(long, value_name = "T")]
     restart_at: Option<u64>,
+    /// Freeze one honest validator for two seconds.
+    #[arg(long, value_name = "T")]
+    stall_at: Option<u64>,
     /// Restart every honest validator and every gateway in turn, evenly over the load.
-    #[arg(long, conflicts_with_all = ["outage", "kill_gateway_at", "kill_validators", "wipe_at", "restart_at"])]
+    #[arg(long, conflicts_with_all = ["outage", "kill_gateway_at", "kill_validators", "wipe_at", "restart_at", "stall_at"])]
     rolling_restart: bool,
 }
 
@@ -130,6 +133,9 @@ impl Options {
         }
         if let Some(at) = self.restart_at {
             add(victim()?, Fault::Kill, at, None)?;
+        }
+        if let Some(at) = self.stall_at {
+            add(victim()?, Fault::Pause, at, Some(at.saturating_add(2).saturating_mul(SECOND)))?;
         }
         if let Some(at) = self.kill_gateway_at {
             add(Node::Gateway(0), Fault::Kill, at, end)?;

@@ -6,7 +6,6 @@
 
 mod audit;
 mod bare;
-mod cores;
 mod cuts;
 mod feed;
 mod gateway;
@@ -14,7 +13,6 @@ mod peer;
 
 pub use audit::Audit;
 pub use bare::bare_verify_us;
-pub use cores::Cores;
 pub use gateway::{Gateway, Outcome};
 pub use peer::Peers;
 

@@ -3,6 +3,7 @@
 //! A [`Spec`] says all there is to say about one. Any machine that is given the same spec derives the same
 //! genesis, keys and addresses by itself, so machines need share no files.
 
+mod cores;
 mod files;
 mod host;
 mod ledgers;
@@ -12,6 +13,7 @@ mod process;
 mod proxy;
 mod spec;
 
+pub use cores::Cores;
 pub use files::Files;
 pub use host::Host;
 pub use ledgers::{add_chunk, final_state, opening_ledger};

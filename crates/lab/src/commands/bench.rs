@@ -5,7 +5,7 @@ use crate::{
     load::{self, Load},
     pressure,
     report::Report,
-    testnet::{Conduct, Cuts, Host, Node, Scratch, Shape, final_state},
+    testnet::{Conduct, Cores, Cuts, Host, Node, Scratch, Shape, final_state},
     traffic::{Shard, Traffic},
 };
 use anyhow::Result;
@@ -31,6 +31,9 @@ pub struct Args {
     faults: faults::Options,
     #[command(flatten)]
     pressure: pressure::Options,
+    /// Confine each validator to one of this many cores, and the gateways and the lab to the rest.
+    #[arg(long)]
+    cores: Option<usize>,
     /// Decides the traffic and the keys [default: a new one].
     #[arg(long)]
     seed: Option<u64>,
@@ -63,8 +66,10 @@ pub async fn run(mut args: Args, json: bool) -> Result<ExitCode> {
     let cuts = Cuts::new(plan.iter().filter(|episode| episode.cuts()).map(|episode| episode.node));
     files.route(&cuts)?;
     let folder = cuts.route(&files.folder()?, None)?;
+    let cores = args.cores.map(|count| Cores::share(Some(count))).transpose()?;
     let mut host = Host::start(files, &args.out.join("logs"))?;
     host.files.clone().ready(|| host.check()).await?;
+    cores.map_or(Ok(()), |cores| cores.deal(host.validators()))?;
 
     pressure.arm(&folder, rows.span).await?;
     let (span, route) = (rows.span, folder.clone());

@@ -5,9 +5,10 @@ use crate::{
     line::Line,
     measure::{Clock, SECOND, Timeline, unix_ms},
     report::{Measured, Report, round},
-    solo::{Cores, Gateway, Outcome, Peers, REAL, Stage, bare_verify_us},
+    solo::{Gateway, Outcome, Peers, REAL, Stage, bare_verify_us},
     testnet::{
-        Files, HOST, Host, Node, Note, Scratch, Shape, Spec, Usage, final_state, free_ports, opening_ledger,
+        Cores, Files, HOST, Host, Node, Note, Scratch, Shape, Spec, Usage, final_state, free_ports,
+        opening_ledger,
     },
     traffic::{Mix, Schedule, Shard},
 };

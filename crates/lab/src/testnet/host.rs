@@ -48,6 +48,11 @@ impl Host {
         Usage::of(self.processes.get(&node)?.id())
     }
 
+    /// The process ids of the validators that run.
+    pub fn validators(&self) -> impl Iterator<Item = u32> {
+        self.processes.iter().filter(|(node, _)| matches!(node, Node::Validator(_))).map(|(_, it)| it.id())
+    }
+
     /// Starts `node`, unless it runs.
     pub fn revive(&mut self, node: Node) -> Result<()> {
         if !self.processes.contains_key(&node) {

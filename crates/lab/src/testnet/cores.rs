@@ -1,4 +1,4 @@
-//! Shares the machine's cores out between the real validator and the lab. A core here is what the kernel
+//! Shares the machine's cores out between the validators and the lab. A core here is what the kernel
 //! calls a CPU, which may be one of a physical core's two threads.
 
 use anyhow::{Result, ensure};
@@ -15,7 +15,7 @@ pub struct Cores {
 }
 
 impl Cores {
-    /// Keeps the first `count` cores for the validator, and moves the lab to the rest. With no count, both
+    /// Keeps the first `count` cores for the validators, and moves the lab to the rest. With no count, both
     /// may use all.
     pub fn share(count: Option<usize>) -> Result<Self> {
         let all = sched_getaffinity(None)?;
@@ -30,11 +30,18 @@ impl Cores {
             validator.set(core);
             lab.unset(core);
         }
-        for thread in fs::read_dir("/proc/self/task")? {
-            // This fails only for a thread that has just ended.
-            _ = sched_setaffinity(Pid::from_raw(thread?.file_name().to_string_lossy().parse()?), &lab);
-        }
+        confine(std::process::id(), &lab)?;
         Ok(Self { validator, lab })
+    }
+
+    /// Confines each of the running `validators` to one of their cores, in turn.
+    pub fn deal(&self, validators: impl Iterator<Item = u32>) -> Result<()> {
+        let cores = (0..CpuSet::MAX_CPU).filter(|&core| self.validator.is_set(core));
+        validators.zip(cores.cycle()).try_for_each(|(process, core)| {
+            let mut one = CpuSet::new();
+            one.set(core);
+            confine(process, &one)
+        })
     }
 
     /// How many the validator may use.
@@ -49,4 +56,12 @@ impl Cores {
         sched_setaffinity(None, &self.lab)?;
         started
     }
+}
+
+fn confine(process: u32, cores: &CpuSet) -> Result<()> {
+    for thread in fs::read_dir(format!("/proc/{process}/task"))? {
+        // This fails only for a thread that has just ended.
+        _ = sched_setaffinity(Pid::from_raw(thread?.file_name().to_string_lossy().parse()?), cores);
+    }
+    Ok(())
 }
