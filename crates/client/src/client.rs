@@ -94,7 +94,7 @@ impl Client {
     pub async fn pay(&self, signed: &SignedTransfer) -> Result<Verified<Receipt>, Error> {
         signed.verify(&self.network)?;
         let attempt = |gateway: Gateway| async move {
-            let receipt = match gateway.post("/v1/transfers", signed).await {
+            let receipt = match gateway.post(&gateway.sending("/v1/transfers"), signed).await {
                 Err(miss) if miss.hint.code == Some(Code::Conflict) => {
                     // One of the two may have won already, and then its receipt says which.
                     match (self.receipt_at(&gateway, signed.transfer.slot()).await, &miss.proof) {

@@ -3,7 +3,7 @@
 import { parseAddress, type Address } from "./address.ts";
 import { demand, LanternError } from "./errors.ts";
 import { follow, type FeedOptions, type PaymentEvent } from "./feed.ts";
-import { Gateways, Problem, problemsIn, request } from "./gateways.ts";
+import { Gateways, Problem, problemsIn, request, type Attempt } from "./gateways.ts";
 import type { Network } from "./network.ts";
 import { newQuery, verifyRead, verifyUndecided } from "./read.ts";
 import type { Balance, ReadProof, SignedPage, Undecided } from "./read.ts";
@@ -65,8 +65,9 @@ export class Client {
   async submit(signed: SignedTransfer): Promise<Receipt> {
     const slot = verifyTransfer(this.network, signed);
     try {
-      return await this.#first(async (gateway, signal) => {
-        const receipt = await request<Receipt>(`${gateway}/v1/transfers`, signal, signed).catch((problem) => {
+      return await this.#first(async (gateway, signal, isCopy) => {
+        const url = `${gateway}/v1/transfers${isCopy ? "?copy=true" : ""}`;
+        const receipt = await request<Receipt>(url, signal, signed).catch((problem) => {
           if (!(problem instanceof Problem && problem.code === "conflict")) throw problem;
           return request<Receipt>(receiptUrl(gateway, slot), signal).catch(() => Promise.reject(problem));
         });
@@ -117,7 +118,7 @@ export class Client {
     return follow(this.network, this.#gateways.urls, parseAddress(account), options);
   }
 
-  #first<T>(attempt: (gateway: string, signal: AbortSignal) => Promise<T>): Promise<T> {
+  #first<T>(attempt: Attempt<T>): Promise<T> {
     return within(this.#timeoutMs, undefined, (signal) => this.#gateways.first(signal, attempt));
   }
 

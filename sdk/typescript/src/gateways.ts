@@ -9,6 +9,8 @@ import type { Equivocation } from "./transfer.ts";
 
 /** How long a gateway has to itself, before the next is asked as well. */
 const HEAD_START_MS = 1500;
+/** After this long nothing is called a copy, or a liar could sit on a transfer while the network is busy. */
+const INSIST_AFTER_MS = 5000;
 const ATTEMPT_MS = 15_000;
 /** The longest answer or event, in characters. */
 export const MAX_ANSWER = 32 << 20;
@@ -66,7 +68,8 @@ export async function* chunks(response: Response): AsyncGenerator<string> {
   }
 }
 
-type Attempt<T> = (gateway: string, signal: AbortSignal) => Promise<T>;
+/** An attempt is a copy while another gateway is still trying the same. */
+export type Attempt<T> = (gateway: string, signal: AbortSignal, isCopy: boolean) => Promise<T>;
 
 export class Gateways {
   /** The one that answered last comes first. */
@@ -84,9 +87,15 @@ export class Gateways {
   /** The first success of `attempt`. Tries until `signal` aborts, or every gateway says that it is no use. */
   async first<T>(signal: AbortSignal, attempt: Attempt<T>): Promise<T> {
     const failures = new Map<string, unknown>();
+    const began = performance.now();
+    let underWay = 0;
+    const counted = (gateway: string, inner: AbortSignal) => {
+      const isCopy = underWay++ > 0 && performance.now() < began + INSIST_AFTER_MS;
+      return attempt(gateway, inner, isCopy).finally(() => underWay--);
+    };
     for (let round = 0; !signal.aborted; round++) {
       const won = await within(ATTEMPT_MS + HEAD_START_MS * this.#urls.length, signal, (inner) =>
-        this.#round(inner, attempt, failures),
+        this.#round(inner, counted, failures),
       );
       if (won) {
         this.#urls = [won.url, ...this.#urls.filter((url) => url !== won.url)];
@@ -101,7 +110,11 @@ export class Gateways {
     throw new LanternError("unreachable", { cause: new AggregateError(failures.values()) });
   }
 
-  async #round<T>(signal: AbortSignal, attempt: Attempt<T>, failures: Map<string, unknown>) {
+  async #round<T>(
+    signal: AbortSignal,
+    attempt: (gateway: string, signal: AbortSignal) => Promise<T>,
+    failures: Map<string, unknown>,
+  ) {
     let turn: Promise<unknown> = Promise.resolve();
     const attempts = this.#urls.map((url) => {
       const mine = turn;

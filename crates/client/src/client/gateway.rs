@@ -33,6 +33,8 @@ pub struct Miss {
 pub struct Gateway {
     pub url: Arc<str>,
     http: reqwest::Client,
+    /// Whether another gateway is still trying what this one is about to be asked.
+    pub is_copy: bool,
 }
 
 impl Gateway {
@@ -53,7 +55,12 @@ impl Gateway {
             http = http.no_proxy();
         }
         let http = http.build().map_err(|error| Error::Url(format!("{first} ({error})")))?;
-        Ok(urls.iter().map(|&url| Self { url: url.into(), http: http.clone() }).collect())
+        Ok(urls.iter().map(|&url| Self { url: url.into(), http: http.clone(), is_copy: false }).collect())
+    }
+
+    /// The `path` to send transfers to.
+    pub fn sending(&self, path: &str) -> String {
+        format!("{path}{}", if self.is_copy { "?copy=true" } else { "" })
     }
 
     pub async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Miss> {

@@ -126,7 +126,7 @@ impl Gateway {
     /// Opens the WebSocket through the HTTP client, so that both share their TLS and proxy settings.
     async fn stream(&self) -> Result<WebSocketStream<Upgraded>, Miss> {
         let request = self
-            .request("/v1/stream")
+            .request(&self.sending("/v1/stream"))
             .header("connection", "upgrade")
             .header("upgrade", "websocket")
             .header("sec-websocket-version", "13")

@@ -13,7 +13,8 @@ use std::collections::BTreeMap;
 /// The most stalled transfers of one client, and of all together.
 const MAX_STALLED: (usize, usize) = (2 * MAX_RUN, 16 * MAX_RUN);
 
-/// Each wasted transfer is a millisecond of debt. Time pays it off, and so does each confirmed transfer.
+/// Each wasted transfer cancels one that was earned, or else is a millisecond of debt. Time pays it off, and
+/// so does each confirmed transfer.
 const DEBT_FORGIVEN: Millis = 1_000;
 const MAX_DEBT: Millis = 5_000;
 
@@ -31,7 +32,7 @@ struct Tab {
     stalled_senders: u64,
     debt_until: Millis,
     distrusted_until: Millis,
-    /// Its confirmed transfers, halved every second or so.
+    /// Its confirmed transfers, less an eighth every second or so. A short stall leaves most of it.
     earned: usize,
     /// The time, in units of allowance, by which its calls will have been paid for.
     spent_until: u64,
@@ -93,7 +94,9 @@ impl Clients {
         let tab = self.tabs.entry(client).or_default();
         let crowded = self.stalled + transfers > MAX_STALLED.1 && tab.stalled + transfers > 16;
         if crowded || tab.stalled + transfers > MAX_STALLED.0 {
-            tab.debt_until = (tab.debt_until.max(now) + transfers as Millis).min(now + MAX_DEBT);
+            let unearned = transfers.saturating_sub(tab.earned);
+            tab.earned = tab.earned.saturating_sub(transfers);
+            tab.debt_until = (tab.debt_until.max(now) + unearned as Millis).min(now + MAX_DEBT);
             if tab.debt_until > now + DEBT_FORGIVEN {
                 tab.distrusted_until = now + DEBT_REMEMBERED;
             }
@@ -130,7 +133,7 @@ impl Clients {
 
     pub fn forget_idle(&mut self, now: Millis) {
         self.tabs.retain(|_, tab| {
-            tab.earned /= 2;
+            tab.earned -= tab.earned.div_ceil(8);
             let owes = tab.debt_until.max(tab.distrusted_until) > now || tab.spent_until > now * ALLOWANCE.0;
             owes || tab.held + tab.stalled + tab.earned > 0
         });

@@ -3,6 +3,9 @@
 //! Each run goes its own way. It gains leaves as a quorum covers them. It is *retried* as soon as its next
 //! leaf cannot be covered, which may be long before far validators answer. It is *judged* once a quorum
 //! has answered, when enough is known to name a reason. Late votes still count after both.
+//!
+//! A batch that is only slow is waited for. Links keep their order, so a new one would queue behind it, and
+//! cost every validator the work again. One that a validator shed or lost goes again to that one alone.
 
 use super::{
     Failure,
@@ -20,7 +23,10 @@ use lantern_protocol::{
 const LIFETIME: Millis = 6_000;
 
 /// With no quorum of replies after this long, the batch is taken for lost.
-const LOST_AFTER: Millis = 1_500;
+const LOST_AFTER: Millis = 4_500;
+
+/// A batch goes again no more often than this.
+const CHASE_EVERY: Millis = 500;
 
 /// The most by which the usual round trip outweighs a flight's own. Only certified batches are timed, so
 /// after an outage the usual one can be seconds too long, and stay so while nothing is certified.
@@ -80,11 +86,13 @@ pub struct Flight {
     pub issued: Millis,
     /// For each run that is not wholly covered: its first uncovered leaf, its end, and its stage.
     open: Vec<(usize, usize, Stage)>,
-    /// Who was asked and has not replied.
+    /// Who has not replied, or only to say that it is busy.
     awaited: Vec<ValidatorId>,
+    /// When it was last sent.
+    asked: Millis,
     replies: usize,
     not_ready: Vec<ValidatorId>,
-    busy: usize,
+    busy: Vec<ValidatorId>,
     quorum_at: Option<Millis>,
     gained_at: Option<Millis>,
     /// Whether anything has happened since the last count.
@@ -109,10 +117,11 @@ impl Flight {
             issued: context.now,
             open: tally.runs().iter().map(|run| (run.start, run.end, Stage::Flying)).collect(),
             tally,
-            awaited: context.peers.up().collect(),
+            awaited: context.network.validators().collect(),
+            asked: context.now,
             replies: 0,
             not_ready: Vec::new(),
-            busy: 0,
+            busy: Vec::new(),
             quorum_at: None,
             gained_at: None,
             dirty: false,
@@ -128,6 +137,9 @@ impl Flight {
     /// Takes a validator's first reply. Anything but its own vote on this batch is no vote.
     pub fn hear(&mut self, context: &mut Context, from: ValidatorId, reply: Reply) {
         let Ok(at) = self.awaited.binary_search(&from) else { return };
+        if let Reply::Rejected(Rejection::Busy) = reply {
+            return self.busy.extend((!self.busy.contains(&from)).then_some(from));
+        }
         self.awaited.remove(at);
         self.replies += 1;
         self.dirty = true;
@@ -142,7 +154,6 @@ impl Flight {
                 self.vouch(context);
             }
             Reply::Rejected(Rejection::NotReady) => self.not_ready.push(from),
-            Reply::Rejected(Rejection::Busy) => self.busy += 1,
             _ => {}
         }
     }
@@ -158,12 +169,25 @@ impl Flight {
         }
     }
 
-    /// How long it has waited for a quorum of replies. Validators too busy to form one count as forever.
+    /// How long it has waited for a quorum of replies.
     pub fn waiting(&self, context: &Context) -> Option<Millis> {
-        if self.busy > 0 && self.tally.votes() + self.reachable(context) < context.network.quorum() {
-            return Some(Millis::MAX);
-        }
         (self.quorum_at.is_none() && !self.overdue).then_some(context.now - self.issued)
+    }
+
+    /// While it lacks a quorum of votes, sends it again to those who shed it or never had it.
+    pub fn chase(&mut self, context: &mut Context) {
+        let is_wanted = self.tally.votes() < context.network.quorum() && !self.overdue;
+        if !is_wanted || context.now < self.asked + CHASE_EVERY {
+            return;
+        }
+        let lacks = |it: &ValidatorId| self.busy.contains(it) || context.peers.has_passed(*it, self.asked);
+        let to: Vec<_> =
+            self.awaited.iter().copied().filter(|&it| context.peers.is_up(it)).filter(lacks).collect();
+        if !to.is_empty() {
+            self.asked = context.now;
+            self.busy.clear();
+            context.ask_again(self.id, to, Request::Vote(self.batch.clone()));
+        }
     }
 
     /// Whether three quarters of it are covered. A few stragglers say nothing of the network's speed.
@@ -253,7 +277,7 @@ impl Flight {
     fn deadline(&self, round_trip: Millis) -> Millis {
         let patience = match self.quorum_at {
             Some(at) => 20 + 3 * round_trip.clamp(at - self.issued, at - self.issued + STRAGGLERS) / 2,
-            None => LOST_AFTER.max(3 * round_trip),
+            None => LOST_AFTER,
         };
         self.issued + patience.min(LIFETIME)
     }

@@ -129,6 +129,12 @@ impl Gateway {
         self.paying.room(&self.context, client, checking)
     }
 
+    /// Whether to take a *copy*: a transfer that another gateway is still trying. If batches are slow here
+    /// too, the delay is the validators', and a copy would only add to it.
+    pub fn takes_copies(&self) -> bool {
+        self.paying.is_calm()
+    }
+
     /// How many transfers are in the pool, and how many the window admits.
     pub fn load(&self) -> (usize, usize) {
         (self.context.clients.held(), self.paying.window())

@@ -46,28 +46,45 @@ const MIN_WINDOW: usize = 1_024;
 /// One slow disk write is not overload: the window shrinks only after this many late steps in a row.
 const LATE_STEPS: u32 = 3;
 
+/// Nor is a stall. Unless transfers come half as fast again as they have lately been confirmed, the backlog
+/// has this many steps to drain by itself.
+const STALL_STEPS: u32 = 50;
+
+/// The steps in a second, and how many are remembered: enough to see past a stall.
+const SECOND: usize = 10;
+const REMEMBERED: usize = 8 * SECOND;
+
 /// The window outgrows what finishes only after this many calm steps in a row. Sooner, and the lull that
 /// follows shrinking it would be taken for the end of the overload.
 const CALM_STEPS: u32 = 30;
 
 /// How many transfers are admitted at once.
 ///
-/// While batches are late, the window is what was confirmed in the last `target` milliseconds. By Little's
-/// law that brings the wait down to the target, and still keeps the validators busy. Lateness is the time
-/// to a *quorum*, so `f` dark or slow validators never look like overload.
+/// Under overload, the window is what was confirmed in the last `target` milliseconds. By Little's law that
+/// brings the wait down to the target, and still keeps the validators busy. Lateness is the time to a
+/// *quorum*, so `f` dark or slow validators never look like overload. What a stall confirms says nothing of
+/// capacity, so its backlog is queued, in order, and not refused.
 pub struct Window {
     size: usize,
     max: usize,
     target: Millis,
     /// The smoothed time to certify a batch.
     round_trip: Option<Millis>,
-    /// How many were confirmed in each of the last steps, the current one first.
-    confirmed: VecDeque<usize>,
+    /// The last steps, the current one first.
+    steps: VecDeque<Step>,
+    is_overloaded: bool,
     /// The longest wait that this step has seen.
     worst: Millis,
     late_steps: u32,
     calm_steps: u32,
     next_step: Millis,
+}
+
+/// How many transfers arrived in one step, and how many were confirmed.
+#[derive(Default)]
+struct Step {
+    arrived: usize,
+    confirmed: usize,
 }
 
 impl Window {
@@ -77,7 +94,8 @@ impl Window {
             max: settings.max_window,
             target: settings.target_ms,
             round_trip: None,
-            confirmed: [0].into(),
+            steps: [Step::default()].into(),
+            is_overloaded: false,
             worst: 0,
             late_steps: 0,
             calm_steps: 0,
@@ -97,6 +115,10 @@ impl Window {
         self.late_steps > 0
     }
 
+    pub fn is_calm(&self) -> bool {
+        self.calm_steps > 0
+    }
+
     /// Most of a batch was certified after `elapsed`.
     pub fn certified(&mut self, elapsed: Millis) {
         self.round_trip = Some(self.round_trip.map_or(elapsed, |old| (3 * old + elapsed) / 4));
@@ -108,7 +130,11 @@ impl Window {
     }
 
     pub fn confirmed(&mut self) {
-        self.confirmed[0] += 1;
+        self.steps[0].confirmed += 1;
+    }
+
+    pub fn arrived(&mut self, count: usize) {
+        self.steps[0].arrived += count;
     }
 
     pub fn tick(&mut self, now: Millis) {
@@ -121,21 +147,32 @@ impl Window {
     }
 
     fn step(&mut self) {
-        let within_target = |steps: usize| {
-            self.confirmed.iter().take(steps).sum::<usize>() * self.target as usize / (steps * STEP as usize)
-        };
-        let finishes = within_target(5).max(within_target(20));
         self.late_steps = if self.worst > self.target { self.late_steps.saturating_add(1) } else { 0 };
         self.calm_steps = if self.worst < self.target / 2 { self.calm_steps.saturating_add(1) } else { 0 };
+        self.is_overloaded |=
+            self.late_steps >= STALL_STEPS || (self.late_steps >= LATE_STEPS && self.is_flooded());
+        self.is_overloaded &= self.calm_steps < CALM_STEPS;
+        let within_target =
+            |steps| self.confirmed_in(0, steps) * self.target as usize / (steps * STEP as usize);
+        let finishes = within_target(SECOND / 2).max(within_target(2 * SECOND));
         let size = match self.late_steps {
             0 if self.calm_steps >= CALM_STEPS => finishes.max(self.size + self.size / 16),
             0 => finishes.max(self.size),
-            1..LATE_STEPS => self.size,
-            _ => finishes.min(self.size),
+            LATE_STEPS.. if self.is_overloaded => finishes,
+            _ => self.size,
         };
         self.size = size.max(MIN_WINDOW).min(self.max);
         self.worst = 0;
-        self.confirmed.push_front(0);
-        self.confirmed.truncate(20);
+        self.steps.push_front(Step::default());
+        self.steps.truncate(REMEMBERED);
+    }
+
+    fn is_flooded(&self) -> bool {
+        let arrived: usize = self.steps.iter().take(SECOND).map(|step| step.arrived).sum();
+        (0..self.steps.len()).all(|ago| 2 * arrived > 3 * self.confirmed_in(ago, SECOND))
+    }
+
+    fn confirmed_in(&self, ago: usize, steps: usize) -> usize {
+        self.steps.iter().skip(ago).take(steps).map(|step| step.confirmed).sum()
     }
 }

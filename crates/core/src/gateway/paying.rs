@@ -62,6 +62,10 @@ impl Paying {
         self.window.size()
     }
 
+    pub fn is_calm(&self) -> bool {
+        self.window.is_calm()
+    }
+
     pub fn room(&self, context: &Context, client: Client, checking: (usize, usize)) -> usize {
         context.clients.room(context.now, client, self.window.size(), checking)
     }
@@ -75,6 +79,7 @@ impl Paying {
     pub fn submit(&mut self, context: &mut Context, client: Client, ticket: Ticket, all: &[SignedTransfer]) {
         let room = self.room(context, client, (0, 0));
         self.arrived += all.len().min(room);
+        self.window.arrived(all.len());
         for (at, &signed) in all.iter().enumerate() {
             let pooled = if at < room {
                 self.pool.insert(context, client, ticket, signed)
@@ -164,6 +169,7 @@ impl Paying {
         if flight.should_certify(context, self.window.round_trip()) {
             flight.certify(context);
         }
+        flight.chase(context);
     }
 
     fn harvest(&mut self, context: &mut Context, flight: &mut Flight, count: Count) {

@@ -23,6 +23,8 @@ struct Peer {
     down: bool,
     heard: Option<Millis>,
     round_trip: Option<Millis>,
+    /// When the latest poll that it answered was sent.
+    polled: Millis,
     vote_time: Option<Millis>,
     status: Option<Status>,
     /// How far its clock was ahead of ours.
@@ -78,6 +80,12 @@ impl Peers {
         !peer.down && heard && peer.vote_time < Some(PROMPT)
     }
 
+    /// Whether it has answered a poll that was sent well after `time`. A vote also waits for the disk, but
+    /// whatever was asked of it then and is still unanswered was probably lost.
+    pub fn has_passed(&self, validator: ValidatorId, time: Millis) -> bool {
+        self.peer(validator).polled >= time + PROMPT
+    }
+
     pub fn has_quorum(&self) -> bool {
         self.short_since.is_none()
     }
@@ -114,6 +122,7 @@ impl Peers {
                     let then = wall.saturating_sub((now - sent) / 2);
                     peer.clock_offset = status.clock.checked_signed_diff(then).unwrap_or(i64::MAX);
                     (peer.round_trip, peer.status) = (Some(now - sent), Some(status.clone()));
+                    peer.polled = *sent;
                 }
             }
             _ => {}

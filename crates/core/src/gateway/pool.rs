@@ -315,14 +315,14 @@ impl Sender {
             let (client, count) = (self.transfers[0].client, self.transfers.len());
             stall.charged = context.clients.stall(context.now, client, count).then_some((client, count));
         }
-        let hold = match stall.failure.code {
+        let until = match stall.failure.code {
             _ if verdict.blamed && stall.charged.is_none() => 0,
             // More than `f` locks on another transfer leave this one no quorum, unless it has one already.
             Code::Conflict if verdict.agreed && verdict.settled.is_empty() => 0,
-            Code::Pending => context.settings.pending_hold_ms,
-            _ => context.settings.refused_hold_ms,
+            Code::Pending => self.transfers[0].since + context.settings.pending_hold_ms,
+            _ => stall.since + context.settings.refused_hold_ms,
         };
-        (context.now >= stall.since + hold).then(|| stall.failure.clone())
+        (context.now >= until).then(|| stall.failure.clone())
     }
 
     fn unstall(&mut self, context: &mut Context) {

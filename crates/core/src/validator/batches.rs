@@ -12,6 +12,8 @@ const KEEP: Millis = 8_000;
 const MAX_TRANSFERS: usize = 2 << 20;
 /// What a batch costs beyond its transfers, counted in transfers.
 const OVERHEAD: usize = 8;
+/// About this many young locks are too many to be stuck all at once.
+const CROWD: u64 = 2_048;
 
 #[derive(Debug)]
 pub(super) struct Seen {
@@ -72,6 +74,17 @@ impl Batches {
     pub fn young(&self) -> impl Iterator<Item = &Transfer> {
         let batches = self.young.iter().filter_map(|(_, header)| self.by_header.get(header));
         batches.flat_map(|seen| seen.young.iter().flat_map(|run| &seen.batch.transfers()[run.clone()]))
+    }
+
+    /// The mean age of the young locks, with a crowd of new ones counted in. So a few that are stuck hardly
+    /// move it, and it follows a backlog long before any certificate could tell of one.
+    pub fn mean_age(&self, now: Millis) -> Millis {
+        let (mut count, mut sum) = (CROWD, 0);
+        for (at, header) in &self.young {
+            let runs = self.by_header.get(header).map_or(0, |seen| seen.young.len() as u64);
+            (count, sum) = (count + runs, sum + runs * (now - at));
+        }
+        sum / count
     }
 
     /// Lets the records before `index` be pruned. A late certificate for one is written with its batch.

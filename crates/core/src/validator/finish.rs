@@ -3,7 +3,7 @@
 //! Holders do not each issue a batch, for that would be a hundred small ones. Time is cut into turns, and
 //! they send what is overdue to the two validators on duty, which act as gateways. Duty rotates, so an
 //! honest validator soon has it. Under overload every lock looks stuck, so patience grows with the time
-//! that certificates take, each try waits longer than the last, and a turn's work is capped.
+//! that certificates take and with the backlog, each try waits longer than the last, and a turn's work is capped.
 
 use super::{Audience, Event, Validator, duty::Duty, overdue::Overdue};
 use lantern_protocol::{
@@ -30,6 +30,8 @@ pub(super) struct Finisher {
     pub duty: Duty,
     /// A moving average, by transfer, of the time from vote to certificate, in microseconds.
     round_trip: u64,
+    /// The mean age of the young locks, as this turn began.
+    backlog: Millis,
     turn: u64,
 }
 
@@ -46,7 +48,8 @@ impl Finisher {
     }
 
     pub fn patience(&self) -> Millis {
-        (2 * self.round_trip()).clamp(*PATIENCE.start(), *PATIENCE.end())
+        // The oldest lock of a backlog has twice the mean age.
+        (2 * self.round_trip()).max(3 * self.backlog).clamp(*PATIENCE.start(), *PATIENCE.end())
     }
 
     /// Makes a wait that would pass over a turn for all end at one. Otherwise the tries could miss them all.
@@ -95,6 +98,7 @@ impl Validator {
         if std::mem::replace(&mut self.finisher.turn, turn) == turn {
             return;
         }
+        self.finisher.backlog = self.batches.mean_age(self.now.steady);
         let mut stuck = Vec::new();
         for _ in 0..16 * PER_TURN {
             let Some(due) = self.finisher.overdue.next_due(self.now.steady) else { break };

@@ -37,6 +37,7 @@ pub enum Message {
         client: Client,
         ticket: Ticket,
         transfers: Vec<SignedTransfer>,
+        is_copy: bool,
         sink: Option<Sink>,
         room: Room,
     },
@@ -141,9 +142,9 @@ impl Driver {
         match message {
             Message::Open(ticket, sink) => drop(self.sinks.insert(ticket, sink)),
             Message::Close(ticket) => drop(self.sinks.remove(&ticket)),
-            Message::Submit { client, ticket, transfers, sink, room: _room } => {
+            Message::Submit { client, ticket, transfers, is_copy, sink, room: _room } => {
                 self.sinks.extend(sink.map(|sink| (ticket, sink)));
-                self.admit(Submission { client, ticket, transfers });
+                self.admit(Submission { client, ticket, transfers }, is_copy);
             }
             Message::Call { client, ticket, call, sink, room: _room } => {
                 self.sinks.insert(ticket, Sink::Once(sink));
@@ -176,7 +177,7 @@ impl Driver {
     }
 
     /// Refuses what there is no room for before any signature is checked, so that refusing is cheap.
-    fn admit(&mut self, mut submission: Submission) {
+    fn admit(&mut self, mut submission: Submission, is_copy: bool) {
         let Submission { client, ticket, ref mut transfers } = submission;
         let slot = |signed: SignedTransfer| signed.transfer.slot();
         let malformed =
@@ -184,6 +185,7 @@ impl Driver {
         self.unconfirmed(ticket, malformed, Code::Invalid.into());
         let room = self.gateway.room(client, self.intake.checking(client));
         let room = room.min(self.intake.room(self.now.0, client)).min(transfers.len());
+        let room = if is_copy && !self.gateway.takes_copies() { 0 } else { room };
         self.unconfirmed(ticket, transfers.drain(room..).map(slot).collect(), Code::Overloaded.into());
         if room > 0 {
             self.intake.push(self.now.0, submission);

@@ -41,6 +41,7 @@ const UNREAD: (usize, usize) = (1 << 16, 256);
 pub struct Engine {
     shared: Arc<Shared>,
     client: Client,
+    is_copy: bool,
 }
 
 struct Shared {
@@ -78,12 +79,17 @@ impl Engine {
         std::thread::Builder::new().name("gateway".into()).spawn(move || driver.run(&messages))?;
         let (room, checking) = (Arc::new(Semaphore::new(INBOX)), Arc::new(Semaphore::new(1)));
         let shared = Shared { network, inbox, room, checking, tickets: AtomicU64::new(0), caught };
-        Ok(Self { shared: Arc::new(shared), client: 0 })
+        Ok(Self { shared: Arc::new(shared), client: 0, is_copy: false })
     }
 
     /// A handle whose requests are charged to `client`.
     pub fn for_client(&self, client: Client) -> Self {
-        Self { shared: self.shared.clone(), client }
+        Self { client, ..self.clone() }
+    }
+
+    /// A handle whose transfers are, or are not, copies of what another gateway is still trying.
+    pub fn for_copies(self, is_copy: bool) -> Self {
+        Self { is_copy, ..self }
     }
 
     /// The network.
@@ -100,6 +106,7 @@ impl Engine {
             client,
             ticket,
             transfers: vec![signed],
+            is_copy: self.is_copy,
             sink: Some(Sink::Once(sink)),
             room,
         });
@@ -250,9 +257,9 @@ pub struct Submitter {
 impl Submitter {
     /// Submits `transfers`. Each ends in an outcome; one that is sent again before that shares it.
     pub async fn submit(&self, transfers: Vec<SignedTransfer>) {
-        let (client, ticket) = (self.engine.client, self.ticket);
+        let (client, ticket, is_copy) = (self.engine.client, self.ticket, self.engine.is_copy);
         let room = self.engine.room(transfers.len().clamp(1, INBOX)).await;
-        self.engine.send(Message::Submit { client, ticket, transfers, sink: None, room });
+        self.engine.send(Message::Submit { client, ticket, transfers, is_copy, sink: None, room });
     }
 }
 

@@ -49,16 +49,30 @@ pub async fn status(Extension(engine): Caller) -> Reply<NetworkStatus> {
     Ok(Json(engine.status().await?))
 }
 
+/// How transfers are sent.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Sending {
+    /// Another gateway is still trying the same. If the validators are slow from here too, a copy would only
+    /// add to their work, and is refused as `overloaded`.
+    #[serde(default)]
+    pub copy: bool,
+}
+
 /// Pay
 ///
 /// Waits for the receipt. Sending the same transfer again, to any gateway, returns a receipt and never pays
 /// twice. Status 202 means that the outcome is still open: send the same transfer again.
 #[utoipa::path(
-    post, path = "/v1/transfers", request_body = SignedTransfer,
+    post, path = "/v1/transfers", params(Sending), request_body = SignedTransfer,
     responses((status = 200, description = "The transfer is final", body = Receipt), Unconfirmed, Problems),
 )]
-pub async fn pay(Extension(engine): Caller, Body(signed): Body<SignedTransfer>) -> Reply<Receipt> {
-    Ok(Json(engine.pay(signed).await?))
+pub async fn pay(
+    Extension(engine): Caller,
+    Valid(extract::Query(Sending { copy })): Valid<extract::Query<Sending>>,
+    Body(signed): Body<SignedTransfer>,
+) -> Reply<Receipt> {
+    Ok(Json(engine.for_copies(copy).pay(signed).await?))
 }
 
 /// Deliver a receipt

@@ -3,11 +3,14 @@
 //! One task reads and writes, and writes first. So a client that stops reading stops being read, and what
 //! waits for it is bounded by what it had been admitted.
 
-use super::{extract::Valid, openapi::Problems};
+use super::{extract::Valid, openapi::Problems, routes::Sending};
 use crate::{Engine, Submitter};
 use axum::{
     Extension,
-    extract::ws::{CloseFrame, Message, WebSocket, WebSocketUpgrade, close_code},
+    extract::{
+        Query,
+        ws::{CloseFrame, Message, WebSocket, WebSocketUpgrade, close_code},
+    },
     response::Response,
 };
 use futures_util::{FutureExt as _, SinkExt as _};
@@ -24,11 +27,18 @@ const PING_EVERY: Duration = Duration::from_secs(20);
 /// A WebSocket of binary messages in Borsh. The client sends lists of up to 8,192 signed transfers. The
 /// gateway sends outcomes, in any order: a bundle of receipts, or the slots that it has let go of and why.
 /// `docs/protocol.md` gives the bytes.
-#[utoipa::path(get, path = "/v1/stream", operation_id = "stream", responses((status = 101, description = "It is open"), Problems))]
-pub async fn open(Extension(engine): Extension<Engine>, Valid(upgrade): Valid<WebSocketUpgrade>) -> Response {
+#[utoipa::path(
+    get, path = "/v1/stream", operation_id = "stream", params(Sending),
+    responses((status = 101, description = "It is open"), Problems),
+)]
+pub async fn open(
+    Extension(engine): Extension<Engine>,
+    Valid(Query(Sending { copy })): Valid<Query<Sending>>,
+    Valid(upgrade): Valid<WebSocketUpgrade>,
+) -> Response {
     let upgrade =
         upgrade.max_message_size(MAX_MESSAGE).max_frame_size(MAX_MESSAGE).read_buffer_size(16 << 10);
-    upgrade.on_upgrade(async move |socket| drop(serve(socket, engine).await))
+    upgrade.on_upgrade(async move |socket| drop(serve(socket, engine.for_copies(copy)).await))
 }
 
 async fn serve(mut socket: WebSocket, engine: Engine) -> Result<(), axum::Error> {

@@ -44,6 +44,7 @@ pub struct Driver {
     run: Arc<Run>,
     plan: Plan,
     outboxes: Outboxes,
+    /// One to each gateway, and then one to each for copies.
     streams: Vec<mpsc::Sender<Submit>>,
     news: mpsc::Receiver<(usize, News)>,
     /// Crashing senders that wait to share a batch.
@@ -58,9 +59,11 @@ impl Driver {
     /// Dials the gateways.
     pub fn new(run: Arc<Run>, plan: Plan) -> Self {
         let (tell, news) = mpsc::channel(4096);
-        let urls = run.gateways.iter().enumerate();
+        let urls = |query| run.gateways.iter().map(move |gateway| stream::url(gateway) + query);
         Self {
-            streams: urls
+            streams: urls("")
+                .chain(urls("?copy=true"))
+                .enumerate()
                 .map(|(index, url)| stream::open(index, url, run.network.clone(), tell.clone()))
                 .collect(),
             outboxes: Outboxes::new(run.gateways.len(), &plan.near),
@@ -81,8 +84,8 @@ impl Driver {
         ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
         loop {
             for _ in 0..self.news.len() {
-                let (gateway, news) = self.news.try_recv()?;
-                self.hear(gateway, news);
+                let (stream, news) = self.news.try_recv()?;
+                self.hear(stream, news);
             }
             let now = self.run.clock.now();
             while let Some(due) = schedule.take(now)? {
@@ -180,21 +183,27 @@ impl Driver {
     fn flush(&mut self, now: Micros) {
         self.outboxes.wake(now);
         self.run.measure(now, |second| second.resent += take(&mut self.outboxes.resent));
-        for (gateway, stream) in self.streams.iter().enumerate() {
-            for submit in self.outboxes.outgoing(gateway).chunks(MAX_BATCH) {
+        for (index, stream) in self.streams.iter().enumerate() {
+            let transfers = match index.checked_sub(self.run.gateways.len()) {
+                None => self.outboxes.outgoing(index),
+                Some(gateway) => self.outboxes.copies(gateway),
+            };
+            for submit in transfers.chunks(MAX_BATCH) {
                 // If the queue is full, their senders will time out and try elsewhere.
                 _ = stream.try_send(submit.to_vec());
             }
         }
     }
 
-    fn hear(&mut self, gateway: usize, news: News) {
-        let now = self.run.clock.now();
+    fn hear(&mut self, stream: usize, news: News) {
+        let (now, gateways) = (self.run.clock.now(), self.run.gateways.len());
+        let (gateway, is_copy) = (stream % gateways, stream >= gateways);
         match news {
+            News::Answering(_) | News::Released(..) if is_copy => {}
             News::Answering(answering) => self.outboxes.set_answering(gateway, answering, now),
             News::Confirmed(transfers, bundle) => {
                 self.run.record.add(Event::Bundle(bundle));
-                self.confirm(&transfers, now);
+                self.confirm(&transfers, is_copy.then_some(gateway), now);
             }
             News::Released(slots, why) => {
                 for slot in slots {
@@ -213,8 +222,11 @@ impl Driver {
         }
     }
 
-    fn confirm(&mut self, transfers: &[Transfer], now: Micros) {
+    fn confirm(&mut self, transfers: &[Transfer], copied_to: Option<usize>, now: Micros) {
         let ended: Vec<Due> = transfers.iter().filter_map(|it| self.outboxes.confirm(it, now)).collect();
+        if let Some(gateway) = copied_to {
+            ended.iter().for_each(|due| self.outboxes.prefer(&due.signed.transfer.sender, gateway));
+        }
         let mut timeline = lock(&self.run.timeline);
         timeline.at(now).receipts += ended.len() as u64;
         for Due { row, signed, .. } in &ended {

@@ -1,7 +1,8 @@
 //! What honest wallets do: keep each signed transfer, and send the same bytes until there is a receipt.
 //!
 //! A sender's transfers all go through one gateway at a time, in order, so that they can share a run.
-//! It moves on when that gateway dies, stalls or gives up. No I/O and no clock is used here.
+//! It moves on when that gateway dies, stalls or gives up. When it is only slow, another is sent a copy, as the
+//! SDKs do, and the sender follows whichever is first with a receipt. No I/O and no clock is used here.
 
 use crate::{
     measure::{Micros, SECOND},
@@ -15,6 +16,8 @@ use std::{
 
 /// How long a sender waits for any receipt before it tries elsewhere. This doubles, up to eight times.
 const PATIENCE: Micros = SECOND;
+/// So many tries are called copies: those that come within the five seconds that the SDKs allow.
+const COPIES: u32 = 2;
 /// How long it waits when no gateway answers, or one asks for a retry without saying when.
 const PAUSE: Micros = SECOND / 20;
 /// The most senders that act in one call. A crowd of retries must not hold up the rows that come due.
@@ -62,6 +65,7 @@ struct Gateways {
     near: usize,
     answering: Vec<bool>,
     outgoing: Vec<Vec<SignedTransfer>>,
+    copies: Vec<Vec<SignedTransfer>>,
 }
 
 impl Outboxes {
@@ -69,7 +73,7 @@ impl Outboxes {
     pub fn new(count: usize, near: &[usize]) -> Self {
         let order = near.iter().copied().chain((0..count).filter(|index| !near.contains(index))).collect();
         let (answering, outgoing) = (vec![false; count], vec![Vec::new(); count]);
-        let gateways = Gateways { order, near: near.len(), answering, outgoing };
+        let gateways = Gateways { order, near: near.len(), answering, copies: outgoing.clone(), outgoing };
         Self { outboxes: HashMap::default(), timers: BinaryHeap::new(), gateways, resent: 0 }
     }
 
@@ -115,6 +119,14 @@ impl Outboxes {
             outbox.send(&mut self.gateways);
         }
         due
+    }
+
+    /// Moves `sender` to `gateway`, where a copy was the first to be confirmed.
+    pub fn prefer(&mut self, sender: &Address, gateway: usize) {
+        if let Some(outbox) = self.outboxes.get_mut(sender).filter(|it| it.gateway != Some(gateway)) {
+            (outbox.gateway, outbox.sent) = (Some(gateway), 0);
+            self.resent += outbox.send(&mut self.gateways);
+        }
     }
 
     /// Takes the word of `gateway` that it has let go of `slot`. Returns the transfer, if it was waiting.
@@ -165,6 +177,11 @@ impl Outboxes {
     pub fn outgoing(&mut self, gateway: usize) -> Vec<SignedTransfer> {
         std::mem::take(&mut self.gateways.outgoing[gateway])
     }
+
+    /// Takes the copies that are to be sent to `gateway`.
+    pub fn copies(&mut self, gateway: usize) -> Vec<SignedTransfer> {
+        std::mem::take(&mut self.gateways.copies[gateway])
+    }
 }
 
 impl Outbox {
@@ -192,11 +209,17 @@ impl Outbox {
             (self.moves, self.timeouts) = (self.moves + 1, (self.timeouts + 1).min(3));
         }
         let gateway = gateways.choose(sender, self.moves);
+        self.deadline = now + gateway.map_or(PAUSE, |_| PATIENCE << self.timeouts);
+        if let Some(other) =
+            gateway.filter(|_| timed_out && self.timeouts <= COPIES && gateway != self.gateway)
+        {
+            gateways.copies[other].extend(self.pending.iter().take(MAX_RUN).map(|due| due.signed));
+            return self.pending.len().min(MAX_RUN) as u64;
+        }
         // A gateway that asked for a retry still has whatever it did not let go of.
         if timed_out || gateway != self.gateway {
             (self.gateway, self.sent) = (gateway, 0);
         }
-        self.deadline = now + gateway.map_or(PAUSE, |_| PATIENCE << self.timeouts);
         self.send(gateways)
     }
 

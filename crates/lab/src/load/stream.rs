@@ -47,14 +47,13 @@ pub fn url(gateway: &str) -> String {
     format!("{}/v1/stream", gateway.trim_end_matches('/').replacen("http", "ws", 1))
 }
 
-/// Keeps a stream open to gateway `index` at `url`, until `news` is closed. Returns where to submit.
+/// Keeps stream `index` open to `url`, until `news` is closed. Returns where to submit.
 pub fn open(
     index: usize,
-    url: &str,
+    url: String,
     network: Arc<Network>,
     news: mpsc::Sender<(usize, News)>,
 ) -> mpsc::Sender<Submit> {
-    let url = self::url(url);
     let (submits, mut queue) = mpsc::channel(4096);
     let connection = Connection { index, network, news };
     tokio::spawn(async move {

@@ -128,7 +128,9 @@ impl Surging {
     pub(super) async fn play(mut self, scene: &Scene) -> Result<Tally> {
         let ((tell, mut news), network) = (mpsc::channel(4096), Arc::new(scene.folder.network.clone()));
         let urls = &scene.folder.peers.gateways;
-        let open = |(index, url): (usize, &String)| stream::open(index, url, network.clone(), tell.clone());
+        let open = |(index, url): (usize, &String)| {
+            stream::open(index, stream::url(url), network.clone(), tell.clone())
+        };
         let streams: Vec<_> =
             urls.iter().cycle().take(STREAMS_PER_GATEWAY * urls.len()).enumerate().map(open).collect();
         let deadline = self.tally.surge.until * SECOND + PATIENCE;

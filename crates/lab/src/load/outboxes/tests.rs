@@ -31,8 +31,17 @@ fn the_same_bytes_go_elsewhere_when_a_gateway_dies_stalls_or_is_overloaded() {
         let mut outboxes = waiting();
         setback(&mut outboxes);
         outboxes.wake(when);
-        assert_eq!(outboxes.outgoing(0), [due(0).signed, due(1).signed]);
+        // Only a gateway that is silent may still be trying.
+        let sent = if when == PATIENCE { outboxes.copies(0) } else { outboxes.outgoing(0) };
+        assert_eq!(sent, [due(0).signed, due(1).signed]);
     }
+}
+
+#[test]
+fn a_sender_insists_once_its_copies_have_come_to_nothing() {
+    let mut outboxes = waiting();
+    [1, 3, 7].into_iter().for_each(|seconds| outboxes.wake(seconds * SECOND));
+    assert_eq!(outboxes.outgoing(0), [due(0).signed, due(1).signed]);
 }
 
 #[test]
@@ -42,5 +51,5 @@ fn only_the_first_receipt_for_the_very_transfer_counts() {
     assert!(outboxes.confirm(&transfer, 1).is_some());
     assert!(outboxes.confirm(&transfer, 1).is_none());
     outboxes.wake(PATIENCE);
-    assert_eq!(outboxes.outgoing(0), [due(0).signed]);
+    assert_eq!(outboxes.copies(0), [due(0).signed]);
 }
