@@ -42,8 +42,12 @@ fn show(network: &Network, closing: &str, out: Output) {
     for (id, member) in genesis.validators.iter().enumerate() {
         prose += &format!("\n  validator {id:<4}{} {:?}", member.key, member.name);
     }
+    let most_opened = genesis.supply.checked_div(parameters.reserve);
+    let bound = most_opened.map_or("NOTHING bounds the accounts that dust can open".into(), |most| {
+        format!("payments can open at most {most} accounts")
+    });
     prose += &format!(
-        "\n  quorum        {} of {}\n  supply        {} in {} accounts\n  reserve       {}\n  \
+        "\n  quorum        {} of {}\n  supply        {} in {} accounts\n  reserve       {}, so {bound}\n  \
          clock skew    {} ms\n  delay         {} ms\n  checkpoints   every {} bytes of log, in turns of {} ms\n  \
          id            {}\n{closing}",
         network.quorum(),
@@ -57,5 +61,8 @@ fn show(network: &Network, closing: &str, out: Output) {
         parameters.checkpoint_turn_ms,
         network.id(),
     );
-    out.print(&serde_json::json!({ "id": network.id(), "genesis": genesis }), prose);
+    out.print(
+        &serde_json::json!({ "id": network.id(), "genesis": genesis, "most_opened": most_opened }),
+        prose,
+    );
 }

@@ -32,7 +32,9 @@ impl Ceremony {
     }
 
     fn assemble(&self, args: &str) -> Outcome {
-        self.run(&format!("genesis assemble --network-name harbor --balances balances.csv {args}"))
+        self.run(&format!(
+            "genesis assemble --network-name harbor --balances balances.csv --reserve 0.10 {args}"
+        ))
     }
 
     fn write(&self, name: &str, text: &str) {
@@ -97,6 +99,15 @@ fn bad_balances_are_refused_and_leave_nothing_behind() {
         ceremony.assemble(ALL).fails(words);
         assert!(!ceremony.0.path().join("network").exists());
     }
+}
+
+#[test]
+fn a_real_network_must_choose_its_reserve_and_is_told_what_that_bounds() {
+    let ceremony = Ceremony::new();
+    let args = format!("genesis assemble --network-name harbor --balances balances.csv {ALL}");
+    let unchosen = lantern(ceremony.0.path(), &args).output().unwrap();
+    assert!(!unchosen.status.success() && !ceremony.0.path().join("network").exists());
+    assert_eq!(ceremony.assemble(ALL).ok()["most_opened"], 85);
 }
 
 #[test]

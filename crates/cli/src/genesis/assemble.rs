@@ -34,9 +34,10 @@ pub struct Args {
     /// How many digits amounts have after the point
     #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u8).range(..=18))]
     decimals: u8,
-    /// What it takes to open an account, and what an account can never spend
-    #[arg(long, default_value = "0", value_name = "AMOUNT")]
-    reserve: String,
+    /// What it takes to open an account, and what an account can never spend. There can be at most
+    /// supply / reserve accounts, so 0 lets dust fill every validator's memory [default for a test: 0]
+    #[arg(long, value_name = "AMOUNT", required_unless_present = "test")]
+    reserve: Option<String>,
     /// How far apart clocks may be
     #[arg(long, default_value_t = Parameters::default().skew_ms)]
     skew_ms: Millis,
@@ -58,7 +59,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         delay_ms: args.delay_ms,
         checkpoint_turn_ms: args.checkpoint_turn_ms,
         checkpoint_bytes: args.checkpoint_bytes,
-        reserve: parse_amount(&args.reserve, args.decimals).context("--reserve")?,
+        reserve: parse_amount(args.reserve.as_deref().unwrap_or("0"), args.decimals).context("--reserve")?,
         ..Parameters::default()
     };
     let network = create_folder(&args.out, |path| {

@@ -25,7 +25,7 @@ const LIFETIME: Millis = 6_000;
 /// With no quorum of replies after this long, the batch is taken for lost.
 const LOST_AFTER: Millis = 4_500;
 
-/// A batch goes again no more often than this.
+/// A batch goes again to a validator no more often than this.
 const CHASE_EVERY: Millis = 500;
 
 /// The most by which the usual round trip outweighs a flight's own. Only certified batches are timed, so
@@ -88,8 +88,8 @@ pub struct Flight {
     open: Vec<(usize, usize, Stage)>,
     /// Who has not replied, or only to say that it is busy.
     awaited: Vec<ValidatorId>,
-    /// When it was last sent.
-    asked: Millis,
+    /// When it was last sent to each validator.
+    asked: Vec<Millis>,
     replies: usize,
     not_ready: Vec<ValidatorId>,
     busy: Vec<ValidatorId>,
@@ -118,7 +118,7 @@ impl Flight {
             open: tally.runs().iter().map(|run| (run.start, run.end, Stage::Flying)).collect(),
             tally,
             awaited: context.network.validators().collect(),
-            asked: context.now,
+            asked: vec![context.now; context.network.size()],
             replies: 0,
             not_ready: Vec::new(),
             busy: Vec::new(),
@@ -164,7 +164,7 @@ impl Flight {
         let count = context.network.faults() + 1;
         let is_wanted = !self.vouched && self.batch.signatures.len() >= WORTH_VOUCHING * count;
         if is_wanted && let Some(votes) = self.tally.vouch(count) {
-            context.ask_again(self.id, self.awaited.clone(), Request::Vouch(votes));
+            context.ask_again(self.id, self.reachable(context).collect(), Request::Vouch(votes));
             self.vouched = true;
         }
     }
@@ -177,16 +177,21 @@ impl Flight {
     /// While it lacks a quorum of votes, sends it again to those who shed it or never had it.
     pub fn chase(&mut self, context: &mut Context) {
         let is_wanted = self.tally.votes() < context.network.quorum() && !self.overdue;
-        if !is_wanted || context.now < self.asked + CHASE_EVERY {
+        if !is_wanted || context.now < self.issued + CHASE_EVERY {
             return;
         }
-        let lacks = |it: &ValidatorId| self.busy.contains(it) || context.peers.has_passed(*it, self.asked);
-        let to: Vec<_> =
-            self.awaited.iter().copied().filter(|&it| context.peers.is_up(it)).filter(lacks).collect();
+        let lacks = |&it: &ValidatorId| {
+            let asked = self.asked[usize::from(it)];
+            let shed = self.busy.contains(&it) && context.now >= asked + CHASE_EVERY;
+            shed || (self.replies > 0 && context.peers.has_passed(it, asked))
+        };
+        let to: Vec<_> = self.reachable(context).filter(lacks).collect();
         if !to.is_empty() {
-            self.asked = context.now;
-            self.busy.clear();
+            to.iter().for_each(|&it| self.asked[usize::from(it)] = context.now);
+            self.busy.retain(|it| !to.contains(it));
             context.ask_again(self.id, to, Request::Vote(self.batch.clone()));
+            self.vouched = false;
+            self.vouch(context);
         }
     }
 
@@ -196,13 +201,14 @@ impl Flight {
     }
 
     pub fn count(&mut self, context: &Context, window: &Window) -> Option<Count> {
-        let overdue = context.now >= self.deadline(window.round_trip());
+        let overdue = context.now >= self.deadline(window.round_trip()) || self.is_lost(context);
         let resting = self.gained_at.is_some_and(|at| context.now < at + RECEIPTS_EVERY);
         if (!self.dirty || resting) && (self.overdue || !overdue) {
             return None;
         }
         (self.dirty, self.overdue) = (false, self.overdue || overdue);
-        let (possible, quorum) = (self.tally.votes() + self.reachable(context), context.network.quorum());
+        let (possible, quorum) =
+            (self.tally.votes() + self.reachable(context).count(), context.network.quorum());
         // A refused run does not wait for slow or silent validators. Under overload all are slow, and
         // retrying would only add to it.
         let soon = self.awaited.iter().filter(|&&it| context.peers.votes_soon(it, context.now)).count();
@@ -264,13 +270,21 @@ impl Flight {
     }
 
     fn is_decided(&self, context: &Context) -> bool {
-        let possible = self.tally.votes() + self.reachable(context);
+        let possible = self.tally.votes() + self.reachable(context).count();
         self.open.iter().all(|(leaf, ..)| possible - self.tally.refused(*leaf) < context.network.quorum())
     }
 
-    /// How many may yet vote.
-    fn reachable(&self, context: &Context) -> usize {
-        self.awaited.iter().filter(|&&validator| context.peers.is_up(validator)).count()
+    /// Whether it has reached nobody. A new batch then repeats no work, and no fence can have passed it.
+    fn is_lost(&self, context: &Context) -> bool {
+        let has_passed = |&it: &ValidatorId| context.peers.has_passed(it, self.asked[usize::from(it)]);
+        self.replies == 0
+            && self.busy.is_empty()
+            && self.reachable(context).filter(has_passed).count() > context.network.faults()
+    }
+
+    /// Who may yet vote.
+    fn reachable(&self, context: &Context) -> impl Iterator<Item = ValidatorId> {
+        self.awaited.iter().copied().filter(|&validator| context.peers.is_up(validator))
     }
 
     /// When to stop waiting for those who have not replied. They may be dark, and their links not know it.

@@ -110,6 +110,45 @@ fn at_three_times_capacity_it_refuses_the_excess_keeps_its_goodput_and_recovers(
 }
 
 #[test]
+fn with_a_bare_quorum_a_stall_costs_no_work_and_drains_at_the_spare_capacity() {
+    let mut world = World::new(4, 220);
+    world.cast(0..1, Role::Dark);
+    world.cost_us = 400;
+    offer(&mut world, 1_700, 3_000);
+    assert!(world.gateways[0].takes_copies());
+    world.stall(1, 2_000);
+    offer(&mut world, 1_700, 2_500);
+    assert!(!world.gateways[0].takes_copies());
+    // The backlog is 3,400, and 800 a second are spare.
+    offer(&mut world, 1_700, 4_000);
+    let (_, p99) = offer(&mut world, 1_700, 1_000);
+    world.run(1_000);
+    println!(
+        "stall: slowest {} ms, then p99 {p99}, {} batched",
+        world.slowest(),
+        world.gateways[0].meter().batched
+    );
+    assert_eq!((world.confirmed.len(), world.gateways[0].meter().batched), (17_850, 17_850));
+    assert!(p99 <= 300 && world.gateways[0].takes_copies());
+}
+
+#[test]
+fn a_batch_that_was_shed_or_lost_goes_again_only_where_it_is_lacking() {
+    for role in [Role::Busy, Role::Dark] {
+        let mut world = World::new(4, 100);
+        world.cast(0..1, Role::Dark);
+        world.cast(1..2, role);
+        world.submit(0, 1, pay(&world, 0..1, 1));
+        world.run(200);
+        world.cast(1..2, Role::Honest);
+        world.run(2_200);
+        let asked = world.requests().filter(|(_, it)| matches!(it, lantern_protocol::wire::Request::Vote(_)));
+        assert_eq!(asked.map(|(to, _)| to).collect::<Vec<_>>(), [&[0, 1, 2, 3][..], &[1]]);
+        assert_eq!(world.confirmed.len(), 1);
+    }
+}
+
+#[test]
 fn a_flood_of_unfunded_transfers_is_turned_away_and_others_do_not_notice() {
     let mut world = World::new(4, 50);
     world.cost_us = 20;

@@ -10,6 +10,8 @@ pub enum Role {
     Honest,
     /// Its link stays up, and it says nothing.
     Dark,
+    /// Sheds every batch.
+    Busy,
     /// Refuses about half of all runs, for invented reasons.
     Refuser,
     /// Answers with a true vote on another batch.
@@ -68,6 +70,7 @@ impl Scripted {
     pub fn answer(&mut self, Ask { id, request }: Ask) -> Option<Reply> {
         match request {
             _ if self.role == Role::Dark => None,
+            Request::Vote(_) if self.role == Role::Busy => Some(Reply::Rejected(Rejection::Busy)),
             Request::Vote(batch) => Some(self.vote(&batch)),
             Request::Certify(certificate) => self.settle(certificate).and(None),
             Request::Receipt(slot) => Some(self.receipt(slot)),

@@ -76,6 +76,11 @@ impl World {
         self.validators[validators].iter_mut().for_each(|validator| validator.role = role);
     }
 
+    /// Makes a validator do nothing for a while. What it is sent meanwhile waits.
+    pub fn stall(&mut self, validator: usize, span: Millis) {
+        self.busy_until_us[validator] = 1_000 * (self.now + span);
+    }
+
     pub fn transfer(&self, from: u64, sequence: u64, to: u64, amount: u64) -> SignedTransfer {
         let (key, recipient, reference) = (wallet(from), wallet(to).address(), Reference::default());
         Transfer { sender: key.address(), sequence, recipient, amount, reference }.sign(&self.network, &key)
