@@ -9,9 +9,11 @@ use lantern_protocol::{Slot, Transfer};
 use siphasher::sip::SipHasher13;
 use std::{collections::VecDeque, num::NonZeroU64};
 
-/// A generation fills a table of 2^18 buckets, which is small enough to stay in the cache.
+/// A generation fills a table of 2^18 buckets.
 const GENERATION: usize = (1 << 18) / 8 * 7;
 const GENERATIONS: usize = 48;
+/// How many slots are filed together, so that their cache misses overlap. It divides a generation.
+const TRAY: usize = 256;
 
 #[derive(Clone, Copy, Debug)]
 struct Settled {
@@ -26,25 +28,37 @@ struct Settled {
 pub(super) struct History {
     hasher: Hasher,
     secret: SipHasher13,
+    /// The very newest, which are in no generation yet.
+    tray: Vec<Settled>,
     /// Newest first.
     generations: VecDeque<HashTable<Settled>>,
 }
 
 impl History {
     pub fn new(hasher: Hasher, secret: &[u8; 16]) -> Self {
-        Self { hasher, secret: SipHasher13::new_with_key(secret), generations: [HashTable::new()].into() }
+        Self { hasher, secret: SipHasher13::new_with_key(secret), tray: Vec::new(), generations: [HashTable::new()].into() }
     }
 
     /// Notes that `transfer` settled from the entry at `record`. It is `votable` unless this validator may
     /// have voted for another in its slot, for it signs at most one, even after the contest is over.
     pub fn push(&mut self, transfer: &Transfer, record: u64, votable: bool) {
+        let slot = self.hasher.hash_one(transfer.slot());
+        let fingerprint = votable.then(|| self.fingerprint(transfer));
+        self.tray.push(Settled { slot, record, fingerprint });
+        if self.tray.len() == TRAY {
+            self.file();
+        }
+    }
+
+    fn file(&mut self) {
         if self.generations[0].len() == GENERATION {
             self.generations.truncate(GENERATIONS - 1);
             self.generations.push_front(HashTable::with_capacity(GENERATION));
         }
-        let slot = self.hasher.hash_one(transfer.slot());
-        let fingerprint = votable.then(|| self.fingerprint(transfer));
-        self.generations[0].insert_unique(slot, Settled { slot, record, fingerprint }, |it| it.slot);
+        let newest = &mut self.generations[0];
+        for settled in self.tray.drain(..) {
+            newest.insert_unique(settled.slot, settled, |it| it.slot);
+        }
     }
 
     /// Whether `transfer` is the one that settled its slot, and may get a vote.
@@ -59,7 +73,9 @@ impl History {
 
     fn find(&self, slot: Slot) -> Option<&Settled> {
         let slot = self.hasher.hash_one(slot);
-        self.generations.iter().find_map(|table| table.find(slot, |it| it.slot == slot))
+        let is_it = |it: &Settled| it.slot == slot;
+        let filed = || self.generations.iter().find_map(|table| table.find(slot, is_it));
+        self.tray.iter().find(|it| is_it(it)).or_else(filed)
     }
 
     fn fingerprint(&self, transfer: &Transfer) -> NonZeroU64 {

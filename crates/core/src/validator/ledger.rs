@@ -4,9 +4,9 @@
 //! Accounts are split into shards by their first bits. Growing an index then never stalls a vote, and a
 //! checkpoint can walk the accounts in order of address, a shard at a time.
 
-use super::Hasher;
-use hashbrown::HashTable;
+use super::{Hasher, index::Index};
 use lantern_protocol::{Account, Address, Transfer};
+use std::hint::black_box;
 
 pub(super) const SHARDS: usize = 1024;
 
@@ -18,10 +18,10 @@ pub(super) fn shard_of(address: &Address) -> usize {
 }
 
 /// A dense list and an index into it take two thirds of the memory of one table of accounts.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 struct Shard {
     accounts: Pages,
-    index: HashTable<u32>,
+    index: Index,
 }
 
 /// A list that grows without moving. Shards fill at the same pace, so if each moved to a larger block, none
@@ -32,12 +32,12 @@ struct Pages(Vec<Vec<Account>>);
 impl Pages {
     const SIZE: usize = 512;
 
-    fn get(&self, at: u32) -> &Account {
-        &self.0[at as usize / Self::SIZE][at as usize % Self::SIZE]
+    fn get(&self, at: usize) -> &Account {
+        &self.0[at / Self::SIZE][at % Self::SIZE]
     }
 
-    fn get_mut(&mut self, at: u32) -> &mut Account {
-        &mut self.0[at as usize / Self::SIZE][at as usize % Self::SIZE]
+    fn get_mut(&mut self, at: usize) -> &mut Account {
+        &mut self.0[at / Self::SIZE][at % Self::SIZE]
     }
 
     fn push(&mut self, account: Account) {
@@ -70,7 +70,7 @@ impl Ledger {
     /// An empty ledger, with room for about `accounts`.
     pub fn new(hasher: Hasher, accounts: u64) -> Self {
         let room = accounts as usize / SHARDS * 33 / 32;
-        let shard = |_| Shard { accounts: Pages::default(), index: HashTable::with_capacity(room) };
+        let shard = |_| Shard { accounts: Pages::default(), index: Index::new(room) };
         Self { hasher, shards: (0..SHARDS).map(shard).collect(), accounts: 0, transfers: 0 }
     }
 
@@ -98,28 +98,27 @@ impl Ledger {
         self.get(address).map_or(0, |account| account.next)
     }
 
-    /// Brings accounts into the processor's cache. One lookup is three cache misses in a row. In short
-    /// loops that do nothing else, the misses of many lookups overlap.
+    /// Brings accounts into the processor's cache. One lookup is two cache misses in a row. In short loops
+    /// that never branch on what they read, the misses of many lookups overlap.
     pub fn warm<'a>(&self, addresses: impl Iterator<Item = &'a Address>) {
         let hashed: Vec<_> =
             addresses.map(|it| (&self.shards[shard_of(it)], self.hasher.hash_one(it))).collect();
-        let found: Vec<_> = hashed
-            .iter()
-            .filter_map(|(shard, hash)| Some((shard, shard.index.iter_hash(*hash).next()?)))
-            .collect();
-        let accounts: Vec<_> = found.iter().map(|&(shard, &at)| shard.accounts.get(at)).collect();
+        black_box(hashed.iter().fold(0, |sum, (shard, hash)| sum ^ shard.index.first_cell(*hash)));
+        let mut found = Vec::with_capacity(hashed.len());
+        found.extend(hashed.iter().filter_map(|(shard, hash)| Some((shard, shard.index.places(*hash).next()?))));
+        let accounts: Vec<_> = found.iter().map(|&(shard, at)| shard.accounts.get(at)).collect();
         // An account may lie across two cache lines.
-        std::hint::black_box(
-            accounts.iter().fold(0, |sum, account| sum ^ account.next ^ u64::from(account.address.0[0])),
-        );
+        black_box(accounts.iter().fold(0, |sum, it| sum ^ it.next ^ u64::from(it.address.0[0])));
     }
 
     /// Adds an account that does not exist yet.
     pub fn insert(&mut self, account: Account) {
         let Shard { accounts, index } = &mut self.shards[shard_of(&account.address)];
-        let rehash = |&at: &u32| self.hasher.hash_one(accounts.get(at).address);
-        let at = u32::try_from(index.len()).expect("a shard holds fewer than 2^32 accounts");
-        index.insert_unique(self.hasher.hash_one(account.address), at, rehash);
+        if index.is_full() {
+            *index = Index::new(index.len() + 1);
+            accounts.0.iter().flatten().for_each(|it| index.push(self.hasher.hash_one(it.address)));
+        }
+        index.push(self.hasher.hash_one(account.address));
         accounts.push(account);
         self.accounts += 1;
         self.transfers += account.next;
@@ -155,9 +154,8 @@ impl Ledger {
         self.find(address).map(|at| self.shards[shard_of(address)].accounts.get_mut(at))
     }
 
-    fn find(&self, address: &Address) -> Option<u32> {
+    fn find(&self, address: &Address) -> Option<usize> {
         let Shard { accounts, index } = &self.shards[shard_of(address)];
-        let is_it = |&at: &u32| accounts.get(at).address == *address;
-        index.find(self.hasher.hash_one(address), is_it).copied()
+        index.places(self.hasher.hash_one(address)).find(|&at| accounts.get(at).address == *address)
     }
 }

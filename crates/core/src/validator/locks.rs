@@ -4,11 +4,12 @@
 //! locked: one honest vote in sight may belong to a certificate that a merchant already holds.
 
 use super::{
-    Hasher, Map,
+    Hasher,
     spares::{Place, Spares, place},
     trail,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
+use hashbrown::HashTable;
 use lantern_protocol::{
     Address, MAX_RUN, Millis, SignedTransfer, Transfer,
     wire::{Held, Trail},
@@ -88,13 +89,15 @@ impl Locked {
 /// Every account that has an open lock.
 #[derive(Debug)]
 pub(super) struct Locks {
-    accounts: Map<Address, Locked>,
+    hasher: Hasher,
+    /// Boxed, so that the table stays in the cache, and a new account takes memory that another has just left.
+    accounts: HashTable<Box<(Address, Locked)>>,
     pub spares: Spares,
 }
 
 impl Locks {
     pub fn new(hasher: Hasher) -> Self {
-        Self { accounts: Map::with_hasher(hasher), spares: Spares::default() }
+        Self { hasher, accounts: HashTable::new(), spares: Spares::default() }
     }
 
     pub fn len(&self) -> usize {
@@ -102,11 +105,11 @@ impl Locks {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (&Address, &Locked)> {
-        self.accounts.iter()
+        self.accounts.iter().map(|it| (&it.0, &it.1))
     }
 
     pub fn of(&self, sender: &Address) -> Option<&Locked> {
-        self.accounts.get(sender)
+        self.accounts.find(self.hasher.hash_one(sender), |it| it.0 == *sender).map(|it| &it.1)
     }
 
     /// Brings the locks of `senders` into the processor's cache, as `Ledger::warm` does their accounts.
@@ -117,7 +120,9 @@ impl Locks {
 
     /// The account's locks, for adding at least one.
     pub fn open(&mut self, sender: Address) -> &mut Locked {
-        self.accounts.entry(sender).or_default()
+        let hash = |address| self.hasher.hash_one::<Address>(address);
+        let account = self.accounts.entry(hash(sender), |it| it.0 == sender, |it| hash(it.0));
+        &mut account.or_insert_with(|| Box::new((sender, Locked::default()))).into_mut().1
     }
 
     /// What a report says of an account: its candidates beyond `after`, in order, as many as fit.
@@ -145,25 +150,28 @@ impl Locks {
     pub fn restore(&mut self, sender: Address, mut locked: Locked, next: u64) {
         locked.locks.retain(|lock| lock.sequence() >= next);
         if !locked.locks.is_empty() {
-            self.accounts.insert(sender, locked);
+            *self.open(sender) = locked;
         }
     }
 
     /// Drops the lock on the slot that `settled` took. Returns whether that lock was on another transfer.
     pub fn release(&mut self, settled: &Transfer) -> bool {
-        let hashbrown::hash_map::Entry::Occupied(mut account) = self.accounts.entry(settled.sender) else {
-            return false;
-        };
-        let locked = account.get_mut();
-        let lock = locked.locks.pop_front_if(|lock| lock.sequence() == settled.sequence);
+        let hash = self.hasher.hash_one(settled.sender);
+        let Ok(mut account) = self.accounts.find_entry(hash, |it| it.0 == settled.sender) else { return false };
+        let locked = &mut account.get_mut().1;
+        let lock = locked.locks.front().filter(|lock| lock.sequence() == settled.sequence);
+        let is_beaten = lock.is_some_and(|lock| lock.against(settled).is_some());
+        if lock.is_some_and(|lock| lock.rival.is_some()) {
+            self.spares.release(settled.slot());
+        }
+        if lock.is_some() {
+            locked.locks.pop_front();
+        }
         if locked.locks.is_empty() {
             account.remove();
         } else if settled.sequence.is_multiple_of(256) {
             trail::trim(&mut locked.trails, settled.sequence + 1);
         }
-        if lock.as_ref().is_some_and(|lock| lock.rival.is_some()) {
-            self.spares.release(settled.slot());
-        }
-        lock.is_some_and(|lock| lock.against(settled).is_some())
+        is_beaten
     }
 }

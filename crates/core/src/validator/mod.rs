@@ -25,6 +25,7 @@ mod feed;
 mod finish;
 mod follow;
 mod history;
+mod index;
 mod install;
 mod job;
 mod ledger;

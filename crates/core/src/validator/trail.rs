@@ -21,10 +21,12 @@ pub(super) fn add(trails: &mut Vec<Trail>, new: Trail) -> bool {
         let (low, high) = if trail.first <= new.first { (&*trail, &new) } else { (&new, &*trail) };
         let Some(shared) = low.ids.get((high.first - low.first) as usize..) else { continue };
         if shared.iter().zip(&high.ids).all(|(a, b)| a == b) {
-            let ids = [&low.ids, high.ids.get(shared.len()..).unwrap_or_default()].concat();
-            let grew = ids.len() > trail.ids.len();
-            *trail = Trail { first: low.first, ids };
-            return grew;
+            let before = trail.ids.len();
+            // In place, since a busy sender's trail is long and grows at its end.
+            let high = if trail.first <= new.first { new } else { std::mem::replace(trail, new) };
+            let known = (end(trail) - high.first) as usize;
+            trail.ids.extend(high.ids.iter().skip(known));
+            return trail.ids.len() > before;
         }
     }
     trails.push(new);

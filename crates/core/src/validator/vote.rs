@@ -35,20 +35,21 @@ impl Validator {
         }
         let mut verdict = Verdict { shortfalls: Vec::new(), refusals: Vec::new() };
         let (mut young, mut changed) = (Vec::new(), Vec::new());
-        for (leaves, run) in signed.batch.runs().zip(0..) {
-            if usize::from(run).is_multiple_of(WARM) {
-                self.ledger
-                    .warm(signed.batch.transfers()[leaves.start..].iter().take(WARM).map(|it| &it.sender));
+        let runs: Vec<_> = signed.batch.runs().collect();
+        for (run, leaves) in runs.iter().enumerate() {
+            if run.is_multiple_of(WARM) {
+                let ahead = runs[run..].iter().take(WARM);
+                self.ledger.warm(ahead.map(|leaves| &signed.batch.transfers()[leaves.start].sender));
             }
             let transfers = &signed.batch.transfers()[leaves.clone()];
-            let next = self.ledger.next(&transfers[0].sender);
+            let (next, available) = self.means(&transfers[0].sender);
             let mut prefix = leaves.clone();
-            if let Err((accepted, refusal)) = self.check_run(transfers) {
+            if let Err((accepted, refusal)) = self.check_run(transfers, next, available) {
                 prefix.end = prefix.start + accepted;
                 if let Refusal::Conflict(first) = &refusal {
                     self.learn_equivocation(Equivocation { first: **first, second: signed.get(prefix.end) });
                 }
-                verdict.shortfalls.push(Shortfall { run, accepted: accepted as u16 });
+                verdict.shortfalls.push(Shortfall { run: run as u16, accepted: accepted as u16 });
                 verdict.refusals.push(refusal);
             }
             if !prefix.is_empty() && transfers[0].sequence < next {
@@ -76,8 +77,7 @@ impl Validator {
     }
 
     /// Accepts all of `run`, or says how much of it, and why no more.
-    fn check_run(&self, run: &[Transfer]) -> Result<(), (usize, Refusal)> {
-        let (next, mut available) = self.means(&run[0].sender);
+    fn check_run(&self, run: &[Transfer], next: u64, mut available: u64) -> Result<(), (usize, Refusal)> {
         if run[0].sequence > next {
             return Err((0, Refusal::Gap { next }));
         }

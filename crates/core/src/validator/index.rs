@@ -1,0 +1,76 @@
+//! An index into a list that only grows: from an item's hash to its place in the list.
+//!
+//! A general hash table keeps its tags apart from its values, which is two cache misses for a lookup. Here
+//! they share a cell of four bytes: the place takes the low bits that it needs, and the tag the rest.
+
+/// The first cell is tried at the hash's low bits, then each that follows. Zero is an empty cell.
+#[derive(Clone, Debug)]
+pub(super) struct Index {
+    cells: Vec<u32>,
+    len: usize,
+}
+
+impl Index {
+    /// An empty index, with room for at least `items`.
+    pub fn new(items: usize) -> Self {
+        let size = (items + items / 4 + 2).next_power_of_two();
+        assert!(u32::try_from(size).is_ok(), "a place fits in a cell");
+        Self { cells: vec![0; size], len: 0 }
+    }
+
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    /// A fifth of the cells stay empty, so that every search soon ends.
+    pub fn is_full(&self) -> bool {
+        self.len + self.len / 4 + 2 > self.cells.len()
+    }
+
+    /// Takes note of the list's next item.
+    pub fn push(&mut self, hash: u64) {
+        assert!(!self.is_full(), "there is room");
+        let empty = self.search(hash).find(|&at| self.cells[at] == 0).expect("some cells stay empty");
+        self.len += 1;
+        self.cells[empty] = self.tag(hash) | self.len as u32;
+    }
+
+    /// The places of all items that have `hash`, and rarely of others.
+    pub fn places(&self, hash: u64) -> impl Iterator<Item = usize> {
+        let cells = self.search(hash).map(|at| self.cells[at]).take_while(|&cell| cell != 0);
+        let untagged = cells.map(move |cell| (cell ^ self.tag(hash)) as usize);
+        untagged.filter(|&number| number <= self.mask()).map(|number| number - 1)
+    }
+
+    /// The first cell that a search for `hash` reads.
+    pub fn first_cell(&self, hash: u64) -> u32 {
+        self.cells[hash as usize & self.mask()]
+    }
+
+    fn search(&self, hash: u64) -> impl Iterator<Item = usize> + use<> {
+        let mask = self.mask();
+        (hash as usize & mask..).map(move |at| at & mask)
+    }
+
+    fn tag(&self, hash: u64) -> u32 {
+        (hash >> 32) as u32 & !(self.mask() as u32)
+    }
+
+    fn mask(&self) -> usize {
+        self.cells.len() - 1
+    }
+}
+
+#[test]
+fn every_item_is_found_whatever_the_hashes() {
+    let hashes: [fn(u64) -> u64; 4] = [|_| 0, |_| u64::MAX, |n| n << 48, |n| n.wrapping_mul(0x9e37_79b9_7f4a_7c15)];
+    for (room, hash) in (0..300).flat_map(|room| hashes.map(|hash| (room, hash))) {
+        let mut index = Index::new(room);
+        while !index.is_full() {
+            index.push(hash(index.len() as u64));
+        }
+        assert!(index.len() >= room);
+        assert!((0..index.len()).all(|place| index.places(hash(place as u64)).any(|it| it == place)));
+        assert!(index.places(hash(1_000)).all(|place| place < index.len()));
+    }
+}
