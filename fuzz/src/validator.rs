@@ -85,7 +85,13 @@ struct Run {
 }
 
 fn start(disk: &Memory, now: Time) -> Validator {
-    let identity = Identity { network: NETWORK.clone().into(), me: 0, key: key(0).clone(), entropy: [1; 32] };
+    let identity = Identity {
+        network: NETWORK.clone().into(),
+        me: 0,
+        key: key(0).clone(),
+        entropy: [1; 32],
+        parked_bytes: PARKED_BYTES,
+    };
     let base = disk.base.borrow().clone();
     Validator::restore(identity, base, disk, disk.log.len() as u64, now).expect("it can read what it wrote")
 }

@@ -23,6 +23,10 @@ use clap::{Parser, Subcommand};
 use commands::{bench, merge, prepare, ready, state, up};
 use std::process::ExitCode;
 
+/// The same as a validator's, since a liar is one.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Measures a Lantern Pay network, and tries to break it.
 #[derive(Parser)]
 #[command(version)]

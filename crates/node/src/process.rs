@@ -7,7 +7,7 @@ use crate::{
     restore::{self, Loaded},
     serve, verify, writer,
 };
-use lantern_core::validator::{Identity, Machine, Record, Validator};
+use lantern_core::validator::{Identity, Machine, PARKED_BYTES, Record, Validator};
 use lantern_net::{Acceptor, FileError, KeyFile, NetworkFolder, bind, stop_signal};
 use lantern_protocol::{Address, Digest, ValidatorId};
 use lantern_store::{Setup, Store};
@@ -62,7 +62,8 @@ impl Files {
             // Pruning frees whole segments, so a small budget needs small ones.
             segment_bytes: config.budget().map_or(LARGEST_SEGMENT, |it| LARGEST_SEGMENT.min(it / 64)) as u32,
         };
-        Ok(Self { folder, identity: Identity { network, me, key, entropy: rand::random() }, setup })
+        let identity = Identity { network, me, key, entropy: rand::random(), parked_bytes: PARKED_BYTES };
+        Ok(Self { folder, identity, setup })
     }
 }
 

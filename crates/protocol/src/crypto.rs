@@ -152,14 +152,24 @@ pub struct Claim<'a> {
 }
 
 /// Which implementation of ZIP-215 checks signatures. Both give the same verdicts.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Backend {
     /// Commonware's, which uses AVX-512 IFMA where the processor has it.
-    #[default]
     Fast,
-    /// Zcash's `ed25519-zebra`: older, more widely used, and about three times slower.
+    /// Zcash's `ed25519-zebra`: older, more widely used, and about three times slower than that.
     Conservative,
+}
+
+impl Default for Backend {
+    /// The quicker of the two on this processor.
+    fn default() -> Self {
+        #[cfg(target_arch = "x86_64")]
+        if !is_x86_feature_detected!("avx512ifma") {
+            return Self::Conservative;
+        }
+        Self::Fast
+    }
 }
 
 impl Backend {

@@ -18,8 +18,9 @@ const LINGER: Millis = 200;
 /// The most proofs sent back for one batch. The others are in the feed.
 const MAX_PROOFS: usize = 16;
 
+/// A batch that this validator issued. Unlike a gateway, it answers nobody, so it need not count leaf by leaf.
 #[derive(Debug, Default)]
-struct Tally {
+struct Flight {
     votes: BTreeMap<ValidatorId, Vote>,
     issued_at: Millis,
     /// When to send a certificate that is not complete.
@@ -34,7 +35,7 @@ struct Tally {
 pub(super) struct Duty {
     senders: BTreeSet<Address>,
     issue_at: Millis,
-    tallies: BTreeMap<Header, Tally>,
+    flights: BTreeMap<Header, Flight>,
 }
 
 impl Validator {
@@ -63,8 +64,8 @@ impl Validator {
     pub(super) fn do_duty(&mut self) {
         let (now, timeout) = (self.now.steady, 2 * self.network.parameters().delay_ms);
         let duty = &mut self.finisher.duty;
-        duty.tallies.retain(|_, tally| now < tally.issued_at + timeout);
-        let lingering = duty.tallies.iter().filter(|(_, tally)| tally.send_at.is_some_and(|at| at <= now));
+        duty.flights.retain(|_, flight| now < flight.issued_at + timeout);
+        let lingering = duty.flights.iter().filter(|(_, flight)| flight.send_at.is_some_and(|at| at <= now));
         for header in lingering.map(|(header, _)| *header).collect::<Vec<_>>() {
             self.certify(header);
         }
@@ -78,8 +79,9 @@ impl Validator {
         let stuck = senders.iter().flat_map(|sender| self.live_locks(sender)).take(MAX_BATCH).collect();
         let Ok(signed) = SignedBatch::new(self.now.wall, stuck) else { return };
         let Ok((vote, _)) = self.vote(&signed) else { return };
-        let tally = Tally { votes: [(self.me, vote)].into(), issued_at: self.now.steady, ..Tally::default() };
-        self.finisher.duty.tallies.insert(signed.batch.header(), tally);
+        let flight =
+            Flight { votes: [(self.me, vote)].into(), issued_at: self.now.steady, ..Flight::default() };
+        self.finisher.duty.flights.insert(signed.batch.header(), flight);
         self.tell(Audience::All, Request::Vote(signed));
     }
 
@@ -91,7 +93,7 @@ impl Validator {
                 && let Slot { sender, sequence } = second.transfer.slot()
                 && let Some(lock) = self.locks.of(&sender).and_then(|locked| locked.get(sequence))
                 && let Some(&first) = lock.against(&second.transfer)
-                && let Some(Tally { exposed, .. }) = self.finisher.duty.tallies.get_mut(header)
+                && let Some(Flight { exposed, .. }) = self.finisher.duty.flights.get_mut(header)
                 && exposed.len() < MAX_PROOFS
                 && exposed.insert(sender)
             {
@@ -103,28 +105,28 @@ impl Validator {
     }
 
     pub(super) fn on_vote(&mut self, header: Header, vote: Vote) {
-        let Some(tally) = self.finisher.duty.tallies.get_mut(&header) else { return };
-        tally.votes.entry(vote.voter).or_insert(vote);
-        let whole = tally.votes.values().filter(|vote| vote.shortfalls.is_empty()).count();
+        let Some(flight) = self.finisher.duty.flights.get_mut(&header) else { return };
+        flight.votes.entry(vote.voter).or_insert(vote);
+        let whole = flight.votes.values().filter(|vote| vote.shortfalls.is_empty()).count();
         if whole >= self.network.quorum() {
-            tally.votes.retain(|_, vote| vote.shortfalls.is_empty());
+            flight.votes.retain(|_, vote| vote.shortfalls.is_empty());
             self.certify(header);
-        } else if tally.votes.len() >= self.network.quorum() {
-            tally.send_at.get_or_insert(self.now.steady + LINGER);
+        } else if flight.votes.len() >= self.network.quorum() {
+            flight.send_at.get_or_insert(self.now.steady + LINGER);
         }
     }
 
     fn certify(&mut self, header: Header) {
-        let tallies = &mut self.finisher.duty.tallies;
-        let tally = tallies.get_mut(&header).expect("the batch is being tallied");
-        let certificate = Certificate { header, votes: tally.votes.values().cloned().collect() };
+        let flights = &mut self.finisher.duty.flights;
+        let flight = flights.get_mut(&header).expect("the batch is in flight");
+        let certificate = Certificate { header, votes: flight.votes.values().cloned().collect() };
         let shortfalls = certificate.shortfalls(&self.network);
-        tally.send_at = None;
-        if tally.sent.replace(shortfalls.clone()).as_ref() == Some(&shortfalls) {
+        flight.send_at = None;
+        if flight.sent.replace(shortfalls.clone()).as_ref() == Some(&shortfalls) {
             return;
         }
         if shortfalls.is_empty() {
-            tallies.remove(&header);
+            flights.remove(&header);
         }
         self.outbox.count(Event::Finished);
         self.tell(Audience::All, Request::Certify(certificate.clone()));

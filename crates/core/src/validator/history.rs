@@ -36,7 +36,12 @@ pub(super) struct History {
 
 impl History {
     pub fn new(hasher: Hasher, secret: &[u8; 16]) -> Self {
-        Self { hasher, secret: SipHasher13::new_with_key(secret), tray: Vec::new(), generations: [HashTable::new()].into() }
+        Self {
+            hasher,
+            secret: SipHasher13::new_with_key(secret),
+            tray: Vec::new(),
+            generations: [HashTable::new()].into(),
+        }
     }
 
     /// Notes that `transfer` settled from the entry at `record`. It is `votable` unless this validator may

@@ -105,7 +105,9 @@ impl Ledger {
             addresses.map(|it| (&self.shards[shard_of(it)], self.hasher.hash_one(it))).collect();
         black_box(hashed.iter().fold(0, |sum, (shard, hash)| sum ^ shard.index.first_cell(*hash)));
         let mut found = Vec::with_capacity(hashed.len());
-        found.extend(hashed.iter().filter_map(|(shard, hash)| Some((shard, shard.index.places(*hash).next()?))));
+        found.extend(
+            hashed.iter().filter_map(|(shard, hash)| Some((shard, shard.index.places(*hash).next()?))),
+        );
         let accounts: Vec<_> = found.iter().map(|&(shard, at)| shard.accounts.get(at)).collect();
         // An account may lie across two cache lines.
         black_box(accounts.iter().fold(0, |sum, it| sum ^ it.next ^ u64::from(it.address.0[0])));

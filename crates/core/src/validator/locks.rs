@@ -157,7 +157,9 @@ impl Locks {
     /// Drops the lock on the slot that `settled` took. Returns whether that lock was on another transfer.
     pub fn release(&mut self, settled: &Transfer) -> bool {
         let hash = self.hasher.hash_one(settled.sender);
-        let Ok(mut account) = self.accounts.find_entry(hash, |it| it.0 == settled.sender) else { return false };
+        let Ok(mut account) = self.accounts.find_entry(hash, |it| it.0 == settled.sender) else {
+            return false;
+        };
         let locked = &mut account.get_mut().1;
         let lock = locked.locks.front().filter(|lock| lock.sequence() == settled.sequence);
         let is_beaten = lock.is_some_and(|lock| lock.against(settled).is_some());

@@ -50,6 +50,7 @@ mod vote;
 pub use driver::{Audience, Caller, Connection, Disk, Effect, Event, Input, Machine, TICK};
 pub use follow::poll_interval;
 pub use job::{Done, Job};
+pub use parked::PARKED_BYTES;
 pub use record::{Base, Record, Standing};
 pub use restore::{Damaged, Identity, Restore};
 
@@ -302,12 +303,6 @@ impl Validator {
     fn others(&self) -> impl Iterator<Item = ValidatorId> + use<> {
         let me = self.me;
         self.network.validators().filter(move |peer| *peer != me)
-    }
-
-    /// Sets how many bytes of entries may wait for a predecessor or a credit. A simulation needs a small
-    /// limit to reach it.
-    pub fn limit_parked(&mut self, bytes: usize) {
-        self.parked.limit = bytes;
     }
 
     /// One account, with its locks and its proof.

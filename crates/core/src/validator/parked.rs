@@ -7,7 +7,8 @@ use super::{Hasher, Map, record::entry_weight, settle::Learnt};
 use lantern_protocol::{Address, Slot, ValidatorId};
 use std::collections::BTreeMap;
 
-const DEFAULT_LIMIT: usize = 128 << 20;
+/// A limit that suits the full load.
+pub const PARKED_BYTES: usize = 128 << 20;
 
 #[derive(Debug)]
 struct Pinned {
@@ -26,13 +27,13 @@ pub(super) struct Parked {
     bytes_from: Vec<usize>,
     /// Beyond this many bytes, certificates that nobody asked for are dropped: the feeds will bring them
     /// back. Beyond three times as many, the peers that brought the most are followed slowly.
-    pub limit: usize,
+    limit: usize,
 }
 
 impl Parked {
-    pub fn new(hasher: Hasher, peers: usize) -> Self {
+    pub fn new(hasher: Hasher, peers: usize, limit: usize) -> Self {
         let (slots, entries) = (Map::with_hasher(hasher), BTreeMap::new());
-        Self { slots, entries, transfers: 0, bytes: 0, bytes_from: vec![0; peers], limit: DEFAULT_LIMIT }
+        Self { slots, entries, transfers: 0, bytes: 0, bytes_from: vec![0; peers], limit }
     }
 
     pub fn len(&self) -> u64 {

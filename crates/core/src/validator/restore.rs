@@ -38,6 +38,8 @@ pub struct Identity {
     pub key: SecretKey,
     /// Secret random bytes, new for each start. They key its hash tables against flooding.
     pub entropy: [u8; 32],
+    /// How many bytes of entries it has room for, while they wait for a predecessor or a credit.
+    pub parked_bytes: usize,
 }
 
 /// The disk does not hold what it should. The store must be replaced by an empty one, and recover.
@@ -63,7 +65,7 @@ pub struct Restore {
 impl Restore {
     /// Begins on `base`, or on the genesis if there is none.
     pub fn new(identity: Identity, base: Option<Base>) -> Self {
-        let Identity { network, me, key, entropy } = identity;
+        let Identity { network, me, key, entropy, parked_bytes } = identity;
         assert_eq!(network.key(me), Some(&key.address()), "the key is this validator's");
         let secret = |purpose: &[u8]| Digest::of(&[purpose, &entropy]).0;
         let [a, b, c, d]: [u64; 4] = decode(&secret(b"tables")).expect("32 bytes are four numbers");
@@ -80,7 +82,7 @@ impl Restore {
             now: Time::default(),
             ledger: Ledger::new(hasher.clone(), state.accounts),
             locks: Locks::new(hasher.clone()),
-            parked: Parked::new(hasher.clone(), network.size()),
+            parked: Parked::new(hasher.clone(), network.size(), parked_bytes),
             contested: Map::with_hasher(hasher.clone()),
             history: History::new(hasher.clone(), fingerprints.first_chunk().expect("a hash has 16 bytes")),
             batches: Batches::new(hasher.clone()),

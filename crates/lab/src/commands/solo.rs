@@ -55,9 +55,9 @@ pub struct Args {
     /// Pin the validator to this many cores, and the lab to the rest.
     #[arg(long)]
     cores: Option<usize>,
-    /// What checks the validator's signatures: fast or conservative.
-    #[arg(long, default_value = "fast", value_parser = |name: &str| serde_json::from_value::<Backend>(name.into()))]
-    signatures: Backend,
+    /// What checks the validator's signatures: fast or conservative [default: the quicker here].
+    #[arg(long, value_parser = |name: &str| serde_json::from_value::<Backend>(name.into()))]
+    signatures: Option<Backend>,
     /// Kill the validator this many seconds in, and start it again at once.
     #[arg(long, value_name = "T")]
     restart_at: Option<u64>,
@@ -94,8 +94,9 @@ pub async fn run(args: Args, json: bool) -> Result<ExitCode> {
     let (files, opening) = scratch.found(&spec, args.cache.as_deref())?;
     args.configure(&files)?;
     let (folder, cores) = (files.folder()?, Cores::share(args.cores)?);
-    let bare_us =
-        cores.as_validator(|| bare_verify_us(&folder.network.clone().with_backend(args.signatures)))?;
+    let bare_us = cores.as_validator(|| {
+        bare_verify_us(&folder.network.clone().with_backend(args.signatures.unwrap_or_default()))
+    })?;
 
     let (stage, audit) = Stage::new(spec.clone(), folder.clone())?;
     let (stage, line) = (Arc::new(stage), Line::open(&folder, REAL));
@@ -140,7 +141,7 @@ impl Args {
     fn configure(&self, files: &Files) -> Result<()> {
         let usual = lantern_node::Config::load(&files.config(NODE))?;
         let config = lantern_node::Config {
-            signatures: self.signatures,
+            signatures: self.signatures.unwrap_or_default(),
             verify_threads: None,
             io_threads: None,
             ..usual
@@ -225,7 +226,7 @@ impl Args {
         let sum = |count: fn(&Outcome) -> u64| played.outcomes.iter().map(count).sum::<u64>();
         json!({
             "cores": cores.count(),
-            "signatures": self.signatures,
+            "signatures": self.signatures.unwrap_or_default(),
             "bare_verify_us": round(bare_us),
             "batches": sum(|outcome| outcome.batches),
             "held_back": round(sum(|it| it.turns.1) as f64 / sum(|it| it.turns.0).max(1) as f64),

@@ -5,7 +5,9 @@ use super::{Cluster, Happening, Party};
 use crate::{MemoryDisk, liars::Kind};
 use lantern_core::{
     Time,
-    validator::{Audience, Disk, Done, Effect, Event, Identity, Input, Job, Machine, Validator},
+    validator::{
+        Audience, Disk, Done, Effect, Event, Identity, Input, Job, Machine, PARKED_BYTES, Validator,
+    },
 };
 use lantern_protocol::{Millis, ValidatorId};
 use std::collections::{BTreeMap, VecDeque};
@@ -69,13 +71,11 @@ impl Cluster {
         }
         let (now, entropy, founding) = (self.host_time(validator), self.dice.bytes(), self.founding.clone());
         let Host { id, disk, lie, .. } = self.host(validator);
+        let parked_bytes = self.conditions.parked_bytes.unwrap_or(PARKED_BYTES);
         let key = founding.keys[usize::from(*id)].clone();
-        let identity = Identity { network: founding.network.clone(), me: *id, key, entropy };
-        let mut restored = Validator::restore(identity.clone(), disk.base(), disk, disk.end(), now)
+        let identity = Identity { network: founding.network.clone(), me: *id, key, entropy, parked_bytes };
+        let restored = Validator::restore(identity.clone(), disk.base(), disk, disk.end(), now)
             .unwrap_or_else(|damaged| panic!("validator {id} cannot read what it wrote: {damaged}"));
-        if let Some(bytes) = self.conditions.parked_bytes {
-            restored.limit_parked(bytes);
-        }
         let machine = match lie {
             Some(kind) => kind.wrap(identity, restored),
             None => Box::new(restored),
