@@ -48,6 +48,7 @@ pub struct Credits {
 }
 
 /// The least and the most that can be certified so far, less the opening balance.
+#[derive(Clone, Copy)]
 pub struct Bounds {
     /// What a read must show even if it reports undecided transfers.
     pub firm: Counters,
@@ -55,11 +56,26 @@ pub struct Bounds {
     pub sent: Counters,
 }
 
+impl Bounds {
+    /// The bounds from two sets of senders together.
+    pub fn plus(self, other: Self) -> Self {
+        let sum = |a: Counters, b: Counters| [0, 1, 2].map(|at| a[at] + b[at]);
+        Self {
+            firm: sum(self.firm, other.firm),
+            certified: sum(self.certified, other.certified),
+            sent: sum(self.sent, other.sent),
+        }
+    }
+}
+
 pub struct Books {
     senders: HashMap<Key, Sender>,
     open: BTreeMap<Slot, Open>,
     closed: HashSet<[u8; 8]>,
-    credits: HashMap<Key, Credits>,
+    /// Each account's credits. Nearly always, all that was sent is firm, and one sum does for the three.
+    even: HashMap<Key, u128>,
+    /// Those for which it does not.
+    uneven: HashMap<Key, Credits>,
     /// Whether this is the whole record. A shard knows only some credits, so it keeps only the watched.
     whole: bool,
 }
@@ -71,7 +87,8 @@ impl Books {
             senders: HashMap::new(),
             open: BTreeMap::new(),
             closed: HashSet::new(),
-            credits: watched.map(|address| (prefix(address), Credits::default())).collect(),
+            even: watched.map(|address| (prefix(address), 0)).collect(),
+            uneven: HashMap::new(),
             whole: setup.shard.is_none(),
         }
     }
@@ -172,7 +189,11 @@ impl Books {
     }
 
     pub fn credits(&self, account: &Address) -> Credits {
-        self.credits.get(&prefix(account)).copied().unwrap_or_default()
+        let key = prefix(account);
+        self.uneven.get(&key).copied().unwrap_or_else(|| {
+            let sum = self.even.get(&key).copied().unwrap_or_default();
+            Credits { firm: sum, certified: sum, sent: sum }
+        })
     }
 
     pub fn bounds(&self, account: &Address) -> Bounds {
@@ -246,8 +267,16 @@ impl Books {
 
     fn credit(&mut self, transfer: &Transfer, sum: impl Fn(&mut Credits) -> &mut u128) {
         let key = prefix(&transfer.recipient);
-        if self.whole || self.credits.contains_key(&key) {
-            *sum(self.credits.entry(key).or_default()) += u128::from(transfer.amount);
+        if !self.whole && !self.even.contains_key(&key) {
+            return;
+        }
+        let mut credits = self.credits(&transfer.recipient);
+        *sum(&mut credits) += u128::from(transfer.amount);
+        if credits.firm == credits.sent && credits.certified == credits.sent {
+            self.uneven.remove(&key);
+            self.even.insert(key, credits.sent);
+        } else {
+            self.uneven.insert(key, credits);
         }
     }
 }

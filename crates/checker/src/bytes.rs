@@ -170,22 +170,42 @@ pub fn climb(leaf: Hash, index: u64, leaves: u64, path: &[Hash]) -> Option<Hash>
     })
 }
 
-pub struct Inclusion {
-    pub placed: Placed,
+/// It is not hashed until it is wanted, since it may be another checker's share.
+pub struct Inclusion<'a> {
+    transfer: &'a [u8],
+    run: u16,
+    offset: u16,
     prior: Hash,
     leaf: u32,
-    path: Vec<Hash>,
+    path: &'a [Hash],
 }
 
-impl Inclusion {
-    pub fn read(reader: &mut Reader) -> Option<Self> {
-        let placed = Placed { transfer: Transfer::read(reader)?, run: reader.u16()?, offset: reader.u16()? };
-        Some(Self { placed, prior: reader.array()?, leaf: reader.u32()?, path: reader.list(Reader::array)? })
+impl<'a> Inclusion<'a> {
+    pub fn read(reader: &mut Reader<'a>) -> Option<Self> {
+        let (transfer, run, offset) = (reader.take(96)?, reader.u16()?, reader.u16()?);
+        let (prior, leaf, height) = (reader.array()?, reader.u32()?, reader.u32()?);
+        Some(Self {
+            transfer,
+            run,
+            offset,
+            prior,
+            leaf,
+            path: reader.take(32 * height as usize)?.as_chunks().0,
+        })
     }
 
-    pub fn is_in(&self, header: &Header) -> bool {
-        let (_, leaf) = self.placed.hashes(&self.prior);
-        climb(leaf, self.leaf.into(), header.leaves().into(), &self.path) == Some(header.root())
+    pub fn sender(&self) -> Address {
+        prefix(self.transfer)
+    }
+
+    pub fn placed(&self) -> Placed {
+        Placed { transfer: Transfer::new(&prefix(self.transfer)), run: self.run, offset: self.offset }
+    }
+
+    /// Whether its path leads from `placed` to the root of `header`.
+    pub fn is_in(&self, placed: &Placed, header: &Header) -> bool {
+        let (_, leaf) = placed.hashes(&self.prior);
+        climb(leaf, self.leaf.into(), header.leaves().into(), self.path) == Some(header.root())
     }
 }
 

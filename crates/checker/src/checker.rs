@@ -2,17 +2,19 @@
 
 use crate::{
     Act, Event, Ledger, Micros, Promise, Setup, Summary,
-    books::Books,
+    books::{Books, Bounds},
     bytes::{Hash, Header, Inclusion, Reader, Transfer, Vote, name, parse, prefix, read_batch},
     committee::Committee,
     judge::audit,
     reads::{self, Reads},
+    team::Share,
     votes::Pool,
 };
 use std::{collections::BTreeMap, io};
 
 /// Checks one record as it is made.
 pub struct Checker {
+    share: Share,
     committee: Committee,
     books: Books,
     pool: Pool,
@@ -28,12 +30,17 @@ pub struct Checker {
 impl Checker {
     /// A checker that has seen nothing yet. Fails if the genesis is malformed.
     pub fn new(setup: Setup) -> io::Result<Self> {
+        Self::with_share(&setup, Share::WHOLE)
+    }
+
+    pub(crate) fn with_share(setup: &Setup, share: Share) -> io::Result<Self> {
         let committee = Committee::new(&setup.genesis).ok_or(io::Error::other("the genesis is malformed"))?;
         Ok(Self {
-            books: Books::new(&setup),
-            pool: Pool::new(&setup, committee.quorum()),
-            reads: Reads::new(&setup),
-            summary: Summary::new(&setup, committee.supply),
+            share,
+            books: Books::new(setup),
+            pool: Pool::new(setup, committee.quorum()),
+            reads: Reads::new(setup),
+            summary: Summary::new(setup, committee.supply),
             committee,
             patience: setup.patience,
             healed: Some(0),
@@ -43,8 +50,18 @@ impl Checker {
 
     /// Takes the next event, which happened at `at`.
     pub fn record(&mut self, at: Micros, event: &Event) {
+        if let Some(bounds) = self.follow(at, event) {
+            self.read(at, event, &bounds);
+        }
+    }
+
+    /// Takes its share of an event. Of a read, it only returns that share's bounds.
+    pub(crate) fn follow(&mut self, at: Micros, event: &Event) -> Option<Bounds> {
         self.summary.watch.tick(at, &self.books);
+        let share = self.share;
         match event {
+            Event::Sent(transfer, _) | Event::Refused(transfer) | Event::Delivered(transfer)
+                if !share.has(&prefix(transfer)) => {}
             Event::Sent(transfer, act) => self.send(at, Transfer::new(transfer), *act),
             Event::Receipt(bytes) => self.confirm(at, bytes, |reader| Some(vec![Inclusion::read(reader)?])),
             Event::Bundle(bytes) => self.confirm(at, bytes, |reader| reader.list(Inclusion::read)),
@@ -52,7 +69,11 @@ impl Checker {
             Event::Delivered(transfer) => self.deliver(&Transfer::new(transfer)),
             Event::Batch(bytes) => {
                 if let Some((header, placed)) = parse(bytes, read_batch) {
-                    self.pool.place(header, at, placed);
+                    self.pool.place(
+                        header,
+                        at,
+                        placed.into_iter().filter(|it| share.has(&it.transfer.sender)),
+                    );
                 }
             }
             Event::Vote(bytes) => {
@@ -61,9 +82,8 @@ impl Checker {
                     self.count(at, &header, &votes);
                 }
             }
-            Event::ReadBegan { query, opening } => self.reads.begin(at, *query, *opening, &self.books),
-            Event::ReadEnded { query, proof: None } => self.reads.give_up(query),
-            Event::ReadEnded { query, proof: Some(proof) } => self.answer(at, query, proof),
+            Event::ReadBegan { .. } | Event::ReadEnded { .. } => {}
+            Event::Snapshot(..) if !share.is_first() => {}
             Event::Snapshot(validator, accounts) => {
                 let mut ledger = Ledger::new(crate::Comparison::Exact);
                 ledger.add(accounts);
@@ -78,6 +98,17 @@ impl Checker {
                 self.healed = None;
             }
             Event::Healed => self.healed = self.healed.or(Some(at)),
+        }
+        event.query().map(|query| self.books.bounds(&prefix(&query[16..])))
+    }
+
+    /// Takes the beginning or the end of a read, given its account's `bounds` at that moment.
+    pub(crate) fn read(&mut self, at: Micros, event: &Event, bounds: &Bounds) {
+        match event {
+            Event::ReadBegan { query, opening } => self.reads.begin(at, *query, *opening, bounds),
+            Event::ReadEnded { query, proof: None } => self.reads.give_up(query),
+            Event::ReadEnded { query, proof: Some(proof) } => self.answer(at, query, proof, bounds),
+            _ => unreachable!("only a read has bounds"),
         }
     }
 
@@ -112,16 +143,25 @@ impl Checker {
         }
     }
 
-    fn confirm(&mut self, at: Micros, bytes: &[u8], inclusions: fn(&mut Reader) -> Option<Vec<Inclusion>>) {
+    fn confirm<'a>(
+        &mut self,
+        at: Micros,
+        bytes: &'a [u8],
+        inclusions: fn(&mut Reader<'a>) -> Option<Vec<Inclusion<'a>>>,
+    ) {
         let parsed = parse(bytes, |it| Some((inclusions(it)?, Header::read(it)?, it.list(Vote::read)?)));
         let Some((inclusions, header, votes)) = parsed else {
-            return self.summary.verdict.violate(Promise::Confirmed, "a malformed receipt was accepted");
+            if self.share.is_first() {
+                self.summary.verdict.violate(Promise::Confirmed, "a malformed receipt was accepted");
+            }
+            return;
         };
         let votes = self.committee.genuine(&header, votes);
         let mut certified = Vec::new();
-        for inclusion in &inclusions {
-            let (placed, transfer) = (inclusion.placed, inclusion.placed.transfer);
-            let included = inclusion.is_in(&header);
+        let share = self.share;
+        for inclusion in inclusions.iter().filter(|it| share.has(&it.sender())) {
+            let placed = inclusion.placed();
+            let (transfer, included) = (placed.transfer, inclusion.is_in(&placed, &header));
             if included && self.books.equivocated(&transfer.sender) {
                 self.pool.place(header, 0, [placed]);
             }
@@ -170,9 +210,9 @@ impl Checker {
         self.books.owe(transfer.slot(), Promise::Deliverable, &mut self.summary);
     }
 
-    fn answer(&mut self, at: Micros, query: &[u8; 48], proof: &[u8]) {
+    fn answer(&mut self, at: Micros, query: &[u8; 48], proof: &[u8], bounds: &Bounds) {
         match reads::witnesses(&mut self.committee, query, proof) {
-            Some(witnesses) => self.reads.end(at, query, &witnesses, &self.books, &mut self.summary),
+            Some(witnesses) => self.reads.end(at, query, &witnesses, bounds, &mut self.summary),
             None => {
                 let how = format!("a read of {} was accepted without a quorum", name(&prefix(&query[16..])));
                 self.summary.verdict.violate(Promise::Fresh, how);

@@ -24,6 +24,7 @@ mod ledger;
 mod reads;
 mod record;
 mod summary;
+mod team;
 mod verdict;
 mod votes;
 mod watch;
@@ -34,4 +35,5 @@ pub use record::{
     Act, Address, Comparison, Event, Fault, Micros, Recorder, Setup, Shard, ValidatorId, check_record,
 };
 pub use summary::Summary;
+pub use team::Team;
 pub use verdict::{Finding, Promise, Verdict};

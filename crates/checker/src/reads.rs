@@ -5,7 +5,7 @@
 
 use crate::{
     Address, Fault, Micros, Promise, Setup, Summary, ValidatorId,
-    books::{Books, Bounds},
+    books::Bounds,
     bytes::{CREDITED, Counters, DEBITED, Witness, climb, name, parse, prefix},
     committee::Committee,
     watch::Sample,
@@ -36,9 +36,9 @@ impl Reads {
         Self { liars, sees_every_vote, begun: HashMap::new(), shown: HashMap::new() }
     }
 
-    pub fn begin(&mut self, at: Micros, query: Query, opening: u64, books: &Books) {
+    pub fn begin(&mut self, at: Micros, query: Query, opening: u64, &bounds: &Bounds) {
         let account = prefix(&query[16..]);
-        let (bounds, shown) = (books.bounds(&account), self.shown.get(&account).copied().unwrap_or_default());
+        let shown = self.shown.get(&account).copied().unwrap_or_default();
         // Asking again with the same nonce may bring the first answer, so the first beginning counts.
         self.begun.entry(query).or_insert(Begun { at, opening: opening.into(), bounds, shown });
     }
@@ -52,7 +52,7 @@ impl Reads {
         at: Micros,
         query: &Query,
         witnesses: &[Witness],
-        books: &Books,
+        now: &Bounds,
         summary: &mut Summary,
     ) {
         let account = prefix(&query[16..]);
@@ -62,7 +62,6 @@ impl Reads {
                 .violate(Promise::Fresh, format!("a read of {} never began", name(&account)));
         };
         let undecided = witnesses.iter().any(|witness| witness.undecided);
-        let now = books.bounds(&account);
         let mut least = if undecided { begun.bounds.firm } else { begun.bounds.certified };
         let mut most = if self.sees_every_vote { now.certified } else { now.sent };
         least[CREDITED] += begun.opening;

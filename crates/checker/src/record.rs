@@ -119,6 +119,16 @@ pub enum Event {
     Healed,
 }
 
+impl Event {
+    /// The query, if this is the beginning or the end of a read.
+    pub(crate) fn query(&self) -> Option<&[u8; 48]> {
+        match self {
+            Self::ReadBegan { query, .. } | Self::ReadEnded { query, .. } => Some(query),
+            _ => None,
+        }
+    }
+}
+
 /// Writes a record to a file, for [`check_record`](crate::check_record) to check later.
 #[derive(Debug)]
 pub struct Recorder<W>(W);

@@ -132,7 +132,8 @@ impl Armed {
 
     /// Starts at the zero of `clock`. Returns where to record faults, and the rest of the run.
     pub fn start(self, clock: Clock) -> Result<(Record, impl Future<Output = Result<Ended>> + use<>)> {
-        let checking = Checking::start(self.setup(), clock, self.load.options.record.as_deref())?;
+        let rate = self.count * SECOND / self.span.max(1);
+        let checking = Checking::start(&self.setup(), rate, clock, self.load.options.record.as_deref())?;
         let Self { load, schedule, lines, count, span, .. } = self;
         let run = Arc::new(Run {
             witnesses: load.witnesses(),

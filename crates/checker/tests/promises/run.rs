@@ -1,6 +1,8 @@
 //! A run written by hand, with real signatures from the protocol's own code.
 
-use lantern_checker::{Act, Checker, Comparison, Event, Ledger, Micros, Promise, Setup, Summary, Verdict};
+use lantern_checker::{
+    Act, Checker, Comparison, Event, Ledger, Micros, Promise, Setup, Summary, Team, Verdict,
+};
 use lantern_protocol::*;
 use std::collections::BTreeMap;
 
@@ -165,10 +167,19 @@ impl Run {
         checker.finish()
     }
 
-    /// The verdict if validators 0, 1 and so on settled these.
+    /// The verdict if validators 0, 1 and so on settled these. Teams must find as much, so every test tries them.
     pub fn judge(&self, settled: &[&[Transfer]]) -> Verdict {
         let finals: Vec<_> = settled.iter().map(|settled| accounts(settled)).collect();
-        judge(&self.summary(), self.setup.comparison, &finals)
+        let verdict = judge(&self.summary(), self.setup.comparison, &finals);
+        for (threads, at_a_time) in [(2, 1), (3, 4), (7, usize::MAX)] {
+            let mut team = Team::new(&self.setup, threads.try_into().unwrap()).unwrap();
+            self.events.chunks(at_a_time).for_each(|events| team.record(events));
+            let theirs = judge(&team.finish(), self.setup.comparison, &finals);
+            let counts =
+                |it: &Verdict| it.findings().map(|(_, it)| (it.evidence, it.violations)).collect::<Vec<_>>();
+            assert_eq!(counts(&theirs), counts(&verdict), "a team found\n{theirs}and one checker\n{verdict}");
+        }
+        verdict
     }
 }
 

@@ -1,22 +1,32 @@
-//! Hands what clients send and get back to the checker, which runs on a thread of its own.
+//! Hands what clients send and get back to the checker, which runs on threads of its own.
 //!
 //! All events share one queue, so the checker sees them in the order in which they were added.
 
 use crate::measure::{Clock, Micros};
 use anyhow::{Context, Result, anyhow};
-use lantern_checker::{Checker, Event, Fault, Recorder, Setup, Summary};
+use lantern_checker::{Event, Fault, Recorder, Setup, Summary, Team};
 use lantern_protocol::ValidatorId;
 use std::{
     fs::File,
     io::BufWriter,
+    num::NonZeroU8,
     path::Path,
-    sync::mpsc::{SyncSender, sync_channel},
-    thread::JoinHandle,
+    sync::mpsc::{Receiver, SyncSender, TryRecvError, sync_channel},
+    thread::{JoinHandle, sleep},
+    time::Duration,
 };
 use tokio::sync::watch;
 
 /// If the checker falls this far behind, the load waits for it, and its latencies show that.
-const QUEUE: usize = 1 << 20;
+const QUEUE: usize = 1 << 21;
+
+/// The payments a second that each of the checker's threads is given: about a third of what it can check.
+const RATE_PER_THREAD: u64 = 25_000;
+const MAX_THREADS: u64 = 12;
+
+/// The checker takes this many events at a time, or fewer and then a rest.
+const HELPING: usize = 1 << 15;
+const REST: Duration = Duration::from_millis(20);
 
 /// Where events are added.
 #[derive(Clone)]
@@ -56,19 +66,25 @@ impl Record {
 }
 
 impl Checking {
-    /// Starts the checker. It also writes the whole record to `copy`, if that is given.
-    pub fn start(setup: Setup, clock: Clock, copy: Option<&Path>) -> Result<Self> {
-        let create = |path| Recorder::new(BufWriter::new(File::create(path)?), &setup);
+    /// Starts the checker, for about `rate` payments a second. It also writes the whole record to `copy`, if that is given.
+    pub fn start(setup: &Setup, rate: u64, clock: Clock, copy: Option<&Path>) -> Result<Self> {
+        let create = |path| Recorder::new(BufWriter::new(File::create(path)?), setup);
         let mut recorder = copy.map(create).transpose().context("creating the record")?;
-        let mut checker = Checker::new(setup)?;
+        let threads = NonZeroU8::MIN.saturating_add((rate / RATE_PER_THREAD).min(MAX_THREADS - 1) as u8);
+        let mut team = Team::new(setup, threads)?;
         let (queue, events) = sync_channel(QUEUE);
         let thread = std::thread::Builder::new().name("checker".into()).spawn(move || {
-            while let Some((at, event)) = events.recv()? {
-                checker.record(at, &event);
-                recorder.as_mut().map(|recorder| recorder.record(at, &event)).transpose()?;
+            let mut is_over = false;
+            while !is_over {
+                let mut helping = Vec::new();
+                is_over = take(&events, &mut helping)?;
+                team.record(&helping);
+                if let Some(recorder) = &mut recorder {
+                    helping.iter().try_for_each(|(at, event)| recorder.record(*at, event))?;
+                }
             }
             recorder.map(Recorder::finish).transpose()?;
-            Ok(checker.finish())
+            Ok(team.finish())
         })?;
         Ok(Self { record: Record { clock, queue, amnesias: watch::Sender::default() }, thread })
     }
@@ -83,4 +99,20 @@ impl Checking {
         _ = self.record.queue.send(None);
         self.thread.join().map_err(|_| anyhow!("the checker panicked"))?
     }
+}
+
+/// Moves some of `events` to `helping`. Returns whether the record ends with them.
+fn take(events: &Receiver<Option<(Micros, Event)>>, helping: &mut Vec<(Micros, Event)>) -> Result<bool> {
+    while helping.len() < HELPING {
+        match events.try_recv() {
+            Ok(Some(event)) => helping.push(event),
+            Ok(None) => return Ok(true),
+            Err(TryRecvError::Empty) => {
+                sleep(REST);
+                break;
+            }
+            Err(error) => return Err(error.into()),
+        }
+    }
+    Ok(false)
 }

@@ -43,7 +43,7 @@ pub struct Schedule {
 impl Schedule {
     /// Starts signing `rows`, on up to half of the machine's cores.
     pub fn start(network: Arc<Network>, rows: Rows) -> Result<Self> {
-        let threads = (std::thread::available_parallelism()?.get() / 2).clamp(1, 8);
+        let threads = (std::thread::available_parallelism()?.get() / 2).clamp(1, 12);
         let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build()?;
         let (sender, chunks) = mpsc::channel(CHUNKS_AHEAD);
         std::thread::spawn(move || {
@@ -87,7 +87,7 @@ impl Schedule {
 
 #[derive(Default)]
 struct Senders {
-    next: HashMap<Wallet, u64>,
+    next: HashMap<Wallet, u64, ahash::RandomState>,
     tainted: HashSet<Wallet>,
 }
 
