@@ -33,8 +33,8 @@ machine, of which the tunnel and other tenants took about half. One run of 30 s 
 
 | | Its verifying, of a core | Its rules, of a core | Its settling, a second | p99 |
 |---|---|---|---|---|
-| Vouching, and verifying at a lower priority (`b9717e1`) | 0.56 | 0.43 | 131,000 | 21 to 25 s |
-| Verifying also pauses while the rules are behind (`f2b7db5`) | 0.23 | 0.54 | about 160,000, draining | 10 to 16 s |
+| Vouching, and verifying at a lower priority (`b9717e1`) | 0.56 | 0.43 | 129,000 | 21 to 25 s |
+| Verifying also pauses while the rules are behind (`f2b7db5`) | 0.26 | 0.56 | about 160,000, draining | 10 to 16 s |
 
 We had assumed that a starved validator's queue is for verifying. It was for the rules: their one thread was runnable all
 the time and ran for under half of it. Batches were verified promptly, before any vouch, and then waited. A lower priority
