@@ -93,3 +93,44 @@ the address was rejected: honest callers behind it would have paid. A forger tha
 
 In the store we traced a crash between every two steps of a sync, a new segment, a prune, a new base and a wipe, and found
 nothing. That was a reading, not a test.
+
+# A third reading
+
+It covered vouching, the turns, and the changes for overload and speed. It found no double spend, no fork, and no way to get a wrong
+state signed. Each hole below has a test that was seen to fail before its fix, but for 14, whose test needs the new queue.
+
+**Vouching is sound.** A validator signs a vote in one place, for two callers. One is a verified or vouched ask, which covers letters.
+The other is the validator on duty, whose signatures come from locks. Every lock came from such an ask, a verified report, or the log.
+A partial record has a header of its own, which nobody signs. A vouch puts no sender's signature in the memo. Nothing needs equal
+transfers to have equal headers, since the time of issue could always differ. A gateway checks each vote as the validator will, so
+liars cannot get it fined. Liars who bloat their votes delay a vouch no more than by silence. But a batch in which a quarter of the
+transfers are refused gets none, with 100 validators.
+
+**The chain holds.** The floor moves before a signature leaves. A dropped build signs nothing, and its result is known by its cut's time.
+
+## 12. One liar could spoil every cut (fixed)
+A validator remembers four million transfers of recent settling. An entry that settled nothing was charged its whole batch, and a liar
+can vary its own vote to make any number of entries for one batch. So 512 certificates, of a few kilobytes each, made an honest proposer
+forget what it had just settled. Its cut then left that out, and the signers disagreed. Likewise each parked transfer that woke was
+charged as 65. This was older than the turns, and broke their claim that liars waste only their own.
+
+Such entries now have a budget of their own, a shared batch counts once, and a transfer that wakes counts as two. It now takes some
+400 MB of entries, or two million parked transfers, within three seconds. We have not tried that.
+
+## 13. A full disk could stop the network for good (fixed)
+Liars leave one honest validator out of some checkpoints, until it is cramped and refuses to vote. Then they fall silent. Nothing is
+certified, so the others' logs never grow, and they sign no more cuts. The one left out installs only at four times `checkpoint_bytes`.
+With the default budget it is cramped before that, once there are 41.2 million accounts. Now a cramped validator installs at once.
+
+## 14. One listed gateway could pause all verifying (fixed)
+The verifying threads slept while a megabyte of gateways' messages waited for the rules. A gateway could send 700 asks that are slow to
+answer, and then a megabyte of padding. Nobody's messages were then verified, not even peers', until all 700 were served. That undid the
+fair queue. Now no thread sleeps: a gateway that has its share of that megabyte is held in the queue.
+
+## 15. Anyone could slow finishing to five seconds, again (partly fixed)
+Patience now follows the mean age of the young locks, and a lock counted once for each vote on it. One dust transfer, sent 3,000 times,
+looked like a backlog. Now a lock counts once. By arithmetic, 1,100 real transfers that are left stuck together still do it on a quiet
+network, and reads that meet a stuck lock then wait that long.
+
+## 16. A liar that said "busy" had everyone sent the vouch again (fixed)
+Each liar could cause that twice a second, for each batch that lacked a quorum. The vouch now goes only where the batch goes again.

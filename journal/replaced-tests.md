@@ -79,3 +79,14 @@ guards no fix.
 Someone who wrote none of them then planted five bugs, one at a time, and each test failed on at least one. The bugs were: proposing
 when not fit to, installing at twice the log, dropping an early cut, allowing a cut no skew, and reporting locks without a fence. With
 none planted, all five pass. The earlier setups were not compared with these.
+
+## A third check, of the changes from vouching on
+
+| Change | Verdict |
+|---|---|
+| The seal: `one_bad_signature_spoils_the_batch`, and the test of which bytes may change | Not fault tests, and as strict. A forgery is sealed so that it still reaches the signature check, and a wrong seal is a new case. |
+| `a_batch_is_known_by_one_byte_of_its_ask`, removed | Not a fault test. The tests of vouches fail if either byte is wrong. |
+| The turns: a new liar, and proposers dealt in rounds | No limit, assertion or seed number changed. But every seed now plays another run, so the seeds that once failed guard less than their scripted tests do. |
+| Seed 35842, `a_stalling_liar_...` | It passes with its fix taken out, and did before these changes too. That fix is implied by the rule beside it: more than `f` blocked feeds leave no quorum of usable ones. |
+| The load's wallets send copies | **Lighter.** Their tries at 1 s and 3 s may now be refused, and are not repeated. The SDKs changed too, but they repeat a refused copy, and insist at 5 s where the load waits for 7. No limit changed. Runs from before and after are not of the same workload. |
+| The checker on several threads | As strict. Every test of the checker also compares three teams with one checker. |

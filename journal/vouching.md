@@ -38,7 +38,7 @@ machine, of which the tunnel and other tenants took about half. One run of 30 s 
 
 We had assumed that a starved validator's queue is for verifying. It was for the rules: their one thread was runnable all
 the time and ran for under half of it. Batches were verified promptly, before any vouch, and then waited. A lower priority
-did not move the queue, so verifying now stops when it is a megabyte ahead.
+did not move the queue, so a gateway's messages now wait unverified when the rules are a megabyte behind.
 
 That machine still missed. With signatures out of the way its limit was the rules' thread, at 3.2 µs a transfer on a virtual
 machine against 1.1 in our scratch benchmark, and a backlog from the first seconds drained too slowly.

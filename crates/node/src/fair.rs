@@ -83,9 +83,20 @@ impl<T> FairQueue<T> {
     /// Adds `work`. Its lane is charged `estimate` as it leaves, so that it cannot take every thread at once.
     pub fn push(&self, lane: Lane, estimate: Duration, work: T) {
         if let Some(root) = &mut *self.root.lock() {
-            root.push(&lane.path(), estimate.as_nanos() * lane.class.price(), work);
+            let estimate = estimate.as_nanos() * lane.class.price();
+            root.change(&lane.path(), |end| end.work.push_back((estimate, work)));
         }
         self.filled.notify_one();
+    }
+
+    /// Keeps the work of one source in the queue, or lets it out again. Meanwhile it counts as idle.
+    pub fn hold(&self, class: Class, source: u64, is_held: bool) {
+        if let Some(root) = &mut *self.root.lock() {
+            root.change(&[class as u64, source], |source| source.is_held = is_held);
+        }
+        if !is_held {
+            self.filled.notify_all();
+        }
     }
 
     /// Charges `lane` for time beyond the estimate.
@@ -136,28 +147,34 @@ struct Branch<T> {
     busy: BTreeSet<(u128, u64)>,
     /// At the end of a path: the work, each with its estimate.
     work: VecDeque<(u128, T)>,
+    is_held: bool,
 }
 
 impl<T> Branch<T> {
     fn new() -> Self {
-        Self { cost: 0, clock: 0, children: HashMap::new(), busy: BTreeSet::new(), work: VecDeque::new() }
+        let (children, busy, work) = Default::default();
+        Self { cost: 0, clock: 0, children, busy, work, is_held: false }
     }
 
     fn is_idle(&self) -> bool {
-        self.busy.is_empty() && self.work.is_empty()
+        self.is_held || (self.busy.is_empty() && self.work.is_empty())
     }
 
-    fn push(&mut self, path: &[u64], estimate: u128, work: T) {
-        let Some((&name, rest)) = path.split_first() else { return self.work.push_back((estimate, work)) };
+    /// Changes the branch at the end of `path`, and with it who on the way there is busy.
+    fn change(&mut self, path: &[u64], change: impl FnOnce(&mut Self)) {
+        let Some((&name, rest)) = path.split_first() else { return change(self) };
         if self.children.len() > self.busy.len() + REMEMBERED {
-            self.children.retain(|_, child| !child.is_idle());
+            self.children.retain(|_, child| child.is_held || !child.is_idle());
         }
         let child = self.children.entry(name).or_insert_with(Self::new);
+        let was_idle = child.is_idle();
+        child.change(rest, change);
         if child.is_idle() {
+            self.busy.remove(&(child.cost, name));
+        } else if was_idle {
             child.cost = child.cost.max(self.clock);
             self.busy.insert((child.cost, name));
         }
-        child.push(rest, estimate, work);
     }
 
     fn pop(&mut self) -> Option<(u128, T)> {

@@ -1,43 +1,61 @@
 //! How far verifying may run ahead of the rules.
 //!
 //! A batch that is verified and then waits was verified too soon: a vouch may have come meanwhile, and the
-//! time was taken from the rules, which needed it more. So when the rules are behind, verifying pauses.
+//! time was taken from the rules, which needed it more. So when the rules are behind, listed gateways'
+//! messages are held back unverified.
 //!
-//! Only listed gateways' messages count, so that nobody else can pause it.
+//! Only a gateway that has its share of the headway is held. One that lies can make its own messages wait for
+//! the rules as long as it likes, and must hold up nobody else by that.
 
-use parking_lot::{Condvar, Mutex};
+use crate::{
+    fair::{Class, FairQueue},
+    verify::Unverified,
+};
+use parking_lot::Mutex;
 use std::sync::Arc;
 
 /// About 7,000 transfers: enough that the rules never run dry while the next batches are verified.
 const MOST_BYTES: usize = 1 << 20;
 
-#[derive(Default)]
 pub(crate) struct Headway {
-    bytes: Mutex<usize>,
-    shrunk: Condvar,
+    unverified: Arc<FairQueue<Unverified>>,
+    /// For each listed gateway, the bytes that wait for the rules, and whether it is held.
+    gateways: Mutex<Vec<(usize, bool)>>,
 }
 
 /// One verified message's part in the headway, until it is dropped.
-pub(crate) struct Ahead(Arc<Headway>, usize);
+pub(crate) struct Ahead {
+    headway: Arc<Headway>,
+    gateway: usize,
+    bytes: usize,
+}
 
 impl Headway {
-    /// Returns once there is room. The caller must hold no message, since later ones may wait for that.
-    pub fn wait(&self) {
-        self.shrunk.wait_while(&mut self.bytes.lock(), |bytes| *bytes > MOST_BYTES);
+    pub fn new(unverified: Arc<FairQueue<Unverified>>, gateways: usize) -> Arc<Self> {
+        Arc::new(Self { unverified, gateways: Mutex::new(vec![(0, false); gateways]) })
     }
 
-    pub fn add(self: &Arc<Self>, bytes: usize) -> Ahead {
-        *self.bytes.lock() += bytes;
-        Ahead(self.clone(), bytes)
+    pub fn add(self: &Arc<Self>, gateway: usize, bytes: usize) -> Ahead {
+        self.change(gateway, |ahead| ahead + bytes);
+        Ahead { headway: self.clone(), gateway, bytes }
+    }
+
+    fn change(&self, gateway: usize, change: impl FnOnce(usize) -> usize) {
+        let mut gateways = self.gateways.lock();
+        gateways[gateway].0 = change(gateways[gateway].0);
+        let is_behind = gateways.iter().map(|(bytes, _)| bytes).sum::<usize>() > MOST_BYTES;
+        let share = MOST_BYTES / gateways.len();
+        for ((bytes, is_held), source) in gateways.iter_mut().zip(0..) {
+            if *is_held != (is_behind && *bytes > share) {
+                *is_held = !*is_held;
+                self.unverified.hold(Class::Gateway, source, *is_held);
+            }
+        }
     }
 }
 
 impl Drop for Ahead {
     fn drop(&mut self) {
-        let mut bytes = self.0.bytes.lock();
-        *bytes -= self.1;
-        if *bytes <= MOST_BYTES {
-            self.0.shrunk.notify_all();
-        }
+        self.headway.change(self.gateway, |ahead| ahead - self.bytes);
     }
 }

@@ -36,7 +36,7 @@ pub(crate) enum Work {
 pub(crate) struct Hub {
     pub config: Config,
     pub network: Arc<Network>,
-    pub unverified: FairQueue<Unverified>,
+    pub unverified: Arc<FairQueue<Unverified>>,
     pub verified: FairQueue<Work>,
     pub headway: Arc<Headway>,
     pub callers: Callers,
@@ -48,10 +48,11 @@ pub(crate) struct Hub {
 
 impl Hub {
     pub fn new(config: Config, network: Arc<Network>) -> Self {
+        let unverified = Arc::new(FairQueue::new());
         Self {
-            unverified: FairQueue::new(),
+            headway: Headway::new(unverified.clone(), config.gateways.len()),
+            unverified,
             verified: FairQueue::new(),
-            headway: Arc::default(),
             callers: Callers::new(config.max_strangers.get().into()),
             metrics: Metrics::new(&network),
             status: Mutex::default(),

@@ -166,7 +166,6 @@ pub(crate) fn run(hub: &Hub) {
     while let Ok(Some(message)) = hub.unverified.pop(None) {
         let (inlet, number) = (message.inlet.clone(), message.number);
         inlet.finish(number, verify(hub, message), &hub.verified);
-        hub.headway.wait();
     }
 }
 
@@ -194,7 +193,8 @@ fn verify(hub: &Hub, Unverified { inlet, arrived, bytes, shares, .. }: Unverifie
     hub.metrics.worked("verify", lane.class, took);
     match input {
         Ok(input) => {
-            let ahead = (lane.class == Class::Gateway).then(|| hub.headway.add(bytes.len()));
+            let ahead =
+                (lane.class == Class::Gateway).then(|| hub.headway.add(lane.source as usize, bytes.len()));
             Some(Work::Message(lane, input, shares, ahead))
         }
         Err(invalid) => {

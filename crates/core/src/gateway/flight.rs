@@ -151,22 +151,23 @@ impl Flight {
                 if header == self.batch.batch.header() && vote.voter == from =>
             {
                 self.tally.add(vote, refusals);
-                self.vouch(context);
+                if !self.vouched {
+                    self.vouched = self.vouch(context, self.reachable(context).collect());
+                }
             }
             Reply::Rejected(Rejection::NotReady) => self.not_ready.push(from),
             _ => {}
         }
     }
 
-    /// Shows the first `f + 1` votes to those who have yet to reply. Any that has not begun on the batch is
+    /// Shows `f + 1` votes, if it can, `to` some who have yet to reply. Any that has not begun on the batch is
     /// spared its signatures, so the slowest validator that a quorum needs does not set the network's rate.
-    fn vouch(&mut self, context: &mut Context) {
+    fn vouch(&self, context: &mut Context, to: Vec<ValidatorId>) -> bool {
         let count = context.network.faults() + 1;
-        let is_wanted = !self.vouched && self.batch.signatures.len() >= WORTH_VOUCHING * count;
-        if is_wanted && let Some(votes) = self.tally.vouch(count) {
-            context.ask_again(self.id, self.reachable(context).collect(), Request::Vouch(votes));
-            self.vouched = true;
-        }
+        let is_worth_it = self.batch.signatures.len() >= WORTH_VOUCHING * count;
+        let Some(votes) = is_worth_it.then(|| self.tally.vouch(count)).flatten() else { return false };
+        context.ask_again(self.id, to, Request::Vouch(votes));
+        true
     }
 
     /// How long it has waited for a quorum of replies.
@@ -189,9 +190,8 @@ impl Flight {
         if !to.is_empty() {
             to.iter().for_each(|&it| self.asked[usize::from(it)] = context.now);
             self.busy.retain(|it| !to.contains(it));
-            context.ask_again(self.id, to, Request::Vote(self.batch.clone()));
-            self.vouched = false;
-            self.vouch(context);
+            context.ask_again(self.id, to.clone(), Request::Vote(self.batch.clone()));
+            self.vouch(context, to);
         }
     }
 

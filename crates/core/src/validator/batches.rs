@@ -37,8 +37,8 @@ pub(super) struct Batches {
     by_header: Map<Header, Seen>,
     /// All of them, oldest first.
     order: VecDeque<Header>,
-    /// Those that may have young locks, oldest first.
-    young: VecDeque<(Millis, Header)>,
+    /// Those that may have young locks, oldest first, each with how many runs that vote was the first to lock.
+    young: VecDeque<(Millis, Header, usize)>,
     transfers: usize,
 }
 
@@ -52,10 +52,10 @@ impl Batches {
         self.by_header.get_mut(header)
     }
 
-    pub fn insert(&mut self, new: Seen) {
+    pub fn insert(&mut self, new: Seen, opened: usize) {
         let header = new.batch.header();
         if !new.young.is_empty() {
-            self.young.push_back((new.at, header));
+            self.young.push_back((new.at, header, opened));
         }
         if let Some(seen) = self.by_header.get_mut(&header) {
             seen.record = seen.record.or(new.record);
@@ -72,16 +72,17 @@ impl Batches {
 
     /// The transfers that young locks may be on.
     pub fn young(&self) -> impl Iterator<Item = &Transfer> {
-        let batches = self.young.iter().filter_map(|(_, header)| self.by_header.get(header));
+        let batches = self.young.iter().filter_map(|(_, header, _)| self.by_header.get(header));
         batches.flat_map(|seen| seen.young.iter().flat_map(|run| &seen.batch.transfers()[run.clone()]))
     }
 
     /// The mean age of the young locks, with a crowd of new ones counted in. So a few that are stuck hardly
-    /// move it, and it follows a backlog long before any certificate could tell of one.
+    /// move it, and it follows a backlog long before any certificate could tell of one. A lock counts once,
+    /// or anyone could make a backlog out of one transfer.
     pub fn mean_age(&self, now: Millis) -> Millis {
         let (mut count, mut sum) = (CROWD, 0);
-        for (at, header) in &self.young {
-            let runs = self.by_header.get(header).map_or(0, |seen| seen.young.len() as u64);
+        for (at, header, opened) in &self.young {
+            let runs = self.by_header.get(header).map_or(0, |seen| seen.young.len().min(*opened) as u64);
             (count, sum) = (count + runs, sum + runs * (now - at));
         }
         sum / count
@@ -97,7 +98,7 @@ impl Batches {
     /// Forgets old batches. Returns the last slot of each run whose locks are young no longer.
     pub fn age(&mut self, now: Millis, patience: Millis) -> Vec<Slot> {
         let mut overdue = Vec::new();
-        while let Some((_, header)) = self.young.pop_front_if(|(at, _)| *at + patience <= now) {
+        while let Some((_, header, _)) = self.young.pop_front_if(|(at, ..)| *at + patience <= now) {
             if let Some(seen) = self.by_header.get_mut(&header) {
                 seen.age(&mut overdue);
             }

@@ -119,17 +119,12 @@ impl Validator {
         let floor = self.checkpointer.floor.max(arrived.saturating_sub(self.cut_margin()));
         let undoable: Vec<_> = self.recent.steps().filter(|step| step.at > floor).cloned().collect();
         let listed: BTreeSet<_> = cut.entries.iter().collect();
-        let listed = self
-            .recent
-            .steps()
-            .map(|step| &step.learnt)
-            .chain(self.parked.entries())
-            .filter(|it| listed.contains(&it.id));
+        let listed = self.recent.entries().chain(self.parked.entries()).filter(|it| listed.contains(&it.id));
         let listed: BTreeMap<_, _> = listed.map(|learnt| (learnt.id, learnt.entry.clone())).collect();
         (self.checkpointer.draft, self.installer) = (None, None);
 
-        let settled_from = undoable.iter().filter(|step| step.settled().next().is_some());
-        let edge = self.carry(settled_from.map(|step| step.learnt.index).fold(self.outbox.end(), u64::min));
+        let edge =
+            self.carry(undoable.iter().map(|step| step.learnt.index).fold(self.outbox.end(), u64::min));
         self.checkpointer.stage = Stage::Building { time: cut.time, began: self.now.steady, edge };
         self.recent.since_slice = Some(Vec::new());
         // At once, like the slices. Held for a sync, it would run after them and delete what they wrote.

@@ -76,6 +76,8 @@ impl Validator {
             || is_true
             || (self.others().any(is_blocked) && (is_urgent || is_old))
             || self.growth() / OVERGROWN > parameters.checkpoint_bytes
+            // Without our votes the others' logs may never grow, and then no other checkpoint comes.
+            || self.is_cramped
     }
 
     /// The newest checkpoint that an honest peer must hold. Failing that, each peer's in turn.

@@ -166,7 +166,7 @@ impl Validator {
                 // Another entry brought the same transfer, once it could be applied.
                 Applied::Before => stirred.push(sender),
                 Applied::Now => {
-                    self.recent.push(self.now.steady, &learnt, &[leaf as u16]);
+                    self.recent.push_woken(self.now.steady, &learnt, leaf);
                     self.outbox.count(Event::Woke);
                 }
             }

@@ -81,7 +81,7 @@ impl Validator {
 
     fn propose(&mut self, rank: Rank) {
         let since = self.now.steady.saturating_sub(2 * self.cut_margin());
-        let steps = self.recent.steps().filter(|step| step.at >= since && step.settled().next().is_some());
+        let steps = self.recent.steps().filter(|step| step.at >= since);
         let entries: BTreeSet<_> = steps.map(|step| step.learnt.id).collect();
         let next = |&sender| Slot { sender, sequence: self.ledger.next(&sender) };
         let parked: Vec<_> = self.parked.senders().take(MAX_LISTED + 1).map(next).collect();

@@ -61,7 +61,8 @@ impl Validator {
             }
         }
         let record = self.record_vote(signed, &verdict.shortfalls, &changed);
-        self.batches.insert(Seen { batch: signed.batch.clone(), record, at: self.now.steady, young });
+        self.batches
+            .insert(Seen { batch: signed.batch.clone(), record, at: self.now.steady, young }, changed.len());
         Ok(verdict)
     }
 

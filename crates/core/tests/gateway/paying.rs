@@ -237,3 +237,15 @@ fn those_who_have_yet_to_vote_are_sent_one_vouch_that_holds() {
         lantern_protocol::wire::Ask { id: 0, request: batch.clone() }.vouched(&world.network, votes).is_ok()
     );
 }
+
+#[test]
+fn a_liar_that_says_busy_has_nobody_else_sent_a_second_vouch() {
+    let mut world = World::new(7, 10);
+    world.round_trips[3..6].fill(1_400);
+    world.cast(6..7, Role::Busy);
+    let transfers = (0..20).map(|from| world.transfer(from, 0, 99, 1)).collect();
+    world.submit(0, 0, transfers);
+    world.run(1_200);
+    let vouches = world.requests().filter(|(_, it)| matches!(it, Request::Vouch(_)));
+    assert_eq!(vouches.map(|(to, _)| to).collect::<Vec<_>>(), [&[3, 4, 5, 6][..], &[6], &[6]]);
+}

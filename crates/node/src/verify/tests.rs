@@ -21,7 +21,8 @@ fn hub() -> Hub {
         supply: 1,
         state: State { transfers: 0, accounts: 1, manifest: Digest::default() },
     };
-    Hub::new(Config::default(), Network::new(genesis).unwrap().into())
+    let gateways = [7, 8].map(|it| key(it).address()).into();
+    Hub::new(Config { gateways, ..Config::default() }, Network::new(genesis).unwrap().into())
 }
 
 fn dial(source: u64, connection: u64) -> Arc<Inlet> {
@@ -116,4 +117,27 @@ fn a_vouch_for_no_waiting_batch_is_not_kept() {
     let [_, for_another] = forgery(&hub, 8, 2);
     assert!(!passes(&hub, &gateway, [vouch, batch, for_another]));
     assert!(gateway.waiting.lock().is_empty());
+}
+
+#[test]
+fn a_gateway_that_the_rules_are_behind_on_holds_up_only_itself() {
+    let hub = hub();
+    let caller = |class, source| {
+        Inlet::new(Lane { class, source, connection: 0 }, Origin::Caller(None, Outbox::new(1 << 20)))
+    };
+    let [liar, honest] = [0, 1].map(|source| caller(Class::Gateway, source));
+    let send =
+        |inlet: &Arc<Inlet>, request| inlet.receive(&hub, encode(&Ask { id: 0, request }), [None, None]);
+    let waiting = || hub.unverified.pop(Some(Instant::now())).ok().flatten().map(|it| it.inlet.lane);
+
+    // Behind asks that are slow to answer, this can wait for the rules as long as its sender likes.
+    send(&liar, Request::Padding(vec![0; 2 << 20]));
+    let ahead = verify(&hub, next(&hub));
+    send(&liar, Request::Status);
+    for other in [honest, caller(Class::Peer, 0)] {
+        send(&other, Request::Status);
+        assert_eq!((waiting(), waiting()), (Some(other.lane), None));
+    }
+    drop(ahead);
+    assert_eq!(waiting(), Some(liar.lane));
 }

@@ -2,7 +2,7 @@
 
 use super::{Cluster, Party};
 use crate::{MemoryDisk, liars::Kind};
-use lantern_core::validator::Record;
+use lantern_core::validator::{Input, Record};
 use lantern_protocol::{Millis, ValidatorId};
 
 impl Cluster {
@@ -39,6 +39,11 @@ impl Cluster {
     /// Holds up a validator's work on states for `span`. It votes and follows as usual.
     pub fn stall_jobs(&mut self, validator: Party, span: Millis) {
         self.host_mut(validator).stalled_until = self.now + span;
+    }
+
+    /// Tells a validator that its disk is nearly spent, until its next start.
+    pub fn cramp(&mut self, validator: Party) {
+        self.handle(validator, Input::Cramped(true));
     }
 
     /// Cuts a validator's power. It stays down until it is [started](Self::start).

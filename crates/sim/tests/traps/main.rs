@@ -3,6 +3,7 @@
 //! Validator 3 is the liar. It is stopped, and the test signs whatever it likes in its name.
 
 mod checkpoints;
+mod cuts;
 mod following;
 mod paying;
 mod reading;

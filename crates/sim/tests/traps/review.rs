@@ -229,3 +229,16 @@ fn one_account_cannot_fill_every_feed_with_proofs() {
         assert_eq!(look.proof.unwrap().slot().sequence, 0);
     }
 }
+
+#[test]
+fn one_lock_in_many_batches_delays_no_finishing() {
+    let mut cluster = cluster();
+    let dust = cluster.founding.transfer(BOB, 0, BOB, 1);
+    for _ in 0..100 {
+        let batch = cluster.batch(&[dust]);
+        (0..30).for_each(|_| _ = cluster.tell(cluster.client(), [0], Request::Vote(batch.clone())));
+        cluster.run(1);
+    }
+    cluster.vote(0, &cluster.batch(&[cluster.founding.transfer(ALICE, 0, SHOP, 7)])).unwrap();
+    assert!(cluster.run_until(2_000, |it| it.account(0, SHOP).balance == 7));
+}

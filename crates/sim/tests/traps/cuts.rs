@@ -1,0 +1,125 @@
+//! The holes that a hostile reading of the turns found. `journal/hostile-review.md` tells each.
+
+use super::*;
+use lantern_protocol::{Entry, MAX_RUN, Millis, Shortfall, SignedBatch, Vote, wire::Request};
+use std::ops::Range;
+
+const TURN: Millis = 30_000;
+/// Two wallets that can afford many runs.
+const RICH: [usize; 2] = [4, 5];
+
+/// Three honest validators and the liar, this long before the turn of the honest proposer that is returned.
+fn before_a_turn(lead: Millis) -> (Cluster, ValidatorId) {
+    let parameters = Parameters { checkpoint_bytes: 6_000, ..Default::default() };
+    let mut cluster = Cluster::new(Founding::new(4, &[100, 100, 0, 0, 1 << 20, 1 << 20], parameters));
+    cluster.corrupt(LIAR, None);
+    cluster.crash(LIAR);
+    loop {
+        let wall = cluster.time(cluster.client()).wall;
+        let turn = (wall + lead + 1).next_multiple_of(TURN);
+        cluster.run(turn - lead - wall);
+        match cluster.founding.network.proposer(turn).unwrap().0 {
+            LIAR => {}
+            proposer => return (cluster, proposer),
+        }
+    }
+}
+
+fn run_up_to(cluster: &mut Cluster, lead: Millis) {
+    cluster.run(TURN - lead - cluster.time(cluster.client()).wall % TURN);
+}
+
+fn run_of(cluster: &Cluster, wallet: usize, sequences: Range<u64>) -> Vec<SignedTransfer> {
+    sequences.map(|sequence| cluster.founding.transfer(wallet, sequence, wallet, 1)).collect()
+}
+
+fn certified(cluster: &mut Cluster, batch: &SignedBatch, voters: &[ValidatorId]) -> Entry {
+    Entry::Batch(batch.batch.clone(), cluster.collect(batch, voters, &[LIAR]))
+}
+
+#[track_caller]
+fn the_turn_succeeds(cluster: &mut Cluster) {
+    let is_made = |it: &Cluster| HONEST.iter().all(|&id| it.count(id, Event::Checkpointed) > 0);
+    assert!(!is_made(cluster));
+    assert!(cluster.run_until(TURN / 2, is_made), "an honest proposer's turn was lost");
+    assert_eq!(cluster.violations(), [""; 0]);
+}
+
+/// Just before a cut, has one validator learn of 600 entries that hold no news.
+fn flood(is_proposer: bool) {
+    let (mut cluster, proposer) = before_a_turn(5_000);
+    let victim = if is_proposer { proposer } else { (proposer + 1) % 3 };
+    let large = cluster.batch(&RICH.map(|it| run_of(&cluster, it, 0..MAX_RUN as u64)).concat());
+    let whole = cluster.collect(&large, HONEST, &[]);
+    cluster.tell(cluster.client(), HONEST.iter().copied(), Request::Certify(whole.clone()));
+
+    // The proposer settles a payment from one entry, and the others from another.
+    run_up_to(&mut cluster, 1_000);
+    let [first, second] = [0, 1].map(|_| {
+        let batch = cluster.batch(&[cluster.founding.transfer(ALICE, 0, SHOP, 1)]);
+        certified(&mut cluster, &batch, &[0, 1])
+    });
+    cluster.deliver(proposer, first.clone()).unwrap();
+    for &validator in HONEST {
+        [&second, &first].into_iter().for_each(|it| _ = cluster.deliver(validator, it.clone()));
+    }
+    // The liar's own vote makes each of these a new entry.
+    for variant in 0..600 {
+        let short = [(0, variant / 30), (1, variant % 30)].map(|(run, accepted)| Shortfall { run, accepted });
+        let (mut certificate, Founding { network, keys, .. }) = (whole.clone(), &*cluster.founding);
+        certificate.votes[2] =
+            Vote::new(network, LIAR, &keys[usize::from(LIAR)], &whole.header, short.into());
+        cluster.tell(cluster.client(), [victim], Request::Certify(certificate));
+    }
+    the_turn_succeeds(&mut cluster);
+}
+
+#[test]
+fn one_batch_certified_in_many_ways_spoils_no_cut() {
+    flood(true);
+    flood(false);
+}
+
+#[test]
+fn runs_that_wake_together_spoil_no_cut() {
+    let (mut cluster, proposer) = before_a_turn(5_000);
+    let voters: Vec<_> = HONEST.iter().copied().filter(|it| *it != proposer).collect();
+    run_up_to(&mut cluster, 2_000);
+    // The proposer gets them last first, so all but one are parked.
+    let mut entries = Vec::new();
+    cluster.isolate(proposer);
+    for start in (0..9).map(|it| it * MAX_RUN as u64) {
+        let runs = RICH.map(|it| run_of(&cluster, it, start..start + MAX_RUN as u64));
+        let batch = cluster.batch(&runs.concat());
+        let entry = certified(&mut cluster, &batch, &voters);
+        voters.iter().for_each(|&voter| _ = cluster.deliver(voter, entry.clone()));
+        entries.push(entry);
+    }
+    cluster.heal();
+    let batch = cluster.batch(&[cluster.founding.transfer(ALICE, 0, SHOP, 1)]);
+    let paid = certified(&mut cluster, &batch, &voters);
+    HONEST.iter().for_each(|&validator| _ = cluster.deliver(validator, paid.clone()));
+    entries.into_iter().rev().for_each(|entry| _ = cluster.deliver(proposer, entry));
+    assert!(cluster.count(proposer, Event::Woke) >= 16 * MAX_RUN as u64);
+    the_turn_succeeds(&mut cluster);
+}
+
+#[test]
+fn a_cramped_validator_installs_the_checkpoint_that_it_was_left_out_of() {
+    let (mut cluster, proposer) = before_a_turn(10_000);
+    let left_out = (proposer + 1) % 3;
+    cluster.start(LIAR);
+    joins(&mut cluster, LIAR);
+    for sequence in 0..20 {
+        cluster.pay(cluster.founding.transfer(BOB, sequence, BOB, 1), ALL);
+    }
+    run_up_to(&mut cluster, 50);
+    cluster.cut_one_way(proposer, left_out);
+    assert!(cluster.run_until(TURN, |it| it.count(proposer, Event::Checkpointed) > 0));
+    cluster.heal();
+    cluster.pay(cluster.founding.transfer(ALICE, 0, SHOP, 1), ALL);
+    // The liar falls silent. With one vote too few the others' logs cannot grow, so they never sign again.
+    cluster.crash(LIAR);
+    cluster.cramp(left_out);
+    assert!(cluster.run_until(600_000, |it| it.validator(left_out).status().checkpoint > 0));
+}
