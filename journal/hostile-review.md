@@ -97,7 +97,7 @@ nothing. That was a reading, not a test.
 # A third reading
 
 It covered vouching, the turns, and the changes for overload and speed. It found no double spend, no fork, and no way to get a wrong
-state signed. Each hole below has a test that was seen to fail before its fix, but for 14, whose test needs the new queue.
+state signed. Each hole below has a test that was seen to fail before any fix, but for 14, whose test needs the new queue.
 
 **Vouching is sound.** A validator signs a vote in one place, for two callers. One is a verified or vouched ask, which covers letters.
 The other is the validator on duty, whose signatures come from locks. Every lock came from such an ask, a verified report, or the log.
@@ -134,3 +134,22 @@ network, and reads that meet a stuck lock then wait that long.
 
 ## 16. A liar that said "busy" had everyone sent the vouch again (fixed)
 Each liar could cause that twice a second, for each batch that lacked a quorum. The vouch now goes only where the batch goes again.
+
+## 17. One liar can make honest feeds slow to follow (not fixed)
+An entry's id covers its batch and what its votes fall short by. So a liar's own vote can make a different entry for each validator, and
+can certify a batch a little further each time. Each is news where it lands, and is listed. Every peer then fetches it with its whole
+batch, finds no news, and rests the source as if that had lied. Reads, rejoining and cuts all wait on those feeds.
+
+| Four validators, one batch of 8,192 | A quorum read | The next checkpoint |
+|---|---|---|
+| One certificate for each validator | 350 ms | in the next turn |
+| 200 for each | gave up after 9 s | a turn later |
+
+The rest grows with the committee: 0.1 s an entry with four, and 2.4 s with 100. The test is in `traps/cuts.rs`, and is ignored because it
+fails. No small fix holds:
+- *Do not rest a source.* Then every validator fetches each batch 66 times, at a liar's bidding.
+- *Take only a few certificates for a batch.* One for each validator is enough, at 3,400 transfers a second.
+- *Fetch the certificate without its batch.* Liars can bloat a certificate to a megabyte.
+
+A page should say enough for its reader to judge an entry by its transfers before fetching it, and a cut should name transfers in the
+same way. That changes the wire. Until then, the claim that liars waste only their own turns holds only for liars that do not do this.

@@ -1,7 +1,7 @@
 //! The holes that a hostile reading of the turns found. `journal/hostile-review.md` tells each.
 
 use super::*;
-use lantern_protocol::{Entry, MAX_RUN, Millis, Shortfall, SignedBatch, Vote, wire::Request};
+use lantern_protocol::{Certificate, Entry, MAX_RUN, Millis, Shortfall, SignedBatch, Vote, wire::Request};
 use std::ops::Range;
 
 const TURN: Millis = 30_000;
@@ -37,6 +37,20 @@ fn certified(cluster: &mut Cluster, batch: &SignedBatch, voters: &[ValidatorId])
     Entry::Batch(batch.batch.clone(), cluster.collect(batch, voters, &[LIAR]))
 }
 
+/// The honest votes on a batch of two longest runs.
+fn large_batch(cluster: &mut Cluster) -> Certificate {
+    let batch = cluster.batch(&RICH.map(|it| run_of(cluster, it, 0..MAX_RUN as u64)).concat());
+    cluster.collect(&batch, HONEST, &[])
+}
+
+/// Another entry for that batch: the liar's vote replaces one, and accepts so much of each run.
+fn cut_short(cluster: &Cluster, whole: &Certificate, accepted: [u16; 2]) -> Certificate {
+    let short = accepted.into_iter().zip(0..).map(|(accepted, run)| Shortfall { run, accepted }).collect();
+    let (mut certificate, Founding { network, keys, .. }) = (whole.clone(), &*cluster.founding);
+    certificate.votes[2] = Vote::new(network, LIAR, &keys[usize::from(LIAR)], &whole.header, short);
+    certificate
+}
+
 #[track_caller]
 fn the_turn_succeeds(cluster: &mut Cluster) {
     let is_made = |it: &Cluster| HONEST.iter().all(|&id| it.count(id, Event::Checkpointed) > 0);
@@ -49,8 +63,7 @@ fn the_turn_succeeds(cluster: &mut Cluster) {
 fn flood(is_proposer: bool) {
     let (mut cluster, proposer) = before_a_turn(5_000);
     let victim = if is_proposer { proposer } else { (proposer + 1) % 3 };
-    let large = cluster.batch(&RICH.map(|it| run_of(&cluster, it, 0..MAX_RUN as u64)).concat());
-    let whole = cluster.collect(&large, HONEST, &[]);
+    let whole = large_batch(&mut cluster);
     cluster.tell(cluster.client(), HONEST.iter().copied(), Request::Certify(whole.clone()));
 
     // The proposer settles a payment from one entry, and the others from another.
@@ -63,12 +76,8 @@ fn flood(is_proposer: bool) {
     for &validator in HONEST {
         [&second, &first].into_iter().for_each(|it| _ = cluster.deliver(validator, it.clone()));
     }
-    // The liar's own vote makes each of these a new entry.
     for variant in 0..600 {
-        let short = [(0, variant / 30), (1, variant % 30)].map(|(run, accepted)| Shortfall { run, accepted });
-        let (mut certificate, Founding { network, keys, .. }) = (whole.clone(), &*cluster.founding);
-        certificate.votes[2] =
-            Vote::new(network, LIAR, &keys[usize::from(LIAR)], &whole.header, short.into());
+        let certificate = cut_short(&cluster, &whole, [variant / 30, variant % 30]);
         cluster.tell(cluster.client(), [victim], Request::Certify(certificate));
     }
     the_turn_succeeds(&mut cluster);
@@ -122,4 +131,21 @@ fn a_cramped_validator_installs_the_checkpoint_that_it_was_left_out_of() {
     cluster.crash(LIAR);
     cluster.cramp(left_out);
     assert!(cluster.run_until(600_000, |it| it.validator(left_out).status().checkpoint > 0));
+}
+
+#[test]
+#[ignore = "it fails: a known limit, in docs/security.md"]
+fn a_batch_certified_by_degrees_blocks_no_read_and_spoils_no_cut() {
+    let (mut cluster, _) = before_a_turn(5_000);
+    let whole = large_batch(&mut cluster);
+    // Each of these is news to the one validator that gets it, and soon to no other.
+    for step in 1..=200 {
+        for &validator in HONEST {
+            let certificate = cut_short(&cluster, &whole, [step, validator]);
+            cluster.tell(cluster.client(), [validator], Request::Certify(certificate));
+        }
+        cluster.run(1);
+    }
+    assert!(cluster.read(BOB, HONEST).is_some(), "the read ends");
+    the_turn_succeeds(&mut cluster);
 }
