@@ -24,7 +24,8 @@ There were five ways in, and we had known only of the first.
 3. A signer took the first cut of a turn. A lying understudy could reach one signer before the honest proposer, and one is enough.
 4. A proposer that more than `f` peers were ahead of stayed silent. That is the liars and one honest peer.
 5. Liars could hand a withheld receipt to one signer, list it themselves, and stall the proposer's fetch for two seconds each. The
-   signer had then held it too long to undo. This one could be tried in *every* turn.
+   signer had then held it too long to undo. This one could be tried in *every* turn. With the other four mended, it
+   still took 11 honest turns of the 75.
 
 ## Options
 - **Agree on the cut first, cheaply, and compute only then.** A wasted attempt would cost a second, and not a turn. But liars can

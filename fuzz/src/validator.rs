@@ -119,9 +119,12 @@ impl Run {
                     Effect::Job(job) => inputs.push_back(Input::Done(job.run(&NETWORK, &self.disk))),
                     Effect::Ask(audience, ask) => inputs.extend(self.play_peers(audience, ask)),
                     Effect::Answer(_, answer) => self.check(answer),
-                    Effect::Reload => {
+                    Effect::Reload { resumes } => {
                         inputs.clear();
                         self.validator = start(&self.disk, self.now);
+                        if resumes {
+                            self.validator.resume();
+                        }
                     }
                     Effect::Event(_) => {}
                 }

@@ -128,7 +128,7 @@ impl Options {
             add(victim()?, Fault::Outage, 10, Some(seconds.saturating_add(10).saturating_mul(SECOND)))?;
         }
         if let Some(at) = self.wipe_at {
-            ensure!(spec.faulty() < spec.faults(), "a validator cannot recover while f others are faulty");
+            ensure!(spec.unhelpful() < spec.faults(), "a validator cannot recover while f others are faulty");
             add(victim()?, Fault::Wipe, at, None)?;
         }
         if let Some(at) = self.restart_at {

@@ -22,9 +22,8 @@ use std::{
 pub(crate) type Links = BTreeMap<ValidatorId, Link>;
 
 /// Why the rules stopped being driven.
-#[derive(PartialEq, Eq)]
 pub(crate) enum Ending {
-    Reload,
+    Reload { resumes: bool },
     Stop,
 }
 
@@ -128,7 +127,7 @@ impl Driver<'_> {
             }
             Effect::Job(job) => self.jobs.run(job),
             Effect::Event(event) => self.report(event),
-            Effect::Reload => return Break(Ending::Reload),
+            Effect::Reload { resumes } => return Break(Ending::Reload { resumes }),
         }
         Continue(())
     }
@@ -143,8 +142,11 @@ impl Driver<'_> {
                  (on a new network, run `lantern init` on an empty store instead)"
             ),
             Event::Joined => tracing::info!(settled = settled(), "voting"),
+            Event::Proposed => tracing::info!("proposed a cut"),
+            Event::Endorsed => tracing::info!("computed the state at a cut"),
             Event::Checkpointed => tracing::info!(settled = settled(), "made a checkpoint"),
             Event::Installing => tracing::info!(settled = settled(), "fetching a checkpoint"),
+            Event::Rebased => tracing::info!("the ledger held that checkpoint already"),
             Event::Installed => tracing::info!("installing the checkpoint"),
             _ => {}
         }

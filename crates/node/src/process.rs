@@ -150,10 +150,14 @@ fn live(
     let (_runtime, links) = connect(hub, files, socket)?;
     loop {
         let Loaded { validator, log, storage } = loaded;
-        if drive(wrap(validator, &files.identity), log, &storage, &links) == Ending::Stop {
+        let Ending::Reload { resumes } = drive(wrap(validator, &files.identity), log, &storage, &links)
+        else {
             return Ok(());
-        }
+        };
         loaded = restore::load(hub, &store, &files.identity, storage.load + 1)?;
+        if resumes {
+            loaded.validator.resume();
+        }
     }
 }
 

@@ -164,11 +164,8 @@ impl Validator {
         // A build yields to votes only while it is on course to end in half a turn.
         let allowed = self.turn_length() / 2 * (builder.next_shard() + HEAD_START) as u64 / SHARDS as u64;
         let can_wait = self.now.steady < began + allowed;
-        let (mut accounts, mut end) = (Vec::new(), builder.next_shard());
-        while end < SHARDS && accounts.len() < self.network.parameters().chunk_accounts as usize {
-            self.ledger.shard(end).for_each(|page| accounts.extend_from_slice(page));
-            end += 1;
-        }
+        let (accounts, end) =
+            self.ledger.copy(builder.next_shard(), self.network.parameters().chunk_accounts);
         let steps = self.recent.since_slice.replace(Vec::new()).expect("a state is being computed");
         let slice = Slice { time, steps, accounts, end, can_wait };
         self.outbox.at_once(Effect::Job(Job::build(builder, slice)));

@@ -72,7 +72,10 @@ pub enum Effect {
     Job(Job),
     /// A checkpoint was installed. Finish the appends and jobs under way, discard their results and this
     /// validator, and restore another from the disk.
-    Reload,
+    Reload {
+        /// Whether the new one should [`resume`](Validator::resume).
+        resumes: bool,
+    },
     /// Count this, and perhaps log it.
     Event(Event),
 }
@@ -169,6 +172,8 @@ pub enum Event {
     Installing,
     /// It installed one.
     Installed,
+    /// It fetched one that its ledger held already, and so only moved its base.
+    Rebased,
 }
 
 impl Event {

@@ -1,10 +1,18 @@
 //! Installing a checkpoint: for a validator that is far behind, or whose peers have pruned what it lacks.
 //!
 //! A quorum signed the state, and each blob is checked against its name, so no peer is trusted. Only a
-//! checkpoint with more transfers than our own is installed, and by the chain it contains ours. The log is
-//! then replayed on top, so no lock and no settled transfer is lost. Until that moment we keep voting.
+//! checkpoint with more transfers than our own is installed, and by the chain it contains ours. Whatever
+//! of the log goes beyond it is then replayed on top, so no lock and no settled transfer is lost. We vote
+//! until that moment, and again straight after. A ledger that already holds the checkpoint is not reloaded.
 
-use super::{Audience, Base, Effect, Event, Job, Validator, job::Stored, record::Installed, source::Source};
+use super::{
+    Audience, Base, Effect, Event, Job, Validator,
+    checkpoint::Edge,
+    job::Stored,
+    record::Installed,
+    sift::{Sifted, Sifter},
+    source::Source,
+};
 use lantern_protocol::{
     Checkpoint, Digest, Millis, Transfer, ValidatorId,
     wire::{Phase, Request},
@@ -16,9 +24,9 @@ const MAX_FETCHES: usize = 12;
 const STALL: Millis = 6_000;
 /// How long a few peers' feeds may be of no use to us before we install for their sake.
 const PATIENT_TURNS: u64 = 4;
-/// A validator that is current installs, for its disk's sake, at this many times the log that makes a
+/// A validator that is current installs, for its disk's sake, at this many halves of the log that makes a
 /// checkpoint due. That is more than one missed checkpoint leaves, since up to `f` may miss the same one.
-const OVERGROWN: u64 = 4;
+const OVERGROWN: u64 = 7;
 /// About what one account takes in a chunk.
 const ACCOUNT_BYTES: u64 = 40;
 
@@ -66,7 +74,7 @@ impl Validator {
         let parameters = self.network.parameters();
         let is_blocked = |peer: ValidatorId| self.follower.peers[usize::from(peer)].is_blocked;
         let usable = self.others().filter(|&it| !is_blocked(it) && self.post.reaches(it, self.now.steady));
-        // A liar can claim to have pruned, and installing stops our votes for a while. So as long as a
+        // A liar can claim to have pruned, and installing may stop our votes for a moment. So as long as a
         // quorum can still be followed, our own next checkpoint gets time to come first.
         let is_urgent = self.phase() != Phase::Voting || usable.count() + 1 < self.network.quorum();
         let is_old = self.now.wall >= checkpoint.claim.time + PATIENT_TURNS * parameters.checkpoint_turn_ms;
@@ -75,7 +83,7 @@ impl Validator {
         self.is_far_behind(checkpoint)
             || is_true
             || (self.others().any(is_blocked) && (is_urgent || is_old))
-            || self.growth() / OVERGROWN > parameters.checkpoint_bytes
+            || 2 * self.growth() / OVERGROWN > parameters.checkpoint_bytes
             // Without our votes the others' logs may never grow, and then no other checkpoint comes.
             || self.is_cramped
     }
@@ -187,14 +195,44 @@ impl Validator {
             return self.fetch_blobs();
         }
         installer.is_adopting = true;
-        let checkpoint = installer.checkpoint.clone();
+        let manifest = installer.checkpoint.claim.state.manifest;
+        let from = self.base.as_ref().map_or(0, |base| base.covered);
+        let until = self.parked.entries().next().map_or(self.outbox.end(), |oldest| oldest.index.max(from));
+        let sifter = Sifter::new(self.hasher.clone(), manifest, from..until);
+        let job = self.sift_job(Box::new(sifter));
+        self.start_job(job);
+    }
+
+    fn sift_job(&self, sifter: Box<Sifter>) -> Job {
+        let (ours, end) = self.ledger.copy(sifter.next_shard(), self.network.parameters().chunk_accounts);
+        Job::sift(sifter, ours, end)
+    }
+
+    pub(super) fn on_sifted(&mut self, sifted: Sifted) {
+        let (covered, is_held) = match sifted {
+            Sifted::Partly(sifter) => return self.outbox.at_once(Effect::Job(self.sift_job(sifter))),
+            Sifted::Wholly { covered, is_held } => (covered, is_held),
+            Sifted::Lost => return self.installer = None,
+        };
+        let checkpoint = self.installer.as_ref().expect("it is kept once it is adopting").checkpoint.clone();
+        // The log that stays still counts towards the next checkpoint. Its share of the records is near enough.
+        let (from, end) = (self.base.as_ref().map_or(0, |base| base.covered), self.outbox.end());
+        let kept = u128::from(self.growth()) * u128::from(end - covered) / u128::from(end - from).max(1);
+        let edge = self.carry(covered);
+        if is_held {
+            // Our next state must contain this one.
+            (self.checkpointer.floor, self.installer) = (self.now.steady, None);
+            self.outbox.count(Event::Rebased);
+            return self
+                .rebase(checkpoint, Edge { written: edge.written.saturating_sub(kept as u64), ..edge });
+        }
         let installed = Installed::pending(checkpoint.claim.state.transfers);
-        let (covered, keep_from) = self.base.as_ref().map_or((0, 0), |base| (base.covered, base.keep_from));
+        let Edge { covered, keep_from, .. } = edge;
         self.start_job(Job::install(Base { checkpoint, covered, keep_from, installed }));
     }
 
     pub(super) fn on_installed(&mut self) {
         self.outbox.count(Event::Installed);
-        self.outbox.after_sync(Effect::Reload);
+        self.outbox.after_sync(Effect::Reload { resumes: self.phase() == Phase::Voting });
     }
 }

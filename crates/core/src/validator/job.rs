@@ -5,8 +5,9 @@ use super::{
     build::{Builder, Built, Slice},
     lookup::Lookup,
     post::Return,
+    sift::{Sifted, Sifter},
 };
-use lantern_protocol::{Digest, Manifest, Millis, Network, ValidatorId, decode, wire::Reply};
+use lantern_protocol::{Account, Digest, Manifest, Millis, Network, ValidatorId, decode, wire::Reply};
 
 /// Something for the driver to run on another thread.
 #[derive(Debug)]
@@ -23,6 +24,7 @@ enum Work {
     Retain(Digest),
     Survey(ValidatorId, Digest, Vec<u8>, Digest),
     Store(ValidatorId, Digest, Vec<u8>),
+    Sift(Box<Sifter>, Vec<Account>, usize),
     Adopt(Base),
     Install(Base),
 }
@@ -33,6 +35,7 @@ pub(super) enum Outcome {
     Reply(Return, Reply),
     Built(Millis, Built),
     Stored(ValidatorId, Digest, Stored),
+    Sifted(Sifted),
     Adopted(Base),
     Installed,
 }
@@ -66,6 +69,10 @@ impl Job {
 
     pub(super) fn store(peer: ValidatorId, name: Digest, bytes: Vec<u8>) -> Self {
         Self(Work::Store(peer, name, bytes))
+    }
+
+    pub(super) fn sift(sifter: Box<Sifter>, ours: Vec<Account>, end: usize) -> Self {
+        Self(Work::Sift(sifter, ours, end))
     }
 
     pub(super) fn adopt(base: Base) -> Self {
@@ -113,12 +120,12 @@ impl Job {
                 disk.put_blob(&name, &bytes);
                 Outcome::Stored(peer, name, Stored::Chunk)
             }
+            Work::Sift(sifter, ours, end) => Outcome::Sifted(sifter.sift(ours, end, network, disk)),
             Work::Adopt(base) => {
                 disk.set_base(&base);
                 Outcome::Adopted(base)
             }
             Work::Install(base) => {
-                disk.sync_blobs();
                 disk.set_base(&base);
                 Outcome::Installed
             }

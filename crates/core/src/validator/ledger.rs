@@ -89,6 +89,16 @@ impl Ledger {
         self.shards[shard].accounts.0.iter().map(Vec::as_slice)
     }
 
+    /// A copy of the shards from `start` on, until it has `accounts` or all. Also returns where it stopped.
+    pub fn copy(&self, start: usize, accounts: u32) -> (Vec<Account>, usize) {
+        let (mut copy, mut end) = (Vec::new(), start);
+        while end < SHARDS && copy.len() < accounts as usize {
+            self.shard(end).for_each(|page| copy.extend_from_slice(page));
+            end += 1;
+        }
+        (copy, end)
+    }
+
     pub fn get(&self, address: &Address) -> Option<&Account> {
         self.find(address).map(|at| self.shards[shard_of(address)].accounts.get(at))
     }

@@ -41,6 +41,7 @@ mod record;
 mod rejoin;
 mod restore;
 mod settle;
+mod sift;
 mod source;
 mod spares;
 mod trail;
@@ -242,6 +243,7 @@ impl Validator {
             Outcome::Reply(to, reply) => self.reply_at_once(to, reply),
             Outcome::Built(time, built) => self.on_built(time, built),
             Outcome::Stored(peer, name, stored) => self.on_stored(peer, name, stored),
+            Outcome::Sifted(sifted) => self.on_sifted(sifted),
             Outcome::Adopted(base) => self.on_adopted(base),
             Outcome::Installed => self.on_installed(),
         }

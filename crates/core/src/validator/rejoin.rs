@@ -160,6 +160,19 @@ impl Validator {
             self.rejoin = Some(rejoin);
             return;
         }
+        self.join();
+    }
+
+    /// Votes at once, after an [`Effect::Reload`](super::Effect::Reload) that says so. The disk has been in
+    /// this process's hands since it last voted, so there is nothing to ask of its peers, unless it was damaged.
+    pub fn resume(&mut self) {
+        if self.phase() == Phase::Joining {
+            self.rejoin = None;
+            self.join();
+        }
+    }
+
+    fn join(&mut self) {
         (self.standing.recovering, self.standing.found) = (false, None);
         self.joined_at = self.outbox.append(Record::Standing(self.standing));
         // A cut that it signed before may have held anything that it has caught up to.

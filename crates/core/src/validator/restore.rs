@@ -6,7 +6,6 @@
 use super::{
     Base, Disk, Hasher, Map, Record, Validator,
     batches::Batches,
-    checkpoint::Edge,
     feed::Feed,
     follow::{Follower, Peer},
     history::History,
@@ -56,8 +55,6 @@ pub struct Restore {
     bodies: BTreeMap<u64, Arc<Batch>>,
     /// Whether the log vouches for itself: it has a standing, and no operator has since cast doubt on it.
     is_trusted: bool,
-    /// The first entry that the checkpoint does not hold, and how much of the log comes before it.
-    first_news: Option<(u64, u64)>,
     /// Where an earlier start placed the jump to the base's checkpoint.
     jump: Option<u64>,
 }
@@ -106,7 +103,7 @@ impl Restore {
             hasher,
             network,
         };
-        Self { validator, bodies: BTreeMap::new(), is_trusted: false, first_news: None, jump: None }
+        Self { validator, bodies: BTreeMap::new(), is_trusted: false, jump: None }
     }
 
     /// The state to load.
@@ -169,9 +166,7 @@ impl Restore {
     fn entry(&mut self, index: u64, entry: Arc<Entry>, body: Option<u64>) {
         let validator = &mut self.validator;
         let learnt = Learnt { id: entry.id(&validator.network), entry, index };
-        if validator.absorb(&learnt, None) && !learnt.entry.transfers().is_empty() {
-            self.first_news.get_or_insert((index, validator.outbox.written()));
-        }
+        validator.absorb(&learnt, None);
         validator.feed.push(index, learnt.id, body);
         validator.recent.forget_before(u64::MAX);
     }
@@ -193,15 +188,10 @@ impl Restore {
         for sender in validator.locks.iter().map(|(sender, _)| *sender).collect::<Vec<_>>() {
             validator.make_overdue(sender);
         }
-        // Only replay shows how much of the log a checkpoint that was just installed covers.
         if let Some(base) = validator.base.as_mut().filter(|base| base.installed.is_pending()) {
-            // The log keeps its place until the base does. A jump that moved would be reported twice.
+            // The log keeps its place until the next base does. A jump that moved would be reported twice.
             let jump = Record::Jump(base.installed.transfers);
             base.installed.index = self.jump.unwrap_or_else(|| validator.outbox.append(jump));
-            let base = base.clone();
-            let (covered, written) = self.first_news.unwrap_or((end, validator.outbox.written()));
-            let edge = validator.carry(covered);
-            validator.rebase(base.checkpoint, Edge { written, ..edge });
         }
         validator
     }

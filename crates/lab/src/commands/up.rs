@@ -1,7 +1,7 @@
 //! `lantern-lab up`: runs one machine's nodes, samples them, and injects its part of the faults.
 
 use crate::{
-    faults::{self, Episode, inject},
+    faults::{self, inject},
     measure::{Clock, SECOND},
     testnet::{Cuts, Files, Host},
 };
@@ -31,16 +31,19 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<ExitCode> {
     let files = Files::open(&args.dir)?;
     let plan = args.faults.plan(&files.spec, args.seconds.map_or(0, u64::from) * SECOND)?;
-    // Counting the validators that are recovering, and cutting a link at both ends, take one host.
-    ensure!(
-        args.faults.chaos.is_none() && !plan.iter().any(Episode::cuts),
-        "--chaos and --outage need `bench`"
-    );
+    // Counting the validators that are recovering takes one process, and cutting a link at both ends one host.
+    ensure!(args.faults.chaos.is_none(), "--chaos needs `bench`");
+    let cut: Vec<_> = plan.iter().filter(|episode| episode.cuts()).map(|episode| episode.node).collect();
+    ensure!(cut.is_empty() || files.spec.has_one_host(), "--outage needs every node on this machine");
     ensure!(plan.is_empty() || args.start_at.is_some(), "faults need --start-at and --seconds");
     let clock = args.start_at.map(Clock::starting_at_second).transpose()?;
+    let cuts = Cuts::new(cut);
+    if files.spec.has_one_host() {
+        files.route(&cuts)?;
+    }
     let mut host = Host::start(files, &args.logs.unwrap_or(args.dir.join("logs")))?;
     if let Some(clock) = clock {
-        inject(&mut host, &Cuts::default(), &plan, clock, None).await.context("injecting faults")?;
+        inject(&mut host, &cuts, &plan, clock, None).await.context("injecting faults")?;
     }
     loop {
         tokio::time::sleep(Duration::from_millis(250)).await;

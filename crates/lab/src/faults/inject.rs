@@ -86,7 +86,7 @@ impl Injector<'_> {
     fn may_forget(&mut self, node: Node) -> bool {
         let spec = &self.host.files.spec;
         self.recovering.retain(|&other| other != node && !self.host.votes(other));
-        let room = spec.faulty() + self.recovering.len() < spec.faults();
+        let room = spec.unhelpful() + self.recovering.len() < spec.faults();
         room && self.recovering.insert(node)
     }
 

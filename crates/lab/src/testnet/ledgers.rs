@@ -9,13 +9,17 @@ use anyhow::{Result, ensure};
 use futures_util::future::join_all;
 use lantern_checker::{Comparison, Ledger};
 use lantern_protocol::{Manifest, ValidatorId, decode, decode_chunk, encode, wire::Phase};
+use rayon::prelude::*;
 use std::{
     fs,
     time::{Duration, Instant},
 };
+use tokio::task::JoinSet;
 
 /// The size of an account in a validator's dump.
 const ACCOUNT: usize = 64;
+/// A dump is added up in parts of this size, on every core. Hashing each address is what takes the time.
+const PART: usize = 4 << 20;
 /// How long nothing must settle: when no lock is open, when one may yet be finished, and when validators differ.
 const REST: [Duration; 3] = [Duration::from_millis(500), Duration::from_secs(5), Duration::from_secs(45)];
 /// How long validators that keep changing are waited for.
@@ -24,11 +28,13 @@ const LONGEST: Duration = Duration::from_secs(240);
 /// The ledger of the genesis.
 pub fn opening_ledger(opening: &Opening, comparison: Comparison) -> Result<Ledger> {
     let blob = |name: &lantern_protocol::Digest| fs::read(opening.blobs.join(name.to_string()));
-    let mut ledger = Ledger::new(comparison);
-    for name in decode::<Manifest>(&blob(&opening.state.manifest)?)? {
-        add_chunk(&mut ledger, &blob(&name)?)?;
-    }
-    Ok(ledger)
+    let chunks = decode::<Manifest>(&blob(&opening.state.manifest)?)?;
+    let empty = || Ledger::new(comparison);
+    let add = |mut ledger, name| add_chunk(&mut ledger, &blob(name)?).map(|()| ledger);
+    chunks.par_iter().try_fold(empty, add).try_reduce(empty, |mut ledger, part| {
+        ledger.absorb(&part);
+        Ok(ledger)
+    })
 }
 
 /// Adds the accounts in one `chunk` of a state to `ledger`.
@@ -46,9 +52,15 @@ pub async fn final_state(files: &Files, comparison: Comparison) -> Result<StateS
     let lines: Vec<_> = honest.iter().map(|&id| Line::open(&folder, id)).collect();
     let give_up = Instant::now() + LONGEST;
     let dumps = loop {
+        let began = Instant::now();
         let before = rest(&lines, give_up).await;
+        let rested = began.elapsed();
         let dumps = honest.iter().map(|&id| tokio::spawn(dump(url(files, id), comparison)));
         let dumps = join_all(dumps).await;
+        eprintln!(
+            "the ledgers came to rest in {rested:.1?}, and were read in {:.1?}",
+            began.elapsed() - rested
+        );
         let after = join_all(lines.iter().map(Line::status)).await;
         if after.iter().map(|status| Some(status.as_ref()?.settled)).eq(before) || Instant::now() > give_up {
             break dumps;
@@ -91,11 +103,25 @@ fn url(files: &Files, validator: ValidatorId) -> String {
 async fn dump(url: String, comparison: Comparison) -> Result<Ledger> {
     let http = reqwest::Client::builder().no_proxy().read_timeout(Duration::from_secs(60)).build()?;
     let mut response = http.get(url).send().await?.error_for_status()?;
-    let (mut ledger, mut bytes) = (Ledger::new(comparison), Vec::new());
+    let (mut ledger, mut bytes, mut parts) = (Ledger::new(comparison), Vec::new(), JoinSet::new());
     while let Some(chunk) = response.chunk().await? {
         bytes.extend_from_slice(&chunk);
-        ledger.add(bytes.drain(..bytes.len() / ACCOUNT * ACCOUNT).as_slice());
+        if bytes.len() >= PART {
+            let rest = bytes.split_off(bytes.len() / ACCOUNT * ACCOUNT);
+            let (accounts, mut part) = (std::mem::replace(&mut bytes, rest), Ledger::new(comparison));
+            parts.spawn_blocking(move || {
+                part.add(&accounts);
+                part
+            });
+        }
+        if parts.len() > rayon::current_num_threads()
+            && let Some(part) = parts.join_next().await
+        {
+            ledger.absorb(&part?);
+        }
     }
-    ensure!(bytes.is_empty(), "the dump ends in the middle of an account");
+    parts.join_all().await.iter().for_each(|part| ledger.absorb(part));
+    ensure!(bytes.len().is_multiple_of(ACCOUNT), "the dump ends in the middle of an account");
+    ledger.add(&bytes);
     Ok(ledger)
 }

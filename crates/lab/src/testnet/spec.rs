@@ -186,6 +186,17 @@ impl Spec {
         usize::from(self.validators) - self.with(Conduct::Honest).len()
     }
 
+    /// How many of those may refuse to help another recover. One that lies only as a source does not.
+    pub fn unhelpful(&self) -> usize {
+        let is_only_a_source = |id: &ValidatorId| self.liar(*id) == Some(Kind::LiesAsSource);
+        self.faulty() - (0..self.validators).filter(is_only_a_source).count()
+    }
+
+    /// Whether all the nodes run on one machine.
+    pub fn has_one_host(&self) -> bool {
+        self.validator_hosts.iter().chain(&self.gateway_hosts).all(|host| *host == self.validator_hosts[0])
+    }
+
     /// How `validator` behaves.
     pub fn conduct(&self, validator: ValidatorId) -> Conduct {
         let below =

@@ -66,16 +66,22 @@ impl Host {
 impl Cluster {
     /// Starts a validator from its disk, unless it is running.
     pub fn start(&mut self, validator: Party) {
-        if self.is_running(validator) {
-            return;
+        if !self.is_running(validator) {
+            self.load(validator, false);
         }
+    }
+
+    fn load(&mut self, validator: Party, resumes: bool) {
         let (now, entropy, founding) = (self.host_time(validator), self.dice.bytes(), self.founding.clone());
         let Host { id, disk, lie, .. } = self.host(validator);
         let parked_bytes = self.conditions.parked_bytes.unwrap_or(PARKED_BYTES);
         let key = founding.keys[usize::from(*id)].clone();
         let identity = Identity { network: founding.network.clone(), me: *id, key, entropy, parked_bytes };
-        let restored = Validator::restore(identity.clone(), disk.base(), disk, disk.end(), now)
+        let mut restored = Validator::restore(identity.clone(), disk.base(), disk, disk.end(), now)
             .unwrap_or_else(|damaged| panic!("validator {id} cannot read what it wrote: {damaged}"));
+        if resumes {
+            restored.resume();
+        }
         let machine = match lie {
             Some(kind) => kind.wrap(identity, restored),
             None => Box::new(restored),
@@ -138,7 +144,7 @@ impl Cluster {
                         self.later(validator, self.conditions.job, Chore::Work);
                     }
                 }
-                Effect::Reload => return self.reload(validator),
+                Effect::Reload { resumes } => return self.reload(validator, resumes),
                 Effect::Event(event) => {
                     self.narrate(format_args!("validator {validator}: {event:?}"));
                     let host = self.host_mut(validator);
@@ -151,14 +157,14 @@ impl Cluster {
         }
     }
 
-    fn reload(&mut self, validator: Party) {
+    fn reload(&mut self, validator: Party, resumes: bool) {
         for job in std::mem::take(&mut self.host_mut(validator).jobs).into_iter().flatten() {
             self.work(validator, job);
         }
         let disk = &mut self.host_mut(validator).disk;
         disk.sync(disk.end());
         self.stop(validator);
-        self.start(validator);
+        self.load(validator, resumes);
     }
 
     pub(super) fn do_chore(&mut self, validator: Party, chore: Chore) {

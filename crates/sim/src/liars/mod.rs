@@ -12,6 +12,7 @@ mod recovery;
 mod refuses;
 mod signs_everything;
 mod slow;
+mod source;
 mod spoils_checkpoints;
 mod stalls;
 mod wrong_batch;
@@ -56,6 +57,8 @@ pub enum Kind {
     Slow,
     /// Shows its cuts to too few, and signs too late.
     SpoilsCheckpoints,
+    /// Lies in its feed and its blobs, and in nothing else.
+    LiesAsSource,
     /// Is each of the others in turn.
     Fickle,
 }
@@ -94,6 +97,7 @@ impl Kind {
             Self::Stalls => Box::new(stalls::Stalls),
             Self::Slow => Box::<slow::Slow>::default(),
             Self::SpoilsCheckpoints => Box::<spoils_checkpoints::SpoilsCheckpoints>::default(),
+            Self::LiesAsSource => Box::new(source::LiesAsSource),
             Self::Fickle => Box::<fickle::Fickle>::default(),
         }
     }
