@@ -25,5 +25,22 @@ for a batch. Then we measured the receiving thread's CPU for a 108 KB frame, on 
 
 It saved nothing, so it went. Either way receiving is about 0.1 µs a transfer, beside 5 µs for the signature.
 
-Socket buffers are left alone, since setting one turns off the kernel's own tuning. 6 MB/s over 220 ms needs 1.3 MB, and
-the default ceiling is 4 MB. That is arithmetic: we did not measure it on a long link.
+## A costlier wrong guess: leaving the window to the kernel
+We left socket buffers alone, since setting one turns off the kernel's own tuning, and by arithmetic its ceiling was ample.
+With 33 of 100 dark we then missed the target by seconds, and [blamed the processors](vouching.md). Once those had slack, it
+still missed. The gateways' metrics showed why. Each second a *different* validator was one to three seconds late, and only
+for *one* gateway. `ss` showed such a link with megabytes unsent and a receive window stuck near 75 KB. With everyone up that
+goes unseen. With exactly a quorum, all 804 links must work.
+
+We reproduced it with no protocol: links of 220 ms, each sent 150 KB every 80 ms, with bursts, for 20 s. The figure is the
+time until every link has acknowledged, as p50 and p99 in ms. The first row has 45 links, as two runs; the second has 15.
+
+| MTU | BBR, kernel's window | BBR, 4 MiB | CUBIC, kernel's window | CUBIC, 4 MiB |
+|---|---|---|---|---|
+| 60,000, as on our rented machines | over 10,000 | 248, 512 and 254, 522 | over 10,000 | 235, 335 and 235, 336 |
+| 1,500 | 235, 607 | 233, 605 | 230, 1,127 | 230, 1,202 |
+
+So the stall needs large packets, and the internet's would not have shown it. A validator now asks for 4 MiB, if the kernel
+will grant it. BBR's p99 is two round trips, probably because each link drains itself every ten seconds to measure its delay,
+and among 67 links some link always is. CUBIC has no such pause, but it forgets its window when idle, and its p99 is its first
+seconds. We left that choice to the operator. The padding still earns its place: without it, BBR's p99 at 1,500 was 1,037.

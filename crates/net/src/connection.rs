@@ -86,7 +86,6 @@ impl Connection {
     }
 }
 
-// The socket's buffers are left to the kernel: it grows them to suit a long link, unless they are set.
 fn prepare(socket: TcpStream) -> io::Result<TcpStream> {
     socket.set_nodelay(true)?;
     Ok(socket)

@@ -22,4 +22,4 @@ pub use frame::{Budget, Frame, Reader, Received, Share};
 pub use key_file::KeyFile;
 pub use link::{Link, LinkEvent, LinkLimits};
 pub use outbox::{Outbox, Writer};
-pub use process::{bind, stop_signal};
+pub use process::{bind, stop_signal, widen};

@@ -24,3 +24,18 @@ pub fn bind(address: SocketAddr) -> io::Result<TcpSocket> {
     socket.bind(address)?;
     Ok(socket)
 }
+
+/// Gives the connections that `socket` will accept a receive window wide enough for the longest link.
+///
+/// The kernel's own tuning starts small, and can stay so for seconds. With a third of the committee away,
+/// one such link holds up every batch of its gateway. But asking for a size ends that tuning, so a kernel
+/// that would grant less is not asked. Returns whether it was.
+pub fn widen(socket: &TcpSocket) -> io::Result<bool> {
+    const BYTES: u32 = 4 << 20;
+    let trial = TcpSocket::new_v4()?;
+    let is_granted = trial.set_recv_buffer_size(BYTES).is_ok() && trial.recv_buffer_size()? >= BYTES;
+    if is_granted {
+        socket.set_recv_buffer_size(BYTES)?;
+    }
+    Ok(is_granted)
+}

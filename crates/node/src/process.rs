@@ -8,7 +8,7 @@ use crate::{
     serve, verify, writer,
 };
 use lantern_core::validator::{Identity, Machine, PARKED_BYTES, Record, Validator};
-use lantern_net::{Acceptor, FileError, KeyFile, NetworkFolder, bind, stop_signal};
+use lantern_net::{Acceptor, FileError, KeyFile, NetworkFolder, bind, stop_signal, widen};
 use lantern_protocol::{Address, Digest, ValidatorId};
 use lantern_store::{Setup, Store};
 use std::{io, net::SocketAddr, path::PathBuf, sync::Arc};
@@ -111,6 +111,9 @@ pub async fn run_wrapped(
     let store = Store::lock(files.setup.clone())?;
     // It does not listen yet: while the ledger loads, callers are better refused than kept.
     let socket = bind(config.listen).map_err(|error| Error::Listen(config.listen, error))?;
+    if !widen(&socket)? {
+        tracing::info!("far gateways may be slow to start: raise net.core.rmem_max to 4194304");
+    }
     let admin = TcpListener::bind(config.admin).await.map_err(|error| Error::Listen(config.admin, error))?;
     tracing::info!(
         validator = files.identity.me, network = %files.folder.network.id(),
