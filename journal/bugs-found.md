@@ -85,3 +85,10 @@ transfers that are in no entry, so a feed must report a gap there. The gap was p
 arrived, and was reported to readers *before* that index. A reader exactly at the end was not before it. Nor was one that read
 on while the base was being written. Both of a merchant's sources installed, and it missed payments in silence. The gap is now
 placed where the new ledger takes over, and a reader at that very index is told.
+
+## A list of undecided transfers could come too soon
+
+`examine` found this on real processes, in one of 1,200 withheld receipts. A read said that something was undecided, and the list that
+followed was empty. The read waits until each lock has settled or is known to be contested, but the list did not, and it may come from
+another quorum. Its one honest voter may not have heard of the contest yet. A script showed just that, though the run's logs cannot confirm
+that it was the cause there. A validator now finishes round one before it gives a list.

@@ -58,12 +58,13 @@ pub use restore::{Damaged, Identity, Restore};
 use crate::Time;
 use job::Outcome;
 use lantern_protocol::{
-    Account, Address, Equivocation, Millis, Network, Position, SecretKey, Signed, Slot, Statement,
+    Account, Address, Equivocation, Millis, Network, Position, Read, SecretKey, Signed, Slot, Statement,
     ValidatorId,
     wire::{Answer, Ask, Look, Phase, Rejection, Reply, Request, Status},
 };
 use lookup::{Lookup, Stretch};
 use post::Return;
+use read::Wanted;
 use std::sync::Arc;
 
 /// Keyed at each start, so that nobody can choose keys that collide, and a simulation still repeats.
@@ -188,10 +189,10 @@ impl Validator {
             }
             Request::Receipt(slot) => self.look_up(to, Lookup::Receipt(slot, self.record_of(slot)?)),
             Request::Look(address) => self.reply(to, Reply::Look(Box::new(self.look(&address)))),
-            Request::Read(read) => self.on_read(to, read),
+            Request::Read(read) => self.on_read(to, read, Wanted::Mark),
             Request::Meet(marks) => self.on_meet(to, marks),
             Request::Undecided(query, after) => {
-                self.reply(to, Reply::Undecided(self.undecided(query, after)))
+                self.on_read(to, Read { queries: vec![query] }, Wanted::List(after))
             }
             Request::Payments { accounts, from } => {
                 self.look_up(to, Lookup::Payments(accounts, self.stretch(from)))

@@ -4,7 +4,8 @@
 //! lock or has settled it. So in round one each validator waits until its locks from or to the account
 //! have settled, and marks its position. In round two each follows a quorum of marks, which takes it past
 //! that voter's, and only then answers. A lock behind a contested slot may never settle: it is skipped,
-//! and the reader is told.
+//! and the reader is told. The list of those takes round one too, since it may come from another quorum,
+//! whose honest voter has yet to hear of the contest.
 
 use super::{Event, Map, Validator, post::Return};
 use lantern_protocol::{
@@ -36,10 +37,19 @@ enum RoundOne {
     Marked,
 }
 
+/// What round one ends in.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Wanted {
+    Mark,
+    /// The first query's undecided transfers, after this slot.
+    List(Option<Slot>),
+}
+
 #[derive(Debug)]
 pub(super) struct Reading {
     to: Return,
     read: Read,
+    wanted: Wanted,
     id: Digest,
     expires_at: Millis,
     round_one: RoundOne,
@@ -49,7 +59,7 @@ pub(super) struct Reading {
 }
 
 impl Validator {
-    pub(super) fn on_read(&mut self, to: Return, read: Read) {
+    pub(super) fn on_read(&mut self, to: Return, read: Read, wanted: Wanted) {
         let theirs = self.reads.iter().filter(|reading| reading.to.connection == to.connection).count();
         if theirs >= MAX_READS_PER_CONNECTION {
             return self.reply_at_once(to, Reply::Rejected(Rejection::Busy));
@@ -61,11 +71,13 @@ impl Validator {
             to,
             id: read.id(),
             read,
+            wanted,
             expires_at: self.now.steady + TIMEOUT,
             round_one: RoundOne::Arrived,
             skipped: BTreeSet::new(),
             marks: BTreeMap::new(),
-            is_answered: false,
+            // A list has no round two.
+            is_answered: matches!(wanted, Wanted::List(_)),
         });
     }
 
@@ -152,6 +164,9 @@ impl Validator {
             wait.done += 1;
         }
         reading.round_one = RoundOne::Marked;
+        if let Wanted::List(after) = reading.wanted {
+            return self.reply(reading.to, Reply::Undecided(self.undecided(reading.read.queries[0], after)));
+        }
         if !reading.skipped.is_empty() {
             self.outbox.count(Event::Skipped);
         }
@@ -191,7 +206,7 @@ impl Validator {
     }
 
     /// The locks from or to an account that are at or behind a contested slot, in order of slot.
-    pub(super) fn undecided(&self, query: Query, after: Option<Slot>) -> Signed<UndecidedPage> {
+    fn undecided(&self, query: Query, after: Option<Slot>) -> Signed<UndecidedPage> {
         const LIMIT: usize = UndecidedPage::LIMIT;
         let account = query.account;
         let listed = |sender: Address| {

@@ -73,3 +73,22 @@ fn frozen_dust_is_paged() {
     }
     assert_eq!(sizes, [64, 64, 22]);
 }
+
+#[test]
+fn a_voter_that_has_not_heard_of_the_contest_gives_no_list_without_the_transfer() {
+    let mut cluster = cluster();
+    cluster.isolate(1);
+    let [paid, rival] = [SHOP, RIVAL].map(|to| cluster.founding.transfer(ALICE, 0, to, 10));
+    pocket(&mut cluster, &[paid], &[0, 1]);
+    cluster.collect(&cluster.batch(&[rival]), &[2, 0], &[]);
+
+    // A read from 0, 2 and the liar says that something is undecided. The list may come from 1, 2 and the liar.
+    let query = Query { nonce: Nonce::default(), account: cluster.founding.address(SHOP) };
+    let id = cluster.tell(cluster.client(), [1], Request::Undecided(query, None));
+    cluster.run(100);
+    cluster.heal();
+    let Some((_, Reply::Undecided(page))) = cluster.await_reply(id, cluster.now() + 4_000) else {
+        panic!("no list")
+    };
+    assert_eq!(page.statement.transfers.iter().map(|it| it.transfer).collect::<Vec<_>>(), [paid]);
+}
