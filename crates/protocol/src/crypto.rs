@@ -12,7 +12,12 @@ use commonware_cryptography::{BatchEntry, BatchVerifier as _, Hasher as _};
 use commonware_cryptography_curve25519::signing as fast;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest as _, Sha256};
-use std::{fmt, str::FromStr};
+use std::{
+    cmp::Ordering,
+    fmt,
+    hash::{Hash, Hasher},
+    str::FromStr,
+};
 
 hex_bytes! {
     /// A SHA-256 hash.
@@ -65,12 +70,18 @@ pub(crate) mod tag {
 }
 
 /// An Ed25519 public key: the name of an account or of a validator.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Address(pub [u8; 32]);
 
 const ADDRESS_PREFIX: Hrp = Hrp::parse_unchecked("lp");
 
 impl Address {
+    #[inline]
+    fn halves(&self) -> (u128, u128) {
+        let (halves, _) = self.0.as_chunks();
+        (u128::from_be_bytes(halves[0]), u128::from_be_bytes(halves[1]))
+    }
+
     /// Whether this encodes a point of small order, for which anyone can sign.
     pub fn is_weak(&self) -> bool {
         const ORDER_EIGHT: [[u8; 32]; 2] = [
@@ -85,6 +96,28 @@ impl Address {
         // p - 1, and the two encodings that wrap round to zero and one.
         let near_p = (0xec..=0xee).contains(&y[0]) && y[1..31] == [0xff; 30] && y[31] == 0x7f;
         zero_or_one || near_p || ORDER_EIGHT.contains(&y)
+    }
+}
+
+/// The order of the bytes. Validators compare and hash addresses so often that both are done on numbers.
+impl Ord for Address {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.halves().cmp(&other.halves())
+    }
+}
+
+impl PartialOrd for Address {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl Hash for Address {
+    #[inline]
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.halves().hash(state);
     }
 }
 

@@ -14,7 +14,7 @@ use lantern_protocol::{
     Address, MAX_RUN, Millis, SignedTransfer, Transfer,
     wire::{Held, Trail},
 };
-use std::collections::VecDeque;
+use std::{collections::VecDeque, hint::black_box};
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(super) struct Lock {
@@ -114,8 +114,14 @@ impl Locks {
 
     /// Brings the locks of `senders` into the processor's cache, as `Ledger::warm` does their accounts.
     pub fn warm<'a>(&self, senders: impl Iterator<Item = &'a Address>) {
-        let locks: Vec<_> = senders.filter_map(|sender| self.of(sender)?.locks.front()).collect();
-        std::hint::black_box(locks.iter().fold(0, |sum, lock| sum ^ lock.sequence() ^ lock.issued));
+        let mut accounts = Vec::with_capacity(senders.size_hint().0);
+        accounts.extend(senders.filter_map(|it| self.accounts.iter_hash(self.hasher.hash_one(it)).next()));
+        black_box(accounts.iter().fold(0, |sum, it| sum ^ u64::from(it.0.0[0]) ^ it.1.tried_at));
+        let locks = accounts.iter().filter_map(|it| it.1.locks.front());
+        // A lock lies across several cache lines.
+        black_box(locks.fold(0, |sum, Lock { signed: SignedTransfer { transfer, .. }, issued, .. }| {
+            sum ^ u64::from(transfer.sender.0[0]) ^ transfer.amount ^ transfer.sequence ^ issued
+        }));
     }
 
     /// The account's locks, for adding at least one.

@@ -71,7 +71,7 @@ use std::sync::Arc;
 type Hasher = ahash::RandomState;
 type Map<K, V> = hashbrown::HashMap<K, V, Hasher>;
 
-/// Records that nothing waits for are synced this often, so that peers can follow them.
+/// Records that nothing waits for are synced this long after the last sync, so that peers can follow them.
 const SYNC: Millis = 25;
 
 /// One validator. Build it with [`Restore`], and drive it as a [`Machine`].
@@ -128,7 +128,10 @@ impl Machine for Validator {
                 self.post.hear(peer, now.steady);
                 self.on_answer(peer, answer.into_inner());
             }
-            Input::Synced(index) => self.outbox.on_synced(index),
+            Input::Synced(index) => {
+                self.synced_at = now.steady;
+                self.outbox.on_synced(index);
+            }
             Input::Pruned(first) => self.feed.on_pruned(first),
             Input::Cramped(is_cramped) => self.is_cramped = is_cramped,
             Input::Done(Done(outcome)) => self.on_done(outcome),
