@@ -26,6 +26,8 @@ pub fn init(args: Args, out: Output) -> anyhow::Result<()> {
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
+    // Keep freed memory. Giving it back splits huge pages, and a validator soon needs it again.
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, -1);
     Ok(lantern_node::run(Config::load(&args.config)?).await?)
 }
 

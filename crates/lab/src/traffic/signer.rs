@@ -10,13 +10,15 @@ use crate::{
 };
 use anyhow::Result;
 use lantern_protocol::{Network, Reference, SignedTransfer, Transfer};
-use rayon::prelude::*;
 use std::{
-    collections::{HashMap, HashSet},
+    collections::{HashMap, HashSet, VecDeque},
     sync::Arc,
     time::Duration,
 };
-use tokio::sync::mpsc::{self, error::TryRecvError};
+use tokio::sync::{
+    mpsc::{self, error::TryRecvError},
+    oneshot,
+};
 
 const CHUNK: usize = 1024;
 /// A million rows: about 200 MB.
@@ -48,11 +50,21 @@ impl Schedule {
         let (sender, chunks) = mpsc::channel(CHUNKS_AHEAD);
         std::thread::spawn(move || {
             let (mut rows, mut senders) = (rows.rows.peekable(), Senders::default());
-            while rows.peek().is_some() {
-                let chunk = rows.by_ref().take(CHUNK).map(|row| row.map(|row| senders.number(row)));
-                let signed = chunk.collect::<Result<Vec<_>>>().map(|chunk| {
-                    pool.install(|| chunk.into_par_iter().map(|row| row.sign(&network)).collect())
-                });
+            // Each thread signs a chunk of its own, so that one which lacks a core does not stop the rest.
+            let mut signing = VecDeque::new();
+            loop {
+                while signing.len() < 4 * threads && rows.peek().is_some() {
+                    let chunk = rows.by_ref().take(CHUNK).map(|row| row.map(|row| senders.number(row)));
+                    let (chunk, network) = (chunk.collect::<Result<Vec<_>>>(), network.clone());
+                    let sign =
+                        move |chunk: Vec<Numbered>| chunk.into_iter().map(|row| row.sign(&network)).collect();
+                    let (tell, told) = oneshot::channel();
+                    pool.spawn(move || _ = tell.send(chunk.map(sign)));
+                    signing.push_back(told);
+                }
+                let Some(Ok(signed)) = signing.pop_front().map(oneshot::Receiver::blocking_recv) else {
+                    return;
+                };
                 if sender.blocking_send(signed).is_err() {
                     return;
                 }
