@@ -93,6 +93,7 @@ impl Ledger {
     pub fn copy(&self, start: usize, accounts: u32) -> (Vec<Account>, usize) {
         let (mut copy, mut end) = (Vec::new(), start);
         while end < SHARDS && copy.len() < accounts as usize {
+            copy.reserve(self.shards[end].index.len());
             self.shard(end).for_each(|page| copy.extend_from_slice(page));
             end += 1;
         }

@@ -20,7 +20,7 @@ use tokio::sync::watch;
 /// If the checker falls this far behind, the load waits for it, and its latencies show that.
 const QUEUE: usize = 1 << 21;
 
-/// The payments a second that each of the checker's threads is given: about a third of what it can check.
+/// The payments a second that each of the checker's threads is given: about a quarter of what it can check.
 const RATE_PER_THREAD: u64 = 25_000;
 const MAX_THREADS: u64 = 12;
 
