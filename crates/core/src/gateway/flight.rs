@@ -25,6 +25,9 @@ const LIFETIME: Millis = 6_000;
 /// With no quorum of replies after this long, the batch is taken for lost.
 const LOST_AFTER: Millis = 4_500;
 
+/// So many runs are not all held up for reasons of their own.
+const MANY: usize = 4;
+
 /// A batch goes again to a validator no more often than this.
 const CHASE_EVERY: Millis = 500;
 
@@ -99,6 +102,8 @@ pub struct Flight {
     pub dirty: bool,
     overdue: bool,
     covered: usize,
+    /// How many runs are neither covered nor given up on.
+    flying: usize,
     /// Since when receipts are out that the validators have no certificate for.
     pub uncertified_since: Option<Millis>,
     certified: bool,
@@ -116,6 +121,7 @@ impl Flight {
             batch,
             issued: context.now,
             open: tally.runs().iter().map(|run| (run.start, run.end, Stage::Flying)).collect(),
+            flying: tally.runs().len(),
             tally,
             awaited: context.network.validators().collect(),
             asked: vec![context.now; context.network.size()],
@@ -170,15 +176,20 @@ impl Flight {
         true
     }
 
-    /// How long it has waited for a quorum of replies.
+    /// How long it has waited for the validators.
     pub fn waiting(&self, context: &Context) -> Option<Millis> {
-        (self.quorum_at.is_none() && !self.overdue).then_some(context.now - self.issued)
+        (self.answered().is_none() && !self.overdue).then_some(context.now - self.issued)
     }
 
-    /// While it lacks a quorum of votes, sends it again to those who shed it or never had it.
+    /// When a quorum had replied. Liars can reply at once and to no use, so that does not count while much
+    /// of the batch still depends on the others.
+    fn answered(&self) -> Option<Millis> {
+        self.quorum_at.filter(|_| self.flying < MANY || self.is_mostly_covered())
+    }
+
+    /// While it waits, sends it again to those who shed it or never had it.
     pub fn chase(&mut self, context: &mut Context) {
-        let is_wanted = self.tally.votes() < context.network.quorum() && !self.overdue;
-        if !is_wanted || context.now < self.issued + CHASE_EVERY {
+        if self.waiting(context) < Some(CHASE_EVERY) {
             return;
         }
         let lacks = |&it: &ValidatorId| {
@@ -209,10 +220,14 @@ impl Flight {
         (self.dirty, self.overdue) = (false, self.overdue || overdue);
         let (possible, quorum) =
             (self.tally.votes() + self.reachable(context).count(), context.network.quorum());
-        // A refused run does not wait for slow or silent validators. Under overload all are slow, and
-        // retrying would only add to it.
-        let soon = self.awaited.iter().filter(|&&it| context.peers.votes_soon(it, context.now)).count();
-        let likely = Some(self.tally.votes() + soon).filter(|&it| it >= quorum && !window.is_late());
+        // A refused run does not wait for slow or silent validators. In a backlog any may be slow, and
+        // retrying would only add to it, so then it waits for all that have been heard from.
+        let is_soon = |&it: &ValidatorId| {
+            context.peers.votes_soon(it, context.now)
+                || (window.is_late() && context.peers.is_heard(it, context.now))
+        };
+        let soon = self.reachable(context).filter(is_soon).count();
+        let likely = Some(self.tally.votes() + soon).filter(|&it| it >= quorum);
         let (mut count, mut open) = (Count::default(), std::mem::take(&mut self.open));
         open.retain_mut(|(leaf, end, stage)| {
             while *leaf < *end && self.tally.is_covered(*leaf) {
@@ -236,6 +251,7 @@ impl Flight {
             }
             true
         });
+        self.flying = open.iter().filter(|(.., stage)| *stage == Stage::Flying).count();
         self.open = open;
         if !count.gained.is_empty() {
             self.covered += count.gained.len();
@@ -289,7 +305,7 @@ impl Flight {
 
     /// When to stop waiting for those who have not replied. They may be dark, and their links not know it.
     fn deadline(&self, round_trip: Millis) -> Millis {
-        let patience = match self.quorum_at {
+        let patience = match self.answered() {
             Some(at) => 20 + 3 * round_trip.clamp(at - self.issued, at - self.issued + STRAGGLERS) / 2,
             None => LOST_AFTER,
         };

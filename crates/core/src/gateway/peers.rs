@@ -80,6 +80,10 @@ impl Peers {
         !peer.down && heard && peer.vote_time < Some(PROMPT)
     }
 
+    pub fn is_heard(&self, validator: ValidatorId, now: Millis) -> bool {
+        self.peer(validator).is_reachable(now)
+    }
+
     /// Whether it has answered a poll that was sent well after `time`. A vote also waits for the disk, but
     /// whatever was asked of it then and is still unanswered was probably lost.
     pub fn has_passed(&self, validator: ValidatorId, time: Millis) -> bool {

@@ -111,8 +111,20 @@ fn at_three_times_capacity_it_refuses_the_excess_keeps_its_goodput_and_recovers(
 
 #[test]
 fn with_a_bare_quorum_a_stall_costs_no_work_and_drains_at_the_spare_capacity() {
+    assert_eq!(repeats_in_a_stall(Role::Dark), 0);
+}
+
+#[test]
+fn a_liar_that_answers_promptly_does_not_make_a_stall_look_like_a_loss() {
+    assert_eq!(repeats_in_a_stall(Role::WrongBatch), 0);
+    // Where it happens to cover most of a batch, the rest is retried, as it must be when a validator goes dark.
+    assert!(repeats_in_a_stall(Role::Refuser) <= 178, "one in a hundred");
+}
+
+/// Stalls one of three honest validators, and returns how many transfers were put in a batch again.
+fn repeats_in_a_stall(faulty: Role) -> u64 {
     let mut world = World::new(4, 220);
-    world.cast(0..1, Role::Dark);
+    world.cast(0..1, faulty);
     world.cost_us = 400;
     offer(&mut world, 1_700, 3_000);
     assert!(world.gateways[0].takes_copies());
@@ -128,8 +140,9 @@ fn with_a_bare_quorum_a_stall_costs_no_work_and_drains_at_the_spare_capacity() {
         world.slowest(),
         world.gateways[0].meter().batched
     );
-    assert_eq!((world.confirmed.len(), world.gateways[0].meter().batched), (17_850, 17_850));
+    assert_eq!(world.confirmed.len(), 17_850);
     assert!(p99 <= 300 && world.gateways[0].takes_copies());
+    world.gateways[0].meter().batched - 17_850
 }
 
 #[test]
