@@ -40,6 +40,9 @@ pub struct Options {
     /// Quorum reads a second, of accounts that have just paid or been paid.
     #[arg(long, default_value_t = 0)]
     reads: u64,
+    /// Wallets mark what they send beside a slow gateway as a copy, as the SDKs do. Otherwise they insist.
+    #[arg(long)]
+    copies: bool,
     /// How many seconds an honest payment may take before that breaks a promise.
     #[arg(long, default_value_t = 30)]
     patience: u64,
@@ -150,6 +153,7 @@ impl Armed {
         });
         let plan = driver::Plan {
             near: load.near,
+            copies: load.options.copies,
             reads: load.shard.share(load.options.reads),
             sampled: (probe::SAMPLES_PER_SECOND * span as f64 / SECOND as f64 / count.max(1) as f64).min(1.0),
             span,

@@ -78,14 +78,19 @@ impl Batches {
 
     /// The mean age of the young locks, with a crowd of new ones counted in. So a few that are stuck hardly
     /// move it, and it follows a backlog long before any certificate could tell of one. A lock counts once,
-    /// or anyone could make a backlog out of one transfer.
+    /// or anyone could make a backlog out of one transfer. And a backlog builds up over time, so locks that were
+    /// stuck all at once count for no more than the time by which they followed the oldest.
     pub fn mean_age(&self, now: Millis) -> Millis {
-        let (mut count, mut sum) = (CROWD, 0);
+        let (mut count, mut ages, mut lags, mut oldest) = (CROWD, 0, 0, None);
         for (at, header, opened) in &self.young {
             let runs = self.by_header.get(header).map_or(0, |seen| seen.young.len().min(*opened) as u64);
-            (count, sum) = (count + runs, sum + runs * (now - at));
+            if runs > 0 {
+                count += runs;
+                ages += runs * (now - at);
+                lags += runs * (at - *oldest.get_or_insert(*at));
+            }
         }
-        sum / count
+        ages.min(lags) / count
     }
 
     /// Lets the records before `index` be pruned. A late certificate for one is written with its batch.

@@ -29,6 +29,8 @@ const TICK: Duration = Duration::from_millis(1);
 pub struct Plan {
     /// The gateways that wallets prefer.
     pub near: Vec<usize>,
+    /// Whether wallets send copies.
+    pub copies: bool,
     /// Quorum reads a second.
     pub reads: u64,
     /// The share of payments that are watched until they settle.
@@ -44,7 +46,7 @@ pub struct Driver {
     run: Arc<Run>,
     plan: Plan,
     outboxes: Outboxes,
-    /// One to each gateway, and then one to each for copies.
+    /// One to each gateway, and then one to each for copies, if there are any.
     streams: Vec<mpsc::Sender<Submit>>,
     news: mpsc::Receiver<(usize, News)>,
     /// Crashing senders that wait to share a batch.
@@ -62,11 +64,11 @@ impl Driver {
         let urls = |query| run.gateways.iter().map(move |gateway| stream::url(gateway) + query);
         Self {
             streams: urls("")
-                .chain(urls("?copy=true"))
+                .chain(urls("?copy=true").filter(|_| plan.copies))
                 .enumerate()
                 .map(|(index, url)| stream::open(index, url, run.network.clone(), tell.clone()))
                 .collect(),
-            outboxes: Outboxes::new(run.gateways.len(), &plan.near),
+            outboxes: Outboxes::new(run.gateways.len(), &plan.near).with_copies(plan.copies),
             run,
             plan,
             news,
@@ -199,7 +201,10 @@ impl Driver {
         let (now, gateways) = (self.run.clock.now(), self.run.gateways.len());
         let (gateway, is_copy) = (stream % gateways, stream >= gateways);
         match news {
-            News::Answering(_) | News::Released(..) if is_copy => {}
+            News::Answering(_) if is_copy => {}
+            News::Released(slots, why) if is_copy => {
+                slots.into_iter().for_each(|slot| self.outboxes.release_copy(slot, why, now))
+            }
             News::Answering(answering) => self.outboxes.set_answering(gateway, answering, now),
             News::Confirmed(transfers, bundle) => {
                 self.run.record.add(Event::Bundle(bundle));

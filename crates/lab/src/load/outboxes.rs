@@ -1,8 +1,8 @@
 //! What honest wallets do: keep each signed transfer, and send the same bytes until there is a receipt.
 //!
 //! A sender's transfers all go through one gateway at a time, in order, so that they can share a run.
-//! It moves on when that gateway dies, stalls or gives up. When it is only slow, another is sent a copy, as the
-//! SDKs do, and the sender follows whichever is first with a receipt. No I/O and no clock is used here.
+//! It moves on when that gateway dies, stalls or gives up. Or, as in the SDKs, it leaves a slow gateway trying,
+//! sends another a *copy*, and follows the first receipt. No I/O and no clock is used here.
 
 use crate::{
     measure::{Micros, SECOND},
@@ -16,8 +16,8 @@ use std::{
 
 /// How long a sender waits for any receipt before it tries elsewhere. This doubles, up to eight times.
 const PATIENCE: Micros = SECOND;
-/// So many tries are called copies: those that come within the five seconds that the SDKs allow.
-const COPIES: u32 = 2;
+/// For how long the SDKs call their tries copies.
+const INSIST_AFTER: Micros = 5 * SECOND;
 /// How long it waits when no gateway answers, or one asks for a retry without saying when.
 const PAUSE: Micros = SECOND / 20;
 /// The most senders that act in one call. A crowd of retries must not hold up the rows that come due.
@@ -32,11 +32,19 @@ pub struct Setback {
     pub retry_after_ms: Option<u32>,
 }
 
+impl Setback {
+    fn pause(self) -> Micros {
+        self.retry_after_ms.map_or(PATIENCE, |ms| (Micros::from(ms) * 1_000).max(PAUSE))
+    }
+}
+
 /// The transfers of every sender that still lack a receipt.
 pub struct Outboxes {
     outboxes: HashMap<Address, Outbox, ahash::RandomState>,
     timers: BinaryHeap<Reverse<(Micros, Address)>>,
     gateways: Gateways,
+    /// For how long a sender's tries are copies.
+    insist_after: Micros,
     /// How many transfers have been sent again since this was last cleared.
     pub resent: u64,
 }
@@ -53,6 +61,8 @@ struct Outbox {
     moves: usize,
     /// How many times in a row it has waited in vain.
     timeouts: u32,
+    /// Until when its tries are copies.
+    insist_at: Micros,
     /// When it will next act, unless a receipt comes.
     deadline: Micros,
     /// Its live entry in the timers, which is never after the deadline.
@@ -74,7 +84,12 @@ impl Outboxes {
         let order = near.iter().copied().chain((0..count).filter(|index| !near.contains(index))).collect();
         let (answering, outgoing) = (vec![false; count], vec![Vec::new(); count]);
         let gateways = Gateways { order, near: near.len(), answering, copies: outgoing.clone(), outgoing };
-        Self { outboxes: HashMap::default(), timers: BinaryHeap::new(), gateways, resent: 0 }
+        Self { outboxes: HashMap::default(), timers: BinaryHeap::new(), gateways, insist_after: 0, resent: 0 }
+    }
+
+    /// With senders that send copies, or that do not.
+    pub fn with_copies(self, copies: bool) -> Self {
+        Self { insist_after: if copies { INSIST_AFTER } else { 0 }, ..self }
     }
 
     /// Whether every transfer has its receipt.
@@ -97,6 +112,7 @@ impl Outboxes {
                 sent: 0,
                 moves: 0,
                 timeouts: 0,
+                insist_at: now + self.insist_after,
                 deadline,
                 timer: deadline,
             }
@@ -116,6 +132,7 @@ impl Outboxes {
         } else if outbox.gateway.is_some() && !outbox.held && index == 0 {
             // Only the oldest counts as progress, or a busy sender would never notice one left behind.
             (outbox.timeouts, outbox.deadline) = (0, outbox.deadline.max(now + PATIENCE));
+            outbox.insist_at = now + self.insist_after;
             outbox.send(&mut self.gateways);
         }
         due
@@ -129,17 +146,25 @@ impl Outboxes {
         }
     }
 
+    /// Takes a gateway's refusal of a copy, which is tried again when it says.
+    pub fn release_copy(&mut self, slot: Slot, why: Setback, now: Micros) {
+        let Some(outbox) = self.outboxes.get_mut(&slot.sender).filter(|it| !it.held) else { return };
+        if outbox.pending[0].signed.transfer.slot() == slot && now + why.pause() < outbox.deadline {
+            (outbox.deadline, outbox.timer) = (now + why.pause(), now + why.pause());
+            self.timers.push(Reverse((outbox.timer, slot.sender)));
+        }
+    }
+
     /// Takes the word of `gateway` that it has let go of `slot`. Returns the transfer, if it was waiting.
     pub fn release(&mut self, gateway: usize, slot: Slot, why: Setback, now: Micros) -> Option<Transfer> {
         let outbox = self.outboxes.get_mut(&slot.sender).filter(|it| it.gateway == Some(gateway))?;
         let transfer = outbox.pending[outbox.find(slot.sequence)?].signed.transfer;
         outbox.sent = outbox.sent.min(slot.sequence);
         if !outbox.held {
-            let pause = why.retry_after_ms.map_or(PATIENCE, |ms| (Micros::from(ms) * 1_000).max(PAUSE));
             // Another gateway would say the same about the ledger.
             outbox.moves +=
                 usize::from(!matches!(why.code, Code::InsufficientFunds | Code::MissingPredecessor));
-            outbox.hold(slot.sender, now + pause, &mut self.timers);
+            outbox.hold(slot.sender, now + why.pause(), &mut self.timers);
         }
         Some(transfer)
     }
@@ -210,9 +235,12 @@ impl Outbox {
         }
         let gateway = gateways.choose(sender, self.moves);
         self.deadline = now + gateway.map_or(PAUSE, |_| PATIENCE << self.timeouts);
-        if let Some(other) =
-            gateway.filter(|_| timed_out && self.timeouts <= COPIES && gateway != self.gateway)
+        let mut others = (0..2).filter_map(|step| gateways.choose(sender, self.moves + step));
+        if timed_out
+            && now < self.insist_at
+            && let Some(other) = others.find(|&it| Some(it) != self.gateway)
         {
+            self.deadline = self.deadline.min(self.insist_at);
             gateways.copies[other].extend(self.pending.iter().take(MAX_RUN).map(|due| due.signed));
             return self.pending.len().min(MAX_RUN) as u64;
         }

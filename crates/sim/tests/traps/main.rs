@@ -2,6 +2,7 @@
 //!
 //! Validator 3 is the liar. It is stopped, and the test signs whatever it likes in its name.
 
+mod backlog;
 mod checkpoints;
 mod cuts;
 mod following;

@@ -31,17 +31,8 @@ fn the_same_bytes_go_elsewhere_when_a_gateway_dies_stalls_or_is_overloaded() {
         let mut outboxes = waiting();
         setback(&mut outboxes);
         outboxes.wake(when);
-        // Only a gateway that is silent may still be trying.
-        let sent = if when == PATIENCE { outboxes.copies(0) } else { outboxes.outgoing(0) };
-        assert_eq!(sent, [due(0).signed, due(1).signed]);
+        assert_eq!(outboxes.outgoing(0), [due(0).signed, due(1).signed]);
     }
-}
-
-#[test]
-fn a_sender_insists_once_its_copies_have_come_to_nothing() {
-    let mut outboxes = waiting();
-    [1, 3, 7].into_iter().for_each(|seconds| outboxes.wake(seconds * SECOND));
-    assert_eq!(outboxes.outgoing(0), [due(0).signed, due(1).signed]);
 }
 
 #[test]
@@ -51,5 +42,18 @@ fn only_the_first_receipt_for_the_very_transfer_counts() {
     assert!(outboxes.confirm(&transfer, 1).is_some());
     assert!(outboxes.confirm(&transfer, 1).is_none());
     outboxes.wake(PATIENCE);
-    assert_eq!(outboxes.copies(0), [due(0).signed]);
+    assert_eq!(outboxes.outgoing(0), [due(0).signed]);
+}
+
+#[test]
+fn a_copy_that_is_refused_goes_again_and_after_five_seconds_the_sender_insists() {
+    let mut outboxes = Outboxes::new(2, &[1]).with_copies(true);
+    (0..2).for_each(|gateway| outboxes.set_answering(gateway, true, 0));
+    outboxes.pay(due(0), 0);
+    outboxes.wake(PATIENCE);
+    outboxes.release_copy(due(0).signed.transfer.slot(), OVERLOADED, PATIENCE);
+    outboxes.wake(PATIENCE + PAUSE);
+    assert_eq!((outboxes.copies(0), outboxes.outgoing(0)), (vec![due(0).signed; 2], vec![]));
+    outboxes.wake(INSIST_AFTER);
+    assert_eq!(outboxes.outgoing(0), [due(0).signed]);
 }
