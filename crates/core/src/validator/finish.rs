@@ -48,8 +48,8 @@ impl Finisher {
     }
 
     pub fn patience(&self) -> Millis {
-        // The oldest lock of a backlog has twice the mean age.
-        (2 * self.round_trip()).max(3 * self.backlog).clamp(*PATIENCE.start(), *PATIENCE.end())
+        // The oldest lock of a backlog has twice the mean age, and may be a turn older by now.
+        (2 * self.round_trip()).max(3 * self.backlog + TURN).clamp(*PATIENCE.start(), *PATIENCE.end())
     }
 
     /// Makes a wait that would pass over a turn for all end at one. Otherwise the tries could miss them all.
