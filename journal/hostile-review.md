@@ -108,6 +108,9 @@ transfers are refused gets none, with 100 validators.
 
 **The chain holds.** The floor moves before a signature leaves. A dropped build signs nothing, and its result is known by its cut's time.
 
+**Sifting loses nothing.** The log is cut only before the first transfer beyond the checkpoint, and before anything parked. Locks are
+carried first, and the floor moves when the base does. That is a reading, and 4,000 fresh seeds.
+
 ## 12. One liar could spoil every cut (fixed)
 A validator remembers four million transfers of recent settling. An entry that settled nothing was charged its whole batch, and a liar
 can vary its own vote to make any number of entries for one batch. So 512 certificates, of a few kilobytes each, made an honest proposer
@@ -129,8 +132,8 @@ fair queue. Now no thread sleeps: a gateway that has its share of that megabyte 
 
 ## 15. Anyone could slow finishing to five seconds, again (partly fixed)
 Patience now follows the mean age of the young locks, and a lock counted once for each vote on it. One dust transfer, sent 3,000 times,
-looked like a backlog. Now a lock counts once. By arithmetic, 1,100 real transfers that are left stuck together still do it on a quiet
-network, and reads that meet a stuck lock then wait that long.
+looked like a backlog. Now a lock counts once, and locks that stick all at once are no backlog. By arithmetic, some thousands of real
+transfers that are left stuck over a few seconds still do it on a quiet network. Reads that meet a stuck lock then wait that long.
 
 ## 16. A liar that said "busy" had everyone sent the vouch again (fixed)
 Each liar could cause that twice a second, for each batch that lacked a quorum. The vouch now goes only where the batch goes again.

@@ -88,5 +88,7 @@ none planted, all five pass. The earlier setups were not compared with these.
 | `a_batch_is_known_by_one_byte_of_its_ask`, removed | Not a fault test. The tests of vouches fail if either byte is wrong. |
 | The turns: a new liar, and proposers dealt in rounds | No limit, assertion or seed number changed. But every seed now plays another run, so the seeds that once failed guard less than their scripted tests do. |
 | Seed 35842, `a_stalling_liar_...` | It passes with its fix taken out, and did before these changes too. That fix is implied by the rule beside it: more than `f` blocked feeds leave no quorum of usable ones. |
-| The load's wallets send copies | **Lighter.** Their tries at 1 s and 3 s may now be refused, and are not repeated. The SDKs changed too, but they repeat a refused copy, and insist at 5 s where the load waits for 7. No limit changed. Runs from before and after are not of the same workload. |
+| The load's wallets send copies | **Lighter, and undone.** Their tries at 1 s and 3 s may now be refused, and are not repeated. The SDKs changed too, but they repeat a refused copy, and insist at 5 s where the load waits for 7. No limit changed. The old wallets are the default again, with their old tests, and `--copies` now does as the SDKs do. Runs from `22a4743` until `1dbd402` had the lighter load. |
+| `with_a_bare_quorum_a_stall_...` became a helper | As strict. It still asserts that no transfer is batched twice, and the same p99. |
+| The lab may wipe a validator beside a liar that lies only as a source | It allows more faults at once, and relaxes no check. |
 | The checker on several threads | As strict. Every test of the checker also compares three teams with one checker. |
