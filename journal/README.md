@@ -12,6 +12,7 @@ the day that it was written. [The design](../docs/design.md) describes the syste
 - [Agreeing on a state without an order](checkpoint-cuts.md): checkpoints by undoing the last few seconds.
 - [Installing without a pause](installing.md): where the 13 to 30 seconds went, second installs, and who stalls the disk.
 - [Liars that put off checkpoints](wasted-turns.md): five ways to waste an honest turn, and what is left.
+- [Judging an entry without fetching it](outlines.md): a liar that made honest feeds too slow to follow.
 - [Telling a torn tail from damage](torn-or-damaged.md): why the log is our own.
 - [Who goes first on a busy validator](fair-queues.md): fair queueing by measured time.
 - [Links](links.md): one key for votes and TLS, and a buffer that saved nothing.

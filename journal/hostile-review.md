@@ -138,7 +138,7 @@ transfers that are left stuck over a few seconds still do it on a quiet network.
 ## 16. A liar that said "busy" had everyone sent the vouch again (fixed)
 Each liar could cause that twice a second, for each batch that lacked a quorum. The vouch now goes only where the batch goes again.
 
-## 17. One liar can make honest feeds slow to follow (not fixed)
+## 17. One liar can make honest feeds slow to follow (fixed since, by [outlines](outlines.md))
 An entry's id covers its batch and what its votes fall short by. So a liar's own vote can make a different entry for each validator, and
 can certify a batch a little further each time. Each is news where it lands, and is listed. Every peer then fetches it with its whole
 batch, finds no news, and rests the source as if that had lied. Reads, rejoining and cuts all wait on those feeds.
@@ -148,11 +148,11 @@ batch, finds no news, and rests the source as if that had lied. Reads, rejoining
 | One certificate for each validator | 350 ms | in the next turn |
 | 200 for each | gave up after 9 s | a turn later |
 
-The rest grows with the committee: 0.1 s an entry with four, and 2.4 s with 100. The test is in `traps/cuts.rs`, and is ignored because it
-fails. No small fix holds:
+The rest grows with the committee: 0.1 s an entry with four, and 2.4 s with 100. The test is in `traps/cuts.rs`, and it
+failed. No small fix holds:
 - *Do not rest a source.* Then every validator fetches each batch 66 times, at a liar's bidding.
 - *Take only a few certificates for a batch.* One for each validator is enough, at 3,400 transfers a second.
 - *Fetch the certificate without its batch.* Liars can bloat a certificate to a megabyte.
 
 A page should say enough for its reader to judge an entry by its transfers before fetching it, and a cut should name transfers in the
-same way. That changes the wire. Until then, the claim that liars waste only their own turns holds only for liars that do not do this.
+same way. That changes the wire.

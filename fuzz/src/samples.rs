@@ -144,7 +144,7 @@ pub fn requests() -> Vec<Request> {
 }
 
 pub fn page() -> Page {
-    let listed = (0..).zip(entries().iter().map(|entry| entry.id(&NETWORK))).collect();
+    let listed = (0..).zip(entries().iter().map(|entry| entry.listing(&NETWORK))).collect();
     let until = Position { index: 3, ..START };
     Page { entries: listed, until, needs: 0, checkpoint: Some(checkpoint()), end: Some(signed(3, until)) }
 }

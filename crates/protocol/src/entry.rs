@@ -2,8 +2,8 @@
 //! not matter who brings one.
 
 use crate::{
-    Batch, Certificate, Digest, Equivocation, Invalid, MAX_RUN, Millis, Network, Receipt, Statement,
-    Transfer, Verify, crypto::tag, encode, running_hash, verify::require,
+    Batch, Certificate, Digest, Equivocation, Header, Invalid, MAX_RUN, Millis, Network, Receipt, Shortfall,
+    Statement, Transfer, Verify, crypto::tag, encode, running_hash, verify::require, vote::covers,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -69,6 +69,56 @@ impl Verify for Excerpt {
 /// Names what an entry proves, not how: two certificates that cover the same transfers share an id.
 pub type EntryId = Digest;
 
+/// What a certificate proves of a batch, without the proof.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Outline {
+    /// The batch.
+    pub header: Header,
+    /// What the votes together fail to certify.
+    pub shortfalls: Vec<Shortfall>,
+}
+
+impl Outline {
+    /// The id of every entry that has this outline.
+    pub fn id(&self) -> EntryId {
+        Digest::of(&[tag::ENTRY, &encode(&(0u8, self))])
+    }
+
+    /// Whether those entries certify the transfer at `offset` in `run`.
+    pub fn covers(&self, run: u16, offset: u16) -> bool {
+        covers(&self.shortfalls, run, offset)
+    }
+
+    /// Roughly how many bytes it takes.
+    pub fn weight(&self) -> usize {
+        size_of::<Self>() + size_of_val(&*self.shortfalls)
+    }
+}
+
+/// How a feed names an entry.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Listing {
+    /// By its id alone.
+    Id(EntryId),
+    /// By its outline, from which a reader may see that it has no need of it.
+    Outline(Outline),
+}
+
+impl Listing {
+    /// The entry's id.
+    pub fn id(&self) -> EntryId {
+        match self {
+            Self::Id(id) => *id,
+            Self::Outline(outline) => outline.id(),
+        }
+    }
+
+    /// The entry's outline, if that is given.
+    pub fn outline(&self) -> Option<&Outline> {
+        if let Self::Outline(outline) = self { Some(outline) } else { None }
+    }
+}
+
 /// One thing that a validator has learnt.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Entry {
@@ -89,14 +139,22 @@ impl From<Receipt> for Entry {
 impl Entry {
     /// The id of a valid entry.
     pub fn id(&self, network: &Network) -> EntryId {
+        self.listing(network).id()
+    }
+
+    /// How a feed names a valid entry.
+    pub fn listing(&self, network: &Network) -> Listing {
         let what = match self {
-            Self::Batch(_, certificate) => {
-                encode(&(0u8, certificate.header, certificate.shortfalls(network)))
+            Self::Batch(batch, certificate) => {
+                return Listing::Outline(Outline {
+                    header: batch.header(),
+                    shortfalls: certificate.shortfalls(network),
+                });
             }
             Self::Excerpt(excerpt) => encode(&(1u8, &excerpt.transfers)),
             Self::Equivocation(proof) => encode(&(2u8, proof.slot())),
         };
-        Digest::of(&[tag::ENTRY, &what])
+        Listing::Id(Digest::of(&[tag::ENTRY, &what]))
     }
 
     /// The transfers that it carries, certified or not.

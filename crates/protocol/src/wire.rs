@@ -27,6 +27,9 @@ pub const MAX_FRAME: usize = 8 << 20;
 /// The most entries in a [`Page`], a [`Request::Fetch`] or an [`Export`].
 pub const MAX_PAGE: usize = 1024;
 
+/// A [`Page`] ends with the entry that takes its outlines past this many bytes.
+pub const PAGE_OUTLINES: usize = 256 << 10;
+
 /// The most accounts in a [`Request::Payments`].
 pub const MAX_WATCHED: usize = 4096;
 

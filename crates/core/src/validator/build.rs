@@ -7,6 +7,7 @@
 use super::{
     Disk, Hasher, Map,
     ledger::{SHARDS, shard_of},
+    outlines::Unfetched,
     recent::Step,
 };
 use lantern_protocol::{
@@ -24,10 +25,11 @@ struct Undo {
 
 /// A cut, with the entries that it names.
 #[derive(Debug)]
-struct Hint {
-    undoable: Vec<Step>,
-    listed: Vec<Arc<Entry>>,
-    parked: Vec<Slot>,
+pub(super) struct Hint {
+    pub undoable: Vec<Step>,
+    pub listed: Vec<Arc<Entry>>,
+    pub unfetched: Vec<Unfetched>,
+    pub parked: Vec<Slot>,
 }
 
 /// Some shards of the ledger, for the state at the cut that has this `time`.
@@ -60,16 +62,9 @@ pub(super) enum Built {
 }
 
 impl Builder {
-    pub fn new(
-        network: Arc<Network>,
-        hasher: Hasher,
-        undoable: Vec<Step>,
-        listed: Vec<Arc<Entry>>,
-        parked: Vec<Slot>,
-    ) -> Self {
+    pub fn new(network: Arc<Network>, hasher: Hasher, hint: Hint) -> Self {
         let writer = ChunkWriter::new(network.parameters().chunk_accounts);
-        let hint = Some(Hint { undoable, listed, parked });
-        Self { network, hasher, hint, undo: vec![Vec::new(); SHARDS], next_shard: 0, writer }
+        Self { network, hasher, hint: Some(hint), undo: vec![Vec::new(); SHARDS], next_shard: 0, writer }
     }
 
     pub fn next_shard(&self) -> usize {
@@ -124,12 +119,17 @@ impl Builder {
     /// that the proposer had parked.
     fn undo_beyond(&mut self, hint: &Hint) {
         let mut frontier: Map<Address, u64> = Map::with_hasher(self.hasher.clone());
-        for entry in &hint.listed {
-            for run in entry.certified(&self.network) {
-                let last = &entry.transfers()[run.end - 1];
+        let mut advance = |run: &[Transfer]| {
+            if let Some(last) = run.last() {
                 let next = frontier.entry(last.sender).or_default();
                 *next = (last.sequence + 1).max(*next);
             }
+        };
+        for entry in &hint.listed {
+            entry.certified(&self.network).into_iter().for_each(|run| advance(&entry.transfers()[run]));
+        }
+        for Unfetched { batch, outline, .. } in &hint.unfetched {
+            batch.prefixes(&outline.shortfalls).for_each(|run| advance(&batch.transfers()[run]));
         }
         for slot in &hint.parked {
             frontier.entry(slot.sender).and_modify(|next| *next = slot.sequence.min(*next));

@@ -10,7 +10,7 @@
 
 use super::{
     Audience, Base, Effect, Event, Job, Record, Validator,
-    build::{Builder, Built, Slice},
+    build::{Builder, Built, Hint, Slice},
     ledger::SHARDS,
 };
 use lantern_protocol::{
@@ -119,6 +119,7 @@ impl Validator {
         let floor = self.checkpointer.floor.max(arrived.saturating_sub(self.cut_margin()));
         let undoable: Vec<_> = self.recent.steps().filter(|step| step.at > floor).cloned().collect();
         let listed: BTreeSet<_> = cut.entries.iter().collect();
+        let unfetched = self.outlines.unfetched().filter(|it| listed.contains(&it.id)).cloned().collect();
         let listed = self.recent.entries().chain(self.parked.entries()).filter(|it| listed.contains(&it.id));
         let listed: BTreeMap<_, _> = listed.map(|learnt| (learnt.id, learnt.entry.clone())).collect();
         (self.checkpointer.draft, self.installer) = (None, None);
@@ -129,8 +130,8 @@ impl Validator {
         self.recent.since_slice = Some(Vec::new());
         // At once, like the slices. Held for a sync, it would run after them and delete what they wrote.
         self.outbox.at_once(Effect::Job(Job::retain(self.state().manifest)));
-        let listed = listed.into_values().collect();
-        let builder = Builder::new(self.network.clone(), self.hasher.clone(), undoable, listed, cut.parked);
+        let hint = Hint { undoable, listed: listed.into_values().collect(), unfetched, parked: cut.parked };
+        let builder = Builder::new(self.network.clone(), self.hasher.clone(), hint);
         self.next_slice(cut.time, self.now.steady, Box::new(builder));
     }
 

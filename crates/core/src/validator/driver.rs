@@ -142,6 +142,8 @@ pub enum Event {
     Finished,
     /// It fetched an entry that it lacked.
     Fetched,
+    /// It saw from an entry's outline that it need not fetch it.
+    Unfetched,
     /// A peer did not send the entries or blobs that it had listed.
     Stalled,
     /// It dropped a certificate, to be fetched later, because too much is parked.

@@ -5,13 +5,16 @@
 
 use super::{Hasher, Map, Validator, lookup::Lookup, post::Return};
 use lantern_protocol::{
-    EntryId, Position, Signed,
-    wire::{MAX_PAGE, Page, Phase, Reply},
+    EntryId, Listing, Outline, Position, Signed,
+    wire::{MAX_PAGE, PAGE_OUTLINES, Page, Phase, Reply},
 };
 use std::collections::VecDeque;
 
 /// How many entries that held no news are remembered, so as not to fetch them again.
 const MAX_PASSED_OVER: usize = 1 << 17;
+
+/// The newest entries are listed by their outlines, up to this many bytes of those.
+const MAX_OUTLINES: usize = 16 << 20;
 
 /// The feed stays listed from this many checkpoints back. A peer that is fetching one, or has just installed
 /// it, must not be made to start again because another has been made meanwhile.
@@ -37,6 +40,9 @@ pub(super) struct Feed {
     /// Oldest first, and the last is the base's. Every entry from the first on is listed.
     covers: VecDeque<Cover>,
     listed: VecDeque<Listed>,
+    /// Each with its entry's index.
+    outlines: VecDeque<(u64, Outline)>,
+    outline_bytes: usize,
     /// The entries that need not be fetched, with the index of those that are listed.
     known: Map<EntryId, Option<u64>>,
     passed_over: VecDeque<EntryId>,
@@ -47,16 +53,41 @@ impl Feed {
     /// A feed that begins at `index`, on top of a state with this many `transfers`.
     pub fn new(hasher: Hasher, index: u64, transfers: u64) -> Self {
         let (covers, known) = ([Cover { index, transfers }].into(), Map::with_hasher(hasher));
-        Self { covers, listed: VecDeque::new(), known, passed_over: VecDeque::new(), signed_end: None }
+        let (listed, outlines, passed_over) = Default::default();
+        Self { covers, listed, outlines, outline_bytes: 0, known, passed_over, signed_end: None }
     }
 
     pub fn knows(&self, id: &EntryId) -> bool {
         self.known.contains_key(id)
     }
 
-    pub fn push(&mut self, index: u64, id: EntryId, body: Option<u64>) {
+    pub fn push(&mut self, index: u64, listing: Listing, body: Option<u64>) {
+        let id = listing.id();
         self.listed.push_back(Listed { index, id, body: body.unwrap_or(index) });
         self.known.insert(id, Some(index));
+        if let Listing::Outline(outline) = listing {
+            self.outline_bytes += outline.weight();
+            self.outlines.push_back((index, outline));
+        }
+        while let Some((_, oldest)) = self.outlines.pop_front_if(|_| self.outline_bytes > MAX_OUTLINES) {
+            self.outline_bytes -= oldest.weight();
+        }
+    }
+
+    /// A page of the entries from `from` until `end`, and the index at which the next page begins.
+    fn page(&self, from: u64, end: u64, most: usize) -> (Vec<(u64, Listing)>, u64) {
+        let mut outlines = self.outlines.range(self.outlines.partition_point(|it| it.0 < from)..).peekable();
+        let (mut entries, mut bytes) = (Vec::new(), 0);
+        for &Listed { index, id, .. } in self.from(from).take_while(|listed| listed.index < end) {
+            if entries.len() == most || bytes >= PAGE_OUTLINES {
+                return (entries, index);
+            }
+            while outlines.next_if(|it| it.0 < index).is_some() {}
+            let outline = outlines.next_if(|it| it.0 == index).map(|(_, outline)| outline);
+            bytes += outline.map_or(0, Outline::weight);
+            entries.push((index, outline.cloned().map_or(Listing::Id(id), Listing::Outline)));
+        }
+        (entries, end)
     }
 
     pub fn pass_over(&mut self, id: EntryId) {
@@ -120,11 +151,8 @@ impl Validator {
             needs = base.installed.transfers.max(if from < first.index { first.transfers } else { 0 });
             checkpoint = Some(base.checkpoint.clone());
         }
-        let mut durable = self.feed.from(from).take_while(|listed| listed.index < end.index);
-        let wanted = if needs > theirs { 0 } else { MAX_PAGE };
-        let entries = durable.by_ref().take(wanted).map(|listed| (listed.index, listed.id)).collect();
-        let until = Position { index: durable.next().map_or(end.index, |listed| listed.index), ..end };
-        drop(durable);
+        let (entries, index) = self.feed.page(from, end.index, if needs > theirs { 0 } else { MAX_PAGE });
+        let until = Position { index, ..end };
         let page = Page { entries, until, needs, checkpoint, end: self.signed_end(end) };
         self.reply_at_once(to, Reply::Page(Box::new(page)));
     }

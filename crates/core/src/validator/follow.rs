@@ -9,8 +9,8 @@ use super::{
     source::{PROMPT, Source},
 };
 use lantern_protocol::{
-    Checkpoint, Entry, EntryId, Millis, Position, Signed, ValidatorId,
-    wire::{MAX_PAGE, Page, Request},
+    Checkpoint, Digest, Entry, EntryId, Listing, Millis, Outline, Position, Signed, ValidatorId,
+    wire::{MAX_PAGE, PAGE_OUTLINES, Page, Request},
 };
 use std::collections::{BTreeSet, VecDeque};
 
@@ -25,12 +25,26 @@ const MAX_FETCHES: usize = 8;
 const WASTE: usize = 32 << 10;
 /// A peer whose entries crowd the parked ones gets one fetch, of one entry, this often.
 const CROWDING_PAUSE: Millis = 2_000;
+/// A feed's outlines are judged this often, until so many are found that must be fetched.
+const JUDGE_EVERY: Millis = 50;
+const MAX_WANTED: usize = 64;
 const SAVE_CURSORS: Millis = 5_000;
 
 /// How often each feed is polled as a rule. Nearly every entry is in every feed, so in a large committee
 /// it is enough to poll *some* peer often.
 pub fn poll_interval(validators: usize) -> Millis {
     (8 * validators as Millis).clamp(250, 1_000)
+}
+
+/// An entry that a peer lists, and that we did not hold.
+#[derive(Debug)]
+struct Lacking {
+    index: u64,
+    id: EntryId,
+    outline: Option<Outline>,
+    fetch_at: Millis,
+    /// Whether its outline has shown that it holds news.
+    is_news: bool,
 }
 
 /// One peer's feed, as far as we have read it.
@@ -40,8 +54,10 @@ pub(super) struct Peer {
     listed: Position,
     /// When the poll was sent that brought that.
     listed_at: Millis,
-    /// Each with its index, and the time from which to fetch it.
-    lacking: VecDeque<(u64, EntryId, Millis)>,
+    lacking: VecDeque<Lacking>,
+    judge_at: Millis,
+    /// The roots of the batches in its latest fetch.
+    fetching: Vec<Digest>,
     /// The id of the poll under way. A poll that is sent again keeps it, so a slow answer still counts.
     poll: Option<u64>,
     polled_at: Millis,
@@ -70,12 +86,23 @@ impl Peer {
 
     /// Whether it lists an entry that we have been due to fetch since `time`.
     pub fn is_ahead_since(&self, time: Millis) -> bool {
-        self.lacking.front().is_some_and(|it| it.2 <= time)
+        self.lacking.front().is_some_and(|it| it.fetch_at <= time)
+    }
+
+    fn has_room(&self) -> bool {
+        let outlines = self.lacking.iter().filter_map(|it| it.outline.as_ref());
+        self.lacking.len() < MAX_PAGE && outlines.map(Outline::weight).sum::<usize>() < PAGE_OUTLINES
+    }
+
+    /// The entries that it is being asked for, and the roots of their batches.
+    fn claimed(&self) -> impl Iterator<Item = &Digest> {
+        let ids = self.source.claimed();
+        ids.iter().chain(self.fetching.iter().take(ids.len()))
     }
 
     /// We hold all that came before this.
     pub fn cursor(&self) -> Position {
-        Position { index: self.lacking.front().map_or(self.listed.index, |it| it.0), ..self.listed }
+        Position { index: self.lacking.front().map_or(self.listed.index, |it| it.index), ..self.listed }
     }
 }
 
@@ -111,6 +138,7 @@ impl Validator {
     }
 
     pub(super) fn follow(&mut self) {
+        self.others().for_each(|peer| self.judge_outlines(peer));
         // Fetches go first: on a path that carries little, they matter more than news of what else we lack.
         self.fetch_lacking();
         for peer in self.others() {
@@ -128,7 +156,7 @@ impl Validator {
         let (now, checkpoint) = (self.now.steady, self.checkpoint_transfers());
         let (peers, interval) = (self.network.size(), poll_interval(self.network.size()));
         let feed = self.follower.peer(peer);
-        while feed.lacking.pop_front_if(|(_, id, _)| self.feed.knows(id)).is_some() {}
+        while feed.lacking.pop_front_if(|it| self.feed.knows(&it.id)).is_some() {}
         // Each peer has its own moment in the interval, so that the polls are spread over it.
         let round = |time: Millis| (time + interval * Millis::from(peer) / peers as Millis) / interval;
         let is_due = match (feed.poll, feed.in_haste) {
@@ -137,7 +165,7 @@ impl Validator {
             (None, true) => now >= feed.polled_at + POLL_IN_HASTE,
             (None, false) => round(now) > round(feed.polled_at),
         };
-        if is_due && feed.lacking.len() < MAX_PAGE {
+        if is_due && feed.has_room() {
             (feed.polled_at, feed.in_haste) = (now.max(1), false);
             let (id, from) = (*feed.poll.get_or_insert_with(|| self.post.new_id()), feed.listed);
             self.ask(Audience::One(peer), id, Request::Follow { from, checkpoint });
@@ -151,6 +179,7 @@ impl Validator {
         if feed.poll.take_if(|poll| *poll == id).is_none() {
             return;
         }
+        let is_full = page.entries.len() == MAX_PAGE || page.outline_bytes() >= PAGE_OUTLINES;
         if page.end.as_ref().map(|it| it.statement) > feed.end.as_ref().map(|it| it.statement) {
             feed.end = page.end;
         }
@@ -163,9 +192,43 @@ impl Validator {
             feed.lacking.clear();
         }
         (feed.listed, feed.listed_at) = (page.until, feed.polled_at);
-        feed.in_haste |= page.entries.len() == MAX_PAGE;
-        let lacking = page.entries.into_iter().filter(|(_, id)| !self.feed.knows(id));
-        feed.lacking.extend(lacking.map(|(index, id)| (index, id, fetch_at)));
+        feed.in_haste |= is_full;
+        for (index, listing) in page.entries {
+            let id = listing.id();
+            if !self.feed.knows(&id) {
+                let outline = if let Listing::Outline(outline) = listing { Some(outline) } else { None };
+                feed.lacking.push_back(Lacking { index, id, outline, fetch_at, is_news: false });
+            }
+        }
+    }
+
+    /// Passes over the entries whose outlines show no news. A peer that is resting is still judged, so an
+    /// honest one that was made to list such entries holds nobody up.
+    fn judge_outlines(&mut self, peer: ValidatorId) {
+        let (now, feed) = (self.now.steady, self.follower.peer(peer));
+        if now < feed.judge_at || !feed.is_ahead_since(now) {
+            return;
+        }
+        let (mut wanted, mut bytes) = (0, 0);
+        for it in feed.lacking.iter_mut().take_while(|it| it.fetch_at <= now) {
+            if self.feed.knows(&it.id) {
+                continue;
+            }
+            if let Some(outline) = it.outline.as_ref().filter(|it| self.outlines.can_judge(it)) {
+                bytes += outline.weight();
+                it.is_news = !self.outlines.pass_over(now, &self.ledger, it.id, outline);
+                if !it.is_news {
+                    self.feed.pass_over(it.id);
+                    self.outbox.count(Event::Unfetched);
+                    continue;
+                }
+            }
+            wanted += 1;
+            if wanted == MAX_WANTED {
+                break;
+            }
+        }
+        feed.judge_at = now + JUDGE_EVERY.max((bytes * self.network.size() / WASTE) as Millis);
     }
 
     fn fetch_lacking(&mut self) {
@@ -178,13 +241,12 @@ impl Validator {
         }
         self.fetch_for_a_cut();
         let peers = &self.follower.peers;
-        let is_due =
-            |peer: &Peer| peer.source.is_free(now) && peer.lacking.front().is_some_and(|it| it.2 <= now);
+        let is_due = |peer: &Peer| peer.source.is_free(now) && peer.is_ahead_since(now);
         let mut room = MAX_FETCHES.saturating_sub(peers.iter().filter(|it| it.source.is_prompt(now)).count());
         if room == 0 || self.is_installing() || !peers.iter().any(is_due) {
             return;
         }
-        let mut claimed: BTreeSet<_> = peers.iter().flat_map(|peer| peer.source.claimed()).copied().collect();
+        let mut claimed: BTreeSet<_> = peers.iter().flat_map(Peer::claimed).copied().collect();
         for peer in self.sources_in_line() {
             if is_due(self.follower.peer(peer)) && self.fetch_from(peer, &mut claimed) {
                 room -= 1;
@@ -209,15 +271,24 @@ impl Validator {
         }
     }
 
-    fn fetch_from(&mut self, peer: ValidatorId, claimed: &mut BTreeSet<EntryId>) -> bool {
+    fn fetch_from(&mut self, peer: ValidatorId, claimed: &mut BTreeSet<Digest>) -> bool {
         let (now, is_crowding) = (self.now.steady, self.parked.is_crowded_by(peer));
         let feed = self.follower.peer(peer);
-        let due = feed.lacking.iter().take_while(|it| it.2 <= now).map(|it| it.1);
+        let due = feed.lacking.iter().take_while(|it| it.fetch_at <= now);
         let window = if is_crowding { 1 } else { feed.source.window() };
-        let ids: Vec<_> = due.filter(|id| !self.feed.knows(id) && claimed.insert(*id)).take(window).collect();
-        if ids.is_empty() {
+        // One entry at a time for each batch: once that has come, the others can be judged.
+        let is_wanted = |it: &&Lacking| match &it.outline {
+            _ if self.feed.knows(&it.id) || claimed.contains(&it.id) => false,
+            Some(outline) if self.outlines.can_judge(outline) && !it.is_news => false,
+            Some(outline) => claimed.insert(outline.header.root) && claimed.insert(it.id),
+            None => claimed.insert(it.id),
+        };
+        let wanted: Vec<_> = due.filter(is_wanted).take(window).collect();
+        if wanted.is_empty() {
             return false;
         }
+        let ids: Vec<_> = wanted.iter().map(|it| it.id).collect();
+        feed.fetching = wanted.iter().filter_map(|it| Some(it.outline.as_ref()?.header.root)).collect();
         let id = self.post.new_id();
         feed.source.begin(id, ids.clone(), now);
         if is_crowding {

@@ -32,6 +32,7 @@ mod ledger;
 mod locks;
 mod lookup;
 mod outbox;
+mod outlines;
 mod overdue;
 mod parked;
 mod post;
@@ -90,6 +91,7 @@ pub struct Validator {
     history: history::History,
     batches: batches::Batches,
     recent: recent::Recent,
+    outlines: outlines::Outlines,
 
     feed: feed::Feed,
     follower: follow::Follower,
@@ -260,7 +262,9 @@ impl Validator {
                 self.make_overdue(slot.sender);
             }
         }
-        self.recent.forget_before(now.saturating_sub(3 * self.cut_margin()));
+        let lately = now.saturating_sub(3 * self.cut_margin());
+        self.recent.forget_before(lately);
+        self.outlines.forget_before(lately);
         self.follow();
         self.rejoin();
         if self.phase() == Phase::Voting {

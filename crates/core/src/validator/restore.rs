@@ -12,6 +12,7 @@ use super::{
     ledger::Ledger,
     locks::Locks,
     outbox::Outbox,
+    outlines::Outlines,
     parked::Parked,
     post::Post,
     record::read_batch,
@@ -84,6 +85,7 @@ impl Restore {
             history: History::new(hasher.clone(), fingerprints.first_chunk().expect("a hash has 16 bytes")),
             batches: Batches::new(hasher.clone()),
             recent: Default::default(),
+            outlines: Outlines::new(hasher.clone()),
             feed: Feed::new(hasher.clone(), covered, state.transfers),
             follower: Follower::new(network.size()),
             finisher: Default::default(),
@@ -167,7 +169,7 @@ impl Restore {
         let validator = &mut self.validator;
         let learnt = Learnt { id: entry.id(&validator.network), entry, index };
         validator.absorb(&learnt, None);
-        validator.feed.push(index, learnt.id, body);
+        validator.feed.push(index, learnt.entry.listing(&validator.network), body);
         validator.recent.forget_before(u64::MAX);
     }
 

@@ -54,19 +54,23 @@ impl Validator {
 
     /// Takes in a verified entry, from `source`'s feed or from elsewhere. Returns whether it held news.
     pub(super) fn learn(&mut self, entry: Entry, source: Option<ValidatorId>) -> bool {
-        let id = entry.id(&self.network);
         let mut is_news = false;
         if let Entry::Excerpt(excerpt) = &entry
             && let Some(wider) = self.widen(excerpt)
         {
-            is_news = self.learn_exactly(wider.id(&self.network), wider, source);
+            is_news = self.learn_exactly(wider, source);
         }
-        is_news | self.learn_exactly(id, entry, source)
+        is_news | self.learn_exactly(entry, source)
     }
 
-    fn learn_exactly(&mut self, id: EntryId, entry: Entry, source: Option<ValidatorId>) -> bool {
+    fn learn_exactly(&mut self, entry: Entry, source: Option<ValidatorId>) -> bool {
+        let listing = entry.listing(&self.network);
+        let id = listing.id();
         if self.feed.knows(&id) {
             return false;
+        }
+        if let Entry::Batch(batch, _) = &entry {
+            self.outlines.keep(self.now.steady, batch);
         }
         let learnt = Learnt { entry: Arc::new(entry), id, index: self.outbox.end() };
         let is_news = self.absorb(&learnt, source);
@@ -80,7 +84,7 @@ impl Validator {
             _ => Record::Learnt(learnt.entry),
         };
         assert_eq!(self.outbox.append(record), learnt.index, "absorbing appends nothing");
-        self.feed.push(learnt.index, id, body);
+        self.feed.push(learnt.index, listing, body);
         true
     }
 
@@ -183,9 +187,9 @@ impl Validator {
 
     /// Puts an entry that is already absorbed in the feed.
     pub(super) fn list(&mut self, entry: Arc<Entry>) {
-        let id = entry.id(&self.network);
+        let listing = entry.listing(&self.network);
         let index = self.outbox.append(Record::Learnt(entry));
-        self.feed.push(index, id, None);
+        self.feed.push(index, listing, None);
     }
 
     /// Keeps one proof for each existing account. Only one for its next slot replaces another, or a sender

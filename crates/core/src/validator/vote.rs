@@ -61,6 +61,7 @@ impl Validator {
             }
         }
         let record = self.record_vote(signed, &verdict.shortfalls, &changed);
+        self.outlines.keep(self.now.steady, &signed.batch);
         self.batches
             .insert(Seen { batch: signed.batch.clone(), record, at: self.now.steady, young }, changed.len());
         Ok(verdict)

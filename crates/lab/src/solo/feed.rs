@@ -2,7 +2,7 @@
 
 use super::audit::Step;
 use lantern_protocol::{
-    Batch, Certificate, Cut, Entry, EntryId, Millis, Position, SignedTransfer,
+    Batch, Certificate, Cut, Entry, EntryId, Listing, Millis, Position, SignedTransfer,
     wire::{MAX_FRAME, MAX_PAGE},
 };
 use std::{
@@ -14,7 +14,7 @@ use std::{
 const VOTE_BYTES: usize = 70;
 
 struct Listed {
-    id: EntryId,
+    listing: Listing,
     at_ms: Millis,
     /// How many transfers the feed holds, up to and including this entry.
     through: u64,
@@ -48,19 +48,19 @@ impl Feed {
         self.indexes.contains_key(id)
     }
 
-    pub fn push(&mut self, at_ms: Millis, id: EntryId, batch: Arc<Batch>, certificate: Certificate) {
+    pub fn push(&mut self, at_ms: Millis, listing: Listing, batch: Arc<Batch>, certificate: Certificate) {
         let through = self.transfers() + u64::from(batch.header().leaves);
         self.written += weight(&batch, &certificate) as u64;
         self.audit(Step::Settle(batch.clone()));
-        self.indexes.insert(id, self.listed.len());
-        self.listed.push(Listed { id, at_ms, through, entry: Some(Entry::Batch(batch, certificate)) });
+        self.indexes.insert(listing.id(), self.listed.len());
+        self.listed.push(Listed { listing, at_ms, through, entry: Some(Entry::Batch(batch, certificate)) });
     }
 
     /// The page after `from`, and where it ends.
-    pub fn page(&self, from: Position) -> (Vec<(u64, EntryId)>, Position) {
+    pub fn page(&self, from: Position) -> (Vec<(u64, Listing)>, Position) {
         let from = self.listed.len().min(from.index as usize);
-        let ids = self.listed[from..].iter().take(MAX_PAGE).map(|listed| listed.id);
-        let entries: Vec<_> = (from as u64..).zip(ids).collect();
+        let listings = self.listed[from..].iter().take(MAX_PAGE).map(|listed| listed.listing.clone());
+        let entries: Vec<_> = (from as u64..).zip(listings).collect();
         let until = Position { index: (from + entries.len()) as u64, ..self.end() };
         (entries, until)
     }
@@ -82,7 +82,12 @@ impl Feed {
     pub fn cut(&self, time: Millis, since: Millis) -> Cut {
         self.audit(Step::Cut(time));
         let recent = self.listed.iter().rev().take_while(|listed| listed.at_ms >= since);
-        Cut { time, position: self.end(), entries: recent.map(|listed| listed.id).collect(), parked: vec![] }
+        Cut {
+            time,
+            position: self.end(),
+            entries: recent.map(|listed| listed.listing.id()).collect(),
+            parked: vec![],
+        }
     }
 
     pub fn forget(&mut self, transfers: u64) {

@@ -223,9 +223,9 @@ impl Gateway {
 
     fn certify(&mut self, clock: Clock, Flight { batch, rows, votes, .. }: Flight) {
         let certificate = Certificate { header: batch.header(), votes };
-        let id = Entry::Batch(batch.clone(), certificate.clone()).id(self.stage.network());
+        let listing = Entry::Batch(batch.clone(), certificate.clone()).listing(self.stage.network());
         // Listed first, so that the real validator never holds what its peers do not.
-        lock(&self.stage.feed).push(unix_ms(), id, batch.clone(), certificate.clone());
+        lock(&self.stage.feed).push(unix_ms(), listing, batch.clone(), certificate.clone());
         self.link.send(Frame::new(&Ask { id: 0, request: Request::Certify(certificate) }));
 
         let (now, timeline) = (clock.now(), &mut self.outcome.timeline);

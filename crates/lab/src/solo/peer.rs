@@ -104,7 +104,7 @@ impl Peer {
                 && let Ok(Answer { reply: Reply::Page(page), .. }) = decode(&received.bytes)
             {
                 *lock(&read) = page.until;
-                if id == FIRST && !page.entries.iter().all(|(_, id)| lock(&reader.feed).knows(id)) {
+                if id == FIRST && !page.entries.iter().all(|(_, it)| lock(&reader.feed).knows(&it.id())) {
                     reader.violate("the validator's feed lists an entry that nobody certified".into());
                 }
             }

@@ -1,6 +1,8 @@
 //! All the checks on a message that need no state: its sizes, and every signature that will be relied on.
 
-use super::{Answer, Ask, Held, Letter, MAX_PAGE, MAX_WATCHED, Mail, Refusal, Reply, Report, Request};
+use super::{
+    Answer, Ask, Held, Letter, MAX_PAGE, MAX_WATCHED, Mail, PAGE_OUTLINES, Refusal, Reply, Report, Request,
+};
 use crate::{
     Counters, Invalid, MAX_QUERIES, MAX_RUN, Network, Signed, SignedTransfer, Slot, UndecidedPage, Verify,
     Vote, decode, verify::require,
@@ -78,6 +80,7 @@ impl Verify for Answer {
             // A page's `end` is only ever shown back to its signer, which checks it then.
             Reply::Page(page) => {
                 require(page.entries.len() <= MAX_PAGE, Invalid::Size)?;
+                require(page.outline_bytes() <= 2 * PAGE_OUTLINES, Invalid::Size)?;
                 page.checkpoint.iter().try_for_each(|checkpoint| checkpoint.verify(network))
             }
             Reply::Report(report) => report.verify(network),

@@ -2,7 +2,7 @@
 
 use super::{Answer, Ask};
 use crate::{
-    Account, Bundle, Checkpoint, Entry, EntryId, Equivocation, Invalid, Millis, Position, Signed,
+    Account, Bundle, Checkpoint, Entry, Equivocation, Invalid, Listing, Millis, Position, Signed,
     SignedTransfer, Statement, TransferId, ValidatorId,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -147,7 +147,7 @@ pub struct Status {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Page {
     /// The entries after the asker's cursor, each with its index.
-    pub entries: Vec<(u64, EntryId)>,
+    pub entries: Vec<(u64, Listing)>,
     /// Whoever holds those, and a checkpoint of `needs` transfers, has followed this position.
     pub until: Position,
     /// How many transfers the asker's checkpoint must hold to make up for what the feed does not list.
@@ -156,6 +156,13 @@ pub struct Page {
     pub checkpoint: Option<Checkpoint>,
     /// Where the feed ends, to be shown to the validator if it comes back with an older disk.
     pub end: Option<Signed<Position>>,
+}
+
+impl Page {
+    /// How many bytes its outlines take.
+    pub fn outline_bytes(&self) -> usize {
+        self.entries.iter().filter_map(|(_, listing)| listing.outline()).map(|it| it.weight()).sum()
+    }
 }
 
 /// The ids of consecutive transfers of one account, from runs that a validator voted on.

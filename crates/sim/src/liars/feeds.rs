@@ -3,7 +3,7 @@
 
 use super::{Lie, Mouth, To};
 use lantern_protocol::{
-    Digest, Entry,
+    Digest, Entry, Listing, Shortfall,
     wire::{Page, Reply},
 };
 
@@ -34,7 +34,7 @@ impl Lie for LiesInFeeds {
 fn falsify(mouth: &mut Mouth, page: &mut Page) {
     match mouth.dice.below(8) {
         0 => {
-            let phantom = |_| (mouth.distort(page.until.index), Digest(mouth.dice.bytes()));
+            let phantom = |_| (mouth.distort(page.until.index), Listing::Id(Digest(mouth.dice.bytes())));
             page.entries = (0..8).map(phantom).collect();
         }
         1 => page.entries.clear(),
@@ -45,6 +45,14 @@ fn falsify(mouth: &mut Mouth, page: &mut Page) {
             if let Some(&(index, _)) = page.entries.get(1) {
                 page.until.index = index;
                 page.entries.truncate(1);
+            }
+        }
+        6 => {
+            for (_, listing) in &mut page.entries {
+                if let Listing::Outline(outline) = listing {
+                    let (run, accepted) = (mouth.dice.below(3) as u16, mouth.dice.below(3) as u16);
+                    outline.shortfalls.push(Shortfall { run, accepted });
+                }
             }
         }
         _ => {}

@@ -134,7 +134,6 @@ fn a_cramped_validator_installs_the_checkpoint_that_it_was_left_out_of() {
 }
 
 #[test]
-#[ignore = "it fails: a known limit, in docs/security.md"]
 fn a_batch_certified_by_degrees_blocks_no_read_and_spoils_no_cut() {
     let (mut cluster, _) = before_a_turn(5_000);
     let whole = large_batch(&mut cluster);

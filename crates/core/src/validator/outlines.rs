@@ -1,0 +1,92 @@
+//! Judging a listed batch by its transfers, without fetching it.
+//!
+//! A liar can vary its own vote, and so make any number of entries for one batch, and a different one for
+//! each validator. Honest feeds then list them all. But a page gives each one's outline, and whoever has the
+//! batch can see from that whether the entry would settle anything. If not, it is as good as held.
+
+use super::{Hasher, Map, ledger::Ledger};
+use lantern_protocol::{Batch, EntryId, Header, Millis, Outline};
+use std::{collections::VecDeque, ops::Range, sync::Arc};
+
+/// The most transfers in the batches that are kept. Other parts of the validator keep nearly all of them too.
+const MAX_TRANSFERS: usize = 2 << 20;
+/// What a batch costs beyond its transfers, counted in transfers.
+const OVERHEAD: usize = 8;
+
+#[derive(Debug)]
+struct Kept {
+    batch: Arc<Batch>,
+    /// The runs that were not wholly settled when last looked at, each with its leaves.
+    open: Option<Vec<(u16, Range<usize>)>>,
+}
+
+/// An entry that was never fetched. A cut may still name it.
+#[derive(Clone, Debug)]
+pub(super) struct Unfetched {
+    pub id: EntryId,
+    pub batch: Arc<Batch>,
+    pub outline: Outline,
+}
+
+#[derive(Debug)]
+pub(super) struct Outlines {
+    batches: Map<Header, Kept>,
+    /// Oldest first, as is `unfetched`.
+    order: VecDeque<(Millis, Header)>,
+    transfers: usize,
+    /// Each peer's outlines are judged at a limited rate, which bounds this.
+    unfetched: VecDeque<(Millis, Unfetched)>,
+}
+
+impl Outlines {
+    pub fn new(hasher: Hasher) -> Self {
+        let (order, unfetched) = Default::default();
+        Self { batches: Map::with_hasher(hasher), order, transfers: 0, unfetched }
+    }
+
+    pub fn keep(&mut self, now: Millis, batch: &Arc<Batch>) {
+        if self.batches.try_insert(batch.header(), Kept { batch: batch.clone(), open: None }).is_ok() {
+            self.order.push_back((now, batch.header()));
+            self.transfers += batch.transfers().len() + OVERHEAD;
+            self.forget_before(0);
+        }
+    }
+
+    pub fn can_judge(&self, outline: &Outline) -> bool {
+        self.batches.contains_key(&outline.header)
+    }
+
+    /// Whether all that `outline` covers is known to be settled. If so, it is noted as unfetched.
+    pub fn pass_over(&mut self, now: Millis, ledger: &Ledger, id: EntryId, outline: &Outline) -> bool {
+        let Some(Kept { batch, open }) = self.batches.get_mut(&outline.header) else { return false };
+        let mut is_news = false;
+        open.get_or_insert_with(|| (0..).zip(batch.runs()).collect()).retain(|(run, leaves)| {
+            if is_news {
+                return true;
+            }
+            let first = &batch.transfers()[leaves.start];
+            let settled = ledger.next(&first.sender).saturating_sub(first.sequence);
+            let is_open = settled < leaves.len() as u64;
+            is_news = is_open && outline.covers(*run, settled as u16);
+            is_open
+        });
+        if !is_news {
+            self.unfetched.push_back((now, Unfetched { id, batch: batch.clone(), outline: outline.clone() }));
+        }
+        !is_news
+    }
+
+    pub fn unfetched(&self) -> impl Iterator<Item = &Unfetched> {
+        self.unfetched.iter().map(|(_, unfetched)| unfetched)
+    }
+
+    pub fn forget_before(&mut self, time: Millis) {
+        while let Some((_, header)) =
+            self.order.pop_front_if(|it| it.0 < time || self.transfers > MAX_TRANSFERS)
+        {
+            self.transfers -= header.leaves as usize + OVERHEAD;
+            self.batches.remove(&header);
+        }
+        while self.unfetched.pop_front_if(|it| it.0 < time).is_some() {}
+    }
+}

@@ -1,0 +1,33 @@
+# Judging an entry without fetching it
+
+## The problem
+A [hostile reading](hostile-review.md) found that one liar could stop reads and checkpoints. By varying its own vote it made
+different entries of one batch for each validator. Honest feeds listed them all. Each peer then fetched every one with its whole
+batch, found no news, and rested the honest source. The starting design had warned "judge what is lacking by transfer, not by
+batch". We had thought that an id over the shortfalls did that. It avoids *missing* anything, and does nothing about waste.
+
+## Options
+Only the last was built. The others fell by arithmetic, for 100 validators and batches of 8,192.
+- **Fetch the certificate alone.** 5 KB and not 786. But each still costs a quorum of signatures and a pass over the batch, some
+  2 ms, for each of 66 sources. And 33 liars can bloat one to a megabyte.
+- **Take few certificates for each batch.** One for each validator is already enough for the attack.
+- **List what was news at the source.** That is the smallest description, and bounded by the batch. But it cannot be checked, so a
+  verdict would hold for one feed only, and cuts would need a second way to name transfers.
+- **List the outline: the header and the shortfalls.** The id is the hash of exactly that, so it cannot lie, and one verdict serves
+  for every feed and for cuts. Chosen.
+
+## What was built
+A page lists each recent batch by its outline. A follower that has the batch looks only at the runs that it has not yet seen settled.
+If the outline covers none of them, the entry is as good as held, and is remembered for nine seconds in case a cut names it. Only one
+entry of a batch is fetched at a time, since that lets the others be judged. A source that is resting is still judged.
+
+The attack also ends by itself. Honest validators hold locks on all that it can certify, and finish those within seconds. After
+that no variant is news anywhere.
+
+The test that found the hole, `a_batch_certified_by_degrees_blocks_no_read_and_spoils_no_cut`, now passes unchanged. The price is
+that a listed entry takes about 130 bytes and not 40, in each of 99 feeds.
+
+## What is left
+Real news must still be fetched, one certificate at a time, by everyone. An attacker that can send each validator thousands of
+different certificates a second outruns that, with or without a liar. Votes keep their share of the processor. Reads and
+checkpoints would wait. Fees, or a ration on deliveries from strangers, would be the cure. Neither is built.
