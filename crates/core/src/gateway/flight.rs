@@ -10,7 +10,7 @@
 use super::{
     Failure,
     context::{AskId, Context},
-    pace::Window,
+    pace::{Wait, Window},
     tally::Tally,
 };
 use lantern_protocol::{
@@ -96,6 +96,8 @@ pub struct Flight {
     replies: usize,
     not_ready: Vec<ValidatorId>,
     busy: Vec<ValidatorId>,
+    /// When half of the committee had voted, and when a quorum had replied.
+    half_at: Option<Millis>,
     quorum_at: Option<Millis>,
     gained_at: Option<Millis>,
     /// Whether anything has happened since the last count.
@@ -128,6 +130,7 @@ impl Flight {
             replies: 0,
             not_ready: Vec::new(),
             busy: Vec::new(),
+            half_at: None,
             quorum_at: None,
             gained_at: None,
             dirty: false,
@@ -157,6 +160,9 @@ impl Flight {
                 if header == self.batch.batch.header() && vote.voter == from =>
             {
                 self.tally.add(vote, refusals);
+                if 2 * self.tally.votes() >= context.network.size() {
+                    self.half_at.get_or_insert(context.now);
+                }
                 if !self.vouched {
                     self.vouched = self.vouch(context, self.reachable(context).collect());
                 }
@@ -177,8 +183,11 @@ impl Flight {
     }
 
     /// How long it has waited for the validators.
-    pub fn waiting(&self, context: &Context) -> Option<Millis> {
-        (self.answered().is_none() && !self.overdue).then_some(context.now - self.issued)
+    pub fn waiting(&self, context: &Context) -> Wait {
+        if self.answered().is_some() || self.overdue {
+            return Wait::default();
+        }
+        Wait { half: self.half_at.unwrap_or(context.now) - self.issued, quorum: context.now - self.issued }
     }
 
     /// When a quorum had replied. Liars can reply at once and to no use, so that does not count while much
@@ -189,7 +198,7 @@ impl Flight {
 
     /// While it waits, sends it again to those who shed it or never had it.
     pub fn chase(&mut self, context: &mut Context) {
-        if self.waiting(context) < Some(CHASE_EVERY) {
+        if self.waiting(context).quorum < CHASE_EVERY {
             return;
         }
         let lacks = |&it: &ValidatorId| {

@@ -50,6 +50,9 @@ const LATE_STEPS: u32 = 3;
 /// has this many steps to drain by itself.
 const STALL_STEPS: u32 = 50;
 
+/// While half of the committee is prompt, the rest of a quorum may take this many times the target.
+const LEEWAY: Millis = 3;
+
 /// The steps in a second, and how many are remembered: enough to see past a stall.
 const SECOND: usize = 10;
 const REMEMBERED: usize = 8 * SECOND;
@@ -64,6 +67,10 @@ const CALM_STEPS: u32 = 30;
 /// brings the wait down to the target, and still keeps the validators busy. Lateness is the time to a
 /// *quorum*, so `f` dark or slow validators never look like overload. What a stall confirms says nothing of
 /// capacity, so its backlog is queued, in order, and not refused.
+///
+/// Nor does a smaller window cure a delay that is not a queue of our making, such as one slow link to a
+/// validator that every quorum needs. It would only shrink without end. So while half of the committee
+/// is prompt, the window allows for a much longer wait.
 pub struct Window {
     size: usize,
     max: usize,
@@ -73,11 +80,19 @@ pub struct Window {
     /// The last steps, the current one first.
     steps: VecDeque<Step>,
     is_overloaded: bool,
-    /// The longest wait that this step has seen.
-    worst: Millis,
+    /// The longest waits that this step has seen, and that the last did.
+    worst: Wait,
+    last: Wait,
     late_steps: u32,
     calm_steps: u32,
     next_step: Millis,
+}
+
+/// How long a batch has waited for the votes of half of the committee, and for a quorum.
+#[derive(Clone, Copy, Default)]
+pub struct Wait {
+    pub half: Millis,
+    pub quorum: Millis,
 }
 
 /// How many transfers arrived in one step, and how many were confirmed.
@@ -96,7 +111,8 @@ impl Window {
             round_trip: None,
             steps: [Step::default()].into(),
             is_overloaded: false,
-            worst: 0,
+            worst: Wait::default(),
+            last: Wait::default(),
             late_steps: 0,
             calm_steps: 0,
             next_step: 0,
@@ -112,21 +128,21 @@ impl Window {
     }
 
     pub fn is_late(&self) -> bool {
-        self.late_steps > 0
+        self.last.quorum > self.target
     }
 
     pub fn is_calm(&self) -> bool {
-        self.calm_steps > 0
+        self.last.quorum < self.target / 2
     }
 
     /// Most of a batch was certified after `elapsed`.
     pub fn certified(&mut self, elapsed: Millis) {
         self.round_trip = Some(self.round_trip.map_or(elapsed, |old| (3 * old + elapsed) / 4));
-        self.waited(elapsed);
+        self.worst.quorum = self.worst.quorum.max(elapsed);
     }
 
-    pub fn waited(&mut self, elapsed: Millis) {
-        self.worst = self.worst.max(elapsed);
+    pub fn waited(&mut self, Wait { half, quorum }: Wait) {
+        self.worst = Wait { half: self.worst.half.max(half), quorum: self.worst.quorum.max(quorum) };
     }
 
     pub fn confirmed(&mut self) {
@@ -147,14 +163,22 @@ impl Window {
     }
 
     fn step(&mut self) {
-        self.late_steps = if self.worst > self.target { self.late_steps.saturating_add(1) } else { 0 };
-        self.calm_steps = if self.worst < self.target / 2 { self.calm_steps.saturating_add(1) } else { 0 };
+        self.last = std::mem::take(&mut self.worst);
+        let Wait { half, quorum } = self.last;
+        let wait = half.max(quorum / LEEWAY);
+        self.late_steps = if wait > self.target { self.late_steps.saturating_add(1) } else { 0 };
+        self.calm_steps = if wait < self.target / 2 { self.calm_steps.saturating_add(1) } else { 0 };
         self.is_overloaded |=
             self.late_steps >= STALL_STEPS || (self.late_steps >= LATE_STEPS && self.is_flooded());
         self.is_overloaded &= self.calm_steps < CALM_STEPS;
         let within_target =
             |steps| self.confirmed_in(0, steps) * self.target as usize / (steps * STEP as usize);
         let finishes = within_target(SECOND / 2).max(within_target(2 * SECOND));
+        let finishes = if half < self.target / 2 && quorum > self.target {
+            LEEWAY as usize * finishes
+        } else {
+            finishes
+        };
         let size = match self.late_steps {
             0 if self.calm_steps >= CALM_STEPS => finishes.max(self.size + self.size / 16),
             0 => finishes.max(self.size),
@@ -162,7 +186,6 @@ impl Window {
             _ => self.size,
         };
         self.size = size.max(MIN_WINDOW).min(self.max);
-        self.worst = 0;
         self.steps.push_front(Step::default());
         self.steps.truncate(REMEMBERED);
     }

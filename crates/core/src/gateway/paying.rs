@@ -158,7 +158,7 @@ impl Paying {
 
     /// Acts on whatever has become of one flight.
     fn follow(&mut self, context: &mut Context, flight: &mut Flight) {
-        self.window.waited(flight.waiting(context).unwrap_or(0));
+        self.window.waited(flight.waiting(context));
         let was_covered = flight.is_mostly_covered();
         if let Some(count) = flight.count(context, &self.window) {
             if flight.is_mostly_covered() && !was_covered {

@@ -146,6 +146,26 @@ fn repeats_in_a_stall(faulty: Role) -> u64 {
 }
 
 #[test]
+fn one_slow_link_to_a_needed_validator_is_not_overload_even_from_a_cold_start() {
+    let mut world = World::new(4, 220);
+    world.cast(0..1, Role::Dark);
+    world.round_trips[1] = 1_500;
+    let (confirmed, p99) = offer(&mut world, 4_000, 10_000);
+    assert!(confirmed >= 33_000 && p99 <= 1_550 && world.codes().is_empty(), "{confirmed}, {p99} ms");
+}
+
+#[test]
+fn a_needed_validator_that_cannot_keep_up_is_kept_busy_and_its_queue_bounded() {
+    let mut world = World::new(4, 220);
+    world.cast(0..1, Role::Dark);
+    world.laggard = (1, 400);
+    offer(&mut world, 5_000, 10_000);
+    let (confirmed, p99) = offer(&mut world, 5_000, 4_000);
+    println!("laggard: {confirmed} in 4 s, p99 {p99}, {} batched", world.gateways[0].meter().batched);
+    assert!(confirmed >= 9_000 && p99 <= 3_000, "90% of 2,500 a second");
+}
+
+#[test]
 fn a_batch_that_was_shed_or_lost_goes_again_only_where_it_is_lacking() {
     for role in [Role::Busy, Role::Dark] {
         let mut world = World::new(4, 100);

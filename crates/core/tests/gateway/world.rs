@@ -19,6 +19,8 @@ pub struct World {
     pub round_trips: Vec<Millis>,
     /// How many microseconds a validator spends on each transfer of a batch.
     pub cost_us: u64,
+    /// A validator that spends this many more.
+    pub laggard: (usize, u64),
     busy_until_us: Vec<u64>,
     packets: BTreeMap<(Millis, usize), Packet>,
     sent: usize,
@@ -56,6 +58,7 @@ impl World {
             validators: (0..size).map(|id| Scripted::new(network.clone(), id)).collect(),
             round_trips: vec![round_trip; size.into()],
             cost_us: 0,
+            laggard: (0, 0),
             busy_until_us: vec![0; size.into()],
             network,
             now: 0,
@@ -194,7 +197,8 @@ impl World {
         let transfers =
             if let Request::Vote(batch) = &ask.request { batch.signatures.len() as u64 } else { 0 };
         let arrival_us = 1_000 * (self.now + self.round_trips[at] / 2);
-        self.busy_until_us[at] = self.busy_until_us[at].max(arrival_us) + transfers * self.cost_us;
+        let cost_us = self.cost_us + if at == self.laggard.0 { self.laggard.1 } else { 0 };
+        self.busy_until_us[at] = self.busy_until_us[at].max(arrival_us) + transfers * cost_us;
         self.post(self.busy_until_us[at] / 1_000, Packet::Ask(gateway, validator, ask));
     }
 }
