@@ -76,7 +76,8 @@ source's word is enough. The price is that a liar can raise a false alarm, which
 Again no failure, but the slowest of 100,000 seeds: 35842, at 21 s. A validator is patient about installing
 while a quorum of feeds seems usable, and a liar that lists entries and never sends them seems usable. Both
 honest peers had pruned, so the validator fell behind and reads failed for twelve turns: two minutes, with the
-usual parameters. It now installs as soon as more than `f` peers say that it must. Its test is that seed.
+usual parameters. It now installs as soon as more than `f` peers say that it must. Its test was that seed, which [could not
+fail](replaced-tests.md#a-fourth-check), and is now a script.
 
 ## A subscriber that had read everything was not told of an install
 

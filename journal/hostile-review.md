@@ -138,7 +138,7 @@ transfers that are left stuck over a few seconds still do it on a quiet network.
 ## 16. A liar that said "busy" had everyone sent the vouch again (fixed)
 Each liar could cause that twice a second, for each batch that lacked a quorum. The vouch now goes only where the batch goes again.
 
-## 17. One liar can make honest feeds slow to follow (fixed since, by [outlines](outlines.md))
+## 17. One liar can make honest feeds slow to follow (partly fixed since, by [outlines](outlines.md))
 An entry's id covers its batch and what its votes fall short by. So a liar's own vote can make a different entry for each validator, and
 can certify a batch a little further each time. Each is news where it lands, and is listed. Every peer then fetches it with its whole
 batch, finds no news, and rests the source as if that had lied. Reads, rejoining and cuts all wait on those feeds.
@@ -156,3 +156,48 @@ failed. No small fix holds:
 
 A page should say enough for its reader to judge an entry by its transfers before fetching it, and a cut should name transfers in the
 same way. That changes the wire.
+
+# A fourth reading
+
+It covered the outlines, the gateway's window, the receive window, and the changes for speed. It found no double spend, no fork and no
+stale read.
+
+**Passing over is safe.** An entry is passed over only if the ledger holds all that its outline covers. The id is the hash of that outline,
+so a false one names no real entry. The ledger only grows, and a cursor is logged after the records that it rests on. In a cut an
+outline is only a hint, and the floor still keeps the chain. Sifting reads only the log. Tests now fail if a signer ignores the entries
+that it never fetched, or if one transfer too many is passed over.
+
+**The attack of 17 is beaten.** With 7 and 10 validators, all `f` liars silent, and 200 parts for each validator in each of ten seconds,
+a read took under 400 ms.
+
+**Memory is bounded, in part by rate.** By arithmetic, liars' false outlines can take some 150 MB. Each also keeps its batch for nine
+seconds, beyond the limit on batches.
+
+We read the ledger's index, the locks, the history and the order of addresses, and found no wrong answer. Each event that the checker's
+team is given has one member that answers for it, and a read is judged by the sum of all their bounds. Liars count towards the half of
+the committee that a gateway finds prompt. So under overload 33 of them, with 17 quick honest validators, can stretch its batches' wait from
+750 ms to about 2,250, and no further.
+
+## 18. Fetching by outline was slower than before (fixed)
+Each has a test in `traps/outlines.rs` that failed before the fix.
+- One entry of a batch was fetched at a time. A sender equivocated on a short run, so that nobody could finish it, and handed 200 parts to
+  one validator. Each peer needed 200 round trips, and a read gave up after 9 s. Parts that are news are now fetched together, and that
+  read takes 1.6 s.
+- A verdict of "news" was kept after another entry of the batch had come. So the next was fetched for nothing, and its honest source
+  rested. An outline is now judged as it is about to be fetched.
+- Only the first 64 wanted entries of a feed were judged, and an entry that could be judged was not fetched until it was. So a peer that
+  claimed one batch, and stalled, held up every feed that began with 64 parts of it.
+
+## 19. Honest feeds can still be made slow (not fixed)
+A follower limits what each feed may cost it, and an attacker can still make an honest feed cost that much. The first two have tests in
+`traps/cuts.rs`, which are ignored because they fail.
+
+| The attack | Played with | A quorum read |
+|---|---|---|
+| The liar's vote falls short on 8,192 runs, real or not, so an outline takes 32 KB. Eight fill a page, and wait 300 ms to be judged. | 4 validators, 200 parts for each | 7.7 s |
+| | 400 for each | gave up after 9 s |
+| Each payment is in a small batch for all, and in a padded one that `f` honest validators never see. They cannot judge that, so they fetch it and rest its source. | 10 validators, 50 payments | gave up after 9 s |
+
+With 100 validators, by arithmetic, the first takes 10 certificates a second, and the second one padded batch in 2.4 s. A third way was not
+played, since the simulator's links have no limit: the attack of 18 with a large batch costs each follower 786 KB for each transfer.
+Dropping shortfalls for runs that do not exist would not help, for a sender can supply real ones.

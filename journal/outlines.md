@@ -18,16 +18,17 @@ Only the last was built. The others fell by arithmetic, for 100 validators and b
 
 ## What was built
 A page lists each recent batch by its outline. A follower that has the batch looks only at the runs that it has not yet seen settled.
-If the outline covers none of them, the entry is as good as held, and is remembered for nine seconds in case a cut names it. Only one
-entry of a batch is fetched at a time, since that lets the others be judged. A source that is resting is still judged.
+If the outline covers none of them, the entry is as good as held, and is remembered for nine seconds in case a cut names it. A batch's
+entries are asked of one peer at a time, and singly until the follower has the batch to judge them by. A source that is resting is still judged.
 
-The attack also ends by itself. Honest validators hold locks on all that it can certify, and finish those within seconds. After
-that no variant is news anywhere.
+We thought that the attack also ends by itself, since honest validators finish their locks within seconds. They cannot if the sender
+equivocates.
 
 The test that found the hole, `a_batch_certified_by_degrees_blocks_no_read_and_spoils_no_cut`, now passes unchanged. The price is
 that a listed entry takes about 130 bytes and not 40, in each of 99 feeds.
 
 ## What is left
-Real news must still be fetched, one certificate at a time, by everyone. An attacker that can send each validator thousands of
-different certificates a second outruns that, with or without a liar. Votes keep their share of the processor. Reads and
-checkpoints would wait. Fees, or a ration on deliveries from strangers, would be the cure. Neither is built.
+We believed that only thousands of certificates a second could still outrun a follower. The
+[next reading](hostile-review.md#a-fourth-reading) did it with 50. Real news must still be fetched by everyone, with its batch. Long
+outlines are judged slowly, and a batch that the follower never saw cannot be judged at all. Votes keep their share of the processor.
+Reads and checkpoints wait. Fees, or a ration on deliveries from strangers, would be the cure. Neither is built.

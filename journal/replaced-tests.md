@@ -92,3 +92,12 @@ none planted, all five pass. The earlier setups were not compared with these.
 | `with_a_bare_quorum_a_stall_...` became a helper | As strict. It still asserts that no transfer is batched twice, and the same p99. |
 | The lab may wipe a validator beside a liar that lies only as a source | It allows more faults at once, and relaxes no check. |
 | The checker on several threads | As strict. Every test of the checker also compares three teams with one checker. |
+
+## A fourth check
+
+| Change | Verdict |
+|---|---|
+| `a_batch_certified_by_degrees_...` is no longer ignored | Unchanged otherwise. |
+| The liar in feeds also falsifies outlines | One more lie, in place of a true page. No limit or seed changed, but seeds with that liar play other runs. |
+| The gateway's world gained a laggard | It is off in every older test. No limit changed. |
+| Seed 35842, replaced by `a_stalling_liar_whose_feed_seems_usable_...` | The seed allowed 15 s, and passed even with the rule taken out. The script allows one turn of 3 s, and fails without the rule. The seed still runs, among those that must break no promise. The clause that the third check found to be implied is gone. This row is by the script's own writer. |

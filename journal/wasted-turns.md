@@ -52,7 +52,7 @@ beside a compiler, and 8 to 13 s without. A build now yields only while it is on
 nearly a whole turn is not dropped, since no liar can cause that.
 
 ## What is left
-A [later reading](hostile-review.md) found two more ways in. The second took [outlines](outlines.md) to close.
+A [later reading](hostile-review.md) found two more ways in. [Outlines](outlines.md) narrowed the second, but it can still spoil any turn.
 
 We wanted liars to cost a turn or two whatever they do, and **did not get that**. They cost their own turns. Every validator has one
 in a round, so `k` in a row have a chance of at most 0.33^k, and 66 is the most. Six is under one checkpoint in 770, or about once a

@@ -106,6 +106,27 @@ fn liars_that_stall_in_turn_hold_up_no_checkpoint() {
 }
 
 #[test]
+fn a_stalling_liar_whose_feed_seems_usable_does_not_put_off_an_install() {
+    const TURN: u64 = 3_000;
+    let parameters = Parameters { checkpoint_turn_ms: TURN, checkpoint_bytes: 20_000, ..Default::default() };
+    // With this many accounts, what validator 0 misses is no reason by itself to install.
+    let mut cluster = Cluster::new(Founding::new(4, &[1_000; 2_000], parameters));
+    cluster.isolate(0);
+    let unpruned = cluster.disk(3).clone();
+    let mut sequence = 0;
+    while [1, 2].iter().any(|&peer| cluster.count(peer, Event::Checkpointed) < 5) {
+        cluster.pay(cluster.founding.transfer(0, sequence, 2, 1), &[1, 2, 3]);
+        cluster.run(100);
+        sequence += 1;
+    }
+    cluster.roll_back(3, unpruned, false);
+    cluster.heal();
+    [1, 2].into_iter().for_each(|peer| cluster.cut(3, peer));
+    cluster.corrupt(3, Some(Kind::Stalls));
+    assert!(cluster.run_until(TURN, |it| it.account(0, 0).next == sequence));
+}
+
+#[test]
 fn a_subscriber_at_the_very_end_of_a_feed_is_told_of_an_install() {
     let parameters =
         Parameters { checkpoint_turn_ms: 1_500, checkpoint_bytes: 1_000, ..Parameters::default() };

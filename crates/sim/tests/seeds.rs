@@ -14,17 +14,11 @@ fn the_first_seeds_keep_every_promise_and_take_every_rare_path() {
 #[test]
 fn every_seed_that_ever_failed_passes() {
     for seed in [
-        254, 732, 1678, 3049, 3899, 4071, 5244, 6494, 6707, 7787, 7910, 8591, 8812, 9708, 14513, 40973,
-        42977, 63039,
+        254, 732, 1678, 3049, 3899, 4071, 5244, 6494, 6707, 7787, 7910, 8591, 8812, 9708, 14513, 35842,
+        40973, 42977, 63039,
     ] {
         assert_eq!(simulate(seed, Options::default()).violations, [""; 0], "seed {seed}");
     }
-}
-
-/// This seed once waited twelve turns to install, because a stalling liar's feed seemed usable.
-#[test]
-fn a_stalling_liar_does_not_put_off_an_install() {
-    assert!(simulate(35_842, Options::default()).calm < 15_000);
 }
 
 #[test]

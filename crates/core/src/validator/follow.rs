@@ -43,8 +43,8 @@ struct Lacking {
     id: EntryId,
     outline: Option<Outline>,
     fetch_at: Millis,
-    /// Whether its outline has shown that it holds news.
-    is_news: bool,
+    /// Whether its outline has shown that it holds no news, so that it only waits to be passed over.
+    is_stale: bool,
 }
 
 /// One peer's feed, as far as we have read it.
@@ -57,7 +57,7 @@ pub(super) struct Peer {
     lacking: VecDeque<Lacking>,
     judge_at: Millis,
     /// The roots of the batches in its latest fetch.
-    fetching: Vec<Digest>,
+    fetching: BTreeSet<Digest>,
     /// The id of the poll under way. A poll that is sent again keeps it, so a slow answer still counts.
     poll: Option<u64>,
     polled_at: Millis,
@@ -197,7 +197,7 @@ impl Validator {
             let id = listing.id();
             if !self.feed.knows(&id) {
                 let outline = if let Listing::Outline(outline) = listing { Some(outline) } else { None };
-                feed.lacking.push_back(Lacking { index, id, outline, fetch_at, is_news: false });
+                feed.lacking.push_back(Lacking { index, id, outline, fetch_at, is_stale: false });
             }
         }
     }
@@ -210,14 +210,13 @@ impl Validator {
             return;
         }
         let (mut wanted, mut bytes) = (0, 0);
-        for it in feed.lacking.iter_mut().take_while(|it| it.fetch_at <= now) {
+        for it in feed.lacking.iter().take_while(|it| it.fetch_at <= now) {
             if self.feed.knows(&it.id) {
                 continue;
             }
             if let Some(outline) = it.outline.as_ref().filter(|it| self.outlines.can_judge(it)) {
                 bytes += outline.weight();
-                it.is_news = !self.outlines.pass_over(now, &self.ledger, it.id, outline);
-                if !it.is_news {
+                if self.outlines.pass_over(now, &self.ledger, it.id, outline) {
                     self.feed.pass_over(it.id);
                     self.outbox.count(Event::Unfetched);
                     continue;
@@ -274,21 +273,35 @@ impl Validator {
     fn fetch_from(&mut self, peer: ValidatorId, claimed: &mut BTreeSet<Digest>) -> bool {
         let (now, is_crowding) = (self.now.steady, self.parked.is_crowded_by(peer));
         let feed = self.follower.peer(peer);
-        let due = feed.lacking.iter().take_while(|it| it.fetch_at <= now);
         let window = if is_crowding { 1 } else { feed.source.window() };
-        // One entry at a time for each batch: once that has come, the others can be judged.
-        let is_wanted = |it: &&Lacking| match &it.outline {
-            _ if self.feed.knows(&it.id) || claimed.contains(&it.id) => false,
-            Some(outline) if self.outlines.can_judge(outline) && !it.is_news => false,
-            Some(outline) => claimed.insert(outline.header.root) && claimed.insert(it.id),
-            None => claimed.insert(it.id),
-        };
-        let wanted: Vec<_> = due.filter(is_wanted).take(window).collect();
-        if wanted.is_empty() {
+        let (mut ids, mut roots) = (Vec::new(), BTreeSet::new());
+        for it in feed.lacking.iter_mut().take_while(|it| it.fetch_at <= now) {
+            if ids.len() == window {
+                break;
+            }
+            if self.feed.knows(&it.id) || claimed.contains(&it.id) {
+                continue;
+            }
+            // One peer at a time for each batch, and one entry until we have the batch to judge the others by.
+            if let Some(outline) = &it.outline {
+                let (root, can_judge) = (outline.header.root, self.outlines.can_judge(outline));
+                if claimed.contains(&root) || (!can_judge && roots.contains(&root)) {
+                    continue;
+                }
+                it.is_stale = can_judge && (it.is_stale || self.outlines.is_stale(&self.ledger, outline));
+                if it.is_stale {
+                    continue;
+                }
+                roots.insert(root);
+            }
+            claimed.insert(it.id);
+            ids.push(it.id);
+        }
+        if ids.is_empty() {
             return false;
         }
-        let ids: Vec<_> = wanted.iter().map(|it| it.id).collect();
-        feed.fetching = wanted.iter().filter_map(|it| Some(it.outline.as_ref()?.header.root)).collect();
+        claimed.extend(&roots);
+        feed.fetching = roots;
         let id = self.post.new_id();
         feed.source.begin(id, ids.clone(), now);
         if is_crowding {
@@ -300,7 +313,8 @@ impl Validator {
 
     pub(super) fn on_entries(&mut self, peer: ValidatorId, id: u64, entries: Vec<Entry>) {
         let Some(asked) = self.follower.peer(peer).source.answered(id) else { return };
-        let (mut delivered, mut wasted) = (0, 0);
+        // An entry is not held against its source if another of its batch has just made it stale.
+        let (mut delivered, mut wasted, mut fruitful) = (0, 0, BTreeSet::new());
         for entry in entries {
             let id = entry.id(&self.network);
             if !asked.contains(&id) {
@@ -308,9 +322,11 @@ impl Validator {
             }
             delivered += 1;
             let (weight, was_lacking) = (entry_weight(&entry), !self.feed.knows(&id));
+            let batch = if let Entry::Batch(batch, _) = &entry { Some(batch.header()) } else { None };
             if self.learn(entry, Some(peer)) {
                 self.outbox.count(Event::Fetched);
-            } else if was_lacking {
+                fruitful.extend(batch);
+            } else if was_lacking && batch.is_none_or(|it| !fruitful.contains(&it)) {
                 wasted += weight;
             }
         }

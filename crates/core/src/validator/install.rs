@@ -78,10 +78,7 @@ impl Validator {
         // quorum can still be followed, our own next checkpoint gets time to come first.
         let is_urgent = self.phase() != Phase::Voting || usable.count() + 1 < self.network.quorum();
         let is_old = self.now.wall >= checkpoint.claim.time + PATIENT_TURNS * parameters.checkpoint_turn_ms;
-        // More than `f` include an honest peer, and those that seem usable may be liars that send nothing.
-        let is_true = self.others().filter(|&it| is_blocked(it)).count() > self.network.faults();
         self.is_far_behind(checkpoint)
-            || is_true
             || (self.others().any(is_blocked) && (is_urgent || is_old))
             || 2 * self.growth() / OVERGROWN > parameters.checkpoint_bytes
             // Without our votes the others' logs may never grow, and then no other checkpoint comes.

@@ -58,6 +58,16 @@ impl Outlines {
 
     /// Whether all that `outline` covers is known to be settled. If so, it is noted as unfetched.
     pub fn pass_over(&mut self, now: Millis, ledger: &Ledger, id: EntryId, outline: &Outline) -> bool {
+        let is_stale = self.is_stale(ledger, outline);
+        if is_stale {
+            let batch = self.batches[&outline.header].batch.clone();
+            self.unfetched.push_back((now, Unfetched { id, batch, outline: outline.clone() }));
+        }
+        is_stale
+    }
+
+    /// Whether all that `outline` covers is known to be settled.
+    pub fn is_stale(&mut self, ledger: &Ledger, outline: &Outline) -> bool {
         let Some(Kept { batch, open }) = self.batches.get_mut(&outline.header) else { return false };
         let mut is_news = false;
         open.get_or_insert_with(|| (0..).zip(batch.runs()).collect()).retain(|(run, leaves)| {
@@ -70,9 +80,6 @@ impl Outlines {
             is_news = is_open && outline.covers(*run, settled as u16);
             is_open
         });
-        if !is_news {
-            self.unfetched.push_back((now, Unfetched { id, batch: batch.clone(), outline: outline.clone() }));
-        }
         !is_news
     }
 

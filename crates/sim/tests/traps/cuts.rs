@@ -44,7 +44,11 @@ fn large_batch(cluster: &mut Cluster) -> Certificate {
 }
 
 /// Another entry for that batch: the liar's vote replaces one, and accepts so much of each run.
-fn cut_short(cluster: &Cluster, whole: &Certificate, accepted: [u16; 2]) -> Certificate {
+fn cut_short<const RUNS: usize>(
+    cluster: &Cluster,
+    whole: &Certificate,
+    accepted: [u16; RUNS],
+) -> Certificate {
     let short = accepted.into_iter().zip(0..).map(|(accepted, run)| Shortfall { run, accepted }).collect();
     let (mut certificate, Founding { network, keys, .. }) = (whole.clone(), &*cluster.founding);
     certificate.votes[2] = Vote::new(network, LIAR, &keys[usize::from(LIAR)], &whole.header, short);
@@ -147,4 +151,59 @@ fn a_batch_certified_by_degrees_blocks_no_read_and_spoils_no_cut() {
     }
     assert!(cluster.read(BOB, HONEST).is_some(), "the read ends");
     the_turn_succeeds(&mut cluster);
+}
+
+#[test]
+fn a_cut_may_name_an_entry_that_its_signers_never_fetched() {
+    let (mut cluster, proposer) = before_a_turn(5_000);
+    let whole = large_batch(&mut cluster);
+    cluster.tell(cluster.client(), HONEST.iter().copied(), Request::Certify(whole));
+    run_up_to(&mut cluster, 1_000);
+    let batch = cluster.batch(&[ALICE, BOB].map(|wallet| cluster.founding.transfer(wallet, 0, SHOP, 1)));
+    let whole = cluster.collect(&batch, HONEST, &[]);
+    // All settle both payments, each from an entry of its own.
+    for &validator in HONEST {
+        let certificate = cut_short(&cluster, &whole, [1, 1 + validator]);
+        cluster.tell(cluster.client(), [validator], Request::Certify(certificate));
+    }
+    the_turn_succeeds(&mut cluster);
+    assert!(HONEST.iter().all(|&it| it == proposer || cluster.count(it, Event::Unfetched) > 0));
+}
+
+#[test]
+#[ignore = "it fails: a known limit, in docs/security.md"]
+fn long_outlines_block_no_read() {
+    let (mut cluster, _) = before_a_turn(5_000);
+    let whole = large_batch(&mut cluster);
+    for step in 1..=400 {
+        for &validator in HONEST {
+            let mut accepted = [0; 2 * MAX_RUN];
+            accepted[..2].copy_from_slice(&[step, validator]);
+            let certificate = cut_short(&cluster, &whole, accepted);
+            cluster.tell(cluster.client(), [validator], Request::Certify(certificate));
+        }
+        cluster.run(1);
+    }
+    assert!(cluster.read(BOB, HONEST).is_some(), "the read ends");
+}
+
+#[test]
+#[ignore = "it fails: a known limit, in docs/security.md"]
+fn padded_batches_that_a_follower_never_saw_block_no_read() {
+    let mut cluster = Cluster::new(Founding::new(10, &[100, 100, 0, 0, 0, 0], Parameters::default()));
+    let (honest, liars) = ([0, 1, 2, 3, 4, 5, 6], [7, 8, 9]);
+    for liar in liars {
+        cluster.corrupt(liar, None);
+        cluster.crash(liar);
+    }
+    let padding = [4, 5].map(|it| run_of(&cluster, it, 1..MAX_RUN as u64)).concat();
+    for sequence in 0..50 {
+        let payment = [cluster.founding.transfer(ALICE, sequence, SHOP, 1)];
+        let [padded, plain] = [&padding[..], &[]].map(|it| cluster.batch(&[it, &payment].concat()));
+        let [padded, plain] =
+            [cluster.collect(&padded, &honest[..4], &liars), cluster.collect(&plain, &honest, &[])];
+        cluster.tell(cluster.client(), [0], Request::Certify(padded));
+        cluster.tell(cluster.client(), honest, Request::Certify(plain));
+    }
+    assert!(cluster.read(BOB, &honest).is_some(), "the read ends");
 }

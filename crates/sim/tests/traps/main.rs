@@ -6,6 +6,7 @@ mod backlog;
 mod checkpoints;
 mod cuts;
 mod following;
+mod outlines;
 mod paying;
 mod reading;
 mod recovery;
