@@ -21,8 +21,8 @@ its base and is never reloaded, and its feed has no gap. In 12,000 simulated see
 
 A reload no longer rejoins. Rejoining is there to find out an old disk, and this one never left the process's hands.
 
-With 40 million wallets, at 30,000 a second on a crowded machine, two reloads stopped votes for 3.8 and 5.5 s. Two seconds of each was
-the accounts. So the pause is shorter, and **not gone**, for a validator that really lacks the checkpoint. Such a one could vote on
+With 40 million wallets, at 30,000 to 40,000 a second on a crowded machine, three reloads stopped votes for 3.0, 3.8 and 5.5 s. About two
+seconds of each was the accounts. So the pause is shorter, and **not gone**, for a validator that really lacks the checkpoint. Such a one could vote on
 little before it anyway. The price is that an install takes longer, by a pass over the ledger and one over the log.
 
 ## Second installs
