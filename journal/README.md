@@ -18,6 +18,7 @@ the day that it was written. [The design](../docs/design.md) describes the syste
 - [Links](links.md): one key for votes and TLS, and a buffer that saved nothing.
 - [Getting to 100 validators at 150,000 a second](full-scale.md): what broke only at full size.
 - [Sparing the slowest validator](vouching.md): taking signatures on `f + 1` votes, and where the queue must form.
+- [A cheaper rules' thread](the-rules-thread.md): waiting for memory, and who split the huge pages.
 - [Founding a network among strangers](genesis-ceremony.md): a genesis that anyone assembles and everyone verifies.
 
 ## The gateway
@@ -43,6 +44,7 @@ the day that it was written. [The design](../docs/design.md) describes the syste
 - [The simulator](simulator.md): making a seed cheap, and planting bugs to show that it can fail.
 - [Checking every state at n = 4](model-check.md): what made the model small enough, and what it leaves out.
 - [A history checker for 90 million transfers](history-checker.md): comparing ledgers that nobody can hold.
+- [Checking one record at the full rate](checking-at-the-full-rate.md): threads that bound a read as one would.
 - [Fuzzing](fuzzing.md): getting past the signatures.
 - [Accounts in pages](ledger-pages.md): 1.6 GiB that only a long run could show.
 - [Measuring from outside](measuring-from-outside.md): a lab that is hard to flatter.
