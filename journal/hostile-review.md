@@ -188,9 +188,9 @@ Each has a test in `traps/outlines.rs` that failed before the fix.
 - Only the first 64 wanted entries of a feed were judged, and an entry that could be judged was not fetched until it was. So a peer that
   claimed one batch, and stalled, held up every feed that began with 64 parts of it.
 
-## 19. Honest feeds can still be made slow (not fixed)
+## 19. Honest feeds can still be made slow ([partly fixed since](outlines.md#the-second-try))
 A follower limits what each feed may cost it, and an attacker can still make an honest feed cost that much. The first two have tests in
-`traps/cuts.rs`, which are ignored because they fail.
+`traps/cuts.rs`, which failed.
 
 | The attack | Played with | A quorum read |
 |---|---|---|

@@ -27,8 +27,16 @@ equivocates.
 The test that found the hole, `a_batch_certified_by_degrees_blocks_no_read_and_spoils_no_cut`, now passes unchanged. The price is
 that a listed entry takes about 130 bytes and not 40, in each of 99 feeds.
 
-## What is left
+## The second try
 We believed that only thousands of certificates a second could still outrun a follower. The
-[next reading](hostile-review.md#a-fourth-reading) did it with 50. Real news must still be fetched by everyone, with its batch. Long
-outlines are judged slowly, and a batch that the follower never saw cannot be judged at all. Votes keep their share of the processor.
-Reads and checkpoints wait. Fees, or a ration on deliveries from strangers, would be the cure. Neither is built.
+[next reading](hostile-review.md#a-fourth-reading) did it with 50, and left two failing tests. Both now pass unchanged.
+
+- A liar padded its shortfalls, so that each outline took 32 KB. An outline is now a bit for each leaf: at most a kilobyte, with no
+  room for padding. Judging became simpler too, since the follower keeps the same bits for what it has yet to see settled.
+- A batch that the follower never saw cannot be judged, and fetching it rested an honest source as if all 99 were wasting at once.
+  The allowance is now shared only among those that have lately wasted any.
+
+## What is left
+Real news must still be fetched by everyone, with its batch, and both allowances can be outrun by
+[a stronger attacker](../docs/security.md#known-limits). Votes keep their share of the processor. Reads and checkpoints wait. Fees,
+or a ration on deliveries from strangers, would be the cure. Neither is built.

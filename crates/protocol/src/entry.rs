@@ -2,8 +2,8 @@
 //! not matter who brings one.
 
 use crate::{
-    Batch, Certificate, Digest, Equivocation, Header, Invalid, MAX_RUN, Millis, Network, Receipt, Shortfall,
-    Statement, Transfer, Verify, crypto::tag, encode, running_hash, verify::require, vote::covers,
+    Batch, Certificate, Digest, Equivocation, Header, Invalid, MAX_RUN, Millis, Network, Receipt, Statement,
+    Transfer, Verify, crypto::tag, encode, running_hash, verify::require,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -74,24 +74,45 @@ pub type EntryId = Digest;
 pub struct Outline {
     /// The batch.
     pub header: Header,
-    /// What the votes together fail to certify.
-    pub shortfalls: Vec<Shortfall>,
+    /// A bit for each leaf that is not certified, from the lowest bit of the first word. Zeros at the end are
+    /// dropped. Unlike shortfalls, this has one form, and no liar can make it longer than a kilobyte.
+    pub left_out: Vec<u64>,
 }
 
 impl Outline {
+    fn new(header: Header, certified: Vec<Range<usize>>) -> Self {
+        let mut left_out = Self::every_leaf(&header);
+        certified.into_iter().flatten().for_each(|leaf| left_out[leaf / 64] &= !(1 << (leaf % 64)));
+        while left_out.pop_if(|word| *word == 0).is_some() {}
+        Self { header, left_out }
+    }
+
+    /// A bit for each leaf of the batch that has `header`.
+    pub fn every_leaf(header: &Header) -> Vec<u64> {
+        let word = |first: u32| u64::MAX >> (first + 64).saturating_sub(header.leaves);
+        (0..header.leaves).step_by(64).map(word).collect()
+    }
+
     /// The id of every entry that has this outline.
     pub fn id(&self) -> EntryId {
         Digest::of(&[tag::ENTRY, &encode(&(0u8, self))])
     }
 
-    /// Whether those entries certify the transfer at `offset` in `run`.
-    pub fn covers(&self, run: u16, offset: u16) -> bool {
-        covers(&self.shortfalls, run, offset)
+    /// Those of the leaves in `among`, which has a bit for each, that its entries certify.
+    pub fn covered(&self, among: Vec<u64>) -> impl Iterator<Item = usize> {
+        among.into_iter().enumerate().flat_map(|(at, word)| {
+            let mut word = word & !self.left_out.get(at).unwrap_or(&0);
+            std::iter::from_fn(move || {
+                let bit = (word != 0).then(|| word.trailing_zeros())?;
+                word &= word - 1;
+                Some(64 * at + bit as usize)
+            })
+        })
     }
 
     /// Roughly how many bytes it takes.
     pub fn weight(&self) -> usize {
-        size_of::<Self>() + size_of_val(&*self.shortfalls)
+        size_of::<Self>() + size_of_val(&*self.left_out)
     }
 }
 
@@ -145,11 +166,8 @@ impl Entry {
     /// How a feed names a valid entry.
     pub fn listing(&self, network: &Network) -> Listing {
         let what = match self {
-            Self::Batch(batch, certificate) => {
-                return Listing::Outline(Outline {
-                    header: batch.header(),
-                    shortfalls: certificate.shortfalls(network),
-                });
+            Self::Batch(batch, _) => {
+                return Listing::Outline(Outline::new(batch.header(), self.certified(network)));
             }
             Self::Excerpt(excerpt) => encode(&(1u8, &excerpt.transfers)),
             Self::Equivocation(proof) => encode(&(2u8, proof.slot())),

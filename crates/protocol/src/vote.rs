@@ -25,11 +25,6 @@ pub struct Shortfall {
     pub accepted: u16,
 }
 
-pub(crate) fn covers(shortfalls: &[Shortfall], run: u16, offset: u16) -> bool {
-    let found = shortfalls.binary_search_by_key(&run, |shortfall| shortfall.run);
-    found.ok().is_none_or(|at| offset < shortfalls[at].accepted)
-}
-
 /// One validator's signature on a batch. The header travels beside it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
 pub struct Vote {
@@ -68,7 +63,8 @@ impl Vote {
 
     /// Whether it accepts the transfer at `offset` in `run`.
     pub fn covers(&self, run: u16, offset: u16) -> bool {
-        covers(&self.shortfalls, run, offset)
+        let found = self.shortfalls.binary_search_by_key(&run, |shortfall| shortfall.run);
+        found.ok().is_none_or(|at| offset < self.shortfalls[at].accepted)
     }
 
     /// Checks `votes`, in rising order of voter, against the batch that has `header`.

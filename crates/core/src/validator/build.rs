@@ -11,7 +11,7 @@ use super::{
     recent::Step,
 };
 use lantern_protocol::{
-    Account, Address, ChunkWriter, Digest, Entry, Millis, Network, Slot, State, Transfer,
+    Account, Address, ChunkWriter, Digest, Entry, Millis, Network, Outline, Slot, State, Transfer,
 };
 use std::sync::Arc;
 
@@ -119,17 +119,19 @@ impl Builder {
     /// that the proposer had parked.
     fn undo_beyond(&mut self, hint: &Hint) {
         let mut frontier: Map<Address, u64> = Map::with_hasher(self.hasher.clone());
-        let mut advance = |run: &[Transfer]| {
-            if let Some(last) = run.last() {
-                let next = frontier.entry(last.sender).or_default();
-                *next = (last.sequence + 1).max(*next);
-            }
+        let mut advance = |certified: &Transfer| {
+            let next = frontier.entry(certified.sender).or_default();
+            *next = (certified.sequence + 1).max(*next);
         };
         for entry in &hint.listed {
-            entry.certified(&self.network).into_iter().for_each(|run| advance(&entry.transfers()[run]));
+            entry
+                .certified(&self.network)
+                .into_iter()
+                .for_each(|run| advance(&entry.transfers()[run.end - 1]));
         }
         for Unfetched { batch, outline, .. } in &hint.unfetched {
-            batch.prefixes(&outline.shortfalls).for_each(|run| advance(&batch.transfers()[run]));
+            let leaves = outline.covered(Outline::every_leaf(&outline.header));
+            leaves.for_each(|leaf| advance(&batch.transfers()[leaf]));
         }
         for slot in &hint.parked {
             frontier.entry(slot.sender).and_modify(|next| *next = slot.sequence.min(*next));

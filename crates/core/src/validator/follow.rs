@@ -23,6 +23,8 @@ const GRACE: std::ops::RangeInclusive<Millis> = 300..=1_000;
 const MAX_FETCHES: usize = 8;
 /// All peers together may waste this many bytes a millisecond on entries that hold no news.
 const WASTE: usize = 32 << 10;
+/// That is shared among those that have wasted any for this long. An honest one can be made to.
+const WASTE_REMEMBERED: Millis = 10_000;
 /// A peer whose entries crowd the parked ones gets one fetch, of one entry, this often.
 const CROWDING_PAUSE: Millis = 2_000;
 /// A feed's outlines are judged this often, until so many are found that must be fetched.
@@ -56,6 +58,8 @@ pub(super) struct Peer {
     listed_at: Millis,
     lacking: VecDeque<Lacking>,
     judge_at: Millis,
+    /// When it last delivered an entry that held no news.
+    wasted_at: Option<Millis>,
     /// The roots of the batches in its latest fetch.
     fetching: BTreeSet<Digest>,
     /// The id of the poll under way. A poll that is sent again keeps it, so a slow answer still counts.
@@ -120,6 +124,16 @@ impl Follower {
 
     pub fn peer(&mut self, peer: ValidatorId) -> &mut Peer {
         &mut self.peers[usize::from(peer)]
+    }
+
+    /// How long `peer` must rest for having wasted `bytes`.
+    fn charge_waste(&mut self, peer: ValidatorId, bytes: usize, now: Millis) -> Millis {
+        if bytes > 0 {
+            self.peer(peer).wasted_at = Some(now);
+        }
+        let wasters =
+            self.peers.iter().filter(|it| it.wasted_at.is_some_and(|at| now < at + WASTE_REMEMBERED));
+        (bytes * wasters.count() / WASTE) as Millis
     }
 
     pub fn record(&self) -> Record {
@@ -330,7 +344,8 @@ impl Validator {
                 wasted += weight;
             }
         }
-        let (now, pause) = (self.now.steady, (wasted * self.network.size() / WASTE) as Millis);
+        let now = self.now.steady;
+        let pause = self.follower.charge_waste(peer, wasted, now);
         let source = &mut self.follower.peer(peer).source;
         source.rest(now + pause);
         source.judge(asked.len(), delivered, now);

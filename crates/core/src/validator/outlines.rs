@@ -5,8 +5,9 @@
 //! batch can see from that whether the entry would settle anything. If not, it is as good as held.
 
 use super::{Hasher, Map, ledger::Ledger};
+use hashbrown::hash_map::Entry;
 use lantern_protocol::{Batch, EntryId, Header, Millis, Outline};
-use std::{collections::VecDeque, ops::Range, sync::Arc};
+use std::{collections::VecDeque, sync::Arc};
 
 /// The most transfers in the batches that are kept. Other parts of the validator keep nearly all of them too.
 const MAX_TRANSFERS: usize = 2 << 20;
@@ -16,8 +17,8 @@ const OVERHEAD: usize = 8;
 #[derive(Debug)]
 struct Kept {
     batch: Arc<Batch>,
-    /// The runs that were not wholly settled when last looked at, each with its leaves.
-    open: Option<Vec<(u16, Range<usize>)>>,
+    /// A bit for each leaf that has not been seen to be settled.
+    open: Vec<u64>,
 }
 
 /// An entry that was never fetched. A cut may still name it.
@@ -45,7 +46,8 @@ impl Outlines {
     }
 
     pub fn keep(&mut self, now: Millis, batch: &Arc<Batch>) {
-        if self.batches.try_insert(batch.header(), Kept { batch: batch.clone(), open: None }).is_ok() {
+        if let Entry::Vacant(place) = self.batches.entry(batch.header()) {
+            place.insert(Kept { batch: batch.clone(), open: Outline::every_leaf(&batch.header()) });
             self.order.push_back((now, batch.header()));
             self.transfers += batch.transfers().len() + OVERHEAD;
             self.forget_before(0);
@@ -69,18 +71,13 @@ impl Outlines {
     /// Whether all that `outline` covers is known to be settled.
     pub fn is_stale(&mut self, ledger: &Ledger, outline: &Outline) -> bool {
         let Some(Kept { batch, open }) = self.batches.get_mut(&outline.header) else { return false };
-        let mut is_news = false;
-        open.get_or_insert_with(|| (0..).zip(batch.runs()).collect()).retain(|(run, leaves)| {
-            if is_news {
-                return true;
-            }
-            let first = &batch.transfers()[leaves.start];
-            let settled = ledger.next(&first.sender).saturating_sub(first.sequence);
-            let is_open = settled < leaves.len() as u64;
-            is_news = is_open && outline.covers(*run, settled as u16);
-            is_open
-        });
-        !is_news
+        // A leaf is found settled only once, so this costs little however many outlines name the batch.
+        outline.covered(open.clone()).all(|leaf| {
+            let transfer = &batch.transfers()[leaf];
+            let is_settled = transfer.sequence < ledger.next(&transfer.sender);
+            open[leaf / 64] &= !(u64::from(is_settled) << (leaf % 64));
+            is_settled
+        })
     }
 
     pub fn unfetched(&self) -> impl Iterator<Item = &Unfetched> {

@@ -3,7 +3,7 @@
 
 use super::{Lie, Mouth, To};
 use lantern_protocol::{
-    Digest, Entry, Listing, Shortfall,
+    Digest, Entry, Listing,
     wire::{Page, Reply},
 };
 
@@ -50,8 +50,7 @@ fn falsify(mouth: &mut Mouth, page: &mut Page) {
         6 => {
             for (_, listing) in &mut page.entries {
                 if let Listing::Outline(outline) = listing {
-                    let (run, accepted) = (mouth.dice.below(3) as u16, mouth.dice.below(3) as u16);
-                    outline.shortfalls.push(Shortfall { run, accepted });
+                    outline.left_out.push(mouth.dice.below(8) as u64);
                 }
             }
         }

@@ -159,19 +159,20 @@ fn a_cut_may_name_an_entry_that_its_signers_never_fetched() {
     let whole = large_batch(&mut cluster);
     cluster.tell(cluster.client(), HONEST.iter().copied(), Request::Certify(whole));
     run_up_to(&mut cluster, 1_000);
-    let batch = cluster.batch(&[ALICE, BOB].map(|wallet| cluster.founding.transfer(wallet, 0, SHOP, 1)));
+    let batch = cluster.batch(&[ALICE, BOB].map(|wallet| run_of(&cluster, wallet, 0..3)).concat());
     let whole = cluster.collect(&batch, HONEST, &[]);
-    // All settle both payments, each from an entry of its own.
+    // All settle both runs, each from entries of its own.
     for &validator in HONEST {
-        let certificate = cut_short(&cluster, &whole, [1, 1 + validator]);
-        cluster.tell(cluster.client(), [validator], Request::Certify(certificate));
+        for accepted in [[3, validator], [validator, 3]] {
+            let certificate = cut_short(&cluster, &whole, accepted);
+            cluster.tell(cluster.client(), [validator], Request::Certify(certificate));
+        }
     }
     the_turn_succeeds(&mut cluster);
     assert!(HONEST.iter().all(|&it| it == proposer || cluster.count(it, Event::Unfetched) > 0));
 }
 
 #[test]
-#[ignore = "it fails: a known limit, in docs/security.md"]
 fn long_outlines_block_no_read() {
     let (mut cluster, _) = before_a_turn(5_000);
     let whole = large_batch(&mut cluster);
@@ -188,7 +189,6 @@ fn long_outlines_block_no_read() {
 }
 
 #[test]
-#[ignore = "it fails: a known limit, in docs/security.md"]
 fn padded_batches_that_a_follower_never_saw_block_no_read() {
     let mut cluster = Cluster::new(Founding::new(10, &[100, 100, 0, 0, 0, 0], Parameters::default()));
     let (honest, liars) = ([0, 1, 2, 3, 4, 5, 6], [7, 8, 9]);

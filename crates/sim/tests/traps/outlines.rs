@@ -42,9 +42,10 @@ fn an_outline_that_covers_one_transfer_more_is_fetched() {
 #[test]
 fn an_outline_is_judged_again_once_another_of_its_batch_has_come() {
     let mut cluster = cluster();
-    let whole = unfinishable(&mut cluster, &[ALICE], 0..1);
-    certify(&mut cluster, 0, &whole, &[1]);
-    certify(&mut cluster, 1, &whole, &[2]);
+    let whole = unfinishable(&mut cluster, &[ALICE, BOB], 0..1);
+    certify(&mut cluster, FOLLOWER, &whole, &[1, 0]);
+    certify(&mut cluster, 0, &whole, &[0, 1]);
+    certify(&mut cluster, 1, &whole, &[1, 1]);
     // Both are listed, and then come due at once. Each is news until the other has come.
     cluster.run(290);
     cluster.pause(FOLLOWER, 400);
