@@ -75,7 +75,7 @@ pub struct Outline {
     /// The batch.
     pub header: Header,
     /// A bit for each leaf that is not certified, from the lowest bit of the first word. Zeros at the end are
-    /// dropped. Unlike shortfalls, this has one form, and no liar can make it longer than a kilobyte.
+    /// dropped. Unlike shortfalls, this has one form, and no vote can make it longer than a kilobyte.
     pub left_out: Vec<u64>,
 }
 

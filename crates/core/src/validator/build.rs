@@ -129,9 +129,14 @@ impl Builder {
                 .into_iter()
                 .for_each(|run| advance(&entry.transfers()[run.end - 1]));
         }
+        // Each leaf only once: a liar can make up any number of outlines for a batch, and name them all.
+        let mut unseen = Map::with_hasher(self.hasher.clone());
         for Unfetched { batch, outline, .. } in &hint.unfetched {
-            let leaves = outline.covered(Outline::every_leaf(&outline.header));
-            leaves.for_each(|leaf| advance(&batch.transfers()[leaf]));
+            let unseen = unseen.entry(outline.header).or_insert_with(|| Outline::every_leaf(&outline.header));
+            for leaf in outline.covered(unseen.clone()) {
+                unseen[leaf / 64] &= !(1 << (leaf % 64));
+                advance(&batch.transfers()[leaf]);
+            }
         }
         for slot in &hint.parked {
             frontier.entry(slot.sender).and_modify(|next| *next = slot.sequence.min(*next));
