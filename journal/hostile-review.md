@@ -201,3 +201,30 @@ A follower limits what each feed may cost it, and an attacker can still make an 
 With 100 validators, by arithmetic, the first takes 10 certificates a second, and the second one padded batch in 2.4 s. A third way was not
 played, since the simulator's links have no limit: the attack of 18 with a large batch costs each follower 786 KB for each transfer.
 Dropping shortfalls for runs that do not exist would not help, for a sender can supply real ones.
+
+# A fifth reading
+
+It covered outlines as bits, and the sharing of waste. It found no double spend, no fork and no panic. This paragraph rests on reading
+alone. Two entries share an id only if they certify the same leaves of the same batch, and those are what settles. A peer's
+outline is looked into only if its header is that of a batch that we hold, and only at that batch's own leaves. It may be longer than a
+kilobyte, or end in zeros, but then it names no real entry, and it is charged by its length. Waste stays bounded: a peer leaves the count
+only by wasting nothing for ten seconds.
+
+## 20. A few bytes of waste take a whole share (not fixed)
+A source counts as wasting however little it wasted. So the sender first hands each other honest source one batch of two transfers,
+which the follower never saw and which holds no news. Then it plays the padded batches of 19 at one source.
+
+| Ten validators, three silent, 80 padded batches | A quorum read |
+|---|---|
+| Nothing else | 0.64 s |
+| Five small batches first | 8.6 s |
+| The same, with the count of wasters held at one | 0.63 s |
+
+With 40 and 200 padded batches it took 5.2 s and 8.7 s. The read always ended. With 100 validators, by arithmetic, the rest is again 2.4 s for
+each batch, and not the one second that the known limits gave. Counting only the sources that are still resting would stop this, but would
+let liars waste about four times the allowance. We did not try it.
+
+## 21. A liar's cut could keep the builder busy (fixed)
+Liars can make up any number of outlines for one settled batch, and each is passed over and remembered. A lying proposer then names them all.
+The builder looked up every leaf of each, in one job that nothing interrupts. A frame holds 260,000 ids, so that is up to two billion lookups. It
+now visits each leaf of a batch once. This was found by reading, and not played. The state that is built is the same, so no test tells the two apart.

@@ -101,3 +101,14 @@ none planted, all five pass. The earlier setups were not compared with these.
 | The liar in feeds also falsifies outlines | One more lie, in place of a true page. No limit or seed changed, but seeds with that liar play other runs. |
 | The gateway's world gained a laggard | It is off in every older test. No limit changed. |
 | Seed 35842, replaced by `a_stalling_liar_whose_feed_seems_usable_...` | The seed allowed 15 s, and passed even with the rule taken out. The script allows one turn of 3 s, and fails without the rule. The seed still runs, among those that must break no promise. The clause that the third check found to be implied is gone. This row is by the script's own writer. |
+
+## A fifth check, by someone who wrote none of these
+
+Each rule was taken out, one at a time. With none taken out, all three pass. The old versions were not run again.
+
+| Change | Verdict |
+|---|---|
+| `an_outline_is_judged_again_...` uses two senders, since equal coverage now has one id | As strict, with the same timing and assertion. It fails if an outline is not judged as it is fetched, and if two peers may be asked for one batch. Its follower now starts with a part of the batch settled. |
+| `a_cut_may_name_an_entry_...` uses runs of three, for the same reason | As strict, with the same timing and assertions. It fails if the builder ignores unfetched entries, and if it takes only the first leaf of each. |
+| Seed 35842, replaced by `a_stalling_liar_whose_feed_seems_usable_...` | Stricter: 3 s and not 15, and the seed still runs. It fails if too few usable feeds are no reason to install at once, and if a blocked feed counts as usable. |
+| The two planted bugs in outlines, rewritten | Both are caught, at seeds 66 and 15. The first is now another bug: an outline is passed over if any of its open leaves has settled. |

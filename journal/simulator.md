@@ -59,7 +59,7 @@ All 27 took five minutes. A panic here is the validator's own assertion, or its 
 | receipt-never-widened | 313 | P7 Deliverable, P9 Catch-up |
 | nobody-finishes | 0 | P2 Durable, P6 Finishable, P8 Fresh |
 | no-relay | 23 | P2 Durable, P5 Live, P6 Finishable, P9 Catch-up |
-| outline-passed-over-too-readily, added later | 220 | P8 Fresh |
+| outline-passed-over-too-readily, added later | 66 | P2 Durable, P9 Catch-up |
 | every-outline-passed-over, added later | 15 | P8 Fresh |
 
 The first table was wrong. It showed `pruning-drops-parked` and `read-takes-the-highest` as caught, both at seed
