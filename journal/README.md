@@ -24,6 +24,7 @@ the day that it was written. [The design](../docs/design.md) describes the syste
 ## The gateway
 
 - [When a batch leaves](gateway-pace.md): the interval between batches, and what a hot sender does meanwhile.
+- [Backlogs that feed themselves](backlogs.md): seven ways in which being behind made more work.
 - [What a gateway admits](gateway-admission.md): overload, floods, and what a transfer costs it.
 - [A payment feed that survives its sources](payment-feed.md): changing validators without a clock.
 

@@ -7,7 +7,8 @@ Real figures here come from a 32-core machine that other work held at a load of 
 The usual signal, latency against its recent minimum, cannot work here. When 33 validators go dark the time to a
 quorum goes from 90 to 250 ms with no overload at all. So the gateway has an absolute target, 750 ms. While batches
 are later than that, it admits as many transfers as it confirmed in the last 750 ms. The price: a network whose plain
-round trip exceeds the target is throttled, until the operator raises `target_ms`.
+round trip exceeds the target is throttled, until the operator raises `target_ms`. The rule has since learnt to tell
+[a stall, or one slow link](backlogs.md), from overload.
 
 In virtual time, at three times a capacity of 2,500 a second, goodput stayed at 2,494 with a p99 of 810 ms, and p99
 was 106 ms within five seconds of the end. The onset is the weak part: the window starts wide, and p99 was 2.7 s over
