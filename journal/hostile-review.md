@@ -210,7 +210,7 @@ outline is looked into only if its header is that of a batch that we hold, and o
 kilobyte, or end in zeros, but then it names no real entry, and it is charged by its length. Waste stays bounded: a peer leaves the count
 only by wasting nothing for ten seconds.
 
-## 20. A few bytes of waste take a whole share (not fixed)
+## 20. A few bytes of waste take a whole share ([fixed since](outlines.md#the-second-try))
 A source counts as wasting however little it wasted. So the sender first hands each other honest source one batch of two transfers,
 which the follower never saw and which holds no news. Then it plays the padded batches of 19 at one source.
 

@@ -34,8 +34,8 @@ We believed that only thousands of certificates a second could still outrun a fo
 - A liar padded its shortfalls, so that each outline took 32 KB. An outline is now a bit for each leaf: at most a kilobyte, with no
   room for padding. Judging became simpler too, since the follower keeps the same bits for what it has yet to see settled.
 - A batch that the follower never saw cannot be judged, and fetching it rested an honest source as if all 99 were wasting at once.
-  The allowance is now shared only among those that have lately wasted any. That is
-  [cheap to defeat](hostile-review.md#20-a-few-bytes-of-waste-take-a-whole-share-not-fixed).
+  We first shared the allowance among those that had lately wasted any, and [a few bytes each](hostile-review.md#a-fifth-reading) defeated
+  that. A source now rests until all waste so far is paid for, or for its own part if that is sooner. That at most doubles the waste.
 
 ## What is left
 Real news must still be fetched by everyone, with its batch, and both allowances can be outrun by

@@ -21,10 +21,9 @@ const POLL_AGAIN: Millis = 1_000;
 const GRACE: std::ops::RangeInclusive<Millis> = 300..=1_000;
 /// So many fetches at once fill far links, and still leave time for votes.
 const MAX_FETCHES: usize = 8;
-/// All peers together may waste this many bytes a millisecond on entries that hold no news.
+/// The bytes a millisecond that peers may waste on entries that hold no news: once in common, and once
+/// again in equal parts.
 const WASTE: usize = 32 << 10;
-/// That is shared among those that have wasted any for this long. An honest one can be made to.
-const WASTE_REMEMBERED: Millis = 10_000;
 /// A peer whose entries crowd the parked ones gets one fetch, of one entry, this often.
 const CROWDING_PAUSE: Millis = 2_000;
 /// A feed's outlines are judged this often, until so many are found that must be fetched.
@@ -58,8 +57,6 @@ pub(super) struct Peer {
     listed_at: Millis,
     lacking: VecDeque<Lacking>,
     judge_at: Millis,
-    /// When it last delivered an entry that held no news.
-    wasted_at: Option<Millis>,
     /// The roots of the batches in its latest fetch.
     fetching: BTreeSet<Digest>,
     /// The id of the poll under way. A poll that is sent again keeps it, so a slow answer still counts.
@@ -113,6 +110,7 @@ impl Peer {
 #[derive(Debug, Default)]
 pub(super) struct Follower {
     pub peers: Vec<Peer>,
+    waste_paid_at: Millis,
     saved_at: Millis,
     saved_with: u64,
 }
@@ -126,14 +124,15 @@ impl Follower {
         &mut self.peers[usize::from(peer)]
     }
 
-    /// How long `peer` must rest for having wasted `bytes`.
-    fn charge_waste(&mut self, peer: ValidatorId, bytes: usize, now: Millis) -> Millis {
-        if bytes > 0 {
-            self.peer(peer).wasted_at = Some(now);
+    /// How long a peer must rest for having wasted `bytes`: until all waste so far is paid for, since an
+    /// honest peer can be made to waste, or its own part if that is sooner, since liars can waste much.
+    fn charge_waste(&mut self, bytes: usize, now: Millis) -> Millis {
+        let (ours, most) = ((bytes / WASTE) as Millis, (bytes * self.peers.len() / WASTE) as Millis);
+        let owed = self.waste_paid_at.saturating_sub(now) + ours;
+        if owed <= most {
+            self.waste_paid_at = now + owed;
         }
-        let wasters =
-            self.peers.iter().filter(|it| it.wasted_at.is_some_and(|at| now < at + WASTE_REMEMBERED));
-        (bytes * wasters.count() / WASTE) as Millis
+        owed.min(most)
     }
 
     pub fn record(&self) -> Record {
@@ -345,7 +344,7 @@ impl Validator {
             }
         }
         let now = self.now.steady;
-        let pause = self.follower.charge_waste(peer, wasted, now);
+        let pause = self.follower.charge_waste(wasted, now);
         let source = &mut self.follower.peer(peer).source;
         source.rest(now + pause);
         source.judge(asked.len(), delivered, now);

@@ -188,8 +188,8 @@ fn long_outlines_block_no_read() {
     assert!(cluster.read(BOB, HONEST).is_some(), "the read ends");
 }
 
-#[test]
-fn padded_batches_that_a_follower_never_saw_block_no_read() {
+/// How long a read takes after `large` padded batches for one source, and a slightly padded one for `others`.
+fn read_after_padding(large: u64, others: &[ValidatorId]) -> Millis {
     let mut cluster = Cluster::new(Founding::new(10, &[100, 100, 0, 0, 0, 0], Parameters::default()));
     let (honest, liars) = ([0, 1, 2, 3, 4, 5, 6], [7, 8, 9]);
     for liar in liars {
@@ -197,13 +197,27 @@ fn padded_batches_that_a_follower_never_saw_block_no_read() {
         cluster.crash(liar);
     }
     let padding = [4, 5].map(|it| run_of(&cluster, it, 1..MAX_RUN as u64)).concat();
-    for sequence in 0..50 {
+    let sources = others.iter().map(|&it| (it, &padding[..1])).chain((0..large).map(|_| (0, &padding[..])));
+    for ((source, padding), sequence) in sources.zip(0..) {
         let payment = [cluster.founding.transfer(ALICE, sequence, SHOP, 1)];
-        let [padded, plain] = [&padding[..], &[]].map(|it| cluster.batch(&[it, &payment].concat()));
+        let [padded, plain] = [padding, &[]].map(|it| cluster.batch(&[it, &payment].concat()));
         let [padded, plain] =
             [cluster.collect(&padded, &honest[..4], &liars), cluster.collect(&plain, &honest, &[])];
-        cluster.tell(cluster.client(), [0], Request::Certify(padded));
+        cluster.tell(cluster.client(), [source], Request::Certify(padded));
         cluster.tell(cluster.client(), honest, Request::Certify(plain));
     }
+    let began = cluster.now();
     assert!(cluster.read(BOB, &honest).is_some(), "the read ends");
+    cluster.now() - began
+}
+
+#[test]
+fn padded_batches_that_a_follower_never_saw_block_no_read() {
+    read_after_padding(50, &[]);
+}
+
+#[test]
+fn a_little_waste_takes_little_of_the_allowance() {
+    let [alone, shared] = [&[][..], &[1, 2, 3]].map(|others| read_after_padding(80, others));
+    assert!(shared < 2 * alone, "the read took {shared} ms, and {alone} with no other waste");
 }
