@@ -3,8 +3,10 @@
 //! The load judges a run by where it ends. These clients ask while the faults happen, of accounts that
 //! nobody else pays, so they know each answer exactly. They are told of no fault: they notice.
 
+mod forger;
 mod payer;
 mod pocket;
+mod subscriber;
 mod voter;
 
 use crate::{
@@ -16,7 +18,7 @@ use crate::{
     wallets::{self, Wallet},
 };
 use anyhow::{Result, ensure};
-use futures_util::future::{join_all, join3};
+use futures_util::future::{join_all, join5};
 use lantern_checker::{Act, Checker, Event, Setup};
 use lantern_client::Client;
 use lantern_protocol::{
@@ -34,6 +36,8 @@ use std::{
 /// The wallets from here up are paid by nobody else.
 const PRIVATE: Wallet = 1 << 60;
 const PAYERS: u64 = 16;
+/// How many of the payers' recipients follow their feeds.
+const SUBSCRIBERS: u64 = 4;
 const PATIENCE: Micros = 30 * SECOND;
 /// How many failures of one check are told in full.
 const EXAMPLES: u64 = 4;
@@ -90,10 +94,12 @@ struct Check {
 pub async fn run(args: Args) -> Result<ExitCode> {
     ensure!(args.shard < args.shards, "--shard counts from zero, and must be below --shards");
     let exam = Arc::new(Exam::new(&args)?);
+    let folder = Files::open(&args.dir)?.folder()?;
     exam.clock.reach(0).await;
     let payers = join_all((0..PAYERS).map(|index| payer::pay(&exam, index)));
     let voters = exam.spec.with(Conduct::Honest).into_iter().map(|id| voter::press(&exam, id));
-    join3(payers, join_all(voters), pocket::fill(&exam)).await;
+    let subscribers = join_all((0..SUBSCRIBERS).map(|payer| subscriber::follow(&exam, payer)));
+    join5(payers, join_all(voters), pocket::fill(&exam), subscribers, forger::forge(&exam, &folder)).await;
     pocket::empty(&exam).await;
 
     let Exam { spec, shard, clock, span, checker, checks, .. } =

@@ -2,7 +2,7 @@
 
 use lantern_net::{Frame, Link, LinkEvent, LinkLimits, NetworkFolder};
 use lantern_protocol::{
-    ValidatorId, decode,
+    SecretKey, ValidatorId, decode,
     wire::{Answer, Ask, Reply, Request, Status},
 };
 use std::{
@@ -45,24 +45,33 @@ pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 impl Line {
     /// Dials `validator`, and keeps dialling.
     pub fn open(folder: &NetworkFolder, validator: ValidatorId) -> Self {
+        Self::open_as(folder, validator, None)
+    }
+
+    /// The same, under the key `identity` if there is one.
+    pub fn open_as(folder: &NetworkFolder, validator: ValidatorId, identity: Option<&SecretKey>) -> Self {
         let asks = Arc::<Mutex<Asks>>::default();
         let shared = asks.clone();
         let link =
-            Link::spawn(folder.dialer(validator, None), LinkLimits::default(), move |event| match event {
-                LinkEvent::Up => lock(&shared).up = true,
-                LinkEvent::Down(_) => {
-                    let mut asks = lock(&shared);
-                    asks.up = false;
-                    asks.waiting.clear();
-                }
-                LinkEvent::Received(received) => {
-                    if let Ok(Answer { id, reply }) = decode(&received.bytes)
-                        && let Some(asker) = lock(&shared).waiting.remove(&id)
-                    {
-                        _ = asker.send(reply);
+            Link::spawn(
+                folder.dialer(validator, identity),
+                LinkLimits::default(),
+                move |event| match event {
+                    LinkEvent::Up => lock(&shared).up = true,
+                    LinkEvent::Down(_) => {
+                        let mut asks = lock(&shared);
+                        asks.up = false;
+                        asks.waiting.clear();
                     }
-                }
-            });
+                    LinkEvent::Received(received) => {
+                        if let Ok(Answer { id, reply }) = decode(&received.bytes)
+                            && let Some(asker) = lock(&shared).waiting.remove(&id)
+                        {
+                            _ = asker.send(reply);
+                        }
+                    }
+                },
+            );
         Self { link, asks }
     }
 
@@ -73,6 +82,11 @@ impl Line {
 
     /// The first reply to `request`, unless the validator is down or takes too long.
     pub async fn ask(&self, request: Request) -> Option<Reply> {
+        self.ask_then(request, None).await
+    }
+
+    /// The same, with a `sequel` sent straight after it under the same id.
+    pub async fn ask_then(&self, request: Request, sequel: Option<Request>) -> Option<Reply> {
         let (asker, reply) = oneshot::channel();
         let waiting = {
             let mut asks = Some(lock(&self.asks)).filter(|asks| asks.up)?;
@@ -81,7 +95,10 @@ impl Line {
             asks.waiting.insert(id, asker);
             Waiting(self, id)
         };
-        self.link.send(Frame::new(&Ask { id: waiting.1, request }));
+        let frame = |request| Frame::new(&Ask { id: waiting.1, request });
+        for frame in [Some(frame(request)), sequel.map(frame)].into_iter().flatten() {
+            self.link.send(frame);
+        }
         timeout(PATIENCE, reply).await.ok()?.ok()
     }
 

@@ -23,6 +23,8 @@ use tokio::task::JoinSet;
 
 pub const PER_SECOND: u64 = 10;
 const AMOUNT: u64 = 7;
+/// How many receipts are delivered at once. Each takes five round trips, which may be long ones.
+const WIDTH: usize = 384;
 
 pub struct Pocket {
     receipt: Receipt,
@@ -63,7 +65,7 @@ pub async fn empty(exam: &Exam) {
         let how = || format!("{transfer:?} was {delivered:?}, and paid {paid:?}");
         exam.check("P7 a withheld receipt pays when delivered", paid == Some(AMOUNT.into()), how);
     };
-    stream::iter(pockets.into_iter().rev()).for_each_concurrent(32, deliver).await;
+    stream::iter(pockets.into_iter().rev()).for_each_concurrent(WIDTH, deliver).await;
 }
 
 async fn make(exam: &Exam, index: u64) -> Option<Pocket> {
