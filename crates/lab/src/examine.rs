@@ -27,7 +27,7 @@ use lantern_protocol::{
 };
 use serde::Serialize;
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     path::PathBuf,
     process::ExitCode,
     sync::{Arc, Mutex},
@@ -80,6 +80,8 @@ struct Exam {
     /// Each payer's transfers, with when they were confirmed.
     confirmed: Mutex<Vec<(Micros, Transfer)>>,
     pockets: Mutex<Vec<Arc<pocket::Pocket>>>,
+    /// The validators that gave no vote when they were last pressed.
+    absent: Mutex<BTreeSet<ValidatorId>>,
 }
 
 #[derive(Default, Serialize)]
@@ -153,6 +155,7 @@ impl Exam {
             checks: Mutex::default(),
             confirmed: Mutex::default(),
             pockets: Mutex::default(),
+            absent: Mutex::default(),
             spec,
             shard,
         })

@@ -73,6 +73,9 @@ async fn make(exam: &Exam, index: u64) -> Option<Pocket> {
     let mut honest = exam.spec.with(Conduct::Honest);
     honest.retain(|&id| exam.lines[usize::from(id)].is_up());
     honest.shuffle(&mut rand::rng());
+    // One voter that stays silent spoils the receipt.
+    let absent = lock(&exam.absent).clone();
+    honest.sort_by_key(|id| absent.contains(id));
     let (voters, others) = honest.split_at_checked(network.quorum().checked_sub(liars.len())?)?;
     let signed = exam.sign(index, 0, 2 * index, AMOUNT, Act::Equivocate);
     let rival = exam.sign(index, 0, 2 * index + 1, AMOUNT + 1, Act::Equivocate);

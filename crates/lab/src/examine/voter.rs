@@ -42,7 +42,9 @@ pub async fn press(exam: &Exam, id: ValidatorId) {
                 format!("validator {id}, {before:?}, said {:.300}", format!("{look:?} {mark:?} {vote:?}"))
             });
         }
+        lock(&exam.absent).insert(id);
         if let Some(Reply::Vote { vote, refusals, .. }) = vote {
+            lock(&exam.absent).remove(&id);
             for (transfer, run) in rivals.batch.transfers().iter().zip(0..) {
                 let how = || format!("validator {id} signed {transfer:?}");
                 exam.check("P3 a receipt's voter refuses its rival", !vote.covers(run, 0), how);
