@@ -112,3 +112,38 @@ Each rule was taken out, one at a time. With none taken out, all three pass. The
 | `a_cut_may_name_an_entry_...` uses runs of three, for the same reason | As strict, with the same timing and assertions. It fails if the builder ignores unfetched entries, and if it takes only the first leaf of each. |
 | Seed 35842, replaced by `a_stalling_liar_whose_feed_seems_usable_...` | Stricter: 3 s and not 15, and the seed still runs. It fails if too few usable feeds are no reason to install at once, and if a blocked feed counts as usable. |
 | The two planted bugs in outlines, rewritten | Both are caught, at seeds 66 and 15. The first is now another bug: an outline is passed over if any of its open leaves has settled. |
+
+## A liar that refuses runs in a stall: the test was right, and the gateway is not fixed
+A new test expected no transfer to be batched twice in a stall, beside a liar that refuses half of all runs at random. It found 51 of 17,850,
+and its limit was set to 1%. Someone who did not write it then traced each repeat. All 51 were runs that the liar had refused. Of those,
+15 were in batches with under four refusals, and 36 in batches with at most a quarter. The gateway retries such a remainder on purpose, since it
+may be an honest "not yet" beside a dark validator.
+
+So 1% measured the liar's dice, and not the gateway. A liar that refuses every fourth run does this to the same stall:
+
+| The faulty validator | Batched again | Copies refused in the stall | p99, 4.5 s after it |
+|---|---|---|---|
+| Is dark, or answers with junk | 0 | Yes | 226 ms |
+| Refuses half at random | 51 | Yes | 236 ms |
+| Refuses every fourth run | 3,716 | **No** | **1,110 ms**, against the test's 300 |
+
+Every transfer was still confirmed. Zero looks attainable: ask only the refuser again, about the same batch, and let its better vote replace the
+first. The stalled validator would then do nothing twice. That is not built, and it is a [known limit](../docs/security.md#known-limits).
+The limit of zero is back, for both liars, in `a_liar_that_refuses_runs_adds_no_work_to_a_stall`. **That test fails, and is marked as ignored.**
+A second test holds the gateway to what it does now, transfer by transfer: nothing goes twice but such a remainder.
+
+## One validator that made no checkpoint: the test stands
+`it_votes_checkpoints_...` failed once on a busy machine, and later passed. Nothing was kept of that run, so its cause is not known. Its limits,
+timing and workload are unchanged. We tried to bring the failure back, with a release build and the store in memory:
+
+| Added | Checkpoints |
+|---|---|
+| Up to eight runs at once on two cores, beside a compiler and 16 busy loops | 5 or 6, in each of 11 runs |
+| 100, 200, 400, 600 and 1,200 ms for every sync | 5, 5, 3, 2 and 1 |
+| 800 ms for every sync | **0**, with every payment confirmed, as in the failure |
+
+That is [a fault in the validator](hostile-review.md#22-a-draft-is-dropped-while-its-signatures-are-on-their-way). The test also needs a disk
+on which a checkpoint can be made within its 15 s of load.
+
+Reading found another possible cause. `cargo test -p lantern-lab` built `lantern` only if there was none, and the order of proposers had changed half
+an hour before. An old validator would ignore nearly every cut of a new lab. The tests now rebuild a `lantern` that is older than any source.

@@ -1,11 +1,15 @@
 //! Pace, hot senders, overload and floods. Times are virtual, so they are exact. `--nocapture` prints them.
 
 use crate::{
-    scripted::Role,
+    scripted::{Role, Scripted},
     world::{World, wallet},
 };
-use lantern_protocol::{Millis, Reference, SignedTransfer, Transfer, api::Code};
-use std::ops::Range;
+use lantern_protocol::{
+    Millis, Reference, SignedBatch, SignedTransfer, Transfer,
+    api::Code,
+    wire::{Ask, Reply, Request},
+};
+use std::{collections::BTreeMap, ops::Range};
 
 fn pay(world: &World, senders: Range<u64>, amount: u64) -> Vec<SignedTransfer> {
     let recipient = wallet(u64::MAX).address();
@@ -45,7 +49,7 @@ fn at_full_load_a_large_committee_gets_a_batch_every_eighty_milliseconds() {
         world.run(10);
     }
     let issued = world.requests().filter_map(|(_, request)| match request {
-        lantern_protocol::wire::Request::Vote(batch) => Some(batch.batch.header().issued),
+        Request::Vote(batch) => Some(batch.batch.header().issued),
         _ => None,
     });
     let issued: Vec<_> = issued.collect();
@@ -111,18 +115,49 @@ fn at_three_times_capacity_it_refuses_the_excess_keeps_its_goodput_and_recovers(
 
 #[test]
 fn with_a_bare_quorum_a_stall_costs_no_work_and_drains_at_the_spare_capacity() {
-    assert_eq!(repeats_in_a_stall(Role::Dark), 0);
+    assert_eq!(repeats(&stall_beside(Role::Dark)), 0);
 }
 
 #[test]
 fn a_liar_that_answers_promptly_does_not_make_a_stall_look_like_a_loss() {
-    assert_eq!(repeats_in_a_stall(Role::WrongBatch), 0);
-    // Where it happens to cover most of a batch, the rest is retried, as it must be when a validator goes dark.
-    assert!(repeats_in_a_stall(Role::Refuser) <= 178, "one in a hundred");
+    assert_eq!(repeats(&stall_beside(Role::WrongBatch)), 0);
 }
 
-/// Stalls one of three honest validators, and returns how many transfers were put in a batch again.
-fn repeats_in_a_stall(faulty: Role) -> u64 {
+#[test]
+#[ignore = "a known limit: see docs/security.md"]
+fn a_liar_that_refuses_runs_adds_no_work_to_a_stall() {
+    assert_eq!([Role::Refuser, Role::Nibbler].map(|liar| repeats(&stall_beside(liar))), [0, 0]);
+}
+
+/// The gateway takes a few refused runs for an honest "not yet" beside a dark validator, and retries them.
+#[test]
+fn in_a_stall_only_the_few_runs_that_a_liar_refused_are_repeated() {
+    let world = stall_beside(Role::Refuser);
+    let mut liar = Scripted::new(world.network.clone(), 0);
+    liar.role = Role::Refuser;
+    let mut may_repeat = BTreeMap::new();
+    for (_, request) in world.requests() {
+        let Request::Vote(SignedBatch { batch, .. }) = request else { continue };
+        let Some(Reply::Vote { vote, .. }) = liar.answer(Ask { id: 0, request: request.clone() }) else {
+            panic!("the liar votes");
+        };
+        let refused = vote.shortfalls.len();
+        let are_few = refused < 4 || 4 * refused <= batch.transfers().len();
+        // Each sender pays once, so each transfer is a run.
+        for (transfer, run) in batch.transfers().iter().zip(0..) {
+            assert_ne!(may_repeat.insert(transfer.slot(), are_few && !vote.covers(run, 0)), Some(false));
+        }
+    }
+    assert!(repeats(&world) <= 178, "the liar's dice seldom refuse so few");
+}
+
+/// How many times a transfer was put in a batch again.
+fn repeats(world: &World) -> u64 {
+    world.gateways[0].meter().batched - world.confirmed.len() as u64
+}
+
+/// Stalls one of three honest validators, and checks that the gateway notices, and that the backlog drains.
+fn stall_beside(faulty: Role) -> World {
     let mut world = World::new(4, 220);
     world.cast(0..1, faulty);
     world.cost_us = 400;
@@ -142,7 +177,7 @@ fn repeats_in_a_stall(faulty: Role) -> u64 {
     );
     assert_eq!(world.confirmed.len(), 17_850);
     assert!(p99 <= 300 && world.gateways[0].takes_copies());
-    world.gateways[0].meter().batched - 17_850
+    world
 }
 
 #[test]
@@ -175,7 +210,7 @@ fn a_batch_that_was_shed_or_lost_goes_again_only_where_it_is_lacking() {
         world.run(200);
         world.cast(1..2, Role::Honest);
         world.run(2_200);
-        let asked = world.requests().filter(|(_, it)| matches!(it, lantern_protocol::wire::Request::Vote(_)));
+        let asked = world.requests().filter(|(_, it)| matches!(it, Request::Vote(_)));
         assert_eq!(asked.map(|(to, _)| to).collect::<Vec<_>>(), [&[0, 1, 2, 3][..], &[1]]);
         assert_eq!(world.confirmed.len(), 1);
     }

@@ -2,9 +2,11 @@
 
 use serde_json::Value;
 use std::{
+    fs::read_dir,
     path::Path,
     process::Command,
-    sync::{Mutex, MutexGuard},
+    sync::{Mutex, MutexGuard, Once},
+    time::SystemTime,
 };
 
 const LAB: &str = env!("CARGO_BIN_EXE_lantern-lab");
@@ -15,15 +17,31 @@ pub fn alone() -> MutexGuard<'static, ()> {
     MACHINE.lock().unwrap_or_else(|poisoned| poisoned.into_inner())
 }
 
-/// The lab, run in `folder` with the words of `line`.
-pub fn lab(folder: &Path, line: &str) -> Command {
-    // The lab needs `lantern` beside it. `cargo test --workspace` builds that, but `-p lantern-lab` does not.
-    if !Path::new(LAB).with_file_name("lantern").exists() {
+/// The lab needs `lantern` beside it. `cargo test --workspace` builds that, but `-p lantern-lab` does not, and
+/// would test whichever old one it found.
+fn build_lantern() {
+    let sources = read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/..")).unwrap();
+    let sources = sources.map(|it| last_change(&it.unwrap().path().join("src")));
+    if last_change(&Path::new(LAB).with_file_name("lantern")) < sources.max().flatten() {
         let mut build = Command::new(env!("CARGO"));
         build.args(["build", "--quiet", "--workspace", "--bin", "lantern"]);
         build.args((!cfg!(debug_assertions)).then_some("--release"));
         assert!(build.status().unwrap().success());
     }
+}
+
+/// When the file at `path`, or any below it, was last written.
+fn last_change(path: &Path) -> Option<SystemTime> {
+    match read_dir(path) {
+        Ok(entries) => entries.filter_map(|it| last_change(&it.ok()?.path())).max(),
+        Err(_) => path.metadata().ok()?.modified().ok(),
+    }
+}
+
+/// The lab, run in `folder` with the words of `line`.
+pub fn lab(folder: &Path, line: &str) -> Command {
+    static BUILT: Once = Once::new();
+    BUILT.call_once(build_lantern);
     let mut command = Command::new(LAB);
     command.current_dir(folder).args(line.split_whitespace()).arg("--json");
     command
