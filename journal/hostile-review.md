@@ -234,12 +234,12 @@ now visits each leaf of a batch once. This was found by reading, and not played.
 It covered the common allowance for waste, the gateway's leeway, and [two tests that had failed](replaced-tests.md). Nothing here touches safety.
 
 ## 22. A draft is dropped while its signatures are on their way
-Not fixed. A build that is still running after nearly a whole turn is kept. One that has just ended is not: the next cut drops its draft. With turns of 3 s
+Fixed since: such a draft keeps its place for a margin. A build that is still running after nearly a whole turn is kept. One that has just ended is not: the next cut drops its draft. With turns of 3 s
 and syncs of 800 ms, each build ended 2.4 s into its turn, and its endorsement waited for a sync. Four states in a row were signed and dropped.
 With the usual 30 s, it takes builds that all end in the turn's last moments, where they aim at its middle. Before the best cut won, a draft had a margin.
 
 ## 23. Waste is rounded down
-Not fixed. By reading: a fetch is charged to the common allowance in whole milliseconds, of 32 KB each. While nothing is owed, one that wastes less is
+Fixed since, by counting bytes. By reading: a fetch is charged to the common allowance in whole milliseconds, of 32 KB each. While nothing is owed, one that wastes less is
 free, and one of just under 64 KB pays half. So such waste is bounded by eight fetches at once and by each peer's share of the processor, and not by the
 allowance. For large fetches the bound of twice the allowance holds. The debt can be run up through honest sources as well as by liars.
 

@@ -35,8 +35,7 @@ We believed that only thousands of certificates a second could still outrun a fo
   room for padding. Judging became simpler too, since the follower keeps the same bits for what it has yet to see settled.
 - A batch that the follower never saw cannot be judged, and fetching it rested an honest source as if all 99 were wasting at once.
   We first shared the allowance among those that had lately wasted any, and [a few bytes each](hostile-review.md#a-fifth-reading) defeated
-  that. A source now rests until all waste so far is paid for, or for its own part if that is sooner. That at most doubles the waste,
-  [but for small fetches](hostile-review.md#23-waste-is-rounded-down).
+  that. A source now rests until all waste so far is paid for, or for its own part if that is sooner. That at most doubles the waste.
 
 ## What is left
 Real news must still be fetched by everyone, with its batch, and both allowances can be outrun by

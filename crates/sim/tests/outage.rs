@@ -122,3 +122,16 @@ fn more_than_f_restart_beside_many_locks_and_are_sent_none() {
     let is_done = |it: &Cluster| ALL.iter().all(|&id| it.validator(id).status().settled == SENDERS as u64);
     assert!(cluster.run_until(60_000, is_done), "the holders finish their locks");
 }
+
+#[test]
+fn a_state_that_is_ready_just_before_the_next_turn_still_becomes_a_checkpoint() {
+    let mut cluster = cluster(1_000);
+    approach_turn(&mut cluster, &ALL, 100);
+    ALL.into_iter().for_each(|id| cluster.stall_jobs(id, TURN));
+    cluster.run(TURN);
+    cluster.conditions.latency = 900;
+    assert!(cluster.run_until(90, |it| total(it, Event::Endorsed) == 4));
+    ALL.into_iter().for_each(|id| cluster.stall_jobs(id, TURN));
+    cluster.run(3_000);
+    assert_eq!(ALL.map(|id| cluster.count(id, Event::Checkpointed)), [1; 4]);
+}

@@ -95,10 +95,13 @@ impl Validator {
     }
 
     /// Whether a build has had nearly a whole turn. No liar can cause that, and if such a build gave way to
-    /// the next cut, a validator that slow would never finish one.
+    /// the next cut, a validator that slow would never finish one. Its signatures need time too.
     pub(super) fn is_build_overrunning(&self) -> bool {
         let allowed = self.turn_length() - self.cut_margin();
-        matches!(self.checkpointer.stage, Stage::Building { began, .. } if self.now.steady >= began + allowed)
+        let (Checkpointer { stage, draft, floor, .. }, now) = (&self.checkpointer, self.now.steady);
+        // While there is a draft, the floor is when its build began.
+        matches!(stage, Stage::Building { began, .. } if now >= began + allowed)
+            || draft.is_some_and(|(.., at)| at >= floor + allowed && now < at + self.cut_margin())
     }
 
     /// The disk holds the base and one more state. A draft makes way for a fetch once its signatures have

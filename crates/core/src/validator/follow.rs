@@ -110,7 +110,8 @@ impl Peer {
 #[derive(Debug, Default)]
 pub(super) struct Follower {
     pub peers: Vec<Peer>,
-    waste_paid_at: Millis,
+    /// When all waste so far is paid for, by a clock that counts bytes, so that none are rounded away.
+    waste_paid_at: u64,
     saved_at: Millis,
     saved_with: u64,
 }
@@ -127,12 +128,12 @@ impl Follower {
     /// How long a peer must rest for having wasted `bytes`: until all waste so far is paid for, since an
     /// honest peer can be made to waste, or its own part if that is sooner, since liars can waste much.
     fn charge_waste(&mut self, bytes: usize, now: Millis) -> Millis {
-        let (ours, most) = ((bytes / WASTE) as Millis, (bytes * self.peers.len() / WASTE) as Millis);
-        let owed = self.waste_paid_at.saturating_sub(now) + ours;
+        let (now, most) = (now * WASTE as u64, (bytes * self.peers.len()) as u64);
+        let owed = self.waste_paid_at.saturating_sub(now) + bytes as u64;
         if owed <= most {
             self.waste_paid_at = now + owed;
         }
-        owed.min(most)
+        owed.min(most) / WASTE as u64
     }
 
     pub fn record(&self) -> Record {
