@@ -40,7 +40,7 @@ time until every link has acknowledged, as p50 and p99 in ms. The first row has 
 | 60,000, as on our rented machines | over 10,000 | 248, 512 and 254, 522 | over 10,000 | 235, 335 and 235, 336 |
 | 1,500 | 235, 607 | 233, 605 | 230, 1,127 | 230, 1,202 |
 
-So the stall needs large packets, and the internet's would not have shown it. A validator now asks for 4 MiB, if the kernel
+So the stall seems to need large packets, and the internet's may not show it. Our links here were a delay line on one machine. A validator now asks for 4 MiB, if the kernel
 will grant it. BBR's p99 is two round trips, probably because each link drains itself every ten seconds to measure its delay,
 and among 67 links some link always is. CUBIC has no such pause, but it forgets its window when idle, and its p99 is its first
 seconds. We left that choice to the operator. The padding still earns its place: without it, BBR's p99 at 1,500 was 1,037.

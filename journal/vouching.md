@@ -42,3 +42,21 @@ did not move the queue, so a gateway's messages now wait unverified when the rul
 
 That machine still missed. With signatures out of the way its limit was the rules' thread, at 3.2 µs a transfer on a virtual
 machine against 1.1 in our scratch benchmark, and a backlog from the first seconds drained too slowly.
+
+## What it took in the end
+Vouching was not enough at full size either. There the worst validator now stayed about one round trip behind, as designed, but p99 was still
+11 s. So our reading of the first misses, that processors were the cause, was at best a part of the truth. Three more things were wrong:
+[links whose window stayed shut](links.md), [a gateway that mistook one slow link for overload](backlogs.md), and
+[the cost of the rules' thread](the-rules-thread.md).
+
+With those mended, the ten validators above, on new machines of the same sizes, had a p99 of 639 and 582 ms (`1ca52a8`). The two-core machine was
+full throughout, and was vouched for on about 60 batches a second. We meant the second run to have vouching off, but our script failed to turn it off,
+so we do not know that it would have missed without. On one machine, [vouching alone](../docs/performance-one-machine.md#a-stall-with-a-bare-quorum)
+turned a backlog that never drained into one that drained in 4 s.
+
+The pause in verifying changed once more. A [review](hostile-review.md) showed that one listed gateway could stop all of it, so now only that
+gateway's own lane is held.
+
+**None of this has been run at full size since.** The machines were not to be had. [The smaller runs](../docs/performance.md#the-mended-code-with-a-bare-quorum)
+point to what is next: the first seconds after a cold start, and a gateway whose own link is full, which still sends every batch to validators that are
+too slow to matter.
