@@ -126,8 +126,8 @@ fn a_stalling_liar_whose_feed_seems_usable_does_not_put_off_an_install() {
     assert!(cluster.run_until(TURN, |it| it.account(0, 0).next == sequence));
 }
 
-#[test]
-fn a_subscriber_at_the_very_end_of_a_feed_is_told_of_an_install() {
+/// Validator 3 is cut off, and has missed several checkpoints. Wallet 2 is paid throughout.
+fn left_behind() -> Cluster {
     let parameters =
         Parameters { checkpoint_turn_ms: 1_500, checkpoint_bytes: 1_000, ..Parameters::default() };
     let mut cluster = Cluster::new(Founding::new(4, &[100, 100, 0], parameters));
@@ -136,6 +136,12 @@ fn a_subscriber_at_the_very_end_of_a_feed_is_told_of_an_install() {
         cluster.pay(cluster.founding.transfer(0, sequence, 2, 1), &[0, 1, 2]);
         cluster.run(400);
     }
+    cluster
+}
+
+#[test]
+fn a_subscriber_at_the_very_end_of_a_feed_is_told_of_an_install() {
+    let mut cluster = left_behind();
     let (accounts, from) = (vec![cluster.founding.address(2)], cluster.validator(3).status().position);
     cluster.heal();
     assert!(cluster.run_until(60_000, |it| it.count(3, Event::Installed) > 0));
@@ -145,16 +151,9 @@ fn a_subscriber_at_the_very_end_of_a_feed_is_told_of_an_install() {
     assert!(page.gap);
 }
 
-/// Validator 3 has missed several checkpoints, and has just begun to fetch one. Wallet 2 is paid throughout.
+/// Validator 3 was left behind, and has just begun to fetch a checkpoint.
 fn fetching_a_checkpoint() -> Cluster {
-    let parameters =
-        Parameters { checkpoint_turn_ms: 1_500, checkpoint_bytes: 1_000, ..Parameters::default() };
-    let mut cluster = Cluster::new(Founding::new(4, &[100, 100, 0], parameters));
-    cluster.isolate(3);
-    for sequence in 0..30 {
-        cluster.pay(cluster.founding.transfer(0, sequence, 2, 1), &[0, 1, 2]);
-        cluster.run(400);
-    }
+    let mut cluster = left_behind();
     cluster.run(5_000);
     cluster.heal();
     assert!(cluster.run_until(60_000, |it| it.count(3, Event::Installing) > 0));

@@ -137,18 +137,26 @@ fn a_cramped_validator_installs_the_checkpoint_that_it_was_left_out_of() {
     assert!(cluster.run_until(600_000, |it| it.validator(left_out).status().checkpoint > 0));
 }
 
-#[test]
-fn a_batch_certified_by_degrees_blocks_no_read_and_spoils_no_cut() {
+/// Certifies a large batch in so many `steps`. The liar's vote falls short on `RUNS` runs, of which two exist.
+fn certified_by_degrees<const RUNS: usize>(steps: u16) -> Cluster {
     let (mut cluster, _) = before_a_turn(5_000);
     let whole = large_batch(&mut cluster);
     // Each of these is news to the one validator that gets it, and soon to no other.
-    for step in 1..=200 {
+    for step in 1..=steps {
         for &validator in HONEST {
-            let certificate = cut_short(&cluster, &whole, [step, validator]);
+            let mut accepted = [0; RUNS];
+            accepted[..2].copy_from_slice(&[step, validator]);
+            let certificate = cut_short(&cluster, &whole, accepted);
             cluster.tell(cluster.client(), [validator], Request::Certify(certificate));
         }
         cluster.run(1);
     }
+    cluster
+}
+
+#[test]
+fn a_batch_certified_by_degrees_blocks_no_read_and_spoils_no_cut() {
+    let mut cluster = certified_by_degrees::<2>(200);
     assert!(cluster.read(BOB, HONEST).is_some(), "the read ends");
     the_turn_succeeds(&mut cluster);
 }
@@ -174,17 +182,7 @@ fn a_cut_may_name_an_entry_that_its_signers_never_fetched() {
 
 #[test]
 fn long_outlines_block_no_read() {
-    let (mut cluster, _) = before_a_turn(5_000);
-    let whole = large_batch(&mut cluster);
-    for step in 1..=400 {
-        for &validator in HONEST {
-            let mut accepted = [0; 2 * MAX_RUN];
-            accepted[..2].copy_from_slice(&[step, validator]);
-            let certificate = cut_short(&cluster, &whole, accepted);
-            cluster.tell(cluster.client(), [validator], Request::Certify(certificate));
-        }
-        cluster.run(1);
-    }
+    let mut cluster = certified_by_degrees::<{ 2 * MAX_RUN }>(400);
     assert!(cluster.read(BOB, HONEST).is_some(), "the read ends");
 }
 
