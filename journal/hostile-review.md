@@ -246,3 +246,15 @@ allowance. For large fetches the bound of twice the allowance holds. The debt ca
 ## 24. Liars count as prompt
 The gateway allows a quorum three times as long while half of the committee votes promptly. That can be 33 liars and 17 honest validators. By reading,
 the wait stays bounded, near 2.25 s, which is half of the time after which a batch is taken for lost.
+
+# A last reading
+
+It covered the fixes for 22 and 23, by reading alone, and found no fork, overflow or panic. Neither finding below is fixed.
+
+- **The fix for 22 is incomplete.** An understudy's build that begins at 2.5 s and ends at 29.4 s has taken under 27 s. So the cut at 30 s
+  still drops its draft.
+- **It also has a price.** If a liar's cut takes 29.5 s to compute, that draft is kept until 32.5 s, and the next turn's three cuts are
+  all passed over. No way was found for liars to make a build that slow.
+
+It also checked the stall tests of `cda21ef`. They are at least as strict as before. But the one with a limit of zero is ignored because it
+fails, and no test that runs covers a liar that refuses every fourth run. That is a defect of the gateway, and it is still to be fixed.
