@@ -234,7 +234,7 @@ now visits each leaf of a batch once. This was found by reading, and not played.
 It covered the common allowance for waste, the gateway's leeway, and [two tests that had failed](replaced-tests.md). Nothing here touches safety.
 
 ## 22. A draft is dropped while its signatures are on their way
-Fixed since: such a draft keeps its place for a margin. A build that is still running after nearly a whole turn is kept. One that has just ended is not: the next cut drops its draft. With turns of 3 s
+[Fixed since](wasted-turns.md#a-build-that-ends-with-its-turn), at the second try. A build that is still running after nearly a whole turn is kept. One that has just ended is not: the next cut drops its draft. With turns of 3 s
 and syncs of 800 ms, each build ended 2.4 s into its turn, and its endorsement waited for a sync. Four states in a row were signed and dropped.
 With the usual 30 s, it takes builds that all end in the turn's last moments, where they aim at its middle. Before the best cut won, a draft had a margin.
 
@@ -249,7 +249,8 @@ the wait stays bounded, near 2.25 s, which is half of the time after which a bat
 
 # A last reading
 
-It covered the fixes for 22 and 23, by reading alone, and found no fork, overflow or panic. Neither finding below is fixed.
+It covered the fixes for 22 and 23, by reading alone, and found no fork, overflow or panic. Both findings below are
+[fixed since](wasted-turns.md#a-build-that-ends-with-its-turn), for a build that begins on time and ends within its turn.
 
 - **The fix for 22 is incomplete.** An understudy's build that begins at 2.5 s and ends at 29.4 s has taken under 27 s. So the cut at 30 s
   still drops its draft.

@@ -51,6 +51,21 @@ The hold-off was there for builds that take longer than a turn. Those were slow 
 beside a compiler, and 8 to 13 s without. A build now yields only while it is on course to end in half a turn. One that has had
 nearly a whole turn is not dropped, since no liar can cause that.
 
+## A build that ends with its turn
+Such a build lost its draft to the next cut, while the signatures were on their way. Our first fix passed over all cuts for 3 s after a
+build of 27 s or more. [A reading](hostile-review.md#a-last-reading) found two faults in that, and each now has a test in `outage.rs` that failed.
+A build from 2.5 s to 29.4 s was not covered. And a draft that could never succeed cost the next turn too.
+
+So the next cut is now taken up, and *waits* for the signatures, for at most the 3 s that it may wait to be settled anyway.
+
+- **Wait for any draft under 3 s old.** This is the simplest, and `spoilers.rs` refused it. A liar's late cut then takes 3 s from the
+  next turn. With states of 24 s, two honest turns of about 75 were lost.
+- **Wait only if the build began 27 s before the cut came.** Chosen. It is the test that already keeps a running build. A state that
+  takes under 24 s never makes a cut wait, and one of 25 s does for a second at most.
+
+Three things remain, by reading. A build that is still running when its turn ends passes over cuts until it is done. One that began
+over 3 s into its turn gets no protection, since it may be for a liar's late cut. And signers that finished early do not wait for a slow one.
+
 ## What is left
 A [later reading](hostile-review.md) found two more ways in. [Outlines](outlines.md) narrowed the second, but it can still spoil any turn.
 

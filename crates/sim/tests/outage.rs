@@ -135,3 +135,44 @@ fn a_state_that_is_ready_just_before_the_next_turn_still_becomes_a_checkpoint() 
     cluster.run(3_000);
     assert_eq!(ALL.map(|id| cluster.count(id, Event::Checkpointed)), [1; 4]);
 }
+
+#[test]
+fn so_does_one_that_was_begun_late_and_took_under_nine_tenths_of_a_turn() {
+    let mut cluster = cluster(1_000);
+    approach_turn(&mut cluster, &ALL, 100);
+    // Only the last understudy is heard, 2.5 s into the turn. The state is ready at 29.4 s.
+    ALL.into_iter().for_each(|id| cluster.pause(id, 2_600));
+    ALL.into_iter().for_each(|id| cluster.stall_jobs(id, 29_500));
+    cluster.run(29_400);
+    assert_eq!((total(&cluster, Event::Proposed), total(&cluster, Event::Endorsed)), (1, 0));
+    cluster.conditions.latency = 2_000;
+    assert!(cluster.run_until(400, |it| total(it, Event::Endorsed) == 4));
+    // The next cut overtakes the signatures.
+    cluster.conditions.latency = 1;
+    ALL.into_iter().for_each(|id| cluster.stall_jobs(id, TURN));
+    cluster.run(4_000);
+    assert_eq!(total(&cluster, Event::Proposed), 2);
+    assert_eq!(ALL.map(|id| cluster.count(id, Event::Checkpointed)), [1; 4]);
+}
+
+#[test]
+fn a_slow_state_that_no_quorum_signs_does_not_cost_the_next_turn() {
+    let mut cluster = cluster(1_000);
+    approach_turn(&mut cluster, &ALL, 100);
+    let next_turn = cluster.time(cluster.client()).wall + 100 + TURN;
+    let (proposer, _) = cluster.founding.network.proposer(next_turn).unwrap();
+    // Two are slow, and every quorum needs one of them.
+    for (offset, span) in [(0, 1_100), (1, 1_100), (2, 29_600), (3, 29_600)] {
+        cluster.stall_jobs((proposer + offset) % 4, span);
+    }
+    // Every signature is lost, which is as if a liar's cut had led each signer to another state.
+    for (span, endorsed) in [(1_000, 2), (28_000, 4)] {
+        cluster.run(span);
+        cluster.conditions.loss = 100;
+        cluster.run(500);
+        cluster.conditions.loss = 0;
+        assert_eq!((total(&cluster, Event::Endorsed), total(&cluster, Event::Checkpointed)), (endorsed, 0));
+    }
+    cluster.run(10_000);
+    assert_eq!(ALL.map(|id| cluster.count(id, Event::Checkpointed)), [1; 4]);
+}

@@ -81,9 +81,12 @@ impl Validator {
         self.take_turn();
         if let Some((cut, arrived)) = self.turns.settling.take() {
             let is_adopting = matches!(self.checkpointer.stage, Stage::Adopting);
-            if self.follow_to(cut.signer, cut.statement.position) && !is_adopting {
+            let can_wait = self.now.steady <= arrived + self.cut_margin();
+            // The cut waits for those signatures, but is never lost to them: the draft may be of a liar's cut.
+            let is_held_up = is_adopting || (can_wait && self.awaits_late_signatures(arrived));
+            if self.follow_to(cut.signer, cut.statement.position) && !is_held_up {
                 self.begin_build(cut.statement, arrived);
-            } else if self.now.steady <= arrived + self.cut_margin() {
+            } else if can_wait {
                 self.turns.settling = Some((cut, arrived));
             }
         }
@@ -95,22 +98,34 @@ impl Validator {
     }
 
     /// Whether a build has had nearly a whole turn. No liar can cause that, and if such a build gave way to
-    /// the next cut, a validator that slow would never finish one. Its signatures need time too.
+    /// the next cut, a validator that slow would never finish one.
     pub(super) fn is_build_overrunning(&self) -> bool {
-        let allowed = self.turn_length() - self.cut_margin();
-        let (Checkpointer { stage, draft, floor, .. }, now) = (&self.checkpointer, self.now.steady);
+        let Stage::Building { began, .. } = self.checkpointer.stage else { return false };
+        self.is_nearly_a_turn(began, self.now.steady)
+    }
+
+    /// Whether a build has only just ended, and would else have been overrunning when a cut `arrived`. No other
+    /// draft is waited for, or a liar could time its cut so as to shorten the next turn.
+    fn awaits_late_signatures(&self, arrived: Millis) -> bool {
         // While there is a draft, the floor is when its build began.
-        matches!(stage, Stage::Building { began, .. } if now >= began + allowed)
-            || draft.is_some_and(|(.., at)| at >= floor + allowed && now < at + self.cut_margin())
+        self.is_draft_new() && self.is_nearly_a_turn(self.checkpointer.floor, arrived)
+    }
+
+    fn is_nearly_a_turn(&self, from: Millis, until: Millis) -> bool {
+        until >= from + self.turn_length() - self.cut_margin()
+    }
+
+    /// Whether there is a draft whose signatures may still be on their way.
+    fn is_draft_new(&self) -> bool {
+        self.checkpointer.draft.is_some_and(|(.., at)| self.now.steady < at + self.cut_margin())
     }
 
     /// The disk holds the base and one more state. A draft makes way for a fetch once its signatures have
     /// had time.
     pub(super) fn has_room_to_fetch(&self) -> bool {
-        let Checkpointer { stage, draft, .. } = &self.checkpointer;
-        matches!(stage, Stage::Idle)
+        matches!(self.checkpointer.stage, Stage::Idle)
             && self.turns.settling.is_none()
-            && draft.is_none_or(|(.., at)| self.now.steady >= at + self.cut_margin())
+            && !self.is_draft_new()
     }
 
     /// Starts on the state at `cut`, in place of any draft or build.
