@@ -38,6 +38,22 @@ signer that lost its disk, for free.
   could name a cut in which two transfers fund each other and the credit that started them is left out. That state holds
   only certified transfers and the whole supply, and the ledger is a function of the set, so it is harmless.
 
+## Fetching a checkpoint that is already held
+With tiny checkpoints, a wiped validator was once seen to fetch three in a row that its ledger held already. The simulator does the
+same, with four validators, turns of 2 or 4 s, and a checkpoint due every 1,000 bytes. It had the transfers but not the blobs, and
+it cannot prune without those.
+
+- One turn's log was over three and a half times `checkpoint_bytes`. So *every* missed checkpoint was fetched, for the disk's sake.
+  With that rule switched off, none of 16 runs fetched one that it held. With it, each fetched two to four.
+- It missed the first ones because it signs no cut while it recovers, and that takes some 5 s.
+- A fetch that lasts into the next turn blocks that turn's cut, and so causes the next fetch.
+
+It ended by itself in every run, and a fetch of this kind stops no vote. With turns of 30 s, one run of 48 fetched one. At the full rate
+a turn's log is half of the default `checkpoint_bytes`, so by arithmetic one missed checkpoint causes no fetch.
+
+We changed nothing. The limit is what keeps a log within its budget, and the disk has no room to build a state while another is fetched.
+Choose `checkpoint_bytes` no smaller than one turn's log.
+
 ## Mistakes on the way
 - The cut's time was first the start of the turn. Anyone may ask for a fence at `now − W`, so a liar could have fenced off
   every cut proposed more than W into its turn. It is now the moment of proposal.
