@@ -26,8 +26,8 @@ reading and changed together, so we cannot say what each was worth.
    not help, since each wallet has only one payment. On one machine we could show no gain from this.
 6. **A liar's prompt reply undid the first fix.** It completed a quorum of *replies*, after which the gateway waits only a round trip and a
    half. In virtual time, 17,850 transfers were batched 27,812 times, and the backlog never drained. Now that does not count while a
-   quarter of the batch still depends on others, and they are batched 17,850 times. Beside a liar that refuses at random it is 17,901.
-   One that refuses every fourth run makes it 21,566, and [that is not fixed](replaced-tests.md#a-liar-that-refuses-runs-in-a-stall-the-test-was-right-and-the-gateway-is-not-fixed).
+   quarter of the batch still depends on others, and they are batched 17,850 times. Beside a liar that refuses at random it was 17,901,
+   and 21,566 if it refused every fourth run. With [appeals](appeals.md), both are 17,850.
 7. **The window shrank for delays that were not its own.** This showed only at full size, after the first five were in. If one needed
    link takes 1.5 s whatever we send, then "what was confirmed in 750 ms" halves the window for ever. In virtual time, 14,564 of 40,000
    were confirmed in ten seconds. Now, while half of the committee is prompt, a quorum may take three times the target, and none is refused.

@@ -257,5 +257,5 @@ It covered the fixes for 22 and 23, by reading alone, and found no fork, overflo
 - **It also has a price.** If a liar's cut takes 29.5 s to compute, that draft is kept until 32.5 s, and the next turn's three cuts are
   all passed over. No way was found for liars to make a build that slow.
 
-It also checked the stall tests of `cda21ef`. They are at least as strict as before. But the one with a limit of zero is ignored because it
-fails, and no test that runs covers a liar that refuses every fourth run. That is a defect of the gateway, and it is still to be fixed.
+It also checked the stall tests of `cda21ef`. They are at least as strict as before. But the one with a limit of zero was ignored because it
+failed, and no test that ran covered a liar that refuses every fourth run. That was a defect of the gateway, and it is [now fixed](appeals.md).

@@ -113,13 +113,13 @@ Each rule was taken out, one at a time. With none taken out, all three pass. The
 | Seed 35842, replaced by `a_stalling_liar_whose_feed_seems_usable_...` | Stricter: 3 s and not 15, and the seed still runs. It fails if too few usable feeds are no reason to install at once, and if a blocked feed counts as usable. |
 | The two planted bugs in outlines, rewritten | Both are caught, at seeds 66 and 15. The first is now another bug: an outline is passed over if any of its open leaves has settled. |
 
-## A liar that refuses runs in a stall: the test was right, and the gateway is not fixed
+## A liar that refuses runs in a stall: the test was right, and the gateway is fixed
 A new test expected no transfer to be batched twice in a stall, beside a liar that refuses half of all runs at random. It found 51 of 17,850,
 and its limit was set to 1%. Someone who did not write it then traced each repeat. All 51 were runs that the liar had refused. Of those,
-15 were in batches with under four refusals, and 36 in batches with at most a quarter. The gateway retries such a remainder on purpose, since it
+15 were in batches with under four refusals, and 36 in batches with at most a quarter. The gateway retried such a remainder on purpose, since it
 may be an honest "not yet" beside a dark validator.
 
-So 1% measured the liar's dice, and not the gateway. A liar that refuses every fourth run does this to the same stall:
+So 1% measured the liar's dice, and not the gateway. A liar that refuses every fourth run did this to the same stall:
 
 | The faulty validator | Batched again | Copies refused in the stall | p99, 4.5 s after it |
 |---|---|---|---|
@@ -127,10 +127,15 @@ So 1% measured the liar's dice, and not the gateway. A liar that refuses every f
 | Refuses half at random | 51 | Yes | 236 ms |
 | Refuses every fourth run | 3,716 | **No** | **1,110 ms**, against the test's 300 |
 
-Every transfer was still confirmed. Zero looks attainable: ask only the refuser again, about the same batch, and let its better vote replace the
-first. The stalled validator would then do nothing twice. That is not built, and it is a [known limit](../docs/security.md#known-limits).
-The limit of zero is back, for both liars, in `a_liar_that_refuses_runs_adds_no_work_to_a_stall`. **That test fails, and is marked as ignored.**
-A second test holds the gateway to what it does now, transfer by transfer: nothing goes twice but such a remainder.
+Every transfer was still confirmed. The limit of zero was put back, for both liars, in `a_liar_that_refuses_runs_adds_no_work_to_a_stall`,
+which failed and was ignored for a time. The gateway now [appeals](appeals.md) such runs, and that test passes unchanged: nothing is batched again,
+copies are refused, and p99 is 236 ms beside either liar.
+
+A second test, `in_a_stall_only_the_few_runs_...`, held the gateway to what it did meanwhile. **The fix made it fail, and it was replaced.** It took
+every request for a vote to be a new batch for everyone, and an appeal is the same batch for the liar alone. `in_a_stall_only_the_liar_...` has the
+same stall, with both liars, and counts by recipient. Each honest validator must be sent each transfer exactly once, where the old test allowed
+178 repeats. The liar may be sent it five times, which the old test forbade for the runs that it had accepted. It fails with the old gateway.
+This paragraph is by the change's own writer.
 
 ## One validator that made no checkpoint: the test stands
 `it_votes_checkpoints_...` failed once on a busy machine, and later passed. Nothing was kept of that run, so its cause is not known. Its limits,

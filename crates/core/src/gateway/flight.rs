@@ -6,18 +6,20 @@
 //!
 //! A batch that is only slow is waited for. Links keep their order, so a new one would queue behind it, and
 //! cost every validator the work again. One that a validator shed or lost goes again to that one alone.
+//! For the same reason, refused runs that a stalled validator could cover are `appeal`ed, and not retried.
 
 use super::{
-    Failure,
+    appeal::Appeal,
     context::{AskId, Context},
     pace::{Wait, Window},
     tally::Tally,
+    verdict::Verdict,
 };
 use lantern_protocol::{
-    Equivocation, Millis, SignedBatch, Slot, ValidatorId,
-    api::Code,
-    wire::{Refusal, Rejection, Reply, Request},
+    Millis, SignedBatch, Slot, ValidatorId,
+    wire::{Rejection, Reply, Request},
 };
+use std::ops::Range;
 
 /// How long votes are counted for.
 const LIFETIME: Millis = 6_000;
@@ -39,6 +41,9 @@ const STRAGGLERS: Millis = 500;
 /// cut is another certificate for clients to check.
 const RECEIPTS_EVERY: Millis = 10;
 
+/// Time alone ends an appeal, or makes its next round due.
+const RECOUNT_EVERY: Millis = 20;
+
 /// A batch is vouched for only if it has this many signatures for each vote that would replace them.
 const WORTH_VOUCHING: usize = 4;
 
@@ -53,22 +58,7 @@ pub struct Short {
     pub verdict: Option<Verdict>,
 }
 
-/// What the refusals of one transfer add up to.
-pub struct Verdict {
-    /// The reason that `f + 1` validators gave, or a proved conflict, or else `Pending`.
-    pub failure: Failure,
-    /// Whether `f + 1` gave that reason.
-    pub agreed: bool,
-    /// Whether `f + 1` refused, for any reasons.
-    pub blamed: bool,
-    /// Who says that the slot is settled.
-    pub settled: Vec<ValidatorId>,
-    /// Who says "not yet" although another accepted, or is not ready.
-    pub behind: Vec<ValidatorId>,
-}
-
 /// What a count found.
-#[derive(Default)]
 pub struct Count {
     /// The leaves that are newly covered.
     pub gained: Vec<usize>,
@@ -102,7 +92,10 @@ pub struct Flight {
     gained_at: Option<Millis>,
     /// Whether anything has happened since the last count.
     pub dirty: bool,
+    counted_at: Millis,
+    /// Whether its deadline has passed. Runs that still fly after that are under appeal.
     overdue: bool,
+    appeal: Appeal,
     covered: usize,
     /// How many runs are neither covered nor given up on.
     flying: usize,
@@ -134,7 +127,9 @@ impl Flight {
             quorum_at: None,
             gained_at: None,
             dirty: false,
+            counted_at: context.now,
             overdue: false,
+            appeal: Appeal::default(),
             covered: 0,
             uncertified_since: None,
             certified: false,
@@ -143,18 +138,21 @@ impl Flight {
         (id, flight)
     }
 
-    /// Takes a validator's first reply. Anything but its own vote on this batch is no vote.
+    /// Takes a validator's first reply, or its answer to an appeal. Anything but its own vote on this batch is no vote.
     pub fn hear(&mut self, context: &mut Context, from: ValidatorId, reply: Reply) {
-        let Ok(at) = self.awaited.binary_search(&from) else { return };
-        if let Reply::Rejected(Rejection::Busy) = reply {
-            return self.busy.extend((!self.busy.contains(&from)).then_some(from));
+        if let Ok(at) = self.awaited.binary_search(&from) {
+            if let Reply::Rejected(Rejection::Busy) = reply {
+                return self.busy.extend((!self.busy.contains(&from)).then_some(from));
+            }
+            self.awaited.remove(at);
+            self.replies += 1;
+            if self.replies == context.network.quorum() {
+                self.quorum_at = Some(context.now);
+            }
+        } else if !matches!(reply, Reply::Vote { .. }) || !self.appeal.admits(from) {
+            return;
         }
-        self.awaited.remove(at);
-        self.replies += 1;
         self.dirty = true;
-        if self.replies == context.network.quorum() {
-            self.quorum_at = Some(context.now);
-        }
         match reply {
             Reply::Vote { header, vote, refusals }
                 if header == self.batch.batch.header() && vote.voter == from =>
@@ -184,7 +182,8 @@ impl Flight {
 
     /// How long it has waited for the validators.
     pub fn waiting(&self, context: &Context) -> Wait {
-        if self.answered().is_some() || self.overdue {
+        let is_waiting = if self.overdue { self.flying >= MANY } else { self.answered().is_none() };
+        if !is_waiting {
             return Wait::default();
         }
         Wait { half: self.half_at.unwrap_or(context.now) - self.issued, quorum: context.now - self.issued }
@@ -202,11 +201,13 @@ impl Flight {
             return;
         }
         let lacks = |&it: &ValidatorId| {
-            let asked = self.asked[usize::from(it)];
-            let shed = self.busy.contains(&it) && context.now >= asked + CHASE_EVERY;
-            shed || (self.replies > 0 && context.peers.has_passed(it, asked))
+            let shed = self.busy.contains(&it) && context.now >= self.asked[usize::from(it)] + CHASE_EVERY;
+            shed || (self.replies > 0 && self.was_passed(context, it))
         };
-        let to: Vec<_> = self.reachable(context).filter(lacks).collect();
+        self.send_again(context, self.reachable(context).filter(lacks).collect());
+    }
+
+    fn send_again(&mut self, context: &mut Context, to: Vec<ValidatorId>) {
         if !to.is_empty() {
             to.iter().for_each(|&it| self.asked[usize::from(it)] = context.now);
             self.busy.retain(|it| !to.contains(it));
@@ -220,34 +221,24 @@ impl Flight {
         4 * self.covered >= 3 * self.batch.signatures.len()
     }
 
-    pub fn count(&mut self, context: &Context, window: &Window) -> Option<Count> {
+    pub fn count(&mut self, context: &mut Context, window: &Window) -> Option<Count> {
         let overdue = context.now >= self.deadline(window.round_trip()) || self.is_lost(context);
         let resting = self.gained_at.is_some_and(|at| context.now < at + RECEIPTS_EVERY);
+        self.dirty |= self.overdue && self.flying > 0 && context.now >= self.counted_at + RECOUNT_EVERY;
         if (!self.dirty || resting) && (self.overdue || !overdue) {
             return None;
         }
-        (self.dirty, self.overdue) = (false, self.overdue || overdue);
+        (self.dirty, self.overdue, self.counted_at) = (false, self.overdue || overdue, context.now);
+        let gained = self.gain(context.now);
         let (possible, quorum) =
             (self.tally.votes() + self.reachable(context).count(), context.network.quorum());
-        // A refused run does not wait for slow or silent validators. In a backlog any may be slow, and
-        // retrying would only add to it, so then it waits for all that have been heard from.
-        let is_soon = |&it: &ValidatorId| {
-            context.peers.votes_soon(it, context.now)
-                || (window.is_late() && context.peers.is_heard(it, context.now))
-        };
-        let soon = self.reachable(context).filter(is_soon).count();
-        let likely = Some(self.tally.votes() + soon).filter(|&it| it >= quorum);
-        let (mut count, mut open) = (Count::default(), std::mem::take(&mut self.open));
-        open.retain_mut(|(leaf, end, stage)| {
-            while *leaf < *end && self.tally.is_covered(*leaf) {
-                count.gained.push(*leaf);
-                *leaf += 1;
-            }
-            if leaf == end {
-                return false;
-            }
+        let likely = Some(self.tally.votes() + self.soon(context, window).count()).filter(|&it| it >= quorum);
+        let appealed = self.appeal(context, window);
+        let (mut short, mut open) = (Vec::new(), std::mem::take(&mut self.open));
+        for (leaf, _, stage) in &mut open {
             let falls_short = |votes: usize| votes - self.tally.refused(*leaf) < quorum;
-            let reached = if self.overdue || (falls_short(possible) && self.quorum_at.is_some()) {
+            let is_given_up = self.overdue && appealed.binary_search_by_key(leaf, |run| run.start).is_err();
+            let reached = if is_given_up || (falls_short(possible) && self.quorum_at.is_some()) {
                 Stage::Judged
             } else if falls_short(likely.unwrap_or(possible)) {
                 Stage::Retried
@@ -256,17 +247,51 @@ impl Flight {
             };
             if reached > *stage {
                 *stage = reached;
-                count.short.push(self.short(context, *leaf, reached));
+                short.push(self.short(context, *leaf, reached));
             }
-            true
-        });
+        }
         self.flying = open.iter().filter(|(.., stage)| *stage == Stage::Flying).count();
         self.open = open;
-        if !count.gained.is_empty() {
-            self.covered += count.gained.len();
-            self.gained_at = Some(context.now);
+        Some(Count { gained, short })
+    }
+
+    /// Moves each run past the leaves that are now covered, and returns those.
+    fn gain(&mut self, now: Millis) -> Vec<usize> {
+        let mut gained = Vec::new();
+        self.open.retain_mut(|(leaf, end, _)| {
+            while *leaf < *end && self.tally.is_covered(*leaf) {
+                gained.push(*leaf);
+                *leaf += 1;
+            }
+            leaf < end
+        });
+        if !gained.is_empty() {
+            self.covered += gained.len();
+            self.gained_at = Some(now);
         }
-        Some(count)
+        gained
+    }
+
+    /// Once it is overdue, appeals the runs that lack only their refusers' votes, or those of validators
+    /// that may have stalled. Returns what is uncovered of each.
+    fn appeal(&mut self, context: &mut Context, window: &Window) -> Vec<Range<usize>> {
+        let (votes, quorum, age) = (self.tally.votes(), context.network.quorum(), context.now - self.issued);
+        if !self.overdue || votes < quorum || age >= LOST_AFTER {
+            return Vec::new();
+        }
+        let is_stalled =
+            |&it: &ValidatorId| context.peers.was_voting(it, context.now) && !self.was_passed(context, it);
+        let hoped = votes + self.soon(context, window).filter(is_stalled).count();
+        let has_hope = |&(leaf, end, stage): &(usize, usize, Stage)| {
+            (stage == Stage::Flying && hoped - self.tally.refused(leaf) >= quorum).then_some(leaf..end)
+        };
+        let runs: Vec<_> = self.open.iter().filter_map(has_hope).collect();
+        if !Appeal::is_worth_it(&runs, self.batch.signatures.len()) {
+            return Vec::new();
+        }
+        let refusers = self.appeal.round(context, &self.tally, &runs, age);
+        self.send_again(context, refusers);
+        runs
     }
 
     /// Whether the certificate should go now. The first goes once it is worth having. Any other waits a
@@ -280,7 +305,7 @@ impl Flight {
 
     /// Sends the validators a certificate for all that is covered.
     pub fn certify(&mut self, context: &mut Context) {
-        let last_covered = |run: &std::ops::Range<usize>| run.clone().rfind(|&at| self.tally.is_covered(at));
+        let last_covered = |run: &Range<usize>| run.clone().rfind(|&at| self.tally.is_covered(at));
         let certificate = self.tally.certificate(self.tally.runs().iter().filter_map(last_covered));
         context.ask_all(Request::Certify(certificate));
         context.meter.certificates += 1;
@@ -301,10 +326,23 @@ impl Flight {
 
     /// Whether it has reached nobody. A new batch then repeats no work, and no fence can have passed it.
     fn is_lost(&self, context: &Context) -> bool {
-        let has_passed = |&it: &ValidatorId| context.peers.has_passed(it, self.asked[usize::from(it)]);
         self.replies == 0
             && self.busy.is_empty()
-            && self.reachable(context).filter(has_passed).count() > context.network.faults()
+            && self.reachable(context).filter(|&it| self.was_passed(context, it)).count()
+                > context.network.faults()
+    }
+
+    fn was_passed(&self, context: &Context, by: ValidatorId) -> bool {
+        context.peers.has_passed(by, self.asked[usize::from(by)])
+    }
+
+    /// Whom a refused run waits for: not slow or silent validators. But in a backlog any may be slow, and
+    /// retrying would only add to it, so then it waits for all that have been heard from.
+    fn soon(&self, context: &Context, window: &Window) -> impl Iterator<Item = ValidatorId> {
+        self.reachable(context).filter(|&it| {
+            context.peers.votes_soon(it, context.now)
+                || (window.is_late() && context.peers.is_heard(it, context.now))
+        })
     }
 
     /// Who may yet vote.
@@ -327,47 +365,9 @@ impl Flight {
             slot: self.batch.batch.transfers()[leaf].slot(),
             leaf,
             refused: self.tally.refused(leaf) > 0,
-            verdict: (stage == Stage::Judged).then(|| self.verdict(context, leaf)),
-        }
-    }
-
-    fn verdict(&self, context: &Context, leaf: usize) -> Verdict {
-        let (ours, faults) = (self.batch.get(leaf), context.network.faults());
-        let accepted_somewhere = self.tally.votes() > self.tally.refused(leaf);
-        let (mut codes, mut proof) = (Vec::new(), None);
-        let (mut settled, mut behind) = (Vec::new(), self.not_ready.clone());
-        for (voter, refusal) in self.tally.refusals(leaf) {
-            let not_yet = match refusal {
-                Refusal::Gap { .. } => Code::MissingPredecessor,
-                Refusal::Unfunded { .. } => Code::InsufficientFunds,
-                Refusal::Unopened => Code::RecipientUnopened,
-                Refusal::Settled => {
-                    settled.push(voter);
-                    continue;
-                }
-                Refusal::Conflict(other) => {
-                    if other.transfer.slot() == ours.transfer.slot() && other.transfer != ours.transfer {
-                        proof = Some(Box::new(Equivocation { first: **other, second: ours }));
-                        codes.push(Code::Conflict);
-                    }
-                    continue;
-                }
-            };
-            codes.push(not_yet);
-            behind.extend(accepted_somewhere.then_some(voter));
-        }
-        let reasons =
-            [Code::Conflict, Code::MissingPredecessor, Code::InsufficientFunds, Code::RecipientUnopened];
-        let agreed =
-            reasons.into_iter().find(|reason| codes.iter().filter(|it| *it == reason).count() > faults);
-        let code = agreed.unwrap_or(if proof.is_some() { Code::Conflict } else { Code::Pending });
-        let failure = Failure { code, proof: proof.filter(|_| code == Code::Conflict) };
-        Verdict {
-            failure,
-            agreed: agreed.is_some(),
-            blamed: self.tally.refused(leaf) > faults,
-            settled,
-            behind,
+            verdict: (stage == Stage::Judged).then(|| {
+                Verdict::new(&context.network, &self.tally, leaf, self.batch.get(leaf), &self.not_ready)
+            }),
         }
     }
 }

@@ -11,6 +11,7 @@
 //! The driver gives each [`Input`] to [`Gateway::handle`], calls [`Gateway::tick`] after a burst of inputs
 //! and at [`Gateway::deadline`], and carries out the effects from [`Gateway::poll`] in order.
 
+mod appeal;
 mod clients;
 mod context;
 mod cursor;
@@ -29,6 +30,7 @@ mod relay;
 mod subscriber;
 mod surveys;
 mod tally;
+mod verdict;
 
 pub use cursor::Cursor;
 pub use interface::{Call, Client, Effect, Failure, Input, Response, Settings, Ticket};

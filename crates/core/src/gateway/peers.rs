@@ -26,6 +26,7 @@ struct Peer {
     /// When the latest poll that it answered was sent.
     polled: Millis,
     vote_time: Option<Millis>,
+    voted: Option<Millis>,
     status: Option<Status>,
     /// How far its clock was ahead of ours.
     clock_offset: i64,
@@ -80,6 +81,11 @@ impl Peers {
         !peer.down && heard && peer.vote_time < Some(PROMPT)
     }
 
+    /// Whether it has voted lately. If it is silent now, it may only have stalled.
+    pub fn was_voting(&self, validator: ValidatorId, now: Millis) -> bool {
+        self.peer(validator).voted.is_some_and(|voted| now < voted + SILENT_AFTER)
+    }
+
     pub fn is_heard(&self, validator: ValidatorId, now: Millis) -> bool {
         self.peer(validator).is_reachable(now)
     }
@@ -116,7 +122,7 @@ impl Peers {
         peer.heard = Some(now);
         match reply {
             Reply::Vote { header, .. } => {
-                peer.mistimed = None;
+                (peer.voted, peer.mistimed) = (Some(now), None);
                 let sample = wall.saturating_sub(header.issued).min(60_000);
                 peer.vote_time = Some(peer.vote_time.map_or(sample, |old| (3 * old + sample + 2) / 4));
             }

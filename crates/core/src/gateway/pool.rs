@@ -8,7 +8,8 @@
 use super::{
     Client, Failure, Ticket,
     context::{AskId, Context},
-    flight::{Short, Verdict},
+    flight::Short,
+    verdict::Verdict,
 };
 use hashbrown::HashMap;
 use lantern_protocol::{Address, MAX_BATCH, MAX_RUN, Millis, SignedTransfer, Slot, api::Code};

@@ -3,7 +3,7 @@
 //! Votes need not match, so they are counted leaf by leaf. A certificate is then cut down to the votes
 //! that its purpose needs, which leaves out first those that a liar has bloated with shortfalls.
 
-use lantern_protocol::{Batch, Certificate, Header, ValidatorId, Vote, wire::Refusal};
+use lantern_protocol::{Batch, Certificate, Header, Shortfall, ValidatorId, Vote, wire::Refusal};
 use std::ops::Range;
 
 /// With this many shortfalls for each transfer, a vouch is about a fifth as long as its batch.
@@ -32,16 +32,20 @@ impl Tally {
         self.votes.len()
     }
 
-    /// Counts a verified vote from a new voter, unless a shortfall in it does not cut a run short.
+    /// Counts a verified vote, unless a shortfall in it does not cut a run short. It replaces its voter's
+    /// last only if it covers all that that did, so a leaf that is covered stays covered.
     pub fn add(&mut self, vote: Vote, refusals: Vec<Refusal>) {
-        let cut_off = |shortfall: &lantern_protocol::Shortfall| {
-            let run = self.runs.get(usize::from(shortfall.run))?;
-            Some(run.start + usize::from(shortfall.accepted)..run.end).filter(|leaves| !leaves.is_empty())
-        };
-        if let Some(refused) = vote.shortfalls.iter().map(cut_off).collect::<Option<Vec<_>>>() {
-            refused.into_iter().flatten().for_each(|leaf| self.refused[leaf] += 1);
-            self.votes.push((vote, refusals));
+        let Some(refused) = self.cut_off(&vote) else { return };
+        if let Some(at) = self.votes.iter().position(|(last, _)| last.voter == vote.voter) {
+            let last = &self.votes[at].0;
+            if vote.shortfalls.iter().any(|it| last.covers(it.run, it.accepted)) {
+                return;
+            }
+            self.cut_off(last).into_iter().flatten().flatten().for_each(|leaf| self.refused[leaf] -= 1);
+            self.votes.remove(at);
         }
+        refused.into_iter().flatten().for_each(|leaf| self.refused[leaf] += 1);
+        self.votes.push((vote, refusals));
     }
 
     /// How many votes do not cover `leaf`.
@@ -62,6 +66,13 @@ impl Tally {
         })
     }
 
+    /// Whose votes do not cover all of `leaves`.
+    pub fn refusers(&self, leaves: impl Iterator<Item = usize>) -> Vec<ValidatorId> {
+        let places: Vec<_> = leaves.map(|leaf| self.place(leaf)).collect();
+        let refuses = |vote: &&Vote| places.iter().any(|&(run, offset)| !vote.covers(run, offset));
+        self.votes.iter().map(|(vote, _)| vote).filter(refuses).map(|vote| vote.voter).collect()
+    }
+
     /// The votes that cover `leaf`, however few.
     pub fn support(&self, leaf: usize) -> Certificate {
         let (run, offset) = self.place(leaf);
@@ -70,8 +81,10 @@ impl Tally {
 
     /// The `count` shortest votes, unless liars have made them too long to be worth sending.
     pub fn vouch(&self, count: usize) -> Option<Vec<Vote>> {
-        let shortest = self.shortest_first();
-        let vouch = shortest.get(..count)?;
+        if self.votes.len() < count {
+            return None;
+        }
+        let vouch = &self.shortest_first()[..count];
         let shortfalls: usize = vouch.iter().map(|vote| vote.shortfalls.len()).sum();
         (shortfalls <= VOUCH_SHORTFALLS * self.refused.len())
             .then(|| self.gather(vouch.iter().copied()).votes)
@@ -91,6 +104,15 @@ impl Tally {
             }
         }
         self.gather(votes.into_iter())
+    }
+
+    /// The leaves that `vote` does not cover, if each of its shortfalls cuts a run short.
+    fn cut_off(&self, vote: &Vote) -> Option<Vec<Range<usize>>> {
+        let leaves = |shortfall: &Shortfall| {
+            let run = self.runs.get(usize::from(shortfall.run))?;
+            Some(run.start + usize::from(shortfall.accepted)..run.end).filter(|leaves| !leaves.is_empty())
+        };
+        vote.shortfalls.iter().map(leaves).collect()
     }
 
     fn shortest_first(&self) -> Vec<&Vote> {

@@ -1,14 +1,10 @@
 //! Pace, hot senders, overload and floods. Times are virtual, so they are exact. `--nocapture` prints them.
 
 use crate::{
-    scripted::{Role, Scripted},
+    scripted::Role,
     world::{World, wallet},
 };
-use lantern_protocol::{
-    Millis, Reference, SignedBatch, SignedTransfer, Transfer,
-    api::Code,
-    wire::{Ask, Reply, Request},
-};
+use lantern_protocol::{Millis, Reference, SignedBatch, SignedTransfer, Transfer, api::Code, wire::Request};
 use std::{collections::BTreeMap, ops::Range};
 
 fn pay(world: &World, senders: Range<u64>, amount: u64) -> Vec<SignedTransfer> {
@@ -124,31 +120,25 @@ fn a_liar_that_answers_promptly_does_not_make_a_stall_look_like_a_loss() {
 }
 
 #[test]
-#[ignore = "a known limit: see docs/security.md"]
 fn a_liar_that_refuses_runs_adds_no_work_to_a_stall() {
     assert_eq!([Role::Refuser, Role::Nibbler].map(|liar| repeats(&stall_beside(liar))), [0, 0]);
 }
 
-/// The gateway takes a few refused runs for an honest "not yet" beside a dark validator, and retries them.
+/// Counts what is sent, since the meter leaves out a batch that goes again.
 #[test]
-fn in_a_stall_only_the_few_runs_that_a_liar_refused_are_repeated() {
-    let world = stall_beside(Role::Refuser);
-    let mut liar = Scripted::new(world.network.clone(), 0);
-    liar.role = Role::Refuser;
-    let mut may_repeat = BTreeMap::new();
-    for (_, request) in world.requests() {
-        let Request::Vote(SignedBatch { batch, .. }) = request else { continue };
-        let Some(Reply::Vote { vote, .. }) = liar.answer(Ask { id: 0, request: request.clone() }) else {
-            panic!("the liar votes");
-        };
-        let refused = vote.shortfalls.len();
-        let are_few = refused < 4 || 4 * refused <= batch.transfers().len();
-        // Each sender pays once, so each transfer is a run.
-        for (transfer, run) in batch.transfers().iter().zip(0..) {
-            assert_ne!(may_repeat.insert(transfer.slot(), are_few && !vote.covers(run, 0)), Some(false));
+fn in_a_stall_only_the_liar_that_refused_is_sent_a_transfer_twice() {
+    for liar in [Role::Refuser, Role::Nibbler] {
+        let world = stall_beside(liar);
+        let mut sent = BTreeMap::<_, [usize; 4]>::new();
+        for (to, request) in world.requests() {
+            let Request::Vote(SignedBatch { batch, .. }) = request else { continue };
+            for transfer in batch.transfers() {
+                to.iter().for_each(|&it| sent.entry(transfer.slot()).or_default()[usize::from(it)] += 1);
+            }
         }
+        println!("{liar:?} was sent {}", sent.values().map(|times| times[0]).sum::<usize>());
+        assert!(sent.values().all(|times| matches!(times, [1..=5, 1, 1, 1])));
     }
-    assert!(repeats(&world) <= 178, "the liar's dice seldom refuse so few");
 }
 
 /// How many times a transfer was put in a batch again.

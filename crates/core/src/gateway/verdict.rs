@@ -1,0 +1,61 @@
+//! Why a transfer has no quorum. Any `f` validators may lie, so a reason needs `f + 1`, or a proof.
+
+use super::{Failure, tally::Tally};
+use lantern_protocol::{Equivocation, Network, SignedTransfer, ValidatorId, api::Code, wire::Refusal};
+
+/// What the refusals of one transfer add up to.
+pub struct Verdict {
+    /// The reason that `f + 1` validators gave, or a proved conflict, or else `Pending`.
+    pub failure: Failure,
+    /// Whether `f + 1` gave that reason.
+    pub agreed: bool,
+    /// Whether `f + 1` refused, for any reasons.
+    pub blamed: bool,
+    /// Who says that the slot is settled.
+    pub settled: Vec<ValidatorId>,
+    /// Who says "not yet" although another accepted, or is not ready.
+    pub behind: Vec<ValidatorId>,
+}
+
+impl Verdict {
+    /// Judges `ours`, which is at `leaf`. Those that are `not_ready` gave no vote.
+    pub fn new(
+        network: &Network,
+        tally: &Tally,
+        leaf: usize,
+        ours: SignedTransfer,
+        not_ready: &[ValidatorId],
+    ) -> Self {
+        let faults = network.faults();
+        let accepted_somewhere = tally.votes() > tally.refused(leaf);
+        let (mut codes, mut proof) = (Vec::new(), None);
+        let (mut settled, mut behind) = (Vec::new(), not_ready.to_vec());
+        for (voter, refusal) in tally.refusals(leaf) {
+            let not_yet = match refusal {
+                Refusal::Gap { .. } => Code::MissingPredecessor,
+                Refusal::Unfunded { .. } => Code::InsufficientFunds,
+                Refusal::Unopened => Code::RecipientUnopened,
+                Refusal::Settled => {
+                    settled.push(voter);
+                    continue;
+                }
+                Refusal::Conflict(other) => {
+                    if other.transfer.slot() == ours.transfer.slot() && other.transfer != ours.transfer {
+                        proof = Some(Box::new(Equivocation { first: **other, second: ours }));
+                        codes.push(Code::Conflict);
+                    }
+                    continue;
+                }
+            };
+            codes.push(not_yet);
+            behind.extend(accepted_somewhere.then_some(voter));
+        }
+        let reasons =
+            [Code::Conflict, Code::MissingPredecessor, Code::InsufficientFunds, Code::RecipientUnopened];
+        let agreed =
+            reasons.into_iter().find(|reason| codes.iter().filter(|it| *it == reason).count() > faults);
+        let code = agreed.unwrap_or(if proof.is_some() { Code::Conflict } else { Code::Pending });
+        let failure = Failure { code, proof: proof.filter(|_| code == Code::Conflict) };
+        Self { failure, agreed: agreed.is_some(), blamed: tally.refused(leaf) > faults, settled, behind }
+    }
+}

@@ -1,0 +1,94 @@
+//! Refused runs that a silent validator could cover. Validator 0 is silent, and validator 1 refuses.
+
+use crate::{
+    scripted::{OPENING_BALANCE, Role},
+    world::{World, wallet},
+};
+use lantern_protocol::{Millis, ValidatorId, wire::Request};
+use std::ops::Range;
+
+const JUST_NOW: Millis = 0;
+const LONG_AGO: Millis = 5_000;
+
+/// Validator 0 has voted, and has then been dark for `silence`.
+fn dark_since(silence: Millis, round_trip: Millis) -> World {
+    let mut world = World::new(4, round_trip);
+    for sequence in 0..4 {
+        world.submit(0, 1, vec![world.transfer(9_000, sequence, 9_999, 1)]);
+        world.run(2 * round_trip);
+    }
+    world.cast(0..1, Role::Dark);
+    world.run(silence);
+    world.effects.clear();
+    world.confirmed.clear();
+    world
+}
+
+/// Sets what validator 1 takes the balances of `senders` to be.
+fn believe(world: &mut World, senders: Range<u64>, balance: u64) {
+    senders.for_each(|sender| world.validators[1].account(wallet(sender).address()).balance = balance);
+}
+
+fn pay(world: &mut World, senders: Range<u64>) {
+    world.submit(0, 1, senders.map(|from| world.transfer(from, 0, 9_999, 1)).collect());
+}
+
+/// To whom each request for a vote went, and how many transfers it had.
+fn asked(world: &World) -> Vec<(&[ValidatorId], usize)> {
+    let asked = world.requests().filter_map(|(to, request)| match request {
+        Request::Vote(batch) => Some((to, batch.signatures.len())),
+        _ => None,
+    });
+    asked.collect()
+}
+
+/// One of `size` transfers is refused until validator 1 hears of its money, `lag` after it was submitted.
+fn not_yet(mut world: World, size: u64, lag: Millis) -> World {
+    believe(&mut world, 0..1, 0);
+    pay(&mut world, 0..size);
+    world.run(lag);
+    believe(&mut world, 0..1, OPENING_BALANCE);
+    world.run(6_000);
+    assert_eq!((world.confirmed.len() as u64, world.codes()), (size, vec![]));
+    world
+}
+
+#[test]
+fn an_honest_refuser_is_asked_again_alone_and_as_soon_as_a_retry_would_be() {
+    for round_trip in [20, 220] {
+        let [appealed, retried] =
+            [JUST_NOW, LONG_AGO].map(|silence| not_yet(dark_since(silence, round_trip), 10, round_trip));
+        assert_eq!(asked(&appealed), [(&[0, 1, 2, 3][..], 10), (&[1], 10)]);
+        assert!(appealed.slowest() <= 20 + 5 * round_trip / 2 + 5, "{}", appealed.slowest());
+        assert_eq!(asked(&retried), [(&[0, 1, 2, 3][..], 10), (&[0, 1, 2, 3], 1)]);
+    }
+}
+
+#[test]
+fn a_small_part_of_a_batch_is_retried_and_not_appealed() {
+    let world = not_yet(dark_since(JUST_NOW, 100), 32, 100);
+    assert_eq!(asked(&world), [(&[0, 1, 2, 3][..], 32), (&[0, 1, 2, 3], 1)]);
+}
+
+#[test]
+fn a_refuser_that_insists_is_asked_ever_less_often_until_the_silent_one_counts_as_dark() {
+    let world = not_yet(dark_since(JUST_NOW, 100), 10, 1_600);
+    let (all, refuser) = (&[0, 1, 2, 3][..], &[1][..]);
+    assert_eq!(asked(&world), [&[(all, 10)][..], &[(refuser, 10); 4], &[(all, 1)]].concat());
+    assert!(world.slowest() <= 2_300, "{}", world.slowest());
+}
+
+#[test]
+fn a_second_vote_takes_back_nothing_that_the_first_covered() {
+    let mut world = dark_since(JUST_NOW, 100);
+    believe(&mut world, 0..1, 0);
+    pay(&mut world, 0..10);
+    world.run(160);
+    // It now accepts the one that it refused, and refuses the nine that have their receipts.
+    believe(&mut world, 0..1, OPENING_BALANCE);
+    world.validators[1].remembers = false;
+    world.run(1_000);
+    assert_eq!((world.confirmed.len(), asked(&world)[1]), (9, (&[1][..], 10)));
+    world.run(2_000);
+    assert_eq!((world.confirmed.len(), world.codes()), (10, vec![]));
+}
