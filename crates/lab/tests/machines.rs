@@ -70,4 +70,8 @@ fn the_examining_clients_find_nothing_wrong_across_a_lost_disk() {
     assert!(checks["P8 a read after a receipt is exact"]["tried"].as_u64() > Some(0));
     succeed(folder, "state --dir net --out state");
     assert_clean(&succeed(folder, "merge --cache cache --out out load state"), 0);
+
+    let start = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 5;
+    let idle = format!("examine --dir net --start-at {start} --seconds 0 --shard 0 --shards 1 --out idle");
+    assert_eq!(succeed(folder, &idle)["P7 some receipt was withheld"]["failed"], 1, "it tested none");
 }

@@ -49,9 +49,11 @@ pub async fn fill(exam: &Arc<Exam>) {
     tasks.join_all().await;
 }
 
-/// Delivers every receipt, the newest first. Each must then count.
+/// Delivers every receipt, the newest first. There must be some, and each must then count.
 pub async fn empty(exam: &Exam) {
     let pockets = std::mem::take(&mut *lock(&exam.pockets));
+    let how = || "none was ever made, so the checks on them were not tried".into();
+    exam.check("P7 some receipt was withheld", !pockets.is_empty(), how);
     let deliver = |pocket: Arc<Pocket>| async move {
         let transfer = pocket.receipt.transfer();
         if exam.read(transfer.recipient).await.is_some_and(|it| it.amount == 0) {

@@ -27,12 +27,16 @@ pub async fn show(run: &Run) -> Infallible {
         let asks = run.witnesses.iter().map(|&id| timeout(Duration::from_millis(800), run.line(id).status()));
         let statuses = join_all(asks).await.into_iter().flatten().flatten();
         let settled = median(statuses.map(|status| status.settled)).unwrap_or(before);
+        // A shard does not know what the others were due to send. One that examines sends none of its share.
+        let backlog = match run.shard.count {
+            1 => format!("backlog {:>6}  ", due.saturating_sub(settled)),
+            _ => String::new(),
+        };
         eprintln!(
-            "{elapsed:>4} s  due {:>6}  confirmed {:>6}  settled {:>6}  waiting {waiting:>6}  backlog {:>6}  {}",
+            "{elapsed:>4} s  due {:>6}  confirmed {:>6}  settled {:>6}  waiting {waiting:>6}  {backlog}{}",
             last.confirm.due,
             last.receipts,
             settled.saturating_sub(before),
-            (due * run.shard.count).saturating_sub(settled),
             recent.spread(),
         );
         before = settled;
