@@ -48,7 +48,8 @@ it cannot prune without those.
 - It missed the first ones because it signs no cut while it recovers, and that takes some 5 s.
 - A fetch that lasts into the next turn blocks that turn's cut, and so causes the next fetch.
 
-It ended by itself in every run, and a fetch of this kind stops no vote. With turns of 30 s, one run of 48 fetched one. At the full rate
+In every run it still made at least 7 of the next 12 checkpoints itself, and a fetch of this kind stops no vote.
+With turns of 30 s, one run of 48 fetched one. At the full rate
 a turn's log is half of the default `checkpoint_bytes`, so by arithmetic one missed checkpoint causes no fetch.
 
 We changed nothing. The limit is what keeps a log within its budget, and the disk has no room to build a state while another is fetched.

@@ -27,6 +27,9 @@ equivocates.
 The test that found the hole, `a_batch_certified_by_degrees_blocks_no_read_and_spoils_no_cut`, now passes unchanged. The price is
 that a listed entry takes about 130 bytes and not 40, in each of 99 feeds.
 
+The batches to judge by are kept apart from those lately sent for a vote, though the limits are alike. One map for both would be no
+simpler. These include fetched batches and count from the first entry. Those count from the vote, and forgetting one makes its locks overdue.
+
 ## The second try
 We believed that only thousands of certificates a second could still outrun a follower. The
 [next reading](hostile-review.md#a-fourth-reading) did it with 50, and left two failing tests. Both now pass unchanged.

@@ -69,28 +69,39 @@ impl Verify for Excerpt {
 /// Names what an entry proves, not how: two certificates that cover the same transfers share an id.
 pub type EntryId = Digest;
 
+/// Some of a batch's leaves: a bit for each, from the lowest bit of the first word.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Leaves(pub Vec<u64>);
+
+impl Leaves {
+    /// Every leaf of the batch that has `header`.
+    pub fn all(header: &Header) -> Self {
+        let word = |first: u32| u64::MAX >> (first + 64).saturating_sub(header.leaves);
+        Self((0..header.leaves).step_by(64).map(word).collect())
+    }
+
+    /// Takes out `leaf`, which must have a bit.
+    pub fn remove(&mut self, leaf: usize) {
+        self.0[leaf / 64] &= !(1 << (leaf % 64));
+    }
+}
+
 /// What a certificate proves of a batch, without the proof.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Outline {
     /// The batch.
     pub header: Header,
-    /// A bit for each leaf that is not certified, from the lowest bit of the first word. Zeros at the end are
-    /// dropped. Unlike shortfalls, this has one form, and no vote can make it longer than a kilobyte.
-    pub left_out: Vec<u64>,
+    /// The leaves that are not certified. Zeros at the end are dropped. Unlike shortfalls, this has one form,
+    /// and no vote can make it longer than a kilobyte.
+    pub left_out: Leaves,
 }
 
 impl Outline {
-    fn new(header: Header, certified: Vec<Range<usize>>) -> Self {
-        let mut left_out = Self::every_leaf(&header);
-        certified.into_iter().flatten().for_each(|leaf| left_out[leaf / 64] &= !(1 << (leaf % 64)));
-        while left_out.pop_if(|word| *word == 0).is_some() {}
+    fn new(header: Header, certified: &[Range<usize>]) -> Self {
+        let mut left_out = Leaves::all(&header);
+        certified.iter().cloned().flatten().for_each(|leaf| left_out.remove(leaf));
+        while left_out.0.pop_if(|word| *word == 0).is_some() {}
         Self { header, left_out }
-    }
-
-    /// A bit for each leaf of the batch that has `header`.
-    pub fn every_leaf(header: &Header) -> Vec<u64> {
-        let word = |first: u32| u64::MAX >> (first + 64).saturating_sub(header.leaves);
-        (0..header.leaves).step_by(64).map(word).collect()
     }
 
     /// The id of every entry that has this outline.
@@ -98,10 +109,10 @@ impl Outline {
         Digest::of(&[tag::ENTRY, &encode(&(0u8, self))])
     }
 
-    /// Those of the leaves in `among`, which has a bit for each, that its entries certify.
-    pub fn covered(&self, among: Vec<u64>) -> impl Iterator<Item = usize> {
-        among.into_iter().enumerate().flat_map(|(at, word)| {
-            let mut word = word & !self.left_out.get(at).unwrap_or(&0);
+    /// Those of the leaves in `among` that its entries certify.
+    pub fn covered(&self, among: Leaves) -> impl Iterator<Item = usize> {
+        among.0.into_iter().enumerate().flat_map(|(at, word)| {
+            let mut word = word & !self.left_out.0.get(at).unwrap_or(&0);
             std::iter::from_fn(move || {
                 let bit = (word != 0).then(|| word.trailing_zeros())?;
                 word &= word - 1;
@@ -112,7 +123,7 @@ impl Outline {
 
     /// Roughly how many bytes it takes.
     pub fn weight(&self) -> usize {
-        size_of::<Self>() + size_of_val(&*self.left_out)
+        size_of::<Self>() + size_of_val(&*self.left_out.0)
     }
 }
 
@@ -165,10 +176,13 @@ impl Entry {
 
     /// How a feed names a valid entry.
     pub fn listing(&self, network: &Network) -> Listing {
+        self.listing_from(&self.certified(network))
+    }
+
+    /// The same, for a caller that has worked out what is [`certified`](Self::certified).
+    pub fn listing_from(&self, certified: &[Range<usize>]) -> Listing {
         let what = match self {
-            Self::Batch(batch, _) => {
-                return Listing::Outline(Outline::new(batch.header(), self.certified(network)));
-            }
+            Self::Batch(batch, _) => return Listing::Outline(Outline::new(batch.header(), certified)),
             Self::Excerpt(excerpt) => encode(&(1u8, &excerpt.transfers)),
             Self::Equivocation(proof) => encode(&(2u8, proof.slot())),
         };

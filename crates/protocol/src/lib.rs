@@ -29,7 +29,7 @@ pub use batch::{Batch, Header, MAX_BATCH, MAX_RUN, SignedBatch, running_hash};
 pub use checkpoint::{Account, Checkpoint, ChunkWriter, Cut, Manifest, State, StateClaim, decode_chunk};
 pub use crypto::{Address, Backend, Claim, Digest, SecretKey, Signature};
 pub use double_vote::{DoubleVote, Support};
-pub use entry::{Entry, EntryId, Excerpt, Listing, Outline, Position};
+pub use entry::{Entry, EntryId, Excerpt, Leaves, Listing, Outline, Position};
 pub use genesis::{Genesis, Member, Network, Parameters, ValidatorId};
 pub use read::{
     Balance, Counters, MAX_QUERIES, Mark, Nonce, Query, Read, ReadProof, Readout, Undecided, UndecidedPage,

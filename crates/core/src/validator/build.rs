@@ -11,7 +11,7 @@ use super::{
     recent::Step,
 };
 use lantern_protocol::{
-    Account, Address, ChunkWriter, Digest, Entry, Millis, Network, Outline, Slot, State, Transfer,
+    Account, Address, ChunkWriter, Digest, Entry, Leaves, Millis, Network, Slot, State, Transfer,
 };
 use std::sync::Arc;
 
@@ -132,9 +132,9 @@ impl Builder {
         // Each leaf only once: a liar can make up any number of outlines for a batch, and name them all.
         let mut unseen = Map::with_hasher(self.hasher.clone());
         for Unfetched { batch, outline, .. } in &hint.unfetched {
-            let unseen = unseen.entry(outline.header).or_insert_with(|| Outline::every_leaf(&outline.header));
+            let unseen = unseen.entry(outline.header).or_insert_with(|| Leaves::all(&outline.header));
             for leaf in outline.covered(unseen.clone()) {
-                unseen[leaf / 64] &= !(1 << (leaf % 64));
+                unseen.remove(leaf);
                 advance(&batch.transfers()[leaf]);
             }
         }

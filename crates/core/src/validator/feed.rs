@@ -61,8 +61,7 @@ impl Feed {
         self.known.contains_key(id)
     }
 
-    pub fn push(&mut self, index: u64, listing: Listing, body: Option<u64>) {
-        let id = listing.id();
+    pub fn push(&mut self, index: u64, id: EntryId, listing: Listing, body: Option<u64>) {
         self.listed.push_back(Listed { index, id, body: body.unwrap_or(index) });
         self.known.insert(id, Some(index));
         if let Listing::Outline(outline) = listing {

@@ -6,7 +6,7 @@
 
 use super::{Hasher, Map, ledger::Ledger};
 use hashbrown::hash_map::Entry;
-use lantern_protocol::{Batch, EntryId, Header, Millis, Outline};
+use lantern_protocol::{Batch, EntryId, Header, Leaves, Millis, Outline};
 use std::{collections::VecDeque, sync::Arc};
 
 /// The most transfers in the batches that are kept. Other parts of the validator keep nearly all of them too.
@@ -17,8 +17,8 @@ const OVERHEAD: usize = 8;
 #[derive(Debug)]
 struct Kept {
     batch: Arc<Batch>,
-    /// A bit for each leaf that has not been seen to be settled.
-    open: Vec<u64>,
+    /// The leaves that have not been seen to be settled.
+    open: Leaves,
 }
 
 /// An entry that was never fetched. A cut may still name it.
@@ -47,7 +47,7 @@ impl Outlines {
 
     pub fn keep(&mut self, now: Millis, batch: &Arc<Batch>) {
         if let Entry::Vacant(place) = self.batches.entry(batch.header()) {
-            place.insert(Kept { batch: batch.clone(), open: Outline::every_leaf(&batch.header()) });
+            place.insert(Kept { batch: batch.clone(), open: Leaves::all(&batch.header()) });
             self.order.push_back((now, batch.header()));
             self.transfers += batch.transfers().len() + OVERHEAD;
             self.forget_before(0);
@@ -75,7 +75,9 @@ impl Outlines {
         outline.covered(open.clone()).all(|leaf| {
             let transfer = &batch.transfers()[leaf];
             let is_settled = transfer.sequence < ledger.next(&transfer.sender);
-            open[leaf / 64] &= !(u64::from(is_settled) << (leaf % 64));
+            if is_settled {
+                open.remove(leaf);
+            }
             is_settled
         })
     }

@@ -167,9 +167,11 @@ impl Restore {
 
     fn entry(&mut self, index: u64, entry: Arc<Entry>, body: Option<u64>) {
         let validator = &mut self.validator;
-        let learnt = Learnt { id: entry.id(&validator.network), entry, index };
-        validator.absorb(&learnt, None);
-        validator.feed.push(index, learnt.entry.listing(&validator.network), body);
+        let certified = entry.certified(&validator.network);
+        let listing = entry.listing_from(&certified);
+        let learnt = Learnt { id: listing.id(), entry, index };
+        validator.absorb(&learnt, certified, None);
+        validator.feed.push(index, learnt.id, listing, body);
         validator.recent.forget_before(u64::MAX);
     }
 

@@ -13,7 +13,7 @@ use lantern_protocol::{
     Address, Certificate, Entry, EntryId, Equivocation, Excerpt, Transfer, ValidatorId,
     wire::{Delivery, Rejection},
 };
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 /// An entry, and its index in the log.
 #[derive(Clone, Debug)]
@@ -64,7 +64,8 @@ impl Validator {
     }
 
     fn learn_exactly(&mut self, entry: Entry, source: Option<ValidatorId>) -> bool {
-        let listing = entry.listing(&self.network);
+        let certified = entry.certified(&self.network);
+        let listing = entry.listing_from(&certified);
         let id = listing.id();
         if self.feed.knows(&id) {
             return false;
@@ -73,7 +74,7 @@ impl Validator {
             self.outlines.keep(self.now.steady, batch);
         }
         let learnt = Learnt { entry: Arc::new(entry), id, index: self.outbox.end() };
-        let is_news = self.absorb(&learnt, source);
+        let is_news = self.absorb(&learnt, certified, source);
         let body = self.prune_young(&learnt.entry);
         if !is_news {
             self.feed.pass_over(id);
@@ -84,7 +85,7 @@ impl Validator {
             _ => Record::Learnt(learnt.entry),
         };
         assert_eq!(self.outbox.append(record), learnt.index, "absorbing appends nothing");
-        self.feed.push(learnt.index, listing, body);
+        self.feed.push(learnt.index, id, listing, body);
         true
     }
 
@@ -113,13 +114,18 @@ impl Validator {
         seen.record
     }
 
-    /// Applies or parks all that `learnt` certifies. Returns whether any of it was news.
-    pub(super) fn absorb(&mut self, learnt: &Learnt, source: Option<ValidatorId>) -> bool {
+    /// Applies or parks the `certified` runs of `learnt`. Returns whether any of it was news.
+    pub(super) fn absorb(
+        &mut self,
+        learnt: &Learnt,
+        certified: Vec<Range<usize>>,
+        source: Option<ValidatorId>,
+    ) -> bool {
         if let Entry::Equivocation(proof) = &*learnt.entry {
             return self.contest(proof);
         }
         let (mut settled, mut stirred, mut parked) = (Vec::new(), Vec::new(), false);
-        for (step, leaf) in learnt.entry.certified(&self.network).into_iter().flatten().enumerate() {
+        for (step, leaf) in certified.into_iter().flatten().enumerate() {
             if step.is_multiple_of(WARM) {
                 let ahead = learnt.entry.transfers()[leaf..].iter().take(WARM);
                 self.locks.warm(ahead.clone().map(|it| &it.sender));
@@ -189,7 +195,7 @@ impl Validator {
     pub(super) fn list(&mut self, entry: Arc<Entry>) {
         let listing = entry.listing(&self.network);
         let index = self.outbox.append(Record::Learnt(entry));
-        self.feed.push(index, listing, None);
+        self.feed.push(index, listing.id(), listing, None);
     }
 
     /// Keeps one proof for each existing account. Only one for its next slot replaces another, or a sender

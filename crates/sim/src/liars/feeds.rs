@@ -50,7 +50,7 @@ fn falsify(mouth: &mut Mouth, page: &mut Page) {
         6 => {
             for (_, listing) in &mut page.entries {
                 if let Listing::Outline(outline) = listing {
-                    outline.left_out.push(mouth.dice.below(8) as u64);
+                    outline.left_out.0.push(mouth.dice.below(8) as u64);
                 }
             }
         }
