@@ -5,14 +5,16 @@
 //! validator the work twice. So the runs are *appealed*: the same batch goes again to the refusers alone.
 //! An honest one votes for more once it has caught up. A liar wastes its own time.
 //!
-//! An appeal costs a refuser the whole batch. So there is none for a small part of it, and each round waits
-//! for the batch's age to double. None is overdue before 20 ms or appealed after 4.5 s, which allows eight.
+//! An appeal costs a refuser the whole batch, and an honest one refuses because it is already behind. So
+//! whoever refused only a few runs is never asked, and those runs are retried. Runs are counted, and not
+//! transfers, since one hot sender can fill much of a batch. Each round waits for the batch's age to
+//! double. None is overdue before 20 ms or appealed after 4.5 s, which allows eight.
 
 use super::{context::Context, tally::Tally};
 use lantern_protocol::{Millis, ValidatorId};
 use std::ops::Range;
 
-/// Less than one part in this many of a batch is cheaper to retry. Liars can add that much to a stall.
+/// Under one part in this many, of a batch's runs or of its transfers, is retried.
 const SMALL_PART: usize = 16;
 
 #[derive(Default)]
@@ -24,9 +26,15 @@ pub struct Appeal {
 }
 
 impl Appeal {
-    /// Whether the uncovered parts of `runs` are enough of a batch of `size` to appeal.
-    pub fn is_worth_it(runs: &[Range<usize>], size: usize) -> bool {
-        runs.iter().map(Range::len).sum::<usize>() >= size / SMALL_PART
+    /// Those of `runs` that are worth an appeal, in a batch of `size`. Each is given by its uncovered leaves.
+    pub fn worthwhile(tally: &Tally, mut runs: Vec<Range<usize>>, size: usize) -> Vec<Range<usize>> {
+        let many = tally.runs().len() / SMALL_PART;
+        if runs.len() >= many {
+            let spared = tally.refused_among_few(many);
+            runs.retain(|run| !spared[run.start]);
+        }
+        let leaves: usize = runs.iter().map(Range::len).sum();
+        if runs.len() >= many && leaves >= size / SMALL_PART { runs } else { Vec::new() }
     }
 
     /// Whom to ask again about `runs`, now that their batch is of this `age`.

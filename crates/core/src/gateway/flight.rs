@@ -285,10 +285,8 @@ impl Flight {
         let has_hope = |&(leaf, end, stage): &(usize, usize, Stage)| {
             (stage == Stage::Flying && hoped - self.tally.refused(leaf) >= quorum).then_some(leaf..end)
         };
-        let runs: Vec<_> = self.open.iter().filter_map(has_hope).collect();
-        if !Appeal::is_worth_it(&runs, self.batch.signatures.len()) {
-            return Vec::new();
-        }
+        let runs = self.open.iter().filter_map(has_hope).collect();
+        let runs = Appeal::worthwhile(&self.tally, runs, self.batch.signatures.len());
         let refusers = self.appeal.round(context, &self.tally, &runs, age);
         self.send_again(context, refusers);
         runs

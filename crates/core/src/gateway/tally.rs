@@ -73,6 +73,14 @@ impl Tally {
         self.votes.iter().map(|(vote, _)| vote).filter(refuses).map(|vote| vote.voter).collect()
     }
 
+    /// For each leaf, whether it is refused by a vote that cuts fewer than `many` runs short.
+    pub fn refused_among_few(&self, many: usize) -> Vec<bool> {
+        let mut refused = vec![false; self.refused.len()];
+        let votes = self.votes.iter().map(|(vote, _)| vote).filter(|vote| vote.shortfalls.len() < many);
+        votes.filter_map(|vote| self.cut_off(vote)).flatten().for_each(|leaves| refused[leaves].fill(true));
+        refused
+    }
+
     /// The votes that cover `leaf`, however few.
     pub fn support(&self, leaf: usize) -> Certificate {
         let (run, offset) = self.place(leaf);

@@ -71,6 +71,44 @@ fn a_small_part_of_a_batch_is_retried_and_not_appealed() {
 }
 
 #[test]
+fn one_hot_sender_is_retried_however_much_of_the_batch_it_fills() {
+    let mut world = dark_since(JUST_NOW, 100);
+    believe(&mut world, 0..1, 0);
+    let hot = (0..20).map(|sequence| world.transfer(0, sequence, 9_999, 1));
+    world.submit(0, 1, hot.chain((1..80).map(|from| world.transfer(from, 0, 9_999, 1))).collect());
+    world.run(100);
+    believe(&mut world, 0..1, OPENING_BALANCE);
+    world.run(1_000);
+    assert_eq!((world.confirmed.len(), world.codes()), (99, vec![]));
+    assert!(asked(&world).iter().all(|(to, _)| to.len() == 4), "{:?}", asked(&world));
+}
+
+#[test]
+fn a_liar_that_refuses_much_does_not_make_one_that_refused_little_check_the_batch_again() {
+    let mut world = World::new(7, 100);
+    pay(&mut world, 100..101);
+    world.run(200);
+    world.effects.clear();
+    // Validator 6 lies, 0 has just gone dark, and 2 has stalled. Meanwhile every run needs 1 and 6.
+    world.cast(6..7, Role::Nibbler);
+    world.cast(0..1, Role::Dark);
+    world.stall(2, 1_500);
+    // Both refuse the fourth run, and runs are in order of address.
+    let mut senders: Vec<_> = (0..68).collect();
+    senders.sort_by_key(|&sender| wallet(sender).address());
+    let fourth = senders[3]..senders[3] + 1;
+    believe(&mut world, fourth.clone(), 0);
+    pay(&mut world, 0..68);
+    world.run(100);
+    believe(&mut world, fourth, OPENING_BALANCE);
+    world.run(3_000);
+    assert_eq!((world.confirmed.len(), world.codes()), (69, vec![]));
+    let (asked, whole) = (asked(&world), |it: &&(&[ValidatorId], usize)| it.1 == 68);
+    let again: Vec<_> = asked.iter().filter(whole).skip(1).map(|(to, _)| *to).collect();
+    assert!(!again.is_empty() && again.iter().all(|to| *to == [6]), "{again:?}");
+}
+
+#[test]
 fn a_refuser_that_insists_is_asked_ever_less_often_until_the_silent_one_counts_as_dark() {
     let world = not_yet(dark_since(JUST_NOW, 100), 10, 1_600);
     let (all, refuser) = (&[0, 1, 2, 3][..], &[1][..]);
