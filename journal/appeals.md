@@ -11,7 +11,9 @@ the first only if it covers all that the first did, since receipts are already o
 
 A refuser checks the whole batch again, and with `f` dark every honest validator is needed. So the appeal is narrow:
 - The silent one must have voted in the last 4 s, and must still be expected soon. Beside validators that stay dark or slow, nothing changes.
-- The runs must be a sixteenth of the batch. Less is retried as before, which bounds what liars can add.
+- The runs must be a sixteenth of the batch, in runs and in transfers. Less is retried as before, which bounds what liars can add.
+- Each of a run's refusers must itself have refused a sixteenth of the runs. At first only the transfers were counted, for all refusers together,
+  and [that made work for honest validators](hostile-review.md#a-reading-of-appeals).
 - Each round waits for the batch's age to double, and it all ends at 4.5 s.
 
 ## What it gives, in virtual time

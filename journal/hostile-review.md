@@ -259,3 +259,39 @@ It covered the fixes for 22 and 23, by reading alone, and found no fork, overflo
 
 It also checked the stall tests of `cda21ef`. They are at least as strict as before. But the one with a limit of zero was ignored because it
 failed, and no test that ran covered a liar that refuses every fourth run. That was a defect of the gateway, and it is [now fixed](appeals.md).
+
+# A reading of appeals
+
+It covered [appeals](appeals.md). By reading, a second vote cannot uncover a leaf, underflow a count, or put one voter in a certificate twice. Votes are
+verified with their shortfalls in order, and one replaces another only if it covers all that that did. Rounds end at 4.5 s, so work and delay are bounded.
+
+## 25. Appeals made the slowest honest validators check whole batches again
+Fixed. A sixteenth of a batch was counted in transfers, for all refusers together. Hot senders alone are a tenth. And once liars had refused enough,
+an honest validator that had refused one run was asked too. Now a run is appealed only if each of its refusers refused a sixteenth of the runs.
+`appeals.rs` has a test for each way, and both fail without the fix.
+
+We ran one gateway's share, 12,500 a second for 7 s, against 100 scripted validators in virtual time. Round trips were 20 to 220 ms, and the farthest
+validator was 85% busy before any repeat. Hot senders sent 10%, and 1.5% spent money that was still arriving. The harness was not kept. Each cell has the
+median and p99 in ms, and how many times an honest validator was sent a batch again.
+
+| The 33 faulty | Before appeals | As first written | Now |
+|---|---|---|---|
+| Slow | 343, 727, 0 | the same | the same |
+| Gone dark at once | 324, 666, 0 | the same | the same |
+| Mixed liars | 230, 383, 0 | the same | the same |
+| All refuse every fourth run | 220, 394, 0 | 220, 428, 0 | 220, 428, 0 |
+| The same, and the farthest stalls for 700 ms | 220, 937, 0 | 230, 877, **77** | 229, 873, 0 |
+| Dark, hot senders refused | 324, 713, 0 | the same | the same |
+| Slow, hot senders refused | 349, 4,020, 0 | 357, 3,957, **76** | 349, 4,020, 8 |
+| The same, with that stall | 586, 3,966, 0 | **710**, 3,960, **83** | 586, 3,966, 0 |
+| Gone dark at once, hot senders refused | 310, 5,131, 0 | **854**, 5,665, **486** | 310, 5,131, 0 |
+| Mixed liars, hot senders refused | 237, 451, 0 | 238, 451, **26** | 237, 451, 0 |
+
+In the last five rows every hot sender lacked money twice a second, for up to 600 ms at some validators. That is far harsher than the lab's traffic, and
+beside dark validators up to a tenth of all transfers went unconfirmed, with or without appeals. With 33 gone dark at once, the busiest honest validator was
+sent each transfer 1.05 times before, 1.32 times as first written, and 1.05 now. The first four rows were not run again after a last, further narrowing.
+
+## 26. What is left
+- Several liars can each refuse just under a sixteenth, and have those runs retried in a stall, as they were before appeals.
+- An honest validator that refuses a sixteenth of the runs is still asked again, up to eight times. If its second vote is worse anywhere, it is dropped,
+  and the runs wait until the silent count as dark, or for 4.5 s. Taking a worse vote as a reason to retry would give liars the same way out.

@@ -137,6 +137,13 @@ same stall, with both liars, and counts by recipient. Each honest validator must
 178 repeats. The liar may be sent it five times, which the old test forbade for the runs that it had accepted. It fails with the old gateway.
 This paragraph is by the change's own writer.
 
+**Checked by someone who did not write it: the old test was wrong, and the new one has been tightened.** The old one ignored who was sent a request.
+So it forbade the very cure that this page had proposed, though that adds nothing to the stall. For honest validators the new one is stricter: no
+repeat at all, beside both liars, and it fails if any of them is sent an appeal. For the liar it was looser than it had to be, since it allowed five sends
+of any batch. Now only a batch in which the liar refused a run may go again, and every transfer must be counted. Five is not tuned: it is the first send,
+and a round at each doubling from 350 ms to 4.5 s. The stall, its load and its limits are the same.
+`a_liar_that_refuses_runs_adds_no_work_to_a_stall` lost its `ignore`, and neither it nor its set-up changed otherwise.
+
 ## One validator that made no checkpoint: the test stands
 `it_votes_checkpoints_...` failed once on a busy machine, and later passed. Nothing was kept of that run, so its cause is not known. Its limits,
 timing and workload are unchanged. We tried to bring the failure back, with a release build and the store in memory:
