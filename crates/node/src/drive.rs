@@ -90,6 +90,9 @@ impl Driver<'_> {
     }
 
     fn tick(&mut self) -> ControlFlow<Ending> {
+        let behind = self.hub.headway.behind(Instant::now());
+        self.hub.metrics.behind.set(behind.as_secs_f64());
+        self.handle(Lane::OWN, Input::Behind(behind.as_millis() as u64))?;
         self.handle(Lane::OWN, Input::Tick)?;
         let now = Instant::now();
         self.next_tick = now + Duration::from_millis(TICK);

@@ -5,22 +5,37 @@
 //! messages are held back unverified.
 //!
 //! Only a gateway that has its share of the headway is held. One that lies can make its own messages wait for
-//! the rules as long as it likes, and must hold up nobody else by that.
+//! the rules as long as it likes, and must hold up nobody else by that. For the same reason, how far the rules
+//! are *behind* is the wait of the median gateway.
 
 use crate::{
     fair::{Class, FairQueue},
     verify::Unverified,
 };
 use parking_lot::Mutex;
-use std::sync::Arc;
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 /// About 7,000 transfers: enough that the rules never run dry while the next batches are verified.
 const MOST_BYTES: usize = 1 << 20;
 
+/// A gateway polls every second, so one that has been silent for this long is gone.
+const GONE_AFTER: Duration = Duration::from_secs(2);
+
 pub(crate) struct Headway {
     unverified: Arc<FairQueue<Unverified>>,
-    /// For each listed gateway, the bytes that wait for the rules, and whether it is held.
-    gateways: Mutex<Vec<(usize, bool)>>,
+    gateways: Mutex<Vec<Gateway>>,
+}
+
+#[derive(Clone, Default)]
+struct Gateway {
+    /// The bytes that are verified, and wait for the rules.
+    bytes: usize,
+    is_held: bool,
+    /// When its latest message was handled, and how long after arriving.
+    handled: Option<(Instant, Duration)>,
 }
 
 /// One verified message's part in the headway, until it is dropped.
@@ -28,25 +43,35 @@ pub(crate) struct Ahead {
     headway: Arc<Headway>,
     gateway: usize,
     bytes: usize,
+    arrived: Instant,
 }
 
 impl Headway {
     pub fn new(unverified: Arc<FairQueue<Unverified>>, gateways: usize) -> Arc<Self> {
-        Arc::new(Self { unverified, gateways: Mutex::new(vec![(0, false); gateways]) })
+        Arc::new(Self { unverified, gateways: Mutex::new(vec![Gateway::default(); gateways]) })
     }
 
-    pub fn add(self: &Arc<Self>, gateway: usize, bytes: usize) -> Ahead {
-        self.change(gateway, |ahead| ahead + bytes);
-        Ahead { headway: self.clone(), gateway, bytes }
+    pub fn add(self: &Arc<Self>, gateway: usize, bytes: usize, arrived: Instant) -> Ahead {
+        self.change(gateway, |it| it.bytes += bytes);
+        Ahead { headway: self.clone(), gateway, bytes, arrived }
     }
 
-    fn change(&self, gateway: usize, change: impl FnOnce(usize) -> usize) {
+    /// How long the median gateway's messages wait, from arriving to being handled.
+    pub fn behind(&self, now: Instant) -> Duration {
+        let gateways = self.gateways.lock();
+        let lately = gateways.iter().filter_map(|it| it.handled).filter(|(at, _)| now < *at + GONE_AFTER);
+        let mut waits: Vec<_> = lately.map(|(_, wait)| wait).collect();
+        waits.sort_unstable();
+        waits.get(waits.len().saturating_sub(1) / 2).copied().unwrap_or_default()
+    }
+
+    fn change(&self, gateway: usize, change: impl FnOnce(&mut Gateway)) {
         let mut gateways = self.gateways.lock();
-        gateways[gateway].0 = change(gateways[gateway].0);
-        let is_behind = gateways.iter().map(|(bytes, _)| bytes).sum::<usize>() > MOST_BYTES;
+        change(&mut gateways[gateway]);
+        let is_spent = gateways.iter().map(|it| it.bytes).sum::<usize>() > MOST_BYTES;
         let share = MOST_BYTES / gateways.len();
-        for ((bytes, is_held), source) in gateways.iter_mut().zip(0..) {
-            if *is_held != (is_behind && *bytes > share) {
+        for (Gateway { bytes, is_held, .. }, source) in gateways.iter_mut().zip(0..) {
+            if *is_held != (is_spent && *bytes > share) {
                 *is_held = !*is_held;
                 self.unverified.hold(Class::Gateway, source, *is_held);
             }
@@ -56,6 +81,23 @@ impl Headway {
 
 impl Drop for Ahead {
     fn drop(&mut self) {
-        self.headway.change(self.gateway, |ahead| ahead - self.bytes);
+        let now = Instant::now();
+        self.headway.change(self.gateway, |it| {
+            it.bytes -= self.bytes;
+            it.handled = Some((now, now - self.arrived));
+        });
     }
+}
+
+#[test]
+fn a_minority_of_gateways_cannot_make_the_rules_seem_behind() {
+    let (headway, hour) = (Headway::new(Arc::new(FairQueue::new()), 5), Duration::from_secs(3600));
+    let (now, wait) = (Instant::now(), Duration::from_secs(1));
+    let waited = |gateway: usize, wait| headway.gateways.lock()[gateway].handled = Some((now, wait));
+    assert_eq!(headway.behind(now), Duration::ZERO);
+    [hour, Duration::ZERO].into_iter().enumerate().for_each(|(gateway, wait)| waited(gateway, wait));
+    assert_eq!(headway.behind(now), Duration::ZERO);
+    waited(2, wait);
+    assert_eq!(headway.behind(now), wait);
+    assert_eq!(headway.behind(now + GONE_AFTER), Duration::ZERO);
 }

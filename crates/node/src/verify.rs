@@ -193,8 +193,8 @@ fn verify(hub: &Hub, Unverified { inlet, arrived, bytes, shares, .. }: Unverifie
     hub.metrics.worked("verify", lane.class, took);
     match input {
         Ok(input) => {
-            let ahead =
-                (lane.class == Class::Gateway).then(|| hub.headway.add(lane.source as usize, bytes.len()));
+            let ahead = (lane.class == Class::Gateway)
+                .then(|| hub.headway.add(lane.source as usize, bytes.len(), arrived));
             Some(Work::Message(lane, input, shares, ahead))
         }
         Err(invalid) => {

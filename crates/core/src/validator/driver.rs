@@ -42,6 +42,9 @@ pub enum Input {
     /// Whether what cannot be pruned has nearly spent the disk. While it has, the validator votes on nothing,
     /// so that it lives to see the next checkpoint.
     Cramped(bool),
+    /// How long gateways' messages now wait between arriving and being handled. A driver with no queue need
+    /// never send this.
+    Behind(Millis),
     /// A job ended.
     Done(Done),
     /// Time passed.

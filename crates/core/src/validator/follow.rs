@@ -219,12 +219,12 @@ impl Validator {
     /// Passes over the entries whose outlines show no news. A peer that is resting is still judged, so an
     /// honest one that was made to list such entries holds nobody up.
     fn judge_outlines(&mut self, peer: ValidatorId) {
-        let (now, feed) = (self.now.steady, self.follower.peer(peer));
-        if now < feed.judge_at || !feed.is_ahead_since(now) {
+        let (now, heard, feed) = (self.now.steady, self.heard_until(), self.follower.peer(peer));
+        if now < feed.judge_at || !feed.is_ahead_since(heard) {
             return;
         }
         let (mut wanted, mut bytes) = (0, 0);
-        for it in feed.lacking.iter().take_while(|it| it.fetch_at <= now) {
+        for it in feed.lacking.iter().take_while(|it| it.fetch_at <= heard) {
             if self.feed.knows(&it.id) {
                 continue;
             }
@@ -253,8 +253,8 @@ impl Validator {
             }
         }
         self.fetch_for_a_cut();
-        let peers = &self.follower.peers;
-        let is_due = |peer: &Peer| peer.source.is_free(now) && peer.is_ahead_since(now);
+        let (peers, heard) = (&self.follower.peers, self.heard_until());
+        let is_due = |peer: &Peer| peer.source.is_free(now) && peer.is_ahead_since(heard);
         let mut room = MAX_FETCHES.saturating_sub(peers.iter().filter(|it| it.source.is_prompt(now)).count());
         if room == 0 || self.is_installing() || !peers.iter().any(is_due) {
             return;
@@ -286,10 +286,10 @@ impl Validator {
 
     fn fetch_from(&mut self, peer: ValidatorId, claimed: &mut BTreeSet<Digest>) -> bool {
         let (now, is_crowding) = (self.now.steady, self.parked.is_crowded_by(peer));
-        let feed = self.follower.peer(peer);
+        let (heard, feed) = (self.heard_until(), self.follower.peer(peer));
         let window = if is_crowding { 1 } else { feed.source.window() };
         let (mut ids, mut roots) = (Vec::new(), BTreeSet::new());
-        for it in feed.lacking.iter_mut().take_while(|it| it.fetch_at <= now) {
+        for it in feed.lacking.iter_mut().take_while(|it| it.fetch_at <= heard) {
             if ids.len() == window {
                 break;
             }

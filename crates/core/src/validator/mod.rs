@@ -75,6 +75,9 @@ type Map<K, V> = hashbrown::HashMap<K, V, Hasher>;
 /// Records that nothing waits for are synced this long after the last sync, so that peers can follow them.
 const SYNC: Millis = 25;
 
+/// A validator's own queue excuses what is missing for this long at most, or a flood could stop it catching up.
+const MAX_BEHIND: Millis = 3_000;
+
 /// One validator. Build it with [`Restore`], and drive it as a [`Machine`].
 #[derive(Debug)]
 pub struct Validator {
@@ -83,6 +86,8 @@ pub struct Validator {
     key: SecretKey,
     hasher: Hasher,
     now: Time,
+    /// How long gateways' messages wait for it.
+    behind: Millis,
 
     ledger: ledger::Ledger,
     locks: locks::Locks,
@@ -136,6 +141,7 @@ impl Machine for Validator {
             }
             Input::Pruned(first) => self.feed.on_pruned(first),
             Input::Cramped(is_cramped) => self.is_cramped = is_cramped,
+            Input::Behind(wait) => self.behind = wait.min(MAX_BEHIND),
             Input::Done(Done(outcome)) => self.on_done(outcome),
             Input::Tick => self.tick(),
         }
@@ -257,7 +263,7 @@ impl Validator {
 
     fn tick(&mut self) {
         let now = self.now.steady;
-        for slot in self.batches.age(now, self.finisher.patience()) {
+        for slot in self.batches.age(now, self.finisher.patience() + self.behind) {
             if slot.sequence >= self.ledger.next(&slot.sender) {
                 self.make_overdue(slot.sender);
             }
@@ -278,6 +284,12 @@ impl Validator {
             self.synced_at = now;
             self.outbox.sync();
         }
+    }
+
+    /// It has handled what gateways had sent it by this time. Anything later may be in its own queue, and to
+    /// fetch or finish that would take the time that the queue needs.
+    fn heard_until(&self) -> Millis {
+        self.now.steady.saturating_sub(self.behind)
     }
 
     /// Starts a job once the records that it may read, or rely on, are durable.

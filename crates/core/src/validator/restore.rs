@@ -96,6 +96,7 @@ impl Restore {
             replaying: true,
             base,
             is_cramped: false,
+            behind: 0,
             turns: Default::default(),
             checkpointer: Default::default(),
             installer: None,

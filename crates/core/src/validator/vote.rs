@@ -38,8 +38,10 @@ impl Validator {
         let runs: Vec<_> = signed.batch.runs().collect();
         for (run, leaves) in runs.iter().enumerate() {
             if run.is_multiple_of(WARM) {
-                let ahead = runs[run..].iter().take(WARM);
-                self.ledger.warm(ahead.map(|leaves| &signed.batch.transfers()[leaves.start].sender));
+                let ahead =
+                    runs[run..].iter().take(WARM).map(|it| &signed.batch.transfers()[it.start].sender);
+                self.ledger.warm(ahead.clone());
+                self.locks.warm(ahead);
             }
             let transfers = &signed.batch.transfers()[leaves.clone()];
             let (next, available) = self.means(&transfers[0].sender);
