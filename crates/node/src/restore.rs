@@ -17,6 +17,9 @@ use std::{
 const MAX_READERS: usize = 6;
 const RECORDS_AT_ONCE: u64 = 32;
 
+/// About what locks, batches and history come to take at full load, for each account.
+const WORKING_BYTES: u64 = 12;
+
 pub(crate) struct Loaded {
     pub validator: Validator,
     pub log: Log,
@@ -87,8 +90,18 @@ fn restore(hub: &Arc<Hub>, store: &Arc<Store>, identity: &Identity, load: u64) -
         records.into_iter().try_for_each(|it| restore.record(it, &*storage)).map_err(|it| damaged(it.0))
     })?;
     assert_eq!(restore.replay_from(), end, "every record was replayed");
+    if load == 0 {
+        touch_memory(state.accounts * WORKING_BYTES);
+    }
     tracing::info!(state_ms, log_ms = started.elapsed().as_millis() as u64 - state_ms, "loaded");
     Ok(Loaded { validator: restore.finish(hub.now()), log, storage })
+}
+
+/// Writes to `bytes` of memory and frees them, for the allocator to keep. On a virtual machine the first
+/// write to a page can take milliseconds, and the rules would otherwise make it just as the load arrives.
+fn touch_memory(bytes: u64) {
+    const BLOCK: usize = 4 << 20;
+    std::hint::black_box(vec![vec![1u8; BLOCK]; bytes as usize / BLOCK]);
 }
 
 /// Gives `take` what `read` makes of each number below `count`, in order, while `threads` read ahead.

@@ -80,6 +80,11 @@ impl Leaves {
         Self((0..header.leaves).step_by(64).map(word).collect())
     }
 
+    /// Whether `leaf`, which must have a bit, is one of them.
+    pub fn contains(&self, leaf: usize) -> bool {
+        self.0[leaf / 64] >> (leaf % 64) & 1 == 1
+    }
+
     /// Takes out `leaf`, which must have a bit.
     pub fn remove(&mut self, leaf: usize) {
         self.0[leaf / 64] &= !(1 << (leaf % 64));

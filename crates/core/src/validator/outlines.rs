@@ -5,8 +5,8 @@
 //! batch can see from that whether the entry would settle anything. If not, it is as good as held.
 
 use super::{Hasher, Map, ledger::Ledger};
-use hashbrown::hash_map::Entry;
-use lantern_protocol::{Batch, EntryId, Header, Leaves, Millis, Outline};
+use hashbrown::hash_map::Entry::Vacant;
+use lantern_protocol::{Batch, Entry, EntryId, Header, Leaves, Millis, Outline};
 use std::{collections::VecDeque, sync::Arc};
 
 /// The most transfers in the batches that are kept. Other parts of the validator keep nearly all of them too.
@@ -46,12 +46,18 @@ impl Outlines {
     }
 
     pub fn keep(&mut self, now: Millis, batch: &Arc<Batch>) {
-        if let Entry::Vacant(place) = self.batches.entry(batch.header()) {
+        if let Vacant(place) = self.batches.entry(batch.header()) {
             place.insert(Kept { batch: batch.clone(), open: Leaves::all(&batch.header()) });
             self.order.push_back((now, batch.header()));
             self.transfers += batch.transfers().len() + OVERHEAD;
             self.forget_before(0);
         }
+    }
+
+    /// The leaves of `entry` that have not been seen to be settled, if it is a batch that is kept.
+    pub fn open(&mut self, entry: &Entry) -> Option<&mut Leaves> {
+        let Entry::Batch(batch, _) = entry else { return None };
+        self.batches.get_mut(&batch.header()).map(|kept| &mut kept.open)
     }
 
     pub fn can_judge(&self, outline: &Outline) -> bool {

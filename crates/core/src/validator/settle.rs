@@ -107,9 +107,11 @@ impl Validator {
     fn prune_young(&mut self, entry: &Entry) -> Option<u64> {
         let Entry::Batch(batch, _) = entry else { return None };
         let seen = self.batches.get_mut(&batch.header())?;
+        let open = self.outlines.open(entry);
         seen.young.retain(|run| {
             let last = &batch.transfers()[run.end - 1];
-            self.locks.of(&last.sender).is_some_and(|locked| locked.get(last.sequence).is_some())
+            open.as_ref().is_none_or(|open| open.contains(run.end - 1))
+                && self.locks.of(&last.sender).is_some_and(|locked| locked.get(last.sequence).is_some())
         });
         seen.record
     }
@@ -124,18 +126,27 @@ impl Validator {
         if let Entry::Equivocation(proof) = &*learnt.entry {
             return self.contest(proof);
         }
-        let (mut settled, mut stirred, mut parked) = (Vec::new(), Vec::new(), false);
-        for (step, leaf) in certified.into_iter().flatten().enumerate() {
-            if step.is_multiple_of(WARM) {
-                let ahead = learnt.entry.transfers()[leaf..].iter().take(WARM);
-                self.locks.warm(ahead.clone().map(|it| &it.sender));
-                self.ledger.warm(ahead.flat_map(|it| [&it.sender, &it.recipient]));
+        // In a backlog a batch has several certificates. Only the first should cost a pass over its accounts.
+        let mut leaves: Vec<_> = certified.into_iter().flatten().collect();
+        if let Some(open) = self.outlines.open(&learnt.entry) {
+            leaves.retain(|&leaf| open.contains(leaf));
+        }
+        let (mut settled, mut repeated, mut stirred, mut parked) =
+            (Vec::new(), Vec::new(), Vec::new(), false);
+        for leaves in leaves.chunks(WARM) {
+            let ahead = leaves.iter().map(|&leaf| &learnt.entry.transfers()[leaf]);
+            self.locks.warm(ahead.clone().map(|it| &it.sender));
+            self.ledger.warm(ahead.flat_map(|it| [&it.sender, &it.recipient]));
+            for &leaf in leaves {
+                match self.apply(&learnt.entry.transfers()[leaf], learnt.index, &mut stirred) {
+                    Applied::Now => settled.push(leaf as u16),
+                    Applied::NotYet => parked |= self.parked.insert(learnt, leaf, source),
+                    Applied::Before => repeated.push(leaf as u16),
+                }
             }
-            match self.apply(&learnt.entry.transfers()[leaf], learnt.index, &mut stirred) {
-                Applied::Now => settled.push(leaf as u16),
-                Applied::NotYet => parked |= self.parked.insert(learnt, leaf, source),
-                Applied::Before => {}
-            }
+        }
+        if let Some(open) = self.outlines.open(&learnt.entry) {
+            settled.iter().chain(&repeated).for_each(|&leaf| open.remove(leaf.into()));
         }
         if parked {
             self.outbox.count(Event::Parked);
