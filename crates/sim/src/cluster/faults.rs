@@ -46,6 +46,11 @@ impl Cluster {
         self.handle(validator, Input::Cramped(true));
     }
 
+    /// Tells a validator that gateways' messages `wait` for it, until its next start.
+    pub fn fall_behind(&mut self, validator: Party, wait: Millis) {
+        self.handle(validator, Input::Behind(wait));
+    }
+
     /// Cuts a validator's power. It stays down until it is [started](Self::start).
     pub fn crash(&mut self, validator: Party) {
         self.stop(validator);

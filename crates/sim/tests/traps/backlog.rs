@@ -1,7 +1,7 @@
 //! Finishing must not feed a backlog, and must not take stuck transfers for one.
 
 use super::*;
-use lantern_protocol::wire::Request;
+use lantern_protocol::{Millis, wire::Request};
 use std::ops::Range;
 
 /// Shows one validator a payment from each of `senders`, and tells nobody the vote.
@@ -26,4 +26,31 @@ fn many_transfers_that_are_stuck_at_once_are_overdue_as_soon_as_one_would_be() {
     let mut cluster = Cluster::new(Founding::new(4, &[100; 4_000], Parameters::default()));
     abandon(&mut cluster, 0..4_000);
     assert!(cluster.run_until(1_100, |it| it.count(0, Event::Overdue) > 0));
+}
+
+/// Validator 2 missed a payment, holds a lock on another, and says that its queue is `behind`. Returns how long it
+/// takes to fetch the one, and to hand over the other.
+fn fetches_and_finishes_after(behind: Millis) -> [Millis; 2] {
+    let mut cluster = cluster();
+    cluster.run(2_000);
+    cluster.fall_behind(2, behind);
+    let start = cluster.now();
+    let missed = cluster.founding.transfer(ALICE, 0, SHOP, 10);
+    let receipt = pocket(&mut cluster, &[missed], &[0, 1]);
+    cluster.deliver(0, receipt).unwrap();
+    cluster.vote(2, &cluster.batch(&[cluster.founding.transfer(BOB, 0, SHOP, 10)])).unwrap();
+    let times = [Event::Fetched, Event::Overdue].map(|event| {
+        assert!(cluster.run_until(10_000, |it| it.count(2, event) > 0));
+        cluster.now() - start
+    });
+    settles(&mut cluster, HONEST, SHOP, 20);
+    times
+}
+
+#[test]
+fn what_may_be_in_its_own_queue_is_neither_fetched_nor_finished_but_not_for_ever() {
+    for (behind, expected) in [(0, 0..1_200), (2_000, 2_000..3_200), (Millis::MAX, 3_000..4_200)] {
+        let times = fetches_and_finishes_after(behind);
+        assert!(times.iter().all(|time| expected.contains(time)), "{behind} ms behind: {times:?}");
+    }
 }
