@@ -287,9 +287,10 @@ impl Validator {
     }
 
     /// It has handled what gateways had sent it by this time. Anything later may be in its own queue, and to
-    /// fetch or finish that would take the time that the queue needs.
+    /// fetch or finish that would take the time that the queue needs. But until it votes it keeps no batch,
+    /// so its queue will settle nothing.
     fn heard_until(&self) -> Millis {
-        self.now.steady.saturating_sub(self.behind)
+        self.now.steady.saturating_sub(if self.phase() == Phase::Voting { self.behind } else { 0 })
     }
 
     /// Starts a job once the records that it may read, or rely on, are durable.

@@ -54,3 +54,21 @@ fn what_may_be_in_its_own_queue_is_neither_fetched_nor_finished_but_not_for_ever
         assert!(times.iter().all(|time| expected.contains(time)), "{behind} ms behind: {times:?}");
     }
 }
+
+#[test]
+fn a_validator_that_does_not_vote_yet_does_not_wait_for_its_own_queue() {
+    let [prompt, behind] = [0, Millis::MAX].map(|behind| {
+        let mut cluster = honest_cluster();
+        cluster.run(2_000);
+        cluster.crash(3);
+        cluster.pay(cluster.founding.transfer(ALICE, 0, SHOP, 10), HONEST);
+        cluster.run(100);
+        cluster.start(3);
+        cluster.fall_behind(3, behind);
+        let start = cluster.now();
+        assert!(cluster.run_until(10_000, |it| it.is_voting(3)));
+        assert_eq!(cluster.account(3, SHOP).balance, 10);
+        cluster.now() - start
+    });
+    assert_eq!(behind, prompt);
+}
