@@ -295,3 +295,28 @@ sent each transfer 1.05 times before, 1.32 times as first written, and 1.05 now.
 - Several liars can each refuse just under a sixteenth, and have those runs retried in a stall, as they were before appeals.
 - An honest validator that refuses a sixteenth of the runs is still asked again, up to eight times. If its second vote is worse anywhere, it is dropped,
   and the runs wait until the silent count as dark, or for 4.5 s. Taking a worse vote as a reason to retry would give liars the same way out.
+
+# A reading of the wait for one's own queue
+
+It covered that wait, the skipping of settled leaves, the touching of memory at start, the wait for a slow build's signatures, and the narrowed appeals.
+By reading, it found no fork, lost lock or panic:
+- A leaf is skipped only once its slot has settled, and a ledger never goes back without a reload. Such a slot has no lock. A header fixes its batch's
+  length, so every leaf has a bit. Replay keeps no outlines and skips nothing, and the leaves that it does not skip are repeats, which do nothing.
+- The wait is the lower median, is worked out at each tick, and forgets a gateway after 2 s. A minority cannot feign it, and it cannot stick.
+  Strangers can lengthen it only by the seventh of the time that is theirs.
+- While there is a draft, anything else that moves the floor moves it later, which only ends the wait for signatures.
+
+For a time the simulator told validators that they were behind. With waits that changed at random, 4,000 seeds broke no promise. With every validator 3 s
+behind throughout, nor did 2,000. Both were run before the fix below and after it. The change to the simulator was not kept.
+
+## 27. A validator that did not vote yet waited for a queue that could bring it nothing
+Fixed. It refuses batches until it has joined, so its gateways' certificates settle nothing. Yet it waited before each page of 1,024 entries. In virtual time,
+8,000 entries took 2.6 s with no wait, 10.6 s if it was 1 s behind, and 26.6 s at 3 s. Twelve gateways make at least 150 entries a second at full load.
+Now only a validator that votes waits. `a_validator_that_does_not_vote_yet_...` fails without the fix.
+
+## 28. What is left
+- **The wait also holds back what a cut needs.** A signer that had really missed the proposer's last entry signed when it was 2.6 s behind, and not at 2.8 s.
+  That was with the shortest grace and no distance. With the longest grace, by arithmetic, it is under 2 s. It costs a turn, if the liars are silent too.
+  We left it: the cure is to fetch up to 3 s of traffic that is in the queue already, in every turn, and we had no run to weigh that by.
+- A validator that votes, and is 3 s behind for good, still catches up by only about 300 entries a second.
+- Touching memory takes 480 MB for 40 million accounts, even after a replay that has taken its working memory already. We did not measure what that adds to a restart.

@@ -144,6 +144,20 @@ of any batch. Now only a batch in which the liar refused a run may go again, and
 and a round at each doubling from 350 ms to 4.5 s. The stall, its load and its limits are the same.
 `a_liar_that_refuses_runs_adds_no_work_to_a_stall` lost its `ignore`, and neither it nor its set-up changed otherwise.
 
+**Checked again, by a third person: stricter for honest validators, and the liar's part had one gap.** Each of these faults was put into the gateway:
+
+| Fault | The new test |
+|---|---|
+| No appeals | Fails |
+| An appeal also goes to an honest validator | Fails |
+| Rounds come when the age has grown by a quarter | Fails |
+| A quarter of a batch is retried, and not a sixteenth | Fails |
+| A batch goes again to the liar as soon as it refuses, stall or not | **Passed**, with 25,534 sent to it and not 18,292 |
+
+The old test forbade that last one. These liars refuse something in nearly every batch, so "only what it refused goes again" says little. One assertion
+was added, that nothing goes again before the stall, and that fault now fails. Nothing was loosened. Once the stall has begun, the liar may still be
+sent runs that it accepted, which the old test forbade. An appeal cannot avoid that, since a vote is on a whole batch.
+
 ## One validator that made no checkpoint: the test stands
 `it_votes_checkpoints_...` failed once on a busy machine, and later passed. Nothing was kept of that run, so its cause is not known. Its limits,
 timing and workload are unchanged. We tried to bring the failure back, with a release build and the store in memory:

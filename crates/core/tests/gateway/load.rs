@@ -143,6 +143,7 @@ fn in_a_stall_only_the_liar_that_refused_is_sent_a_transfer_twice() {
             };
             let is_repeat = sent.contains_key(&batch.transfers()[0].slot());
             assert!(!is_repeat || !vote.shortfalls.is_empty(), "only what it refused goes again");
+            assert!(!is_repeat || sent.len() > 3 * 1_700, "nothing goes again before the stall");
             for transfer in batch.transfers() {
                 to.iter().for_each(|&it| sent.entry(transfer.slot()).or_default()[usize::from(it)] += 1);
             }
