@@ -49,7 +49,7 @@ issued again. Vouching arrived in the same hour, and we did not separate the two
 ## Not done
 - **Wide-area delays on real processes.** This machine's kernel has no `netem`. They are tested in virtual time, and on many machines.
 - **Followers** still fetch an entry whose certificate has waited over a second in their own queue. Peers' work stayed under 0.1 s a second in
-  the one stall whose counters we read.
+  the one stall whose counters we read. [That brought down the next run at full size](own-queue.md), and is now mended.
 - **Reads when senders crash** take 0.9 s at the median and 1.1 s at p99 (`reads-crash-c`). A read must wait for a stuck payment to that
   account, and queries share a batch with a hot merchant's. Less patience than 700 ms would help on one machine. Over a wide area it would
   make ordinary locks overdue, which is the fourth fault above.
