@@ -27,7 +27,18 @@ pinned to a core beside a busy loop, and given a niceness that set its share. Th
     lantern-lab bench --validators 7 --faulty 2:slow --gateways 8 --wallets 4000000 --rate 80000 --seconds 22 \
         --crash-rate 0.01 --stall-at 6
 
-TABLE
+How long it then took until a second's p99 was under a second again:
+
+| Batches every | Niceness | Before | After | Machine |
+|---|---|---|---|---|
+| 15 ms | 5 | never | 4 s, with the first change alone | busy |
+| 80 ms | 5 | 4 s | 3 s | busy |
+| 80 ms | 6 | never | 3 s | busy |
+| 80 ms | 6, alternating | 4, 13 and 3 s | 4, 7 and 3 s | quiet |
+| 80 ms | 7 | never | never; 7 s if wallets mark their copies | busy |
+
+At niceness 6 that thread is about three quarters busy before the stall, and at 7 about nine tenths. So the changes move the edge, by less than the
+machine's noise does.
 
 ## What changed
 - **A validator knows how far it is *behind*:** the time for which the median gateway's messages wait for the rules. An entry is fetched, and a lock is
@@ -40,12 +51,13 @@ TABLE
 ## What failed
 - **Refusing sooner.** A gateway lets a quorum take three times its target while half of the committee is prompt, which is long enough for wallets to
   try twice. We took that leeway out, expecting shorter waits and no duplicates. It was worse: 345,000 payments were waiting after 20 s against 182,000,
-  since refusals break batches into small ones. That was with batches every 15 ms, which makes small ones dearer.
+  probably since refusals break batches into small ones. With batches every 80 ms, at niceness 7, it recovered in one run of two.
+- **Waiting four times as long to fetch.** That stopped all fetching at niceness 7, and saved nothing: each transfer was arriving two or three times.
 - **CUBIC in place of BBR.** `ss` confirmed what we had guessed: every ten seconds each BBR link holds itself to four packets for a moment, and among
   67 links one nearly always is. With CUBIC at full size, a quiet second's p99 in Europe was 420 to 550 ms, against 520 to 900. But its first ten seconds
   were worse, and so were its spells after lost packets: p99 was 1,344 ms over the run, against 1,196. One run each. We kept BBR.
 - **Looking for one hot spot.** The rules cost 3.3 µs a transfer on the slowest machines, and 1.1 on ours. No line had more than 9% of that.
 
 ## What is left
-A needed validator must still have room for the duplicates that impatient wallets make. One that is four fifths busy does not recover from a stall while
-the load lasts, on the old code or the new, with copies or without.
+A needed validator must still have room for the duplicates that impatient wallets make. One that is nine tenths busy does not recover from a stall while
+the load lasts, unless wallets mark their copies, as our SDKs do. A signer that is over 2 s behind can [miss a cut](hostile-review.md).
