@@ -46,6 +46,15 @@ tests:
 
   - interval: 1m
     input_series:
+      - { series: 'lantern_validator_behind_seconds{instance="a"}', values: 1x20 }
+      - { series: 'lantern_validator_behind_seconds{instance="b"}', values: 0.01x20 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{ labels: '{alertname="ValidatorCannotKeepUp"}', value: 1 }]
+
+  - interval: 1m
+    input_series:
       - { series: 'lantern_validator_clock_seconds{instance="a"}', values: 3+60x20 }
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})

@@ -38,6 +38,13 @@ groups:
         annotations:
           summary: It is over a minute behind the other validators that this Prometheus watches.
 
+      - alert: ValidatorCannotKeepUp
+        expr: avg_over_time(lantern_validator_behind_seconds[1m]) > 0.3
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: Batches queue for it. If a third of the committee fails, every payment will wait for this validator.
+
       - alert: ClockWrong
         expr: abs(lantern_validator_clock_seconds - timestamp(lantern_validator_clock_seconds)) > 1
         for: 2m

@@ -55,9 +55,22 @@ machine's noise does.
 - **Waiting four times as long to fetch.** That stopped all fetching at niceness 7, and saved nothing: each transfer was arriving two or three times.
 - **CUBIC in place of BBR.** `ss` confirmed what we had guessed: every ten seconds each BBR link holds itself to four packets for a moment, and among
   67 links one nearly always is. With CUBIC at full size, a quiet second's p99 in Europe was 420 to 550 ms, against 520 to 900. But its first ten seconds
-  were worse, and so were its spells after lost packets: p99 was 1,344 ms over the run, against 1,196. One run each. We kept BBR.
+  were worse, and so were its spells after lost packets: p99 was 1,344 ms over the run, against 1,196. One run each, and in CUBIC's
+  the load was still signing at the start, which we learnt only later. We kept BBR, as the internet loses more packets than this network did.
 - **Looking for one hot spot.** The rules cost 3.3 µs a transfer on the slowest machines, and 1.1 on ours. No line had more than 9% of that.
 
+## At full size
+The run that had collapsed was repeated on the new code, for two minutes, on other machines. Three times a machine fell behind, and each time the network
+recovered within six seconds. p99 was 999.5 ms. One run cannot show that the changes did that. Touching the memory did not cure the cold start.
+
+Then [33 were killed beside a validator that was already 1.7 s behind](../docs/performance.md#why-x6-collapsed), and it collapsed again. That validator still took
+half as many bytes from peers as from gateways. We think that its true backlog was longer than it knew: it measures only what it has read, and a full
+connection leaves the rest in the kernel and at the gateway.
+
 ## What is left
+- Measure *behind* from a batch's time of issue, or take a full connection as a sign that it is more.
+- Let a gateway tell a needed validator that is overloaded from a slow link, by asking it, and then keep waits under a second.
+- Run the rules on more than one thread. On the slowest machines that thread is half busy at the normal load, and so has no room for twice as much.
+
 A needed validator must still have room for the duplicates that impatient wallets make. One that is nine tenths busy does not recover from a stall while
 the load lasts, unless wallets mark their copies, as our SDKs do. A signer that is over 2 s behind can [miss a cut](hostile-review.md).

@@ -173,3 +173,13 @@ on which a checkpoint can be made within its 15 s of load.
 
 Reading found another possible cause. `cargo test -p lantern-lab` built `lantern` only if there was none, and the order of proposers had changed half
 an hour before. An old validator would ignore nearly every cut of a new lab. The tests now rebuild a `lantern` that is older than any source.
+
+## The load that was still signing
+At full size, 33 slow gave a p99 of 999.5 ms and 33 dark 1,524. The gateways' machines were nine tenths busy for the first 12 s. Each also ran a shard of the
+load, which had been started only 4 s ahead and was still signing its first million transfers. We started it 20 s earlier, and changed nothing else.
+
+Someone who had not made the change checked it. The new procedure is as strict in load and limits, and loses only that accidental contention. But it explains
+less than we had claimed. With 33 slow, only 12% of the late payments were in those seconds, so that run was not repeated. With 33 dark, 77% were, but a cold
+start falls in the same seconds. It was repeated once, and gave 1,008 ms. Both misses stand.
+
+The same check read the last assertion that was added to the stall test above, and found that it only makes it stricter.
