@@ -18,6 +18,10 @@ use std::{
     sync::Arc,
 };
 
+/// The young locks a millisecond that reads may pass over. In a backlog there are very many, and passes that
+/// came any sooner would leave no time for the votes that end it.
+const PASS_RATE: usize = 500;
+
 const MAX_READS: usize = 2048;
 const MAX_READS_PER_CONNECTION: usize = 128;
 const TIMEOUT: Millis = 10_000;
@@ -100,7 +104,10 @@ impl Validator {
 
     pub(super) fn serve_reads(&mut self) {
         let mut reads = std::mem::take(&mut self.reads);
-        self.take_locks(&mut reads);
+        if self.now.steady >= self.next_pass_at {
+            let passed = self.take_locks(&mut reads);
+            self.next_pass_at = self.now.steady + (passed / PASS_RATE) as Millis;
+        }
         for reading in &mut reads {
             self.round_one(reading);
             self.round_two(reading);
@@ -111,12 +118,13 @@ impl Validator {
         self.reads = reads;
     }
 
-    /// Finds the open locks for the reads that have just arrived, in one pass over the young ones.
-    fn take_locks(&self, reads: &mut [Reading]) {
+    /// Finds the open locks for the reads that have just arrived, in one pass over the young ones. A later
+    /// pass is as safe, since a lock goes only when its slot settles. Returns how many it passed over.
+    fn take_locks(&self, reads: &mut [Reading]) -> usize {
         let mut arrived: Vec<_> =
             reads.iter_mut().filter(|it| matches!(it.round_one, RoundOne::Arrived)).collect();
         if arrived.is_empty() {
-            return;
+            return 0;
         }
         let mut slots = Map::with_hasher(self.hasher.clone());
         for Query { account, .. } in arrived.iter().flat_map(|reading| &reading.read.queries) {
@@ -128,7 +136,9 @@ impl Validator {
                 senders.filter_map(last).collect::<Vec<_>>()
             });
         }
+        let mut passed = 0;
         for transfer in self.batches.young() {
+            passed += 1;
             if let Some(slots) = slots.get_mut(&transfer.recipient) {
                 slots.push(transfer.slot());
             }
@@ -143,6 +153,7 @@ impl Validator {
             let wait = |account| Wait { account, slots: slots[&account].clone(), done: 0 };
             reading.round_one = RoundOne::Finishing(accounts.into_iter().map(wait).collect());
         }
+        passed
     }
 
     fn round_one(&mut self, reading: &mut Reading) {
