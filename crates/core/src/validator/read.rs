@@ -21,6 +21,8 @@ use std::{
 /// The young locks a millisecond that reads may pass over. In a backlog there are very many, and passes that
 /// came any sooner would leave no time for the votes that end it.
 const PASS_RATE: usize = 500;
+/// Replayed batches lengthen a pass, and must not make reads time out.
+const MAX_PASS_WAIT: Millis = 500;
 
 const MAX_READS: usize = 2048;
 const MAX_READS_PER_CONNECTION: usize = 128;
@@ -106,7 +108,7 @@ impl Validator {
         let mut reads = std::mem::take(&mut self.reads);
         if self.now.steady >= self.next_pass_at {
             let passed = self.take_locks(&mut reads);
-            self.next_pass_at = self.now.steady + (passed / PASS_RATE) as Millis;
+            self.next_pass_at = self.now.steady + MAX_PASS_WAIT.min((passed / PASS_RATE) as Millis);
         }
         for reading in &mut reads {
             self.round_one(reading);
