@@ -20,7 +20,7 @@ the day that it was written. [The design](../docs/design.md) describes the syste
 - [Sparing the slowest validator](vouching.md): taking signatures on `f + 1` votes, and where the queue must form.
 - [A cheaper rules' thread](the-rules-thread.md): waiting for memory, and who split the huge pages.
 - [Fetching what was in our own queue](own-queue.md): the collapse with 33 slow, and why refusing sooner was worse.
-- [Reads at full size](reads-at-full-size.md): the check that failed, and what its counters say. Not mended.
+- [Reads at full size](reads-at-full-size.md): the check that failed, and what its counters say. A fix is in, and unproved.
 - [Founding a network among strangers](genesis-ceremony.md): a genesis that anyone assembles and everyone verifies.
 
 ## The gateway

@@ -1,6 +1,6 @@
 # Reads at full size
 
-**This is not mended, and the cause below is inferred from counters and the code. We have not profiled it.**
+**The cause below is inferred from counters and the code, and the change has not been run at full size.**
 
 ## The problem
 Every run that we had made at full size only paid. [The independent check](../docs/promises.md#the-sixth-run-full-size-and-it-failed) also made 300 quorum reads a
@@ -29,7 +29,15 @@ certificates that would shorten it. The check's payment feeds also took a fifth 
 ## Our wrong guess
 We measured reads and scale apart, and took each result to hold for both.
 
-## What to try
-1. Charge reads for their work on the tick, so that they get a share of the thread and not all of it.
-2. Space the passes by their own length, so that more reads share one. A later pass is as safe: it sees every lock that was open when the read arrived, unless that has settled.
-3. Reproduce it on one machine first. `solo` has the full number of young locks, and needs only to send reads.
+## What changed
+Passes are spaced by their own length: a millisecond for each 500 young locks, so that more reads share one. A later pass is as safe, since a lock goes only when its
+slot settles. A review found that replayed batches lengthen a pass, so the wait is at most 500 ms. Over a wide area it should add up to 60 ms to a read.
+
+    lantern-lab bench --validators 4 --faulty 1:dark --gateways 4 --wallets 4000000 --rate 100000 --seconds 14 --reads 300 \
+        --crash-rate 0.01 --stall-at 4
+
+There a validator's chores took 1.5 to 2.0 s in two runs of the old code, and 1.1 to 1.2 s in one of the new. Neither collapsed, so that does not reproduce the failure.
+
+## What is left
+- Run it at full size. Or first have `solo`, which has the full number of young locks, send reads.
+- Charge reads for all their work on the tick, so that they get a share of the thread and never all of it.
