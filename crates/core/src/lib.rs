@@ -4,6 +4,7 @@
 //! simulator drive the same code, so what is tested is what ships.
 
 pub mod gateway;
+mod postage;
 pub mod validator;
 
 use lantern_protocol::Millis;

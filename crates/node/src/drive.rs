@@ -19,6 +19,12 @@ use std::{
     time::{Duration, Instant},
 };
 
+/// A tick's chores go ahead of all other work, and a backlog lengthens them. So after a tick the rest get this many
+/// times as long, or the chores could take the time that would end the backlog.
+const REST_PER_CHORE: u32 = 5;
+/// A tick also seems long if the process was paused in it.
+const LONGEST_REST: Duration = Duration::from_millis(200);
+
 pub(crate) type Links = BTreeMap<ValidatorId, Link>;
 
 /// Why the rules stopped being driven.
@@ -90,12 +96,14 @@ impl Driver<'_> {
     }
 
     fn tick(&mut self) -> ControlFlow<Ending> {
-        let behind = self.hub.headway.behind(Instant::now());
+        let began = Instant::now();
+        let behind = self.hub.headway.behind(began);
         self.hub.metrics.behind.set(behind.as_secs_f64());
         self.handle(Lane::OWN, Input::Behind(behind.as_millis() as u64))?;
         self.handle(Lane::OWN, Input::Tick)?;
         let now = Instant::now();
-        self.next_tick = now + Duration::from_millis(TICK);
+        self.next_tick =
+            now + (REST_PER_CHORE * (now - began)).clamp(Duration::from_millis(TICK), LONGEST_REST);
         *self.hub.status.lock() = Some((self.machine.validator().status(), now));
         self.pruner.permit(keep_from(&*self.machine));
         Continue(())

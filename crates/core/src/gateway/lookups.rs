@@ -2,6 +2,9 @@
 //!
 //! A receipt proves itself, so one validator that has it is enough, and a few are asked first. That there
 //! is none is believed only from a quorum, and that it is no longer kept only from `f + 1`.
+//!
+//! A receipt costs a validator a whole batch's hashes. So those who merely say that a pooled transfer is settled
+//! are the only ones asked, unless they are more than `f`. Otherwise one liar could set everyone to work.
 
 use super::{
     Effect, Failure, Response, Ticket,
@@ -96,8 +99,8 @@ impl Lookups {
     pub fn tick(&mut self, context: &mut Context, round_trip: Millis) -> Vec<Found> {
         let mut found = Vec::new();
         self.open.retain(|&id, lookup| {
-            let Some(result) = lookup.advance(context, id, (100 + 2 * round_trip).min(GIVE_UP_AFTER / 4))
-            else {
+            let patience = (100 + 2 * round_trip).min(GIVE_UP_AFTER / 4);
+            let Some(result) = lookup.advance(context, id, &self.wanted[&lookup.slot], patience) else {
                 return true;
             };
             let askers = self.wanted.remove(&lookup.slot).unwrap_or_default().askers;
@@ -131,6 +134,7 @@ impl Lookup {
         &mut self,
         context: &mut Context,
         id: AskId,
+        wanted: &Wanted,
         patience: Millis,
     ) -> Option<Result<Box<Receipt>, Code>> {
         if let Some(receipt) = self.receipt.take() {
@@ -147,6 +151,10 @@ impl Lookup {
             return Some(Err(Code::Unavailable));
         }
         if impatient || (all_answered && self.widened.is_none()) {
+            if wanted.askers == [Asker::Pool] && wanted.hints.len() <= context.network.faults() {
+                // The next verdict draws others.
+                return Some(Err(Code::Unavailable));
+            }
             self.asked = context.peers.up().filter(|&validator| !self.has_answered(validator)).collect();
             self.widened = Some(context.now);
             context.ask_again(id, self.asked.clone(), Request::Receipt(self.slot));

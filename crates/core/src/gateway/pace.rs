@@ -22,13 +22,14 @@ impl Pace {
         Self { longest, full_rate, rate: 0, last: 0 }
     }
 
-    pub fn interval(&self) -> Millis {
+    fn interval(&self) -> Millis {
         let percent = (10_000 * self.rate.min(self.full_rate) / self.full_rate).isqrt();
         self.longest * percent / 100
     }
 
-    pub fn due(&self) -> Millis {
-        self.last + self.interval()
+    /// When the next may leave, which is no sooner than `least` after the last.
+    pub fn due_after(&self, least: Millis) -> Millis {
+        self.last + self.interval().max(least)
     }
 
     pub fn sent(&mut self, now: Millis, count: usize) {
@@ -129,6 +130,11 @@ impl Window {
 
     pub fn is_late(&self) -> bool {
         self.last.quorum > self.target
+    }
+
+    /// The longest that a batch has lately waited for a quorum.
+    pub fn wait(&self) -> Millis {
+        self.last.quorum
     }
 
     pub fn is_calm(&self) -> bool {

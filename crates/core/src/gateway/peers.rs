@@ -2,6 +2,7 @@
 //! first, and what the status page shows.
 
 use super::context::AskId;
+use crate::postage::Postage;
 use lantern_protocol::{
     Millis, Network, Position, ValidatorId,
     api::ValidatorView,
@@ -34,8 +35,7 @@ struct Peer {
     mistimed: Option<Millis>,
     /// When it was last offered a relay.
     relayed: Option<Millis>,
-    /// Where its letters have brought it in an allowance of bytes that grows with the clock.
-    postage: u64,
+    postage: Postage,
 }
 
 pub struct Peers {
@@ -168,14 +168,8 @@ impl Peers {
         self.peers.get_mut(usize::from(validator)).map(|peer| &mut peer.relayed)
     }
 
-    /// Takes `bytes` from an allowance of `rate` a millisecond, unless it is over a second in debt.
-    pub fn pay_postage(&mut self, validator: ValidatorId, bytes: usize, rate: u64, now: Millis) -> bool {
-        let postage = &mut self.peers[usize::from(validator)].postage;
-        let is_allowed = *postage < (now + 1_000) * rate;
-        if is_allowed {
-            *postage = (now * rate).max(*postage) + bytes as u64;
-        }
-        is_allowed
+    pub fn postage(&mut self, writer: ValidatorId) -> &mut Postage {
+        &mut self.peers[usize::from(writer)].postage
     }
 
     /// How many transfers `f + 1` validators say that they have settled, so no liar can inflate it.

@@ -25,6 +25,9 @@ const FULL_RATE: u64 = 100;
 
 const MAX_WAITING: usize = 8 * MAX_QUERIES;
 const MAX_OPEN: usize = 64;
+/// About this many reads are unanswered at once. Each costs every validator a quorum of signature checks however
+/// few its queries, and a backlog holds them all up alike. So the longer they take, the further apart they go.
+const OVERLAP: Millis = 5;
 const MEET_AGAIN_AFTER: Millis = 40;
 const ASK_AGAIN_AFTER: Millis = 1_500;
 const GIVE_UP_AFTER: Millis = 6_000;
@@ -127,7 +130,7 @@ impl Reads {
                 }
             }
         }
-        let due = context.now >= self.pace.due() && context.peers.has_quorum();
+        let due = context.now >= self.due(context) && context.peers.has_quorum();
         if due && !self.waiting.is_empty() && self.rounds.len() < MAX_OPEN {
             let (queries, readers): (Vec<_>, _) =
                 self.waiting.drain(..self.waiting.len().min(MAX_QUERIES)).unzip();
@@ -141,6 +144,12 @@ impl Reads {
                 Round { read, digest, readers, started, asked: started, marks, unmet, met, answers },
             );
         }
+    }
+
+    fn due(&self, context: &Context) -> Millis {
+        let mut unanswered = self.rounds.values().filter(|it| it.answers.len() < context.network.quorum());
+        let waited = unanswered.next().map_or(0, |oldest| context.now - oldest.started);
+        self.pace.due_after(waited / OVERLAP)
     }
 }
 

@@ -14,10 +14,6 @@ use lantern_protocol::{
 /// than cut off, and letters would add to its load.
 const OFFER_EVERY: (Millis, Millis) = (1_000, 10_000);
 const OFFER_LASTS: Millis = 15_000;
-/// The bytes a millisecond that all writers together may send. Each has an equal part.
-const POSTAGE: u64 = 32 << 10;
-/// What a letter costs beyond its mail.
-const ENVELOPE: usize = 128;
 
 /// Offers to carry letters for validators that seem unable to catch up by themselves.
 pub fn offer(context: &mut Context, mut behind: Vec<ValidatorId>) {
@@ -35,13 +31,11 @@ pub fn carry(context: &mut Context, from: ValidatorId, letter: Signed<Letter>) {
     let offered = [from, to].into_iter().any(|validator| {
         context.peers.relayed(validator).and_then(|at| *at).is_some_and(|at| now < at + OFFER_LASTS)
     });
-    let (bytes, rate) =
-        (ENVELOPE + letter.statement.mail.len(), POSTAGE.div_ceil(context.network.size() as u64));
     if offered
         && letter.signer == from
         && to != from
         && context.peers.is_up(to)
-        && context.peers.pay_postage(from, bytes, rate, now)
+        && context.peers.postage(from).pay(&context.network, &letter.statement.mail, now)
     {
         context.ask(vec![to], Request::Letter(letter));
     }

@@ -53,11 +53,11 @@ impl Validator {
     }
 
     pub(super) fn gather(&mut self, senders: Vec<Address>) {
-        let duty = &mut self.finisher.duty;
+        let (ration, duty) = (self.finisher.ration(MAX_BATCH), &mut self.finisher.duty);
         if duty.senders.is_empty() {
             duty.issue_at = self.now.steady + GATHER;
         }
-        let room = MAX_BATCH.saturating_sub(duty.senders.len());
+        let room = ration.saturating_sub(duty.senders.len());
         duty.senders.extend(senders.into_iter().filter(|sender| self.locks.of(sender).is_some()).take(room));
     }
 

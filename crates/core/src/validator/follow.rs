@@ -14,8 +14,9 @@ use lantern_protocol::{
 };
 use std::collections::{BTreeSet, VecDeque};
 
-/// How often each feed is polled when a reader or a backlog waits, and when a poll is lost.
-const POLL_IN_HASTE: Millis = 40;
+/// How many times as often a feed is polled when a reader or a backlog waits.
+const HASTE: Millis = 6;
+/// After this long, a poll is taken for lost.
 const POLL_AGAIN: Millis = 1_000;
 /// An entry that a peer lists is most often on its way from a gateway. Wait this long before fetching it.
 const GRACE: std::ops::RangeInclusive<Millis> = 300..=1_000;
@@ -176,7 +177,7 @@ impl Validator {
         let is_due = match (feed.poll, feed.in_haste) {
             _ if feed.polled_at == 0 => true,
             (Some(_), _) => now >= feed.polled_at + POLL_AGAIN,
-            (None, true) => now >= feed.polled_at + POLL_IN_HASTE,
+            (None, true) => now >= feed.polled_at + interval / HASTE,
             (None, false) => round(now) > round(feed.polled_at),
         };
         if is_due && feed.has_room() {

@@ -102,8 +102,6 @@ pub struct Validator {
     follower: follow::Follower,
     finisher: finish::Finisher,
     reads: Vec<read::Reading>,
-    /// When reads may next pass over the young locks.
-    next_pass_at: Millis,
 
     standing: Standing,
     rejoin: Option<rejoin::Rejoin>,

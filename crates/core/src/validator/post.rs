@@ -5,11 +5,12 @@
 //! signed in both directions, so their carrier can drop or repeat them, and nothing else.
 
 use super::{Audience, Connection, Effect, Event, Validator};
+use crate::postage::Postage;
 use lantern_protocol::{
     Millis, Signed, ValidatorId, decode, encode,
     wire::{Answer, Ask, Letter, Mail, Reply, Request},
 };
-use std::collections::VecDeque;
+use std::{cell::LazyCell, collections::VecDeque};
 
 /// A peer that has not answered for this long is taken to be out of reach.
 const SILENCE: Millis = 1_500;
@@ -28,13 +29,27 @@ pub(super) struct Return {
     pub letter: Option<(ValidatorId, u64)>,
 }
 
+impl Return {
+    fn carrying(self, letter: Signed<Letter>) -> Effect {
+        Effect::Answer(self.connection, Answer { id: self.id, reply: Reply::Letter(letter) })
+    }
+}
+
+/// Whoever has offered to carry letters.
+#[derive(Debug)]
+struct Carrier {
+    way: Return,
+    until: Millis,
+    postage: Postage,
+}
+
 #[derive(Debug)]
 pub(super) struct Post {
     last_id: u64,
     /// When each peer last answered on its own link.
     heard: Vec<Millis>,
-    /// Who offered to carry letters, and until when. They take turns, so that one liar cannot block all.
-    carriers: VecDeque<(Return, Millis)>,
+    /// They take turns, so that one liar cannot block all.
+    carriers: VecDeque<Carrier>,
     /// The carrier that last brought an answer.
     proven: Option<Connection>,
 }
@@ -63,21 +78,23 @@ impl Post {
         now < self.heard[usize::from(peer)] + SILENCE
     }
 
-    pub fn offer(&mut self, carrier: Return, now: Millis) {
-        self.carriers.retain(|(other, _)| other.connection != carrier.connection);
+    pub fn offer(&mut self, way: Return, now: Millis) {
+        let known = self.carriers.iter().position(|it| it.way.connection == way.connection);
+        let postage = known.and_then(|at| self.carriers.remove(at)).map(|it| it.postage).unwrap_or_default();
         self.carriers.truncate(MAX_CARRIERS - 1);
-        self.carriers.push_front((carrier, now + OFFER));
+        self.carriers.push_front(Carrier { way, until: now + OFFER, postage });
     }
 
-    /// The proven carrier, and the next of the others. A letter that is lost counts against its addressee,
-    /// so turns alone would let one censor make every peer look as if it stalls.
-    fn carriers(&mut self, now: Millis) -> impl Iterator<Item = Return> + use<> {
-        self.carriers.retain(|&(_, until)| now < until);
-        let is_proven = |(carrier, _): &(Return, Millis)| Some(carrier.connection) == self.proven;
-        let proven = self.carriers.iter().copied().find(is_proven);
+    /// The proven carrier, and the next of the others, if they can be paid. A letter that is lost counts against its
+    /// addressee, so turns alone would let one censor make every peer look as if it stalls.
+    fn carriers(&mut self, now: Millis, mut pay: impl FnMut(&mut Postage) -> bool) -> Vec<Return> {
+        self.carriers.retain(|it| now < it.until);
+        let is_proven = |it: &Carrier| Some(it.way.connection) == self.proven;
         let next = self.carriers.iter().position(|it| !is_proven(it)).and_then(|at| self.carriers.remove(at));
+        let chosen = [self.proven, next.as_ref().map(|it| it.way.connection)];
         self.carriers.extend(next);
-        proven.into_iter().chain(next).map(|(carrier, _)| carrier)
+        let chosen = self.carriers.iter_mut().filter(|it| chosen.contains(&Some(it.way.connection)));
+        chosen.filter_map(|it| pay(&mut it.postage).then_some(it.way)).collect()
     }
 }
 
@@ -97,13 +114,10 @@ impl Validator {
     fn addressed(&self, to: Return, reply: Reply) -> Effect {
         match to.letter {
             None => Effect::Answer(to.connection, Answer { id: to.id, reply }),
-            Some((peer, id)) => self.letter(to, peer, &Mail::Answer(Answer { id, reply })),
+            Some((peer, id)) => {
+                to.carrying(self.sign(Letter { to: peer, mail: encode(&Mail::Answer(Answer { id, reply })) }))
+            }
         }
-    }
-
-    fn letter(&self, carrier: Return, to: ValidatorId, mail: &Mail) -> Effect {
-        let letter = self.sign(Letter { to, mail: encode(mail) });
-        Effect::Answer(carrier.connection, Answer { id: carrier.id, reply: Reply::Letter(letter) })
     }
 
     /// Asks peers. Asking for their data reveals none of ours, so only the other requests wait for a sync.
@@ -112,17 +126,22 @@ impl Validator {
         let silence =
             if matches!(request, Request::Vote(_) | Request::Finish(_)) { CUT_OFF } else { SILENCE };
         let ask = Ask { id, request };
-        let mut effects = Vec::new();
+        let (mut effects, mail) = (Vec::new(), LazyCell::new(|| encode(&Mail::Ask(ask.clone()))));
         let peers = match audience {
             Audience::One(peer) => peer..peer + 1,
             Audience::All => self.network.validators(),
         };
         for peer in peers {
-            if peer == self.me || self.now.steady < self.post.heard[usize::from(peer)] + silence {
+            if peer == self.me || self.heard_until() < self.post.heard[usize::from(peer)] + silence {
                 continue;
             }
-            for carrier in self.post.carriers(self.now.steady) {
-                effects.push(self.letter(carrier, peer, &Mail::Ask(ask.clone())));
+            let mut letter = None;
+            for carrier in self
+                .post
+                .carriers(self.now.steady, |postage| postage.pay(&self.network, &mail, self.now.steady))
+            {
+                let letter = letter.get_or_insert_with(|| self.sign(Letter { to: peer, mail: mail.clone() }));
+                effects.push(carrier.carrying(letter.clone()));
                 self.outbox.count(Event::Relayed);
             }
         }

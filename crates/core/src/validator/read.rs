@@ -18,12 +18,6 @@ use std::{
     sync::Arc,
 };
 
-/// The young locks a millisecond that reads may pass over. In a backlog there are very many, and passes that
-/// came any sooner would leave no time for the votes that end it.
-const PASS_RATE: usize = 500;
-/// Replayed batches lengthen a pass, and must not make reads time out.
-const MAX_PASS_WAIT: Millis = 500;
-
 const MAX_READS: usize = 2048;
 const MAX_READS_PER_CONNECTION: usize = 128;
 const TIMEOUT: Millis = 10_000;
@@ -106,10 +100,7 @@ impl Validator {
 
     pub(super) fn serve_reads(&mut self) {
         let mut reads = std::mem::take(&mut self.reads);
-        if self.now.steady >= self.next_pass_at {
-            let passed = self.take_locks(&mut reads);
-            self.next_pass_at = self.now.steady + MAX_PASS_WAIT.min((passed / PASS_RATE) as Millis);
-        }
+        self.take_locks(&mut reads);
         for reading in &mut reads {
             self.round_one(reading);
             self.round_two(reading);
@@ -120,13 +111,13 @@ impl Validator {
         self.reads = reads;
     }
 
-    /// Finds the open locks for the reads that have just arrived, in one pass over the young ones. A later
-    /// pass is as safe, since a lock goes only when its slot settles. Returns how many it passed over.
-    fn take_locks(&self, reads: &mut [Reading]) -> usize {
+    /// Finds the open locks for the reads that have just arrived, in one pass over the young ones. A late
+    /// pass is as safe, since a lock goes only when its slot settles.
+    fn take_locks(&self, reads: &mut [Reading]) {
         let mut arrived: Vec<_> =
             reads.iter_mut().filter(|it| matches!(it.round_one, RoundOne::Arrived)).collect();
         if arrived.is_empty() {
-            return 0;
+            return;
         }
         let mut slots = Map::with_hasher(self.hasher.clone());
         for Query { account, .. } in arrived.iter().flat_map(|reading| &reading.read.queries) {
@@ -138,9 +129,7 @@ impl Validator {
                 senders.filter_map(last).collect::<Vec<_>>()
             });
         }
-        let mut passed = 0;
         for transfer in self.batches.young() {
-            passed += 1;
             if let Some(slots) = slots.get_mut(&transfer.recipient) {
                 slots.push(transfer.slot());
             }
@@ -155,7 +144,6 @@ impl Validator {
             let wait = |account| Wait { account, slots: slots[&account].clone(), done: 0 };
             reading.round_one = RoundOne::Finishing(accounts.into_iter().map(wait).collect());
         }
-        passed
     }
 
     fn round_one(&mut self, reading: &mut Reading) {

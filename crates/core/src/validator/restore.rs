@@ -97,7 +97,6 @@ impl Restore {
             base,
             is_cramped: false,
             behind: 0,
-            next_pass_at: 0,
             turns: Default::default(),
             checkpointer: Default::default(),
             installer: None,
