@@ -46,8 +46,8 @@ tests:
 
   - interval: 1m
     input_series:
-      - { series: 'lantern_validator_behind_seconds{instance="a"}', values: 1x20 }
-      - { series: 'lantern_validator_behind_seconds{instance="b"}', values: 0.01x20 }
+      - { series: 'lantern_validator_queue_seconds{instance="a"}', values: 1x20 }
+      - { series: 'lantern_validator_queue_seconds{instance="b"}', values: 0.01x20 }
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 20m

@@ -39,7 +39,7 @@ groups:
           summary: It is over a minute behind the other validators that this Prometheus watches.
 
       - alert: ValidatorCannotKeepUp
-        expr: avg_over_time(lantern_validator_behind_seconds[1m]) > 0.3
+        expr: avg_over_time(lantern_validator_queue_seconds[1m]) > 0.3
         for: 1m
         labels: { severity: page }
         annotations:

@@ -33,6 +33,8 @@ pub enum Error {
     Closed,
     #[error("a frame of {0} bytes is over the limit of {MAX_FRAME}")]
     Oversized(usize),
+    #[error("a packed frame is malformed")]
+    Packing,
     #[error(transparent)]
     Io(io::Error),
 }

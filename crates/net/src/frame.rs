@@ -2,6 +2,9 @@
 //!
 //! An empty frame is a heartbeat. Each side sends one when it has had nothing to say for a second, so
 //! silence means that the connection is dead, and nobody waits for TCP to find that out.
+//!
+//! A length with its top bit set is of a *packed* message: a second length follows, and then an LZ4 block of that
+//! many bytes. A gateway's limit is what it can send, since every batch goes to every validator.
 
 use crate::{
     Error,
@@ -22,6 +25,14 @@ const DEAD_AFTER: Duration = Duration::from_secs(4);
 /// The most memory that a length alone can claim. Beyond this, it grows with the bytes that arrive.
 const FIRST_ALLOCATION: usize = 128 << 10;
 
+const PACKED: u32 = 1 << 31;
+/// Packing must make a message shorter, but not by more than this factor, or a few bytes could claim much memory.
+const MAX_RATIO: usize = 3;
+
+fn may_pack(length: usize, packed: usize) -> bool {
+    packed < length && length <= MAX_RATIO * packed
+}
+
 /// A message, ready to send. Clones share the bytes, so a broadcast is encoded once.
 #[derive(Clone, Debug)]
 pub struct Frame(pub(crate) Bytes);
@@ -38,6 +49,17 @@ impl Frame {
         Self(bytes.into())
     }
 
+    /// The same, but packed if that is allowed. Only for a validator: a client need not know how to unpack.
+    pub fn packed(message: &impl BorshSerialize) -> Self {
+        let plain = Self::new(message);
+        let (length, block) = (plain.size() - 4, lz4_flex::block::compress(&plain.0[4..]));
+        if length > MAX_FRAME || !may_pack(length, block.len()) {
+            return plain;
+        }
+        let lengths = [length as u32 | PACKED, block.len() as u32].map(u32::to_le_bytes);
+        Self([lengths.as_flattened(), &block].concat().into())
+    }
+
     /// Sends `bytes` as they are, with no length before them. Only a test of the receiver wants this.
     pub fn raw(bytes: Vec<u8>) -> Self {
         Self(bytes.into())
@@ -50,11 +72,15 @@ impl Frame {
 }
 
 /// The receiving half of a connection. After an error or a cancelled call, it is of no more use.
-pub struct Reader(ReadHalf<Stream>);
+pub struct Reader {
+    half: ReadHalf<Stream>,
+    /// Whether the message whose length was just read is packed.
+    is_packed: bool,
+}
 
 impl Reader {
     pub(crate) fn new(half: ReadHalf<Stream>) -> Self {
-        Self(half)
+        Self { half, is_packed: false }
     }
 
     /// The bytes of the next message.
@@ -66,7 +92,9 @@ impl Reader {
     /// The length of the next message, for a caller that must make room before [`Self::body`].
     pub async fn length(&mut self) -> Result<usize, Error> {
         loop {
-            match within(DEAD_AFTER, self.0.read_u32_le()).await? as usize {
+            let word = within(DEAD_AFTER, self.half.read_u32_le()).await?;
+            self.is_packed = word & PACKED != 0;
+            match (word & !PACKED) as usize {
                 // An honest side sends one a second, so the pause only slows a flood of them.
                 0 => tokio::time::sleep(Duration::from_millis(1)).await,
                 length @ ..=MAX_FRAME => return Ok(length),
@@ -77,13 +105,25 @@ impl Reader {
 
     /// The message whose `length` was just read.
     pub async fn body(&mut self, length: usize) -> Result<Vec<u8>, Error> {
+        if !self.is_packed {
+            return self.read(length).await;
+        }
+        let packed = within(DEAD_AFTER, self.half.read_u32_le()).await? as usize;
+        if !may_pack(length, packed) {
+            return Err(Error::Packing);
+        }
+        let bytes = lz4_flex::block::decompress(&self.read(packed).await?, length).ok();
+        bytes.filter(|bytes| bytes.len() == length).ok_or(Error::Packing)
+    }
+
+    async fn read(&mut self, length: usize) -> Result<Vec<u8>, Error> {
         let mut bytes = Vec::new();
         while bytes.len() < length {
             let missing = length - bytes.len();
             if bytes.len() == bytes.capacity() {
                 bytes.reserve_exact(missing.min(FIRST_ALLOCATION.max(3 * bytes.len())));
             }
-            if within(DEAD_AFTER, self.0.read_buf(&mut (&mut bytes).limit(missing))).await? == 0 {
+            if within(DEAD_AFTER, self.half.read_buf(&mut (&mut bytes).limit(missing))).await? == 0 {
                 return Err(Error::Closed);
             }
         }

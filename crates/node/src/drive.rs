@@ -97,9 +97,9 @@ impl Driver<'_> {
 
     fn tick(&mut self) -> ControlFlow<Ending> {
         let began = Instant::now();
-        let behind = self.hub.headway.behind(began);
-        self.hub.metrics.behind.set(behind.as_secs_f64());
-        self.handle(Lane::OWN, Input::Behind(behind.as_millis() as u64))?;
+        let queue = self.hub.headway.queue(began);
+        self.hub.metrics.queue.set(queue.as_secs_f64());
+        self.handle(Lane::OWN, Input::Queue(queue.as_millis() as u64))?;
         self.handle(Lane::OWN, Input::Tick)?;
         let now = Instant::now();
         self.next_tick =

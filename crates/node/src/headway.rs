@@ -5,8 +5,8 @@
 //! messages are held back unverified.
 //!
 //! Only a gateway that has its share of the headway is held. One that lies can make its own messages wait for
-//! the rules as long as it likes, and must hold up nobody else by that. For the same reason, how far the rules
-//! are *behind* is the wait of the median gateway.
+//! the rules as long as it likes, and must hold up nobody else by that. For the same reason, the length of the
+//! rules' *queue* is the wait of the median gateway.
 
 use crate::{
     fair::{Class, FairQueue},
@@ -57,7 +57,7 @@ impl Headway {
     }
 
     /// How long the median gateway's messages wait, from arriving to being handled.
-    pub fn behind(&self, now: Instant) -> Duration {
+    pub fn queue(&self, now: Instant) -> Duration {
         let gateways = self.gateways.lock();
         let lately = gateways.iter().filter_map(|it| it.handled).filter(|(at, _)| now < *at + GONE_AFTER);
         let mut waits: Vec<_> = lately.map(|(_, wait)| wait).collect();
@@ -94,10 +94,10 @@ fn a_minority_of_gateways_cannot_make_the_rules_seem_behind() {
     let (headway, hour) = (Headway::new(Arc::new(FairQueue::new()), 5), Duration::from_secs(3600));
     let (now, wait) = (Instant::now(), Duration::from_secs(1));
     let waited = |gateway: usize, wait| headway.gateways.lock()[gateway].handled = Some((now, wait));
-    assert_eq!(headway.behind(now), Duration::ZERO);
+    assert_eq!(headway.queue(now), Duration::ZERO);
     [hour, Duration::ZERO].into_iter().enumerate().for_each(|(gateway, wait)| waited(gateway, wait));
-    assert_eq!(headway.behind(now), Duration::ZERO);
+    assert_eq!(headway.queue(now), Duration::ZERO);
     waited(2, wait);
-    assert_eq!(headway.behind(now), wait);
-    assert_eq!(headway.behind(now + GONE_AFTER), Duration::ZERO);
+    assert_eq!(headway.queue(now), wait);
+    assert_eq!(headway.queue(now + GONE_AFTER), Duration::ZERO);
 }

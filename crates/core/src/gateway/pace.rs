@@ -1,6 +1,6 @@
 //! When the next batch leaves, and how much is admitted.
 
-use super::Settings;
+use super::{Settings, peers::Peers};
 use lantern_protocol::Millis;
 use std::collections::VecDeque;
 
@@ -71,7 +71,8 @@ const CALM_STEPS: u32 = 30;
 ///
 /// Nor does a smaller window cure a delay that is not a queue of our making, such as one slow link to a
 /// validator that every quorum needs. It would only shrink without end. So while half of the committee
-/// is prompt, the window allows for a much longer wait.
+/// is prompt, the window allows for a much longer wait, unless a validator that a quorum needs says that
+/// it has a queue. Then a long wait would only make wallets try other gateways, and lengthen that queue.
 pub struct Window {
     size: usize,
     max: usize,
@@ -159,19 +160,19 @@ impl Window {
         self.steps[0].arrived += count;
     }
 
-    pub fn tick(&mut self, now: Millis) {
+    pub fn tick(&mut self, now: Millis, peers: &Peers) {
         // After a long idle spell, two hundred quiet steps are as good as any more.
         self.next_step = self.next_step.max(now.saturating_sub(200 * STEP));
         while now >= self.next_step {
-            self.step();
+            self.step(if peers.needs_one_queued(now, self.target / 4) { 1 } else { LEEWAY });
             self.next_step += STEP;
         }
     }
 
-    fn step(&mut self) {
+    fn step(&mut self, leeway: Millis) {
         self.last = std::mem::take(&mut self.worst);
         let Wait { half, quorum } = self.last;
-        let wait = half.max(quorum / LEEWAY);
+        let wait = half.max(quorum / leeway);
         self.late_steps = if wait > self.target { self.late_steps.saturating_add(1) } else { 0 };
         self.calm_steps = if wait < self.target / 2 { self.calm_steps.saturating_add(1) } else { 0 };
         self.is_overloaded |=
@@ -181,7 +182,7 @@ impl Window {
             |steps| self.confirmed_in(0, steps) * self.target as usize / (steps * STEP as usize);
         let finishes = within_target(SECOND / 2).max(within_target(2 * SECOND));
         let finishes = if half < self.target / 2 && quorum > self.target {
-            LEEWAY as usize * finishes
+            leeway as usize * finishes
         } else {
             finishes
         };

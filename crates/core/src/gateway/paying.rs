@@ -132,7 +132,7 @@ impl Paying {
         for found in self.lookups.tick(context, self.window.round_trip()) {
             self.resolve(context, found);
         }
-        self.window.tick(context.now);
+        self.window.tick(context.now, &context.peers);
         self.pool.wake(context.now);
         if context.peers.is_outage(context.now) {
             self.pool.let_go_ready(context, &Code::Unavailable.into());

@@ -1,5 +1,5 @@
 //! What the gateway knows of each validator. It is their own word, so it only ever steers whom to ask
-//! first, and what the status page shows.
+//! first, how much to admit, and what the status page shows.
 
 use super::context::AskId;
 use crate::postage::Postage;
@@ -84,6 +84,13 @@ impl Peers {
     /// Whether it has voted lately. If it is silent now, it may only have stalled.
     pub fn was_voting(&self, validator: ValidatorId, now: Millis) -> bool {
         self.peer(validator).voted.is_some_and(|voted| now < voted + SILENT_AFTER)
+    }
+
+    /// Whether those who vote make a quorum only with one who says that its queue is longer than `limit`.
+    pub fn needs_one_queued(&self, now: Millis, limit: Millis) -> bool {
+        let voters = || self.up().filter(|&it| self.was_voting(it, now));
+        let is_free = |&it: &ValidatorId| self.peer(it).status.as_ref().is_none_or(|it| it.queue_ms <= limit);
+        voters().count() >= self.quorum && voters().filter(is_free).count() < self.quorum
     }
 
     pub fn is_heard(&self, validator: ValidatorId, now: Millis) -> bool {

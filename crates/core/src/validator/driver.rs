@@ -44,7 +44,7 @@ pub enum Input {
     Cramped(bool),
     /// How long gateways' messages now wait between arriving and being handled. A driver with no queue need
     /// never send this.
-    Behind(Millis),
+    Queue(Millis),
     /// A job ended.
     Done(Done),
     /// Time passed.

@@ -7,7 +7,7 @@
 
 use super::{Audience, Event, Validator, duty::Duty, overdue::Overdue};
 use lantern_protocol::{
-    Address, Entry, Equivocation, Millis, SignedBatch, SignedTransfer, ValidatorId, wire::Request,
+    Address, Entry, Equivocation, Millis, SignedBatch, SignedTransfer, Slot, ValidatorId, wire::Request,
 };
 
 const TURN: Millis = 250;
@@ -130,7 +130,7 @@ impl Validator {
         stuck: &mut Vec<SignedTransfer>,
     ) {
         self.revisit(&sender);
-        if self.ledger.next(&sender) > through {
+        if !self.locks.has(Slot { sender, sequence: through }) {
             return self.finisher.overdue.forget(&sender);
         }
         stuck.extend(self.live_locks(&sender).take(PER_TURN));

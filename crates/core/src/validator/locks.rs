@@ -11,7 +11,7 @@ use super::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use hashbrown::HashTable;
 use lantern_protocol::{
-    Address, MAX_RUN, Millis, SignedTransfer, Transfer,
+    Address, MAX_RUN, Millis, SignedTransfer, Slot, Transfer,
     wire::{Held, Trail},
 };
 use std::{collections::VecDeque, hint::black_box};
@@ -110,6 +110,12 @@ impl Locks {
 
     pub fn of(&self, sender: &Address) -> Option<&Locked> {
         self.accounts.find(self.hasher.hash_one(sender), |it| it.0 == *sender).map(|it| &it.1)
+    }
+
+    /// Whether `slot` is locked. Of one that ever was, this says whether it has yet to settle, and unlike the
+    /// ledger it is seldom a cache miss.
+    pub fn has(&self, slot: Slot) -> bool {
+        self.of(&slot.sender).is_some_and(|locked| locked.get(slot.sequence).is_some())
     }
 
     /// Brings the locks of `senders` into the processor's cache, as `Ledger::warm` does their accounts.

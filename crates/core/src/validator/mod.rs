@@ -76,7 +76,7 @@ type Map<K, V> = hashbrown::HashMap<K, V, Hasher>;
 const SYNC: Millis = 25;
 
 /// A validator's own queue excuses what is missing for this long at most, or a flood could stop it catching up.
-const MAX_BEHIND: Millis = 3_000;
+const MAX_QUEUE: Millis = 3_000;
 
 /// One validator. Build it with [`Restore`], and drive it as a [`Machine`].
 #[derive(Debug)]
@@ -87,7 +87,7 @@ pub struct Validator {
     hasher: Hasher,
     now: Time,
     /// How long gateways' messages wait for it.
-    behind: Millis,
+    queue_ms: Millis,
 
     ledger: ledger::Ledger,
     locks: locks::Locks,
@@ -141,7 +141,7 @@ impl Machine for Validator {
             }
             Input::Pruned(first) => self.feed.on_pruned(first),
             Input::Cramped(is_cramped) => self.is_cramped = is_cramped,
-            Input::Behind(wait) => self.behind = wait.min(MAX_BEHIND),
+            Input::Queue(wait) => self.queue_ms = wait.min(MAX_QUEUE),
             Input::Done(Done(outcome)) => self.on_done(outcome),
             Input::Tick => self.tick(),
         }
@@ -263,8 +263,8 @@ impl Validator {
 
     fn tick(&mut self) {
         let now = self.now.steady;
-        for slot in self.batches.age(now, self.finisher.patience() + self.behind) {
-            if slot.sequence >= self.ledger.next(&slot.sender) {
+        for slot in self.batches.age(now, self.finisher.patience() + self.queue_ms) {
+            if self.locks.has(slot) {
                 self.make_overdue(slot.sender);
             }
         }
@@ -290,7 +290,7 @@ impl Validator {
     /// fetch or finish that would take the time that the queue needs. But until it votes it keeps no batch,
     /// so its queue will settle nothing.
     fn heard_until(&self) -> Millis {
-        self.now.steady.saturating_sub(if self.phase() == Phase::Voting { self.behind } else { 0 })
+        self.now.steady.saturating_sub(if self.phase() == Phase::Voting { self.queue_ms } else { 0 })
     }
 
     /// Starts a job once the records that it may read, or rely on, are durable.
@@ -367,6 +367,7 @@ impl Validator {
             checkpoint: self.checkpoint_transfers(),
             fetching: self.installer.as_ref().map(install::Installer::progress),
             peers: self.others().filter(|peer| self.post.reaches(*peer, self.now.steady)).count() as u16,
+            queue_ms: self.queue_ms,
         }
     }
 }

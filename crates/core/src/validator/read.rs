@@ -149,11 +149,11 @@ impl Validator {
     fn round_one(&mut self, reading: &mut Reading) {
         let RoundOne::Finishing(waits) = &mut reading.round_one else { return };
         while let Some(wait) = waits.last_mut() {
-            let Some(&Slot { sender, sequence }) = wait.slots.get(wait.done) else {
+            let Some(&slot @ Slot { sender, .. }) = wait.slots.get(wait.done) else {
                 waits.pop();
                 continue;
             };
-            if sequence >= self.ledger.next(&sender) {
+            if self.locks.has(slot) {
                 if self.is_frozen(&sender) {
                     // It must be listed by the time that the reader asks what was skipped.
                     self.make_overdue(sender);

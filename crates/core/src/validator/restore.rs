@@ -96,7 +96,7 @@ impl Restore {
             replaying: true,
             base,
             is_cramped: false,
-            behind: 0,
+            queue_ms: 0,
             turns: Default::default(),
             checkpointer: Default::default(),
             installer: None,

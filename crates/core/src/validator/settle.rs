@@ -109,9 +109,9 @@ impl Validator {
         let seen = self.batches.get_mut(&batch.header())?;
         let open = self.outlines.open(entry);
         seen.young.retain(|run| {
-            let last = &batch.transfers()[run.end - 1];
-            open.as_ref().is_none_or(|open| open.contains(run.end - 1))
-                && self.locks.of(&last.sender).is_some_and(|locked| locked.get(last.sequence).is_some())
+            let last = run.end - 1;
+            open.as_ref().is_none_or(|open| open.contains(last))
+                && self.locks.has(batch.transfers()[last].slot())
         });
         seen.record
     }

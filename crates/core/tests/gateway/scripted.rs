@@ -30,6 +30,8 @@ pub struct Scripted {
     /// Whether it votes again for what it has settled, and whether it keeps receipts.
     pub remembers: bool,
     pub keeps: bool,
+    /// How long it says that its queue is.
+    pub queue_ms: Millis,
     id: ValidatorId,
     network: Arc<Network>,
     accounts: BTreeMap<Address, Account>,
@@ -50,6 +52,7 @@ impl Scripted {
             role: Role::Honest,
             remembers: true,
             keeps: true,
+            queue_ms: 0,
             id,
             network,
             accounts,
@@ -104,6 +107,7 @@ impl Scripted {
                 checkpoint: 0,
                 fetching: None,
                 peers: 0,
+                queue_ms: self.queue_ms,
             })),
             _ => None,
         }

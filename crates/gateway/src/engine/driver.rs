@@ -2,6 +2,7 @@
 
 use super::{
     intake::{Checked, Findings, Intake, Submission},
+    padding::Padding,
     watch::{Snapshot, Watch},
 };
 use crate::{Settings, problem::retry_after_ms};
@@ -13,7 +14,7 @@ use lantern_net::{Frame, Link, Share};
 use lantern_protocol::{
     Address, Bundle, DoubleVote, Network, Receipt, SignedTransfer, Slot, ValidatorId, Verified,
     api::{Code, Outcome, PaymentEvent},
-    wire::{Answer, Ask, Request},
+    wire::Answer,
 };
 use std::{
     collections::HashMap,
@@ -65,8 +66,6 @@ pub enum Message {
     Stop,
 }
 
-const PADDING_KIB: usize = 256;
-
 /// Where a ticket's results go.
 pub enum Sink {
     Once(Once<Response>),
@@ -78,8 +77,7 @@ pub enum Sink {
 pub struct Driver {
     gateway: Gateway,
     links: Vec<Link>,
-    /// A frame of padding, and how many of them go down each new link.
-    padding: (Frame, usize),
+    padding: Padding,
     intake: Intake,
     watch: Watch,
     sinks: HashMap<Ticket, Sink, ahash::RandomState>,
@@ -90,9 +88,8 @@ pub struct Driver {
 impl Driver {
     pub fn new(network: Arc<Network>, settings: Settings, links: Vec<Link>, inbox: Sender<Message>) -> Self {
         let started = Instant::now();
-        let padding = Frame::new(&Ask { id: 0, request: Request::Padding(vec![0; PADDING_KIB << 10]) });
         let mut driver = Self {
-            padding: (padding, settings.padding_kib.div_ceil(PADDING_KIB)),
+            padding: Padding::new(settings.padding_kib),
             gateway: Gateway::new(network.clone(), settings, rand::random()),
             links,
             intake: Intake::new(network.clone(), inbox),
@@ -115,7 +112,8 @@ impl Driver {
             self.carry_out();
             self.watch.sample(self.now.0, &self.gateway);
             let timer = self.started + Duration::from_millis(self.gateway.deadline());
-            let deadline = self.intake.dispatch(self.now.0).map_or(timer, |lane| lane.min(timer));
+            let others = [self.intake.dispatch(self.now.0), self.padding.send(self.now.0, &self.links)];
+            let deadline = others.into_iter().flatten().fold(timer, Instant::min);
             let first = inbox.recv_timeout(deadline.saturating_duration_since(Instant::now())).ok();
             self.now = clock(self.started);
             for message in first.into_iter().chain(inbox.try_iter().take(BURST)) {
@@ -124,17 +122,6 @@ impl Driver {
                 }
                 self.take(message);
             }
-        }
-    }
-
-    fn link(&mut self, validator: ValidatorId, up: bool) {
-        self.input(Input::Link { validator, up });
-        // Whatever the rules say first goes ahead of the padding.
-        self.gateway.tick(self.now.1);
-        self.carry_out();
-        let (padding, frames) = &self.padding;
-        for _ in 0..if up { *frames } else { 0 } {
-            self.links[usize::from(validator)].send(padding.clone());
         }
     }
 
@@ -169,7 +156,10 @@ impl Driver {
                 }
             }
             Message::Answer(from, answer, _share) => self.input(Input::Answer(from, answer)),
-            Message::Link(validator, up) => self.link(validator, up),
+            Message::Link(validator, up) => {
+                self.input(Input::Link { validator, up });
+                self.padding.set_link(validator, up);
+            }
             Message::Snapshot(sink, _room) => drop(sink.send(self.watch.snapshot(self.now.0, &self.gateway))),
             Message::Caught(proof) => self.watch.catch(*proof),
             Message::Stop => {}
@@ -200,7 +190,7 @@ impl Driver {
         while let Some(effect) = self.gateway.poll() {
             match effect {
                 Effect::Send { to, ask } => {
-                    let frame = Frame::new(&ask);
+                    let frame = Frame::packed(&ask);
                     to.into_iter()
                         .for_each(|validator| self.links[usize::from(validator)].send(frame.clone()));
                 }

@@ -6,6 +6,7 @@
 mod driver;
 mod intake;
 mod links;
+mod padding;
 mod watch;
 
 pub(crate) use watch::Snapshot;

@@ -141,6 +141,9 @@ pub struct Status {
     pub fetching: Option<(u32, u32)>,
     /// How many peers have answered lately.
     pub peers: u16,
+    /// How many milliseconds the median gateway's messages wait for it, up to 3,000.
+    #[schema(value_type = u64)]
+    pub queue_ms: Millis,
 }
 
 /// A page of one validator's feed.

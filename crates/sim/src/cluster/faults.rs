@@ -48,7 +48,7 @@ impl Cluster {
 
     /// Tells a validator that gateways' messages `wait` for it, until its next start.
     pub fn fall_behind(&mut self, validator: Party, wait: Millis) {
-        self.handle(validator, Input::Behind(wait));
+        self.handle(validator, Input::Queue(wait));
     }
 
     /// Cuts a validator's power. It stays down until it is [started](Self::start).
