@@ -45,11 +45,41 @@ async fn an_impostor_is_refused() {
 
 #[tokio::test]
 async fn an_oversized_frame_is_refused_by_its_length_alone() {
+    let length = (MAX_FRAME as u32 + 1).to_le_bytes();
+    assert!(matches!(received(Frame::raw(length.to_vec())).await, Err(Error::Oversized(_))));
+}
+
+/// What a server makes of `frame`.
+async fn received(frame: Frame) -> Result<Vec<u8>, Error> {
     let (listener, dialer) = pair(1).await;
     let (server, client) = tokio::join!(accept(&listener), dialer.connect());
-    let length = (MAX_FRAME as u32 + 1).to_le_bytes();
-    client.unwrap().writer.write(&[Frame::raw(length.to_vec())]).await.unwrap();
-    assert!(matches!(server.unwrap().reader.next().await, Err(Error::Oversized(_))));
+    let (mut server, mut client, frames) = (server.unwrap(), client.unwrap(), [frame]);
+    tokio::join!(client.writer.write(&frames), server.reader.next()).1
+}
+
+#[tokio::test]
+async fn a_message_is_packed_only_within_the_ratio_and_arrives_whole() {
+    for (zeros, is_packed) in [(0, false), (32, true), (1_000, false)] {
+        let piece = |_| [&rand::random::<[u8; 32]>()[..], &vec![0; zeros]].concat();
+        let message: Vec<u8> = (0..100).flat_map(piece).collect();
+        let frame = Frame::packed(&message);
+        assert_eq!(frame.size() < Frame::new(&message).size(), is_packed);
+        assert_eq!(decode(&received(frame).await.unwrap()), Ok(message));
+    }
+}
+
+#[tokio::test]
+async fn a_packed_frame_must_unpack_to_its_length_and_be_worth_its_memory() {
+    let block = lz4_flex::block::compress(&[7; 30]);
+    let frame = |length: u32, block: &[u8]| {
+        let lengths = [length | 1 << 31, block.len() as u32].map(u32::to_le_bytes);
+        Frame::raw([lengths.as_flattened(), block].concat())
+    };
+    assert_eq!(received(frame(30, &block)).await.unwrap(), [7; 30]);
+    let bomb = lz4_flex::block::compress(&[7; 3_000]);
+    for frame in [frame(29, &block), frame(31, &block), frame(30, &[0xff; 20]), frame(3_000, &bomb)] {
+        assert!(matches!(received(frame).await, Err(Error::Packing)));
+    }
 }
 
 #[tokio::test]

@@ -133,11 +133,6 @@ impl Window {
         self.last.quorum > self.target
     }
 
-    /// The longest that a batch has lately waited for a quorum.
-    pub fn wait(&self) -> Millis {
-        self.last.quorum
-    }
-
     pub fn is_calm(&self) -> bool {
         self.last.quorum < self.target / 2
     }

@@ -25,10 +25,6 @@ const FULL_RATE: u64 = 8_000;
 /// A batch of this many runs leaves at once: waiting would make its signatures no cheaper to check.
 const FULL_BATCH: usize = 2_048;
 
-/// While batches wait, they go further apart, so that about this many overlap. Under overload less is admitted, and
-/// by the rate alone batches would get smaller just when their fixed costs can least be borne.
-const OVERLAP: Millis = 8;
-
 const MAX_FLIGHTS: usize = 4_096;
 
 /// A validator usually catches up by itself within this. After it, the gateway offers to relay.
@@ -77,7 +73,9 @@ impl Paying {
     pub fn next_batch(&self, context: &Context) -> Option<Millis> {
         let possible =
             self.pool.ready() > 0 && context.peers.has_quorum() && self.flights.len() < MAX_FLIGHTS;
-        let least = (self.window.wait() / OVERLAP).min(2 * context.batch_interval());
+        // Under overload less is admitted. By the rate alone, batches would then get smaller just when their fixed
+        // costs can least be borne.
+        let least = if self.window.is_calm() { 0 } else { context.batch_interval() };
         possible.then(|| if self.pool.ready() >= FULL_BATCH { 0 } else { self.pace.due_after(least) })
     }
 

@@ -10,6 +10,7 @@ use lantern_protocol::{
     api::{Code, Delivered},
     wire::{Delivery, Request},
 };
+use std::collections::BTreeSet;
 
 /// Wallet 1 has paid 7 to wallet 2, and the nearest validators lie.
 fn paid() -> World {
@@ -96,4 +97,21 @@ fn a_validator_whose_clock_is_far_behind_does_not_count_as_voting() {
     // A scripted validator's clock stands at zero.
     let views = paid().gateways[0].validators();
     assert!(views.iter().all(|view| view.reachable && !view.voting));
+}
+
+#[test]
+fn the_longer_reads_take_the_further_apart_they_go() {
+    let mut world = World::new(4, 2_000);
+    for ticket in 0..500 {
+        let query = Query { nonce: Nonce([0; 16]), account: wallet(ticket).address() };
+        world.input(0, Input::Call { client: 1, ticket, call: Call::Read(query) });
+        world.run(20);
+    }
+    world.run(6_000);
+    let answered = |it: &&Effect| matches!(it, Effect::Answered { result: Ok(Response::Read(_)), .. });
+    assert_eq!(world.effects.iter().filter(answered).count(), 500);
+    let reads = world
+        .requests()
+        .filter_map(|(_, it)| if let Request::Read(read) = it { Some(read.id()) } else { None });
+    assert!(reads.collect::<BTreeSet<_>>().len() < 50);
 }

@@ -201,7 +201,7 @@ fn a_needed_validator_that_cannot_keep_up_is_kept_busy_and_its_queue_bounded() {
     offer(&mut world, 5_000, 10_000);
     let (confirmed, p99) = offer(&mut world, 5_000, 4_000);
     println!("laggard: {confirmed} in 4 s, p99 {p99}, {} batched", world.gateways[0].meter().batched);
-    assert!(confirmed >= 9_000 && p99 <= 3_000, "90% of 2,500 a second");
+    assert!(confirmed >= 9_000 && p99 <= 1_000, "90% of 2,500 a second, before wallets try elsewhere");
 }
 
 #[test]

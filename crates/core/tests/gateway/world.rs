@@ -155,6 +155,8 @@ impl World {
 
     fn serve(&mut self, gateway: usize, validator: ValidatorId, ask: Ask) {
         let (at, id) = (usize::from(validator), ask.id);
+        self.validators[at].queue_ms =
+            (self.busy_until_us[at] / 1_000).saturating_sub(self.now + self.round_trips[at] / 2);
         if let Some(reply) = self.validators[at].answer(ask) {
             self.post(
                 self.now + self.round_trips[at] / 2,
