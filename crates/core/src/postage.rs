@@ -1,7 +1,7 @@
 //! How many bytes of one writer's letters a carrier takes.
 //!
-//! The carrier keeps the count, so that a liar cannot use it as a pipe. The writer keeps it too, so that it signs
-//! nothing that would be dropped: in a backlog every peer seems silent, and those signatures would lengthen it.
+//! The carrier keeps the count, so that a liar cannot use it as a pipe. The writer keeps one too, for what it
+//! asks: in a backlog every peer seems silent, and signing letters that would be dropped would lengthen it.
 
 use lantern_protocol::{Millis, Network};
 

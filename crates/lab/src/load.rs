@@ -31,12 +31,9 @@ use std::{
     path::PathBuf,
     sync::{Arc, Mutex},
 };
-use tokio::sync::Semaphore;
 use tokio_util::task::TaskTracker;
 
-/// Each request, and each idle connection to a gateway, takes a file. In a long outage reads would take them all. One
-/// that waits its turn is still timed from when it was due.
-const MAX_REQUESTS: usize = 8_192;
+/// Each idle connection to a gateway takes a file, and an outage leaves thousands behind.
 const MAX_IDLE: usize = 512;
 
 /// The options of a load, other than its traffic.
@@ -110,8 +107,6 @@ struct Run {
     witnesses: Vec<ValidatorId>,
     gateways: Vec<String>,
     http: reqwest::Client,
-    /// The requests that `http` may have open.
-    requests: Semaphore,
     /// The cheats, probes and reads that are under way.
     tasks: TaskTracker,
 }
@@ -157,7 +152,6 @@ impl Armed {
             lines,
             gateways: load.folder.peers.gateways,
             http: reqwest::Client::builder().no_proxy().pool_max_idle_per_host(MAX_IDLE).build()?,
-            requests: Semaphore::new(MAX_REQUESTS),
             tasks: TaskTracker::new(),
         });
         let plan = driver::Plan {

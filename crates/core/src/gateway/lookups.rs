@@ -3,8 +3,8 @@
 //! A receipt proves itself, so one validator that has it is enough, and a few are asked first. That there
 //! is none is believed only from a quorum, and that it is no longer kept only from `f + 1`.
 //!
-//! A receipt costs a validator a whole batch's hashes. So those who merely say that a pooled transfer is settled
-//! are the only ones asked, unless they are more than `f`. Otherwise one liar could set everyone to work.
+//! A receipt costs a validator a whole batch's hashes. So on the word of `f` or fewer that a pooled transfer is
+//! settled, only a few more are asked, and the next verdict draws others. Otherwise one liar could set everyone to work.
 
 use super::{
     Effect, Failure, Response, Ticket,
@@ -17,7 +17,7 @@ use lantern_protocol::{
 };
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-const FIRST_ASKED: usize = 2;
+const FEW: usize = 2;
 const MAX_OPEN: usize = 128;
 const MAX_WAITING: usize = 8_192;
 const MAX_ASKERS: usize = 64;
@@ -111,8 +111,8 @@ impl Lookups {
             && let Some(slot) = self.waiting.pop_front()
         {
             let hints = self.wanted[&slot].hints.clone();
-            let mut likely = if hints.is_empty() { context.peers.prompt(context.now) } else { hints };
-            let asked: Vec<_> = (0..FIRST_ASKED).filter_map(|_| context.pick(&mut likely)).collect();
+            let likely = if hints.is_empty() { context.peers.prompt(context.now) } else { hints };
+            let asked = a_few(context, likely);
             let id = context.ask(asked.clone(), Request::Receipt(slot));
             let (unsettled, not_kept) = Default::default();
             let started = context.now;
@@ -123,6 +123,10 @@ impl Lookups {
         }
         found
     }
+}
+
+fn a_few(context: &mut Context, mut validators: Vec<ValidatorId>) -> Vec<ValidatorId> {
+    (0..FEW).filter_map(|_| context.pick(&mut validators)).collect()
 }
 
 impl Lookup {
@@ -150,12 +154,13 @@ impl Lookup {
         if context.now >= self.started + GIVE_UP_AFTER {
             return Some(Err(Code::Unavailable));
         }
+        let is_hearsay = wanted.askers == [Asker::Pool] && wanted.hints.len() <= context.network.faults();
+        if is_hearsay && self.widened.is_some() && (impatient || all_answered) {
+            return Some(Err(Code::Unavailable));
+        }
         if impatient || (all_answered && self.widened.is_none()) {
-            if wanted.askers == [Asker::Pool] && wanted.hints.len() <= context.network.faults() {
-                // The next verdict draws others.
-                return Some(Err(Code::Unavailable));
-            }
-            self.asked = context.peers.up().filter(|&validator| !self.has_answered(validator)).collect();
+            let silent = context.peers.up().filter(|&validator| !self.has_answered(validator)).collect();
+            self.asked = if is_hearsay { a_few(context, silent) } else { silent };
             self.widened = Some(context.now);
             context.ask_again(id, self.asked.clone(), Request::Receipt(self.slot));
         }

@@ -25,9 +25,6 @@ const FULL_RATE: u64 = 100;
 
 const MAX_WAITING: usize = 8 * MAX_QUERIES;
 const MAX_OPEN: usize = 64;
-/// About this many reads are unanswered at once. Each costs every validator a quorum of signature checks however
-/// few its queries, and a backlog holds them all up alike. So the longer they take, the further apart they go.
-const OVERLAP: Millis = 5;
 const MEET_AGAIN_AFTER: Millis = 40;
 const ASK_AGAIN_AFTER: Millis = 1_500;
 const GIVE_UP_AFTER: Millis = 6_000;
@@ -146,10 +143,12 @@ impl Reads {
         }
     }
 
+    /// A read costs every validator a quorum of signature checks however few its queries, and a backlog holds all
+    /// reads up alike. So the more are unanswered, the further apart they go.
     fn due(&self, context: &Context) -> Millis {
-        let mut unanswered = self.rounds.values().filter(|it| it.answers.len() < context.network.quorum());
-        let waited = unanswered.next().map_or(0, |oldest| context.now - oldest.started);
-        self.pace.due_after(waited / OVERLAP)
+        let unanswered =
+            self.rounds.values().filter(|it| it.answers.len() < context.network.quorum()).count();
+        self.pace.due_after(unanswered as Millis * context.batch_interval() / 2)
     }
 }
 

@@ -53,7 +53,7 @@ impl Validator {
     }
 
     pub(super) fn gather(&mut self, senders: Vec<Address>) {
-        let (ration, duty) = (self.finisher.ration(MAX_BATCH), &mut self.finisher.duty);
+        let (ration, duty) = (self.ration(MAX_BATCH), &mut self.finisher.duty);
         if duty.senders.is_empty() {
             duty.issue_at = self.now.steady + GATHER;
         }

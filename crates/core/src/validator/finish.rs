@@ -52,12 +52,6 @@ impl Finisher {
         (2 * self.round_trip()).max(3 * self.backlog + TURN).clamp(*PATIENCE.start(), *PATIENCE.end())
     }
 
-    /// The part of `most` that a turn may take on. It shrinks as patience grows, since in a backlog most of what is
-    /// overdue is still with its gateway.
-    pub fn ration(&self, most: usize) -> usize {
-        most * *PATIENCE.start() as usize / self.patience() as usize
-    }
-
     /// Makes a wait that would pass over a turn for all end at one. Otherwise the tries could miss them all.
     fn aim(&self, wait: Millis) -> Millis {
         let until = |turn: u64| (turn.next_multiple_of(TURNS_FOR_ALL) - self.turn) * TURN;
@@ -74,6 +68,12 @@ impl Finisher {
 }
 
 impl Validator {
+    /// The part of `most` that a turn may take on. It shrinks as our own queue grows, since most of what is then
+    /// overdue is still with its gateway. Patience would not do: stuck locks raise that, and would ration themselves.
+    pub(super) fn ration(&self, most: usize) -> usize {
+        most * TURN as usize / (TURN + self.queue_ms) as usize
+    }
+
     /// An account is frozen while its next slot is contested.
     pub(super) fn is_frozen(&self, sender: &Address) -> bool {
         self.contested.get(sender).is_some_and(|proof| proof.slot().sequence == self.ledger.next(sender))
@@ -105,7 +105,7 @@ impl Validator {
             return;
         }
         self.finisher.backlog = self.batches.mean_age(self.now.steady);
-        let (mut stuck, ration) = (Vec::new(), self.finisher.ration(PER_TURN));
+        let (mut stuck, ration) = (Vec::new(), self.ration(PER_TURN));
         for _ in 0..16 * ration {
             let Some(due) = self.finisher.overdue.next_due(self.now.steady) else { break };
             self.try_account(due, &mut stuck);

@@ -113,5 +113,5 @@ fn the_longer_reads_take_the_further_apart_they_go() {
     let reads = world
         .requests()
         .filter_map(|(_, it)| if let Request::Read(read) = it { Some(read.id()) } else { None });
-    assert!(reads.collect::<BTreeSet<_>>().len() < 50);
+    assert!(reads.collect::<BTreeSet<_>>().len() < 100, "by their rate alone, there would be 500");
 }

@@ -249,3 +249,17 @@ fn a_liar_that_says_busy_has_nobody_else_sent_a_second_vouch() {
     let vouches = world.requests().filter(|(_, it)| matches!(it, Request::Vouch(_)));
     assert_eq!(vouches.map(|(to, _)| to).collect::<Vec<_>>(), [&[3, 4, 5, 6][..], &[6], &[6]]);
 }
+
+#[test]
+fn a_resend_gets_its_receipt_though_the_only_refuser_has_none() {
+    let mut world = World::new(4, 20);
+    let transfer = world.transfer(1, 0, 2, 1);
+    world.submit(0, 1, vec![transfer]);
+    world.run(200);
+    // Validator 1 has installed a checkpoint. Validators 2 and 3 vote again, and keep the receipt.
+    world.cast(0..1, Role::Dark);
+    (world.validators[1].remembers, world.validators[1].keeps) = (false, false);
+    world.submit(1, 1, vec![transfer]);
+    world.run(60_000);
+    assert_eq!((world.confirmed.len(), world.codes()), (2, vec![]));
+}

@@ -37,7 +37,6 @@ pub async fn read(run: &Run, wallet: Wallet, account: Address, gateway: usize) {
 }
 
 async fn ask(run: &Run, url: &str, query: Query) -> Option<ReadProof> {
-    let _turn = run.requests.acquire().await.ok()?;
     let response =
         run.http.post(format!("{url}/v1/reads")).timeout(LONGEST).json(&query).send().await.ok()?;
     let proof: ReadProof = response.json().await.ok()?;

@@ -72,3 +72,44 @@ fn a_validator_that_does_not_vote_yet_does_not_wait_for_its_own_queue() {
     });
     assert_eq!(behind, prompt);
 }
+
+/// For 40 s, 1,500 transfers a second are left with two holders. Returns how many are locked at the end.
+fn locked_after(mut upset: impl FnMut(&mut Cluster, usize) -> usize) -> u64 {
+    let mut cluster = Cluster::new(Founding::new(4, &vec![100; 140_000], Parameters::default()));
+    let mut sent = 0;
+    for step in 0..400 {
+        let senders = sent..sent + 150 + upset(&mut cluster, step);
+        sent = senders.end;
+        let transfers: Vec<_> = senders.map(|sender| cluster.founding.transfer(sender, 0, 0, 1)).collect();
+        cluster.tell(cluster.client(), [0, 1], Request::Vote(cluster.batch(&transfers)));
+        cluster.run(100);
+    }
+    cluster.validator(0).status().locked
+}
+
+#[test]
+fn finishing_keeps_up_after_a_burst() {
+    assert!(locked_after(|_, step| if step < 20 { 600 } else { 0 }) < 10_000);
+}
+
+#[test]
+fn finishing_keeps_up_after_a_pause() {
+    let pause = |cluster: &mut Cluster, step| {
+        if step == 30 {
+            [2, 3].into_iter().for_each(|validator| cluster.pause(validator, 4_000));
+        }
+        0
+    };
+    assert!(locked_after(pause) < 10_000);
+}
+
+/// So many stuck locks look like a backlog, and hold patience at its longest, which is 5 s. They must wait no longer.
+#[test]
+fn finishing_keeps_up_with_twice_as_many_after_a_burst() {
+    assert!(locked_after(|_, step| if step < 20 { 600 } else { 150 }) < 6 * 3_000);
+}
+
+#[test]
+fn finishing_keeps_up_with_twice_as_many() {
+    assert!(locked_after(|_, _| 150) < 10_000);
+}
