@@ -4,7 +4,8 @@
 //! is none is believed only from a quorum, and that it is no longer kept only from `f + 1`.
 //!
 //! A receipt costs a validator a whole batch's hashes. So on the word of `f` or fewer that a pooled transfer is
-//! settled, only a few more are asked, and the next verdict draws others. Otherwise one liar could set everyone to work.
+//! settled, as a rule only a few are asked. Otherwise one liar could set everyone to work, just when a backlog has
+//! left them no time. Only a quorum can say that a receipt has expired, so in the end the pool insists.
 
 use super::{
     Effect, Failure, Response, Ticket,
@@ -27,7 +28,9 @@ const GIVE_UP_AFTER: Millis = 5_000;
 #[derive(PartialEq, Eq)]
 pub enum Asker {
     /// A pooled transfer, whose slot is said to be settled.
-    Pool,
+    Pool {
+        insists: bool,
+    },
     Caller(Ticket),
     /// The second of these transfers was submitted while the first was pooled.
     Rival(Ticket, Box<Equivocation>),
@@ -154,7 +157,7 @@ impl Lookup {
         if context.now >= self.started + GIVE_UP_AFTER {
             return Some(Err(Code::Unavailable));
         }
-        let is_hearsay = wanted.askers == [Asker::Pool] && wanted.hints.len() <= context.network.faults();
+        let is_hearsay = wanted.askers == [Asker::Pool { insists: false }];
         if is_hearsay && self.widened.is_some() && (impatient || all_answered) {
             return Some(Err(Code::Unavailable));
         }
@@ -191,7 +194,7 @@ impl Found {
     pub fn tell_askers(&self, context: &mut Context) {
         for asker in &self.askers {
             match asker {
-                Asker::Pool => {}
+                Asker::Pool { .. } => {}
                 Asker::Caller(ticket) => {
                     context
                         .answer(*ticket, self.result.clone().map(Response::Receipt).map_err(Failure::from));

@@ -14,8 +14,8 @@ use super::{
     relay,
 };
 use lantern_protocol::{
-    Bundle, Equivocation, Inclusion, Millis, Prover, Receipt, SignedBatch, SignedTransfer, ValidatorId,
-    api::Code, wire::Reply,
+    Address, Bundle, Equivocation, Inclusion, Millis, Prover, Receipt, SignedBatch, SignedTransfer,
+    ValidatorId, api::Code, wire::Reply,
 };
 use std::{cell::LazyCell, collections::BTreeMap};
 
@@ -24,6 +24,9 @@ const FULL_RATE: u64 = 8_000;
 
 /// A batch of this many runs leaves at once: waiting would make its signatures no cheaper to check.
 const FULL_BATCH: usize = 2_048;
+
+/// In a backlog, a few validators must say this often that a slot is settled before all are asked for its receipt.
+const INSIST_AFTER: u32 = 3;
 
 const MAX_FLIGHTS: usize = 4_096;
 
@@ -203,10 +206,7 @@ impl Paying {
             }
             let explained = verdict.agreed && verdict.failure.code != Code::Conflict;
             if stalled.is_some() && !verdict.settled.is_empty() && !explained {
-                for slot in self.pool.maybe_settled(short.slot.sender) {
-                    // With no room to ask now, the next verdict asks again.
-                    let _ = self.lookups.ask(slot, Asker::Pool, &verdict.settled);
-                }
+                self.look_up(context, short.slot.sender, &verdict.settled);
             }
             if stalled >= Some(RELAY_AFTER) {
                 relay::offer(context, verdict.behind);
@@ -223,6 +223,17 @@ impl Paying {
                 let bundle = Bundle { inclusions, certificate: certificate.clone() };
                 context.effects.push_back(Effect::Confirmed { ticket, bundle });
             }
+        }
+    }
+
+    /// Asks for the receipts of a sender whose first slot is settled, on the word of `sayers`.
+    fn look_up(&mut self, context: &Context, sender: Address, sayers: &[ValidatorId]) {
+        let (slots, times) = self.pool.maybe_settled(sender);
+        let is_due = self.window.is_calm() || times >= INSIST_AFTER;
+        for (at, slot) in slots.into_iter().enumerate() {
+            let insists = sayers.len() > context.network.faults() || (at == 0 && is_due);
+            // With no room to ask now, the next verdict asks again.
+            let _ = self.lookups.ask(slot, Asker::Pool { insists }, sayers);
         }
     }
 
