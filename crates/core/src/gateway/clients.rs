@@ -57,8 +57,16 @@ impl Clients {
     }
 
     /// A client gets whatever is free in the window. When it is full, one that holds less than an even
-    /// share gets the rest of that share, out of a further quarter.
-    pub fn room(&self, now: Millis, client: Client, window: usize, checking: (usize, usize)) -> usize {
+    /// share gets the rest of that share, out of a further quarter. Only `percent` of the window, or of the
+    /// share, is on offer.
+    pub fn room(
+        &self,
+        now: Millis,
+        client: Client,
+        window: usize,
+        percent: usize,
+        checking: (usize, usize),
+    ) -> usize {
         let idle = Tab::default();
         let tab = self.tabs.get(&client).unwrap_or(&idle);
         if tab.debt_until > now + DEBT_FORGIVEN {
@@ -66,8 +74,9 @@ impl Clients {
         }
         let all = self.held.saturating_sub(self.stalled) + checking.0;
         let own = tab.held.saturating_sub(tab.stalled) + checking.1;
-        let share = (window / (self.holders + 1).max(8)).max(1).saturating_sub(own);
-        let fair = window.saturating_sub(all).max(share.min((window + window / 4).saturating_sub(all)));
+        let offered = window * percent / 100;
+        let share = (offered / (self.holders + 1).max(8)).max(1).saturating_sub(own);
+        let fair = offered.saturating_sub(all).max(share.min((window + window / 4).saturating_sub(all)));
         let trust = if now < tab.distrusted_until { TRUST.1 } else { TRUST.0 };
         fair.min((trust + tab.earned).saturating_sub(own))
     }

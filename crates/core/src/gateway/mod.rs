@@ -27,6 +27,7 @@ mod peers;
 mod pool;
 mod reads;
 mod relay;
+mod seniority;
 mod subscriber;
 mod surveys;
 mod tally;
@@ -40,7 +41,7 @@ use crate::Time;
 use context::Context;
 use feed::Feed;
 use lantern_protocol::{
-    Millis, Network, ValidatorId,
+    Millis, Network, SignedTransfer, Slot, ValidatorId,
     api::ValidatorView,
     wire::{Answer, Reply},
 };
@@ -125,10 +126,16 @@ impl Gateway {
         self.context.effects.pop_front()
     }
 
-    /// How many more transfers `client` would be admitted, so that the driver can refuse the excess before
-    /// it checks a signature. `checking` counts those that it is checking: everyone's, and the client's.
-    pub fn room(&self, client: Client, checking: (usize, usize)) -> usize {
-        self.paying.room(&self.context, client, checking)
+    /// Leaves in `transfers` those that `client` has room for, and returns the slots of the rest, so that the driver
+    /// can refuse them before it checks a signature. `checking` counts those that it is checking: everyone's, and
+    /// the client's.
+    pub fn admit(
+        &mut self,
+        client: Client,
+        checking: (usize, usize),
+        transfers: &mut Vec<SignedTransfer>,
+    ) -> Vec<Slot> {
+        self.paying.admit(&self.context, client, checking, transfers)
     }
 
     /// Whether to take a *copy*: a transfer that another gateway is still trying. If batches are slow here

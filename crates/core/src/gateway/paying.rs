@@ -12,9 +12,10 @@ use super::{
     pace::{Pace, Window},
     pool::{Pool, Unpooled},
     relay,
+    seniority::{NEWCOMER, Seniority},
 };
 use lantern_protocol::{
-    Address, Bundle, Equivocation, Inclusion, Millis, Prover, Receipt, SignedBatch, SignedTransfer,
+    Address, Bundle, Equivocation, Inclusion, Millis, Prover, Receipt, SignedBatch, SignedTransfer, Slot,
     ValidatorId, api::Code, wire::Reply,
 };
 use std::{cell::LazyCell, collections::BTreeMap};
@@ -40,6 +41,7 @@ pub struct Paying {
     evidence: Evidence,
     pace: Pace,
     window: Window,
+    seniority: Seniority,
     /// How many transfers have arrived since the last batch.
     arrived: usize,
 }
@@ -53,6 +55,7 @@ impl Paying {
             evidence: Evidence::default(),
             pace: Pace::new(context.batch_interval(), FULL_RATE),
             window: Window::new(&context.settings),
+            seniority: Seniority::new(context.hasher()),
             arrived: 0,
         }
     }
@@ -69,8 +72,25 @@ impl Paying {
         self.window.is_calm()
     }
 
-    pub fn room(&self, context: &Context, client: Client, checking: (usize, usize)) -> usize {
-        context.clients.room(context.now, client, self.window.size(), checking)
+    /// Takes out of `transfers` those that there is no room for, and returns their slots.
+    pub fn admit(
+        &mut self,
+        context: &Context,
+        client: Client,
+        checking: (usize, usize),
+        transfers: &mut Vec<SignedTransfer>,
+    ) -> Vec<Slot> {
+        let room = |percent| context.clients.room(context.now, client, self.window.size(), percent, checking);
+        if transfers.len() <= room(NEWCOMER) {
+            return Vec::new();
+        }
+        let mut admitted = 0;
+        let is_refused = |signed: &mut SignedTransfer| {
+            let fits = admitted < room(self.seniority.percent(signed.transfer.slot(), context.now));
+            admitted += usize::from(fits);
+            !fits
+        };
+        transfers.extract_if(.., is_refused).map(|signed| signed.transfer.slot()).collect()
     }
 
     pub fn next_batch(&self, context: &Context) -> Option<Millis> {
@@ -83,7 +103,7 @@ impl Paying {
     }
 
     pub fn submit(&mut self, context: &mut Context, client: Client, ticket: Ticket, all: &[SignedTransfer]) {
-        let room = self.room(context, client, (0, 0));
+        let room = context.clients.room(context.now, client, self.window.size(), 100, (0, 0));
         self.arrived += all.len().min(room);
         self.window.arrived(all.len());
         for (at, &signed) in all.iter().enumerate() {

@@ -4,8 +4,9 @@ use crate::{
     scripted::{Role, Scripted},
     world::{World, wallet},
 };
+use lantern_core::gateway::Input;
 use lantern_protocol::{
-    Millis, Reference, SignedBatch, SignedTransfer, Transfer,
+    Digest, Millis, Reference, SignedBatch, SignedTransfer, Slot, Transfer,
     api::Code,
     wire::{Ask, Reply, Request},
 };
@@ -205,6 +206,36 @@ fn a_needed_validator_that_cannot_keep_up_is_kept_busy_and_its_queue_bounded() {
 }
 
 #[test]
+fn the_backlog_of_an_outage_is_served_in_about_the_order_that_it_came() {
+    let mut world = World::new(4, 100);
+    world.cost_us = 800;
+    let (mut due, mut waiting, mut slowest) = (BTreeMap::new(), BTreeMap::<Millis, Vec<_>>::new(), 0);
+    for step in 0..4_000 {
+        if let 100 | 900 = step {
+            (0..2).for_each(|validator| world.input(0, Input::Link { validator, up: step == 900 }));
+        }
+        let mut transfers = waiting.remove(&step).unwrap_or_default();
+        for signed in pay(&world, 11 * step..11 * (step + 1), 1) {
+            due.insert(signed.transfer.sender, (signed, world.now));
+            transfers.push(signed);
+        }
+        transfers.sort_by_key(|signed| Digest::of(&[&signed.signature.0, &step.to_le_bytes()]));
+        let refused = world.gateways[0].admit(1, (0, 0), &mut transfers);
+        world.submit(0, 1, transfers);
+        world.run(10);
+        for Slot { sender, .. } in refused.into_iter().chain(world.unconfirmed.drain(..).map(|it| it.0)) {
+            waiting.entry(step + 25 + Millis::from(sender.0[0]) % 50).or_default().push(due[&sender].0);
+        }
+        for (transfer, _) in world.confirmed.drain(..) {
+            slowest = slowest.max(due.remove(&transfer.sender).map_or(0, |(_, at)| world.now - at));
+        }
+    }
+    let slowest = due.values().map(|(_, at)| world.now - at).fold(slowest, Millis::max);
+    println!("outage: slowest {slowest} ms");
+    assert!(slowest <= 20_000);
+}
+
+#[test]
 fn a_batch_that_was_shed_or_lost_goes_again_only_where_it_is_lacking() {
     for role in [Role::Busy, Role::Dark] {
         let mut world = World::new(4, 100);
@@ -225,8 +256,9 @@ fn a_flood_of_unfunded_transfers_is_turned_away_and_others_do_not_notice() {
     let mut world = World::new(4, 50);
     world.cost_us = 20;
     for step in 0..400 {
-        let room = world.gateways[0].room(2, (0, 0)).min(500) as u64;
-        world.submit(0, 2, pay(&world, 1_000 * (step + 1)..1_000 * (step + 1) + room, u64::MAX / 2));
+        let mut flood = pay(&world, 1_000 * (step + 1)..1_000 * (step + 1) + 500, u64::MAX / 2);
+        world.gateways[0].admit(2, (0, 0), &mut flood);
+        world.submit(0, 2, flood);
         world.submit(0, 1, pay(&world, step..step + 1, 1));
         world.run(10);
     }

@@ -173,11 +173,12 @@ impl Driver {
         let malformed =
             transfers.extract_if(.., |it| it.transfer.check_fields().is_err()).map(slot).collect();
         self.unconfirmed(ticket, malformed, Code::Invalid.into());
-        let room = self.gateway.room(client, self.intake.checking(client));
-        let room = room.min(self.intake.room(self.now.0, client)).min(transfers.len());
-        let room = if is_copy && !self.gateway.takes_copies() { 0 } else { room };
-        self.unconfirmed(ticket, transfers.drain(room..).map(slot).collect(), Code::Overloaded.into());
-        if room > 0 {
+        let mut refused = self.gateway.admit(client, self.intake.checking(client), transfers);
+        let room =
+            if is_copy && !self.gateway.takes_copies() { 0 } else { self.intake.room(self.now.0, client) };
+        refused.extend(transfers.drain(room.min(transfers.len())..).map(slot));
+        self.unconfirmed(ticket, refused, Code::Overloaded.into());
+        if !transfers.is_empty() {
             self.intake.push(self.now.0, submission);
         }
     }
