@@ -26,9 +26,6 @@ const FULL_RATE: u64 = 8_000;
 /// A batch of this many runs leaves at once: waiting would make its signatures no cheaper to check.
 const FULL_BATCH: usize = 2_048;
 
-/// In a backlog, a few validators must say this often that a slot is settled before all are asked for its receipt.
-const INSIST_AFTER: u32 = 3;
-
 const MAX_FLIGHTS: usize = 4_096;
 
 /// A validator usually catches up by itself within this. After it, the gateway offers to relay.
@@ -248,10 +245,8 @@ impl Paying {
 
     /// Asks for the receipts of a sender whose first slot is settled, on the word of `sayers`.
     fn look_up(&mut self, context: &Context, sender: Address, sayers: &[ValidatorId]) {
-        let (slots, times) = self.pool.maybe_settled(sender);
-        let is_due = self.window.is_calm() || times >= INSIST_AFTER;
-        for (at, slot) in slots.into_iter().enumerate() {
-            let insists = sayers.len() > context.network.faults() || (at == 0 && is_due);
+        let insists = sayers.len() > context.network.faults();
+        for slot in self.pool.maybe_settled(sender) {
             // With no room to ask now, the next verdict asks again.
             let _ = self.lookups.ask(slot, Asker::Pool { insists }, sayers);
         }

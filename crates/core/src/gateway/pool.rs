@@ -246,13 +246,12 @@ impl Pool {
     }
 
     /// The slots to ask receipts for, now that the sender's first is said to be settled. Nobody says how
-    /// many more are, so it reaches further each time. Also returns how often that has been said.
-    pub fn maybe_settled(&mut self, address: Address) -> (Vec<Slot>, u32) {
-        let Some(sender) = self.senders.get_mut(&address) else { return (Vec::new(), 0) };
+    /// many more are, so it reaches further each time.
+    pub fn maybe_settled(&mut self, address: Address) -> Vec<Slot> {
+        let Some(sender) = self.senders.get_mut(&address) else { return Vec::new() };
         let reach = 1 << (2 * sender.settled_runs).min(10);
         sender.settled_runs += 1;
-        let slots = sender.transfers.iter().take(reach).map(|pooled| pooled.signed.transfer.slot());
-        (slots.collect(), sender.settled_runs)
+        sender.transfers.iter().take(reach).map(|pooled| pooled.signed.transfer.slot()).collect()
     }
 
     /// Lets go of every sender that is ready to go and cannot.

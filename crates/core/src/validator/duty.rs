@@ -33,7 +33,8 @@ struct Flight {
 
 #[derive(Debug, Default)]
 pub(super) struct Duty {
-    senders: BTreeSet<Address>,
+    /// Whose transfers each holder has sent since the last batch.
+    senders: BTreeMap<ValidatorId, Vec<Address>>,
     issue_at: Millis,
     flights: BTreeMap<Header, Flight>,
 }
@@ -42,7 +43,7 @@ impl Validator {
     pub(super) fn on_finish(&mut self, holder: ValidatorId, signed: &SignedBatch) {
         let senders = self.worth_trying(signed);
         let Ok(verdict) = self.accept(signed) else { return };
-        self.gather(senders);
+        self.gather(holder, senders);
         let conflicts = verdict.refusals.iter().filter_map(|refusal| match refusal {
             Refusal::Conflict(other) => self.contested.get(&other.transfer.sender).copied(),
             _ => None,
@@ -52,13 +53,15 @@ impl Validator {
         }
     }
 
-    pub(super) fn gather(&mut self, senders: Vec<Address>) {
-        let (ration, duty) = (self.ration(MAX_BATCH), &mut self.finisher.duty);
-        if duty.senders.is_empty() {
+    pub(super) fn gather(&mut self, holder: ValidatorId, mut senders: Vec<Address>) {
+        senders.retain(|sender| self.locks.of(sender).is_some());
+        let duty = &mut self.finisher.duty;
+        if duty.senders.values().all(Vec::is_empty) {
             duty.issue_at = self.now.steady + GATHER;
         }
-        let room = ration.saturating_sub(duty.senders.len());
-        duty.senders.extend(senders.into_iter().filter(|sender| self.locks.of(sender).is_some()).take(room));
+        let theirs = duty.senders.entry(holder).or_default();
+        theirs.extend(senders);
+        theirs.truncate(MAX_BATCH);
     }
 
     pub(super) fn do_duty(&mut self) {
@@ -75,8 +78,14 @@ impl Validator {
     }
 
     fn issue(&mut self) {
-        let senders = std::mem::take(&mut self.finisher.duty.senders);
-        let stuck = senders.iter().flat_map(|sender| self.live_locks(sender)).take(MAX_BATCH).collect();
+        // One from each holder in turn, in a secret order, so that liars cannot fill the batch.
+        let mut lists: Vec<_> = std::mem::take(&mut self.finisher.duty.senders).into_iter().collect();
+        lists.sort_by_cached_key(|(holder, _)| self.hasher.hash_one((self.now.steady, holder)));
+        let (longest, mut seen) =
+            (lists.iter().map(|(_, list)| list.len()).max().unwrap_or(0), BTreeSet::new());
+        let in_turn = (0..longest).flat_map(|at| lists.iter().filter_map(move |(_, list)| list.get(at)));
+        let senders = in_turn.filter(|sender| seen.insert(*sender)).take(self.ration(MAX_BATCH));
+        let stuck = senders.flat_map(|sender| self.live_locks(sender)).take(MAX_BATCH).collect();
         let Ok(signed) = SignedBatch::new(self.now.wall, stuck) else { return };
         let Ok((vote, _)) = self.vote(&signed) else { return };
         let flight =

@@ -33,11 +33,18 @@ pub(super) struct Finisher {
     /// The mean age of the young locks, as this turn began.
     backlog: Millis,
     turn: u64,
+    /// When a certificate last came promptly. No backlog is taken to be older than that, or locks that are really
+    /// stuck would raise patience, stay young for longer, and so keep it raised.
+    prompt_at: Millis,
 }
 
 impl Finisher {
-    pub fn observe(&mut self, round_trip: Millis, transfers: u32) {
+    pub fn observe(&mut self, voted_at: Millis, now: Millis, transfers: u32) {
         const MEMORY: u64 = 20_000;
+        let round_trip = now - voted_at;
+        if round_trip < PATIENCE.start() / 2 {
+            self.prompt_at = now;
+        }
         // A lone transfer counts for a little more than one, so that a quiet network forgets a busy spell.
         let (sample, weight) = (round_trip.min(*PATIENCE.end()) * 1000, u64::from(transfers) + 100);
         self.round_trip = (self.round_trip * MEMORY + sample * weight) / (MEMORY + weight);
@@ -69,7 +76,7 @@ impl Finisher {
 
 impl Validator {
     /// The part of `most` that a turn may take on. It shrinks as our own queue grows, since most of what is then
-    /// overdue is still with its gateway. Patience would not do: stuck locks raise that, and would ration themselves.
+    /// overdue is still with its gateway.
     pub(super) fn ration(&self, most: usize) -> usize {
         most * TURN as usize / (TURN + self.queue_ms) as usize
     }
@@ -104,7 +111,8 @@ impl Validator {
         if std::mem::replace(&mut self.finisher.turn, turn) == turn {
             return;
         }
-        self.finisher.backlog = self.batches.mean_age(self.now.steady);
+        self.finisher.backlog =
+            self.batches.mean_age(self.now.steady).min(self.now.steady - self.finisher.prompt_at);
         let (mut stuck, ration) = (Vec::new(), self.ration(PER_TURN));
         for _ in 0..16 * ration {
             let Some(due) = self.finisher.overdue.next_due(self.now.steady) else { break };
@@ -117,7 +125,7 @@ impl Validator {
         self.outbox.count(Event::Overdue);
         for validator in self.on_duty(turn) {
             if validator == self.me {
-                self.gather(self.worth_trying(&batch));
+                self.gather(self.me, self.worth_trying(&batch));
             } else {
                 self.tell(Audience::One(validator), Request::Finish(batch.clone()));
             }

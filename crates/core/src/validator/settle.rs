@@ -34,7 +34,7 @@ impl Validator {
         let transfers = certificate.header.leaves;
         // Only news is timed, or anyone could make certificates look slow by repeating an old one.
         if self.learn(Entry::Batch(batch, certificate), None) {
-            self.finisher.observe(self.now.steady - voted_at, transfers);
+            self.finisher.observe(voted_at, self.now.steady, transfers);
         }
     }
 

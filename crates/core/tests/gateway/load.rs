@@ -4,7 +4,7 @@ use crate::{
     scripted::{Role, Scripted},
     world::{World, wallet},
 };
-use lantern_core::gateway::Input;
+use lantern_core::gateway::{Effect, Input};
 use lantern_protocol::{
     Digest, Millis, Reference, SignedBatch, SignedTransfer, Slot, Transfer,
     api::Code,
@@ -154,6 +154,28 @@ fn in_a_stall_only_the_liar_that_refused_is_sent_a_transfer_twice() {
         // The first round is at 350 ms, and the age doubles three more times before 4.5 s.
         assert!(sent.values().all(|times| matches!(times, [1..=5, 1, 1, 1])));
     }
+}
+
+#[test]
+fn liars_that_say_settled_in_a_backlog_do_not_get_everyone_asked_for_receipts() {
+    let mut world = World::new(10, 220);
+    world.cast(0..3, Role::Settler);
+    world.submit(0, 1, pay(&world, 0..20, 1));
+    world.run(1_000);
+    // Longer than a batch is waited for, so the liars' word is all that the gateway has.
+    world.stall(3, 6_000);
+    world.submit(0, 1, pay(&world, 20..40, 1));
+    world.run(8_000);
+    assert_eq!((world.confirmed.len(), world.codes()), (40, vec![]));
+    // How many validators each lookup asked.
+    let mut asked = BTreeMap::<_, usize>::new();
+    for effect in &world.effects {
+        if let Effect::Send { to, ask: Ask { id, request: Request::Receipt(_) } } = effect {
+            *asked.entry(id).or_default() += to.len();
+        }
+    }
+    assert!(asked.len() >= 20, "their word is followed up");
+    assert!(asked.values().all(|&count| count <= 4), "two of them, and two more: {:?}", asked.values());
 }
 
 /// How many times a transfer was put in a batch again.

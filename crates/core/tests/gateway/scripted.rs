@@ -14,6 +14,8 @@ pub enum Role {
     Busy,
     /// Refuses about half of all runs, for invented reasons.
     Refuser,
+    /// Says that every slot is settled.
+    Settler,
     /// Refuses every fourth run.
     Nibbler,
     /// Answers with a true vote on another batch.
@@ -134,6 +136,7 @@ impl Scripted {
                         [Refusal::Settled, Refusal::Unopened, Refusal::Conflict(Box::new(batch.get(0)))];
                     Some((0, lies[usize::from(dice % 3)].clone()))
                 }
+                Role::Settler => Some((0, Refusal::Settled)),
                 Role::Nibbler if run % 4 == 3 => Some((0, Refusal::Unopened)),
                 _ => self.check(leaves.map(|leaf| batch.get(leaf))),
             };

@@ -1,7 +1,10 @@
 //! Finishing must not feed a backlog, and must not take stuck transfers for one.
 
 use super::*;
-use lantern_protocol::{Millis, wire::Request};
+use lantern_protocol::{
+    Millis,
+    wire::{Reply, Request},
+};
 use std::ops::Range;
 
 /// Shows one validator a payment from each of `senders`, and tells nobody the vote.
@@ -73,6 +76,27 @@ fn a_validator_that_does_not_vote_yet_does_not_wait_for_its_own_queue() {
     assert_eq!(behind, prompt);
 }
 
+#[test]
+fn a_validator_writes_no_more_letters_than_its_carrier_would_take() {
+    // A sixteenth of the postage, in bytes a millisecond, and a second's worth of debt.
+    let (rate, span) = (2_048, 4_000);
+    let allowance = rate * (span as usize + 1_000);
+    let mut cluster = Cluster::new(Founding::new(16, &[100; 4_000], Parameters::default()));
+    (1..16).for_each(|peer| cluster.crash(peer));
+    cluster.run(4_000);
+    abandon(&mut cluster, 0..4_000);
+    let mut costs = Vec::new();
+    // An offer that is renewed must not renew the allowance.
+    for _ in 0..span / 500 {
+        let (offer, end) = (cluster.tell(cluster.client(), [0], Request::Relay), cluster.now() + 500);
+        while let Some((_, Reply::Letter(letter))) = cluster.await_reply(offer, end) {
+            costs.push(128 + letter.statement.mail.len());
+        }
+    }
+    let (spent, dearest) = (costs.iter().sum::<usize>(), costs.iter().max().unwrap());
+    assert!((allowance / 2..allowance + dearest).contains(&spent), "{spent} bytes, of {allowance}");
+}
+
 /// For 40 s, 1,500 transfers a second are left with two holders. Returns how many are locked at the end.
 fn locked_after(mut upset: impl FnMut(&mut Cluster, usize) -> usize) -> u64 {
     let mut cluster = Cluster::new(Founding::new(4, &vec![100; 140_000], Parameters::default()));
@@ -88,7 +112,12 @@ fn locked_after(mut upset: impl FnMut(&mut Cluster, usize) -> usize) -> u64 {
 }
 
 #[test]
-fn finishing_keeps_up_after_a_burst() {
+fn finishing_keeps_up_after_a_small_burst() {
+    assert!(locked_after(|_, step| if step < 10 { 600 } else { 0 }) < 10_000);
+}
+
+#[test]
+fn finishing_keeps_up_after_a_large_burst() {
     assert!(locked_after(|_, step| if step < 20 { 600 } else { 0 }) < 10_000);
 }
 
@@ -103,10 +132,9 @@ fn finishing_keeps_up_after_a_pause() {
     assert!(locked_after(pause) < 10_000);
 }
 
-/// So many stuck locks look like a backlog, and hold patience at its longest, which is 5 s. They must wait no longer.
 #[test]
 fn finishing_keeps_up_with_twice_as_many_after_a_burst() {
-    assert!(locked_after(|_, step| if step < 20 { 600 } else { 150 }) < 6 * 3_000);
+    assert!(locked_after(|_, step| if step < 20 { 600 } else { 150 }) < 10_000);
 }
 
 #[test]
