@@ -12,7 +12,7 @@ use super::{
     pace::{Pace, Window},
     pool::{Pool, Unpooled},
     relay,
-    seniority::{NEWCOMER, Seniority},
+    seniority::Seniority,
 };
 use lantern_protocol::{
     Address, Bundle, Equivocation, Inclusion, Millis, Prover, Receipt, SignedBatch, SignedTransfer, Slot,
@@ -78,9 +78,6 @@ impl Paying {
         transfers: &mut Vec<SignedTransfer>,
     ) -> Vec<Slot> {
         let room = |percent| context.clients.room(context.now, client, self.window.size(), percent, checking);
-        if transfers.len() <= room(NEWCOMER) {
-            return Vec::new();
-        }
         let mut admitted = 0;
         let is_refused = |signed: &mut SignedTransfer| {
             let fits = admitted < room(self.seniority.percent(signed.transfer.slot(), context.now));

@@ -1,8 +1,8 @@
 //! Who has waited longest for room.
 //!
 //! Under overload the backlog is in the wallets, which try again at random. Were each try as good as any other, an
-//! unlucky payment would wait as long as the whole backlog lasts. So a gateway remembers when it first had too little
-//! room for a slot, and keeps the last of the window for those that it has known longest.
+//! unlucky payment would wait as long as the whole backlog lasts. So a gateway remembers when it first saw each
+//! slot, and keeps the last of the window for those that it has known longest.
 //!
 //! Nothing here is signed yet, so anyone can make up slots, or push others out. That only makes the order random again.
 
@@ -13,7 +13,7 @@ use lantern_protocol::{Millis, Slot};
 const GENERATION: usize = (1 << 21) / 8 * 7;
 
 /// A newcomer may fill this many percent of the window, and each `STEP` of waiting earns one more.
-pub const NEWCOMER: usize = 70;
+const NEWCOMER: usize = 70;
 const STEP: Millis = 600;
 
 pub struct Seniority {
