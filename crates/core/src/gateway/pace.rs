@@ -97,6 +97,10 @@ pub struct Wait {
     pub quorum: Millis,
 }
 
+impl Wait {
+    pub const FOR_EVER: Self = Self { half: Millis::MAX, quorum: Millis::MAX };
+}
+
 /// How many transfers arrived in one step, and how many were confirmed.
 #[derive(Default)]
 struct Step {

@@ -9,7 +9,7 @@ use super::{
     evidence::Evidence,
     flight::{Count, Flight},
     lookups::{Asker, Found, Lookups},
-    pace::{Pace, Window},
+    pace::{Pace, Wait, Window},
     pool::{Pool, Unpooled},
     relay,
     seniority::Seniority,
@@ -149,7 +149,9 @@ impl Paying {
         }
         self.window.tick(context.now, &context.peers);
         self.pool.wake(context.now);
-        if context.peers.is_outage(context.now) {
+        if context.peers.is_outage(context.now) && self.pool.ready() > 0 {
+            // These will all be back at once, and more with them than could be voted on before their batches expire.
+            self.window.waited(Wait::FOR_EVER);
             self.pool.let_go_ready(context, &Code::Unavailable.into());
         }
         while self.next_batch(context).is_some_and(|due| due <= context.now) {
