@@ -173,7 +173,15 @@ impl Armed {
                 never = progress::show(&run) => match never {},
             };
             let timeline = lock(&run.timeline).clone();
-            Ok(Ended { run, checking, timeline, span, cpu_ms: cpu_ms() - before, comparison, violations })
+            Ok(Ended {
+                run,
+                checking,
+                timeline,
+                span,
+                cpu_ms: cpu_ms().saturating_sub(before),
+                comparison,
+                violations,
+            })
         };
         Ok((record, rest))
     }
