@@ -17,6 +17,10 @@ use std::{
 const MAX_READERS: usize = 6;
 const RECORDS_AT_ONCE: u64 = 32;
 
+/// If there is less to replay, a start reads this much of the log all the same, for its receipts.
+/// That is 20 s of the fullest load.
+const RECALL_BYTES: u64 = 512 << 20;
+
 /// About what locks, batches and history come to take at full load, for each account.
 const WORKING_BYTES: u64 = 12;
 
@@ -81,13 +85,24 @@ fn restore(hub: &Arc<Hub>, store: &Arc<Store>, identity: &Identity, load: u64) -
     })?;
     let state_ms = started.elapsed().as_millis() as u64;
 
-    let read_records = |number| -> Result<Vec<Record>, _> {
-        let first = from + number * RECORDS_AT_ONCE;
-        let records = storage.log.read(first..first + RECORDS_AT_ONCE)?;
-        records.iter().map(|bytes| decode(bytes).map_err(|_| damaged("a record is malformed"))).collect()
+    // Votes wait for a reload, so only a start recalls anything.
+    let is_recalled = |&index: &u64| load == 0 && storage.log.bytes_from(index) <= RECALL_BYTES;
+    let start = (storage.log.held().start..from).rev().take_while(is_recalled).last().unwrap_or(from);
+    let read_records = |number| -> Result<Vec<(u64, Record)>, _> {
+        let first = start + number * RECORDS_AT_ONCE;
+        let records = (first..).zip(storage.log.read(first..first + RECORDS_AT_ONCE)?);
+        records
+            .map(|(index, bytes)| Ok((index, decode(&bytes).map_err(|_| damaged("a record is malformed"))?)))
+            .collect()
     };
-    ahead(readers, (end - from).div_ceil(RECORDS_AT_ONCE), read_records, |records| {
-        records.into_iter().try_for_each(|it| restore.record(it, &*storage)).map_err(|it| damaged(it.0))
+    ahead(readers, (end - start).div_ceil(RECORDS_AT_ONCE), read_records, |records| {
+        for (index, record) in records {
+            match index < from {
+                true => restore.recall(index, record, &*storage),
+                false => restore.record(record, &*storage).map_err(|it| damaged(it.0))?,
+            }
+        }
+        Ok(())
     })?;
     assert_eq!(restore.replay_from(), end, "every record was replayed");
     if load == 0 {

@@ -124,6 +124,34 @@ impl Restore {
         accounts.iter().for_each(|account| self.validator.ledger.insert(*account));
     }
 
+    /// Takes note of the receipts in a record from before [`Self::replay_from`]. This is optional, and comes before
+    /// any replay. A checkpoint can be seconds old, and a wallet may still be waiting for what it holds.
+    pub fn recall(&mut self, index: u64, record: Record, disk: &dyn Disk) {
+        let entry = match record {
+            Record::Voted(signed, _) => return self.keep_body(index, signed.batch),
+            Record::Certified(body, certificate) => match self.body(body, disk) {
+                Some(batch) => Arc::new(Entry::Batch(batch, certificate)),
+                None => return,
+            },
+            Record::Learnt(entry) => entry,
+            _ => return,
+        };
+        for leaf in entry.certified(&self.validator.network).into_iter().flatten() {
+            self.validator.history.push(&entry.transfers()[leaf], index, false);
+        }
+    }
+
+    fn keep_body(&mut self, index: u64, batch: Arc<Batch>) {
+        self.bodies.insert(index, batch);
+        if self.bodies.len() > BODIES {
+            self.bodies.pop_first();
+        }
+    }
+
+    fn body(&self, index: u64, disk: &dyn Disk) -> Option<Arc<Batch>> {
+        self.bodies.get(&index).cloned().or_else(|| read_batch(disk, index).ok())
+    }
+
     /// Replays the next record.
     pub fn record(&mut self, record: Record, disk: &dyn Disk) -> Result<(), Damaged> {
         let (index, validator) = (self.replay_from(), &mut self.validator);
@@ -135,14 +163,11 @@ impl Restore {
                     let next = validator.ledger.next(&signed.batch.transfers()[prefix.start].sender);
                     validator.lock_run(&signed, prefix, next);
                 }
-                self.bodies.insert(index, signed.batch);
-                if self.bodies.len() > BODIES {
-                    self.bodies.pop_first();
-                }
+                self.keep_body(index, signed.batch);
             }
             Record::Certified(body, certificate) => {
-                let batch = self.bodies.get(&body).cloned().or_else(|| read_batch(disk, body).ok());
-                let batch = batch.ok_or(Damaged("a certificate's batch is missing from the log"))?;
+                let batch =
+                    self.body(body, disk).ok_or(Damaged("a certificate's batch is missing from the log"))?;
                 self.entry(index, Arc::new(Entry::Batch(batch, certificate)), Some(body));
             }
             Record::Learnt(entry) => self.entry(index, entry, None),
@@ -217,9 +242,15 @@ impl Validator {
         for chunk in decode::<Manifest>(&blob(&restore.state().manifest)?).map_err(malformed)? {
             restore.accounts(&decode_chunk(&blob(&chunk)?).map_err(malformed)?);
         }
-        for index in restore.replay_from()..end {
+        let record = |index| {
             let bytes = disk.record(index).ok_or(Damaged("a record is missing from the log"))?;
-            restore.record(decode(&bytes).map_err(malformed)?, disk)?;
+            decode(&bytes).map_err(malformed)
+        };
+        for index in disk.first()..restore.replay_from() {
+            restore.recall(index, record(index)?, disk);
+        }
+        for index in restore.replay_from()..end {
+            restore.record(record(index)?, disk)?;
         }
         Ok(restore.finish(now))
     }

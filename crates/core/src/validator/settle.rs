@@ -148,6 +148,11 @@ impl Validator {
         if let Some(open) = self.outlines.open(&learnt.entry) {
             settled.iter().chain(&repeated).for_each(|&leaf| open.remove(leaf.into()));
         }
+        if self.replaying {
+            // The checkpoint holds these already, but their receipts are here.
+            let transfers = repeated.iter().map(|&leaf| &learnt.entry.transfers()[usize::from(leaf)]);
+            transfers.for_each(|transfer| self.history.push(transfer, learnt.index, false));
+        }
         if parked {
             self.outbox.count(Event::Parked);
         }

@@ -4,7 +4,7 @@ use super::*;
 use lantern_core::validator::Disk;
 use lantern_protocol::{
     Cut, Invalid, Position, Signed,
-    wire::{Delivery, Refusal, Request},
+    wire::{Delivery, Refusal, Reply, Request},
 };
 
 #[test]
@@ -77,4 +77,26 @@ fn installing_keeps_what_only_the_installer_had_settled() {
     assert!(cluster.run_until(60_000, |it| it.count(0, Event::Installed) > 0));
     cluster.run(100);
     settles(&mut cluster, ALL, SHOP, 10);
+}
+
+#[test]
+fn a_restart_keeps_the_receipts_that_are_still_in_the_log() {
+    let mut cluster = honest_cluster();
+    cluster.conditions.pruning = None;
+    prune(&mut cluster, ALL, 2);
+    let kept = |cluster: &mut Cluster| {
+        let slots: Vec<_> = (0..cluster.account(0, BOB).next)
+            .map(|it| cluster.founding.transfer(BOB, it, BOB, 1).transfer.slot())
+            .collect();
+        slots
+            .into_iter()
+            .filter(|&it| matches!(cluster.ask(0, Request::Receipt(it)), Some(Reply::Receipt(_))))
+            .collect::<Vec<_>>()
+    };
+    let before = kept(&mut cluster);
+    assert!(before[0].sequence < cluster.validator(0).status().checkpoint, "some are below the checkpoint");
+    cluster.crash(0);
+    cluster.start(0);
+    joins(&mut cluster, 0);
+    assert_eq!(kept(&mut cluster), before);
 }
