@@ -20,13 +20,14 @@ the day that it was written. [The design](../docs/design.md) describes the syste
 - [Sparing the slowest validator](vouching.md): taking signatures on `f + 1` votes, and where the queue must form.
 - [A cheaper rules' thread](the-rules-thread.md): waiting for memory, and who split the huge pages.
 - [Fetching what was in our own queue](own-queue.md): the collapse with 33 slow, and why refusing sooner was worse.
-- [Reads at full size](reads-at-full-size.md): the check that failed, and what its counters say. A fix is in, and unproved.
+- [Reads at full size](reads-at-full-size.md): the check that failed, and what its counters say. Our guess, which was a sixth of the truth.
 - [Founding a network among strangers](genesis-ceremony.md): a genesis that anyone assembles and everyone verifies.
 
 ## The gateway
 
 - [When a batch leaves](gateway-pace.md): the interval between batches, and what a hot sender does meanwhile.
 - [Backlogs that feed themselves](backlogs.md): seven ways in which being behind made more work.
+- [Overload that did not end](overload.md): six loops, a needed validator's queue, and who goes first.
 - [Appeals](appeals.md): a refused run, when a silent validator may be dark or only stalled.
 - [What a gateway admits](gateway-admission.md): overload, floods, and what a transfer costs it.
 - [A payment feed that survives its sources](payment-feed.md): changing validators without a clock.

@@ -93,3 +93,10 @@ placed where the new ledger takes over, and a reader at that very index is told.
 followed was empty. The read waits until each lock has settled or is known to be contested, but the list did not, and it may come from
 another quorum. Its one honest voter may not have heard of the contest yet. A script showed just that, though the run's logs cannot confirm
 that it was the cause there. A validator now finishes round one before it gives a list.
+
+## A restart forgot receipts that were on the disk
+
+Real processes found this too, under `--chaos 48611`. A checkpoint was made while the backlog of an outage drained, and two seconds later every validator was
+killed. A start indexed only what it replayed, so 1,635 payments that had settled never got their receipts. We had written that limit down, thinking of a checkpoint
+as old. It can be seconds old, and the wallets that most need a lookup are those whose gateway died with the validators. The simulator could not see it, since its wallets
+take an expired receipt from an archive. A start now also reads up to 512 MiB of the log for its receipts.

@@ -68,6 +68,8 @@ half as many bytes from peers as from gateways. We think that its true backlog w
 connection leaves the rest in the kernel and at the gateway.
 
 ## What is left
+The second of these [has been done](overload.md#a-validator-that-every-quorum-needs), and *behind* is now called a validator's *queue*.
+
 - Measure *behind* from a batch's time of issue, or take a full connection as a sign that it is more.
 - Let a gateway tell a needed validator that is overloaded from a slow link, by asking it, and then keep waits under a second.
 - Run the rules on more than one thread. On the slowest machines that thread is half busy at the normal load, and so has no room for twice as much.

@@ -1,6 +1,6 @@
 # Reads at full size
 
-**The cause below is inferred from counters and the code, and the change has not been run at full size.**
+**This was inferred from counters. [A profile](overload.md) later found five more causes, and this change was replaced.**
 
 ## The problem
 Every run that we had made at full size only paid. [The independent check](../docs/promises.md#the-sixth-run-full-size-and-it-failed) also made 300 quorum reads a
