@@ -86,23 +86,16 @@ fn restore(hub: &Arc<Hub>, store: &Arc<Store>, identity: &Identity, load: u64) -
     let state_ms = started.elapsed().as_millis() as u64;
 
     // Votes wait for a reload, so only a start recalls anything.
-    let is_recalled = |&index: &u64| load == 0 && storage.log.bytes_from(index) <= RECALL_BYTES;
-    let start = (storage.log.held().start..from).rev().take_while(is_recalled).last().unwrap_or(from);
-    let read_records = |number| -> Result<Vec<(u64, Record)>, _> {
-        let first = start + number * RECORDS_AT_ONCE;
-        let records = (first..).zip(storage.log.read(first..first + RECORDS_AT_ONCE)?);
-        records
-            .map(|(index, bytes)| Ok((index, decode(&bytes).map_err(|_| damaged("a record is malformed"))?)))
-            .collect()
+    if load == 0 {
+        recall(&mut restore, &storage, readers)?;
+    }
+    let read_records = |number| -> Result<Vec<Record>, _> {
+        let first = from + number * RECORDS_AT_ONCE;
+        let records = storage.log.read(first..first + RECORDS_AT_ONCE)?;
+        records.iter().map(|bytes| decode(bytes).map_err(|_| damaged("a record is malformed"))).collect()
     };
-    ahead(readers, (end - start).div_ceil(RECORDS_AT_ONCE), read_records, |records| {
-        for (index, record) in records {
-            match index < from {
-                true => restore.recall(index, record, &*storage),
-                false => restore.record(record, &*storage).map_err(|it| damaged(it.0))?,
-            }
-        }
-        Ok(())
+    ahead(readers, (end - from).div_ceil(RECORDS_AT_ONCE), read_records, |records| {
+        records.into_iter().try_for_each(|it| restore.record(it, &*storage)).map_err(|it| damaged(it.0))
     })?;
     assert_eq!(restore.replay_from(), end, "every record was replayed");
     if load == 0 {
@@ -110,6 +103,22 @@ fn restore(hub: &Arc<Hub>, store: &Arc<Store>, identity: &Identity, load: u64) -
     }
     tracing::info!(state_ms, log_ms = started.elapsed().as_millis() as u64 - state_ms, "loaded");
     Ok(Loaded { validator: restore.finish(hub.now()), log, storage })
+}
+
+/// Reads the log before the replay, for its receipts. Nothing else needs those records, so damage is passed over.
+fn recall(restore: &mut Restore, storage: &Storage, readers: usize) -> Result<(), Error> {
+    let (log, end) = (&storage.log, restore.replay_from());
+    let recent = (log.held().start..end).rev().take_while(|&index| log.bytes_from(index) <= RECALL_BYTES);
+    let start = recent.last().unwrap_or(end);
+    let read = |number| {
+        let first = start + number * RECORDS_AT_ONCE;
+        let records = (first..).zip(log.read(first..end.min(first + RECORDS_AT_ONCE)).unwrap_or_default());
+        Ok(records.filter_map(|(index, bytes)| Some((index, decode(&bytes).ok()?))).collect::<Vec<_>>())
+    };
+    ahead(readers, (end - start).div_ceil(RECORDS_AT_ONCE), read, |records| {
+        records.into_iter().for_each(|(index, record)| restore.recall(index, record, storage));
+        Ok(())
+    })
 }
 
 /// Writes to `bytes` of memory and frees them, for the allocator to keep. On a virtual machine the first

@@ -69,16 +69,21 @@ impl Clients {
     ) -> usize {
         let idle = Tab::default();
         let tab = self.tabs.get(&client).unwrap_or(&idle);
-        if tab.debt_until > now + DEBT_FORGIVEN {
-            return 0;
-        }
         let all = self.held.saturating_sub(self.stalled) + checking.0;
         let own = tab.held.saturating_sub(tab.stalled) + checking.1;
         let offered = window * percent / 100;
         let share = (offered / (self.holders + 1).max(8)).max(1).saturating_sub(own);
         let fair = offered.saturating_sub(all).max(share.min((window + window / 4).saturating_sub(all)));
-        let trust = if now < tab.distrusted_until { TRUST.1 } else { TRUST.0 };
-        fair.min((trust + tab.earned).saturating_sub(own))
+        fair.min(self.trust(now, client).saturating_sub(own))
+    }
+
+    /// The most that a client may hold, however much room there is.
+    pub fn trust(&self, now: Millis, client: Client) -> usize {
+        match self.tabs.get(&client) {
+            None => TRUST.0,
+            Some(tab) if tab.debt_until > now + DEBT_FORGIVEN => 0,
+            Some(tab) => tab.earned + if now < tab.distrusted_until { TRUST.1 } else { TRUST.0 },
+        }
     }
 
     pub fn hold(&mut self, client: Client) {

@@ -46,7 +46,8 @@ struct Wanted {
 struct Lookup {
     slot: Slot,
     started: Millis,
-    asked: Vec<ValidatorId>,
+    /// All who have been asked. Nobody else is heard.
+    asked: BTreeSet<ValidatorId>,
     /// When more were last asked.
     widened: Option<Millis>,
     receipt: Option<Box<Receipt>>,
@@ -88,7 +89,11 @@ impl Lookups {
     }
 
     pub fn hear(&mut self, from: ValidatorId, id: AskId, reply: Reply) {
-        let Some(lookup) = self.open.get_mut(&id).filter(|lookup| !lookup.has_answered(from)) else { return };
+        let Some(lookup) =
+            self.open.get_mut(&id).filter(|it| it.asked.contains(&from) && !it.has_answered(from))
+        else {
+            return;
+        };
         match reply {
             Reply::Receipt(receipt) if receipt.transfer().slot() == lookup.slot => {
                 lookup.receipt = Some(receipt)
@@ -118,7 +123,7 @@ impl Lookups {
             let asked = a_few(context, likely);
             let id = context.ask(asked.clone(), Request::Receipt(slot));
             let (unsettled, not_kept) = Default::default();
-            let started = context.now;
+            let (started, asked) = (context.now, asked.into_iter().collect());
             self.open.insert(
                 id,
                 Lookup { slot, started, asked, widened: None, receipt: None, unsettled, not_kept },
@@ -165,9 +170,10 @@ impl Lookup {
         }
         if impatient || (all_answered && self.widened.is_none()) {
             let silent = context.peers.up().filter(|&validator| !self.has_answered(validator)).collect();
-            self.asked = if is_hearsay { a_few(context, silent) } else { silent };
+            let more = if is_hearsay { a_few(context, silent) } else { silent };
             self.widened = Some(context.now);
-            context.ask_again(id, self.asked.clone(), Request::Receipt(self.slot));
+            self.asked.extend(&more);
+            context.ask_again(id, more, Request::Receipt(self.slot));
         }
         None
     }

@@ -78,13 +78,15 @@ impl Paying {
         transfers: &mut Vec<SignedTransfer>,
     ) -> Vec<Slot> {
         let room = |percent| context.clients.room(context.now, client, self.window.size(), percent, checking);
+        // A flood must be cheap to refuse, so what could never fit earns no seniority.
+        let excess = transfers.split_off(transfers.len().min(context.clients.trust(context.now, client)));
         let mut admitted = 0;
         let is_refused = |signed: &mut SignedTransfer| {
             let fits = admitted < room(self.seniority.percent(signed.transfer.slot(), context.now));
             admitted += usize::from(fits);
             !fits
         };
-        transfers.extract_if(.., is_refused).map(|signed| signed.transfer.slot()).collect()
+        transfers.extract_if(.., is_refused).chain(excess).map(|signed| signed.transfer.slot()).collect()
     }
 
     pub fn next_batch(&self, context: &Context) -> Option<Millis> {

@@ -4,7 +4,8 @@
 //! unlucky payment would wait as long as the whole backlog lasts. So a gateway remembers when it first saw each
 //! slot, and keeps the last of the window for those that it has known longest.
 //!
-//! Nothing here is signed yet, so anyone can make up slots, or push others out. That only makes the order random again.
+//! Nothing here is signed yet, so anyone can push others' slots out, or make its own seem old before it pays. That
+//! wins it at most the last of the window, and never another client's share.
 
 use hashbrown::HashMap;
 use lantern_protocol::{Millis, Slot};

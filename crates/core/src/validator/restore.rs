@@ -247,7 +247,7 @@ impl Validator {
             decode(&bytes).map_err(malformed)
         };
         for index in disk.first()..restore.replay_from() {
-            restore.recall(index, record(index)?, disk);
+            record(index).into_iter().for_each(|record| restore.recall(index, record, disk));
         }
         for index in restore.replay_from()..end {
             restore.record(record(index)?, disk)?;

@@ -4,15 +4,14 @@ use crate::{
     scripted::{Role, Scripted},
     world::{World, wallet},
 };
-use lantern_core::gateway::{Effect, Input};
 use lantern_protocol::{
-    Digest, Millis, Reference, SignedBatch, SignedTransfer, Slot, Transfer,
+    Millis, Reference, SignedBatch, SignedTransfer, Transfer,
     api::Code,
     wire::{Ask, Reply, Request},
 };
 use std::{collections::BTreeMap, ops::Range};
 
-fn pay(world: &World, senders: Range<u64>, amount: u64) -> Vec<SignedTransfer> {
+pub fn pay(world: &World, senders: Range<u64>, amount: u64) -> Vec<SignedTransfer> {
     let recipient = wallet(u64::MAX).address();
     let sign = |key: lantern_protocol::SecretKey| {
         let transfer = Transfer {
@@ -156,28 +155,6 @@ fn in_a_stall_only_the_liar_that_refused_is_sent_a_transfer_twice() {
     }
 }
 
-#[test]
-fn liars_that_say_settled_in_a_backlog_do_not_get_everyone_asked_for_receipts() {
-    let mut world = World::new(10, 220);
-    world.cast(0..3, Role::Settler);
-    world.submit(0, 1, pay(&world, 0..20, 1));
-    world.run(1_000);
-    // Longer than a batch is waited for, so the liars' word is all that the gateway has.
-    world.stall(3, 6_000);
-    world.submit(0, 1, pay(&world, 20..40, 1));
-    world.run(8_000);
-    assert_eq!((world.confirmed.len(), world.codes()), (40, vec![]));
-    // How many validators each lookup asked.
-    let mut asked = BTreeMap::<_, usize>::new();
-    for effect in &world.effects {
-        if let Effect::Send { to, ask: Ask { id, request: Request::Receipt(_) } } = effect {
-            *asked.entry(id).or_default() += to.len();
-        }
-    }
-    assert!(asked.len() >= 20, "their word is followed up");
-    assert!(asked.values().all(|&count| count <= 4), "two of them, and two more: {:?}", asked.values());
-}
-
 /// How many times a transfer was put in a batch again.
 fn repeats(world: &World) -> u64 {
     world.gateways[0].meter().batched - world.confirmed.len() as u64
@@ -225,36 +202,6 @@ fn a_needed_validator_that_cannot_keep_up_is_kept_busy_and_its_queue_bounded() {
     let (confirmed, p99) = offer(&mut world, 5_000, 4_000);
     println!("laggard: {confirmed} in 4 s, p99 {p99}, {} batched", world.gateways[0].meter().batched);
     assert!(confirmed >= 9_000 && p99 <= 1_000, "90% of 2,500 a second, before wallets try elsewhere");
-}
-
-#[test]
-fn the_backlog_of_an_outage_is_served_in_about_the_order_that_it_came() {
-    let mut world = World::new(4, 100);
-    world.cost_us = 800;
-    let (mut due, mut waiting, mut slowest) = (BTreeMap::new(), BTreeMap::<Millis, Vec<_>>::new(), 0);
-    for step in 0..4_000 {
-        if let 100 | 900 = step {
-            (0..2).for_each(|validator| world.input(0, Input::Link { validator, up: step == 900 }));
-        }
-        let mut transfers = waiting.remove(&step).unwrap_or_default();
-        for signed in pay(&world, 11 * step..11 * (step + 1), 1) {
-            due.insert(signed.transfer.sender, (signed, world.now));
-            transfers.push(signed);
-        }
-        transfers.sort_by_key(|signed| Digest::of(&[&signed.signature.0, &step.to_le_bytes()]));
-        let refused = world.gateways[0].admit(1, (0, 0), &mut transfers);
-        world.submit(0, 1, transfers);
-        world.run(10);
-        for Slot { sender, .. } in refused.into_iter().chain(world.unconfirmed.drain(..).map(|it| it.0)) {
-            waiting.entry(step + 25 + Millis::from(sender.0[0]) % 50).or_default().push(due[&sender].0);
-        }
-        for (transfer, _) in world.confirmed.drain(..) {
-            slowest = slowest.max(due.remove(&transfer.sender).map_or(0, |(_, at)| world.now - at));
-        }
-    }
-    let slowest = due.values().map(|(_, at)| world.now - at).fold(slowest, Millis::max);
-    println!("outage: slowest {slowest} ms");
-    assert!(slowest <= 20_000);
 }
 
 #[test]

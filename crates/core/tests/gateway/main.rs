@@ -5,6 +5,7 @@ mod appeals;
 mod asking;
 mod feed;
 mod load;
+mod overload;
 mod paying;
 mod scripted;
 mod world;

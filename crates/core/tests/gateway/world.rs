@@ -21,6 +21,8 @@ pub struct World {
     pub cost_us: u64,
     /// A validator that spends this many more.
     pub laggard: (usize, u64),
+    /// Whether a batch that would wait over a second is refused as busy, at no cost.
+    pub sheds: bool,
     busy_until_us: Vec<u64>,
     packets: BTreeMap<(Millis, usize), Packet>,
     sent: usize,
@@ -58,6 +60,7 @@ impl World {
             validators: (0..size).map(|id| Scripted::new(network.clone(), id)).collect(),
             round_trips: vec![round_trip; size.into()],
             cost_us: 0,
+            sheds: false,
             laggard: (0, 0),
             busy_until_us: vec![0; size.into()],
             network,
@@ -82,6 +85,12 @@ impl World {
     /// Makes a validator do nothing for a while. What it is sent meanwhile waits.
     pub fn stall(&mut self, validator: usize, span: Millis) {
         self.busy_until_us[validator] = 1_000 * (self.now + span);
+    }
+
+    /// Loses what waits for a validator, as a dropped link does.
+    pub fn forget_queue(&mut self, validator: ValidatorId) {
+        self.packets.retain(|_, it| !matches!(it, Packet::Ask(_, to, _) if *to == validator));
+        self.busy_until_us[usize::from(validator)] = 0;
     }
 
     pub fn transfer(&self, from: u64, sequence: u64, to: u64, amount: u64) -> SignedTransfer {
@@ -199,6 +208,11 @@ impl World {
         let transfers =
             if let Request::Vote(batch) = &ask.request { batch.signatures.len() as u64 } else { 0 };
         let arrival_us = 1_000 * (self.now + self.round_trips[at] / 2);
+        if self.sheds && transfers > 0 && self.busy_until_us[at] > arrival_us + 1_000_000 {
+            let answer = Answer { id: ask.id, reply: Reply::Rejected(Rejection::Busy) };
+            let due = self.busy_until_us[at] / 1_000 + self.round_trips[at] / 2;
+            return self.post(due, Packet::Answer(gateway, validator, answer));
+        }
         let cost_us = self.cost_us + if at == self.laggard.0 { self.laggard.1 } else { 0 };
         self.busy_until_us[at] = self.busy_until_us[at].max(arrival_us) + transfers * cost_us;
         self.post(self.busy_until_us[at] / 1_000, Packet::Ask(gateway, validator, ask));

@@ -173,10 +173,10 @@ impl Driver {
         let malformed =
             transfers.extract_if(.., |it| it.transfer.check_fields().is_err()).map(slot).collect();
         self.unconfirmed(ticket, malformed, Code::Invalid.into());
-        let mut refused = self.gateway.admit(client, self.intake.checking(client), transfers);
         let room =
             if is_copy && !self.gateway.takes_copies() { 0 } else { self.intake.room(self.now.0, client) };
-        refused.extend(transfers.drain(room.min(transfers.len())..).map(slot));
+        let mut refused: Vec<_> = transfers.drain(room.min(transfers.len())..).map(slot).collect();
+        refused.extend(self.gateway.admit(client, self.intake.checking(client), transfers));
         self.unconfirmed(ticket, refused, Code::Overloaded.into());
         if !transfers.is_empty() {
             self.intake.push(self.now.0, submission);
