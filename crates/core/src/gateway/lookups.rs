@@ -5,7 +5,7 @@
 //!
 //! A receipt costs a validator a whole batch's hashes. So on the word of `f` or fewer that a pooled transfer is
 //! settled, as a rule only a few are asked. Otherwise one liar could set everyone to work, just when a backlog has
-//! left them no time. Only a quorum can say that a receipt has expired, so all are asked once another says so too.
+//! left them no time. Only a quorum can say that a receipt has expired, so all are asked once a few others say so too.
 
 use super::{
     Effect, Failure, Response, Ticket,
@@ -162,8 +162,7 @@ impl Lookup {
         if context.now >= self.started + GIVE_UP_AFTER {
             return Some(Err(Code::Unavailable));
         }
-        let is_borne_out =
-            self.unsettled.is_empty() && self.not_kept.iter().any(|it| !wanted.hints.contains(it));
+        let is_borne_out = self.not_kept.iter().filter(|it| !wanted.hints.contains(it)).count() >= FEW;
         let is_hearsay = wanted.askers == [Asker::Pool { insists: false }] && !is_borne_out;
         if is_hearsay && self.widened.is_some() && (impatient || all_answered) {
             return Some(Err(Code::Unavailable));
