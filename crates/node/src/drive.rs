@@ -23,7 +23,7 @@ use std::{
 /// times as long, or the chores could take the time that would end the backlog.
 const REST_PER_CHORE: u32 = 5;
 /// A tick also seems long if the process was paused in it.
-const LONGEST_REST: Duration = Duration::from_millis(200);
+const LONGEST_REST: Duration = Duration::from_millis(500);
 
 pub(crate) type Links = BTreeMap<ValidatorId, Link>;
 

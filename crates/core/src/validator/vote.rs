@@ -11,8 +11,9 @@ use lantern_protocol::{
 };
 use std::ops::Range;
 
-/// A validator that cannot keep up with certificates opens no locks beyond this many accounts.
-const MAX_LOCKED_WHILE_BEHIND: usize = 1 << 20;
+/// A validator with no room to park drops certificates, so every lock that it opens stays open and grows overdue.
+/// Beyond this many accounts it stops voting, or tending them would take the time that it needs to catch up.
+const MAX_LOCKED_WHILE_BEHIND: usize = 1 << 15;
 
 /// What a validator made of a batch.
 pub(super) struct Verdict {
