@@ -112,6 +112,7 @@ impl Driver<'_> {
     fn handle(&mut self, lane: Lane, input: Input) -> ControlFlow<Ending> {
         let started = Instant::now();
         self.machine.handle(self.hub.now(), input);
+        *self.hub.rejects_batches.lock() = self.machine.validator().rejects_batches();
         while let Some(effect) = self.machine.poll() {
             self.carry_out(effect)?;
         }

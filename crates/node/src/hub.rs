@@ -12,7 +12,10 @@ use lantern_core::{
     Time,
     validator::{Done, Input, Validator},
 };
-use lantern_protocol::{Network, wire::Status};
+use lantern_protocol::{
+    Network,
+    wire::{Rejection, Status},
+};
 use parking_lot::Mutex;
 use std::{
     fmt::Display,
@@ -43,6 +46,8 @@ pub(crate) struct Hub {
     pub metrics: Metrics,
     /// What the rules last said of themselves, and when. Nothing while the ledger loads.
     pub status: Mutex<Option<(Status, Instant)>>,
+    /// Why the rules would turn down any batch just now.
+    pub rejects_batches: Mutex<Option<Rejection>>,
     started: Instant,
 }
 
@@ -56,6 +61,7 @@ impl Hub {
             callers: Callers::new(config.max_strangers.get().into()),
             metrics: Metrics::new(&network),
             status: Mutex::default(),
+            rejects_batches: Mutex::default(),
             started: Instant::now(),
             config,
             network,

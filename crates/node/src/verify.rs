@@ -174,6 +174,13 @@ fn verify(hub: &Hub, Unverified { inlet, arrived, bytes, shares, .. }: Unverifie
     hub.metrics.verify_wait.observe((started - arrived).as_secs_f64());
     let batch = peek(&bytes).filter(|&(_, request)| request == BATCH);
     let vouch = batch.and_then(|(id, _)| inlet.waiting.lock().remove(&id)?);
+    // A validator that is catching up needs its cores for that.
+    if let (Origin::Caller(..), Some(_), Some(rejection)) =
+        (&inlet.origin, batch, *hub.rejects_batches.lock())
+    {
+        inlet.reject(&bytes, rejection);
+        return None;
+    }
     let asked = |peer, ask| Input::Ask(Caller { connection: lane.connection, peer }, ask);
     let input = match (&inlet.origin, vouch) {
         (&Origin::Caller(peer, _), Some((vouch, _shares))) => {

@@ -120,7 +120,7 @@ impl Lookups {
         {
             let hints = self.wanted[&slot].hints.clone();
             let likely = if hints.is_empty() { context.peers.prompt(context.now) } else { hints };
-            let asked = a_few(context, likely);
+            let asked = draw(context, likely, FEW);
             let id = context.ask(asked.clone(), Request::Receipt(slot));
             let (unsettled, not_kept) = Default::default();
             let (started, asked) = (context.now, asked.into_iter().collect());
@@ -133,8 +133,8 @@ impl Lookups {
     }
 }
 
-fn a_few(context: &mut Context, mut validators: Vec<ValidatorId>) -> Vec<ValidatorId> {
-    (0..FEW).filter_map(|_| context.pick(&mut validators)).collect()
+fn draw(context: &mut Context, mut validators: Vec<ValidatorId>, count: usize) -> Vec<ValidatorId> {
+    (0..count).filter_map(|_| context.pick(&mut validators)).collect()
 }
 
 impl Lookup {
@@ -169,7 +169,7 @@ impl Lookup {
         }
         if impatient || (all_answered && self.widened.is_none()) {
             let silent = context.peers.up().filter(|&validator| !self.has_answered(validator)).collect();
-            let more = if is_hearsay { a_few(context, silent) } else { silent };
+            let more = if is_hearsay { draw(context, silent, 2 * FEW - self.asked.len()) } else { silent };
             self.widened = Some(context.now);
             self.asked.extend(&more);
             context.ask_again(id, more, Request::Receipt(self.slot));

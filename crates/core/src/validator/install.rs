@@ -82,7 +82,8 @@ impl Validator {
             || (self.others().any(is_blocked) && (is_urgent || is_old))
             || 2 * self.growth() / OVERGROWN > parameters.checkpoint_bytes
             // Without our votes the others' logs may never grow, and then no other checkpoint comes.
-            || self.is_cramped
+            // But the disk takes a moment to show what the last one freed.
+            || (self.is_cramped && self.now.steady >= self.checkpointer.floor + self.cut_margin())
     }
 
     /// The newest checkpoint that an honest peer must hold. Failing that, each peer's in turn.

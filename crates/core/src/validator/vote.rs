@@ -7,7 +7,7 @@
 use super::{Event, Record, Validator, batches::Seen, ledger::WARM, locks::Lock, trail};
 use lantern_protocol::{
     Address, Equivocation, Millis, Shortfall, SignedBatch, Transfer, Vote,
-    wire::{Refusal, Rejection, Trail},
+    wire::{Phase, Refusal, Rejection, Trail},
 };
 use std::ops::Range;
 
@@ -31,7 +31,7 @@ impl Validator {
     /// Locks and records all of `signed` that the rules allow.
     pub(super) fn accept(&mut self, signed: &SignedBatch) -> Result<Verdict, Rejection> {
         self.check_time(signed.batch.header().issued)?;
-        if self.is_cramped || (self.parked.is_full() && self.locks.len() > MAX_LOCKED_WHILE_BEHIND) {
+        if self.is_busy() {
             return Err(Rejection::Busy);
         }
         let mut verdict = Verdict { shortfalls: Vec::new(), refusals: Vec::new() };
@@ -68,6 +68,19 @@ impl Validator {
         self.batches
             .insert(Seen { batch: signed.batch.clone(), record, at: self.now.steady, young }, changed.len());
         Ok(verdict)
+    }
+
+    fn is_busy(&self) -> bool {
+        self.is_cramped || (self.parked.is_full() && self.locks.len() > MAX_LOCKED_WHILE_BEHIND)
+    }
+
+    /// Why it would turn down any batch just now. A driver may say so itself, and not check the signatures.
+    pub fn rejects_batches(&self) -> Option<Rejection> {
+        if self.phase() == Phase::Voting {
+            self.is_busy().then_some(Rejection::Busy)
+        } else {
+            Some(Rejection::NotReady)
+        }
     }
 
     /// A vote is good only in a window of time, which is what lets a lost one be fenced off (P10).

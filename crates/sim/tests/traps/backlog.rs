@@ -3,7 +3,7 @@
 use super::*;
 use lantern_protocol::{
     Millis,
-    wire::{Reply, Request},
+    wire::{Delivery, Rejection, Reply, Request},
 };
 use std::ops::Range;
 
@@ -140,4 +140,24 @@ fn finishing_keeps_up_with_twice_as_many_after_a_burst() {
 #[test]
 fn finishing_keeps_up_with_twice_as_many() {
     assert!(locked_after(|_, _| 150) < 10_000);
+}
+
+#[test]
+fn a_laggard_with_no_room_to_park_stops_voting_before_its_locks_pile_up() {
+    let mut cluster = Cluster::new(Founding::new(4, &vec![100; 48_001], Parameters::default()));
+    cluster.conditions.parked_bytes = Some(1);
+    cluster.crash(0);
+    cluster.start(0);
+    joins(&mut cluster, 0);
+    cluster.isolate(0);
+    let hot = |cluster: &Cluster, sequence| cluster.founding.transfer(48_000, sequence, 0, 1);
+    cluster.pay(hot(&cluster, 0), &[1, 2, 3]);
+    let receipt = cluster.pay(hot(&cluster, 1), &[1, 2, 3]);
+    assert_eq!(cluster.deliver(0, receipt), Ok(Delivery::Parked));
+    (0..12).for_each(|batch| abandon(&mut cluster, 4_000 * batch..4_000 * (batch + 1)));
+    cluster.run(100);
+    assert_eq!(cluster.validator(0).status().locked, 36_000);
+    assert_eq!(cluster.validator(0).rejects_batches(), Some(Rejection::Busy));
+    cluster.heal();
+    assert!(cluster.run_until(10_000, |it| it.validator(0).rejects_batches().is_none()));
 }
