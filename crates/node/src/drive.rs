@@ -64,6 +64,7 @@ pub(crate) fn drive(machine: Box<dyn Machine>, log: Log, storage: &Arc<Storage>,
         }
     };
     *storage.hub.status.lock() = None;
+    *storage.hub.rejects_batches.lock() = None;
     driver.writer.finish();
     driver.jobs.finish();
     driver.pruner.finish();

@@ -175,9 +175,8 @@ fn verify(hub: &Hub, Unverified { inlet, arrived, bytes, shares, .. }: Unverifie
     let batch = peek(&bytes).filter(|&(_, request)| request == BATCH);
     let vouch = batch.and_then(|(id, _)| inlet.waiting.lock().remove(&id)?);
     // A validator that is catching up needs its cores for that.
-    if let (Origin::Caller(..), Some(_), Some(rejection)) =
-        (&inlet.origin, batch, *hub.rejects_batches.lock())
-    {
+    let rejection = batch.and_then(|_| *hub.rejects_batches.lock());
+    if let (Origin::Caller(..), Some(rejection)) = (&inlet.origin, rejection) {
         inlet.reject(&bytes, rejection);
         return None;
     }

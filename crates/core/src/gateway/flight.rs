@@ -24,8 +24,12 @@ use std::ops::Range;
 /// How long votes are counted for.
 const LIFETIME: Millis = 6_000;
 
-/// With no quorum of replies after this long, the batch is taken for lost.
+/// With no quorum of useful replies after this long, the batch is taken for lost.
 const LOST_AFTER: Millis = 4_500;
+
+/// With no quorum of replies at all, it is waited for this long. Those who are silent with their links up have most
+/// likely stalled. They will come to it before any new batch, and their votes would be wasted.
+const STALLED_AFTER: Millis = 10_000;
 
 /// So many runs are not all held up for reasons of their own.
 const MANY: usize = 4;
@@ -222,7 +226,7 @@ impl Flight {
     }
 
     pub fn count(&mut self, context: &mut Context, window: &Window) -> Option<Count> {
-        let overdue = context.now >= self.deadline(window.round_trip()) || self.is_lost(context);
+        let overdue = context.now >= self.deadline(context, window.round_trip()) || self.is_lost(context);
         let resting = self.gained_at.is_some_and(|at| context.now < at + RECEIPTS_EVERY);
         self.dirty |= self.overdue && self.flying > 0 && context.now >= self.counted_at + RECOUNT_EVERY;
         if (!self.dirty || resting) && (self.overdue || !overdue) {
@@ -349,9 +353,14 @@ impl Flight {
     }
 
     /// When to stop waiting for those who have not replied. They may be dark, and their links not know it.
-    fn deadline(&self, round_trip: Millis) -> Millis {
+    fn deadline(&self, context: &Context, round_trip: Millis) -> Millis {
         let patience = match self.answered() {
             Some(at) => 20 + 3 * round_trip.clamp(at - self.issued, at - self.issued + STRAGGLERS) / 2,
+            None if self.quorum_at.is_none()
+                && self.replies + self.reachable(context).count() >= context.network.quorum() =>
+            {
+                return self.issued + STALLED_AFTER;
+            }
             None => LOST_AFTER,
         };
         self.issued + patience.min(LIFETIME)

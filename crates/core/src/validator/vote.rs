@@ -12,7 +12,7 @@ use lantern_protocol::{
 use std::ops::Range;
 
 /// A validator with no room to park drops certificates, so every lock that it opens stays open and grows overdue.
-/// Beyond this many accounts it stops voting, or tending them would take the time that it needs to catch up.
+/// Beyond this many uncontested accounts it stops voting, or tending them would take the time that it needs to catch up.
 const MAX_LOCKED_WHILE_BEHIND: usize = 1 << 15;
 
 /// What a validator made of a batch.
@@ -71,7 +71,8 @@ impl Validator {
     }
 
     fn is_busy(&self) -> bool {
-        self.is_cramped || (self.parked.is_full() && self.locks.len() > MAX_LOCKED_WHILE_BEHIND)
+        self.is_cramped
+            || (self.parked.is_full() && self.locks.len() > MAX_LOCKED_WHILE_BEHIND + self.contested.len())
     }
 
     /// Why it would turn down any batch just now. A driver may say so itself, and not check the signatures.

@@ -58,6 +58,15 @@ fn after_a_pause_whose_links_drop_after_four_seconds() {
 }
 
 #[test]
+fn after_a_stall_of_validators_that_do_not_shed() {
+    no_payment_takes_twenty_seconds(|world, time| {
+        if time == 1_000 {
+            (0..2).for_each(|validator| world.stall(validator, 8_000));
+        }
+    });
+}
+
+#[test]
 fn after_a_stall_of_validators_that_shed() {
     for span in [3_900, 8_000] {
         no_payment_takes_twenty_seconds(|world, time| {
