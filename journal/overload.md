@@ -76,16 +76,27 @@ A gateway's limit seemed to be what it can send, and with reads it was near that
 Small numbers, hot merchants and hot senders all repeat. A format of our own would have saved about as much, by arithmetic, and changed the log and the vectors.
 The lab's references are mostly zeros, which flatters this by about 7% of the bytes.
 
+## Padding in turns
+A gateway padded all of its links at once, so each could measure only its part of the line. We guessed that this was the cold start that we had seen with 33 dark,
+and made them take turns. Far links then began with 50 to 100 Mbit/s, which is ample. **The cold start did not go away.** In that run several machines lost
+30 to 50% of their time as the load began.
+
+## At full size
+Killing a gateway and then 33 validators gave 811 ms in the worst ten seconds, where it had collapsed. But no validator was struggling this time. With 33 dark one was,
+and the network settled 145,000 a second, with a p99 of 5.8 s and no broken promise. The check with reads and liars held 455 ms until [something else](laggards.md) went wrong.
+
 ## What we got wrong on the way
 - **Never asking beyond those who said "settled".** They may have no receipt, and only a quorum can say that it has expired. Review found the first, and 13 of
   30,000 seeds the second. Asking everyone "when calm, or the third time" then gave liars their loop back.
 - **Rationing by patience.** Stuck locks raise patience, so they rationed themselves: 108,000 after 40 s, and growing.
 - That test also showed an old latch. Stuck locks held patience at 5 s for as long as more came. A prompt certificate now ends it.
 - **Spacing reads by the age of the oldest.** One stuck read then delayed everybody's.
+- **Counting seniority for all that a flood sent.** Honest p99 under a flood of forgeries rose to 631 ms. It is 93 ms again.
 - Our earlier fix, which spaced only the reads' passes over young locks, is gone. Spacing every tick covers it.
 
 ## What is left
-- Liars that sit among those asked can still widen about one lookup in ten, by estimate.
+- Two liars who are both drawn can still widen a lookup. Beside one that is silent, learning that a receipt has expired can take several tries.
+- A batch with a vouch is never shed. In a script with no shedding at all, a stall of 8 s was followed by 12 s of work on batches that the gateway had given up on.
 - With round trips of 2 s, a resend whose receipt has expired hears only `pending`.
 - A tick of over 40 ms gets more than its sixth.
 - The lab cannot hold a backlog of over half a million on a machine with no idle time. It stalls, and twice ran out of files.
