@@ -95,8 +95,10 @@ and the network settled 145,000 a second, with a p99 of 5.8 s and no broken prom
 - Our earlier fix, which spaced only the reads' passes over young locks, is gone. Spacing every tick covers it.
 
 ## What is left
-- Two liars who are both drawn can still widen a lookup. Beside one that is silent, learning that a receipt has expired can take several tries.
-- A batch with a vouch is never shed. In a script with no shedding at all, a stall of 8 s was followed by 12 s of work on batches that the gateway had given up on.
+- Two liars who are both drawn can still widen a lookup: about a quarter of them with 33 of 100, by estimate. Beside one that is silent, learning that a receipt has expired can take several tries.
+- A batch with a vouch is never shed. So a gateway now waits 10 s for validators that are silent with their links up, where it gave up after 4.5. After a longer stall,
+  they still work through batches that it has given up on.
+- A gateway that is short of cores refuses by position, before seniority is looked at.
 - With round trips of 2 s, a resend whose receipt has expired hears only `pending`.
 - A tick of over 40 ms gets more than its sixth.
 - The lab cannot hold a backlog of over half a million on a machine with no idle time. It stalls, and twice ran out of files.

@@ -188,6 +188,6 @@ The same check read the last assertion that was added to the stall test above, a
 - **A reviewer's test of finishing** allowed 10,000 locks, and the code levelled off at 15,900. We raised the limit, saying that the design allowed as much. A second
   reviewer rejected that, since it hid a latch in patience. We fixed the latch, and put the limit back.
 - **Our own test of seniority** first stalled two scripted validators, which never shed and whose links never drop. It failed, and we made it drop their links instead.
-  A reviewer agreed that the first was unfaithful, and added two faithful stalls with the same limit. [What it may still show](overload.md#what-is-left) is recorded.
+  One reviewer agreed that the first was unfaithful. Another did not, since a real validator sheds no batch that has a vouch. So it is back, and the gateway was changed to pass it.
 - **The lab ran out of files** under `--chaos 48611`. We bounded its open reads. A reviewer found that this changed the workload, so it was undone. Only idle connections
   are now bounded, which another found as strict. The run then ended, [and failed](bugs-found.md#a-restart-forgot-receipts-that-were-on-the-disk).
