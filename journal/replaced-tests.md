@@ -191,3 +191,7 @@ The same check read the last assertion that was added to the stall test above, a
   One reviewer agreed that the first was unfaithful. Another did not, since a real validator sheds no batch that has a vouch. So it is back, and the gateway was changed to pass it.
 - **The lab ran out of files** under `--chaos 48611`. We bounded its open reads. A reviewer found that this changed the workload, so it was undone. Only idle connections
   are now bounded, which another found as strict. The run then ended, [and failed](bugs-found.md#a-restart-forgot-receipts-that-were-on-the-disk).
+
+## A budget of 2 MiB was passed: the test stands
+`the_log_is_pruned_to_the_budget_...` failed once, with its store in memory. The pruner looked every 100 ms, and left an eighth of the budget for what is written meanwhile.
+That was under two of the test's batches. It now looks more often at budgets under 100 MiB. Nothing changes for larger ones.

@@ -21,7 +21,8 @@ use std::{
     time::{Duration, Instant},
 };
 
-const PERIOD: Duration = Duration::from_millis(100);
+/// The longest time between two looks. It is a millisecond for each MiB of a small budget, whose margins fill sooner.
+const PERIOD_MS: u64 = 100;
 const WARN_EVERY: Duration = Duration::from_secs(30);
 
 /// How long a validator that has stopped voting waits for a checkpoint, beyond the turns that liars can waste.
@@ -51,7 +52,8 @@ impl Pruner {
         let permitted = keep_from.clone();
         let thread = spawn("pruner", move || {
             let mut watch = Watch::default();
-            while stopped.recv_timeout(PERIOD) == Err(RecvTimeoutError::Timeout) {
+            let period = storage.hub.config.budget().map_or(PERIOD_MS, |bytes| PERIOD_MS.min(bytes >> 20));
+            while stopped.recv_timeout(Duration::from_millis(period)) == Err(RecvTimeoutError::Timeout) {
                 keep_to_budget(&storage, permitted.load(Relaxed), &mut watch);
             }
         });
