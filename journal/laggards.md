@@ -29,6 +29,22 @@ One run each. At niceness 2 both caught up, which is why our earlier runs on one
 - A validator that would turn a batch down says so without checking it. A recovering one had spent two to three cores on signatures that it then ignored.
 - One that was short of disk began another fetch in the moment between moving its base and seeing the room that this made. It now waits for that.
 
+## At full size
+[The same check](../docs/promises.md#the-eighth-run-full-size-and-it-failed-after-the-split) then ran for 500 s with a p99 of 582 ms, through the faults that had ended it before. Validators that
+were 15 s behind were current within about 30 s. Two that had been away for four minutes gained about a second every second, and one came within 10 s. But they never signed
+a cut, and in the end their disks were spent.
+
+**It failed after the committee was split for 8 s.** The network went on at about 108,000 a second, with 150,000 offered. We had no machines left to learn why. This is what one validator's counters say:
+
+| Seconds | Gateways' messages, % of the rules' thread | Peers' messages | Its own work | Received from gateways, MB/s |
+|---|---|---|---|---|
+| 482 to 502, keeping up | 44 to 46 | 11 to 14 | 18 to 19 | 29 to 30 |
+| 532 to 592 | 34 to 39 | 10 to 17 | 30 to 40 | 29 to 34 |
+
+So it was near nine tenths busy, and took as many bytes as before for fewer payments. Its own work is twice the sixth that ticks should get. The rest may be the copies for
+states that were computed again and again and never agreed on, which nothing rations. It held over 100,000 locks, which reads wait for. Start there: charge a state's slices as
+ticks are, and find why no cut succeeds in a backlog. [The test with 40 validators](overload.md#making-it-happen-on-one-machine) has a state a tenth the size.
+
 ## What we did not do
 - **Park only the transfer, and not its batch.** That would remove the cause, but cuts and the log both name whole entries.
 - **Give parked batches more memory.** A validator is already near its 6 GiB.

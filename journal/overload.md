@@ -100,5 +100,5 @@ and the network settled 145,000 a second, with a p99 of 5.8 s and no broken prom
   they still work through batches that it has given up on.
 - A gateway that is short of cores refuses by position, before seniority is looked at.
 - With round trips of 2 s, a resend whose receipt has expired hears only `pending`.
-- A tick of over 40 ms gets more than its sixth.
+- A tick of over 100 ms gets more than its sixth.
 - The lab cannot hold a backlog of over half a million on a machine with no idle time. It stalls, and twice ran out of files.
