@@ -79,11 +79,12 @@ impl Validator {
 
     fn issue(&mut self) {
         // One from each holder in turn, in a secret order, so that liars cannot fill the batch.
-        let mut lists: Vec<_> = std::mem::take(&mut self.finisher.duty.senders).into_iter().collect();
-        lists.sort_by_cached_key(|(holder, _)| self.hasher.hash_one((self.now.steady, holder)));
-        let (longest, mut seen) =
-            (lists.iter().map(|(_, list)| list.len()).max().unwrap_or(0), BTreeSet::new());
-        let in_turn = (0..longest).flat_map(|at| lists.iter().filter_map(move |(_, list)| list.get(at)));
+        let lists = std::mem::take(&mut self.finisher.duty.senders);
+        let holders = self.in_secret_order(lists.keys().copied());
+        let longest = lists.values().map(Vec::len).max().unwrap_or(0);
+        let nth_of_each =
+            |at: usize| holders.iter().map(|holder| &lists[holder]).filter_map(move |list| list.get(at));
+        let (in_turn, mut seen) = ((0..longest).flat_map(nth_of_each), BTreeSet::new());
         let senders = in_turn.filter(|sender| seen.insert(*sender)).take(self.ration(MAX_BATCH));
         let stuck = senders.flat_map(|sender| self.live_locks(sender)).take(MAX_BATCH).collect();
         let Ok(signed) = SignedBatch::new(self.now.wall, stuck) else { return };

@@ -134,10 +134,8 @@ impl Validator {
         let is_silent = |&it: &ValidatorId| {
             it != self.me && self.heard_until() >= self.post.heard[usize::from(it)] + silence
         };
-        let mut silent: Vec<_> = peers.filter(is_silent).collect();
         // The postage may not last, and must not always go on the same dead peers.
-        silent.sort_by_cached_key(|peer| self.hasher.hash_one((self.now.steady, peer)));
-        for peer in silent {
+        for peer in self.in_secret_order(peers.filter(is_silent)) {
             let mut letter = None;
             for carrier in self
                 .post

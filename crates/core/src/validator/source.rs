@@ -85,7 +85,12 @@ impl Validator {
     /// The peers, in a secret order that is new each time. In any fixed order, a few liars at the front
     /// could stall in turn, each rested by the time that the last had let go, and nobody else be asked.
     pub(super) fn sources_in_line(&self) -> Vec<ValidatorId> {
-        let mut peers: Vec<_> = self.others().collect();
+        self.in_secret_order(self.others())
+    }
+
+    /// `peers`, in an order that nobody else can predict, and that is new each millisecond.
+    pub(super) fn in_secret_order(&self, peers: impl Iterator<Item = ValidatorId>) -> Vec<ValidatorId> {
+        let mut peers: Vec<_> = peers.collect();
         peers.sort_by_cached_key(|peer| self.hasher.hash_one((self.now.steady, peer)));
         peers
     }
