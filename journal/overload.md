@@ -91,7 +91,7 @@ and the network settled 145,000 a second, with a p99 of 5.8 s and no broken prom
 - **Rationing by patience.** Stuck locks raise patience, so they rationed themselves: 108,000 after 40 s, and growing.
 - That test also showed an old latch. Stuck locks held patience at 5 s for as long as more came. A prompt certificate now ends it.
 - **Spacing reads by the age of the oldest.** One stuck read then delayed everybody's.
-- **Counting seniority for all that a flood sent.** Honest p99 under a flood of forgeries rose to 631 ms. It is 93 ms again.
+- **Counting seniority for all that a flood sent.** Honest p99 under a flood of forgeries rose to 631 ms. It is 93 ms again, though that run had the machine to itself and the first did not.
 - Our earlier fix, which spaced only the reads' passes over young locks, is gone. Spacing every tick covers it.
 
 ## What is left
@@ -102,3 +102,12 @@ and the network settled 145,000 a second, with a p99 of 5.8 s and no broken prom
 - With round trips of 2 s, a resend whose receipt has expired hears only `pending`.
 - A tick of over 100 ms gets more than its sixth.
 - The lab cannot hold a backlog of over half a million on a machine with no idle time. It stalls, and twice ran out of files.
+
+## What a review of the ten-second wait found
+These are from reading, and **none is fixed**. The wait was in the code of the check that failed after a split, and the first and third may have had a part in that.
+
+1. A validator keeps a batch for 8 s, so it drops a certificate that comes in the last two, and must fetch the batch.
+2. If a useless reply completes the quorum after 6 s, the flight is dropped with no appeal. Both limits should count from that reply.
+3. "Busy" counts as silence. So a busy validator is sent the same batch every 500 ms for 10 s, where it was 4.5.
+4. A gateway can hold a transfer for about 18 s, which is longer than the 12 s after which the Rust client takes it for silent.
+5. Apart from the wait: contested accounts that hold no lock still raise the number of locks at which [a laggard stops voting](laggards.md).
