@@ -22,6 +22,8 @@ use std::{
 /// A tick's chores go ahead of all other work, and a backlog lengthens them. So after a tick the rest get this many
 /// times as long, or the chores could take the time that would end the backlog.
 const REST_PER_CHORE: u32 = 5;
+/// Beside a queue, most of what a tick would see to is still waiting in it. So only this many come in the queue's time.
+const TICKS_PER_QUEUE: u32 = 4;
 /// A tick also seems long if the process was paused in it.
 const LONGEST_REST: Duration = Duration::from_millis(500);
 
@@ -103,8 +105,8 @@ impl Driver<'_> {
         self.handle(Lane::OWN, Input::Queue(queue.as_millis() as u64))?;
         self.handle(Lane::OWN, Input::Tick)?;
         let now = Instant::now();
-        self.next_tick =
-            now + (REST_PER_CHORE * (now - began)).clamp(Duration::from_millis(TICK), LONGEST_REST);
+        let rest = (REST_PER_CHORE * (now - began)).max((queue / TICKS_PER_QUEUE).min(LONGEST_REST / 2));
+        self.next_tick = now + rest.clamp(Duration::from_millis(TICK), LONGEST_REST);
         *self.hub.status.lock() = Some((self.machine.validator().status(), now));
         self.pruner.permit(keep_from(&*self.machine));
         Continue(())

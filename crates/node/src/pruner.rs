@@ -2,15 +2,16 @@
 //!
 //! Old log serves receipts and lagging peers, so as much is kept as fits beside two states: the base's and
 //! the next. Nothing is pruned that the rules still need. If that alone nears the budget, the validator stops
-//! voting, and so waits for a checkpoint without writing more. If the log grows all the same, or no checkpoint
-//! comes though an honest proposer must have had a turn, it stops rather than fill its operator's disk.
+//! voting, and nearer still it stops settling, and so waits for a checkpoint without writing more. If the log grows all
+//! the same, or no checkpoint comes though an honest proposer must have had a turn, it stops rather than fill its
+//! operator's disk.
 
 use crate::{
     disk::{Storage, or_halt},
     fair::Lane,
     hub::{Work, halt, spawn},
 };
-use lantern_core::validator::Input;
+use lantern_core::validator::{Input, Room};
 use std::{
     sync::{
         Arc,
@@ -43,7 +44,31 @@ pub(crate) struct Pruner {
 #[derive(Default)]
 struct Watch {
     warned_at: Option<Instant>,
+    room: Room,
     cramped_since: Option<Instant>,
+}
+
+impl Watch {
+    /// Tells the rules and the operator how much room `needed` leaves, if that has changed.
+    fn note_room(&mut self, storage: &Storage, needed: u64, budget: u64) {
+        let (room, news) = match budget.saturating_sub(needed) {
+            left if left < budget / 32 => {
+                (Room::Full, "no more votes, and no settling, until a checkpoint frees the disk")
+            }
+            left if left < budget / 16 => (Room::Cramped, "no more votes until a checkpoint frees the disk"),
+            _ => (Room::Enough, "there is room to vote again"),
+        };
+        if std::mem::replace(&mut self.room, room) == room {
+            return;
+        }
+        self.cramped_since = (room != Room::Enough).then(|| self.cramped_since.unwrap_or_else(Instant::now));
+        storage.hub.verified.push(Lane::OWN, Duration::ZERO, Work::Disk(storage.load, Input::Room(room)));
+        let (needed_mib, budget_mib) = (needed >> 20, budget >> 20);
+        match room {
+            Room::Enough => tracing::info!(needed_mib, budget_mib, "{news}"),
+            Room::Cramped | Room::Full => tracing::error!(needed_mib, budget_mib, "{news}"),
+        }
+    }
 }
 
 impl Pruner {
@@ -91,21 +116,11 @@ fn keep_to_budget(storage: &Storage, keep_from: u64, watch: &mut Watch) {
         hub.verified.push(Lane::OWN, Duration::ZERO, Work::Disk(storage.load, Input::Pruned(start)));
     }
     let (budget_mib, needed_mib) = (budget >> 20, needed >> 20);
-    let is_cramped = needed > budget - budget / 16;
-    if is_cramped != watch.cramped_since.is_some() {
-        watch.cramped_since = is_cramped.then(Instant::now);
-        hub.verified.push(Lane::OWN, Duration::ZERO, Work::Disk(storage.load, Input::Cramped(is_cramped)));
-        match is_cramped {
-            true => {
-                tracing::error!(needed_mib, budget_mib, "no more votes until a checkpoint frees the disk")
-            }
-            false => tracing::info!(needed_mib, budget_mib, "there is room to vote again"),
-        }
-    }
+    watch.note_room(storage, needed, budget);
     // Liars can have `2f` turns in a row. One more may have begun already, and the next must end.
     let turns = 2 * hub.network.faults() as u64 + 2;
     let patience = Duration::from_millis(turns * hub.network.parameters().checkpoint_turn_ms) + GRACE;
-    if store.blobs().bytes() + log.bytes_from(keep_from) > budget - budget / 32
+    if store.blobs().bytes() + log.bytes_from(keep_from) > budget - budget / 64
         || watch.cramped_since.is_some_and(|since| since.elapsed() > patience)
     {
         halt(format_args!(

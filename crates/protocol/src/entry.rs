@@ -80,6 +80,11 @@ impl Leaves {
         Self((0..header.leaves).step_by(64).map(word).collect())
     }
 
+    /// How many there are.
+    pub fn count(&self) -> u32 {
+        self.0.iter().map(|word| word.count_ones()).sum()
+    }
+
     /// Whether `leaf`, which must have a bit, is one of them.
     pub fn contains(&self, leaf: usize) -> bool {
         self.0[leaf / 64] >> (leaf % 64) & 1 == 1

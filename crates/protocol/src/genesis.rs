@@ -63,9 +63,14 @@ impl Default for Parameters {
 }
 
 impl Parameters {
-    /// How far apart two validators' ledgers may be, in time, and still agree on a cut.
+    /// How far a validator's ledger may be ahead of a proposer's, in time, and still agree on its cut.
     pub fn cut_margin(&self) -> Millis {
-        (self.checkpoint_turn_ms / 3).min(self.delay_ms)
+        self.cut_lag().min(self.delay_ms)
+    }
+
+    /// How far it may be behind.
+    pub fn cut_lag(&self) -> Millis {
+        self.checkpoint_turn_ms / 3
     }
 }
 

@@ -12,8 +12,8 @@ use std::{fmt::Display, sync::Arc, time::Duration};
 /// The most that a gateway may send as one answer, message or event.
 pub const MAX_ANSWER: usize = 64 << 20;
 
-/// How long a connection may be silent before it counts as dead. A gateway lets go of a transfer sooner,
-/// and an idle feed speaks twice as often.
+/// How long a connection may be silent before it counts as dead. An idle feed speaks twice as often. A gateway
+/// holds a transfer for longer only while validators are stalled, and then the same bytes are sent again.
 pub const SILENCE: Duration = Duration::from_secs(12);
 
 /// How long to leave a gateway alone after a miss, unless it asks for longer.

@@ -24,7 +24,7 @@ use std::ops::Range;
 /// How long votes are counted for.
 const LIFETIME: Millis = 6_000;
 
-/// With no quorum of useful replies after this long, the batch is taken for lost.
+/// With a quorum of replies that have been of no use for this long, the batch is taken for lost.
 const LOST_AFTER: Millis = 4_500;
 
 /// With no quorum of replies at all, it is waited for this long. Those who are silent with their links up have most
@@ -34,7 +34,7 @@ const STALLED_AFTER: Millis = 10_000;
 /// So many runs are not all held up for reasons of their own.
 const MANY: usize = 4;
 
-/// A batch goes again to a validator no more often than this.
+/// A batch goes again to a validator no more often than this, and ever more rarely to one that stays busy.
 const CHASE_EVERY: Millis = 500;
 
 /// The most by which the usual round trip outweighs a flight's own. Only certified batches are timed, so
@@ -201,11 +201,13 @@ impl Flight {
 
     /// While it waits, sends it again to those who shed it or never had it.
     pub fn chase(&mut self, context: &mut Context) {
-        if self.waiting(context).quorum < CHASE_EVERY {
+        if self.flying == 0 || self.waiting(context).quorum < CHASE_EVERY {
             return;
         }
         let lacks = |&it: &ValidatorId| {
-            let shed = self.busy.contains(&it) && context.now >= self.asked[usize::from(it)] + CHASE_EVERY;
+            let asked = self.asked[usize::from(it)];
+            let shed =
+                self.busy.contains(&it) && context.now >= asked + CHASE_EVERY.max((asked - self.issued) / 2);
             shed || (self.replies > 0 && self.was_passed(context, it))
         };
         self.send_again(context, self.reachable(context).filter(lacks).collect());
@@ -354,16 +356,15 @@ impl Flight {
 
     /// When to stop waiting for those who have not replied. They may be dark, and their links not know it.
     fn deadline(&self, context: &Context, round_trip: Millis) -> Millis {
-        let patience = match self.answered() {
-            Some(at) => 20 + 3 * round_trip.clamp(at - self.issued, at - self.issued + STRAGGLERS) / 2,
-            None if self.quorum_at.is_none()
-                && self.replies + self.reachable(context).count() >= context.network.quorum() =>
-            {
-                return self.issued + STALLED_AFTER;
-            }
-            None => LOST_AFTER,
+        let may_be_stalled = || self.replies + self.reachable(context).count() >= context.network.quorum();
+        let patience = match (self.answered(), self.quorum_at.map(|at| at - self.issued)) {
+            (Some(_), Some(took)) => (20 + 3 * round_trip.clamp(took, took + STRAGGLERS) / 2).min(LIFETIME),
+            // A liar's reply may be the first to come after a stall.
+            (_, Some(took)) => (took + LOST_AFTER).min(STALLED_AFTER),
+            (_, None) if may_be_stalled() => STALLED_AFTER,
+            (_, None) => LOST_AFTER,
         };
-        self.issued + patience.min(LIFETIME)
+        self.issued + patience
     }
 
     fn short(&self, context: &Context, leaf: usize, stage: Stage) -> Short {

@@ -16,6 +16,9 @@ const PROMPT: Millis = 1_000;
 /// A validator that has said nothing for this long is unreachable, whatever its link claims.
 const SILENT_AFTER: Millis = 4_000;
 
+/// To refuse more than so many runs, and more than one leaf in so many, is to refuse much of a batch.
+const MUCH: usize = 8;
+
 /// Links take a moment to open and to mend. Only after this is the lack of a quorum reported.
 const OUTAGE_AFTER: Millis = 2_000;
 
@@ -28,6 +31,8 @@ struct Peer {
     polled: Millis,
     vote_time: Option<Millis>,
     voted: Option<Millis>,
+    /// When it last refused much of a batch.
+    refused: Option<Millis>,
     status: Option<Status>,
     /// How far its clock was ahead of ours.
     clock_offset: i64,
@@ -86,11 +91,15 @@ impl Peers {
         self.peer(validator).voted.is_some_and(|voted| now < voted + SILENT_AFTER)
     }
 
-    /// Whether those who vote make a quorum only with one who says that its queue is longer than `limit`.
+    /// Whether those who vote make a quorum only with one who says that its queue is longer than `limit`. A liar
+    /// may vote at once, and refuse so much that it is no help.
     pub fn needs_one_queued(&self, now: Millis, limit: Millis) -> bool {
         let voters = || self.up().filter(|&it| self.was_voting(it, now));
-        let is_free = |&it: &ValidatorId| self.peer(it).status.as_ref().is_none_or(|it| it.queue_ms <= limit);
-        voters().count() >= self.quorum && voters().filter(is_free).count() < self.quorum
+        let is_queued = |it: ValidatorId| self.peer(it).status.as_ref().is_some_and(|it| it.queue_ms > limit);
+        let helps = |it: ValidatorId| self.peer(it).refused.is_none_or(|at| now >= at + SILENT_AFTER);
+        voters().count() >= self.quorum
+            && voters().any(is_queued)
+            && voters().filter(|&it| helps(it) && !is_queued(it)).count() < self.quorum
     }
 
     pub fn is_heard(&self, validator: ValidatorId, now: Millis) -> bool {
@@ -128,7 +137,10 @@ impl Peers {
         let Some(peer) = self.peers.get_mut(usize::from(from)) else { return false };
         peer.heard = Some(now);
         match reply {
-            Reply::Vote { header, .. } => {
+            Reply::Vote { header, vote, .. } => {
+                if vote.shortfalls.len() > MUCH.max(header.leaves as usize / MUCH) {
+                    peer.refused = Some(now);
+                }
                 (peer.voted, peer.mistimed) = (Some(now), None);
                 let sample = wall.saturating_sub(header.issued).min(60_000);
                 peer.vote_time = Some(peer.vote_time.map_or(sample, |old| (3 * old + sample + 2) / 4));

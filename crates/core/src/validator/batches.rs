@@ -1,14 +1,16 @@
 //! The batches lately sent for a vote. A certificate names its batch and does not repeat it.
 //!
 //! Each also lists its runs that are still locked. Those are the *young* locks. Nearly all settle within
-//! a round trip, so they are kept in no other index, and only the few that remain become overdue.
+//! a round trip, so they are kept in no other index, and only the few that remain become overdue. In a backlog
+//! most remain, but the index is dear. So they stay young until finishing has room for them.
 
 use super::{Hasher, Map};
 use lantern_protocol::{Batch, Header, Millis, Slot, Transfer};
 use std::{collections::VecDeque, ops::Range, sync::Arc};
 
-/// A batch is forgotten after this long, or once this many newer transfers have come.
-const KEEP: Millis = 8_000;
+/// A batch is forgotten once this many newer transfers have come. So is one with no young locks, once no gateway
+/// waits for its votes any more.
+const KEEP: Millis = 11_000;
 const MAX_TRANSFERS: usize = 2 << 20;
 /// What a batch costs beyond its transfers, counted in transfers.
 const OVERHEAD: usize = 8;
@@ -26,9 +28,9 @@ pub(super) struct Seen {
 }
 
 impl Seen {
-    fn age(&mut self, overdue: &mut Vec<Slot>) {
-        let runs = std::mem::take(&mut self.young);
-        overdue.extend(runs.into_iter().map(|run| self.batch.transfers()[run.end - 1].slot()));
+    /// Takes a run off the list, and returns its last slot.
+    fn age(&mut self) -> Option<Slot> {
+        self.young.pop().map(|run| self.batch.transfers()[run.end - 1].slot())
     }
 }
 
@@ -80,9 +82,9 @@ impl Batches {
     /// move it, and it follows a backlog long before any certificate could tell of one. A lock counts once,
     /// or anyone could make a backlog out of one transfer. And a backlog builds up over time, so locks that were
     /// stuck all at once count for no more than the time by which they followed the oldest.
-    pub fn mean_age(&self, now: Millis) -> Millis {
+    pub fn mean_age(&self, now: Millis, patience: Millis) -> Millis {
         let (mut count, mut ages, mut lags, mut oldest) = (CROWD, 0, 0, None);
-        for (at, header, opened) in &self.young {
+        for (at, header, opened) in self.young.iter().skip_while(|(at, ..)| at + patience <= now) {
             let runs = self.by_header.get(header).map_or(0, |seen| seen.young.len().min(*opened) as u64);
             if runs > 0 {
                 count += runs;
@@ -100,21 +102,29 @@ impl Batches {
         }
     }
 
-    /// Forgets old batches. Returns the last slot of each run whose locks are young no longer.
-    pub fn age(&mut self, now: Millis, patience: Millis) -> Vec<Slot> {
-        let mut overdue = Vec::new();
-        while let Some((_, header, _)) = self.young.pop_front_if(|(at, ..)| *at + patience <= now) {
-            if let Some(seen) = self.by_header.get_mut(&header) {
-                seen.age(&mut overdue);
-            }
+    /// The last slot of the oldest run that was accepted by `time`. Its locks are young no longer.
+    pub fn age(&mut self, time: Millis) -> Option<Slot> {
+        loop {
+            let (_, header, _) = self.young.front().filter(|(at, ..)| *at <= time)?;
+            match self.by_header.get_mut(header).and_then(Seen::age) {
+                None => self.young.pop_front(),
+                slot => return slot,
+            };
         }
-        while let Some(header) = self
-            .order
-            .pop_front_if(|it| self.transfers > MAX_TRANSFERS || self.by_header[&*it].at + KEEP <= now)
+    }
+
+    /// Forgets old batches. Returns the last slot of each of their runs that was still young.
+    pub fn forget(&mut self, now: Millis) -> Vec<Slot> {
+        let mut overdue = Vec::new();
+        let is_spent = |seen: &Seen| seen.at + KEEP <= now && seen.young.is_empty();
+        while let Some(header) =
+            self.order.pop_front_if(|it| self.transfers > MAX_TRANSFERS || is_spent(&self.by_header[&*it]))
         {
             self.transfers -= header.leaves as usize + OVERHEAD;
-            self.by_header.remove(&header).expect("each batch in order is kept").age(&mut overdue);
+            let mut seen = self.by_header.remove(&header).expect("each batch in order is kept");
+            overdue.extend(std::iter::from_fn(|| seen.age()));
         }
+        while self.young.pop_front_if(|(_, header, _)| !self.by_header.contains_key(header)).is_some() {}
         overdue
     }
 }

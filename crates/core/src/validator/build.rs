@@ -119,9 +119,12 @@ impl Builder {
     /// that the proposer had parked.
     fn undo_beyond(&mut self, hint: &Hint) {
         let mut frontier: Map<Address, u64> = Map::with_hasher(self.hasher.clone());
+        let undoable = || hint.undoable.iter().flat_map(Step::settled);
+        frontier.extend(undoable().map(|transfer| (transfer.sender, 0)));
         let mut advance = |certified: &Transfer| {
-            let next = frontier.entry(certified.sender).or_default();
-            *next = (certified.sequence + 1).max(*next);
+            if let Some(next) = frontier.get_mut(&certified.sender) {
+                *next = (certified.sequence + 1).max(*next);
+            }
         };
         for entry in &hint.listed {
             entry
@@ -141,12 +144,7 @@ impl Builder {
         for slot in &hint.parked {
             frontier.entry(slot.sender).and_modify(|next| *next = slot.sequence.min(*next));
         }
-        let is_beyond = |it: &&Transfer| frontier.get(&it.sender).is_none_or(|next| it.sequence >= *next);
-        hint.undoable
-            .iter()
-            .flat_map(Step::settled)
-            .filter(is_beyond)
-            .for_each(|transfer| self.undo(transfer));
+        undoable().filter(|it| it.sequence >= frontier[&it.sender]).for_each(|transfer| self.undo(transfer));
     }
 
     fn undo(&mut self, transfer: &Transfer) {

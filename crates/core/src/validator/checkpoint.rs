@@ -54,6 +54,8 @@ pub(super) struct Checkpointer {
     endorsements: BTreeMap<ValidatorId, Signed<StateClaim>>,
     /// How much had been written to the log at the base's cut.
     written: u64,
+    /// The time of day at which a fetched checkpoint last became the base. No cut was taken up during that fetch.
+    pub fetched_at: Millis,
 }
 
 impl Checkpointer {
@@ -63,9 +65,12 @@ impl Checkpointer {
 }
 
 impl Validator {
-    /// How far apart two validators' ledgers may be, in time, and still agree on a cut.
     pub(super) fn cut_margin(&self) -> Millis {
         self.network.parameters().cut_margin()
+    }
+
+    pub(super) fn cut_lag(&self) -> Millis {
+        self.network.parameters().cut_lag()
     }
 
     pub(super) fn turn_length(&self) -> Millis {
@@ -81,12 +86,12 @@ impl Validator {
         self.take_turn();
         if let Some((cut, arrived)) = self.turns.settling.take() {
             let is_adopting = matches!(self.checkpointer.stage, Stage::Adopting);
-            let can_wait = self.now.steady <= arrived + self.cut_margin();
+            let is_new = self.now.steady <= arrived + self.cut_margin();
             // The cut waits for those signatures, but is never lost to them: the draft may be of a liar's cut.
-            let is_held_up = is_adopting || (can_wait && self.awaits_late_signatures(arrived));
+            let is_held_up = is_adopting || (is_new && self.awaits_late_signatures(arrived));
             if self.follow_to(cut.signer, cut.statement.position) && !is_held_up {
                 self.begin_build(cut.statement, arrived);
-            } else if can_wait {
+            } else if self.now.steady <= arrived + self.cut_lag() {
                 self.turns.settling = Some((cut, arrived));
             }
         }

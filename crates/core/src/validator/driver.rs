@@ -39,9 +39,8 @@ pub enum Input {
     Synced(u64),
     /// The records before this index are gone. A driver may prune up to the `keep_from` of [`Validator::base`].
     Pruned(u64),
-    /// Whether what cannot be pruned has nearly spent the disk. While it has, the validator votes on nothing,
-    /// so that it lives to see the next checkpoint.
-    Cramped(bool),
+    /// What cannot be pruned now leaves this much of the disk.
+    Room(Room),
     /// How long gateways' messages now wait between arriving and being handled. A driver with no queue need
     /// never send this.
     Queue(Millis),
@@ -49,6 +48,18 @@ pub enum Input {
     Done(Done),
     /// Time passed.
     Tick,
+}
+
+/// How much of its disk a validator has left. With less it does less, so that it lives to see the next checkpoint.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Room {
+    /// It does everything.
+    #[default]
+    Enough,
+    /// It votes on nothing. It still settles what the others certify, so it can sign their next cut.
+    Cramped,
+    /// It takes in no entry either, and waits to install their next checkpoint.
+    Full,
 }
 
 /// Which peers to ask.
@@ -149,7 +160,7 @@ pub enum Event {
     Unfetched,
     /// A peer did not send the entries or blobs that it had listed.
     Stalled,
-    /// It dropped a certificate, to be fetched later, because too much is parked.
+    /// It dropped a certificate, to be fetched later, because too much is parked or its disk is full.
     Shed,
     /// It sent a letter through a gateway.
     Relayed,

@@ -15,6 +15,9 @@ use std::collections::{BTreeMap, BTreeSet};
 const GATHER: Millis = 120;
 /// How long to wait for votes that may cover more, before sending a certificate that covers a part.
 const LINGER: Millis = 200;
+/// The most senders in one batch. In a backlog every holder has others to hand over, nearly all of them still with
+/// their gateways, and whatever is issued costs the slowest validator as much as a new payment.
+const MAX_SENDERS: usize = 1_024;
 /// The most proofs sent back for one batch. The others are in the feed.
 const MAX_PROOFS: usize = 16;
 
@@ -85,7 +88,7 @@ impl Validator {
         let nth_of_each =
             |at: usize| holders.iter().map(|holder| &lists[holder]).filter_map(move |list| list.get(at));
         let (in_turn, mut seen) = ((0..longest).flat_map(nth_of_each), BTreeSet::new());
-        let senders = in_turn.filter(|sender| seen.insert(*sender)).take(self.ration(MAX_BATCH));
+        let senders = in_turn.filter(|sender| seen.insert(*sender)).take(self.ration(MAX_SENDERS));
         let stuck = senders.flat_map(|sender| self.live_locks(sender)).take(MAX_BATCH).collect();
         let Ok(signed) = SignedBatch::new(self.now.wall, stuck) else { return };
         let Ok((vote, _)) = self.vote(&signed) else { return };

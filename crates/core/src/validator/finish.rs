@@ -111,9 +111,10 @@ impl Validator {
         if std::mem::replace(&mut self.finisher.turn, turn) == turn {
             return;
         }
-        self.finisher.backlog =
-            self.batches.mean_age(self.now.steady).min(self.now.steady - self.finisher.prompt_at);
+        let (now, patience) = (self.now.steady, self.finisher.patience() + self.queue_ms);
         let (mut stuck, ration) = (Vec::new(), self.ration(PER_TURN));
+        self.age_locks(now.saturating_sub(patience), ration);
+        self.finisher.backlog = self.batches.mean_age(now, patience).min(now - self.finisher.prompt_at);
         for _ in 0..16 * ration {
             let Some(due) = self.finisher.overdue.next_due(self.now.steady) else { break };
             self.try_account(due, &mut stuck);
@@ -129,6 +130,14 @@ impl Validator {
             } else {
                 self.tell(Audience::One(validator), Request::Finish(batch.clone()));
             }
+        }
+    }
+
+    /// Makes overdue at `most` so many of the accounts that have been locked since `time`, the oldest first.
+    fn age_locks(&mut self, time: Millis, most: usize) {
+        let open = std::iter::from_fn(|| self.batches.age(time)).filter(|&slot| self.locks.has(slot));
+        for slot in open.take(most).collect::<Vec<_>>() {
+            self.make_overdue(slot.sender);
         }
     }
 

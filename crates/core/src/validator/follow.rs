@@ -4,7 +4,7 @@
 //! holds back our cursor in its own feed. What it was asked for is soon asked of another, and it rests.
 
 use super::{
-    Audience, Event, Record, Validator,
+    Audience, Event, Record, Room, Validator,
     record::entry_weight,
     source::{PROMPT, Source},
 };
@@ -12,7 +12,7 @@ use lantern_protocol::{
     Checkpoint, Digest, Entry, EntryId, Listing, Millis, Outline, Position, Signed, ValidatorId,
     wire::{MAX_PAGE, PAGE_OUTLINES, Page, Request},
 };
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// How many times as often a feed is polled when a reader or a backlog waits.
 const HASTE: Millis = 6;
@@ -30,6 +30,8 @@ const CROWDING_PAUSE: Millis = 2_000;
 /// A feed's outlines are judged this often, until so many are found that must be fetched.
 const JUDGE_EVERY: Millis = 50;
 const MAX_WANTED: usize = 64;
+/// How often a full list is rid of the entries that have come since. Until then only those at its front go.
+const SWEEP_EVERY: Millis = 200;
 const SAVE_CURSORS: Millis = 5_000;
 
 /// How often each feed is polled as a rule. Nearly every entry is in every feed, so in a large committee
@@ -58,6 +60,7 @@ pub(super) struct Peer {
     listed_at: Millis,
     lacking: VecDeque<Lacking>,
     judge_at: Millis,
+    sweep_at: Millis,
     /// The roots of the batches in its latest fetch.
     fetching: BTreeSet<Digest>,
     /// The id of the poll under way. A poll that is sent again keeps it, so a slow answer still counts.
@@ -180,6 +183,11 @@ impl Validator {
             (None, true) => now >= feed.polled_at + interval / HASTE,
             (None, false) => round(now) > round(feed.polled_at),
         };
+        if is_due && now >= feed.sweep_at && !feed.has_room() {
+            // Or a liar that stalls on the oldest entries would keep us from reading on, in every feed.
+            feed.lacking.retain(|it| !self.feed.knows(&it.id));
+            feed.sweep_at = now + SWEEP_EVERY;
+        }
         if is_due && feed.has_room() {
             (feed.polled_at, feed.in_haste) = (now.max(1), false);
             let (id, from) = (*feed.poll.get_or_insert_with(|| self.post.new_id()), feed.listed);
@@ -253,11 +261,16 @@ impl Validator {
                 self.list_again(peer);
             }
         }
+        if self.room == Room::Full || self.is_installing() {
+            return;
+        }
         self.fetch_for_a_cut();
         let (peers, heard) = (&self.follower.peers, self.heard_until());
         let is_due = |peer: &Peer| peer.source.is_free(now) && peer.is_ahead_since(heard);
-        let mut room = MAX_FETCHES.saturating_sub(peers.iter().filter(|it| it.source.is_prompt(now)).count());
-        if room == 0 || self.is_installing() || !peers.iter().any(is_due) {
+        let mut room = self
+            .fetches_at_once(MAX_FETCHES)
+            .saturating_sub(peers.iter().filter(|it| it.source.is_prompt(now)).count());
+        if room == 0 || !peers.iter().any(is_due) {
             return;
         }
         let mut claimed: BTreeSet<_> = peers.iter().flat_map(Peer::claimed).copied().collect();
@@ -276,7 +289,7 @@ impl Validator {
     fn fetch_for_a_cut(&mut self) {
         let now = self.now.steady;
         let is_overdue = |it: &Peer| it.source.is_free(now) && it.is_ahead_since(now.saturating_sub(PROMPT));
-        if !self.is_installing() && self.follower.peers.iter().any(is_overdue) {
+        if self.follower.peers.iter().any(is_overdue) {
             for peer in self.awaited_for_a_cut() {
                 if is_overdue(self.follower.peer(peer)) {
                     self.fetch_from(peer, &mut BTreeSet::new());
@@ -289,7 +302,7 @@ impl Validator {
         let (now, is_crowding) = (self.now.steady, self.parked.is_crowded_by(peer));
         let (heard, feed) = (self.heard_until(), self.follower.peer(peer));
         let window = if is_crowding { 1 } else { feed.source.window() };
-        let (mut ids, mut roots) = (Vec::new(), BTreeSet::new());
+        let (mut ids, mut roots, mut unseen) = (Vec::new(), BTreeSet::new(), BTreeMap::new());
         for it in feed.lacking.iter_mut().take_while(|it| it.fetch_at <= heard) {
             if ids.len() == window {
                 break;
@@ -308,12 +321,23 @@ impl Validator {
                     continue;
                 }
                 roots.insert(root);
+                unseen.extend((!can_judge).then(|| (outline.header, (ids.len(), outline.left_out.count()))));
             }
             claimed.insert(it.id);
             ids.push(it.id);
         }
         if ids.is_empty() {
             return false;
+        }
+        // In a backlog a batch has several entries, and each carries all of it. The fullest may make the rest stale.
+        for Lacking { id, outline, .. } in &feed.lacking {
+            if let Some(Outline { header, left_out }) = outline
+                && let Some((at, fewest)) = unseen.get_mut(header)
+                && left_out.count() < *fewest
+                && !self.feed.knows(id)
+            {
+                (ids[*at], *fewest) = (*id, left_out.count());
+            }
         }
         claimed.extend(&roots);
         feed.fetching = roots;

@@ -6,7 +6,7 @@
 //! until that moment, and again straight after. A ledger that already holds the checkpoint is not reloaded.
 
 use super::{
-    Audience, Base, Effect, Event, Job, Validator,
+    Audience, Base, Effect, Event, Job, Room, Validator,
     checkpoint::Edge,
     job::Stored,
     record::Installed,
@@ -76,14 +76,17 @@ impl Validator {
         let usable = self.others().filter(|&it| !is_blocked(it) && self.post.reaches(it, self.now.steady));
         // A liar can claim to have pruned, and installing may stop our votes for a moment. So as long as a
         // quorum can still be followed, our own next checkpoint gets time to come first.
-        let is_urgent = self.phase() != Phase::Voting || usable.count() + 1 < self.network.quorum();
+        let is_urgent = usable.count() + usize::from(!self.standing.recovering) < self.network.quorum()
+            || self.is_rejoin_held_up();
         let is_old = self.now.wall >= checkpoint.claim.time + PATIENT_TURNS * parameters.checkpoint_turn_ms;
         self.is_far_behind(checkpoint)
             || (self.others().any(is_blocked) && (is_urgent || is_old))
-            || 2 * self.growth() / OVERGROWN > parameters.checkpoint_bytes
+            // A state of our own is newer and cheaper. One that was made while we fetched is not one that we missed.
+            || (2 * self.growth() / OVERGROWN > parameters.checkpoint_bytes
+                && (checkpoint.claim.time >= self.checkpointer.fetched_at || is_old))
             // Without our votes the others' logs may never grow, and then no other checkpoint comes.
             // But the disk takes a moment to show what the last one freed.
-            || (self.is_cramped && self.now.steady >= self.checkpointer.floor + self.cut_margin())
+            || (self.room >= Room::Cramped && self.now.steady >= self.checkpointer.floor + self.cut_margin())
     }
 
     /// The newest checkpoint that an honest peer must hold. Failing that, each peer's in turn.
@@ -127,6 +130,7 @@ impl Validator {
 
     fn fetch_blobs(&mut self) {
         let (now, line) = (self.now.steady, self.installer.is_some().then(|| self.sources_in_line()));
+        let most = self.fetches_at_once(MAX_FETCHES);
         let Some((installer, line)) = self.installer.as_mut().zip(line) else { return };
         for source in &mut installer.sources {
             if source.expire(now) {
@@ -138,7 +142,7 @@ impl Validator {
         let claimed: BTreeSet<_> = installer.sources.iter().flat_map(Source::claimed).copied().collect();
         let unclaimed =
             installer.missing.iter().filter(|it| !claimed.contains(it) && !installer.storing.contains(it));
-        let mut wanted: Vec<_> = unclaimed.take(MAX_FETCHES.saturating_sub(busy)).copied().collect();
+        let mut wanted: Vec<_> = unclaimed.take(most.saturating_sub(busy)).copied().collect();
         let mut asks = Vec::new();
         for peer in line.into_iter().map(usize::from) {
             // A peer keeps its last checkpoint but one until it starts on the next.
@@ -220,6 +224,7 @@ impl Validator {
         if is_held {
             // Our next state must contain this one.
             (self.checkpointer.floor, self.installer) = (self.now.steady, None);
+            self.checkpointer.fetched_at = self.now.wall;
             self.outbox.count(Event::Rebased);
             return self
                 .rebase(checkpoint, Edge { written: edge.written.saturating_sub(kept as u64), ..edge });

@@ -48,8 +48,9 @@ mod spares;
 mod trail;
 mod turns;
 mod vote;
+mod waits;
 
-pub use driver::{Audience, Caller, Connection, Disk, Effect, Event, Input, Machine, TICK};
+pub use driver::{Audience, Caller, Connection, Disk, Effect, Event, Input, Machine, Room, TICK};
 pub use follow::poll_interval;
 pub use job::{Done, Job};
 pub use parked::PARKED_BYTES;
@@ -102,6 +103,7 @@ pub struct Validator {
     follower: follow::Follower,
     finisher: finish::Finisher,
     reads: Vec<read::Reading>,
+    waits: waits::Waits,
 
     standing: Standing,
     rejoin: Option<rejoin::Rejoin>,
@@ -110,8 +112,7 @@ pub struct Validator {
     replaying: bool,
 
     base: Option<Base>,
-    /// Whether the disk is nearly spent.
-    is_cramped: bool,
+    room: Room,
     turns: turns::Turns,
     checkpointer: checkpoint::Checkpointer,
     installer: Option<install::Installer>,
@@ -140,7 +141,7 @@ impl Machine for Validator {
                 self.outbox.on_synced(index);
             }
             Input::Pruned(first) => self.feed.on_pruned(first),
-            Input::Cramped(is_cramped) => self.is_cramped = is_cramped,
+            Input::Room(room) => self.room = room,
             Input::Queue(wait) => self.queue_ms = wait.min(MAX_QUEUE),
             Input::Done(Done(outcome)) => self.on_done(outcome),
             Input::Tick => self.tick(),
@@ -263,12 +264,12 @@ impl Validator {
 
     fn tick(&mut self) {
         let now = self.now.steady;
-        for slot in self.batches.age(now, self.finisher.patience() + self.queue_ms) {
+        for slot in self.batches.forget(now) {
             if self.locks.has(slot) {
                 self.make_overdue(slot.sender);
             }
         }
-        let lately = now.saturating_sub(3 * self.cut_margin());
+        let lately = now.saturating_sub(2 * self.cut_margin() + self.cut_lag());
         self.recent.forget_before(lately);
         self.outlines.forget_before(lately);
         self.follow();

@@ -24,6 +24,7 @@ pub(super) struct Overdue {
     schedule: BTreeSet<(Millis, Address)>,
     /// Whether the sender is frozen, the recipient, and the sender.
     rows: BTreeSet<(bool, Address, Address)>,
+    frozen: usize,
 }
 
 impl Overdue {
@@ -38,6 +39,11 @@ impl Overdue {
     pub fn next_due(&self, now: Millis) -> Option<(Address, u64, u32)> {
         let &(_, sender) = self.schedule.first().filter(|(due, _)| *due <= now)?;
         Some((sender, self.accounts[&sender].through, self.accounts[&sender].tries))
+    }
+
+    /// How many are listed as frozen.
+    pub fn frozen(&self) -> usize {
+        self.frozen
     }
 
     pub fn tries(&self, sender: &Address) -> u32 {
@@ -74,6 +80,7 @@ impl Overdue {
     }
 
     fn put(&mut self, sender: Address, account: Account) {
+        self.frozen += usize::from(account.is_frozen);
         self.schedule.insert((account.due, sender));
         self.rows.extend(account.recipients.iter().map(|&recipient| (account.is_frozen, recipient, sender)));
         self.accounts.insert(sender, account);
@@ -81,6 +88,7 @@ impl Overdue {
 
     fn remove(&mut self, sender: &Address) -> Option<Account> {
         let account = self.accounts.remove(sender)?;
+        self.frozen -= usize::from(account.is_frozen);
         self.schedule.remove(&(account.due, *sender));
         for &recipient in &account.recipients {
             self.rows.remove(&(account.is_frozen, recipient, *sender));

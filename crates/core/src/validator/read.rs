@@ -7,33 +7,27 @@
 //! and the reader is told. The list of those takes round one too, since it may come from another quorum,
 //! whose honest voter has yet to hear of the contest.
 
-use super::{Event, Map, Validator, post::Return};
+use super::{
+    Event, Map, Validator,
+    post::Return,
+    waits::{Pass, Waited},
+};
 use lantern_protocol::{
     Address, Counters, Digest, Mark, Millis, Query, Read, Readout, Signed, Slot, Undecided, UndecidedPage,
     ValidatorId,
     wire::{Rejection, Reply},
 };
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 const MAX_READS: usize = 2048;
 const MAX_READS_PER_CONNECTION: usize = 128;
 const TIMEOUT: Millis = 10_000;
 
-/// The locks that one account's reader waits for: of each sender, all through one slot.
-#[derive(Clone, Debug)]
-struct Wait {
-    account: Address,
-    slots: Arc<[Slot]>,
-    done: usize,
-}
-
 #[derive(Debug)]
 enum RoundOne {
     Arrived,
-    Finishing(Vec<Wait>),
+    /// It waits for the locks that this pass found, of these accounts.
+    Finishing(Pass, Vec<Address>),
     Marked,
 }
 
@@ -100,7 +94,7 @@ impl Validator {
 
     pub(super) fn serve_reads(&mut self) {
         let mut reads = std::mem::take(&mut self.reads);
-        self.take_locks(&mut reads);
+        self.begin_round_one(&mut reads);
         for reading in &mut reads {
             self.round_one(reading);
             self.round_two(reading);
@@ -108,61 +102,28 @@ impl Validator {
         // The others may need our mark even after we have answered.
         let is_over = |it: &Reading| it.is_answered && matches!(it.round_one, RoundOne::Marked);
         reads.retain(|reading| !is_over(reading) && self.now.steady < reading.expires_at);
+        let pass =
+            |it: &Reading| if let RoundOne::Finishing(pass, _) = it.round_one { Some(pass) } else { None };
+        self.waits.keep(&reads.iter().filter_map(pass).collect());
         self.reads = reads;
     }
 
-    /// Finds the open locks for the reads that have just arrived, in one pass over the young ones. A late
-    /// pass is as safe, since a lock goes only when its slot settles.
-    fn take_locks(&self, reads: &mut [Reading]) {
-        let mut arrived: Vec<_> =
+    fn begin_round_one(&mut self, reads: &mut [Reading]) {
+        let arrived: Vec<_> =
             reads.iter_mut().filter(|it| matches!(it.round_one, RoundOne::Arrived)).collect();
-        if arrived.is_empty() {
-            return;
-        }
-        let mut slots = Map::with_hasher(self.hasher.clone());
-        for Query { account, .. } in arrived.iter().flat_map(|reading| &reading.read.queries) {
-            slots.entry(*account).or_insert_with(|| {
-                let senders = (self.finisher.overdue.paying(*account, false, Address::default()))
-                    .chain(self.locks.spares.paying(*account, Address::default()))
-                    .chain([*account]);
-                let last = |sender| Some(Slot { sender, sequence: self.locks.of(&sender)?.last() });
-                senders.filter_map(last).collect::<Vec<_>>()
-            });
-        }
-        for transfer in self.batches.young() {
-            if let Some(slots) = slots.get_mut(&transfer.recipient) {
-                slots.push(transfer.slot());
-            }
-        }
-        let slots: BTreeMap<_, Arc<[Slot]>> =
-            slots.into_iter().map(|(key, slots)| (key, slots.into())).collect();
-        for reading in &mut arrived {
-            let accounts: BTreeSet<_> = reading.read.queries.iter().map(|query| query.account).collect();
-            let has_frozen =
-                |it: &Address| self.finisher.overdue.paying(*it, true, Address::default()).next().is_some();
-            reading.skipped = accounts.iter().copied().filter(has_frozen).collect();
-            let wait = |account| Wait { account, slots: slots[&account].clone(), done: 0 };
-            reading.round_one = RoundOne::Finishing(accounts.into_iter().map(wait).collect());
+        let accounts =
+            |reading: &Reading| reading.read.queries.iter().map(|query| query.account).collect::<Vec<_>>();
+        if let Some(pass) = self.take_locks(arrived.iter().flat_map(|reading| accounts(reading))) {
+            arrived.into_iter().for_each(|it| it.round_one = RoundOne::Finishing(pass, accounts(it)));
         }
     }
 
     fn round_one(&mut self, reading: &mut Reading) {
-        let RoundOne::Finishing(waits) = &mut reading.round_one else { return };
-        while let Some(wait) = waits.last_mut() {
-            let Some(&slot @ Slot { sender, .. }) = wait.slots.get(wait.done) else {
-                waits.pop();
-                continue;
-            };
-            if self.locks.has(slot) {
-                if self.is_frozen(&sender) {
-                    // It must be listed by the time that the reader asks what was skipped.
-                    self.make_overdue(sender);
-                    reading.skipped.insert(wait.account);
-                } else if self.is_waited_for(&sender) {
-                    return;
-                }
-            }
-            wait.done += 1;
+        let RoundOne::Finishing(pass, accounts) = &mut reading.round_one else { return };
+        while let Some(&account) = accounts.last() {
+            let Some(Waited { has_skipped }) = self.wait(*pass, account) else { return };
+            reading.skipped.extend(has_skipped.then_some(account));
+            accounts.pop();
         }
         reading.round_one = RoundOne::Marked;
         if let Wanted::List(after) = reading.wanted {
@@ -176,12 +137,6 @@ impl Validator {
             queries.filter(|(query, _)| reading.skipped.contains(&query.account)).map(|it| it.1).collect();
         let mark = self.sign(Mark { read: reading.id, position: self.position(), skipped });
         self.reply(reading.to, Reply::Mark(mark));
-    }
-
-    /// Whether the account's first lock will settle or be found contested. If not, all are dormant.
-    fn is_waited_for(&self, sender: &Address) -> bool {
-        let first = self.locks.of(sender).and_then(|locked| locked.get(self.ledger.next(sender)));
-        first.is_some_and(|lock| lock.rival.is_some()) || self.live_locks(sender).next().is_some()
     }
 
     fn round_two(&mut self, reading: &mut Reading) {

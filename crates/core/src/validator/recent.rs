@@ -72,7 +72,7 @@ impl Recent {
         self.idle.forget_before(time);
     }
 
-    pub fn steps(&self) -> impl Iterator<Item = &Step> {
+    pub fn steps(&self) -> impl DoubleEndedIterator<Item = &Step> {
         self.steps.iter().map(|(step, _)| step)
     }
 

@@ -49,6 +49,8 @@ pub(super) struct Rejoin {
     /// Only locks from batches issued up to this time can bind us.
     through: Millis,
     peers: Vec<Progress>,
+    /// Since when `f` peers have been followed. Any quorum that we can follow has so many honest ones, besides us.
+    followed_at: Option<Millis>,
 }
 
 impl Validator {
@@ -72,7 +74,8 @@ impl Validator {
         self.outbox.append(Record::Standing(self.standing));
         let through = if self.standing.recovering { self.standing.incarnation } else { self.now.wall };
         let ask = |_| Progress::Asking { id: self.post.new_id(), after: None, at: self.now.steady };
-        self.rejoin = Some(Rejoin { through, peers: self.network.validators().map(ask).collect() });
+        self.rejoin =
+            Some(Rejoin { through, peers: self.network.validators().map(ask).collect(), followed_at: None });
     }
 
     /// Step two, as the peer that is asked.
@@ -157,10 +160,21 @@ impl Validator {
         }
         let complete = rejoin.peers.iter().filter(|progress| matches!(progress, Progress::Complete)).count();
         if complete + usize::from(!self.standing.recovering) < self.network.quorum() {
+            if complete >= self.network.faults() {
+                rejoin.followed_at.get_or_insert(self.now.steady);
+            }
             self.rejoin = Some(rejoin);
             return;
         }
         self.join();
+    }
+
+    /// Whether it has caught up with some peers, and has since waited in vain for the rest of a quorum.
+    pub(super) fn is_rejoin_held_up(&self) -> bool {
+        self.rejoin
+            .as_ref()
+            .and_then(|it| it.followed_at)
+            .is_some_and(|at| self.now.steady >= at + self.cut_lag())
     }
 
     /// Votes at once, after an [`Effect::Reload`](super::Effect::Reload) that says so. The disk has been in

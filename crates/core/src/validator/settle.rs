@@ -5,7 +5,7 @@
 //! however late, often or out of order (P7). An entry goes in the feed only if it adds to that set.
 
 use super::{
-    Event, Record, Validator,
+    Event, Record, Room, Validator,
     ledger::{Applied, WARM},
     trail,
 };
@@ -28,7 +28,7 @@ impl Validator {
     pub(super) fn on_certificate(&mut self, certificate: Certificate) {
         let Some(seen) = self.batches.get_mut(&certificate.header) else { return };
         let (batch, voted_at) = (seen.batch.clone(), seen.at);
-        if self.parked.is_full() {
+        if self.has_no_room() {
             return self.outbox.count(Event::Shed);
         }
         let transfers = certificate.header.leaves;
@@ -39,7 +39,7 @@ impl Validator {
     }
 
     pub(super) fn deliver(&mut self, entry: Entry) -> Result<Delivery, Rejection> {
-        if self.parked.is_full() {
+        if self.has_no_room() {
             return Err(Rejection::Busy);
         }
         let runs = entry.certified(&self.network);
@@ -50,6 +50,11 @@ impl Validator {
         }
         let is_settled = lasts.iter().all(|last| last.sequence < self.ledger.next(&last.sender));
         Ok(if is_settled { Delivery::Settled } else { Delivery::Parked })
+    }
+
+    /// Whether entries that nobody asked for must be dropped.
+    fn has_no_room(&self) -> bool {
+        self.parked.is_full() || self.room == Room::Full
     }
 
     /// Takes in a verified entry, from `source`'s feed or from elsewhere. Returns whether it held news.

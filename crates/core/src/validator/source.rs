@@ -12,6 +12,8 @@ pub(super) const PROMPT: Millis = 500;
 const CLAIM: Millis = 2_000;
 const FIRST_REST: Millis = 500;
 const MAX_DOUBLINGS: u32 = 4;
+/// A validator that is not voting has nothing better to do, and runs this many times as many fetches at once.
+const UNDIVIDED: usize = 3;
 const WINDOW: std::ops::RangeInclusive<usize> = 4..=256;
 
 #[derive(Debug)]
@@ -82,6 +84,11 @@ impl Source {
 }
 
 impl Validator {
+    /// How many fetches may be under way, if `usual` leave time for votes.
+    pub(super) fn fetches_at_once(&self, usual: usize) -> usize {
+        if self.rejects_batches().is_some() { UNDIVIDED * usual } else { usual }
+    }
+
     /// The peers, in a secret order that is new each time. In any fixed order, a few liars at the front
     /// could stall in turn, each rested by the time that the last had let go, and nobody else be asked.
     pub(super) fn sources_in_line(&self) -> Vec<ValidatorId> {

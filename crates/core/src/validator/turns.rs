@@ -80,12 +80,18 @@ impl Validator {
     }
 
     fn propose(&mut self, rank: Rank) {
-        let since = self.now.steady.saturating_sub(2 * self.cut_margin());
-        let steps = self.recent.steps().filter(|step| step.at >= since);
-        let entries: BTreeSet<_> = steps.map(|step| step.learnt.id).collect();
+        // A signer undoes what it settled in the last margin, unless that is listed. If it lags, that is older here.
+        let mut entries = BTreeSet::new();
+        let mut steps = self.recent.steps().rev().map(|step| (self.now.steady - step.at, step.learnt.id));
+        let left_out = steps.find(|&(age, id)| {
+            let is_listed = age <= self.cut_margin() + self.cut_lag() && entries.len() < MAX_LISTED;
+            entries.extend(is_listed.then_some(id));
+            !is_listed
+        });
+        drop(steps);
         let next = |&sender| Slot { sender, sequence: self.ledger.next(&sender) };
         let parked: Vec<_> = self.parked.senders().take(MAX_LISTED + 1).map(next).collect();
-        if entries.len().max(parked.len()) > MAX_LISTED {
+        if left_out.is_some_and(|(age, _)| age <= 2 * self.cut_margin()) || parked.len() > MAX_LISTED {
             // It is far behind, and the others could not undo that much.
             self.turns.rank = rank;
             return;

@@ -4,7 +4,7 @@
 //! by its settled balance, and meets no lock on a different transfer. Two quorums share an honest
 //! validator, and it locks one transfer per slot, so at most one is ever certified (P3).
 
-use super::{Event, Record, Validator, batches::Seen, ledger::WARM, locks::Lock, trail};
+use super::{Event, Record, Room, Validator, batches::Seen, ledger::WARM, locks::Lock, trail};
 use lantern_protocol::{
     Address, Equivocation, Millis, Shortfall, SignedBatch, Transfer, Vote,
     wire::{Phase, Refusal, Rejection, Trail},
@@ -12,7 +12,7 @@ use lantern_protocol::{
 use std::ops::Range;
 
 /// A validator with no room to park drops certificates, so every lock that it opens stays open and grows overdue.
-/// Beyond this many uncontested accounts it stops voting, or tending them would take the time that it needs to catch up.
+/// Beyond this many accounts that are not frozen it stops voting, or tending them would take the time that it needs to catch up.
 const MAX_LOCKED_WHILE_BEHIND: usize = 1 << 15;
 
 /// What a validator made of a batch.
@@ -43,6 +43,7 @@ impl Validator {
                     runs[run..].iter().take(WARM).map(|it| &signed.batch.transfers()[it.start].sender);
                 self.ledger.warm(ahead.clone());
                 self.locks.warm(ahead);
+                self.locks.warm_vacant(WARM);
             }
             let transfers = &signed.batch.transfers()[leaves.clone()];
             let (next, available) = self.means(&transfers[0].sender);
@@ -71,8 +72,9 @@ impl Validator {
     }
 
     fn is_busy(&self) -> bool {
-        self.is_cramped
-            || (self.parked.is_full() && self.locks.len() > MAX_LOCKED_WHILE_BEHIND + self.contested.len())
+        self.room >= Room::Cramped
+            || (self.parked.is_full()
+                && self.locks.len() > MAX_LOCKED_WHILE_BEHIND + self.finisher.overdue.frozen())
     }
 
     /// Why it would turn down any batch just now. A driver may say so itself, and not check the signatures.

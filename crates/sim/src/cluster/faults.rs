@@ -2,7 +2,7 @@
 
 use super::{Cluster, Party};
 use crate::{MemoryDisk, liars::Kind};
-use lantern_core::validator::{Input, Record};
+use lantern_core::validator::{Input, Record, Room};
 use lantern_protocol::{Millis, ValidatorId};
 
 impl Cluster {
@@ -41,9 +41,9 @@ impl Cluster {
         self.host_mut(validator).stalled_until = self.now + span;
     }
 
-    /// Tells a validator that its disk is nearly spent, until its next start.
-    pub fn cramp(&mut self, validator: Party) {
-        self.handle(validator, Input::Cramped(true));
+    /// Tells a validator how much room its disk has, until its next start.
+    pub fn cramp(&mut self, validator: Party, room: Room) {
+        self.handle(validator, Input::Room(room));
     }
 
     /// Tells a validator that gateways' messages `wait` for it, until its next start.
