@@ -1,9 +1,9 @@
 //! Installing a checkpoint costs as few votes as it can, and happens once.
 
-use lantern_core::validator::{Disk, Event};
+use lantern_core::validator::{Disk, Event, Room};
 use lantern_protocol::{
     Parameters, Position, ValidatorId,
-    wire::{Reply, Request},
+    wire::{Rejection, Reply, Request},
 };
 use lantern_sim::{Cluster, Founding};
 
@@ -37,9 +37,8 @@ fn make_checkpoints(cluster: &mut Cluster, voters: &[ValidatorId], count: u64) {
     }
 }
 
-#[test]
-fn a_validator_that_only_missed_checkpoints_never_stops_voting_and_leaves_no_gap() {
-    let mut cluster = cluster(200);
+/// Validator 3 is current, but has signed no cut, and has just begun to fetch a checkpoint.
+fn overgrown(mut cluster: Cluster) -> Cluster {
     // It settles everything, but its clock makes every cut seem stale.
     while cluster.count(3, Event::Installing) == 0 {
         assert!(cluster.now() < 600_000, "its log outgrows the limit");
@@ -51,6 +50,12 @@ fn a_validator_that_only_missed_checkpoints_never_stops_voting_and_leaves_no_gap
         pay(&mut cluster, &ALL);
     }
     cluster.skew(3, 0);
+    cluster
+}
+
+#[test]
+fn a_validator_that_only_missed_checkpoints_never_stops_voting_and_leaves_no_gap() {
+    let mut cluster = overgrown(cluster(200));
     while cluster.count(3, Event::Rebased) == 0 {
         assert_eq!(cluster.count(3, Event::Installed), 0);
         pay(&mut cluster, &ALL);
@@ -96,5 +101,50 @@ fn a_checkpoint_that_is_made_during_an_install_causes_no_second_one() {
     make_checkpoints(&mut cluster, &OTHERS, 1);
     cluster.heal();
     assert!(cluster.run_until(60_000, |it| it.account(3, 0) == it.account(0, 0)));
+    assert_eq!(cluster.count(3, Event::Installing), 1);
+}
+
+#[test]
+fn with_a_full_disk_it_takes_in_nothing_until_it_has_installed_a_checkpoint() {
+    let mut cluster = cluster(200);
+    (0..3).for_each(|_| pay(&mut cluster, &ALL));
+    cluster.cramp(3, Room::Full);
+    let receipt = cluster.pay(cluster.founding.transfer(1, 0, 1, 1), &OTHERS);
+    assert_eq!(cluster.deliver(3, receipt), Err(Rejection::Busy));
+    while cluster.count(3, Event::Installed) == 0 {
+        assert!(cluster.now() < 60_000 && cluster.validator(3).status().settled == 3);
+        pay(&mut cluster, &OTHERS);
+    }
+    assert!(cluster.run_until(10_000, |it| it.account(3, 0) == it.account(0, 0)));
+    pay(&mut cluster, &[3, 0, 1]);
+}
+
+#[test]
+fn one_peer_that_has_pruned_does_not_make_a_restart_fetch_a_checkpoint() {
+    let mut cluster = cluster(1_000);
+    cluster.crash(3);
+    make_checkpoints(&mut cluster, &OTHERS, 1);
+    // After a restart, a feed begins at the checkpoint.
+    cluster.crash(2);
+    cluster.start(2);
+    cluster.run(200);
+    cluster.start(3);
+    assert!(cluster.run_until(5_000, |it| it.is_voting(3)));
+    assert_eq!(cluster.count(3, Event::Installing), 0);
+}
+
+#[test]
+fn after_a_long_fetch_it_signs_the_next_cut_and_does_not_fetch_again() {
+    let mut cluster = cluster(200);
+    cluster.conditions.job = 150;
+    let mut cluster = overgrown(cluster);
+    // It has every chunk, and is slow to sift them.
+    let has_all = |it: &Cluster| it.validator(3).status().fetching.is_some_and(|it| it.0 == it.1 && it.0 > 0);
+    assert!(cluster.run_until(1_000, has_all));
+    cluster.stall_jobs(3, 20_000);
+    while cluster.count(3, Event::Checkpointed) == 0 {
+        assert!(cluster.now() < 120_000);
+        pay(&mut cluster, &ALL);
+    }
     assert_eq!(cluster.count(3, Event::Installing), 1);
 }

@@ -176,3 +176,24 @@ fn a_slow_state_that_no_quorum_signs_does_not_cost_the_next_turn() {
     cluster.run(10_000);
     assert_eq!(ALL.map(|id| cluster.count(id, Event::Checkpointed)), [1; 4]);
 }
+
+#[test]
+fn a_validator_that_is_far_behind_when_a_cut_comes_signs_the_same_state() {
+    // As in earnest, it is quicker to follow the others' logs than to fetch their state.
+    let parameters = Parameters { checkpoint_bytes: 1_000, ..Parameters::default() };
+    let mut cluster = Cluster::new(Founding::new(4, &[100; 1_000], parameters));
+    cluster.conditions.pruning = None;
+    approach_turn(&mut cluster, &ALL, 9_000);
+    let turn = cluster.time(cluster.client()).wall.next_multiple_of(TURN);
+    let laggard = (cluster.founding.network.proposer(turn).unwrap().0 + 1) % 4;
+    let others: Vec<_> = ALL.into_iter().filter(|&it| it != laggard).collect();
+    // It hears the cut, but its own asks are lost until five seconds later.
+    others.iter().for_each(|&peer| cluster.cut_one_way(laggard, peer));
+    for _ in 0..14 {
+        pay(&mut cluster, &others);
+        cluster.run(1_000);
+    }
+    cluster.heal();
+    cluster.run(4_000);
+    assert_eq!(ALL.map(|id| cluster.count(id, Event::Checkpointed)), [1; 4]);
+}

@@ -206,9 +206,11 @@ impl Flight {
         }
         let lacks = |&it: &ValidatorId| {
             let asked = self.asked[usize::from(it)];
-            let shed =
-                self.busy.contains(&it) && context.now >= asked + CHASE_EVERY.max((asked - self.issued) / 2);
-            shed || (self.replies > 0 && self.was_passed(context, it))
+            if self.busy.contains(&it) {
+                context.now >= asked + CHASE_EVERY.max((asked - self.issued) / 2)
+            } else {
+                self.replies > 0 && self.was_passed(context, it)
+            }
         };
         self.send_again(context, self.reachable(context).filter(lacks).collect());
     }

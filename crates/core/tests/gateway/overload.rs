@@ -125,3 +125,33 @@ fn nor_does_an_accomplice_that_was_not_asked() {
     assert!(asked.len() >= 20);
     assert!(asked.values().all(|&count| count <= 4), "{:?}", asked.values());
 }
+
+#[test]
+fn a_validator_that_stays_busy_is_sent_a_batch_ever_more_rarely() {
+    let mut world = World::new(4, 20);
+    world.cast(0..2, Role::Busy);
+    world.submit(0, 1, pay(&world, 0..20, 1));
+    world.run(9_900);
+    let sent = world.requests().filter(|(to, it)| matches!(it, Request::Vote(_)) && to.contains(&0)).count();
+    assert!((5..=8).contains(&sent), "{sent}");
+}
+
+#[test]
+fn a_useless_reply_that_ends_a_long_silence_does_not_end_the_wait() {
+    let mut world = World::new(4, 20);
+    world.cast(0..1, Role::Settler);
+    // Both are heard from all the while, as validators with long queues are.
+    world.round_trips[..2].copy_from_slice(&[6_500, 8_000]);
+    world.run(10_000);
+    world.submit(0, 1, pay(&world, 0..20, 1));
+    world.run(9_000);
+    let first = world
+        .requests()
+        .find_map(|(_, it)| if let Request::Vote(it) = it { Some(it.batch.header()) } else { None });
+    assert_eq!(world.confirmed.len(), 20);
+    assert_eq!(
+        world.last.as_ref().map(|it| it.certificate.header),
+        first,
+        "the votes on the first batch counted"
+    );
+}
