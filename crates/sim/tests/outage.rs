@@ -189,8 +189,8 @@ fn a_validator_that_is_far_behind_when_a_cut_comes_signs_the_same_state() {
     let others: Vec<_> = ALL.into_iter().filter(|&it| it != laggard).collect();
     // It hears the cut, but its own asks are lost until five seconds later.
     others.iter().for_each(|&peer| cluster.cut_one_way(laggard, peer));
-    for _ in 0..14 {
-        pay(&mut cluster, &others);
+    for sender in 1..=14 {
+        cluster.pay(cluster.founding.transfer(sender, 0, 0, 1), &others);
         cluster.run(1_000);
     }
     cluster.heal();
