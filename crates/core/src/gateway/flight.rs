@@ -229,6 +229,11 @@ impl Flight {
         4 * self.covered >= 3 * self.batch.signatures.len()
     }
 
+    /// Who has refused many of the runs that are covered. A client's bad runs make nobody look like that.
+    pub fn refusers(&self) -> impl Iterator<Item = ValidatorId> {
+        self.tally.refusers_of_more_than(self.open.len() + MANY + self.tally.runs().len() / 8)
+    }
+
     pub fn count(&mut self, context: &mut Context, window: &Window) -> Option<Count> {
         let overdue = context.now >= self.deadline(context, window.round_trip()) || self.is_lost(context);
         let resting = self.gained_at.is_some_and(|at| context.now < at + RECEIPTS_EVERY);

@@ -187,6 +187,7 @@ impl Paying {
         if let Some(count) = flight.count(context, &self.window) {
             if flight.is_mostly_covered() && !was_covered {
                 self.window.certified(context.now - flight.issued);
+                flight.refusers().for_each(|it| context.peers.note_refuser(it, context.now));
             }
             self.harvest(context, flight, count);
         }

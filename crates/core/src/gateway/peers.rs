@@ -16,9 +16,6 @@ const PROMPT: Millis = 1_000;
 /// A validator that has said nothing for this long is unreachable, whatever its link claims.
 const SILENT_AFTER: Millis = 4_000;
 
-/// To refuse more than so many runs, and more than one leaf in so many, is to refuse much of a batch.
-const MUCH: usize = 8;
-
 /// Links take a moment to open and to mend. Only after this is the lack of a quorum reported.
 const OUTAGE_AFTER: Millis = 2_000;
 
@@ -31,7 +28,7 @@ struct Peer {
     polled: Millis,
     vote_time: Option<Millis>,
     voted: Option<Millis>,
-    /// When it last refused much of a batch.
+    /// When it last refused much that a quorum accepted.
     refused: Option<Millis>,
     status: Option<Status>,
     /// How far its clock was ahead of ours.
@@ -102,6 +99,11 @@ impl Peers {
             && voters().filter(|&it| helps(it) && !is_queued(it)).count() < self.quorum
     }
 
+    /// Takes note that a quorum did without much of `validator`'s vote.
+    pub fn note_refuser(&mut self, validator: ValidatorId, now: Millis) {
+        self.peers[usize::from(validator)].refused = Some(now);
+    }
+
     pub fn is_heard(&self, validator: ValidatorId, now: Millis) -> bool {
         self.peer(validator).is_reachable(now)
     }
@@ -137,10 +139,7 @@ impl Peers {
         let Some(peer) = self.peers.get_mut(usize::from(from)) else { return false };
         peer.heard = Some(now);
         match reply {
-            Reply::Vote { header, vote, .. } => {
-                if vote.shortfalls.len() > MUCH.max(header.leaves as usize / MUCH) {
-                    peer.refused = Some(now);
-                }
+            Reply::Vote { header, .. } => {
                 (peer.voted, peer.mistimed) = (Some(now), None);
                 let sample = wall.saturating_sub(header.issued).min(60_000);
                 peer.vote_time = Some(peer.vote_time.map_or(sample, |old| (3 * old + sample + 2) / 4));

@@ -23,13 +23,16 @@ pub(super) struct Seen {
     /// The `Voted` record that holds it, if one does.
     pub record: Option<u64>,
     pub at: Millis,
-    /// The leaves that were accepted, and have not been seen to settle.
+    /// The leaves that it was the first to lock, and that have not been seen to settle.
     pub young: Vec<Range<usize>>,
+    /// Whether it is among the batches that may have young locks.
+    is_listed: bool,
 }
 
 impl Seen {
-    /// Takes a run off the list, and returns its last slot.
+    /// Takes out a young run, and returns its last slot. If there is none, the batch is listed no longer.
     fn age(&mut self) -> Option<Slot> {
+        self.is_listed &= !self.young.is_empty();
         self.young.pop().map(|run| self.batch.transfers()[run.end - 1].slot())
     }
 }
@@ -39,8 +42,8 @@ pub(super) struct Batches {
     by_header: Map<Header, Seen>,
     /// All of them, oldest first.
     order: VecDeque<Header>,
-    /// Those that may have young locks, oldest first, each with how many runs that vote was the first to lock.
-    young: VecDeque<(Millis, Header, usize)>,
+    /// Those that may have young locks, oldest first.
+    young: VecDeque<(Millis, Header)>,
     transfers: usize,
 }
 
@@ -54,38 +57,36 @@ impl Batches {
         self.by_header.get_mut(header)
     }
 
-    pub fn insert(&mut self, new: Seen, opened: usize) {
-        let header = new.batch.header();
-        if !new.young.is_empty() {
-            self.young.push_back((new.at, header, opened));
-        }
-        if let Some(seen) = self.by_header.get_mut(&header) {
-            seen.record = seen.record.or(new.record);
-            // A second vote may accept less than the first, so the first one's locks must stay listed.
-            seen.young.extend(new.young);
-            seen.young.sort_unstable_by_key(|run| (run.start, run.end));
-            seen.young.dedup();
-        } else {
+    /// Takes note of a vote, and of the leaves that it was the first to lock. If a lock could be listed twice,
+    /// anyone could make a backlog out of one transfer.
+    pub fn insert(&mut self, now: Millis, batch: &Arc<Batch>, record: Option<u64>, young: Vec<Range<usize>>) {
+        let header = batch.header();
+        let seen = self.by_header.entry(header).or_insert_with(|| {
             self.transfers += header.leaves as usize + OVERHEAD;
             self.order.push_back(header);
-            self.by_header.insert(header, new);
+            Seen { batch: batch.clone(), record, at: now, young: Vec::new(), is_listed: false }
+        });
+        seen.record = seen.record.or(record);
+        if !young.is_empty() && !std::mem::replace(&mut seen.is_listed, true) {
+            self.young.push_back((now, header));
         }
+        seen.young.extend(young);
     }
 
     /// The transfers that young locks may be on.
     pub fn young(&self) -> impl Iterator<Item = &Transfer> {
-        let batches = self.young.iter().filter_map(|(_, header, _)| self.by_header.get(header));
+        let batches = self.young.iter().filter_map(|(_, header)| self.by_header.get(header));
         batches.flat_map(|seen| seen.young.iter().flat_map(|run| &seen.batch.transfers()[run.clone()]))
     }
 
     /// The mean age of the young locks, with a crowd of new ones counted in. So a few that are stuck hardly
-    /// move it, and it follows a backlog long before any certificate could tell of one. A lock counts once,
-    /// or anyone could make a backlog out of one transfer. And a backlog builds up over time, so locks that were
+    /// move it, and it follows a backlog long before any certificate could tell of one. And a
+    /// backlog builds up over time, so locks that were
     /// stuck all at once count for no more than the time by which they followed the oldest.
     pub fn mean_age(&self, now: Millis, patience: Millis) -> Millis {
         let (mut count, mut ages, mut lags, mut oldest) = (CROWD, 0, 0, None);
-        for (at, header, opened) in self.young.iter().skip_while(|(at, ..)| at + patience <= now) {
-            let runs = self.by_header.get(header).map_or(0, |seen| seen.young.len().min(*opened) as u64);
+        for (at, header) in self.young.iter().skip_while(|(at, ..)| at + patience <= now) {
+            let runs = self.by_header.get(header).map_or(0, |seen| seen.young.len() as u64);
             if runs > 0 {
                 count += runs;
                 ages += runs * (now - at);
@@ -105,7 +106,7 @@ impl Batches {
     /// The last slot of the oldest run that was accepted by `time`. Its locks are young no longer.
     pub fn age(&mut self, time: Millis) -> Option<Slot> {
         loop {
-            let (_, header, _) = self.young.front().filter(|(at, ..)| *at <= time)?;
+            let (_, header) = self.young.front().filter(|(at, ..)| *at <= time)?;
             match self.by_header.get_mut(header).and_then(Seen::age) {
                 None => self.young.pop_front(),
                 slot => return slot,
@@ -124,7 +125,7 @@ impl Batches {
             let mut seen = self.by_header.remove(&header).expect("each batch in order is kept");
             overdue.extend(std::iter::from_fn(|| seen.age()));
         }
-        while self.young.pop_front_if(|(_, header, _)| !self.by_header.contains_key(header)).is_some() {}
+        while self.young.pop_front_if(|(_, header)| !self.by_header.contains_key(header)).is_some() {}
         overdue
     }
 }

@@ -128,9 +128,7 @@ impl Validator {
     /// The disk holds the base and one more state. A draft makes way for a fetch once its signatures have
     /// had time.
     pub(super) fn has_room_to_fetch(&self) -> bool {
-        matches!(self.checkpointer.stage, Stage::Idle)
-            && self.turns.settling.is_none()
-            && !self.is_draft_new()
+        matches!(self.checkpointer.stage, Stage::Idle) && !self.is_draft_new()
     }
 
     /// Starts on the state at `cut`, in place of any draft or build.

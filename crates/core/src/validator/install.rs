@@ -111,6 +111,8 @@ impl Validator {
             && let Some((checkpoint, is_backed)) = self.best_checkpoint()
             && (is_backed || self.installer.is_none())
             && self.is_worth_installing(checkpoint)
+            // A cut comes first, if it can be settled at all.
+            && (self.turns.settling.is_none() || self.room == Room::Full || self.is_far_behind(checkpoint))
         {
             self.installer = Some(Installer {
                 missing: [checkpoint.claim.state.manifest].into(),

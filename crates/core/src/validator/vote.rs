@@ -4,7 +4,7 @@
 //! by its settled balance, and meets no lock on a different transfer. Two quorums share an honest
 //! validator, and it locks one transfer per slot, so at most one is ever certified (P3).
 
-use super::{Event, Record, Room, Validator, batches::Seen, ledger::WARM, locks::Lock, trail};
+use super::{Event, Record, Room, Validator, ledger::WARM, locks::Lock, trail};
 use lantern_protocol::{
     Address, Equivocation, Millis, Shortfall, SignedBatch, Transfer, Vote,
     wire::{Phase, Refusal, Rejection, Trail},
@@ -19,6 +19,15 @@ const MAX_LOCKED_WHILE_BEHIND: usize = 1 << 15;
 pub(super) struct Verdict {
     pub shortfalls: Vec<Shortfall>,
     pub refusals: Vec<Refusal>,
+}
+
+/// What locking one run did.
+#[derive(Default)]
+pub(super) struct Locking {
+    /// Whether it changed what must be remembered.
+    is_changed: bool,
+    /// The first leaf whose slot had no lock.
+    first_new: Option<usize>,
 }
 
 impl Validator {
@@ -59,15 +68,13 @@ impl Validator {
             if !prefix.is_empty() && transfers[0].sequence < next {
                 self.outbox.count(Event::Revoted);
             }
-            if let Some(is_new) = self.lock_run(signed, prefix.clone(), next) {
-                changed.extend(is_new.then(|| prefix.clone()));
-                young.push(prefix);
-            }
+            let Locking { is_changed, first_new } = self.lock_run(signed, prefix.clone(), next);
+            young.extend(first_new.map(|first| first..prefix.end));
+            changed.extend(is_changed.then_some(prefix));
         }
         let record = self.record_vote(signed, &verdict.shortfalls, &changed);
         self.outlines.keep(self.now.steady, &signed.batch);
-        self.batches
-            .insert(Seen { batch: signed.batch.clone(), record, at: self.now.steady, young }, changed.len());
+        self.batches.insert(self.now.steady, &signed.batch, record, young);
         Ok(verdict)
     }
 
@@ -138,19 +145,21 @@ impl Validator {
         Ok(())
     }
 
-    /// Locks the slots of an accepted `prefix`, from `next` on. If there are any, returns whether that
-    /// changed what must be remembered.
-    pub(super) fn lock_run(&mut self, signed: &SignedBatch, prefix: Range<usize>, next: u64) -> Option<bool> {
+    /// Locks the slots of an accepted `prefix`, from `next` on.
+    pub(super) fn lock_run(&mut self, signed: &SignedBatch, prefix: Range<usize>, next: u64) -> Locking {
         let transfers = &signed.batch.transfers()[prefix.clone()];
-        let last = transfers.last().filter(|last| last.sequence >= next)?;
+        let mut locking = Locking::default();
+        let Some(last) = transfers.last().filter(|last| last.sequence >= next) else { return locking };
         let issued = signed.batch.header().issued;
         let locked = self.locks.open(last.sender);
         locked.tried_at = self.now.steady;
-        let mut changed = false;
-        for signed in prefix.map(|leaf| signed.get(leaf)).filter(|it| it.transfer.sequence >= next) {
+        for (leaf, signed) in
+            prefix.map(|it| (it, signed.get(it))).filter(|it| it.1.transfer.sequence >= next)
+        {
             let (lock, is_new) = locked.get_or_insert(Lock { signed, rival: None, issued });
             assert!(lock.signed.transfer == signed.transfer, "a vote is only ever for the locked transfer");
-            changed |= is_new || issued < lock.issued;
+            locking.is_changed |= is_new || issued < lock.issued;
+            locking.first_new = locking.first_new.or(is_new.then_some(leaf));
             if issued < lock.issued {
                 // Straight to zero, or ever older batches could each cost a record.
                 lock.issued = 0;
@@ -158,9 +167,9 @@ impl Validator {
         }
         if transfers.len() > 1 {
             let ids = transfers.iter().map(Transfer::id).collect();
-            changed |= trail::add(&mut locked.trails, Trail { first: transfers[0].sequence, ids });
+            locking.is_changed |= trail::add(&mut locked.trails, Trail { first: transfers[0].sequence, ids });
         }
-        Some(changed)
+        locking
     }
 
     /// Appends what a vote `changed`. Returns the record's index if it holds the whole batch.

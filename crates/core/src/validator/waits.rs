@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// For each so many locks that a pass goes over, the next waits a millisecond. It waits longer beside a queue.
 const LOCKS_PER_MILLI: usize = 1_000;
+const LONGEST_GAP: Millis = 1_000;
 
 /// A pass's number.
 pub(super) type Pass = u64;
@@ -59,7 +60,8 @@ impl Validator {
                 wait.slots.push(transfer.slot());
             }
         }
-        self.waits.next_at = self.now.steady + (work / LOCKS_PER_MILLI) as Millis + self.queue_ms / 2;
+        self.waits.next_at =
+            self.now.steady + LONGEST_GAP.min((work / LOCKS_PER_MILLI) as Millis + self.queue_ms / 2);
         self.waits.last += 1;
         self.waits.passes.insert(self.waits.last, waits);
         Some(self.waits.last)

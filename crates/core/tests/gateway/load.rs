@@ -194,9 +194,39 @@ fn one_slow_link_to_a_needed_validator_is_not_overload_even_from_a_cold_start() 
 }
 
 #[test]
+fn nor_is_it_when_a_liar_claims_a_queue_and_a_client_makes_everyone_refuse() {
+    let [alone, attacked] = [false, true].map(|is_attacked| {
+        let mut world = World::new(7, 220);
+        world.cast(0..1, Role::Dark);
+        world.round_trips[1..3].fill(1_500);
+        world.boaster = (3, 3_000);
+        for step in 0..2_000 {
+            let first = world.now * 1_000;
+            world.submit(0, 1, pay(&world, first..first + 40, 1));
+            if is_attacked && step % 200 == 0 {
+                world.submit(0, 2, pay(&world, first + 500..first + 600, u64::MAX / 4));
+            }
+            world.run(10);
+        }
+        world.confirmed.len()
+    });
+    assert!(attacked * 10 > alone * 9, "{attacked} of {alone}");
+}
+
+#[test]
 fn a_needed_validator_that_cannot_keep_up_is_kept_busy_and_its_queue_bounded() {
+    overload_beside(Role::Dark);
+}
+
+#[test]
+fn a_liar_that_votes_at_once_and_refuses_much_does_not_make_it_seem_unneeded() {
+    overload_beside(Role::Refuser);
+}
+
+#[track_caller]
+fn overload_beside(faulty: Role) {
     let mut world = World::new(4, 220);
-    world.cast(0..1, Role::Dark);
+    world.cast(0..1, faulty);
     world.laggard = (1, 400);
     offer(&mut world, 5_000, 10_000);
     let (confirmed, p99) = offer(&mut world, 5_000, 4_000);

@@ -21,6 +21,8 @@ pub struct World {
     pub cost_us: u64,
     /// A validator that spends this many more.
     pub laggard: (usize, u64),
+    /// A validator that says that its queue is this much longer than it is.
+    pub boaster: (usize, Millis),
     /// Whether a batch that would wait over a second is refused as busy, at no cost.
     pub sheds: bool,
     busy_until_us: Vec<u64>,
@@ -62,6 +64,7 @@ impl World {
             cost_us: 0,
             sheds: false,
             laggard: (0, 0),
+            boaster: (0, 0),
             busy_until_us: vec![0; size.into()],
             network,
             now: 0,
@@ -166,6 +169,7 @@ impl World {
         let (at, id) = (usize::from(validator), ask.id);
         self.validators[at].queue_ms =
             (self.busy_until_us[at] / 1_000).saturating_sub(self.now + self.round_trips[at] / 2);
+        self.validators[at].queue_ms += if at == self.boaster.0 { self.boaster.1 } else { 0 };
         if let Some(reply) = self.validators[at].answer(ask) {
             self.post(
                 self.now + self.round_trips[at] / 2,

@@ -10,6 +10,7 @@ mod outlines;
 mod paying;
 mod reading;
 mod recovery;
+mod repeats;
 mod review;
 mod stuck;
 
