@@ -103,6 +103,8 @@ pub struct Flight {
     covered: usize,
     /// How many runs are neither covered nor given up on.
     flying: usize,
+    /// How many votes refuse one of those, on average.
+    refusals: usize,
     /// Since when receipts are out that the validators have no certificate for.
     pub uncertified_since: Option<Millis>,
     certified: bool,
@@ -121,6 +123,7 @@ impl Flight {
             issued: context.now,
             open: tally.runs().iter().map(|run| (run.start, run.end, Stage::Flying)).collect(),
             flying: tally.runs().len(),
+            refusals: 0,
             tally,
             awaited: context.network.validators().collect(),
             asked: vec![context.now; context.network.size()],
@@ -190,7 +193,26 @@ impl Flight {
         if !is_waiting {
             return Wait::default();
         }
-        Wait { half: self.half_at.unwrap_or(context.now) - self.issued, quorum: context.now - self.issued }
+        let queued_until = self.half_at.filter(|_| !self.needs_one_queued(context)).unwrap_or(context.now);
+        Wait { queued: queued_until - self.issued, quorum: context.now - self.issued }
+    }
+
+    /// How many of its transfers are covered, and yet take the time of a validator that the rest must wait for.
+    pub fn in_the_way(&self, context: &Context) -> usize {
+        if self.covered > 0 && self.flying >= MANY && self.needs_one_queued(context) {
+            self.covered
+        } else {
+            0
+        }
+    }
+
+    /// Whether the runs that still fly can be covered only with a validator that says that it has a queue. Runs are
+    /// asked, and not the committee, since a liar may vote at once and be of no use.
+    fn needs_one_queued(&self, context: &Context) -> bool {
+        let voters = || self.reachable(context).filter(|&it| context.peers.was_voting(it, context.now));
+        let free = voters().filter(|&it| context.peers.queue(it) <= context.settings.target_ms / 4).count();
+        let lacking = (context.network.quorum() + self.refusals).saturating_sub(self.tally.votes());
+        (free + 1..=voters().count()).contains(&lacking)
     }
 
     /// When a quorum had replied. Liars can reply at once and to no use, so that does not count while much
@@ -229,11 +251,6 @@ impl Flight {
         4 * self.covered >= 3 * self.batch.signatures.len()
     }
 
-    /// Who has refused many of the runs that are covered. A client's bad runs make nobody look like that.
-    pub fn refusers(&self) -> impl Iterator<Item = ValidatorId> {
-        self.tally.refusers_of_more_than(self.open.len() + MANY + self.tally.runs().len() / 8)
-    }
-
     pub fn count(&mut self, context: &mut Context, window: &Window) -> Option<Count> {
         let overdue = context.now >= self.deadline(context, window.round_trip()) || self.is_lost(context);
         let resting = self.gained_at.is_some_and(|at| context.now < at + RECEIPTS_EVERY);
@@ -263,7 +280,10 @@ impl Flight {
                 short.push(self.short(context, *leaf, reached));
             }
         }
-        self.flying = open.iter().filter(|(.., stage)| *stage == Stage::Flying).count();
+        let flying = || open.iter().filter(|(.., stage)| *stage == Stage::Flying);
+        self.flying = flying().count();
+        let refusals: usize = flying().map(|(leaf, ..)| self.tally.refused(*leaf)).sum();
+        self.refusals = (refusals + self.flying / 2) / self.flying.max(1);
         self.open = open;
         Some(Count { gained, short })
     }

@@ -1,6 +1,6 @@
 //! When the next batch leaves, and how much is admitted.
 
-use super::{Settings, peers::Peers};
+use super::Settings;
 use lantern_protocol::Millis;
 use std::collections::VecDeque;
 
@@ -75,6 +75,9 @@ const CALM_STEPS: u32 = 30;
 /// it has a queue. Then a long wait would only make wallets try other gateways, and lengthen that queue.
 pub struct Window {
     size: usize,
+    /// The transfers that have left the pool and still take room. Liars can cover most of each batch at once, and leave
+    /// the rest to a validator that must work through all of it.
+    in_the_way: usize,
     max: usize,
     target: Millis,
     /// The smoothed time to certify a batch.
@@ -90,15 +93,18 @@ pub struct Window {
     next_step: Millis,
 }
 
-/// How long a batch has waited for the votes of half of the committee, and for a quorum.
+/// How long a batch has waited.
 #[derive(Clone, Copy, Default)]
 pub struct Wait {
-    pub half: Millis,
+    /// What may be a queue of our making: the time to half of the committee's votes, or all of the wait if that is for
+    /// a validator that says that it has one.
+    pub queued: Millis,
+    /// The time to a quorum.
     pub quorum: Millis,
 }
 
 impl Wait {
-    pub const FOR_EVER: Self = Self { half: Millis::MAX, quorum: Millis::MAX };
+    pub const FOR_EVER: Self = Self { queued: Millis::MAX, quorum: Millis::MAX };
 }
 
 /// How many transfers arrived in one step, and how many were confirmed.
@@ -112,6 +118,7 @@ impl Window {
     pub fn new(settings: &Settings) -> Self {
         Self {
             size: settings.max_window,
+            in_the_way: 0,
             max: settings.max_window,
             target: settings.target_ms,
             round_trip: None,
@@ -126,7 +133,7 @@ impl Window {
     }
 
     pub fn size(&self) -> usize {
-        self.size
+        self.size.saturating_sub(self.in_the_way).max(MIN_WINDOW.min(self.max) / 4)
     }
 
     pub fn round_trip(&self) -> Millis {
@@ -147,8 +154,8 @@ impl Window {
         self.worst.quorum = self.worst.quorum.max(elapsed);
     }
 
-    pub fn waited(&mut self, Wait { half, quorum }: Wait) {
-        self.worst = Wait { half: self.worst.half.max(half), quorum: self.worst.quorum.max(quorum) };
+    pub fn waited(&mut self, Wait { queued, quorum }: Wait) {
+        self.worst = Wait { queued: self.worst.queued.max(queued), quorum: self.worst.quorum.max(quorum) };
     }
 
     pub fn confirmed(&mut self) {
@@ -159,19 +166,20 @@ impl Window {
         self.steps[0].arrived += count;
     }
 
-    pub fn tick(&mut self, now: Millis, peers: &Peers) {
+    pub fn tick(&mut self, now: Millis, in_the_way: usize) {
+        self.in_the_way = in_the_way;
         // After a long idle spell, two hundred quiet steps are as good as any more.
         self.next_step = self.next_step.max(now.saturating_sub(200 * STEP));
         while now >= self.next_step {
-            self.step(if peers.needs_one_queued(now, self.target / 4) { 1 } else { LEEWAY });
+            self.step();
             self.next_step += STEP;
         }
     }
 
-    fn step(&mut self, leeway: Millis) {
+    fn step(&mut self) {
         self.last = std::mem::take(&mut self.worst);
-        let Wait { half, quorum } = self.last;
-        let wait = half.max(quorum / leeway);
+        let Wait { queued, quorum } = self.last;
+        let wait = queued.max(quorum / LEEWAY);
         self.late_steps = if wait > self.target { self.late_steps.saturating_add(1) } else { 0 };
         self.calm_steps = if wait < self.target / 2 { self.calm_steps.saturating_add(1) } else { 0 };
         self.is_overloaded |=
@@ -180,8 +188,8 @@ impl Window {
         let within_target =
             |steps| self.confirmed_in(0, steps) * self.target as usize / (steps * STEP as usize);
         let finishes = within_target(SECOND / 2).max(within_target(2 * SECOND));
-        let finishes = if half < self.target / 2 && quorum > self.target {
-            leeway as usize * finishes
+        let finishes = if queued < self.target / 2 && quorum > self.target {
+            LEEWAY as usize * finishes
         } else {
             finishes
         };

@@ -149,7 +149,7 @@ impl Paying {
         for found in self.lookups.tick(context, self.window.round_trip()) {
             self.resolve(context, found);
         }
-        self.window.tick(context.now, &context.peers);
+        self.window.tick(context.now, self.flights.values().map(|it| it.in_the_way(context)).sum());
         self.pool.wake(context.now);
         if context.peers.is_outage(context.now) && self.pool.ready() > 0 {
             // These will all be back at once, and more with them than could be voted on before their batches expire.
@@ -187,7 +187,6 @@ impl Paying {
         if let Some(count) = flight.count(context, &self.window) {
             if flight.is_mostly_covered() && !was_covered {
                 self.window.certified(context.now - flight.issued);
-                flight.refusers().for_each(|it| context.peers.note_refuser(it, context.now));
             }
             self.harvest(context, flight, count);
         }

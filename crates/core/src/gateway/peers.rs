@@ -28,8 +28,6 @@ struct Peer {
     polled: Millis,
     vote_time: Option<Millis>,
     voted: Option<Millis>,
-    /// When it last refused much that a quorum accepted.
-    refused: Option<Millis>,
     status: Option<Status>,
     /// How far its clock was ahead of ours.
     clock_offset: i64,
@@ -88,20 +86,9 @@ impl Peers {
         self.peer(validator).voted.is_some_and(|voted| now < voted + SILENT_AFTER)
     }
 
-    /// Whether those who vote make a quorum only with one who says that its queue is longer than `limit`. A liar
-    /// may vote at once, and refuse so much that it is no help.
-    pub fn needs_one_queued(&self, now: Millis, limit: Millis) -> bool {
-        let voters = || self.up().filter(|&it| self.was_voting(it, now));
-        let is_queued = |it: ValidatorId| self.peer(it).status.as_ref().is_some_and(|it| it.queue_ms > limit);
-        let helps = |it: ValidatorId| self.peer(it).refused.is_none_or(|at| now >= at + SILENT_AFTER);
-        voters().count() >= self.quorum
-            && voters().any(is_queued)
-            && voters().filter(|&it| helps(it) && !is_queued(it)).count() < self.quorum
-    }
-
-    /// Takes note that a quorum did without much of `validator`'s vote.
-    pub fn note_refuser(&mut self, validator: ValidatorId, now: Millis) {
-        self.peers[usize::from(validator)].refused = Some(now);
+    /// How long it says that its queue is.
+    pub fn queue(&self, validator: ValidatorId) -> Millis {
+        self.peer(validator).status.as_ref().map_or(0, |status| status.queue_ms)
     }
 
     pub fn is_heard(&self, validator: ValidatorId, now: Millis) -> bool {

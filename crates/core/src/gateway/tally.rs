@@ -57,11 +57,6 @@ impl Tally {
         self.votes.len() - self.refused(leaf) >= self.quorum
     }
 
-    /// Who cut short more than so many `runs`.
-    pub fn refusers_of_more_than(&self, runs: usize) -> impl Iterator<Item = ValidatorId> {
-        self.votes.iter().filter(move |(vote, _)| vote.shortfalls.len() > runs).map(|(vote, _)| vote.voter)
-    }
-
     /// Who stopped exactly at `leaf`, and why.
     pub fn refusals(&self, leaf: usize) -> impl Iterator<Item = (ValidatorId, &Refusal)> {
         let (run, offset) = self.place(leaf);

@@ -215,20 +215,26 @@ fn nor_is_it_when_a_liar_claims_a_queue_and_a_client_makes_everyone_refuse() {
 
 #[test]
 fn a_needed_validator_that_cannot_keep_up_is_kept_busy_and_its_queue_bounded() {
-    overload_beside(Role::Dark);
+    overload_beside(Role::Dark, 10_000);
 }
 
 #[test]
-fn a_liar_that_votes_at_once_and_refuses_much_does_not_make_it_seem_unneeded() {
-    overload_beside(Role::Refuser);
+fn a_liar_that_votes_at_once_to_no_use_does_not_make_it_seem_unneeded() {
+    overload_beside(Role::WrongBatch, 10_000);
 }
 
+#[test]
+fn a_liar_that_covers_most_of_each_batch_does_not_get_it_buried() {
+    overload_beside(Role::Nibbler, 20_000);
+}
+
+/// Offers twice what a needed validator can take, and gives the window some time to `settle`.
 #[track_caller]
-fn overload_beside(faulty: Role) {
+fn overload_beside(faulty: Role, settle: Millis) {
     let mut world = World::new(4, 220);
     world.cast(0..1, faulty);
     world.laggard = (1, 400);
-    offer(&mut world, 5_000, 10_000);
+    offer(&mut world, 5_000, settle);
     let (confirmed, p99) = offer(&mut world, 5_000, 4_000);
     println!("laggard: {confirmed} in 4 s, p99 {p99}, {} batched", world.gateways[0].meter().batched);
     assert!(confirmed >= 9_000 && p99 <= 1_000, "90% of 2,500 a second, before wallets try elsewhere");
