@@ -1,9 +1,9 @@
 //! The threads that decode and verify, which is most of a validator's work.
 //!
 //! One connection's messages are verified side by side, and then put back in order, so that a
-//! certificate never overtakes its batch. Only a vouch jumps the queue: it joins its batch if that is still
-//! waiting, and is otherwise dropped unread. So a validator that keeps up checks every signature itself,
-//! and one that falls behind checks as many as it has time for.
+//! certificate never overtakes its batch. Only a *shortcut* jumps the queue, to join its batch if that is still
+//! waiting. A vouch spares the batch its signatures. The gateway's last certificate spares it the vote too.
+//! So a validator that keeps up does everything itself, and one that falls behind as much as it has time for.
 
 use crate::{
     fair::{Class, FairQueue, Lane},
@@ -12,7 +12,7 @@ use crate::{
 use lantern_core::validator::{Caller, Input};
 use lantern_net::{Frame, Outbox, Share};
 use lantern_protocol::{
-    Invalid, Network, ValidatorId, Verified, Verify, decode,
+    Entry, Invalid, Network, ValidatorId, Verified, Verify, decode,
     wire::{Answer, Ask, Rejection, Reply, Request},
 };
 use parking_lot::Mutex;
@@ -30,11 +30,12 @@ const TIME_PER_BYTE: Duration = Duration::from_nanos(10);
 const FINE: u32 = 100;
 const LEAST_FINE: Duration = Duration::from_millis(50);
 
-/// A batch that has waited this long with no vouch is refused unread: the whole network is overloaded.
+/// A batch that has waited this long with no shortcut is refused unread: the whole network is overloaded.
 const SHED_AFTER: Duration = Duration::from_secs(1);
 
-/// The byte after an ask's id, by which these two are known without the cost of decoding them.
+/// The byte after an ask's id, by which these are known without the cost of decoding them.
 const BATCH: u8 = 0;
+const CERTIFICATE: u8 = 1;
 const VOUCH: u8 = 22;
 
 /// Which way a connection was dialled, and so what comes in on it.
@@ -50,8 +51,8 @@ pub(crate) struct Inlet {
     pub lane: Lane,
     origin: Origin,
     order: Mutex<Order>,
-    /// The batches that no thread has begun on, by the ids of their asks, each with its vouch if that has come.
-    waiting: Mutex<HashMap<u64, Option<Vouch>>>,
+    /// The batches that no thread has begun on, by the ids of their asks, each with its best shortcut.
+    waiting: Mutex<HashMap<u64, Option<Shortcut>>>,
     fine: Mutex<Duration>,
 }
 
@@ -65,7 +66,7 @@ struct Order {
 /// The room that a message takes, in its connection's budget and perhaps in a shared one.
 pub(crate) type Shares = [Option<Share>; 2];
 
-type Vouch = (Vec<u8>, Shares);
+type Shortcut = (Vec<u8>, Shares);
 
 /// A message that waits to be verified.
 pub(crate) struct Unverified {
@@ -93,10 +94,13 @@ impl Inlet {
         // sender's signature without one.
         match peek(&bytes).filter(|_| self.lane.class == Class::Gateway) {
             Some((id, BATCH)) => drop(self.waiting.lock().entry(id).or_default()),
-            Some((id, VOUCH)) => {
-                self.waiting.lock().entry(id).and_modify(|vouch| *vouch = Some((bytes, shares)));
-                return;
-            }
+            Some((id, request @ (VOUCH | CERTIFICATE))) => match self.waiting.lock().get_mut(&id) {
+                Some(shortcut) if shortcut.is_none() || request == CERTIFICATE => {
+                    return *shortcut = Some((bytes, shares));
+                }
+                _ if request == VOUCH => return,
+                _ => {}
+            },
             _ => {}
         }
         let mut order = self.order.lock();
@@ -154,9 +158,19 @@ fn check<T: borsh::BorshDeserialize + Verify>(
     decode::<T>(bytes)?.verified(network)
 }
 
-fn check_vouched(batch: &[u8], vouch: &[u8], network: &Network) -> Result<Verified<Ask>, Invalid> {
-    let Ask { request: Request::Vouch(votes), .. } = decode(vouch)? else { return Err(Invalid::Encoding) };
-    decode::<Ask>(batch)?.vouched(network, &votes)
+fn take_shortcut(hub: &Hub, batch: &[u8], shortcut: &[u8]) -> Result<Verified<Ask>, Invalid> {
+    match (decode(batch)?, decode::<Ask>(shortcut)?.request) {
+        (Ask { id, request: Request::Vote(signed) }, Request::Certify(certificate)) => {
+            hub.metrics.unvoted.inc();
+            Ask { id, request: Request::Deliver(Entry::Batch(signed.batch, certificate)) }
+                .verified(&hub.network)
+        }
+        (ask, Request::Vouch(votes)) => {
+            hub.metrics.vouched.inc();
+            ask.vouched(&hub.network, &votes)
+        }
+        _ => Err(Invalid::Encoding),
+    }
 }
 
 /// The life of one verifying thread.
@@ -173,7 +187,7 @@ fn verify(hub: &Hub, Unverified { inlet, arrived, bytes, shares, .. }: Unverifie
     let (started, lane) = (Instant::now(), inlet.lane);
     hub.metrics.verify_wait.observe((started - arrived).as_secs_f64());
     let batch = peek(&bytes).filter(|&(_, request)| request == BATCH);
-    let vouch = batch.and_then(|(id, _)| inlet.waiting.lock().remove(&id)?);
+    let shortcut = batch.and_then(|(id, _)| inlet.waiting.lock().remove(&id)?);
     // A validator that is catching up needs its cores for that.
     let rejection = batch.and_then(|_| *hub.rejects_batches.lock());
     if let (Origin::Caller(..), Some(rejection)) = (&inlet.origin, rejection) {
@@ -181,10 +195,9 @@ fn verify(hub: &Hub, Unverified { inlet, arrived, bytes, shares, .. }: Unverifie
         return None;
     }
     let asked = |peer, ask| Input::Ask(Caller { connection: lane.connection, peer }, ask);
-    let input = match (&inlet.origin, vouch) {
-        (&Origin::Caller(peer, _), Some((vouch, _shares))) => {
-            hub.metrics.vouched.inc();
-            check_vouched(&bytes, &vouch, &hub.network).map(|ask| asked(peer, ask))
+    let input = match (&inlet.origin, shortcut) {
+        (&Origin::Caller(peer, _), Some((shortcut, _shares))) => {
+            take_shortcut(hub, &bytes, &shortcut).map(|ask| asked(peer, ask))
         }
         (Origin::Caller(..), None) if started - arrived > SHED_AFTER && batch.is_some() => {
             hub.metrics.shed.inc();

@@ -56,7 +56,8 @@ pub struct Answer {
 pub enum Request {
     /// Vote on a batch. Gets [`Reply::Vote`].
     Vote(SignedBatch),
-    /// Settle a batch that was lately sent for a vote. Gets no reply.
+    /// Settle a batch that was lately sent for a vote. Gets no reply. Under the id of that [`Request::Vote`], it says
+    /// that no more votes are wanted, and a validator may take the two together as a [`Request::Deliver`].
     Certify(Certificate),
     /// Take a receipt, a certified batch or a proof. Gets [`Reply::Delivered`].
     Deliver(Entry),

@@ -338,7 +338,12 @@ impl Flight {
     pub fn certify(&mut self, context: &mut Context) {
         let last_covered = |run: &Range<usize>| run.clone().rfind(|&at| self.tally.is_covered(at));
         let certificate = self.tally.certificate(self.tally.runs().iter().filter_map(last_covered));
-        context.ask_all(Request::Certify(certificate));
+        if self.is_decided(context) {
+            // Under the batch's id, it tells whoever has not begun on the batch that no vote is wanted.
+            context.ask_again(self.id, context.peers.up().collect(), Request::Certify(certificate));
+        } else {
+            context.ask_all(Request::Certify(certificate));
+        }
         context.meter.certificates += 1;
         (self.uncertified_since, self.certified) = (None, true);
     }

@@ -107,11 +107,12 @@ impl Wait {
     pub const FOR_EVER: Self = Self { queued: Millis::MAX, quorum: Millis::MAX };
 }
 
-/// How many transfers arrived in one step, and how many were confirmed.
+/// How many transfers arrived in one step, and how many were confirmed. One that is in the way counts only
+/// when it no longer is.
 #[derive(Default)]
 struct Step {
     arrived: usize,
-    confirmed: usize,
+    confirmed: isize,
 }
 
 impl Window {
@@ -167,6 +168,7 @@ impl Window {
     }
 
     pub fn tick(&mut self, now: Millis, in_the_way: usize) {
+        self.steps[0].confirmed += self.in_the_way.cast_signed() - in_the_way.cast_signed();
         self.in_the_way = in_the_way;
         // After a long idle spell, two hundred quiet steps are as good as any more.
         self.next_step = self.next_step.max(now.saturating_sub(200 * STEP));
@@ -210,6 +212,13 @@ impl Window {
     }
 
     fn confirmed_in(&self, ago: usize, steps: usize) -> usize {
-        self.steps.iter().skip(ago).take(steps).map(|step| step.confirmed).sum()
+        self.steps
+            .iter()
+            .skip(ago)
+            .take(steps)
+            .map(|step| step.confirmed)
+            .sum::<isize>()
+            .max(0)
+            .cast_unsigned()
     }
 }

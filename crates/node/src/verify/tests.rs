@@ -1,8 +1,8 @@
 use super::*;
 use crate::Config;
 use lantern_protocol::{
-    Digest, Genesis, Member, SecretKey, Signature, Signed, SignedBatch, SignedTransfer, State, Transfer,
-    Vote, encode, wire::Letter,
+    Certificate, Digest, Genesis, Member, SecretKey, Signature, Signed, SignedBatch, SignedTransfer, State,
+    Transfer, Vote, encode, wire::Letter,
 };
 
 fn key(validator: u8) -> SecretKey {
@@ -117,6 +117,54 @@ fn a_vouch_for_no_waiting_batch_is_not_kept() {
     let [_, for_another] = forgery(&hub, 8, 2);
     assert!(!passes(&hub, &gateway, [vouch, batch, for_another]));
     assert!(gateway.waiting.lock().is_empty());
+}
+
+/// The batch of a [`forgery`] under id 7, and a certificate for it under `id`.
+fn certified(hub: &Hub, id: u64, voters: u8) -> [Vec<u8>; 2] {
+    let [batch, vouch] = forgery(hub, 7, voters);
+    let [Request::Vote(signed), Request::Vouch(votes)] =
+        [&batch, &vouch].map(|it| decode::<Ask>(it).unwrap().request)
+    else {
+        unreachable!()
+    };
+    [
+        batch,
+        encode(&Ask { id, request: Request::Certify(Certificate { header: signed.batch.header(), votes }) }),
+    ]
+}
+
+/// The next request that reaches the rules.
+fn next_request(hub: &Hub) -> Option<Request> {
+    let Work::Message(_, Input::Ask(_, ask), ..) = verify(hub, next(hub))? else { unreachable!() };
+    Some(ask.into_inner().request)
+}
+
+#[test]
+fn a_waiting_batch_and_its_last_certificate_are_settled_with_no_vote() {
+    let (hub, gateway) = (hub(), dial_listed());
+    certified(&hub, 7, 3).into_iter().for_each(|bytes| gateway.receive(&hub, bytes, [None, None]));
+    assert!(matches!(next_request(&hub), Some(Request::Deliver(Entry::Batch(..)))));
+    assert!(matches!(hub.unverified.pop(Some(Instant::now())), Ok(None)));
+}
+
+#[test]
+fn that_certificate_is_checked() {
+    let (hub, gateway) = (hub(), dial_listed());
+    assert!(!passes(&hub, &gateway, certified(&hub, 7, 2)));
+    assert!(gateway.take_fine() >= LEAST_FINE);
+}
+
+#[test]
+fn a_certificate_that_is_not_the_last_or_that_comes_late_keeps_its_place() {
+    for id in [7, 8] {
+        let (hub, gateway) = (hub(), dial_listed());
+        let [batch, certificate] = certified(&hub, id, 3);
+        gateway.receive(&hub, batch, [None, None]);
+        let begun = (id == 7).then(|| next_request(&hub));
+        gateway.receive(&hub, certificate, [None, None]);
+        assert_eq!(begun.unwrap_or_else(|| next_request(&hub)), None, "the forgery is found");
+        assert!(matches!(next_request(&hub), Some(Request::Certify(_))));
+    }
 }
 
 #[test]
