@@ -103,8 +103,8 @@ pub struct Flight {
     covered: usize,
     /// How many runs are neither covered nor given up on.
     flying: usize,
-    /// How many votes refuse one of those, on average.
-    refusals: usize,
+    /// How many votes say "not yet" to one of those, on average.
+    not_yet: usize,
     /// Since when receipts are out that the validators have no certificate for.
     pub uncertified_since: Option<Millis>,
     certified: bool,
@@ -123,7 +123,7 @@ impl Flight {
             issued: context.now,
             open: tally.runs().iter().map(|run| (run.start, run.end, Stage::Flying)).collect(),
             flying: tally.runs().len(),
-            refusals: 0,
+            not_yet: 0,
             tally,
             awaited: context.network.validators().collect(),
             asked: vec![context.now; context.network.size()],
@@ -211,7 +211,7 @@ impl Flight {
     fn needs_one_queued(&self, context: &Context) -> bool {
         let voters = || self.reachable(context).filter(|&it| context.peers.was_voting(it, context.now));
         let free = voters().filter(|&it| context.peers.queue(it) <= context.settings.target_ms / 4).count();
-        let lacking = (context.network.quorum() + self.refusals).saturating_sub(self.tally.votes());
+        let lacking = (context.network.quorum() + self.not_yet).saturating_sub(self.tally.votes());
         (free + 1..=voters().count()).contains(&lacking)
     }
 
@@ -280,10 +280,9 @@ impl Flight {
                 short.push(self.short(context, *leaf, reached));
             }
         }
-        let flying = || open.iter().filter(|(.., stage)| *stage == Stage::Flying);
-        self.flying = flying().count();
-        let refusals: usize = flying().map(|(leaf, ..)| self.tally.refused(*leaf)).sum();
-        self.refusals = (refusals + self.flying / 2) / self.flying.max(1);
+        let flying: Vec<_> =
+            open.iter().filter(|(.., stage)| *stage == Stage::Flying).map(|run| run.0).collect();
+        (self.flying, self.not_yet) = (flying.len(), self.tally.not_yet(&flying));
         self.open = open;
         Some(Count { gained, short })
     }

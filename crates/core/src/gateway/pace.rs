@@ -78,6 +78,9 @@ pub struct Window {
     /// The transfers that have left the pool and still take room. Liars can cover most of each batch at once, and leave
     /// the rest to a validator that must work through all of it.
     in_the_way: usize,
+    /// What finished within the target when all was last calm. Nothing that is in the way takes the window below that,
+    /// since liars and a client could feign it together.
+    carried: usize,
     max: usize,
     target: Millis,
     /// The smoothed time to certify a batch.
@@ -120,6 +123,7 @@ impl Window {
         Self {
             size: settings.max_window,
             in_the_way: 0,
+            carried: MIN_WINDOW / 4,
             max: settings.max_window,
             target: settings.target_ms,
             round_trip: None,
@@ -134,7 +138,7 @@ impl Window {
     }
 
     pub fn size(&self) -> usize {
-        self.size.saturating_sub(self.in_the_way).max(MIN_WINDOW.min(self.max) / 4)
+        self.size.saturating_sub(self.in_the_way).max(self.carried.min(self.size))
     }
 
     pub fn round_trip(&self) -> Millis {
@@ -195,6 +199,9 @@ impl Window {
         } else {
             finishes
         };
+        if self.calm_steps >= CALM_STEPS && self.is_calm() {
+            self.carried = finishes.max(MIN_WINDOW / 4);
+        }
         let size = match self.late_steps {
             0 if self.calm_steps >= CALM_STEPS => finishes.max(self.size + self.size / 16),
             0 => finishes.max(self.size),

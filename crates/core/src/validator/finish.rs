@@ -135,8 +135,7 @@ impl Validator {
 
     /// Makes overdue at `most` so many of the accounts that have been locked since `time`, the oldest first.
     fn age_locks(&mut self, time: Millis, most: usize) {
-        let open = std::iter::from_fn(|| self.batches.age(time))
-            .filter(|&slot| self.locks.has(slot) && !self.finisher.overdue.has(slot));
+        let open = std::iter::from_fn(|| self.batches.age(time)).filter(|&slot| self.locks.has(slot));
         for slot in open.take(most).collect::<Vec<_>>() {
             self.make_overdue(slot.sender);
         }

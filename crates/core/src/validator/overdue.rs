@@ -5,7 +5,7 @@
 //! apart, so that any number of them costs a reader nothing.
 
 use super::locks::Locked;
-use lantern_protocol::{Address, Millis, Slot};
+use lantern_protocol::{Address, Millis};
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Debug, Default)]
@@ -39,11 +39,6 @@ impl Overdue {
     pub fn next_due(&self, now: Millis) -> Option<(Address, u64, u32)> {
         let &(_, sender) = self.schedule.first().filter(|(due, _)| *due <= now)?;
         Some((sender, self.accounts[&sender].through, self.accounts[&sender].tries))
-    }
-
-    /// Whether the lock on `slot` is overdue already, if there is one.
-    pub fn has(&self, slot: Slot) -> bool {
-        self.accounts.get(&slot.sender).is_some_and(|account| slot.sequence <= account.through)
     }
 
     /// How many are listed as frozen.

@@ -213,6 +213,39 @@ fn nor_is_it_when_a_liar_claims_a_queue_and_a_client_makes_everyone_refuse() {
     assert!(attacked * 10 > alone * 9, "{attacked} of {alone}");
 }
 
+/// A slow liar claims a queue. After a `calm` spell, a client `spoils` a ninth of the runs at one honest validator.
+#[track_caller]
+fn the_window_is_not_shrunk(calm: Millis, spoils: impl Fn(&mut Scripted, SignedTransfer)) {
+    let [honest, boasting] = [0, 3_000].map(|boast| {
+        let mut world = World::new(4, 220);
+        (world.round_trips[0], world.boaster) = (950, (0, boast));
+        for step in 0..(calm + 15_000) / 10 {
+            let first = world.now * 1_000;
+            world.submit(0, 1, pay(&world, first..first + 40, 1));
+            if step >= calm / 10 {
+                let senders = first + 500..first + 505;
+                pay(&world, senders.clone(), 2)
+                    .into_iter()
+                    .for_each(|it| spoils(&mut world.validators[1], it));
+                world.submit(0, 2 + step / 20, pay(&world, senders, 1));
+            }
+            world.run(10);
+        }
+        world.confirmed.len()
+    });
+    assert!(boasting * 10 > honest * 9, "{boasting} of {honest}");
+}
+
+#[test]
+fn nor_when_the_client_equivocates_so_that_its_runs_need_that_liar() {
+    the_window_is_not_shrunk(0, |validator, rival| validator.lock(rival));
+}
+
+#[test]
+fn nor_when_it_keeps_its_credits_from_an_honest_validator() {
+    the_window_is_not_shrunk(4_000, |validator, it| validator.account(it.transfer.sender).balance = 0);
+}
+
 #[test]
 fn a_needed_validator_that_cannot_keep_up_is_kept_busy_and_its_queue_bounded() {
     overload_beside(Role::Dark, 10_000);

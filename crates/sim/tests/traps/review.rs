@@ -242,3 +242,21 @@ fn one_lock_in_many_batches_delays_no_finishing() {
     cluster.vote(0, &cluster.batch(&[cluster.founding.transfer(ALICE, 0, SHOP, 7)])).unwrap();
     assert!(cluster.run_until(2_000, |it| it.account(0, SHOP).balance == 7));
 }
+
+#[test]
+fn a_lock_below_an_adopted_one_is_found_by_its_recipient() {
+    let mut cluster = cluster();
+    let decoy = cluster.founding.transfer(ALICE, 5, RIVAL, 1);
+    recover_amid(&mut cluster, 1, &[decoy]);
+    assert_eq!(cluster.count(1, Event::Adopted), 1);
+    cluster.start(LIAR);
+    joins(&mut cluster, LIAR);
+    scatter(&mut cluster);
+    let credit = cluster.founding.transfer(ALICE, 0, SHOP, 10);
+    pocket(&mut cluster, &[credit], &[0, 1]);
+    cluster.crash(0);
+    cluster.run(3_000);
+    cluster.heal();
+    let balance = cluster.read(SHOP, &[1, 2, 3]).unwrap();
+    assert_eq!((balance.amount, balance.counters.undecided), (10, false));
+}
