@@ -206,8 +206,8 @@ impl Flight {
         }
     }
 
-    /// Whether the runs that still fly can be covered only with a validator that says that it has a queue. Runs are
-    /// asked, and not the committee, since a liar may vote at once and be of no use.
+    /// Whether the runs that still fly can be covered only with a validator that says that it has a queue. This is
+    /// asked of each flight, and not of the committee, since a liar may vote at once and be of no use.
     fn needs_one_queued(&self, context: &Context) -> bool {
         let voters = || self.reachable(context).filter(|&it| context.peers.was_voting(it, context.now));
         let free = voters().filter(|&it| context.peers.queue(it) <= context.settings.target_ms / 4).count();

@@ -219,13 +219,7 @@ impl Window {
     }
 
     fn confirmed_in(&self, ago: usize, steps: usize) -> usize {
-        self.steps
-            .iter()
-            .skip(ago)
-            .take(steps)
-            .map(|step| step.confirmed)
-            .sum::<isize>()
-            .max(0)
-            .cast_unsigned()
+        let sum: isize = self.steps.iter().skip(ago).take(steps).map(|step| step.confirmed).sum();
+        sum.max(0).cast_unsigned()
     }
 }

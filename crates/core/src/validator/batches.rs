@@ -8,9 +8,9 @@ use super::{Hasher, Map};
 use lantern_protocol::{Batch, Header, Millis, Slot, Transfer};
 use std::{collections::VecDeque, ops::Range, sync::Arc};
 
-/// A batch is forgotten once this many newer transfers have come. So is one with no young locks, once no gateway
-/// waits for its votes any more.
+/// A batch with no young locks is forgotten after this long, when no gateway waits for its votes any more.
 const KEEP: Millis = 11_000;
+/// Any batch is, once this many newer transfers have come.
 const MAX_TRANSFERS: usize = 2 << 20;
 /// What a batch costs beyond its transfers, counted in transfers.
 const OVERHEAD: usize = 8;
@@ -80,12 +80,12 @@ impl Batches {
     }
 
     /// The mean age of the young locks, with a crowd of new ones counted in. So a few that are stuck hardly
-    /// move it, and it follows a backlog long before any certificate could tell of one. And a
-    /// backlog builds up over time, so locks that were
-    /// stuck all at once count for no more than the time by which they followed the oldest.
+    /// move it, and it follows a backlog long before any certificate could tell of one. A backlog builds up over
+    /// time, so locks that were stuck all at once count for no more than the time by which they followed the oldest.
+    /// Those that have outlasted `patience` do not count.
     pub fn mean_age(&self, now: Millis, patience: Millis) -> Millis {
         let (mut count, mut ages, mut lags, mut oldest) = (CROWD, 0, 0, None);
-        for (at, header) in self.young.iter().skip_while(|(at, ..)| at + patience <= now) {
+        for (at, header) in self.young.iter().skip_while(|(at, _)| at + patience <= now) {
             let runs = self.by_header.get(header).map_or(0, |seen| seen.young.len() as u64);
             if runs > 0 {
                 count += runs;
@@ -106,7 +106,7 @@ impl Batches {
     /// The last slot of the oldest run that was accepted by `time`. Its locks are young no longer.
     pub fn age(&mut self, time: Millis) -> Option<Slot> {
         loop {
-            let (_, header) = self.young.front().filter(|(at, ..)| *at <= time)?;
+            let (_, header) = self.young.front().filter(|(at, _)| *at <= time)?;
             match self.by_header.get_mut(header).and_then(Seen::age) {
                 None => self.young.pop_front(),
                 slot => return slot,
