@@ -103,8 +103,6 @@ pub struct Flight {
     covered: usize,
     /// How many runs are neither covered nor given up on.
     flying: usize,
-    /// How many votes say "not yet" to one of those, on average.
-    not_yet: usize,
     /// Since when receipts are out that the validators have no certificate for.
     pub uncertified_since: Option<Millis>,
     certified: bool,
@@ -123,7 +121,6 @@ impl Flight {
             issued: context.now,
             open: tally.runs().iter().map(|run| (run.start, run.end, Stage::Flying)).collect(),
             flying: tally.runs().len(),
-            not_yet: 0,
             tally,
             awaited: context.network.validators().collect(),
             asked: vec![context.now; context.network.size()],
@@ -197,21 +194,12 @@ impl Flight {
         Wait { queued: queued_until - self.issued, quorum: context.now - self.issued }
     }
 
-    /// How many of its transfers are covered, and yet take the time of a validator that the rest must wait for.
-    pub fn in_the_way(&self, context: &Context) -> usize {
-        if self.covered > 0 && self.flying >= MANY && self.needs_one_queued(context) {
-            self.covered
-        } else {
-            0
-        }
-    }
-
-    /// Whether the runs that still fly can be covered only with a validator that says that it has a queue. This is
-    /// asked of each flight, and not of the committee, since a liar may vote at once and be of no use.
+    /// Whether it can get a quorum of votes only with a validator that says that it has a queue. This is asked of
+    /// each flight, and not of the committee, since a liar may reply at once with a vote that does not count.
     fn needs_one_queued(&self, context: &Context) -> bool {
         let voters = || self.reachable(context).filter(|&it| context.peers.was_voting(it, context.now));
         let free = voters().filter(|&it| context.peers.queue(it) <= context.settings.target_ms / 4).count();
-        let lacking = (context.network.quorum() + self.not_yet).saturating_sub(self.tally.votes());
+        let lacking = context.network.quorum().saturating_sub(self.tally.votes());
         (free + 1..=voters().count()).contains(&lacking)
     }
 
@@ -280,9 +268,7 @@ impl Flight {
                 short.push(self.short(context, *leaf, reached));
             }
         }
-        let flying: Vec<_> =
-            open.iter().filter(|(.., stage)| *stage == Stage::Flying).map(|run| run.0).collect();
-        (self.flying, self.not_yet) = (flying.len(), self.tally.not_yet(&flying));
+        self.flying = open.iter().filter(|(.., stage)| *stage == Stage::Flying).count();
         self.open = open;
         Some(Count { gained, short })
     }

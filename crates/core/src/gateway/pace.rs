@@ -75,12 +75,6 @@ const CALM_STEPS: u32 = 30;
 /// it has a queue. Then a long wait would only make wallets try other gateways, and lengthen that queue.
 pub struct Window {
     size: usize,
-    /// The transfers that have left the pool and still take room. Liars can cover most of each batch at once, and leave
-    /// the rest to a validator that must work through all of it.
-    in_the_way: usize,
-    /// What finished within the target when all was last calm. Nothing that is in the way takes the window below that,
-    /// since liars and a client could feign it together.
-    carried: usize,
     max: usize,
     target: Millis,
     /// The smoothed time to certify a batch.
@@ -110,20 +104,17 @@ impl Wait {
     pub const FOR_EVER: Self = Self { queued: Millis::MAX, quorum: Millis::MAX };
 }
 
-/// How many transfers arrived in one step, and how many were confirmed. One that is in the way counts only
-/// when it no longer is.
+/// How many transfers arrived in one step, and how many were confirmed.
 #[derive(Default)]
 struct Step {
     arrived: usize,
-    confirmed: isize,
+    confirmed: usize,
 }
 
 impl Window {
     pub fn new(settings: &Settings) -> Self {
         Self {
             size: settings.max_window,
-            in_the_way: 0,
-            carried: MIN_WINDOW / 4,
             max: settings.max_window,
             target: settings.target_ms,
             round_trip: None,
@@ -138,7 +129,7 @@ impl Window {
     }
 
     pub fn size(&self) -> usize {
-        self.size.saturating_sub(self.in_the_way).max(self.carried.min(self.size))
+        self.size
     }
 
     pub fn round_trip(&self) -> Millis {
@@ -171,9 +162,7 @@ impl Window {
         self.steps[0].arrived += count;
     }
 
-    pub fn tick(&mut self, now: Millis, in_the_way: usize) {
-        self.steps[0].confirmed += self.in_the_way.cast_signed() - in_the_way.cast_signed();
-        self.in_the_way = in_the_way;
+    pub fn tick(&mut self, now: Millis) {
         // After a long idle spell, two hundred quiet steps are as good as any more.
         self.next_step = self.next_step.max(now.saturating_sub(200 * STEP));
         while now >= self.next_step {
@@ -199,9 +188,6 @@ impl Window {
         } else {
             finishes
         };
-        if self.calm_steps >= CALM_STEPS && self.is_calm() {
-            self.carried = finishes.max(MIN_WINDOW / 4);
-        }
         let size = match self.late_steps {
             0 if self.calm_steps >= CALM_STEPS => finishes.max(self.size + self.size / 16),
             0 => finishes.max(self.size),
@@ -219,7 +205,6 @@ impl Window {
     }
 
     fn confirmed_in(&self, ago: usize, steps: usize) -> usize {
-        let sum: isize = self.steps.iter().skip(ago).take(steps).map(|step| step.confirmed).sum();
-        sum.max(0).cast_unsigned()
+        self.steps.iter().skip(ago).take(steps).map(|step| step.confirmed).sum()
     }
 }

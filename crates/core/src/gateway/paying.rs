@@ -149,7 +149,7 @@ impl Paying {
         for found in self.lookups.tick(context, self.window.round_trip()) {
             self.resolve(context, found);
         }
-        self.window.tick(context.now, self.flights.values().map(|it| it.in_the_way(context)).sum());
+        self.window.tick(context.now);
         self.pool.wake(context.now);
         if context.peers.is_outage(context.now) && self.pool.ready() > 0 {
             // These will all be back at once, and more with them than could be voted on before their batches expire.

@@ -131,8 +131,6 @@ impl Peers {
                 let sample = wall.saturating_sub(header.issued).min(60_000);
                 peer.vote_time = Some(peer.vote_time.map_or(sample, |old| (3 * old + sample + 2) / 4));
             }
-            // It was too late to vote, and is at work all the same.
-            Reply::Delivered(_) => peer.voted = Some(now),
             Reply::Rejected(Rejection::Early | Rejection::Fenced) => peer.mistimed = Some(now),
             Reply::Status(status) => {
                 if let Some((_, sent)) = self.polls.iter().find(|(poll, _)| *poll == id) {

@@ -66,17 +66,6 @@ impl Tally {
         })
     }
 
-    /// How many say "not yet" to one of `leaves`, on average over a sample. Other refusals can be true for ever, and
-    /// then a client could make its own runs look like overload.
-    pub fn not_yet(&self, leaves: &[usize]) -> usize {
-        const SAMPLE: usize = 8;
-        let sample = leaves.iter().step_by(leaves.len().div_ceil(SAMPLE).max(1));
-        let is_not_yet = |(_, it): &(_, &Refusal)| !matches!(it, Refusal::Conflict(_) | Refusal::Settled);
-        let (count, refusals) =
-            (sample.len(), sample.flat_map(|&leaf| self.refusals(leaf)).filter(is_not_yet).count());
-        (refusals + count / 2) / count.max(1)
-    }
-
     /// Whose votes do not cover all of `leaves`.
     pub fn refusers(&self, leaves: impl Iterator<Item = usize>) -> Vec<ValidatorId> {
         let places: Vec<_> = leaves.map(|leaf| self.place(leaf)).collect();

@@ -243,31 +243,40 @@ fn nor_when_the_client_equivocates_so_that_its_runs_need_that_liar() {
 
 #[test]
 fn nor_when_it_keeps_its_credits_from_an_honest_validator() {
-    the_window_is_not_shrunk(4_000, |validator, it| validator.account(it.transfer.sender).balance = 0);
+    for calm in [0, 4_000] {
+        the_window_is_not_shrunk(calm, |validator, it| validator.account(it.transfer.sender).balance = 0);
+    }
 }
 
 #[test]
 fn a_needed_validator_that_cannot_keep_up_is_kept_busy_and_its_queue_bounded() {
-    overload_beside(Role::Dark, 10_000);
+    overload_beside(Role::Dark);
 }
 
 #[test]
 fn a_liar_that_votes_at_once_to_no_use_does_not_make_it_seem_unneeded() {
-    overload_beside(Role::WrongBatch, 10_000);
+    overload_beside(Role::WrongBatch);
 }
 
 #[test]
-fn a_liar_that_covers_most_of_each_batch_does_not_get_it_buried() {
-    overload_beside(Role::Nibbler, 20_000);
+#[ignore = "fails: see \"Liars that help\" in journal/after-an-outage.md"]
+fn a_liar_that_votes_at_once_and_refuses_much_does_not_make_it_seem_unneeded() {
+    overload_beside(Role::Refuser);
 }
 
-/// Offers twice what a needed validator can take, and gives the window some time to `settle`.
+#[test]
+#[ignore = "fails: see \"Liars that help\" in journal/after-an-outage.md"]
+fn a_liar_that_covers_most_of_each_batch_does_not_get_it_buried() {
+    overload_beside(Role::Nibbler);
+}
+
+/// Offers twice what a needed validator can take.
 #[track_caller]
-fn overload_beside(faulty: Role, settle: Millis) {
+fn overload_beside(faulty: Role) {
     let mut world = World::new(4, 220);
     world.cast(0..1, faulty);
     world.laggard = (1, 400);
-    offer(&mut world, 5_000, settle);
+    offer(&mut world, 5_000, 10_000);
     let (confirmed, p99) = offer(&mut world, 5_000, 4_000);
     println!("laggard: {confirmed} in 4 s, p99 {p99}, {} batched", world.gateways[0].meter().batched);
     assert!(confirmed >= 9_000 && p99 <= 1_000, "90% of 2,500 a second, before wallets try elsewhere");

@@ -5,11 +5,12 @@
 
 use super::Node;
 use lantern_net::NetworkFolder;
-use std::{collections::BTreeMap, io};
+use std::{collections::BTreeMap, io, time::Duration};
 use tokio::{
     io::copy_bidirectional_with_sizes,
     net::{TcpListener, TcpStream},
     sync::watch,
+    time::sleep,
 };
 
 const BUFFER: usize = 64 << 10;
@@ -59,8 +60,12 @@ fn listen(target: String, ends: [Switch; 2]) -> io::Result<String> {
     let listener = TcpListener::from_std(listener)?;
     let address = listener.local_addr()?;
     tokio::spawn(async move {
-        while let Ok((near, _)) = listener.accept().await {
-            tokio::spawn(carry(near, target.clone(), ends.clone()));
+        loop {
+            match listener.accept().await {
+                Ok((near, _)) => drop(tokio::spawn(carry(near, target.clone(), ends.clone()))),
+                // The lab may be short of files for a moment. To give up would make a cut last for ever.
+                Err(_) => sleep(Duration::from_millis(100)).await,
+            }
         }
     });
     Ok(address.to_string())
