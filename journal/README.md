@@ -21,6 +21,7 @@ the day that it was written. [The design](../docs/design.md) describes the syste
 - [A cheaper rules' thread](the-rules-thread.md): waiting for memory, and who split the huge pages.
 - [Fetching what was in our own queue](own-queue.md): the collapse with 33 slow, and why refusing sooner was worse.
 - [Reads at full size](reads-at-full-size.md): the check that failed, and what its counters say. Our guess, which was a sixth of the truth.
+- [After an outage](after-an-outage.md): the slowest validator, faster catching up, late signers, and liars that help.
 - [Laggards that stayed behind](laggards.md): why a validator that is catching up must sometimes stop voting.
 - [Founding a network among strangers](genesis-ceremony.md): a genesis that anyone assembles and everyone verifies.
 

@@ -44,6 +44,7 @@ a cut, and in the end their disks were spent.
 So it was near nine tenths busy, and took as many bytes as before for fewer payments. Its own work is twice the sixth that ticks should get. The rest may be the copies for
 states that were computed again and again and never agreed on, which nothing rations. It held over 100,000 locks, which reads wait for. Start there: charge a state's slices as
 ticks are, and find why no cut succeeds in a backlog. [The test with 40 validators](overload.md#making-it-happen-on-one-machine) has a state a tenth the size.
+[We went on from here](after-an-outage.md). The copies were not the cause: long ticks were.
 
 ## What we did not do
 - **Park only the transfer, and not its batch.** That would remove the cause, but cuts and the log both name whole entries.

@@ -104,7 +104,8 @@ and the network settled 145,000 a second, with a p99 of 5.8 s and no broken prom
 - The lab cannot hold a backlog of over half a million on a machine with no idle time. It stalls, and twice ran out of files.
 
 ## What a review of the ten-second wait found
-These are from reading, and **none is fixed**. The wait was in the code of the check that failed after a split, and the first and third may have had a part in that.
+These were from reading. The wait was in the code of the check that failed after a split, and the first and third may have had a part in that.
+All but the fourth [have since](after-an-outage.md) been fixed. That one costs only a second try, with the same bytes.
 
 1. A validator keeps a batch for 8 s, so it drops a certificate that comes in the last two, and must fetch the batch.
 2. If a useless reply completes the quorum after 6 s, the flight is dropped with no appeal. Both limits should count from that reply.
