@@ -26,7 +26,7 @@ showed that a transfer cost that thread about 2.3 µs in calm, and 3.7 in a back
 | Each read walked the locks of a hot merchant by itself, and each tick made a pass over all young locks | The reads of a pass share its walk. Passes and ticks are rarer beside a queue |
 | Holders hand over different parts of a backlog, so duty could issue 64,000 a second, nearly all still with their gateways | 1,024 senders in a batch |
 | A validator that is behind voted on batches that were long certified, and then fetched them too | The last certificate jumps the queue, as a vouch does. The batch is settled with no vote |
-| Two allocations for each lock, a tenth of the thread | Vacant ones are used again. The misses mostly moved, and we cannot show a gain |
+| Two allocations for each lock, a tenth of the thread | As before. Using vacant ones again (`86323f0`) only moved the cache misses, so we took that out |
 
 This is how many seconds after the thaw the last backlog of over 10,000 ended. The runs alternated.
 
@@ -55,7 +55,7 @@ In the simulator, with 16 validators and up to 150 ms each way, this is how long
 The last row shows nothing, but the simulator has no bandwidth, and real replies are cut at 2 MB. We kept it, by arithmetic alone, for a validator that is not voting.
 
 ## Cuts and disks
-- A signer had 3 s to settle a cut. It now has a third of a turn, and the cut lists that much more. That keeps about 120 MB more of recent batches.
+- A signer had 3 s to settle a cut. It now has a third of a turn, and the cut lists that much more. Recent batches are kept for longer, which cost about 100 MiB at 70,000 a second.
 - A validator that was rejoining fetched a checkpoint if any one peer had pruned. It now waits until the others have failed it.
 - After a fetch, the log was still too long, so it began another, and never signed a cut. It now fetches only one that it had a chance to sign.
 - At 31/32 of its budget it stopped, and needed its operator. It now stops settling, and installs the next checkpoint. If a quorum needs it to make that

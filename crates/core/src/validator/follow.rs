@@ -267,9 +267,8 @@ impl Validator {
         self.fetch_for_a_cut();
         let (peers, heard) = (&self.follower.peers, self.heard_until());
         let is_due = |peer: &Peer| peer.source.is_free(now) && peer.is_ahead_since(heard);
-        let mut room = self
-            .fetches_at_once(MAX_FETCHES)
-            .saturating_sub(peers.iter().filter(|it| it.source.is_prompt(now)).count());
+        let busy = peers.iter().filter(|it| it.source.is_prompt(now)).count();
+        let mut room = self.fetches_at_once(MAX_FETCHES).saturating_sub(busy);
         if room == 0 || !peers.iter().any(is_due) {
             return;
         }

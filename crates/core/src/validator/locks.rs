@@ -86,25 +86,18 @@ impl Locked {
     }
 }
 
-type Berth = Box<(Address, Locked)>;
-
-/// Several batches' worth of vacant berths.
-const MAX_VACANT: usize = 1 << 15;
-
 /// Every account that has an open lock.
 #[derive(Debug)]
 pub(super) struct Locks {
     hasher: Hasher,
-    /// Boxed, so that the table stays in the cache.
-    accounts: HashTable<Berth>,
-    /// Berths that accounts have just left. They are still in the cache, and the allocator's next one is not.
-    vacant: Vec<Berth>,
+    /// Boxed, so that the table stays in the cache, and a new account takes memory that another has just left.
+    accounts: HashTable<Box<(Address, Locked)>>,
     pub spares: Spares,
 }
 
 impl Locks {
     pub fn new(hasher: Hasher) -> Self {
-        Self { hasher, accounts: HashTable::new(), vacant: Vec::new(), spares: Spares::default() }
+        Self { hasher, accounts: HashTable::new(), spares: Spares::default() }
     }
 
     pub fn len(&self) -> usize {
@@ -137,21 +130,11 @@ impl Locks {
         }));
     }
 
-    /// Does the same for the berths that the next `count` accounts will take.
-    pub fn warm_vacant(&self, count: usize) {
-        let berths = self.vacant.iter().rev().take(count);
-        black_box(
-            berths.fold(0, |sum, it| sum ^ u64::from(it.0.0[0]) ^ it.1.locks.len() as u64 ^ it.1.tried_at),
-        );
-    }
-
     /// The account's locks, for adding at least one.
     pub fn open(&mut self, sender: Address) -> &mut Locked {
         let hash = |address| self.hasher.hash_one::<Address>(address);
         let account = self.accounts.entry(hash(sender), |it| it.0 == sender, |it| hash(it.0));
-        let berth = account.or_insert_with(|| self.vacant.pop().unwrap_or_default()).into_mut();
-        berth.0 = sender;
-        &mut berth.1
+        &mut account.or_insert_with(|| Box::new((sender, Locked::default()))).into_mut().1
     }
 
     /// What a report says of an account: its candidates beyond `after`, in order, as many as fit.
@@ -199,10 +182,7 @@ impl Locks {
             locked.locks.pop_front();
         }
         if locked.locks.is_empty() {
-            let is_small = locked.locks.capacity() == 1 && locked.trails.capacity() == 0;
-            locked.tried_at = 0;
-            let (berth, _) = account.remove();
-            self.vacant.extend((is_small && self.vacant.len() < MAX_VACANT).then_some(berth));
+            account.remove();
         } else if settled.sequence.is_multiple_of(256) {
             trail::trim(&mut locked.trails, settled.sequence + 1);
         }

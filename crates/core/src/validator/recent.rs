@@ -7,8 +7,8 @@
 //! that it takes, and no more, and entries that settled nothing cannot push out those that did.
 
 use super::{record::entry_weight, settle::Learnt};
-use lantern_protocol::{Entry, Millis, Transfer};
-use std::collections::{BTreeMap, VecDeque};
+use lantern_protocol::{Entry, EntryId, Millis, Transfer};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// However fast a validator catches up, it remembers no more transfers than this.
 const MAX_TRANSFERS: usize = 4 << 20;
@@ -74,6 +74,19 @@ impl Recent {
 
     pub fn steps(&self) -> impl DoubleEndedIterator<Item = &Step> {
         self.steps.iter().map(|(step, _)| step)
+    }
+
+    /// The newest entries that something has settled from `since` a time. If there are more than `most`, also returns
+    /// when the newest step that is left out was.
+    pub fn latest(&self, since: Millis, most: usize) -> (BTreeSet<EntryId>, Option<Millis>) {
+        let mut ids = BTreeSet::new();
+        for step in self.steps().rev().take_while(|step| step.at >= since) {
+            if ids.len() == most {
+                return (ids, Some(step.at));
+            }
+            ids.insert(step.learnt.id);
+        }
+        (ids, None)
     }
 
     /// Every entry that came lately, whether it settled anything or not.

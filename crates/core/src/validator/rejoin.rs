@@ -171,10 +171,8 @@ impl Validator {
 
     /// Whether it has caught up with some peers, and has since waited in vain for the rest of a quorum.
     pub(super) fn is_rejoin_held_up(&self) -> bool {
-        self.rejoin
-            .as_ref()
-            .and_then(|it| it.followed_at)
-            .is_some_and(|at| self.now.steady >= at + self.cut_lag())
+        let followed_at = self.rejoin.as_ref().and_then(|it| it.followed_at);
+        followed_at.is_some_and(|at| self.now.steady >= at + self.cut_lag())
     }
 
     /// Votes at once, after an [`Effect::Reload`](super::Effect::Reload) that says so. The disk has been in

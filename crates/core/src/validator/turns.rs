@@ -8,7 +8,7 @@
 
 use super::{Audience, Event, Validator};
 use lantern_protocol::{Cut, Millis, Signed, Slot, ValidatorId, wire::Request};
-use std::{cmp::Reverse, collections::BTreeSet};
+use std::cmp::Reverse;
 
 /// The most entries, or parked accounts, that fit in a cut.
 const MAX_LISTED: usize = 65_536;
@@ -81,17 +81,11 @@ impl Validator {
 
     fn propose(&mut self, rank: Rank) {
         // A signer undoes what it settled in the last margin, unless that is listed. If it lags, that is older here.
-        let mut entries = BTreeSet::new();
-        let mut steps = self.recent.steps().rev().map(|step| (self.now.steady - step.at, step.learnt.id));
-        let left_out = steps.find(|&(age, id)| {
-            let is_listed = age <= self.cut_margin() + self.cut_lag() && entries.len() < MAX_LISTED;
-            entries.extend(is_listed.then_some(id));
-            !is_listed
-        });
-        drop(steps);
+        let ago = |span| self.now.steady.saturating_sub(span);
+        let (entries, left_out) = self.recent.latest(ago(self.cut_margin() + self.cut_lag()), MAX_LISTED);
         let next = |&sender| Slot { sender, sequence: self.ledger.next(&sender) };
         let parked: Vec<_> = self.parked.senders().take(MAX_LISTED + 1).map(next).collect();
-        if left_out.is_some_and(|(age, _)| age <= 2 * self.cut_margin()) || parked.len() > MAX_LISTED {
+        if left_out >= Some(ago(2 * self.cut_margin())) || parked.len() > MAX_LISTED {
             // It is far behind, and the others could not undo that much.
             self.turns.rank = rank;
             return;

@@ -12,7 +12,8 @@ use lantern_protocol::{
 use std::ops::Range;
 
 /// A validator with no room to park drops certificates, so every lock that it opens stays open and grows overdue.
-/// Beyond this many accounts that are not frozen it stops voting, or tending them would take the time that it needs to catch up.
+/// Beyond this many accounts that are not frozen it stops voting, or tending them would take the time that it needs
+/// to catch up.
 const MAX_LOCKED_WHILE_BEHIND: usize = 1 << 15;
 
 /// What a validator made of a batch.
@@ -52,7 +53,6 @@ impl Validator {
                     runs[run..].iter().take(WARM).map(|it| &signed.batch.transfers()[it.start].sender);
                 self.ledger.warm(ahead.clone());
                 self.locks.warm(ahead);
-                self.locks.warm_vacant(WARM);
             }
             let transfers = &signed.batch.transfers()[leaves.clone()];
             let (next, available) = self.means(&transfers[0].sender);
