@@ -52,6 +52,10 @@ impl Clients {
         self.held
     }
 
+    pub fn held_by(&self, client: Client) -> usize {
+        self.tabs.get(&client).map_or(0, |tab| tab.held)
+    }
+
     pub fn any_stalled(&self) -> bool {
         self.stalled > 0
     }

@@ -19,7 +19,7 @@ use lantern_protocol::{
     Millis, SignedBatch, Slot, ValidatorId,
     wire::{Rejection, Reply, Request},
 };
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 /// How long votes are counted for.
 const LIFETIME: Millis = 6_000;
@@ -103,6 +103,10 @@ pub struct Flight {
     covered: usize,
     /// How many runs are neither covered nor given up on.
     flying: usize,
+    /// Where each of those stands that lacks the vote of a validator with a queue, while other runs did not.
+    pub held_up: Vec<Slot>,
+    /// How many transfers it has covered, and not yet [cleared](Self::clear).
+    pub in_the_way: usize,
     /// Since when receipts are out that the validators have no certificate for.
     pub uncertified_since: Option<Millis>,
     certified: bool,
@@ -121,6 +125,8 @@ impl Flight {
             issued: context.now,
             open: tally.runs().iter().map(|run| (run.start, run.end, Stage::Flying)).collect(),
             flying: tally.runs().len(),
+            held_up: Vec::new(),
+            in_the_way: 0,
             tally,
             awaited: context.network.validators().collect(),
             asked: vec![context.now; context.network.size()],
@@ -190,17 +196,38 @@ impl Flight {
         if !is_waiting {
             return Wait::default();
         }
-        let queued_until = self.half_at.filter(|_| !self.needs_one_queued(context)).unwrap_or(context.now);
+        let needs_one_queued = || self.only_with_one_queued(context).contains(&self.lacking(context, 0));
+        let queued_until = self.half_at.filter(|_| !needs_one_queued()).unwrap_or(context.now);
         Wait { queued: queued_until - self.issued, quorum: context.now - self.issued }
     }
 
-    /// Whether it can get a quorum of votes only with a validator that says that it has a queue. This is asked of
-    /// each flight, and not of the committee, since a liar may reply at once with a vote that does not count.
-    fn needs_one_queued(&self, context: &Context) -> bool {
+    /// The numbers of votes that it can still get, but only with a validator that says that it has a queue. This is
+    /// asked of each flight, and not of the committee, since a liar may reply at once with a vote that does not count.
+    fn only_with_one_queued(&self, context: &Context) -> RangeInclusive<usize> {
         let voters = || self.reachable(context).filter(|&it| context.peers.was_voting(it, context.now));
         let free = voters().filter(|&it| context.peers.queue(it) <= context.settings.target_ms / 4).count();
-        let lacking = context.network.quorum().saturating_sub(self.tally.votes());
-        (free + 1..=voters().count()).contains(&lacking)
+        free + 1..=voters().count()
+    }
+
+    /// How many votes a leaf lacks, if it was `refused` by so many.
+    fn lacking(&self, context: &Context, refused: usize) -> usize {
+        (context.network.quorum() + refused).saturating_sub(self.tally.votes())
+    }
+
+    fn find_held_up(&self, context: &Context) -> Vec<Slot> {
+        if self.covered == 0 || self.flying == 0 {
+            return Vec::new();
+        }
+        let too_many = self.only_with_one_queued(context);
+        let flying = self.open.iter().filter(|(.., stage)| *stage == Stage::Flying).map(|(leaf, ..)| *leaf);
+        let held_up =
+            flying.filter(|&leaf| too_many.contains(&self.lacking(context, self.tally.refused(leaf))));
+        held_up.map(|leaf| self.batch.batch.transfers()[leaf].slot()).collect()
+    }
+
+    /// Once it waits for little more, what it has covered is out of the way. Returns how much that newly is.
+    pub fn clear(&mut self) -> usize {
+        if self.flying < MANY { std::mem::take(&mut self.in_the_way) } else { 0 }
     }
 
     /// When a quorum had replied. Liars can reply at once and to no use, so that does not count while much
@@ -270,6 +297,7 @@ impl Flight {
         }
         self.flying = open.iter().filter(|(.., stage)| *stage == Stage::Flying).count();
         self.open = open;
+        self.held_up = self.find_held_up(context);
         Some(Count { gained, short })
     }
 
@@ -285,6 +313,7 @@ impl Flight {
         });
         if !gained.is_empty() {
             self.covered += gained.len();
+            self.in_the_way += gained.len();
             self.gained_at = Some(now);
         }
         gained

@@ -18,6 +18,7 @@ mod cursor;
 mod evidence;
 mod feed;
 mod flight;
+mod hindrance;
 mod interface;
 mod lookups;
 mod meter;

@@ -154,8 +154,8 @@ impl Window {
         self.worst = Wait { queued: self.worst.queued.max(queued), quorum: self.worst.quorum.max(quorum) };
     }
 
-    pub fn confirmed(&mut self) {
-        self.steps[0].confirmed += 1;
+    pub fn confirmed(&mut self, count: usize) {
+        self.steps[0].confirmed += count;
     }
 
     pub fn arrived(&mut self, count: usize) {

@@ -8,6 +8,7 @@ use super::{
     context::{AskId, Context},
     evidence::Evidence,
     flight::{Count, Flight},
+    hindrance::Hindrance,
     lookups::{Asker, Found, Lookups},
     pace::{Pace, Wait, Window},
     pool::{Pool, Unpooled},
@@ -38,6 +39,7 @@ pub struct Paying {
     evidence: Evidence,
     pace: Pace,
     window: Window,
+    hindrance: Hindrance,
     seniority: Seniority,
     /// How many transfers have arrived since the last batch.
     arrived: usize,
@@ -52,6 +54,7 @@ impl Paying {
             evidence: Evidence::default(),
             pace: Pace::new(context.batch_interval(), FULL_RATE),
             window: Window::new(&context.settings),
+            hindrance: Hindrance::new(&context.settings),
             seniority: Seniority::new(context.hasher()),
             arrived: 0,
         }
@@ -63,6 +66,10 @@ impl Paying {
 
     pub fn window(&self) -> usize {
         self.window.size()
+    }
+
+    fn window_for(&self, client: Client) -> usize {
+        self.hindrance.limit(client).map_or(self.window(), |limit| limit.min(self.window()))
     }
 
     pub fn is_calm(&self) -> bool {
@@ -77,7 +84,8 @@ impl Paying {
         checking: (usize, usize),
         transfers: &mut Vec<SignedTransfer>,
     ) -> Vec<Slot> {
-        let room = |percent| context.clients.room(context.now, client, self.window.size(), percent, checking);
+        let window = self.window_for(client);
+        let room = |percent| context.clients.room(context.now, client, window, percent, checking);
         // A flood must be cheap to refuse, so what could never fit earns no seniority.
         let excess = transfers.split_off(transfers.len().min(context.clients.trust(context.now, client)));
         let mut admitted = 0;
@@ -99,9 +107,10 @@ impl Paying {
     }
 
     pub fn submit(&mut self, context: &mut Context, client: Client, ticket: Ticket, all: &[SignedTransfer]) {
-        let room = context.clients.room(context.now, client, self.window.size(), 100, (0, 0));
+        let room = context.clients.room(context.now, client, self.window_for(client), 100, (0, 0));
         self.arrived += all.len().min(room);
         self.window.arrived(all.len());
+        self.hindrance.window.arrived(all.len());
         for (at, &signed) in all.iter().enumerate() {
             let pooled = if at < room {
                 self.pool.insert(context, client, ticket, signed)
@@ -150,6 +159,7 @@ impl Paying {
             self.resolve(context, found);
         }
         self.window.tick(context.now);
+        self.hindrance.tick(context, &self.pool, self.flights.values());
         self.pool.wake(context.now);
         if context.peers.is_outage(context.now) && self.pool.ready() > 0 {
             // These will all be back at once, and more with them than could be voted on before their batches expire.
@@ -194,6 +204,7 @@ impl Paying {
             flight.certify(context);
         }
         flight.chase(context);
+        self.hindrance.follow(context.now, flight);
     }
 
     fn harvest(&mut self, context: &mut Context, flight: &mut Flight, count: Count) {
@@ -209,7 +220,7 @@ impl Paying {
             }
             if let Some(pooled) = self.pool.take(context, transfer.slot(), |it| it.transfer == *transfer) {
                 pooled.tickets().for_each(|it| owed.entry(it).or_default().push(prover.inclusion(leaf)));
-                self.window.confirmed();
+                self.window.confirmed(1);
                 context.meter.confirmed(context.now - pooled.since);
                 if context.clients.any_stalled() {
                     self.pool.credit(transfer.recipient);

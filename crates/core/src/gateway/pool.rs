@@ -107,6 +107,12 @@ impl Pool {
         self.turns.ready.len()
     }
 
+    /// Who submitted the transfer at `slot`, if it still waits.
+    pub fn client(&self, slot: Slot) -> Option<Client> {
+        let sender = self.senders.get(&slot.sender)?;
+        Some(sender.transfers[sender.find(slot.sequence).ok()?].client)
+    }
+
     pub fn insert(
         &mut self,
         context: &mut Context,

@@ -259,13 +259,11 @@ fn a_liar_that_votes_at_once_to_no_use_does_not_make_it_seem_unneeded() {
 }
 
 #[test]
-#[ignore = "fails: see \"Liars that help\" in journal/after-an-outage.md"]
 fn a_liar_that_votes_at_once_and_refuses_much_does_not_make_it_seem_unneeded() {
     overload_beside(Role::Refuser);
 }
 
 #[test]
-#[ignore = "fails: see \"Liars that help\" in journal/after-an-outage.md"]
 fn a_liar_that_covers_most_of_each_batch_does_not_get_it_buried() {
     overload_beside(Role::Nibbler);
 }

@@ -4,6 +4,7 @@
 mod appeals;
 mod asking;
 mod feed;
+mod hindrance;
 mod load;
 mod overload;
 mod paying;
