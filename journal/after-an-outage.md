@@ -30,11 +30,11 @@ showed that a transfer cost that thread about 2.3 µs in calm, and 3.7 in a back
 
 This is how many seconds after the thaw the last backlog of over 10,000 ended. The runs alternated.
 
-| Case | `42e9d25` | `86323f0` | FINAL |
-|---|---|---|---|
-| Three dark | 31, 26, 26 | 20, 20, 23 | DARK |
-| Three lying, and a fourth killed, so that a quorum needs a liar too | 14, 22, 44 | 12, 4, 11 | LYING |
-| [Forty validators](overload.md#making-it-happen-on-one-machine) at 38,000, none throttled, on a machine with no idle time | 13, 14, 18 | 13, 15, 15 | not run |
+| Case | `42e9d25` | `86323f0` |
+|---|---|---|
+| Three dark | 31, 26, 26 | 20, 20, 23 |
+| Three lying, and a fourth killed, so that a quorum needs a liar too | 14, 22, 44 | 12, 4, 11 |
+| [Forty validators](overload.md#making-it-happen-on-one-machine) at 38,000, none throttled, on a machine with no idle time | 13, 14, 18 | 13, 15, 15 |
 
 So it helps where one thread is the limit, and not where the machine is. The old code recovered too in all of these. It had not in an earlier run
 at 120,000 a second, where it confirmed about 105,000 for 30 s.
