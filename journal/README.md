@@ -30,6 +30,7 @@ the day that it was written. [The design](../docs/design.md) describes the syste
 - [When a batch leaves](gateway-pace.md): the interval between batches, and what a hot sender does meanwhile.
 - [Backlogs that feed themselves](backlogs.md): seven ways in which being behind made more work.
 - [Overload that did not end](overload.md): six loops, a needed validator's queue, and who goes first.
+- [An overload that liars hide](hidden-overload.md): a second window, and whom it may bind.
 - [Appeals](appeals.md): a refused run, when a silent validator may be dark or only stalled.
 - [What a gateway admits](gateway-admission.md): overload, floods, and what a transfer costs it.
 - [A payment feed that survives its sources](payment-feed.md): changing validators without a clock.

@@ -62,12 +62,12 @@ The last row shows nothing, but the simulator has no bandwidth, and real replies
   checkpoint, it still needs its operator.
 
 ## Liars that help
-**This is not solved, and two tests are kept that fail.** A liar accepts half or three quarters of each batch, and the rest needs an honest validator that cannot
+**This was not solved here, but [later, in part](hidden-overload.md).** A liar accepts half or three quarters of each batch, and the rest needs an honest validator that cannot
 keep up. The gateway sees most transfers confirmed at once, and admits more. In virtual time, at twice that validator's capacity:
 
 | Rule | That validator's queue | A liar claims a queue, and a client keeps a ninth of the runs from one honest validator |
 |---|---|---|
-| As before, and now | 19 s after 15, and growing | No loss |
+| As before | 19 s after 15, and growing | No loss |
 | No leeway if the refused runs need a validator with a queue | Swings from 1 to 4 s | Not tried |
 | … and what the liar covered takes room in the window (`30d0662`) | 0.55 s, at its full capacity | **23% fewer confirmed** |
 | … but never below what was last carried in calm (`86323f0`) | 0.55 s from cold. After a calm spell, **p99 5.5 s** | No loss after a calm spell. After a quiet one, **half** |

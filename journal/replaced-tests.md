@@ -199,7 +199,7 @@ That was under two of the test's batches. It now looks more often at budgets und
 ## Liars that help: swapped, and put back
 We wrote a test of [an overloaded validator beside a liar that refuses half of each batch](after-an-outage.md#liars-that-help). It failed, and took two minutes. While
 working on a remedy we replaced it with two other liars, and gave one of them twice as long to settle. A reviewer found that this was not as strict, and that we had not said so.
-The first is back, and the other has the first's timing. **Both fail, and are marked as ignored.** We could not mend the system without opening a worse hole.
+The first is back, and the other has the first's timing. Both failed, and were marked as ignored until [the gateway was mended](hidden-overload.md). They now pass, and a reviewer confirmed that they are unchanged.
 
 ## A cut that never healed
 A run with `--outage 150 --reads 300` and a liar, among four validators, gave no verdict. With two of four faulty, reads piled up, and the lab ran out of files. Its proxy

@@ -22,6 +22,9 @@ const MAX_DEBT: Millis = 5_000;
 const TRUST: (usize, usize) = (4 * MAX_RUN, 256);
 const DEBT_REMEMBERED: Millis = 10_000;
 
+/// A client is hindered by this many transfers that are held up, if they are also one in so many of its own.
+const HINDERED_BY: (usize, usize) = (16, 8);
+
 /// What a client may spend on calls each millisecond, and how many milliseconds it may save up.
 const ALLOWANCE: (u64, Millis) = (10, 1_000);
 
@@ -34,6 +37,9 @@ struct Tab {
     distrusted_until: Millis,
     /// Its confirmed transfers, less an eighth every second or so. A short stall leaves most of it.
     earned: usize,
+    /// Its transfers that left the pool, and those that were held up. Both are halved every second or so.
+    ended: usize,
+    held_up: usize,
     /// The time, in units of allowance, by which its calls will have been paid for.
     spent_until: u64,
 }
@@ -50,10 +56,6 @@ pub struct Clients {
 impl Clients {
     pub fn held(&self) -> usize {
         self.held
-    }
-
-    pub fn held_by(&self, client: Client) -> usize {
-        self.tabs.get(&client).map_or(0, |tab| tab.held)
     }
 
     pub fn any_stalled(&self) -> bool {
@@ -100,10 +102,19 @@ impl Clients {
     pub fn release(&mut self, client: Client, confirmed: bool) {
         let tab = self.tabs.get_mut(&client).expect("a client that holds a transfer has a tab");
         tab.held -= 1;
+        tab.ended += 1;
         tab.earned += usize::from(confirmed);
         tab.debt_until = tab.debt_until.saturating_sub(confirmed.into());
         self.holders -= usize::from(tab.held == 0);
         self.held -= 1;
+    }
+
+    pub fn hold_up(&mut self, client: Client) {
+        self.tabs.get_mut(&client).expect("a client that holds a transfer has a tab").held_up += 1;
+    }
+
+    pub fn is_hindered(&self, client: Client) -> bool {
+        self.tabs.get(&client).is_some_and(|tab| tab.held_up >= HINDERED_BY.0.max(tab.ended / HINDERED_BY.1))
     }
 
     /// Counts one sender's `transfers` as stalled. Returns false, and counts them as waste, if there is
@@ -152,6 +163,7 @@ impl Clients {
     pub fn forget_idle(&mut self, now: Millis) {
         self.tabs.retain(|_, tab| {
             tab.earned -= tab.earned.div_ceil(8);
+            (tab.ended, tab.held_up) = (tab.ended / 2, tab.held_up / 2);
             let owes = tab.debt_until.max(tab.distrusted_until) > now || tab.spent_until > now * ALLOWANCE.0;
             owes || tab.held + tab.stalled + tab.earned > 0
         });

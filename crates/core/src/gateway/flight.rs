@@ -32,7 +32,7 @@ const LOST_AFTER: Millis = 4_500;
 const STALLED_AFTER: Millis = 10_000;
 
 /// So many runs are not all held up for reasons of their own.
-const MANY: usize = 4;
+pub const MANY: usize = 4;
 
 /// A batch goes again to a validator no more often than this, and ever more rarely to one that stays busy.
 const CHASE_EVERY: Millis = 500;
@@ -100,13 +100,9 @@ pub struct Flight {
     /// Whether its deadline has passed. Runs that still fly after that are under appeal.
     overdue: bool,
     appeal: Appeal,
-    covered: usize,
+    pub covered: usize,
     /// How many runs are neither covered nor given up on.
-    flying: usize,
-    /// Where each of those stands that lacks the vote of a validator with a queue, while other runs did not.
-    pub held_up: Vec<Slot>,
-    /// How many transfers it has covered, and not yet [cleared](Self::clear).
-    pub in_the_way: usize,
+    pub flying: usize,
     /// Since when receipts are out that the validators have no certificate for.
     pub uncertified_since: Option<Millis>,
     certified: bool,
@@ -125,8 +121,6 @@ impl Flight {
             issued: context.now,
             open: tally.runs().iter().map(|run| (run.start, run.end, Stage::Flying)).collect(),
             flying: tally.runs().len(),
-            held_up: Vec::new(),
-            in_the_way: 0,
             tally,
             awaited: context.network.validators().collect(),
             asked: vec![context.now; context.network.size()],
@@ -196,38 +190,37 @@ impl Flight {
         if !is_waiting {
             return Wait::default();
         }
-        let needs_one_queued = || self.only_with_one_queued(context).contains(&self.lacking(context, 0));
+        let needs_one_queued = || {
+            self.only_with_a_queue(context, context.settings.target_ms / 4)
+                .contains(&self.lacking(context, 0))
+        };
         let queued_until = self.half_at.filter(|_| !needs_one_queued()).unwrap_or(context.now);
         Wait { queued: queued_until - self.issued, quorum: context.now - self.issued }
     }
 
-    /// The numbers of votes that it can still get, but only with a validator that says that it has a queue. This is
-    /// asked of each flight, and not of the committee, since a liar may reply at once with a vote that does not count.
-    fn only_with_one_queued(&self, context: &Context) -> RangeInclusive<usize> {
+    /// The first open slot of each run that can be covered only by a validator with a long queue.
+    pub fn held_up(&self, context: &Context) -> impl Iterator<Item = Slot> {
+        let out_of_reach = self.only_with_a_queue(context, context.settings.target_ms / 2);
+        let is_held_up =
+            move |&leaf: &usize| out_of_reach.contains(&self.lacking(context, self.tally.refused(leaf)));
+        self.open
+            .iter()
+            .map(|(leaf, ..)| *leaf)
+            .filter(is_held_up)
+            .map(|leaf| self.batch.batch.transfers()[leaf].slot())
+    }
+
+    /// The numbers of votes that it can still get, but only with a validator that says that its queue is `over` so long.
+    /// This is asked of each flight, and not of the committee, since a liar may reply at once with a vote that does not count.
+    fn only_with_a_queue(&self, context: &Context, over: Millis) -> RangeInclusive<usize> {
         let voters = || self.reachable(context).filter(|&it| context.peers.was_voting(it, context.now));
-        let free = voters().filter(|&it| context.peers.queue(it) <= context.settings.target_ms / 4).count();
+        let free = voters().filter(|&it| context.peers.queue(it) <= over).count();
         free + 1..=voters().count()
     }
 
     /// How many votes a leaf lacks, if it was `refused` by so many.
     fn lacking(&self, context: &Context, refused: usize) -> usize {
         (context.network.quorum() + refused).saturating_sub(self.tally.votes())
-    }
-
-    fn find_held_up(&self, context: &Context) -> Vec<Slot> {
-        if self.covered == 0 || self.flying == 0 {
-            return Vec::new();
-        }
-        let too_many = self.only_with_one_queued(context);
-        let flying = self.open.iter().filter(|(.., stage)| *stage == Stage::Flying).map(|(leaf, ..)| *leaf);
-        let held_up =
-            flying.filter(|&leaf| too_many.contains(&self.lacking(context, self.tally.refused(leaf))));
-        held_up.map(|leaf| self.batch.batch.transfers()[leaf].slot()).collect()
-    }
-
-    /// Once it waits for little more, what it has covered is out of the way. Returns how much that newly is.
-    pub fn clear(&mut self) -> usize {
-        if self.flying < MANY { std::mem::take(&mut self.in_the_way) } else { 0 }
     }
 
     /// When a quorum had replied. Liars can reply at once and to no use, so that does not count while much
@@ -259,6 +252,10 @@ impl Flight {
             context.ask_again(self.id, to.clone(), Request::Vote(self.batch.clone()));
             self.vouch(context, to);
         }
+    }
+
+    pub fn is_covered(&self) -> bool {
+        self.open.is_empty()
     }
 
     /// Whether three quarters of it are covered. A few stragglers say nothing of the network's speed.
@@ -297,7 +294,6 @@ impl Flight {
         }
         self.flying = open.iter().filter(|(.., stage)| *stage == Stage::Flying).count();
         self.open = open;
-        self.held_up = self.find_held_up(context);
         Some(Count { gained, short })
     }
 
@@ -313,7 +309,6 @@ impl Flight {
         });
         if !gained.is_empty() {
             self.covered += gained.len();
-            self.in_the_way += gained.len();
             self.gained_at = Some(now);
         }
         gained

@@ -68,8 +68,8 @@ impl Paying {
         self.window.size()
     }
 
-    fn window_for(&self, client: Client) -> usize {
-        self.hindrance.limit(client).map_or(self.window(), |limit| limit.min(self.window()))
+    fn window_for(&self, context: &Context, client: Client) -> usize {
+        self.hindrance.limit(context, client).map_or(self.window(), |limit| limit.min(self.window()))
     }
 
     pub fn is_calm(&self) -> bool {
@@ -84,7 +84,7 @@ impl Paying {
         checking: (usize, usize),
         transfers: &mut Vec<SignedTransfer>,
     ) -> Vec<Slot> {
-        let window = self.window_for(client);
+        let window = self.window_for(context, client);
         let room = |percent| context.clients.room(context.now, client, window, percent, checking);
         // A flood must be cheap to refuse, so what could never fit earns no seniority.
         let excess = transfers.split_off(transfers.len().min(context.clients.trust(context.now, client)));
@@ -107,7 +107,7 @@ impl Paying {
     }
 
     pub fn submit(&mut self, context: &mut Context, client: Client, ticket: Ticket, all: &[SignedTransfer]) {
-        let room = context.clients.room(context.now, client, self.window_for(client), 100, (0, 0));
+        let room = context.clients.room(context.now, client, self.window_for(context, client), 100, (0, 0));
         self.arrived += all.len().min(room);
         self.window.arrived(all.len());
         self.hindrance.window.arrived(all.len());
@@ -150,16 +150,18 @@ impl Paying {
 
     pub fn tick(&mut self, context: &mut Context) {
         let mut flights = std::mem::take(&mut self.flights);
-        flights.retain(|_, flight| {
+        flights.retain(|&id, flight| {
             self.follow(context, flight);
-            !flight.is_over(context)
+            let is_over = flight.is_over(context);
+            self.hindrance.follow(context, &self.pool, id, flight, is_over);
+            !is_over
         });
         self.flights = flights;
         for found in self.lookups.tick(context, self.window.round_trip()) {
             self.resolve(context, found);
         }
         self.window.tick(context.now);
-        self.hindrance.tick(context, &self.pool, self.flights.values());
+        self.hindrance.window.tick(context.now);
         self.pool.wake(context.now);
         if context.peers.is_outage(context.now) && self.pool.ready() > 0 {
             // These will all be back at once, and more with them than could be voted on before their batches expire.
@@ -204,7 +206,6 @@ impl Paying {
             flight.certify(context);
         }
         flight.chase(context);
-        self.hindrance.follow(context.now, flight);
     }
 
     fn harvest(&mut self, context: &mut Context, flight: &mut Flight, count: Count) {

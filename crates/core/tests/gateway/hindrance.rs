@@ -1,7 +1,8 @@
 //! Liars that hide an overload, and clients that feign one. `load` has the plainest cases.
 
 use crate::{load::pay, scripted::Role, world::World};
-use lantern_protocol::Millis;
+use lantern_protocol::{Millis, api::Code};
+use std::ops::Range;
 
 /// Has `clients` offer `rate` a second between them. Returns how many were confirmed meanwhile, and their p99.
 fn share(world: &mut World, clients: u64, rate: u64, span: Millis) -> (usize, Millis) {
@@ -36,19 +37,53 @@ fn a_hidden_overload_is_found_after_a_calm_spell_and_among_several_clients_and_t
     }
 }
 
+/// Client 1 offers 2,000 a second for 12 s. Every 10 ms `spoiler` adds `count` runs that `validators` find unfunded.
+/// Checks that all of the honest ones are confirmed.
+#[track_caller]
+fn none_is_turned_away(world: &mut World, spoiler: u64, count: u64, validators: Range<usize>) {
+    for _ in 0..1_200 {
+        let first = world.now * 1_000;
+        world.submit(0, 1, pay(world, first..first + 20, 1));
+        let spoilt = pay(world, first + 500..first + 500 + count, 2);
+        for validator in &mut world.validators[validators.clone()] {
+            spoilt.iter().for_each(|it| validator.account(it.transfer.sender).balance = 0);
+        }
+        world.submit(0, spoiler, spoilt);
+        world.run(10);
+    }
+    world.run(1_000);
+    assert_eq!(world.confirmed.iter().filter(|(transfer, _)| transfer.amount == 1).count(), 24_000);
+}
+
 #[test]
 fn a_client_that_feigns_one_with_half_of_all_runs_throttles_only_itself() {
     let mut world = World::new(4, 220);
     (world.round_trips[0], world.boaster) = (1_500, (0, 3_000));
-    for _ in 0..1_200 {
-        let first = world.now * 1_000;
-        world.submit(0, 1, pay(&world, first..first + 20, 1));
-        let spoilt = pay(&world, first + 500..first + 520, 2);
-        spoilt.iter().for_each(|it| world.validators[1].account(it.transfer.sender).balance = 0);
-        world.submit(0, 2, spoilt);
-        world.run(10);
-    }
-    world.run(300);
-    let honest = world.confirmed.iter().filter(|(transfer, wait)| transfer.amount == 1 && *wait <= 300);
-    assert_eq!(honest.count(), 24_000);
+    none_is_turned_away(&mut world, 2, 20, 1..2);
+    assert!(world.confirmed.iter().all(|(transfer, wait)| transfer.amount == 2 || *wait <= 300));
+    assert!(world.codes().contains(&Code::Overloaded));
+}
+
+#[test]
+fn a_tenth_of_a_clients_senders_cannot_throttle_the_rest() {
+    let mut world = World::new(4, 220);
+    (world.round_trips[0], world.boaster) = (1_500, (0, 3_000));
+    none_is_turned_away(&mut world, 1, 2, 1..2);
+}
+
+#[test]
+fn a_short_queue_hinders_nobody_though_another_client_has_shrunk_the_second_window() {
+    let mut world = World::new(7, 220);
+    world.cast(0..1, Role::Nibbler);
+    (world.round_trips[1], world.boaster) = (950, (1, 3_000));
+    (world.round_trips[6], world.standing) = (420, (6, 200));
+    none_is_turned_away(&mut world, 2, 5, 2..4);
+}
+
+#[test]
+fn nor_does_a_validator_that_is_only_far() {
+    let mut world = World::new(4, 220);
+    world.cast(0..1, Role::Nibbler);
+    (world.round_trips[1], world.standing) = (900, (1, 200));
+    none_is_turned_away(&mut world, 2, 0, 0..0);
 }

@@ -25,6 +25,8 @@ pub struct World {
     pub boaster: (usize, Millis),
     /// Whether a batch that would wait over a second is refused as busy, at no cost.
     pub sheds: bool,
+    /// An honest one that keeps up, with a queue of this length. Its round trip includes that.
+    pub standing: (usize, Millis),
     busy_until_us: Vec<u64>,
     packets: BTreeMap<(Millis, usize), Packet>,
     sent: usize,
@@ -63,6 +65,7 @@ impl World {
             round_trips: vec![round_trip; size.into()],
             cost_us: 0,
             sheds: false,
+            standing: (0, 0),
             laggard: (0, 0),
             boaster: (0, 0),
             busy_until_us: vec![0; size.into()],
@@ -170,6 +173,7 @@ impl World {
         self.validators[at].queue_ms =
             (self.busy_until_us[at] / 1_000).saturating_sub(self.now + self.round_trips[at] / 2);
         self.validators[at].queue_ms += if at == self.boaster.0 { self.boaster.1 } else { 0 };
+        self.validators[at].queue_ms += if at == self.standing.0 { self.standing.1 } else { 0 };
         if let Some(reply) = self.validators[at].answer(ask) {
             self.post(
                 self.now + self.round_trips[at] / 2,
