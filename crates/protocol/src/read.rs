@@ -33,6 +33,8 @@ hex_bytes! {
     Debug,
     PartialEq,
     Eq,
+    PartialOrd,
+    Ord,
     Hash,
     BorshSerialize,
     BorshDeserialize,

@@ -48,7 +48,7 @@ use lantern_protocol::{
 };
 use lookups::Asker;
 use paying::Paying;
-use reads::{Reader, Reads};
+use reads::Reads;
 use std::sync::Arc;
 use surveys::Surveys;
 
@@ -172,7 +172,7 @@ impl Gateway {
             Call::Deliver(receipt) => self.surveys.deliver(context, ticket, receipt.into_inner()),
             Call::Receipt(slot) => self.paying.lookups.ask(slot, Asker::Caller(ticket), &[]),
             Call::Look(address) => self.surveys.look(context, ticket, address),
-            Call::Read(query) => self.reads.ask(query, Reader::Caller(ticket)),
+            Call::Read(query) => self.reads.call(context, query, ticket),
             Call::Undecided(query) => self.surveys.undecided(context, ticket, query),
         }
     }

@@ -4,6 +4,10 @@
 //! quorum of readouts into a proof for each query. A liar's mark may never be reached, so later marks are
 //! passed on too. They go in a few messages at growing intervals, and only to validators that have not
 //! answered, because each message costs signature checks.
+//!
+//! In a backlog a read takes longer than a caller can be kept waiting, and one that began again each time
+//! would never end. So a round goes on without its callers, and answers them when they ask again. Its proofs
+//! are as fresh as any, since each is signed over its reader's nonce.
 
 use super::{
     Failure, Response, Ticket,
@@ -18,7 +22,7 @@ use lantern_protocol::{
     merkle::Tree,
     wire::{Reply, Request},
 };
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// The queries a second at which reads are furthest apart. A read costs more than a batch, so it is low.
 const FULL_RATE: u64 = 100;
@@ -27,7 +31,10 @@ const MAX_WAITING: usize = 8 * MAX_QUERIES;
 const MAX_OPEN: usize = 64;
 const MEET_AGAIN_AFTER: Millis = 40;
 const ASK_AGAIN_AFTER: Millis = 1_500;
-const GIVE_UP_AFTER: Millis = 6_000;
+
+/// When a round's callers are told to try again, and when the round itself ends.
+const LET_GO_AFTER: Millis = 6_000;
+const LIFETIME: Millis = 30_000;
 
 /// Who wants a query answered.
 #[derive(Clone, Copy)]
@@ -46,6 +53,7 @@ struct Answer {
 struct Round {
     read: Read,
     digest: Digest,
+    /// One for each query, until they are let go.
     readers: Vec<Reader>,
     started: Millis,
     asked: Millis,
@@ -60,13 +68,18 @@ struct Round {
 pub struct Reads {
     waiting: VecDeque<(Query, Reader)>,
     rounds: BTreeMap<AskId, Round>,
+    /// Who is owed an answer. The first round to prove the query gives it.
+    callers: BTreeSet<(Query, Ticket)>,
+    /// The queries that were proved after their callers were let go, each with its round and leaf.
+    late: BTreeMap<Query, (AskId, usize)>,
     pace: Pace,
 }
 
 impl Reads {
     pub fn new(context: &Context) -> Self {
         let pace = Pace::new(context.batch_interval().max(25), FULL_RATE);
-        Self { waiting: VecDeque::new(), rounds: BTreeMap::new(), pace }
+        let (waiting, rounds, callers, late) = Default::default();
+        Self { waiting, rounds, callers, late, pace }
     }
 
     pub fn is_busy(&self) -> bool {
@@ -75,6 +88,17 @@ impl Reads {
 
     pub fn awaits(&self, id: AskId) -> bool {
         self.rounds.contains_key(&id)
+    }
+
+    /// A caller's query, which it may have asked before.
+    pub fn call(&mut self, context: &mut Context, query: Query, ticket: Ticket) -> Result<(), Failure> {
+        if let Some(&(id, leaf)) = self.late.get(&query) {
+            context.answer(ticket, Ok(Response::Read(self.rounds[&id].proof(leaf))));
+        } else {
+            self.ask(query, Reader::Caller(ticket))?;
+            self.callers.insert((query, ticket));
+        }
+        Ok(())
     }
 
     pub fn ask(&mut self, query: Query, reader: Reader) -> Result<(), Failure> {
@@ -93,24 +117,27 @@ impl Reads {
         id: AskId,
         reply: Reply,
     ) -> Vec<(Ticket, Millis)> {
-        let Some(round) = self.rounds.get_mut(&id) else { return Vec::new() };
+        let Some(round) = self.rounds.get_mut(&id).filter(|it| !it.is_late(context)) else {
+            return Vec::new();
+        };
         match reply {
             Reply::Mark(mark) if mark.signer == from && mark.statement.read == round.digest => {
                 round.unmet.extend(round.marks.insert(from, mark).is_none().then_some(from));
             }
             Reply::Readout(counters, readout)
                 if readout.signer == from
-                    && counters.len() == round.readers.len()
+                    && counters.len() == round.read.queries.len()
                     && readout.statement.leaves as usize == counters.len()
                     && !round.answers.contains_key(&from) =>
             {
                 let tree = round.read.tree(&counters);
                 if tree.root() == readout.statement.root {
                     round.answers.insert(from, Answer { counters, tree, signature: readout.signature });
+                    let subscribers = round.subscribers().collect();
                     if round.answers.len() == context.network.quorum() {
-                        round.answer(context, true);
+                        self.answer(context, id);
                     }
-                    return round.subscribers().collect();
+                    return subscribers;
                 }
             }
             _ => {}
@@ -118,17 +145,38 @@ impl Reads {
         Vec::new()
     }
 
+    /// A round has its quorum.
+    fn answer(&mut self, context: &mut Context, id: AskId) {
+        let round = &self.rounds[&id];
+        for (leaf, &query) in round.read.queries.iter().enumerate() {
+            for (_, ticket) in self.callers.extract_if((query, 0)..=(query, Ticket::MAX), |_| true) {
+                context.answer(ticket, Ok(Response::Read(round.proof(leaf))));
+            }
+            self.late.extend(round.is_late(context).then_some((query, (id, leaf))));
+        }
+    }
+
     pub fn tick(&mut self, context: &mut Context) {
-        self.rounds.retain(|&id, round| round.advance(context, id));
+        let (mut let_go, mut over) = (Vec::new(), Vec::new());
+        for (&id, round) in &mut self.rounds {
+            if context.now >= round.started + LET_GO_AFTER {
+                let_go.extend(round.read.queries.iter().copied().zip(round.readers.drain(..)));
+            }
+            over.extend((!round.advance(context, id)).then_some(id));
+        }
+        over.into_iter().for_each(|id| self.close(id));
         if context.peers.is_outage(context.now) {
-            for (_, reader) in self.waiting.drain(..) {
-                if let Reader::Caller(ticket) = reader {
-                    context.answer(ticket, Err(Code::Unavailable.into()));
-                }
+            let_go.extend(self.waiting.drain(..));
+        }
+        for (query, reader) in let_go {
+            if let Reader::Caller(ticket) = reader
+                && self.callers.remove(&(query, ticket))
+            {
+                context.answer(ticket, Err(Code::Unavailable.into()));
             }
         }
         let due = context.now >= self.due(context) && context.peers.has_quorum();
-        if due && !self.waiting.is_empty() && self.rounds.len() < MAX_OPEN {
+        if due && !self.waiting.is_empty() && self.make_room() {
             let (queries, readers): (Vec<_>, _) =
                 self.waiting.drain(..self.waiting.len().min(MAX_QUERIES)).unzip();
             self.pace.sent(context.now, queries.len());
@@ -140,6 +188,25 @@ impl Reads {
                 id,
                 Round { read, digest, readers, started, asked: started, marks, unmet, met, answers },
             );
+        }
+    }
+
+    /// Whether another round may open. One that nobody waits for gives way to it.
+    fn make_room(&mut self) -> bool {
+        if self.rounds.len() == MAX_OPEN
+            && let Some((&id, _)) = self.rounds.iter().find(|(_, round)| round.readers.is_empty())
+        {
+            self.close(id);
+        }
+        self.rounds.len() < MAX_OPEN
+    }
+
+    fn close(&mut self, id: AskId) {
+        let round = self.rounds.remove(&id).expect("only an open round is closed");
+        for query in &round.read.queries {
+            if self.late.get(query).is_some_and(|(by, _)| *by == id) {
+                self.late.remove(query);
+            }
         }
     }
 
@@ -159,20 +226,24 @@ impl Round {
             .filter_map(|it| if let Reader::Subscriber(ticket, at) = *it { Some((ticket, at)) } else { None })
     }
 
+    /// Whether it got its quorum after its callers were let go. It is then kept only for its proofs.
+    fn is_late(&self, context: &Context) -> bool {
+        self.readers.is_empty() && self.answers.len() >= context.network.quorum()
+    }
+
     /// Returns whether it goes on.
     fn advance(&mut self, context: &mut Context, id: AskId) -> bool {
         let (now, quorum) = (context.now, context.network.quorum());
         let silent = || context.peers.up().filter(|it| !self.answers.contains_key(it)).collect::<Vec<_>>();
-        if self.answers.len() >= quorum {
-            // A subscriber's sources need not be among the first to answer.
-            if self.subscribers().next().is_none()
+        if now >= self.started + LIFETIME || self.is_late(context) {
+            return now < self.started + LIFETIME;
+        }
+        // A subscriber's sources need not be among the first to answer.
+        if self.answers.len() >= quorum
+            && (self.subscribers().next().is_none()
                 || now >= self.started + ASK_AGAIN_AFTER
-                || silent().is_empty()
-            {
-                return false;
-            }
-        } else if now >= self.started + GIVE_UP_AFTER {
-            self.answer(context, false);
+                || silent().is_empty())
+        {
             return false;
         }
         let ask_again = now >= self.asked + ASK_AGAIN_AFTER;
@@ -182,7 +253,12 @@ impl Round {
         let silent = if ask_again || meet { silent() } else { return true };
         if ask_again {
             // Something was lost, or some validators cannot reach those whose marks they must follow.
-            context.ask_again(id, silent.clone(), Request::Read(self.read.clone()));
+            let owes = |it: &ValidatorId| silent.contains(it) || !self.marks.contains_key(it);
+            context.ask_again(
+                id,
+                context.peers.up().filter(owes).collect(),
+                Request::Read(self.read.clone()),
+            );
             relay::offer(context, silent.clone());
             (self.asked, self.unmet) = (now, self.marks.keys().copied().collect());
         }
@@ -195,15 +271,6 @@ impl Round {
         true
     }
 
-    fn answer(&self, context: &mut Context, proved: bool) {
-        for (leaf, reader) in self.readers.iter().enumerate() {
-            if let Reader::Caller(ticket) = reader {
-                let proof = proved.then(|| Response::Read(self.proof(leaf)));
-                context.answer(*ticket, proof.ok_or(Code::Unavailable.into()));
-            }
-        }
-    }
-
     fn proof(&self, leaf: usize) -> ReadProof {
         let witnesses = self.answers.iter().map(|(&signer, answer)| Witness {
             signer,
@@ -211,6 +278,10 @@ impl Round {
             path: answer.tree.path(leaf),
             signature: answer.signature,
         });
-        ReadProof { leaf: leaf as u32, leaves: self.readers.len() as u32, witnesses: witnesses.collect() }
+        ReadProof {
+            leaf: leaf as u32,
+            leaves: self.read.queries.len() as u32,
+            witnesses: witnesses.collect(),
+        }
     }
 }

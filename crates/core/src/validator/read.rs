@@ -21,6 +21,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 const MAX_READS: usize = 2048;
 const MAX_READS_PER_CONNECTION: usize = 128;
+
+/// How long a read is kept after it was last asked.
 const TIMEOUT: Millis = 10_000;
 
 #[derive(Debug)]
@@ -28,11 +30,13 @@ enum RoundOne {
     Arrived,
     /// It waits for the locks that this pass found, of these accounts.
     Finishing(Pass, Vec<Address>),
+    /// It waits for nothing more, and its mark is due.
+    Finished,
     Marked,
 }
 
 /// What round one ends in.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Wanted {
     Mark,
     /// The first query's undecided transfers, after this slot.
@@ -52,8 +56,24 @@ pub(super) struct Reading {
     is_answered: bool,
 }
 
+impl Reading {
+    /// It is asked again. Whatever was sent may have been lost, but no lock that has come since need be waited for.
+    fn repeat(&mut self, now: Millis) {
+        self.expires_at = now + TIMEOUT;
+        self.is_answered &= self.wanted != Wanted::Mark;
+        if let RoundOne::Marked = self.round_one {
+            self.round_one = RoundOne::Finished;
+        }
+    }
+}
+
 impl Validator {
     pub(super) fn on_read(&mut self, to: Return, read: Read, wanted: Wanted) {
+        let id = read.id();
+        if let Some(reading) = self.reads.iter_mut().find(|it| (it.to, it.id, it.wanted) == (to, id, wanted))
+        {
+            return reading.repeat(self.now.steady);
+        }
         let theirs = self.reads.iter().filter(|reading| reading.to.connection == to.connection).count();
         if theirs >= MAX_READS_PER_CONNECTION {
             return self.reply_at_once(to, Reply::Rejected(Rejection::Busy));
@@ -63,7 +83,7 @@ impl Validator {
         }
         self.reads.push(Reading {
             to,
-            id: read.id(),
+            id,
             read,
             wanted,
             expires_at: self.now.steady + TIMEOUT,
@@ -119,11 +139,16 @@ impl Validator {
     }
 
     fn round_one(&mut self, reading: &mut Reading) {
-        let RoundOne::Finishing(pass, accounts) = &mut reading.round_one else { return };
-        while let Some(&account) = accounts.last() {
-            let Some(Waited { has_skipped }) = self.wait(*pass, account) else { return };
-            reading.skipped.extend(has_skipped.then_some(account));
-            accounts.pop();
+        match &mut reading.round_one {
+            RoundOne::Arrived | RoundOne::Marked => return,
+            RoundOne::Finishing(pass, accounts) => {
+                while let Some(&account) = accounts.last() {
+                    let Some(Waited { has_skipped }) = self.wait(*pass, account) else { return };
+                    reading.skipped.extend(has_skipped.then_some(account));
+                    accounts.pop();
+                }
+            }
+            RoundOne::Finished => {}
         }
         reading.round_one = RoundOne::Marked;
         if let Wanted::List(after) = reading.wanted {

@@ -74,6 +74,21 @@ fn queries_share_reads_and_each_proof_verifies_despite_false_readouts() {
 }
 
 #[test]
+fn a_read_that_outlasts_its_callers_patience_ends_all_the_same() {
+    // Two round trips take 10 s. One caller asks again at once, and the other when the round has ended.
+    for away in [0, 8_000] {
+        let mut world = World::new(4, 5_000);
+        let query = Query { nonce: Nonce([1; 16]), account: wallet(2).address() };
+        assert_eq!(world.call(Call::Read(query)), Err(Code::Unavailable.into()));
+        world.run(away);
+        let Ok(Response::Read(proof)) = world.call(Call::Read(query)) else { panic!("no proof") };
+        proof.verify(&world.network, &query).unwrap();
+        let other = Query { nonce: Nonce([2; 16]), ..query };
+        assert_eq!(world.call(Call::Read(other)), Err(Code::Unavailable.into()));
+    }
+}
+
+#[test]
 fn a_client_that_floods_calls_is_refused_and_another_is_not() {
     let mut world = paid();
     for client in [1; 6_000] {
