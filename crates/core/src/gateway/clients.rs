@@ -114,7 +114,9 @@ impl Clients {
     }
 
     pub fn is_hindered(&self, client: Client) -> bool {
-        self.tabs.get(&client).is_some_and(|tab| tab.held_up >= HINDERED_BY.0.max(tab.ended / HINDERED_BY.1))
+        // Throttling lowers `ended`, which would keep the client throttled. What it `earned` fades more slowly.
+        let own = |tab: &Tab| tab.ended.max(tab.earned / 8);
+        self.tabs.get(&client).is_some_and(|tab| tab.held_up >= HINDERED_BY.0.max(own(tab) / HINDERED_BY.1))
     }
 
     /// Counts one sender's `transfers` as stalled. Returns false, and counts them as waste, if there is

@@ -6,7 +6,8 @@
 //!
 //! That one cannot be trusted. A sender can have an honest validator refuse its runs, and a liar can then claim
 //! a queue and be as slow as it likes. So the second window binds only a client that is *hindered*, with an eighth
-//! of its own transfers held up. Whoever feigns that must send, or fund, so much of what the client does.
+//! of its transfers of the last second or two held up. Whoever feigns that must send or fund so many, for each
+//! few seconds that the client is throttled.
 
 use super::{
     Client, Settings,
@@ -45,12 +46,19 @@ impl Hindrance {
     }
 
     /// Takes note of a flight. It must be told of each once more when that `is_over`.
-    pub fn follow(&mut self, context: &mut Context, pool: &Pool, id: AskId, flight: &Flight, is_over: bool) {
+    pub fn follow(
+        &mut self,
+        context: &mut Context,
+        pool: &mut Pool,
+        id: AskId,
+        flight: &Flight,
+        is_over: bool,
+    ) {
         let (watch, age) = (self.watches.entry(id).or_default(), context.now - flight.issued);
         if watch.is_held_up.is_none() && flight.covered > 0 && 3 * age > 2 * context.settings.target_ms {
-            let clients: Vec<_> = flight.held_up(context).filter_map(|slot| pool.client(slot)).collect();
-            watch.is_held_up = Some(!clients.is_empty());
-            clients.into_iter().for_each(|client| context.clients.hold_up(client));
+            let mut held_up: Vec<_> = flight.held_up(context).collect();
+            held_up.retain(|&slot| pool.hold_up(context, slot));
+            watch.is_held_up = Some(!held_up.is_empty());
         }
         self.in_the_way += flight.covered - std::mem::replace(&mut watch.covered, flight.covered);
         let is_held_up = watch.is_held_up == Some(true) && !flight.is_covered();

@@ -153,7 +153,7 @@ impl Paying {
         flights.retain(|&id, flight| {
             self.follow(context, flight);
             let is_over = flight.is_over(context);
-            self.hindrance.follow(context, &self.pool, id, flight, is_over);
+            self.hindrance.follow(context, &mut self.pool, id, flight, is_over);
             !is_over
         });
         self.flights = flights;

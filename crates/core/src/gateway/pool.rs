@@ -25,6 +25,7 @@ pub struct Pooled {
     client: Client,
     ticket: Ticket,
     echoes: Vec<Ticket>,
+    was_held_up: bool,
 }
 
 impl Pooled {
@@ -107,10 +108,16 @@ impl Pool {
         self.turns.ready.len()
     }
 
-    /// Who submitted the transfer at `slot`, if it still waits.
-    pub fn client(&self, slot: Slot) -> Option<Client> {
-        let sender = self.senders.get(&slot.sender)?;
-        Some(sender.transfers[sender.find(slot.sequence).ok()?].client)
+    /// Tells the client that its transfer at `slot` is held up, but once only, since a liar can have it sent
+    /// again and again. Returns whether it still waits.
+    pub fn hold_up(&mut self, context: &mut Context, slot: Slot) -> bool {
+        let Some(sender) = self.senders.get_mut(&slot.sender) else { return false };
+        let Ok(at) = sender.find(slot.sequence) else { return false };
+        let pooled = &mut sender.transfers[at];
+        if !std::mem::replace(&mut pooled.was_held_up, true) {
+            context.clients.hold_up(pooled.client);
+        }
+        true
     }
 
     pub fn insert(
@@ -131,9 +138,8 @@ impl Pool {
         }
         // Most senders have one transfer, and a deque would make room for four.
         sender.transfers.reserve_exact(sender.transfers.is_empty().into());
-        sender
-            .transfers
-            .insert(at, Pooled { signed, since: context.now, client, ticket, echoes: Vec::new() });
+        let (since, echoes) = (context.now, Vec::new());
+        sender.transfers.insert(at, Pooled { signed, since, client, ticket, echoes, was_held_up: false });
         context.clients.hold(client);
         if at == 0 || sender.flying.is_some_and(|flying| signed.transfer.sequence < flying.end) {
             // Whatever is in flight lacks this transfer.

@@ -87,3 +87,37 @@ fn nor_does_a_validator_that_is_only_far() {
     (world.round_trips[1], world.standing) = (900, (1, 200));
     none_is_turned_away(&mut world, 2, 0, 0..0);
 }
+
+/// A slow liar claims a queue, and its votes are of no use. Client 1 offers 2,000 honest transfers a second for 24 s,
+/// mixed with as many as `spoilt` says at each step, which one honest validator finds unfunded. Other clients have such
+/// runs too, and keep the second window shrunk. Returns how many of the honest ones were confirmed.
+fn honest_among(spoilt: impl Fn(u64) -> u64) -> usize {
+    let mut world = World::new(4, 220);
+    world.cast(0..1, Role::WrongBatch);
+    (world.round_trips[0], world.boaster) = (1_500, (0, 3_000));
+    for step in 0..2_400 {
+        let first = world.now * 1_000;
+        let mut mixed = pay(&world, first + 100..first + 100 + spoilt(step), 2);
+        let own = pay(&world, first + 950..first + 956, 2);
+        for it in mixed.iter().chain(&own[1..]) {
+            world.validators[1].account(it.transfer.sender).balance = 0;
+        }
+        mixed.extend(pay(&world, first..first + 20, 1));
+        world.submit(0, 1, mixed);
+        world.submit(0, 1_000 + step, own);
+        world.run(10);
+    }
+    world.run(1_000);
+    world.confirmed.iter().filter(|(transfer, _)| transfer.amount == 1).count()
+}
+
+#[test]
+fn a_run_that_is_sent_again_and_again_is_held_up_once() {
+    assert_eq!(honest_among(|_| 1), 48_000);
+}
+
+#[test]
+fn one_burst_costs_a_client_only_a_few_seconds() {
+    let confirmed = honest_among(|step| if step == 1_130 { 700 } else { 0 });
+    assert!(confirmed >= 48_000 - 4 * 2_000, "{confirmed}");
+}

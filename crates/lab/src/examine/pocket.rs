@@ -104,14 +104,19 @@ async fn look_for(exam: &Exam, pocket: &Pocket) {
     let transfer = *pocket.receipt.transfer();
     let counts = |amount: u128| amount == AMOUNT.into();
     let Some(read) = exam.read(transfer.recipient).await else { return };
-    let mut shown = counts(read.amount);
+    let (mut shown, mut then) = (counts(read.amount), String::new());
     if !shown && read.counters.undecided {
         exam.saw("reads that said undecided");
         let list = exam.client.undecided(transfer.recipient, None).await;
-        shown = list.is_ok_and(|list| list.transfers.iter().any(|it| it.transfer.transfer == transfer))
-            || exam.read(transfer.recipient).await.is_some_and(|it| counts(it.amount));
+        let listed = list.map(|list| list.transfers.iter().any(|it| it.transfer.transfer == transfer));
+        shown = matches!(listed, Ok(true));
+        if !shown {
+            let again = exam.read(transfer.recipient).await.map(|it| it.amount);
+            shown = again.is_some_and(counts);
+            then = format!(". Whether it was listed: {listed:?}. It then read as {again:?}");
+        }
     }
     exam.check("P8 a withheld transfer is counted or listed", shown, || {
-        format!("{transfer:?} read as {read:?}")
+        format!("{transfer:?} read as {read:?}{then}")
     });
 }
