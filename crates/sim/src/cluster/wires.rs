@@ -39,7 +39,8 @@ impl Cluster {
         self.wires.reported_locks
     }
 
-    pub(crate) fn send(&mut self, from: Party, to: impl IntoIterator<Item = ValidatorId>, ask: &Ask) {
+    /// Sends a request under an id that the caller chose.
+    pub fn send(&mut self, from: Party, to: impl IntoIterator<Item = ValidatorId>, ask: &Ask) {
         self.watch_ask(from, ask);
         let Some(ask) = self.frame(from, ask).map(Rc::new) else { return };
         let station = self.station(from);

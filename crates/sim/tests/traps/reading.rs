@@ -2,8 +2,8 @@
 
 use super::*;
 use lantern_protocol::{
-    Nonce, Query,
-    wire::{Reply, Request},
+    Nonce, Query, Read,
+    wire::{Ask, Reply, Request},
 };
 
 #[test]
@@ -91,4 +91,27 @@ fn a_voter_that_has_not_heard_of_the_contest_gives_no_list_without_the_transfer(
         panic!("no list")
     };
     assert_eq!(page.statement.transfers.iter().map(|it| it.transfer).collect::<Vec<_>>(), [paid]);
+}
+
+#[test]
+fn a_read_that_is_asked_again_is_kept_and_waits_only_for_the_locks_that_it_first_found() {
+    let mut cluster = cluster();
+    scatter(&mut cluster);
+    let [earlier, later] = [ALICE, BOB].map(|from| cluster.founding.transfer(from, 0, SHOP, 10));
+    let receipt = pocket(&mut cluster, &[earlier], &[0, 1]);
+    let query = Query { nonce: Nonce::default(), account: cluster.founding.address(SHOP) };
+    let request = Request::Read(Read { queries: vec![query] });
+    let ask = Ask { id: cluster.tell(cluster.client(), [0], request.clone()), request };
+    cluster.run(1_000);
+    pocket(&mut cluster, &[later], &[0, 1]);
+    for _ in 0..3 {
+        assert!(cluster.await_reply(ask.id, cluster.now() + 6_000).is_none());
+        cluster.send(cluster.client(), [0], &ask);
+    }
+    cluster.deliver(0, receipt).unwrap();
+    // A mark may be lost, so it is sent each time.
+    for _ in 0..2 {
+        assert!(matches!(cluster.await_reply(ask.id, cluster.now() + 1_000), Some((0, Reply::Mark(_)))));
+        cluster.send(cluster.client(), [0], &ask);
+    }
 }
