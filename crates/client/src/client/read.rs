@@ -29,8 +29,9 @@ impl Client {
     /// A quorum read. It reflects every transfer from or to `account` that was certified before the call,
     /// except those that are [undecided](Self::undecided).
     pub async fn read(&self, account: Address) -> Result<Balance, Error> {
+        // One nonce for all attempts, or none would get the proof of a slow read that an earlier one began.
+        let query = Query { nonce: Nonce(rand::random()), account };
         let attempt = |gateway: Gateway| async move {
-            let query = Query { nonce: Nonce(rand::random()), account };
             let proof: ReadProof = gateway.post("/v1/reads", &query).await?;
             proof.verify(&self.network, &query).map_err(|invalid| gateway.lied(invalid))
         };

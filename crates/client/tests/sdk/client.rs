@@ -73,3 +73,11 @@ async fn the_feed_moves_on_from_a_liar_and_keeps_none_of_its_words() {
     assert!(paid.transfers().eq([&transfer]));
     assert_eq!(paid.cursor, "Honest");
 }
+
+#[tokio::test]
+async fn a_read_keeps_its_nonce_while_it_retries() {
+    let fake = Fake::new();
+    fake.client(&[Forges, Honest]).await.read(key(7).address()).await.unwrap();
+    let queries = fake.ledger().queries.clone();
+    assert!(queries.len() == 2 && queries[0] == queries[1], "{queries:?}");
+}

@@ -63,6 +63,8 @@ pub struct Ledger {
     pub pruned: bool,
     /// Every transfer that any gateway was ever sent.
     pub seen: Vec<Transfer>,
+    /// Every query that any gateway was ever sent.
+    pub queries: Vec<Query>,
 }
 
 #[derive(Clone)]
@@ -178,6 +180,7 @@ async fn stream(State(fake): State<Fake>, upgrade: WebSocketUpgrade) -> Response
 }
 
 async fn read(State(fake): State<Fake>, Json(mut query): Json<Query>) -> Json<ReadProof> {
+    fake.ledger().queries.push(query);
     if fake.manner == Manner::Replays {
         query.nonce = Nonce::default();
     }

@@ -31,6 +31,8 @@ const MAX_WAITING: usize = 8 * MAX_QUERIES;
 const MAX_OPEN: usize = 64;
 const MEET_AGAIN_AFTER: Millis = 40;
 const ASK_AGAIN_AFTER: Millis = 1_500;
+/// A round that nobody waits for is asked only often enough for validators to keep it.
+const RENEW_AFTER: Millis = 4_500;
 
 /// When a round's callers are told to try again, and when the round itself ends.
 const LET_GO_AFTER: Millis = 6_000;
@@ -122,7 +124,11 @@ impl Reads {
         };
         match reply {
             Reply::Mark(mark) if mark.signer == from && mark.statement.read == round.digest => {
-                round.unmet.extend(round.marks.insert(from, mark).is_none().then_some(from));
+                // A repeated mark is further on, and whoever stays behind would never reach the newest.
+                let life = |it: &Signed<Mark>| it.statement.position.incarnation;
+                if round.marks.get(&from).is_none_or(|first| life(first) != life(&mark)) {
+                    round.unmet.extend(round.marks.insert(from, mark).is_none().then_some(from));
+                }
             }
             Reply::Readout(counters, readout)
                 if readout.signer == from
@@ -246,7 +252,8 @@ impl Round {
         {
             return false;
         }
-        let ask_again = now >= self.asked + ASK_AGAIN_AFTER;
+        let ask_again =
+            now >= self.asked + if self.readers.is_empty() { RENEW_AFTER } else { ASK_AGAIN_AFTER };
         let (met_at, meetings) = self.met;
         let meet_due = meetings == 0 || now >= met_at + (MEET_AGAIN_AFTER << (meetings - 1).min(2));
         let meet = self.marks.len() >= quorum && (ask_again || (meet_due && !self.unmet.is_empty()));

@@ -24,6 +24,8 @@ const MAX_READS_PER_CONNECTION: usize = 128;
 
 /// How long a read is kept after it was last asked.
 const TIMEOUT: Millis = 10_000;
+/// How long it is kept at most, since it holds its whole pass.
+const LIFETIME: Millis = 30_000;
 
 #[derive(Debug)]
 enum RoundOne {
@@ -49,6 +51,7 @@ pub(super) struct Reading {
     read: Read,
     wanted: Wanted,
     id: Digest,
+    arrived_at: Millis,
     expires_at: Millis,
     round_one: RoundOne,
     skipped: BTreeSet<Address>,
@@ -59,7 +62,7 @@ pub(super) struct Reading {
 impl Reading {
     /// It is asked again. Whatever was sent may have been lost, but no lock that has come since need be waited for.
     fn repeat(&mut self, now: Millis) {
-        self.expires_at = now + TIMEOUT;
+        self.expires_at = (now + TIMEOUT).min(self.arrived_at + LIFETIME);
         self.is_answered &= self.wanted != Wanted::Mark;
         if let RoundOne::Marked = self.round_one {
             self.round_one = RoundOne::Finished;
@@ -86,6 +89,7 @@ impl Validator {
             id,
             read,
             wanted,
+            arrived_at: self.now.steady,
             expires_at: self.now.steady + TIMEOUT,
             round_one: RoundOne::Arrived,
             skipped: BTreeSet::new(),
@@ -102,6 +106,18 @@ impl Validator {
         let most = held.values().max();
         let oldest = self.reads.iter().position(|reading| held.get(&reading.to.connection) == most);
         self.reads.remove(oldest.expect("someone has the most"));
+    }
+
+    /// `sender` has thawed, so its later locks are listed no longer. A list that passed over them starts again.
+    pub(super) fn relist(&mut self, sender: Address) {
+        let Some(locked) = self.locks.of(&sender) else { return };
+        let paid = locked.candidates().chain(self.locks.spares.of(sender, None));
+        let accounts: BTreeSet<_> = paid.map(|it| it.transfer.recipient).chain([sender]).collect();
+        for reading in &mut self.reads {
+            if reading.wanted != Wanted::Mark && accounts.contains(&reading.read.queries[0].account) {
+                reading.round_one = RoundOne::Arrived;
+            }
+        }
     }
 
     pub(super) fn on_meet(&mut self, from: Return, marks: Vec<Signed<Mark>>) {

@@ -181,6 +181,7 @@ impl Validator {
             {
                 self.contested.remove(&transfer.sender);
                 self.finisher.overdue.thaw(&transfer.sender, self.now.steady);
+                self.relist(transfer.sender);
             }
             stirred
                 .extend([transfer.sender, transfer.recipient].into_iter().filter(|it| self.parked.has(it)));

@@ -130,3 +130,14 @@ fn the_longer_reads_take_the_further_apart_they_go() {
         .filter_map(|(_, it)| if let Request::Read(read) = it { Some(read.id()) } else { None });
     assert!(reads.collect::<BTreeSet<_>>().len() < 100, "by their rate alone, there would be 500");
 }
+
+#[test]
+fn a_read_that_nobody_waits_for_is_asked_again_less_often() {
+    let mut world = World::new(4, 40);
+    world.validators.iter_mut().for_each(|it| it.reads_out = false);
+    let query = Query { nonce: Nonce([1; 16]), account: wallet(2).address() };
+    assert_eq!(world.call(Call::Read(query)), Err(Code::Unavailable.into()));
+    world.run(60_000);
+    let asked = world.requests().filter(|(_, request)| matches!(request, Request::Read(_))).count();
+    assert!(asked <= 10, "{asked} times, where every 1.5 s would be 20");
+}

@@ -32,6 +32,8 @@ pub struct Scripted {
     /// Whether it votes again for what it has settled, and whether it keeps receipts.
     pub remembers: bool,
     pub keeps: bool,
+    /// Whether it ever finishes a read.
+    pub reads_out: bool,
     /// How long it says that its queue is.
     pub queue_ms: Millis,
     id: ValidatorId,
@@ -54,6 +56,7 @@ impl Scripted {
             role: Role::Honest,
             remembers: true,
             keeps: true,
+            reads_out: true,
             queue_ms: 0,
             id,
             network,
@@ -95,7 +98,7 @@ impl Scripted {
                 self.reads.insert(id, read);
                 Some(Reply::Mark(self.sign(mark)))
             }
-            Request::Meet(marks) => self.read_out(id, &marks),
+            Request::Meet(marks) if self.reads_out => self.read_out(id, &marks),
             Request::Payments { accounts, from } => Some(self.payments(&accounts, from)),
             Request::Status => Some(Reply::Status(Status {
                 phase: Phase::Voting,

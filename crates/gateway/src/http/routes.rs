@@ -169,8 +169,8 @@ pub async fn payments(
 
 /// Read an account from a quorum
 ///
-/// The proof reflects every transfer from or to the account that was certified before the request. Use a
-/// new random nonce each time, and verify the proof.
+/// The proof reflects every transfer from or to the account that was certified before the nonce was first
+/// sent. Choose a new random nonce for each read, keep it while you retry, and verify the proof.
 #[utoipa::path(
     post, path = "/v1/reads", request_body = Query,
     responses((status = 200, description = "A quorum's answer", body = ReadProof), Problems),

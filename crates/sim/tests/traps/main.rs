@@ -12,6 +12,7 @@ mod reading;
 mod recovery;
 mod repeats;
 mod review;
+mod slow_reads;
 mod stuck;
 
 use lantern_core::validator::Event;

@@ -1,0 +1,114 @@
+//! Reads and lists that take long.
+
+use super::*;
+use lantern_core::gateway::{Call, Effect, Gateway, Input, Settings};
+use lantern_protocol::{
+    Millis, Nonce, Query, Read,
+    wire::{Answer, Ask, Reply, Request},
+};
+use std::collections::BTreeSet;
+
+/// How long a read through a real gateway takes, if it ends in 40 s. Payments go on, each reaches one validator
+/// first, and the others are `behind`. The reader asks again whenever it is told to.
+fn read_in_a_backlog(behind: Millis) -> Option<Millis> {
+    let mut cluster = Cluster::new(Founding::new(4, &[100; 500], Parameters::default()));
+    let (network, client) = (cluster.founding.network.clone(), cluster.client());
+    let mut gateway = Gateway::new(network.clone(), Settings::default(), 1);
+    ALL.iter().for_each(|&it| cluster.fall_behind(it, behind));
+    let query = Query { nonce: Nonce([1; 16]), account: cluster.founding.address(0) };
+    let (start, mut sender, mut ids, mut is_asked) = (cluster.now() + 4_000, 0, BTreeSet::new(), false);
+    while cluster.now() < start + 40_000 {
+        if cluster.now() + 4_000 >= start + 100 * sender as Millis {
+            sender += 1;
+            let transfer = cluster.founding.transfer(sender, 0, sender, 1);
+            let batch = cluster.batch(&[transfer]);
+            let certificate = cluster.collect(&batch, ALL, &[]);
+            cluster.deliver(sender as ValidatorId % 4, Cluster::receipt(&batch, 0, &certificate)).unwrap();
+        }
+        cluster.run(5);
+        if cluster.now() >= start && !std::mem::replace(&mut is_asked, true) {
+            gateway
+                .handle(cluster.time(client), Input::Call { client: 1, ticket: 1, call: Call::Read(query) });
+        }
+        for &id in &ids {
+            while let Some((from, reply)) = cluster.await_reply(id, cluster.now()) {
+                let answer = Answer { id, reply }.verified(&network).unwrap();
+                gateway.handle(cluster.time(client), Input::Answer(from, answer));
+            }
+        }
+        gateway.tick(cluster.time(client));
+        while let Some(effect) = gateway.poll() {
+            match effect {
+                Effect::Send { to, ask } => {
+                    ids.insert(ask.id);
+                    cluster.send(client, to, &ask);
+                }
+                Effect::Answered { result: Ok(_), .. } => return Some(cluster.now() - start),
+                Effect::Answered { .. } => is_asked = false,
+                _ => {}
+            }
+        }
+    }
+    None
+}
+
+#[test]
+fn a_read_ends_though_validators_stay_three_seconds_behind_each_other() {
+    let times = [0, 1_000, 2_000, 2_500, 3_000].map(|behind| (behind, read_in_a_backlog(behind)));
+    assert!(times.iter().all(|(_, time)| time.is_some_and(|it| it < 6_000)), "{times:?}");
+}
+
+#[test]
+fn a_list_shows_or_waits_for_a_transfer_whose_sender_thawed_meanwhile() {
+    for refreezes in [false, true] {
+        let mut cluster = cluster();
+        scatter(&mut cluster);
+        let transfer = |from, sequence, to| cluster.founding.transfer(from, sequence, to, 10);
+        let (first, rival, paid) =
+            (transfer(ALICE, 0, BOB), transfer(ALICE, 0, RIVAL), transfer(ALICE, 1, SHOP));
+        let (slow, second_rival) = (transfer(BOB, 0, SHOP), transfer(ALICE, 1, RIVAL));
+        let first_receipt = pocket(&mut cluster, &[first], &[0, 1]);
+        pocket(&mut cluster, &[first, paid], &[0, 1]);
+        let slow_receipt = pocket(&mut cluster, &[slow], &[0, 1]);
+        cluster.vote(0, &cluster.batch(&[rival])).unwrap();
+        cluster.run(3_000);
+
+        let query = Query { nonce: Nonce::default(), account: cluster.founding.address(SHOP) };
+        let id = cluster.tell(cluster.client(), [0], Request::Undecided(query, None));
+        cluster.run(100);
+        cluster.deliver(0, first_receipt).unwrap();
+        if refreezes {
+            cluster.vote(0, &cluster.batch(&[second_rival])).unwrap();
+        }
+        cluster.deliver(0, slow_receipt).unwrap();
+        let reply = cluster.await_reply(id, cluster.now() + 1_000);
+        assert_eq!(cluster.account(0, ALICE).next, 1, "the pocketed transfer has not settled");
+        if let Some((_, Reply::Undecided(page))) = reply {
+            let listed: Vec<_> = page.statement.transfers.iter().map(|it| it.transfer).collect();
+            assert!(listed == [paid], "refreezes: {refreezes}");
+        } else {
+            assert!(!refreezes);
+        }
+    }
+}
+
+#[test]
+fn a_read_cannot_be_kept_for_ever() {
+    let mut cluster = cluster();
+    scatter(&mut cluster);
+    let credit = cluster.founding.transfer(ALICE, 0, SHOP, 10);
+    let receipt = pocket(&mut cluster, &[credit], &[0, 1]);
+    let query = Query { nonce: Nonce::default(), account: cluster.founding.address(SHOP) };
+    let request = Request::Read(Read { queries: vec![query] });
+    let ask = Ask { id: cluster.tell(cluster.client(), [0], request.clone()), request };
+    cluster.run(1_000);
+    let later = cluster.founding.transfer(BOB, 0, SHOP, 10);
+    pocket(&mut cluster, &[later], &[0, 1]);
+    for _ in 0..60 {
+        cluster.run(5_000);
+        cluster.send(cluster.client(), [0], &ask);
+    }
+    // Only a pass from five minutes ago lacks the later lock.
+    cluster.deliver(0, receipt).unwrap();
+    assert!(cluster.await_reply(ask.id, cluster.now() + 1_000).is_none(), "the first pass is still pinned");
+}
