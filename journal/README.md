@@ -31,6 +31,7 @@ the day that it was written. [The design](../docs/design.md) describes the syste
 - [Backlogs that feed themselves](backlogs.md): seven ways in which being behind made more work.
 - [Overload that did not end](overload.md): six loops, a needed validator's queue, and who goes first.
 - [An overload that liars hide](hidden-overload.md): a second window, and whom it may bind.
+- [Reads that outlast their callers](slow-reads.md): a read that began again for ever, and a list that left a transfer out.
 - [Appeals](appeals.md): a refused run, when a silent validator may be dark or only stalled.
 - [What a gateway admits](gateway-admission.md): overload, floods, and what a transfer costs it.
 - [A payment feed that survives its sources](payment-feed.md): changing validators without a clock.

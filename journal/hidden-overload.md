@@ -16,10 +16,10 @@ only for a reason, and whoever gave it that reason is the sender, or paid the se
 | Have a validator accept a run on `f + 1` votes, so that no honest one refuses. Not built | A read skips locks that lack funds, because they cannot have been voted for. That would break P8 |
 | A second window, for clients whose own runs are held up | Chosen |
 
-## Twice built
+## Three times built
 The first version (`ecba75a`) passed both tests. A reviewer then proved that honest clients could still be throttled.
 
-| Case | Before | `ecba75a` | Now |
+| Case | Before | `ecba75a` | `aef01fc` |
 |---|---|---|---|
 | The two tests: p99, at twice the validator's capacity | 6.0 and 5.3 s | 0.78 s | 0.79 s, at its full capacity |
 | Confirmed of 56,000, beside two liars, their client, and an honest queue of 200 ms | 54,682 | **43,621** | 54,682 |
@@ -32,8 +32,20 @@ The first version (`ecba75a`) passed both tests. A reviewer then proved that hon
 - A run was held up at any age, by a queue of 187 ms. It now takes 500 ms, and a queue of 375.
 - Runs that had been retried were not counted at all.
 
+We then wrote that each was counted once, and that the price was an eighth of a client's traffic. A second reviewer showed that neither was true.
+
+| Confirmed, of 48,000 honest transfers | `aef01fc` | Now |
+|---|---|---|
+| One spoilt run beside every twenty, and a liar whose votes do not count | **20,860** | 48,000 |
+| One burst of 700 spoilt runs | **23,620** | 42,100 |
+
+A run was counted once for each *batch*, and a liar could have it batched again and again. And throttling shrank the traffic against which the eighth was measured, so it kept itself going.
+
+REAL
+
 ## What is left
-- **Whoever sends or funds an eighth of a client's transfers can have liars throttle that client.** That is new, and is the price.
+- **The price: an eighth of a second or two's traffic, if it is held up, shuts a client out for about three seconds.** Bursts every 6 s, a twentieth of its traffic in all, cost it a third.
+- That needs no cheating sender. With an honest validator behind on 15% of the runs, and one slow liar, `aef01fc` confirmed 25,487 of 40,000, against 38,726 before. A gateway cannot tell that from overload.
 - Liars still hide an overload if they refuse under an eighth of the runs, or if the load comes from many small clients. With 200 clients, p99 stayed at 5.3 s.
 - When the overload is found, a client gets little until the queue has drained. After a stall that took 7 s, at under half of the validator's capacity.
 - The reviewer found an older fault. A validator goes dark while over a quarter of each batch needs it, and those batches wait 5 s, so the window shrinks. A client

@@ -1,0 +1,30 @@
+# Reads that outlast their callers
+
+## The problem
+In [the check at full size](../docs/promises.md#the-eighth-run-full-size-and-it-failed-after-the-split), 35 of the last 21,000 reads were answered. We blamed the backlog, and that was half of it.
+A read waits for the locks that it finds. The gateway gave up after 6 s, the caller tried again, and the new read found newer locks. So while a lock took over 6 s to settle,
+no read of a busy account could end, nor any that shared its round. We saw that on one machine, where the slowest read after a split took 27.8 s, and the slowest payment 15.9.
+
+| Option | Why not |
+|---|---|
+| Keep the caller waiting for longer. Not built | A wallet cannot tell that from a gateway that has hung |
+| Finish first the locks that a reader waits for. Not built | In a backlog most are still with their gateways, so any reader could double the slowest validator's work |
+| The round goes on for 30 s without its callers, and a retry with the same nonce gets its proof | Chosen. The proof is signed over that nonce, so it is as fresh as the first try |
+
+## What we got wrong
+We built it (`f1d4ca6`), and it passed its test. A reviewer then showed that it did little for a real client.
+
+| Fault | Shown by | Now |
+|---|---|---|
+| The Rust SDK drew a new nonce for each try, so it never got a late proof | A test | It keeps one |
+| Each repeat made a validator mark its newest position. One that stayed 3 s behind never reached any. The old code had this too | No answer in 40 s | The first mark is kept: 3.3 s |
+| Rounds that nobody waited for were repeated as often as any | 31,420 marks to check for 350 stuck reads, against 11,280 before | 14,160 |
+| Anyone could renew a read for ever, and pin all that its pass had found | Still there after five minutes | 30 s at most |
+
+## A list that left a transfer out
+The same review found an older fault, and **it gave a wrong answer**. A list of undecided transfers passes over frozen senders, since they will be listed. Suppose that it then waits for
+someone else, and meanwhile the contested slot settles. The sender's later locks are no longer frozen, so they are not listed, and nothing had waited for them. An honest voter signed an
+empty page, beside a certificate in a pocket. No balance was wrong. A list now starts again when one of its senders thaws, so a sender who keeps thawing can delay it.
+
+We were looking because one run had reported a withheld transfer as neither counted nor listed. This cannot be why, since those use only a sender's first slot. It came 30 s after a split, so the
+call probably timed out. The report did not say, and now does.
