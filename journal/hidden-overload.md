@@ -3,7 +3,7 @@
 ## The problem
 A liar votes at once for most of each batch. The rest needs an honest validator that cannot keep up. The gateway sees most transfers confirmed, and admits more.
 [Our first remedy](after-an-outage.md#liars-that-help) let liars and one client throttle a whole gateway, so we took it out, and two fault tests were left failing.
-All figures here are in virtual time, with scripted validators.
+The figures are in virtual time, with scripted validators, unless they say otherwise.
 
 ## What a gateway can know
 One validator refuses some runs, and another that could cover them says that it has a queue. Either may be the liar. But an honest validator refuses
@@ -41,10 +41,22 @@ We then wrote that each was counted once, and that the price was an eighth of a 
 
 A run was counted once for each *batch*, and a liar could have it batched again and again. And throttling shrank the traffic against which the eighth was measured, so it kept itself going.
 
-REAL
+## With real processes
+    lantern-lab bench --validators 4 --wallets 2000000 --faulty 1:refuses --rate 10000 --seconds 35 --surge 9@8..23 --seed 7
+
+One honest validator was confined to one core, and throttled. Goodput is in thousands a second during the surge, and p99 is of the surge's payments that were admitted.
+
+| Throttle | Goodput: `b59e702` | `3af42ff` | p99, s: `b59e702` | `3af42ff` |
+|---|---|---|---|---|
+| Frozen for 18 ms of every 20. The pairs ran side by side | 31, 36, 42 | 42, 47, 45 | 7.9, 5.4, 4.7 | 4.5, 3.1, 3.9 |
+| … with the liar dark instead | 51 | 54 | 2.1 | 1.9 |
+| Fourteen busy loops on its core, and a surge of 8. The runs alternated | 31, 30, 27 | **21, 23**, 28 | 4.9, 4.5, 3.2 | **6.0, 20.2, 5.0** |
+
+So it helps beside a validator that is steadily slow, and did harm beside one that runs in fits. We do not know why. In two runs, one of each version, an admitted payment took over 20 s.
+We kept it, narrowly, since without it two fault tests fail. A liar that refuses still costs more than one that is dark.
 
 ## What is left
-- **The price: an eighth of a second or two's traffic, if it is held up, shuts a client out for about three seconds.** Bursts every 6 s, a twentieth of its traffic in all, cost it a third.
+- **The price: an eighth of a second or two's traffic, if it is held up, shuts a client out for about three seconds.** Bursts every 6 s, a twentieth of its traffic in all, cost it a third of it.
 - That needs no cheating sender. With an honest validator behind on 15% of the runs, and one slow liar, `aef01fc` confirmed 25,487 of 40,000, against 38,726 before. A gateway cannot tell that from overload.
 - Liars still hide an overload if they refuse under an eighth of the runs, or if the load comes from many small clients. With 200 clients, p99 stayed at 5.3 s.
 - When the overload is found, a client gets little until the queue has drained. After a stall that took 7 s, at under half of the validator's capacity.

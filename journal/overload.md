@@ -71,6 +71,18 @@ In virtual time, with an outage of 8 s at 88% of capacity, the slowest payment t
 
 We could not show this with real processes on one machine: the load's single loop retries too slowly when cores are short.
 
+### Seniority does not travel
+We have since [split a committee at 85% of one machine's capacity](slow-reads.md#with-real-processes). The median payment then waited 4 to 8 s, and the slowest 26 to 47. We traced the slowest, and counted each gateway's refusals by age.
+
+A slot that a gateway knew was mostly admitted. But most tries were at a gateway that had never seen the slot. The lab's wallets move on at each refusal, and with no core to spare they
+tried every 2 to 3 s, not every half second. So one lap of six gateways took 15 s or more, as a newcomer at each. Letting the load's loop wake eight times as many at once did not help: 28 s. **This is not mended.**
+
+| Option | Why not |
+|---|---|
+| Tell newcomers to stay away for longer. Not built | The next gateway cannot tell them from new payments, so each further refusal costs more |
+| All gateways favour the same slice of slots at the same time, in rotation. Not built | It needs no memory, but by arithmetic its bound is one lap of six gateways |
+| The wallet says how long it has waited. Not built | This is probably right, since seniority can be feigned already. But it changes the API, and the lab's wallets, whose run it would be passing |
+
 ## Fewer bytes
 A gateway's limit seemed to be what it can send, and with reads it was near that at the normal load. It now packs each message once with LZ4, for all validators.
 Small numbers, hot merchants and hot senders all repeat. A format of our own would have saved about as much, by arithmetic, and changed the log and the vectors.

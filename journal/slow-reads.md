@@ -21,6 +21,20 @@ We built it (`f1d4ca6`), and it passed its test. A reviewer then showed that it 
 | Rounds that nobody waited for were repeated as often as any | 31,420 marks to check for 350 stuck reads, against 11,280 before | 14,160 |
 | Anyone could renew a read for ever, and pin all that its pass had found | Still there after five minutes | 30 s at most |
 
+## With real processes
+    FAULTS=split RATE=70000 SPAN=100 SEED=11 scripts/check-on-one-machine run cache
+
+That is about 85% of what the machine can carry, and the committee is split for 8 s. The runs alternated.
+
+| | `b59e702` | `3af42ff` |
+|---|---|---|
+| Reads' p99, s | 29.4, 29.6, 29.9 | 26.7, 27.3, 26.5 |
+| The slowest read of the load, s | 31.3, 31.2, 36.1 | 29.4, 30.8, 29.6 |
+| The SDK's reads that got no answer in 30 s | 6, 0, 5 | 0, 0, 0 |
+| The slowest payment, s | 30.2, **40.1**, 27.8 | **47.2**, 26.0, **43.4** |
+
+The gain is small here. A read of a hot merchant must still wait for the slowest payment to it that was locked before. And three of these runs broke P5, [for another reason](overload.md#seniority-does-not-travel).
+
 ## A list that left a transfer out
 The same review found an older fault, and **it gave a wrong answer**. A list of undecided transfers passes over frozen senders, since they will be listed. Suppose that it then waits for
 someone else, and meanwhile the contested slot settles. The sender's later locks are no longer frozen, so they are not listed, and nothing had waited for them. An honest voter signed an
