@@ -75,7 +75,8 @@ We could not show this with real processes on one machine: the load's single loo
 We have since [split a committee at 85% of one machine's capacity](slow-reads.md#with-real-processes). The median payment then waited 4 to 8 s, and the slowest 26 to 47. We traced the slowest, and counted each gateway's refusals by age.
 
 A slot that a gateway knew was mostly admitted. But most tries were at a gateway that had never seen the slot. The lab's wallets move on at each refusal, and with no core to spare they
-tried every 2 to 3 s, not every half second. So one lap of six gateways took 15 s or more, as a newcomer at each. Letting the load's loop wake eight times as many at once did not help: 28 s. **This is not mended.**
+tried every 2 to 3 s, not every half second. So one lap of six gateways took 15 s or more, as a newcomer at each. Letting the load's loop wake eight times as many at once did not help: 28 s. Nor did a window with no leeway, which we hoped
+would admit fewer copies: 33, 28 and 36 s. **This is not mended.**
 
 | Option | Why not |
 |---|---|
