@@ -31,9 +31,11 @@ That is about 85% of what the machine can carry, and the committee is split for 
 | Reads' p99, s | 29.4, 29.6, 29.9 | 26.7, 27.3, 26.5 |
 | The slowest read of the load, s | 31.3, 31.2, 36.1 | 29.4, 30.8, 29.6 |
 | The SDK's reads that got no answer in 30 s | 6, 0, 5 | 0, 0, 0 |
-| The slowest payment, s | 30.2, **40.1**, 27.8 | **47.2**, 26.0, **43.4** |
+| The slowest payment, s | **30.2**, **40.1**, 27.8 | **47.2**, 26.0, **43.4** |
+| Payments that took over 30 s | 1, 266, 0 | 7,169, 0, 249 |
 
-The gain is small here. A read of a hot merchant must still wait for the slowest payment to it that was locked before. And three of these runs broke P5, [for another reason](overload.md#seniority-does-not-travel).
+The gain is small here. A read of a hot merchant must still wait for the slowest payment to it that was locked before. And **four of these runs broke P5**, [for another reason](overload.md#seniority-does-not-travel).
+The newer code's were the worse. We suspected [its second window](hidden-overload.md), but in one further run that bound nobody in 525 samples.
 
 ## A list that left a transfer out
 The same review found an older fault, and **it gave a wrong answer**. A list of undecided transfers passes over frozen senders, since they will be listed. Suppose that it then waits for
