@@ -56,7 +56,7 @@ So it helps beside a validator that is steadily slow, and did harm beside one th
 We kept it, narrowly, since without it two fault tests fail. A liar that refuses still costs more than one that is dark.
 
 ## What is left
-- **The price: an eighth of a second or two's traffic, if it is held up, shuts a client out for about three seconds.** Bursts every 6 s, a twentieth of its traffic in all, cost it a third of it.
+- **The price: an eighth of a second or two's traffic, if it is held up, shuts a client out for about three seconds.** Bursts every 6 s, a twentieth of its traffic in all, cost it a third of its payments.
 - That needs no cheating sender. With an honest validator behind on 15% of the runs, and one slow liar, `aef01fc` confirmed 25,487 of 40,000, against 38,726 before. A gateway cannot tell that from overload.
 - Liars still hide an overload if they refuse under an eighth of the runs, or if the load comes from many small clients. With 200 clients, p99 stayed at 5.3 s.
 - When the overload is found, a client gets little until the queue has drained. After a stall that took 7 s, at under half of the validator's capacity.

@@ -241,8 +241,11 @@ impl Round {
     fn advance(&mut self, context: &mut Context, id: AskId) -> bool {
         let (now, quorum) = (context.now, context.network.quorum());
         let silent = || context.peers.up().filter(|it| !self.answers.contains_key(it)).collect::<Vec<_>>();
-        if now >= self.started + LIFETIME || self.is_late(context) {
-            return now < self.started + LIFETIME;
+        if now >= self.started + LIFETIME {
+            return false;
+        }
+        if self.is_late(context) {
+            return true;
         }
         // A subscriber's sources need not be among the first to answer.
         if self.answers.len() >= quorum

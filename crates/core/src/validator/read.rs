@@ -17,7 +17,10 @@ use lantern_protocol::{
     ValidatorId,
     wire::{Rejection, Reply},
 };
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    cell::LazyCell,
+    collections::{BTreeMap, BTreeSet},
+};
 
 const MAX_READS: usize = 2048;
 const MAX_READS_PER_CONNECTION: usize = 128;
@@ -112,7 +115,9 @@ impl Validator {
     pub(super) fn relist(&mut self, sender: Address) {
         let Some(locked) = self.locks.of(&sender) else { return };
         let paid = locked.candidates().chain(self.locks.spares.of(sender, None));
-        let accounts: BTreeSet<_> = paid.map(|it| it.transfer.recipient).chain([sender]).collect();
+        // Lists are rare, and a sender may have thousands of locks.
+        let accounts: LazyCell<BTreeSet<_>, _> =
+            LazyCell::new(|| paid.map(|it| it.transfer.recipient).chain([sender]).collect());
         for reading in &mut self.reads {
             if reading.wanted != Wanted::Mark && accounts.contains(&reading.read.queries[0].account) {
                 reading.round_one = RoundOne::Arrived;

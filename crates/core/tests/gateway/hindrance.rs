@@ -1,23 +1,12 @@
 //! Liars that hide an overload, and clients that feign one. `load` has the plainest cases.
 
-use crate::{load::pay, scripted::Role, world::World};
-use lantern_protocol::{Millis, api::Code};
+use crate::{
+    load::{pay, share},
+    scripted::Role,
+    world::World,
+};
+use lantern_protocol::api::Code;
 use std::ops::Range;
-
-/// Has `clients` offer `rate` a second between them. Returns how many were confirmed meanwhile, and their p99.
-fn share(world: &mut World, clients: u64, rate: u64, span: Millis) -> (usize, Millis) {
-    let (before, each) = (world.confirmed.len(), rate / 100 / clients);
-    for _ in 0..span / 10 {
-        for turn in 0..clients {
-            let first = world.now * 1_000 + turn * each;
-            world.submit(0, 1 + (world.now / 10 + turn) % clients, pay(world, first..first + each, 1));
-        }
-        world.run(10);
-    }
-    let mut waits: Vec<_> = world.confirmed[before..].iter().map(|(_, wait)| *wait).collect();
-    waits.sort_unstable();
-    (waits.len(), waits[waits.len() * 99 / 100])
-}
 
 #[test]
 fn a_hidden_overload_is_found_after_a_calm_spell_and_among_several_clients_and_then_forgotten() {

@@ -28,10 +28,17 @@ pub fn pay(world: &World, senders: Range<u64>, amount: u64) -> Vec<SignedTransfe
 
 /// Offers `rate` a second from new senders, and returns how many were confirmed meanwhile, and their p99.
 fn offer(world: &mut World, rate: u64, span: Millis) -> (u64, Millis) {
-    let before = world.confirmed.len();
+    share(world, 1, rate, span)
+}
+
+/// The same, from so many `clients` between them.
+pub fn share(world: &mut World, clients: u64, rate: u64, span: Millis) -> (u64, Millis) {
+    let (before, each) = (world.confirmed.len(), rate / 100 / clients);
     for _ in 0..span / 10 {
-        let first = world.now * 1_000;
-        world.submit(0, 1, pay(world, first..first + rate / 100, 1));
+        for turn in 0..clients {
+            let first = world.now * 1_000 + turn * each;
+            world.submit(0, 1 + (world.now / 10 + turn) % clients, pay(world, first..first + each, 1));
+        }
         world.run(10);
     }
     let mut waits: Vec<_> = world.confirmed[before..].iter().map(|(_, wait)| *wait).collect();
