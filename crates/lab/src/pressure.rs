@@ -24,7 +24,7 @@ use tokio::sync::oneshot;
 #[derive(Clone, Debug, clap::Args)]
 #[group(id = "pressure", multiple = false, conflicts_with = "trace")]
 pub struct Options {
-    /// One client floods every gateway and every validator, for as long as the load lasts.
+    /// An attacker abuses gateways or validators, for as long as the load lasts.
     #[arg(long)]
     abuse: Option<Abuse>,
     /// Between two seconds, other payers bring the load up to FACTOR times the rate.
@@ -63,7 +63,7 @@ impl Options {
     /// Sets wallets aside, for a load of `rate` a second.
     pub fn plan(self, funds: Funds, rate: u64) -> Result<Pressure> {
         let count = match (self.abuse, self.surge) {
-            (Some(Abuse::TinyBatches), _) => funds.wallets.div_ceil(4),
+            (Some(abuse), _) => (abuse.wallets)(funds.wallets),
             (_, Some(surge)) => surge.payments(rate),
             _ => 0,
         };
