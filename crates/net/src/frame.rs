@@ -7,17 +7,14 @@
 //! many bytes. A gateway's limit is what it can send, since every batch goes to every validator.
 
 use crate::{
-    Error,
+    Error, Grant,
     connection::{Stream, within},
 };
 use borsh::BorshSerialize;
 use bytes::{BufMut as _, Bytes};
 use lantern_protocol::wire::MAX_FRAME;
-use std::{sync::Arc, time::Duration};
-use tokio::{
-    io::{AsyncReadExt as _, ReadHalf},
-    sync::{OwnedSemaphorePermit, Semaphore},
-};
+use std::time::Duration;
+use tokio::io::{AsyncReadExt as _, ReadHalf};
 
 pub(crate) const HEARTBEAT_AFTER: Duration = Duration::from_secs(1);
 const DEAD_AFTER: Duration = Duration::from_secs(4);
@@ -131,40 +128,11 @@ impl Reader {
     }
 }
 
-/// A bound on the bytes that have been received and not yet dealt with. Clones share it.
-#[derive(Clone)]
-pub struct Budget {
-    free: Arc<Semaphore>,
-    bytes: usize,
-}
-
-/// A part of a [`Budget`], given back when dropped.
-#[derive(Debug)]
-pub struct Share {
-    _permit: OwnedSemaphorePermit,
-}
-
-impl Budget {
-    /// What a message costs beyond its bytes, so that tiny ones are bounded in number too.
-    const OVERHEAD: usize = 4 << 10;
-
-    /// A budget of `bytes`.
-    pub fn new(bytes: usize) -> Self {
-        Self { free: Arc::new(Semaphore::new(bytes)), bytes }
-    }
-
-    /// Waits for room for a message of `length`. One that is larger than the budget takes all of it.
-    pub async fn take(&self, length: usize) -> Share {
-        let cost = (length + Self::OVERHEAD).min(self.bytes) as u32;
-        Share { _permit: self.free.clone().acquire_many_owned(cost).await.expect("it is never closed") }
-    }
-}
-
 /// A message that arrived. Its link reads on only while the shares that are held leave room.
 #[derive(Debug)]
 pub struct Received {
     /// The message, not yet decoded.
     pub bytes: Vec<u8>,
     /// Keep this for as long as the message, or what was decoded from it, waits in a queue.
-    pub share: Share,
+    pub share: Grant,
 }

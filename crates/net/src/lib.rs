@@ -6,20 +6,28 @@
 //!
 //! Nothing here promises delivery. Every request is safe to repeat, so a frame may be dropped, and in
 //! return no peer, however slow, can make a sender wait or grow its memory.
+//!
+//! Every server bounds what its callers can make it hold with a [`Budget`] of bytes, and with [`Places`].
 
+mod budget;
 mod connection;
 mod folder;
 mod frame;
+mod identity;
 mod key_file;
 mod link;
 mod outbox;
+mod places;
 mod process;
 mod tls;
 
+pub use budget::{Budget, Evicted, Grant};
 pub use connection::{Acceptor, Connection, Dialer, Error};
 pub use folder::{FileError, NetworkFolder, Peers, read_toml, write_toml};
-pub use frame::{Budget, Frame, Reader, Received, Share};
+pub use frame::{Frame, Reader, Received};
+pub use identity::Identity;
 pub use key_file::KeyFile;
 pub use link::{Link, LinkEvent, LinkLimits};
 pub use outbox::{Outbox, Writer};
+pub use places::{Place, Places};
 pub use process::{bind, stop_signal, widen};

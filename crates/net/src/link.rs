@@ -2,7 +2,7 @@
 //!
 //! What was in flight when a connection broke is lost. [`LinkEvent::Up`] is the cue to ask again.
 
-use crate::{Budget, Connection, Dialer, Error, Frame, Outbox, Reader, Received};
+use crate::{Budget, Connection, Dialer, Error, Frame, Identity, Outbox, Reader, Received};
 use std::{
     convert::Infallible,
     time::{Duration, Instant},
@@ -56,7 +56,8 @@ impl Link {
         on_event: impl FnMut(LinkEvent) + Send + 'static,
     ) -> Self {
         let outbox = Outbox::new(limits.send_bytes);
-        let task = tokio::spawn(keep_up(dialer, outbox.clone(), Budget::new(limits.receive_bytes), on_event));
+        let budget = Budget::new(limits.receive_bytes, limits.receive_bytes);
+        let task = tokio::spawn(keep_up(dialer, outbox.clone(), budget, on_event));
         Self { outbox, task }
     }
 
@@ -82,12 +83,12 @@ async fn keep_up(dialer: Dialer, outbox: Outbox, budget: Budget, mut on_event: i
     loop {
         outbox.drop_older_than(STALE_AFTER);
         let error = match dialer.connect().await {
-            Ok(Connection { reader, writer, .. }) => {
+            Ok(Connection { key, reader, writer }) => {
                 let opened = Instant::now();
                 on_event(LinkEvent::Up);
                 let Err(error) = tokio::select! {
                     ended = writer.drain(&outbox) => ended,
-                    ended = receive(reader, &budget, &mut on_event) => ended,
+                    ended = receive(reader, &budget, Identity::key(key), &mut on_event) => ended,
                 };
                 // A server that accepts and hangs up at once must not be dialled in a tight loop.
                 if opened.elapsed() > LONGEST_PAUSE {
@@ -106,11 +107,12 @@ async fn keep_up(dialer: Dialer, outbox: Outbox, budget: Budget, mut on_event: i
 async fn receive(
     mut reader: Reader,
     budget: &Budget,
+    server: Identity,
     on_event: &mut impl FnMut(LinkEvent),
 ) -> Result<Infallible, Error> {
     loop {
         let length = reader.length().await?;
-        let share = budget.take(length).await;
+        let share = budget.take(server, length).await;
         on_event(LinkEvent::Received(Received { bytes: reader.body(length).await?, share }));
     }
 }

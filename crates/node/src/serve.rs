@@ -10,7 +10,8 @@ use crate::{
     verify::{Inlet, Origin},
 };
 use lantern_net::{
-    Acceptor, Budget, Connection, Dialer, Error, Link, LinkEvent, LinkLimits, Outbox, Reader, Received,
+    Acceptor, Budget, Connection, Dialer, Error, Identity, Link, LinkEvent, LinkLimits, Outbox, Reader,
+    Received,
 };
 use lantern_protocol::{ValidatorId, wire::MAX_FRAME};
 use std::{
@@ -46,7 +47,8 @@ struct Server {
 
 /// Accepts connections for ever.
 pub(crate) async fn listen(hub: Arc<Hub>, listener: TcpListener, acceptor: Acceptor) {
-    let (strangers, large_frames) = (Budget::new(STRANGERS_BYTES), Budget::new(4 * MAX_FRAME));
+    let (strangers, large_frames) =
+        (Budget::new(STRANGERS_BYTES, STRANGERS_BYTES), Budget::new(4 * MAX_FRAME, 4 * MAX_FRAME));
     let server = Arc::new(Server { hub, acceptor, strangers, large_frames });
     let hasher = RandomState::new();
     for connection in 0.. {
@@ -118,21 +120,22 @@ impl Server {
         inlet: &Arc<Inlet>,
         outbox: &Outbox,
     ) -> Result<Infallible, Error> {
-        let budget = Budget::new(CONNECTION_BYTES);
+        let budget = Budget::new(CONNECTION_BYTES, CONNECTION_BYTES);
+        let anyone = Identity::address(Ipv6Addr::UNSPECIFIED.into());
         let is_stranger = inlet.lane.class == Class::Stranger;
         loop {
             let length = reader.length().await?;
-            let own = budget.take(length).await;
+            let own = budget.take(anyone, length).await;
             timeout(PATIENCE, outbox.room()).await.map_err(|_| Error::Silent)?;
             let fine = inlet.take_fine();
             if !fine.is_zero() {
                 sleep(fine).await;
             }
             let is_large = is_stranger && length > LARGE_FRAME;
-            let _turn = if is_large { Some(self.large_frames.take(length).await) } else { None };
+            let _turn = if is_large { Some(self.large_frames.take(anyone, length).await) } else { None };
             let bytes = timeout(PATIENCE, reader.body(length)).await.map_err(|_| Error::Silent)??;
             // Taken only now, so that nobody can fill it with frames that never finish arriving.
-            let shared = if is_stranger { Some(self.strangers.take(length).await) } else { None };
+            let shared = if is_stranger { Some(self.strangers.take(anyone, length).await) } else { None };
             self.hub.callers.heard(inlet.lane.connection);
             inlet.receive(&self.hub, bytes, [Some(own), shared]);
         }

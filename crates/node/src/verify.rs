@@ -10,7 +10,7 @@ use crate::{
     hub::{Hub, Work, give_way},
 };
 use lantern_core::validator::{Caller, Input};
-use lantern_net::{Frame, Outbox, Share};
+use lantern_net::{Frame, Grant, Outbox};
 use lantern_protocol::{
     Entry, Invalid, Network, ValidatorId, Verified, Verify, decode,
     wire::{Answer, Ask, Rejection, Reply, Request},
@@ -64,7 +64,7 @@ struct Order {
 }
 
 /// The room that a message takes, in its connection's budget and perhaps in a shared one.
-pub(crate) type Shares = [Option<Share>; 2];
+pub(crate) type Shares = [Option<Grant>; 2];
 
 type Shortcut = (Vec<u8>, Shares);
 

@@ -10,7 +10,7 @@ use lantern_core::{
     Time,
     gateway::{Call, Client, Cursor, Effect, Failure, Gateway, Input, Response, Ticket},
 };
-use lantern_net::{Frame, Link, Share};
+use lantern_net::{Frame, Grant, Link};
 use lantern_protocol::{
     Address, Bundle, DoubleVote, Network, Receipt, SignedTransfer, Slot, ValidatorId, Verified,
     api::{Code, Outcome, PaymentEvent},
@@ -59,7 +59,7 @@ pub enum Message {
         room: Room,
     },
     Checked(Findings),
-    Answer(ValidatorId, Verified<Answer>, Share),
+    Answer(ValidatorId, Verified<Answer>, Grant),
     Link(ValidatorId, bool),
     Snapshot(oneshot::Sender<Snapshot>, Room),
     Caught(Box<DoubleVote>),

@@ -1,0 +1,339 @@
+//! Memory budgets: whoever makes a server hold bytes is charged for them.
+//!
+//! A server keeps one [`Budget`] for each class of caller. Classes lend each other nothing, so strangers cannot
+//! take a committee member's room, and the server's total is the sum of its budgets. Within a budget, no
+//! [`Identity`] holds more than its share.
+//!
+//! A [`Grant`] is taken before a message is read. It travels with the request through every queue, is resized
+//! to cover the answer, and returns when it is dropped. Waiting for one is back-pressure on the caller.
+//!
+//! An attacker may have many addresses, or share one with honest clients, so shares are not enough. Two more
+//! rules keep a full budget useful:
+//!
+//! - **Room goes to whoever would then hold least.** That is the lightest identity, and its smallest request.
+//! - **Room that waits on a client can be taken back.** The server's own work ends by itself, but a client can
+//!   leave a message half sent, or an answer unread. Such waits go through [`Grant::wait_for_client`], and
+//!   while others need the room, the heaviest identity's longest wait is evicted.
+
+use crate::Identity;
+use parking_lot::Mutex;
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap},
+    fmt,
+    sync::Arc,
+    time::Duration,
+};
+use tokio::{sync::oneshot, time::timeout};
+
+/// A wait on a client is not evicted before this, about a round trip across the world. Without it, honest
+/// clients of a busy server would evict each other where they should queue.
+const GRACE: Duration = Duration::from_millis(250);
+
+/// How often a request that has no room looks for some to take back.
+const RECLAIM_EVERY: Duration = Duration::from_millis(50);
+
+/// A bound on the bytes that one class of callers can make a server hold. Clones share it.
+#[derive(Clone)]
+pub struct Budget(Arc<Mutex<Books>>);
+
+/// Bytes of a [`Budget`], charged to one identity until this is dropped.
+pub struct Grant {
+    budget: Budget,
+    identity: Identity,
+    cost: usize,
+}
+
+/// A client kept the server waiting while others needed the room. Hang up on it, and drop its grant.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the other side was too slow, and its room was needed")]
+pub struct Evicted;
+
+impl Budget {
+    /// What each grant costs beyond its bytes, so that tiny messages are bounded in number too.
+    pub const OVERHEAD: usize = 4 << 10;
+
+    /// A budget of `total` bytes, of which one identity may hold `share`.
+    pub fn new(total: usize, share: usize) -> Self {
+        let books = Books { total, share: share.min(total), ..Books::default() };
+        Self(Arc::new(Mutex::new(books)))
+    }
+
+    /// Waits for room for `bytes`. More than a share is granted once the identity holds nothing else, so the
+    /// caller must have a limit of its own on one message. Cancelling this loses nothing.
+    pub async fn take(&self, identity: Identity, bytes: usize) -> Grant {
+        if let Some(grant) = self.try_take(identity, bytes) {
+            return grant;
+        }
+
+        let cost = bytes + Self::OVERHEAD;
+        let (sender, mut granted) = oneshot::channel();
+        let ticket = self.0.lock().join_line(identity, cost, sender);
+        let mut request = InLine { budget: self, identity, cost, ticket: Some(ticket) };
+
+        while timeout(RECLAIM_EVERY, &mut granted).await.is_err() {
+            self.0.lock().reclaim(identity, cost);
+        }
+        request.ticket = None;
+        Grant { budget: self.clone(), identity, cost }
+    }
+
+    /// Takes room for `bytes` if [`Self::take`] would not have to wait. It evicts nobody.
+    pub fn try_take(&self, identity: Identity, bytes: usize) -> Option<Grant> {
+        let cost = bytes + Self::OVERHEAD;
+        let mut books = self.0.lock();
+        if !books.is_next(identity, cost) {
+            return None;
+        }
+
+        books.change(identity, |account| account.held += cost);
+        Some(Grant { budget: self.clone(), identity, cost })
+    }
+
+    /// The bytes that are granted, to all identities together.
+    pub fn held(&self) -> usize {
+        self.0.lock().held
+    }
+
+    /// The bytes that are granted to `identity`.
+    pub fn held_by(&self, identity: Identity) -> usize {
+        self.0.lock().held_by(identity)
+    }
+}
+
+impl Grant {
+    /// How many bytes it covers.
+    pub fn bytes(&self) -> usize {
+        self.cost - Budget::OVERHEAD
+    }
+
+    /// Makes it cover `bytes`, if that is no more than before or there is room. There is no form of this that
+    /// waits, since requests that each hold some room and wait for more would deadlock.
+    #[must_use]
+    pub fn try_resize(&mut self, bytes: usize) -> bool {
+        let cost = bytes + Budget::OVERHEAD;
+        let mut books = self.budget.0.lock();
+        if cost > self.cost && !books.is_next(self.identity, cost - self.cost) {
+            return false;
+        }
+
+        books.replace(self.identity, self.cost, cost);
+        self.cost = cost;
+        true
+    }
+
+    /// Makes it cover `bytes`, even beyond the limits. This is for memory that exists already, such as an answer
+    /// that turned out longer than expected. The identity gets nothing more until it is within its share again.
+    pub fn resize(&mut self, bytes: usize) {
+        let cost = bytes + Budget::OVERHEAD;
+        self.budget.0.lock().replace(self.identity, self.cost, cost);
+        self.cost = cost;
+    }
+
+    /// Runs `step`, whose pace the client sets: reading its message, or writing its answer. Fails if it is slow
+    /// while others need the room. With room to spare it waits for ever, so give `step` a deadline too.
+    pub async fn wait_for_client<T>(&self, step: impl Future<Output = T>) -> Result<T, Evicted> {
+        let evicted = async {
+            tokio::time::sleep(GRACE).await;
+            let (sender, evicted) = oneshot::channel();
+            let ticket = self.budget.0.lock().stall(self.identity, self.cost, sender);
+            let _stalled = Stalled { grant: self, ticket };
+            evicted.await.ok();
+        };
+
+        tokio::select! {
+            biased;
+            outcome = step => Ok(outcome),
+            () = evicted => Err(Evicted),
+        }
+    }
+}
+
+impl Drop for Grant {
+    fn drop(&mut self) {
+        self.budget.0.lock().replace(self.identity, self.cost, 0);
+    }
+}
+
+impl fmt::Debug for Grant {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Grant({} bytes to {:?})", self.bytes(), self.identity)
+    }
+}
+
+/// Undoes a [`Budget::take`] that is cancelled, whether or not its turn had come.
+struct InLine<'a> {
+    budget: &'a Budget,
+    identity: Identity,
+    cost: usize,
+    ticket: Option<Ticket>,
+}
+
+impl Drop for InLine<'_> {
+    fn drop(&mut self) {
+        let Some(ticket) = self.ticket else { return };
+        let mut books = self.budget.0.lock();
+        let request = books.change(self.identity, |account| account.waiting.remove(&(self.cost, ticket)));
+        let granted = if request.is_some() { 0 } else { self.cost };
+        books.replace(self.identity, granted, 0);
+    }
+}
+
+/// Lists a grant as one that may be evicted, for as long as this lives.
+struct Stalled<'a> {
+    grant: &'a Grant,
+    ticket: Ticket,
+}
+
+impl Drop for Stalled<'_> {
+    fn drop(&mut self) {
+        let mut books = self.grant.budget.0.lock();
+        books.change(self.grant.identity, |account| account.stalled.remove(&self.ticket));
+    }
+}
+
+/// Orders requests, and waits on clients, by when they began.
+type Ticket = u64;
+
+#[derive(Default)]
+struct Books {
+    total: usize,
+    share: usize,
+    held: usize,
+    /// Only identities that hold or want something, so strangers who have left take no memory.
+    accounts: HashMap<Identity, Account>,
+    /// Each waiting identity's smallest request, by what the identity would hold with it.
+    line: BTreeSet<(usize, Ticket, Identity)>,
+    /// The identities that have something to evict, by what they hold.
+    evictable: BTreeSet<(usize, Identity)>,
+    next_ticket: Ticket,
+}
+
+#[derive(Default)]
+struct Account {
+    held: usize,
+    /// Requests for room, by their cost.
+    waiting: BTreeMap<(usize, Ticket), oneshot::Sender<()>>,
+    /// The cost of each grant that has waited on its client for longer than the grace.
+    stalled: BTreeMap<Ticket, (usize, oneshot::Sender<()>)>,
+}
+
+impl Account {
+    fn place_in_line(&self, identity: Identity) -> Option<(usize, Ticket, Identity)> {
+        let (&(cost, ticket), _) = self.waiting.first_key_value()?;
+        Some((self.held + cost, ticket, identity))
+    }
+}
+
+impl Books {
+    fn held_by(&self, identity: Identity) -> usize {
+        self.accounts.get(&identity).map_or(0, |account| account.held)
+    }
+
+    fn fits_share(&self, identity: Identity, cost: usize) -> bool {
+        let held = self.held_by(identity);
+        held == 0 || held + cost <= self.share
+    }
+
+    fn fits_total(&self, cost: usize) -> bool {
+        self.held == 0 || self.held + cost <= self.total
+    }
+
+    /// Whether a new request has room, and none that waits for the same room comes before it.
+    fn is_next(&self, identity: Identity, cost: usize) -> bool {
+        let would_hold = self.held_by(identity) + cost;
+        let is_first = self.first_in_line().is_none_or(|(first, ..)| would_hold < first);
+        is_first && self.fits_share(identity, cost) && self.fits_total(cost)
+    }
+
+    /// The first request that its own share does not hold back.
+    fn first_in_line(&self) -> Option<(usize, Ticket, Identity)> {
+        let may_go = |&(would_hold, _, identity): &_| would_hold <= self.share || self.held_by(identity) == 0;
+        self.line.iter().copied().find(may_go)
+    }
+
+    fn ticket(&mut self) -> Ticket {
+        self.next_ticket += 1;
+        self.next_ticket
+    }
+
+    fn join_line(&mut self, identity: Identity, cost: usize, granted: oneshot::Sender<()>) -> Ticket {
+        let ticket = self.ticket();
+        self.change(identity, |account| account.waiting.insert((cost, ticket), granted));
+        self.serve_line();
+        ticket
+    }
+
+    fn stall(&mut self, identity: Identity, cost: usize, evict: oneshot::Sender<()>) -> Ticket {
+        let ticket = self.ticket();
+        self.change(identity, |account| account.stalled.insert(ticket, (cost, evict)));
+        ticket
+    }
+
+    /// Changes what one grant costs, and hands out any room that this frees.
+    fn replace(&mut self, identity: Identity, old_cost: usize, new_cost: usize) {
+        self.change(identity, |account| account.held = account.held - old_cost + new_cost);
+        self.serve_line();
+    }
+
+    fn serve_line(&mut self) {
+        while let Some((would_hold, _, identity)) = self.first_in_line() {
+            let cost = would_hold - self.held_by(identity);
+            if !self.fits_total(cost) {
+                return;
+            }
+
+            self.change(identity, |account| {
+                let (_, granted) = account.waiting.pop_first().expect("an identity in the line is waiting");
+                account.held += cost;
+                // If the request was cancelled just now, its `InLine` gives the room back.
+                granted.send(()).ok();
+            });
+        }
+    }
+
+    /// Evicts stalled grants worth `cost`, for a request of `identity` that is waiting. An identity that is over
+    /// its share evicts only its own, and none evicts an identity that holds less than itself.
+    fn reclaim(&mut self, identity: Identity, cost: usize) {
+        let mut freed = 0;
+        while freed < cost {
+            let victim = match self.evictable.last() {
+                Some(&(held, heaviest))
+                    if self.fits_share(identity, cost) && held >= self.held_by(identity) =>
+                {
+                    heaviest
+                }
+                _ => identity,
+            };
+            let Some((_, (cost, evict))) = self.change(victim, |account| account.stalled.pop_first()) else {
+                return;
+            };
+            evict.send(()).ok();
+            freed += cost;
+        }
+    }
+
+    /// Changes one account, and keeps the sum and both indexes true.
+    fn change<T>(&mut self, identity: Identity, change: impl FnOnce(&mut Account) -> T) -> T {
+        let account = self.accounts.entry(identity).or_default();
+        self.held -= account.held;
+        self.evictable.remove(&(account.held, identity));
+        if let Some(place) = account.place_in_line(identity) {
+            self.line.remove(&place);
+        }
+
+        let outcome = change(account);
+
+        self.held += account.held;
+        self.line.extend(account.place_in_line(identity));
+        if !account.stalled.is_empty() {
+            self.evictable.insert((account.held, identity));
+        }
+        if account.held == 0 && account.waiting.is_empty() {
+            self.accounts.remove(&identity);
+        }
+        outcome
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,203 @@
+//! Places: connections, handshakes, subscriptions, or anything else that a client holds for as long as it likes.
+//!
+//! If places were first come, first served, whoever came first could keep everyone else out. So a newcomer
+//! always gets one, and when they run out, the identity that holds most loses one. A flood then evicts itself.
+//!
+//! Among one identity's places, and between identities that hold equally many, the lowest rank goes first, and
+//! then the one that has been idle longest. That protects honest clients who share an attacker's address.
+
+use crate::Identity;
+use parking_lot::Mutex;
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet, HashMap},
+    sync::Arc,
+};
+use tokio::sync::watch;
+
+/// A bounded number of places, for one class of callers. Clones share them.
+#[derive(Clone)]
+pub struct Places(Arc<Mutex<Table>>);
+
+/// One of the [`Places`], until it is dropped or evicted. Its holder must watch for [`Place::evicted`].
+pub struct Place {
+    places: Places,
+    identity: Identity,
+    standing: Mutex<Standing>,
+    /// Its sender is dropped on eviction.
+    evicted: watch::Receiver<()>,
+}
+
+/// The lowest is evicted first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Standing {
+    rank: u8,
+    /// The table's clock at its last use. No two places have the same.
+    used: u64,
+}
+
+type Held = BTreeMap<Standing, watch::Sender<()>>;
+
+#[derive(Default)]
+struct Table {
+    limit: usize,
+    count: usize,
+    clock: u64,
+    held: HashMap<Identity, Held>,
+    /// Each identity, with how many places it holds and the lowest of them. The first is the next to lose one.
+    order: BTreeSet<(Reverse<usize>, Standing, Identity)>,
+}
+
+impl Places {
+    /// Room for `limit` holders at once, and at least one.
+    pub fn new(limit: usize) -> Self {
+        Self(Arc::new(Mutex::new(Table { limit: limit.max(1), ..Table::default() })))
+    }
+
+    /// Gives `identity` a place of rank 0. If there is none free, another is evicted.
+    pub fn admit(&self, identity: Identity) -> Place {
+        let mut table = self.0.lock();
+        if table.count >= table.limit {
+            table.evict_for(identity);
+        }
+
+        let standing = table.standing(0);
+        let (sender, evicted) = watch::channel(());
+        table.change(identity, |held| held.insert(standing, sender));
+        Place { places: self.clone(), identity, standing: Mutex::new(standing), evicted }
+    }
+
+    /// How many are held.
+    pub fn count(&self) -> usize {
+        self.0.lock().count
+    }
+}
+
+impl Place {
+    /// Notes that it is in use, so that idler places go first.
+    pub fn touch(&self) {
+        self.move_to(None);
+    }
+
+    /// As [`Self::touch`], and from now on places of a lower rank go first. Raise it only for something that
+    /// costs the client, or an attacker will raise all of its own and every newcomer will be the next to go.
+    pub fn set_rank(&self, rank: u8) {
+        self.move_to(Some(rank));
+    }
+
+    /// Ends when the place has been given to someone else. Its holder must then let go of what it stood for.
+    pub async fn evicted(&self) {
+        self.evicted.clone().changed().await.ok();
+    }
+
+    /// Whether [`Self::evicted`] would end at once.
+    pub fn is_evicted(&self) -> bool {
+        self.evicted.has_changed().is_err()
+    }
+
+    fn move_to(&self, rank: Option<u8>) {
+        let mut standing = self.standing.lock();
+        let mut table = self.places.0.lock();
+        let moved = table.standing(rank.unwrap_or(standing.rank));
+
+        table.change(self.identity, |held| {
+            if let Some(sender) = held.remove(&standing) {
+                held.insert(moved, sender);
+            }
+        });
+        *standing = moved;
+    }
+}
+
+impl Drop for Place {
+    fn drop(&mut self) {
+        self.places.0.lock().change(self.identity, |held| held.remove(self.standing.get_mut()));
+    }
+}
+
+impl Table {
+    fn standing(&mut self, rank: u8) -> Standing {
+        self.clock += 1;
+        Standing { rank, used: self.clock }
+    }
+
+    fn evict_for(&mut self, newcomer: Identity) {
+        let Some(&(Reverse(most), _, heaviest)) = self.order.first() else { return };
+
+        // With its new place, the newcomer may be the one that holds most.
+        let own = self.held.get(&newcomer).map_or(0, Held::len);
+        let victim = if own >= most { newcomer } else { heaviest };
+        self.change(victim, Held::pop_first);
+    }
+
+    /// Changes one identity's places, and keeps the count and the order true.
+    fn change<T>(&mut self, identity: Identity, change: impl FnOnce(&mut Held) -> T) -> T {
+        let entry = |held: &Held| Some((Reverse(held.len()), *held.keys().next()?, identity));
+        let held = self.held.entry(identity).or_default();
+        self.count -= held.len();
+        if let Some(entry) = entry(held) {
+            self.order.remove(&entry);
+        }
+
+        let outcome = change(held);
+
+        self.count += held.len();
+        self.order.extend(entry(held));
+        if held.is_empty() {
+            self.held.remove(&identity);
+        }
+        outcome
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::net::Ipv4Addr;
+
+    fn who(number: u8) -> Identity {
+        Identity::address(Ipv4Addr::new(192, 0, 2, number).into())
+    }
+
+    #[tokio::test]
+    async fn a_flood_evicts_only_itself() {
+        let places = Places::new(4);
+        let honest = places.admit(who(1));
+        let flood: Vec<_> = (0..100).map(|_| places.admit(who(2))).collect();
+        let newcomer = places.admit(who(3));
+
+        assert!(!honest.is_evicted() && !newcomer.is_evicted());
+        assert_eq!(flood.iter().filter(|place| !place.is_evicted()).count(), 2);
+        assert_eq!(places.count(), 4);
+        flood[0].evicted().await;
+
+        drop((honest, flood, newcomer));
+        assert!(places.0.lock().held.is_empty());
+    }
+
+    #[test]
+    fn within_one_address_the_lowest_rank_goes_and_then_the_idlest() {
+        let places = Places::new(3);
+        let [ranked, busy, idle] = [1, 1, 1].map(|number| places.admit(who(number)));
+        ranked.set_rank(1);
+        idle.touch();
+        busy.touch();
+
+        let _first = places.admit(who(1));
+        assert!(idle.is_evicted() && !busy.is_evicted());
+        let _second = places.admit(who(1));
+        assert!(busy.is_evicted() && !ranked.is_evicted());
+
+        idle.touch();
+        assert_eq!(places.count(), 3, "touching an evicted place does not bring it back");
+    }
+
+    #[test]
+    fn a_second_place_is_not_had_at_the_expense_of_someone_who_has_one() {
+        let places = Places::new(2);
+        let [other, own] = [1, 2].map(|number| places.admit(who(number)));
+
+        let _second = places.admit(who(2));
+        assert!(own.is_evicted() && !other.is_evicted());
+    }
+}
