@@ -167,8 +167,13 @@ pub fn answers() -> Vec<Vec<u8>> {
         Reply::Delivered(Delivery::Parked),
         Reply::Receipt(receipt().into()),
         Reply::Look(
-            Look { account: Some(Account::default()), locks: vec![proof().first], proof: Some(proof()) }
-                .into(),
+            Look {
+                account: Some(Account::default()),
+                depth: 16,
+                locks: vec![proof().first],
+                proof: Some(proof()),
+            }
+            .into(),
         ),
         Reply::Mark(signed(1, Mark { read: Digest::default(), position: START, skipped: vec![0] })),
         Reply::Readout(vec![Counters::default()], signed(1, Readout { leaves: 1, root: Digest::default() })),

@@ -138,7 +138,7 @@ async fn both_sides_name_an_unknown_version() {
     let key = SecretKey::from_seed(&[1; 32]);
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let mut config = tls::client(&key, key.address());
-    config.alpn_protocols = vec![b"lantern/2".to_vec()];
+    config.alpn_protocols = vec![b"lantern/1".to_vec()];
     let (endpoint, connector) = (listener.local_addr().unwrap().to_string(), Arc::new(config).into());
     let dialer = Dialer { endpoint, connector };
     let accept = async { Acceptor::new(&key).accept(listener.accept().await.unwrap().0).await };

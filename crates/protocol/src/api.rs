@@ -132,6 +132,8 @@ pub struct AccountView {
     #[serde(with = "decimal")]
     #[schema(value_type = Amount)]
     pub balance: u64,
+    /// How many of its transfers can be confirmed in one round trip. A stake buys more.
+    pub depth: u16,
     /// Its transfers that are locked but not settled.
     pub pending: Vec<SignedTransfer>,
     /// The proof that it equivocated, if the slot is still unsettled.

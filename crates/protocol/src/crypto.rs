@@ -67,6 +67,8 @@ pub(crate) mod tag {
     pub const ENTRY: &[u8] = &[5];
     pub const READ: &[u8] = &[6];
     pub const SEAL: &[u8] = &[7];
+    pub const STAKE: &[u8] = &[8];
+    pub const STAKE_RETRY: &[u8] = &[9];
 }
 
 /// An Ed25519 public key: the name of an account or of a validator.
@@ -80,6 +82,11 @@ impl Address {
     fn halves(&self) -> (u128, u128) {
         let (halves, _) = self.0.as_chunks();
         (u128::from_be_bytes(halves[0]), u128::from_be_bytes(halves[1]))
+    }
+
+    /// Whether this encodes a point of the curve, as ZIP-215 decodes them. If not, nobody can ever sign for it.
+    pub fn is_point(&self) -> bool {
+        ed25519_zebra::VerificationKey::try_from(self.0).is_ok()
     }
 
     /// Whether this encodes a point of small order, for which anyone can sign.

@@ -43,7 +43,7 @@ pub struct Parameters {
     /// How many accounts each chunk of a state holds.
     pub chunk_accounts: u32,
     /// What it takes to open an account, and what an account can never spend. Unless it is zero,
-    /// payments can open at most `supply / reserve` accounts.
+    /// payments can open at most `supply / reserve` accounts. It is also the price of depth, so zero is for tests only.
     #[serde(with = "decimal")]
     #[schema(value_type = Amount)]
     pub reserve: u64,

@@ -18,6 +18,7 @@ mod memo;
 pub mod merkle;
 mod read;
 mod receipt;
+mod stake;
 mod text;
 mod transfer;
 mod verify;
@@ -36,6 +37,7 @@ pub use read::{
     Witness,
 };
 pub use receipt::{Bundle, Inclusion, Prover, Receipt};
+pub use stake::{BASE_DEPTH, MAX_DEPTH};
 pub use text::{ParseError, decimal};
 pub use transfer::{Equivocation, Reference, SignedTransfer, Slot, Transfer, TransferId};
 pub use verify::{Invalid, Signed, Statement, Verified, Verify};

@@ -28,7 +28,7 @@ use std::{
 };
 
 /// The version of this layout, and of the records in it.
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 
 const LABEL: &str = "label";
 const BASE: &str = "base";

@@ -195,7 +195,16 @@ async fn read(State(fake): State<Fake>, Json(mut query): Json<Query>) -> Json<Re
 
 async fn look(State(fake): State<Fake>, Path(address): Path<Address>) -> Json<AccountView> {
     let pending = if fake.manner == Manner::Honest { fake.ledger().locks.clone() } else { Vec::new() };
-    Json(AccountView { verified: true, address, exists: true, next: 0, balance: 0, pending, proof: None })
+    Json(AccountView {
+        verified: true,
+        address,
+        exists: true,
+        next: 0,
+        balance: 0,
+        depth: 16,
+        pending,
+        proof: None,
+    })
 }
 
 async fn payments(State(fake): State<Fake>, Path(address): Path<Address>) -> String {

@@ -7,7 +7,7 @@ use super::{
     context::{AskId, Context},
 };
 use lantern_protocol::{
-    Address, Millis, Receipt, ValidatorId,
+    Address, BASE_DEPTH, MAX_DEPTH, Millis, Receipt, ValidatorId,
     api::{AccountView, Code, Delivered, UndecidedQuery},
     wire::{Delivery, Look, Reply, Request},
 };
@@ -166,6 +166,9 @@ impl Survey {
 
 /// The median account, with the locks and the proof that anyone showed: those carry their own signatures.
 fn merge(address: Address, mut looks: Vec<&Look>) -> AccountView {
+    looks.sort_by_key(|look| look.depth);
+    let depth = looks[looks.len() / 2].depth.clamp(BASE_DEPTH, MAX_DEPTH);
+
     looks.sort_by_key(|look| look.account.map(|account| (account.next, account.credited())));
     let account = looks[looks.len() / 2].account;
     let next = account.map_or(0, |account| account.next);
@@ -180,6 +183,7 @@ fn merge(address: Address, mut looks: Vec<&Look>) -> AccountView {
         exists: account.is_some(),
         next,
         balance: account.map_or(0, |account| account.balance),
+        depth,
         pending,
         proof: proofs.min_by_key(|proof| proof.slot()),
     }

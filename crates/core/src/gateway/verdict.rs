@@ -9,7 +9,7 @@ pub struct Verdict {
     pub failure: Failure,
     /// Whether `f + 1` gave that reason.
     pub agreed: bool,
-    /// Whether `f + 1` refused, for any reasons.
+    /// Whether `f + 1` refused, for any reasons but depth.
     pub blamed: bool,
     /// Who says that the slot is settled.
     pub settled: Vec<ValidatorId>,
@@ -30,11 +30,17 @@ impl Verdict {
         let accepted_somewhere = tally.votes() > tally.refused(leaf);
         let (mut codes, mut proof) = (Vec::new(), None);
         let (mut settled, mut behind) = (Vec::new(), not_ready.to_vec());
+        let mut too_deep = 0;
         for (voter, refusal) in tally.refusals(leaf) {
             let not_yet = match refusal {
                 Refusal::Gap { .. } => Code::MissingPredecessor,
                 Refusal::Unfunded { .. } => Code::InsufficientFunds,
                 Refusal::Unopened => Code::RecipientUnopened,
+                // The transfer itself may be sound. It goes again once those before it are confirmed.
+                Refusal::TooDeep { .. } => {
+                    too_deep += 1;
+                    continue;
+                }
                 Refusal::Settled => {
                     settled.push(voter);
                     continue;
@@ -56,6 +62,12 @@ impl Verdict {
             reasons.into_iter().find(|reason| codes.iter().filter(|it| *it == reason).count() > faults);
         let code = agreed.unwrap_or(if proof.is_some() { Code::Conflict } else { Code::Pending });
         let failure = Failure { code, proof: proof.filter(|_| code == Code::Conflict) };
-        Self { failure, agreed: agreed.is_some(), blamed: tally.refused(leaf) > faults, settled, behind }
+        Self {
+            failure,
+            agreed: agreed.is_some(),
+            blamed: tally.refused(leaf) - too_deep > faults,
+            settled,
+            behind,
+        }
     }
 }

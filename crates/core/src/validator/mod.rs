@@ -334,6 +334,7 @@ impl Validator {
         let locks = self.locks.of(address).into_iter().flat_map(|locked| &locked.locks);
         Look {
             account: self.ledger.get(address).copied(),
+            depth: self.depth(address),
             locks: locks.map(|lock| lock.signed).collect(),
             proof: self.contested.get(address).copied(),
         }

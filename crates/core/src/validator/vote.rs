@@ -1,12 +1,15 @@
 //! Voting: check, lock, persist, sign once.
 //!
 //! Of each run, a validator accepts the longest prefix that continues the account's sequence, is covered
-//! by its settled balance, and meets no lock on a different transfer. Two quorums share an honest
-//! validator, and it locks one transfer per slot, so at most one is ever certified (P3).
+//! by its settled balance, meets no lock on a different transfer, and is no longer than the account's depth.
+//! Two quorums share an honest validator, and it locks one transfer per slot, so at most one is ever certified (P3).
+//!
+//! Depth counts from the start of the run, settled transfers included. So it bounds both the locks that an account
+//! can leave here and the length of a receipt, which holds its run from the start.
 
 use super::{Event, Record, Room, Validator, ledger::WARM, locks::Lock, trail};
 use lantern_protocol::{
-    Address, Equivocation, Millis, Shortfall, SignedBatch, Transfer, Vote,
+    Address, BASE_DEPTH, Equivocation, Millis, Shortfall, SignedBatch, Transfer, Vote,
     wire::{Phase, Refusal, Rejection, Trail},
 };
 use std::ops::Range;
@@ -110,9 +113,14 @@ impl Validator {
             return Err((0, Refusal::Gap { next }));
         }
         let locked = self.locks.of(&run[0].sender);
+        // Finding the stake costs a few microseconds, and nearly every run is short enough to need none.
+        let depth = if run.len() <= BASE_DEPTH.into() { BASE_DEPTH } else { self.depth(&run[0].sender) };
+
         run.iter().enumerate().try_for_each(|(offset, transfer)| {
             let lock = locked.and_then(|locked| locked.get(transfer.sequence));
-            let verdict = if transfer.sequence < next {
+            let verdict = if offset >= depth.into() {
+                Err(Refusal::TooDeep { depth })
+            } else if transfer.sequence < next {
                 // The running hash vouches for these too, so they must be the very ones that settled.
                 self.history.is_votable(transfer).then_some(()).ok_or(Refusal::Settled)
             } else if let Some(other) = lock.and_then(|lock| lock.against(transfer)) {
@@ -122,6 +130,12 @@ impl Validator {
             };
             verdict.map_err(|refusal| (offset, refusal))
         })
+    }
+
+    /// The longest run of `sender`'s that a vote may cover, by the stake that has settled here.
+    pub(super) fn depth(&self, sender: &Address) -> u16 {
+        let stake = self.ledger.get(&sender.stake_address()).map_or(0, |stake| stake.balance);
+        self.network.parameters().depth(stake)
     }
 
     /// An account's next sequence, and what it can spend.

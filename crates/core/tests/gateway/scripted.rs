@@ -91,7 +91,12 @@ impl Scripted {
                 account.next += if self.role == Role::Refuser { 1 << 40 } else { 0 };
                 let locks =
                     self.signed.values().filter(|it| it.transfer.sender == address).copied().collect();
-                Some(Reply::Look(Box::new(Look { account: Some(account), locks, proof: None })))
+                Some(Reply::Look(Box::new(Look {
+                    account: Some(account),
+                    depth: MAX_DEPTH,
+                    locks,
+                    proof: None,
+                })))
             }
             Request::Read(read) => {
                 let mark = Mark { read: read.id(), position: self.end(), skipped: Vec::new() };

@@ -106,6 +106,7 @@ impl Gateway {
                 exists: true,
                 next: 0,
                 balance: 0,
+                depth: 16,
                 pending,
                 proof,
             })

@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-/// Why a vote stopped short of a transfer. The first three mean "not yet", and are never final.
+/// Why a vote stopped short of a transfer. All but `Conflict` and `Settled` mean "not yet", and are never final.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Refusal {
     /// An earlier transfer has not settled here. Deliver or finish it.
@@ -28,6 +28,11 @@ pub enum Refusal {
     Conflict(Box<SignedTransfer>),
     /// The slot is settled, by this transfer or another. Ask for its receipt.
     Settled,
+    /// The run is longer than the account's depth. Send the rest in a later batch, or stake more.
+    TooDeep {
+        /// The account's depth, by the stake that has settled here.
+        depth: u16,
+    },
 }
 
 /// Why a whole request was turned down.
@@ -69,6 +74,8 @@ pub enum Delivery {
 pub struct Look {
     /// The account, if it exists.
     pub account: Option<Account>,
+    /// The longest run of its transfers that a vote will cover.
+    pub depth: u16,
     /// Its locks, in order.
     pub locks: Vec<SignedTransfer>,
     /// The proof that it equivocated, if the slot is still unsettled.

@@ -8,6 +8,7 @@ mod merkle;
 mod reads;
 mod receipts;
 mod signatures;
+mod stakes;
 mod transfers;
 mod vectors;
 mod vouches;

@@ -25,7 +25,10 @@ fn refused<T: Serialize>(cases: Vec<Bad<T>>) -> Value {
 }
 
 fn keys() -> Value {
-    let key = |seed| json!({ "seed": bytes(&[seed; 32]), "public": bytes(&address(seed)), "address": address(seed) });
+    let key = |seed| {
+        let address = address(seed);
+        json!({ "seed": bytes(&[seed; 32]), "public": bytes(&address), "address": address, "stake": address.stake_address() })
+    };
     [1, 2, 3, 4, ALICE, BOB, CAROL].into_iter().map(key).collect()
 }
 
