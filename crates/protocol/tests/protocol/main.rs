@@ -4,6 +4,7 @@ mod addresses;
 mod batches;
 mod checkpoints;
 mod fixture;
+mod forgeries;
 mod merkle;
 mod reads;
 mod receipts;

@@ -1,0 +1,316 @@
+//! Every signature in every kind of request and reply is checked.
+//!
+//! Each sample message is built once honestly, and then once for each of its signatures, with that one
+//! spoilt. A signature is spoilt as it is made, so whatever covers it (a batch's seal, a letter, a signed
+//! page) is made over the bad one and stays valid. Only the check of that very signature can refuse the
+//! message.
+//!
+//! Adding a kind of message stops this file compiling, in `signatures_in_request` or `signatures_in_reply`.
+//! Count its signatures there, and the test then asks for a sample that holds that many.
+
+use crate::{fixture::*, reads};
+use borsh::BorshDeserialize;
+use lantern_protocol::{wire::*, *};
+use std::{collections::BTreeSet, fmt::Debug};
+
+/// Makes the signatures of one message, and spoils at most one of them.
+struct Forger {
+    network: Network,
+    made: usize,
+    spoils: Option<usize>,
+}
+
+impl Forger {
+    fn new(spoils: Option<usize>) -> Self {
+        Self { network: network(), made: 0, spoils }
+    }
+
+    /// Counts a signature, and spoils it if its turn has come.
+    fn pass(&mut self, signature: &mut Signature) {
+        if self.spoils == Some(self.made) {
+            // The lowest bit of the scalar, so that the signature is still well formed.
+            signature.0[32] ^= 1;
+        }
+        self.made += 1;
+    }
+
+    fn transfer(&mut self, sender: u8, sequence: u64, amount: u64) -> SignedTransfer {
+        let mut transfer = signed(sender, sequence, amount);
+        self.pass(&mut transfer.signature);
+        transfer
+    }
+
+    fn statement<T: Statement>(&mut self, signer: ValidatorId, statement: T) -> Signed<T> {
+        let mut signed = Signed::new(&self.network, signer, &validator(signer), statement);
+        self.pass(&mut signed.signature);
+        signed
+    }
+
+    fn batch(&mut self) -> SignedBatch {
+        let transfers =
+            vec![self.transfer(ALICE, 0, 5), self.transfer(ALICE, 1, 6), self.transfer(BOB, 0, 7)];
+        SignedBatch::new(ISSUED, transfers).unwrap()
+    }
+
+    fn vote(&mut self, voter: ValidatorId, shortfalls: &[(u16, u16)]) -> Vote {
+        let mut vote = vote(&self.network, voter, &batch().batch.header(), shortfalls);
+        self.pass(&mut vote.signature);
+        vote
+    }
+
+    /// Holds one vote more than a quorum. A spare vote must be good too, since it may be what covers a run.
+    fn certificate(&mut self) -> Certificate {
+        let votes = (0..4).map(|voter| self.vote(voter, &[])).collect();
+        Certificate { header: batch().batch.header(), votes }
+    }
+
+    fn receipt(&mut self) -> Receipt {
+        Receipt { inclusion: Prover::new(&batch().batch).inclusion(0), certificate: self.certificate() }
+    }
+
+    fn bundle(&mut self) -> Bundle {
+        let Receipt { inclusion, certificate } = self.receipt();
+        Bundle { inclusions: vec![inclusion], certificate }
+    }
+
+    fn equivocation(&mut self) -> Equivocation {
+        Equivocation { first: self.transfer(ALICE, 0, 1), second: self.transfer(ALICE, 0, 2) }
+    }
+
+    fn batch_entry(&mut self) -> Entry {
+        Entry::Batch(batch().batch, self.certificate())
+    }
+
+    fn entries(&mut self) -> Vec<Entry> {
+        vec![self.batch_entry(), self.receipt().into(), Entry::Equivocation(self.equivocation().into())]
+    }
+
+    fn mark(&mut self, signer: ValidatorId) -> Signed<Mark> {
+        self.statement(signer, Mark { read: Digest::default(), position: START, skipped: vec![] })
+    }
+
+    fn checkpoint(&mut self) -> Checkpoint {
+        let signatures = (0..4).map(|signer| (signer, self.statement(signer, claim()).signature)).collect();
+        Checkpoint { claim: claim(), signatures }
+    }
+
+    fn letter(&mut self, mail: &Mail) -> Signed<Letter> {
+        self.statement(0, Letter { to: 1, mail: encode(mail) })
+    }
+
+    fn undecided(&mut self, sequence: u64) -> Undecided {
+        Undecided { transfer: self.transfer(ALICE, sequence, 1), proof: self.equivocation() }
+    }
+
+    fn held(&mut self, sender: u8) -> Held {
+        Held { locks: vec![self.transfer(sender, 0, 1), self.transfer(sender, 1, 1)], trails: vec![] }
+    }
+}
+
+const START: Position = Position { incarnation: 0, index: 0 };
+
+fn claim() -> StateClaim {
+    StateClaim { time: ISSUED, state: genesis(4).state }
+}
+
+fn slot() -> Slot {
+    transfer(ALICE, 0, 1).slot()
+}
+
+/// Builds one message with the signatures that it is given.
+type Sample<T> = fn(&mut Forger) -> T;
+
+const REQUESTS: &[Sample<Request>] = &[
+    |forger| Request::Vote(forger.batch()),
+    |forger| Request::Certify(forger.certificate()),
+    |forger| Request::Deliver(forger.batch_entry()),
+    |forger| Request::Deliver(forger.receipt().into()),
+    |forger| Request::Deliver(Entry::Equivocation(forger.equivocation().into())),
+    |_| Request::Receipt(slot()),
+    |_| Request::Look(address(ALICE)),
+    |_| Request::Read(Read { queries: vec![reads::query()] }),
+    |forger| Request::Meet((0..3).map(|signer| forger.mark(signer)).collect()),
+    |_| Request::Undecided(reads::query(), None),
+    |_| Request::Payments { accounts: vec![address(CAROL)], from: START },
+    |_| Request::Export(START),
+    |_| Request::Status,
+    |_| Request::Checkpoint,
+    |_| Request::Blob(Digest::default()),
+    |_| Request::Relay,
+    |forger| {
+        let request = Request::Finish(forger.batch());
+        Request::Letter(forger.letter(&Mail::Ask(Ask { id: 1, request })))
+    },
+    |forger| {
+        let reply = Reply::Entries(forger.entries());
+        Request::Letter(forger.letter(&Mail::Answer(Answer { id: 1, reply })))
+    },
+    |_| Request::Follow { from: START, checkpoint: 0 },
+    |_| Request::Fetch(vec![Digest::default()]),
+    |_| Request::Report { through: ISSUED, fence: true, after: None },
+    |forger| Request::Finish(forger.batch()),
+    |forger| {
+        let cut = Cut { time: ISSUED, position: START, entries: vec![], parked: vec![] };
+        Request::Propose(forger.statement(0, cut))
+    },
+    |forger| Request::Endorse(forger.statement(0, claim())),
+    |_| Request::Padding(vec![0; 8]),
+    |_| Request::Vouch(vec![]),
+];
+
+const REPLIES: &[Sample<Reply>] = &[
+    |forger| Reply::Vote {
+        header: batch().batch.header(),
+        vote: forger.vote(0, &[(0, 0), (1, 0)]),
+        refusals: [ALICE, BOB].map(|sender| Refusal::Conflict(forger.transfer(sender, 0, 9).into())).into(),
+    },
+    |_| Reply::Delivered(Delivery::Settled),
+    |forger| Reply::Receipt(forger.receipt().into()),
+    |forger| {
+        let locks = forger.held(ALICE).locks;
+        Reply::Look(Box::new(Look { account: None, locks, proof: Some(forger.equivocation()) }))
+    },
+    |forger| Reply::Mark(forger.mark(0)),
+    |forger| Reply::Readout(vec![], forger.statement(0, Readout { leaves: 1, root: Digest::default() })),
+    |forger| {
+        let transfers = vec![forger.undecided(0), forger.undecided(1)];
+        let page = UndecidedPage { query: reads::query(), after: None, transfers, more: false };
+        Reply::Undecided(forger.statement(0, page))
+    },
+    |forger| {
+        let bundles = vec![forger.bundle(), forger.bundle()];
+        Reply::Payments(Payments { bundles, until: START, end: START, gap: false })
+    },
+    |forger| Reply::Export(Export { entries: forger.entries(), until: START, end: START, gap: false }),
+    |_| Reply::Status(status()),
+    |forger| Reply::Checkpoint(Some(forger.checkpoint())),
+    |_| Reply::Blob(vec![1]),
+    |forger| Reply::Letter(forger.letter(&Mail::Ask(Ask { id: 1, request: Request::Relay }))),
+    |forger| {
+        let checkpoint = Some(forger.checkpoint());
+        Reply::Page(Box::new(Page { entries: vec![], until: START, needs: 0, checkpoint, end: None }))
+    },
+    |forger| Reply::Entries(forger.entries()),
+    |forger| {
+        let held = vec![forger.held(ALICE), forger.held(BOB)];
+        Reply::Report(Box::new(Report { position: START, held, more: false, yours: None }))
+    },
+    |_| Reply::Rejected(Rejection::Busy),
+];
+
+/// A status holds no signature, so any will do: this is the one whose bytes are all zero.
+fn status() -> Status {
+    Status::deserialize(&mut [0; 256].as_slice()).unwrap()
+}
+
+/// How many signatures in `request` its receiver relies on.
+fn signatures_in_request(request: &Request) -> usize {
+    match request {
+        Request::Vote(batch) | Request::Finish(batch) => batch.signatures.len(),
+        Request::Certify(certificate) => certificate.votes.len(),
+        Request::Deliver(entry) => signatures_in_entry(entry),
+        Request::Meet(marks) => marks.len(),
+        Request::Letter(letter) => match decode(&letter.statement.mail).unwrap() {
+            Mail::Ask(ask) => 1 + signatures_in_request(&ask.request),
+            Mail::Answer(answer) => 1 + signatures_in_reply(&answer.reply),
+        },
+        Request::Propose(_) | Request::Endorse(_) => 1,
+        // These votes mean nothing without their batch. `vouches.rs` spoils them, through `Ask::vouched`.
+        Request::Vouch(_) => 0,
+        Request::Receipt(_)
+        | Request::Look(_)
+        | Request::Read(_)
+        | Request::Undecided(..)
+        | Request::Payments { .. }
+        | Request::Export(_)
+        | Request::Status
+        | Request::Checkpoint
+        | Request::Blob(_)
+        | Request::Relay
+        | Request::Follow { .. }
+        | Request::Fetch(_)
+        | Request::Report { .. }
+        | Request::Padding(_) => 0,
+    }
+}
+
+/// How many signatures in `reply` its receiver relies on.
+fn signatures_in_reply(reply: &Reply) -> usize {
+    let in_checkpoint = |checkpoint: &Checkpoint| checkpoint.signatures.len();
+    match reply {
+        Reply::Vote { refusals, .. } => {
+            1 + refusals.iter().filter(|refusal| matches!(refusal, Refusal::Conflict(_))).count()
+        }
+        Reply::Receipt(receipt) => receipt.certificate.votes.len(),
+        Reply::Look(look) => look.locks.len() + 2 * look.proof.iter().count(),
+        Reply::Mark(_) | Reply::Readout(..) => 1,
+        Reply::Undecided(page) => 1 + 3 * page.statement.transfers.len(),
+        Reply::Payments(page) => page.bundles.iter().map(|bundle| bundle.certificate.votes.len()).sum(),
+        Reply::Export(Export { entries, .. }) | Reply::Entries(entries) => {
+            entries.iter().map(signatures_in_entry).sum()
+        }
+        Reply::Checkpoint(checkpoint) => checkpoint.iter().map(in_checkpoint).sum(),
+        // A relay reads only the envelope. The addressee checks the contents, as a `Request::Letter`.
+        Reply::Letter(_) => 1,
+        // A page's `end` returns to its signer as a report's `yours`. Only the signer acts on it, and its
+        // rules check the signature then. A bad one must not spoil the report of the honest peer that kept it.
+        Reply::Page(page) => page.checkpoint.iter().map(in_checkpoint).sum(),
+        Reply::Report(report) => report.held.iter().map(|held| held.locks.len()).sum(),
+        Reply::Delivered(_) | Reply::Status(_) | Reply::Blob(_) | Reply::Rejected(_) => 0,
+    }
+}
+
+fn signatures_in_entry(entry: &Entry) -> usize {
+    match entry {
+        Entry::Batch(_, certificate) => certificate.votes.len(),
+        Entry::Excerpt(excerpt) => excerpt.receipt.certificate.votes.len(),
+        Entry::Equivocation(_) => 2,
+    }
+}
+
+/// The first byte of every kind of `T`, found by asking the decoder.
+fn kinds<T: BorshDeserialize>() -> BTreeSet<u8> {
+    let is_unknown = |tag: u8| {
+        let error = T::try_from_slice(&[tag]).err();
+        error.is_some_and(|error| error.to_string().contains("Unexpected variant tag"))
+    };
+    (0..=u8::MAX).filter(|&tag| !is_unknown(tag)).collect()
+}
+
+fn spoil_each_signature<T: borsh::BorshSerialize + BorshDeserialize + Debug>(
+    samples: &[Sample<T>],
+    signatures_in: fn(&T) -> usize,
+    verify: fn(T, &Network) -> Result<(), Invalid>,
+) {
+    let networks = [Backend::Fast, Backend::Conservative].map(|backend| network().with_backend(backend));
+    let mut sampled = BTreeSet::new();
+
+    for sample in samples {
+        let mut honest = Forger::new(None);
+        let message = sample(&mut honest);
+        let name: String = format!("{message:?}").chars().take(40).collect();
+        sampled.insert(encode(&message)[0]);
+        assert_eq!(honest.made, signatures_in(&message), "{name}: make each signature with the forger");
+        assert_eq!(verify(message, &networks[0]), Ok(()), "{name}, unspoilt");
+
+        for index in 0..honest.made {
+            for network in &networks {
+                let forgery = sample(&mut Forger::new(Some(index)));
+                assert_eq!(verify(forgery, network), Err(Invalid::Signature), "{name}, signature {index}");
+            }
+        }
+    }
+    assert_eq!(sampled, kinds::<T>(), "each kind of message needs a sample");
+}
+
+#[test]
+fn a_request_with_any_one_signature_spoilt_is_refused() {
+    let verify = |request, network: &Network| Ask { id: 1, request }.verify(network);
+    spoil_each_signature(REQUESTS, signatures_in_request, verify);
+}
+
+#[test]
+fn a_reply_with_any_one_signature_spoilt_is_refused() {
+    let verify = |reply, network: &Network| Answer { id: 1, reply }.verify(network);
+    spoil_each_signature(REPLIES, signatures_in_reply, verify);
+}
