@@ -79,7 +79,7 @@ pub struct Mark {
 #[group(skip)]
 pub struct Options {
     /// Kill, pause, cut off, restart, wipe and roll back nodes, as drawn from this seed.
-    #[arg(long, value_name = "SEED", conflicts_with_all = ["kill_gateway_at", "kill_validators", "wipe_at", "restart_at", "stall_at", "rolling_restart"])]
+    #[arg(long, value_name = "SEED", conflicts_with_all = ["kill_gateway_at", "kill_validators", "wipe_at", "restart_at", "stall_at", "freeze", "rolling_restart"])]
     pub chaos: Option<u64>,
     /// Cut one honest validator off for this long, from ten seconds in.
     #[arg(long, value_name = "SECONDS")]
@@ -99,14 +99,25 @@ pub struct Options {
     /// Freeze one honest validator for two seconds.
     #[arg(long, value_name = "T")]
     stall_at: Option<u64>,
+    /// Freeze K honest validators at once, for S seconds.
+    #[arg(long, value_name = "K@T+S", value_parser = count_at_for, conflicts_with = "kill_validators")]
+    freeze: Option<(usize, u64, u64)>,
     /// Restart every honest validator and every gateway in turn, evenly over the load.
-    #[arg(long, conflicts_with_all = ["outage", "kill_gateway_at", "kill_validators", "wipe_at", "restart_at", "stall_at"])]
+    #[arg(long, conflicts_with_all = ["outage", "kill_gateway_at", "kill_validators", "wipe_at", "restart_at", "stall_at", "freeze"])]
     rolling_restart: bool,
 }
 
 fn count_at(text: &str) -> Result<(usize, u64), String> {
     let parse = |(count, at): (&str, &str)| Some((count.parse().ok()?, at.parse().ok()?));
     text.split_once('@').and_then(parse).ok_or("expected K@T".into())
+}
+
+fn count_at_for(text: &str) -> Result<(usize, u64, u64), String> {
+    let parse = |(start, seconds): (&str, &str)| {
+        let (count, at) = count_at(start).ok()?;
+        Some((count, at, seconds.parse().ok()?))
+    };
+    text.split_once('+').and_then(parse).ok_or("expected K@T+S".into())
 }
 
 impl Options {
@@ -144,6 +155,12 @@ impl Options {
             ensure!(count <= honest.len(), "there are too few honest validators to kill {count}");
             // Spread evenly over the ids, and so over the hosts.
             (0..count).try_for_each(|nth| add(honest[nth * honest.len() / count], Fault::Kill, at, end))?;
+        }
+        if let Some((count, at, seconds)) = self.freeze {
+            ensure!(count <= honest.len(), "there are too few honest validators to freeze {count}");
+            let until = Some(at.saturating_add(seconds).saturating_mul(SECOND));
+            (0..count)
+                .try_for_each(|nth| add(honest[nth * honest.len() / count], Fault::Pause, at, until))?;
         }
         if self.rolling_restart {
             let nodes: Vec<_> = honest.iter().copied().chain(spec.gateways()).collect();

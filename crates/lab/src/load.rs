@@ -4,15 +4,15 @@
 
 mod cheats;
 mod driver;
-mod outboxes;
 mod probe;
 mod progress;
 mod reads;
 mod record;
+mod retry;
 pub mod stream;
 
-pub use outboxes::Setback;
 pub use record::Record;
+pub use retry::{Retry, Setback};
 
 use crate::{
     line::{Line, lock},
@@ -43,9 +43,9 @@ pub struct Options {
     /// Quorum reads a second, of accounts that have just paid or been paid.
     #[arg(long, default_value_t = 0)]
     reads: u64,
-    /// Wallets mark what they send beside a slow gateway as a copy, as the SDKs do. Otherwise they insist.
-    #[arg(long)]
-    copies: bool,
+    /// When and where wallets send a transfer again.
+    #[arg(long, value_enum, default_value_t = Retry::Shipped)]
+    retry: Retry,
     /// How many seconds an honest payment may take before that breaks a promise.
     #[arg(long, default_value_t = 30)]
     patience: u64,
@@ -79,7 +79,7 @@ pub struct Armed {
     lines: Vec<Line>,
     count: u64,
     span: Micros,
-    merchants: Vec<wallets::Wallet>,
+    checking: Checking,
 }
 
 /// A load that has ended. Its record is still open, for faults that outlast it.
@@ -112,14 +112,29 @@ struct Run {
 }
 
 impl Load {
-    /// Signs ahead and dials, so that neither is paid for by the first second.
+    /// Signs ahead, dials and starts the checker, so that none of that is paid for by the first second.
     pub fn arm(self, rows: Rows) -> Result<Armed> {
         let gateways = self.folder.peers.gateways.len();
         ensure!(!self.near.is_empty() && self.near.iter().all(|&near| near < gateways), "no such gateway");
         let lines = self.folder.network.validators().map(|id| Line::open(&self.folder, id)).collect();
-        let (count, span, merchants) = (rows.count, rows.span, rows.merchants.clone());
+        let (count, span) = (rows.count, rows.span);
+        let rate = count * SECOND / span.max(1);
+        let checking = Checking::start(&self.setup(&rows.merchants), rate, self.options.record.as_deref())?;
         let schedule = Schedule::start(Arc::new(self.folder.network.clone()), rows)?;
-        Ok(Armed { load: self, schedule, lines, count, span, merchants })
+        Ok(Armed { load: self, schedule, lines, count, span, checking })
+    }
+
+    fn setup(&self, merchants: &[wallets::Wallet]) -> Setup {
+        let watched = merchants.iter().map(|&wallet| wallets::key(wallet).address().0).collect();
+        Setup {
+            genesis: encode(self.folder.network.genesis()),
+            liars: self.spec.with(Conduct::Lying),
+            patience: self.options.patience * SECOND,
+            comparison: self.comparison,
+            shard: (self.shard.count > 1)
+                .then_some(lantern_checker::Shard { watched, clock_error: SECOND / 10 }),
+            ..Setup::default()
+        }
     }
 
     fn witnesses(&self) -> Vec<ValidatorId> {
@@ -138,16 +153,14 @@ impl Armed {
 
     /// Starts at the zero of `clock`. Returns where to record faults, and the rest of the run.
     pub fn start(self, clock: Clock) -> Result<(Record, impl Future<Output = Result<Ended>> + use<>)> {
-        let rate = self.count * SECOND / self.span.max(1);
-        let checking = Checking::start(&self.setup(), rate, clock, self.load.options.record.as_deref())?;
-        let Self { load, schedule, lines, count, span, .. } = self;
+        let Self { load, schedule, lines, count, span, checking } = self;
         let run = Arc::new(Run {
             witnesses: load.witnesses(),
             network: Arc::new(load.folder.network),
             spec: load.spec,
             shard: load.shard,
             clock,
-            record: checking.record(),
+            record: checking.record(clock),
             timeline: Mutex::default(),
             lines,
             gateways: load.folder.peers.gateways,
@@ -156,14 +169,14 @@ impl Armed {
         });
         let plan = driver::Plan {
             near: load.near,
-            copies: load.options.copies,
+            retry: load.options.retry,
             reads: load.shard.share(load.options.reads),
             sampled: (probe::SAMPLES_PER_SECOND * span as f64 / SECOND as f64 / count.max(1) as f64).min(1.0),
             span,
             deadline: span + load.options.patience * SECOND,
         };
         let driver = tokio::spawn(driver::Driver::new(run.clone(), plan).drive(schedule));
-        let (record, comparison) = (checking.record(), load.comparison);
+        let (record, comparison) = (run.record.clone(), load.comparison);
         let rest = async move {
             let cpu_ms = || Usage::of(std::process::id()).unwrap_or_default().cpu_ms;
             clock.reach(0).await;
@@ -184,20 +197,6 @@ impl Armed {
             })
         };
         Ok((record, rest))
-    }
-
-    fn setup(&self) -> Setup {
-        let load = &self.load;
-        let watched = self.merchants.iter().map(|&wallet| wallets::key(wallet).address().0).collect();
-        Setup {
-            genesis: encode(load.folder.network.genesis()),
-            liars: load.spec.with(Conduct::Lying),
-            patience: load.options.patience * SECOND,
-            comparison: load.comparison,
-            shard: (load.shard.count > 1)
-                .then_some(lantern_checker::Shard { watched, clock_error: SECOND / 10 }),
-            ..Setup::default()
-        }
     }
 }
 

@@ -2,6 +2,7 @@
 //!
 //! One machine or a hundred, the same code does it. A summary that is missing is a violation, not a gap.
 
+mod drain;
 mod history;
 mod output;
 
@@ -18,6 +19,7 @@ use lantern_checker::Verdict;
 use lantern_protocol::{Millis, ValidatorId};
 use serde::Serialize;
 use serde_json::{Map, Value};
+use std::collections::BTreeMap;
 
 /// The figures of a run. `docs/lab.md` defines each. One that is infinite or absent is `null`.
 #[derive(Debug, Serialize)]
@@ -31,6 +33,7 @@ pub struct Figures {
     read_ms: Spread,
     worst_10s_p99_ms: Option<f64>,
     validator_cpu_us: Option<f64>,
+    rules_cpu_us: Option<f64>,
     validator_rss_mib: Option<f64>,
     validator_disk_mib: Option<f64>,
     catch_up_s: Option<f64>,
@@ -48,6 +51,10 @@ pub struct Figures {
     resent: u64,
     backlog_peak: u64,
     backlog_growth_per_s: Option<f64>,
+    drained_per_s: Option<f64>,
+    drain_s: Option<usize>,
+    batched_per_confirmed: Option<f64>,
+    load_lag_ms: Spread,
     checkpoints: Option<usize>,
     gateway_cpu_us: Option<f64>,
     gateway_rss_mib: Option<f64>,
@@ -88,6 +95,8 @@ struct Merged {
     load_cpu_ms: u64,
     histories: Histories,
     marks: Vec<Mark>,
+    /// How many transfers each node put in batches, if it was ever heard from.
+    batched: BTreeMap<Node, u64>,
 }
 
 impl Report {
@@ -142,6 +151,7 @@ impl Merged {
             load_cpu_ms,
             histories: Histories::default(),
             marks: Vec::new(),
+            batched: BTreeMap::new(),
         }
     }
 
@@ -151,6 +161,7 @@ impl Merged {
         for note in notes {
             match note {
                 Note::Sample(node, sample) => self.histories.add(node, sample),
+                Note::Batched(node, more) => *self.batched.entry(node).or_default() += more,
                 Note::Mark(mark) => self.marks.push(mark),
                 Note::Failure(failure) => failures.push(failure),
             }
@@ -185,6 +196,11 @@ impl Merged {
         let settled = |it: &&history::History| Some(it.settled(end)? - it.settled(start)?);
         let cpu_us =
             |it: &&history::History| Some(1e3 * it.cpu_ms(start, end) / settled(it).filter(|&n| n > 0.0)?);
+        let rules_cpu_us = |history: &&history::History| {
+            Some(1e3 * history.rules_cpu_ms(start, end) / settled(history).filter(|&count| count > 0.0)?)
+        };
+        let offered_per_s = total.confirm.due as f64 / seconds.max(1e-3);
+        let drain = self.healed().and_then(|healed| drain::drain(&self.timeline, healed, offered_per_s));
         let per_transfer = |cpu_ms: f64| round(1e3 * cpu_ms / total.confirm.due.max(1) as f64);
         let backlog = self.backlog();
         Figures {
@@ -198,6 +214,7 @@ impl Merged {
             read_ms: total.read.spread(),
             worst_10s_p99_ms: self.timeline.worst_10s_p99_ms(),
             validator_cpu_us: median(honest.iter().filter_map(cpu_us)).map(round),
+            rules_cpu_us: median(honest.iter().filter_map(rules_cpu_us)).map(round),
             validator_rss_mib: history::peak_mib(&honest, |sample| sample.peak_rss_kib),
             validator_disk_mib: history::peak_mib(&honest, |sample| sample.disk_kib),
             catch_up_s: self.current_after(Fault::Outage).map(round),
@@ -208,13 +225,17 @@ impl Merged {
             validators: self.spec.validators,
             wallets: self.spec.funds.wallets,
             seconds,
-            offered_per_s: round(total.confirm.due as f64 / seconds.max(1e-3)),
+            offered_per_s: round(offered_per_s),
             crashed: total.unstick.due,
             unstuck: total.unstick.finished,
             reads: total.read.finished,
             resent: total.resent,
             backlog_peak: backlog.iter().copied().max().unwrap_or_default(),
             backlog_growth_per_s: growth(&backlog[..backlog.len().min(seconds as usize)]),
+            drained_per_s: drain.as_ref().map(|drain| round(drain.per_second)),
+            drain_s: drain.map(|drain| drain.seconds),
+            batched_per_confirmed: self.batched_per_confirmed(),
+            load_lag_ms: total.lag.spread(),
             checkpoints: median(honest.iter().map(|it| it.checkpoints())),
             gateway_cpu_us: gateways
                 .iter()
@@ -226,6 +247,24 @@ impl Merged {
             promises,
             more: Map::new(),
         }
+    }
+
+    /// The second, to the nearest, in which the last fault was undone that ended during the load.
+    fn healed(&self) -> Option<usize> {
+        let ends =
+            self.marks.iter().filter(|mark| mark.undone).map(|mark| mark.at_ms.saturating_sub(self.start_ms));
+        let last_ms = ends.filter(|&at_ms| at_ms <= self.span / 1_000).max()?;
+        Some(((last_ms + 500) / 1_000) as usize)
+    }
+
+    /// What the gateways and honest finishers batched, for each transfer that had settled in the end.
+    fn batched_per_confirmed(&self) -> Option<f64> {
+        let gateways: Option<u64> = self.spec.gateways().map(|gateway| self.batched.get(&gateway)).sum();
+        let honest = self.spec.with(Conduct::Honest).into_iter().map(Node::Validator);
+        let finishers: u64 = honest.filter_map(|validator| self.batched.get(&validator)).sum();
+        let certified = median(self.honest().iter().filter_map(|history| history.settled(Millis::MAX)))?;
+        let ratio = (gateways? + finishers) as f64 / certified;
+        ratio.is_finite().then(|| (ratio * 1e3).round() / 1e3)
     }
 
     fn honest(&self) -> Vec<&history::History> {

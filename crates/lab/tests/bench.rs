@@ -39,12 +39,15 @@ fn a_plain_run_confirms_everything_and_leaves_no_store() {
     let (_alone, folder) = (alone(), tempdir().unwrap());
     let result = succeed(folder.path(), &format!("{SMALL} --rate 300 --seconds 3 --reads 20"));
     assert_clean(&result, 900);
-    for key in ["confirm_ms", "settle_ms", "read_ms"] {
+    for key in ["confirm_ms", "settle_ms", "read_ms", "load_lag_ms"] {
         assert!(result[key]["max"].is_number(), "{key}: {result}");
     }
-    for key in ["settled_per_s", "worst_10s_p99_ms", "validator_rss_mib", "validator_disk_mib"] {
+    for key in
+        ["settled_per_s", "rules_cpu_us", "worst_10s_p99_ms", "validator_rss_mib", "validator_disk_mib"]
+    {
         assert!(result[key].is_number(), "{key}: {result}");
     }
+    assert!(result["batched_per_confirmed"].as_f64() >= Some(1.0), "{result}");
     let mut left: Vec<_> =
         fs::read_dir(folder.path().join("out")).unwrap().map(|it| it.unwrap().file_name()).collect();
     left.sort();
@@ -56,7 +59,8 @@ fn all_five_acts_end_as_they_must_with_and_without_a_liar() {
     let (_alone, folder) = (alone(), tempdir().unwrap());
     fs::write(folder.path().join("acts.csv"), ACTS).unwrap();
     for faulty in ["0:dark", "1:lying"] {
-        let result = succeed(folder.path(), &format!("{SMALL} --trace acts.csv --faulty {faulty}"));
+        let result =
+            succeed(folder.path(), &format!("{SMALL} --trace acts.csv --faulty {faulty} --retry impatient"));
         assert_clean(&result, 6);
         assert_eq!(result["unstuck"], 1);
         assert_eq!(evidence(&result, "P3 Unique"), 1);
@@ -88,9 +92,21 @@ fn with_one_liar_too_many_the_double_spend_succeeds_and_is_reported() {
 #[test]
 fn every_promise_holds_in_chaos() {
     let (_alone, folder) = (alone(), tempdir().unwrap());
-    let result = succeed(folder.path(), &format!("{SMALL} --rate 300 --seconds 15 --reads 10 --chaos 1"));
+    let result = succeed(
+        folder.path(),
+        &format!("{SMALL} --rate 300 --seconds 15 --reads 10 --chaos 1 --retry impatient"),
+    );
     assert_clean(&result, 4_500);
     assert!(evidence(&result, "P9 Catch-up") + evidence(&result, "P10 Amnesia") > 0);
+}
+
+#[test]
+fn shipped_wallets_outlast_a_freeze_of_the_quorum_and_a_dead_gateway() {
+    let (_alone, folder) = (alone(), tempdir().unwrap());
+    let faults = "--freeze 2@1+3 --kill-gateway-at 2";
+    let result = succeed(folder.path(), &format!("{SMALL} --rate 200 --seconds 5 {faults}"));
+    assert_clean(&result, 1_000);
+    assert!(result["confirm_ms"]["max"].as_f64() > Some(2_000.0), "the freeze held nothing up: {result}");
 }
 
 #[test]

@@ -36,7 +36,8 @@ fn machines_that_share_nothing_make_one_checked_run() {
     HOSTS.iter().for_each(|host| _ = succeed(folder, &format!("ready --dir {host}")));
     let start = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 5;
     let loads = [0, 1].map(|shard| {
-        let traffic = format!("--rate 200 --seconds 3 --reads 20 --cheats 4 --start-at {start}");
+        let traffic =
+            format!("--rate 200 --seconds 3 --reads 20 --cheats 4 --retry impatient --start-at {start}");
         let line = format!(
             "load --dir {} --shard {shard} --shards 2 {traffic} --out {shard}.load",
             HOSTS[2 + shard]

@@ -10,7 +10,7 @@ use crate::{
 };
 use lantern_core::validator::{Audience, Effect, Event, Input, Machine, TICK};
 use lantern_net::{Frame, Link};
-use lantern_protocol::ValidatorId;
+use lantern_protocol::{ValidatorId, wire::Request};
 use lantern_store::Log;
 use std::{
     collections::BTreeMap,
@@ -137,6 +137,9 @@ impl Driver<'_> {
                 self.links.get(&peer).inspect(|link| link.send(Frame::new(&ask)));
             }
             Effect::Ask(Audience::All, ask) => {
+                if let Request::Vote(signed) = &ask.request {
+                    self.hub.metrics.batched.inc_by(signed.batch.transfers().len() as u64);
+                }
                 let frame = Frame::new(&ask);
                 self.links.values().for_each(|link| link.send(frame.clone()));
             }

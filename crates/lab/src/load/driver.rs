@@ -1,10 +1,9 @@
 //! The load's main loop: it sends each row when it is due, and takes in what the gateways say.
 
 use super::{
-    Run, cheats,
-    outboxes::Outboxes,
-    probe, reads,
-    stream::{self, News},
+    Run, cheats, probe, reads,
+    retry::{Retry, Senders},
+    stream::{self, News, OnStall},
 };
 use crate::{
     line::lock,
@@ -29,8 +28,8 @@ const TICK: Duration = Duration::from_millis(1);
 pub struct Plan {
     /// The gateways that wallets prefer.
     pub near: Vec<usize>,
-    /// Whether wallets send copies.
-    pub copies: bool,
+    /// Their retry policy.
+    pub retry: Retry,
     /// Quorum reads a second.
     pub reads: u64,
     /// The share of payments that are watched until they settle.
@@ -45,8 +44,10 @@ pub struct Plan {
 pub struct Driver {
     run: Arc<Run>,
     plan: Plan,
-    outboxes: Outboxes,
-    /// One to each gateway, and then one to each for copies, if there are any.
+    senders: Box<dyn Senders>,
+    /// When the payments were due that have been begun since the last flush.
+    begun: Vec<Micros>,
+    /// One to each gateway.
     streams: Vec<mpsc::Sender<Submit>>,
     news: mpsc::Receiver<(usize, News)>,
     /// Crashing senders that wait to share a batch.
@@ -61,14 +62,17 @@ impl Driver {
     /// Dials the gateways.
     pub fn new(run: Arc<Run>, plan: Plan) -> Self {
         let (tell, news) = mpsc::channel(4096);
-        let urls = |query| run.gateways.iter().map(move |gateway| stream::url(gateway) + query);
+        let on_stall = match plan.retry {
+            Retry::Shipped => OnStall::Close,
+            Retry::Impatient => OnStall::Wait,
+        };
+        let open = |(index, gateway): (usize, &String)| {
+            stream::open_with(index, stream::url(gateway), run.network.clone(), tell.clone(), on_stall)
+        };
         Self {
-            streams: urls("")
-                .chain(urls("?copy=true").filter(|_| plan.copies))
-                .enumerate()
-                .map(|(index, url)| stream::open(index, url, run.network.clone(), tell.clone()))
-                .collect(),
-            outboxes: Outboxes::new(run.gateways.len(), &plan.near).with_copies(plan.copies),
+            streams: run.gateways.iter().enumerate().map(open).collect(),
+            senders: plan.retry.senders(&run.gateways, &plan.near),
+            begun: Vec::new(),
             run,
             plan,
             news,
@@ -86,8 +90,8 @@ impl Driver {
         ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
         loop {
             for _ in 0..self.news.len() {
-                let (stream, news) = self.news.try_recv()?;
-                self.hear(stream, news);
+                let (gateway, news) = self.news.try_recv()?;
+                self.hear(gateway, news);
             }
             let now = self.run.clock.now();
             while let Some(due) = schedule.take(now)? {
@@ -97,7 +101,7 @@ impl Driver {
             self.begin_reads(now);
             self.flush(now);
 
-            let idle = self.outboxes.is_empty() && self.crashing.is_empty() && self.run.tasks.is_empty();
+            let idle = self.senders.is_empty() && self.crashing.is_empty() && self.run.tasks.is_empty();
             if schedule.finished() && now >= self.plan.span && (idle || now > self.plan.deadline) {
                 return Ok(self.violations);
             }
@@ -127,7 +131,8 @@ impl Driver {
                 if self.recent.is_empty() {
                     self.recent.push(due.clone());
                 }
-                self.outboxes.pay(due, now);
+                self.begun.push(at);
+                self.senders.pay(due, now);
             }
             Act::Crash => {
                 run.measure(at, |second| second.unstick.due += 1);
@@ -183,36 +188,36 @@ impl Driver {
     }
 
     fn flush(&mut self, now: Micros) {
-        self.outboxes.wake(now);
-        self.run.measure(now, |second| second.resent += take(&mut self.outboxes.resent));
-        for (index, stream) in self.streams.iter().enumerate() {
-            let transfers = match index.checked_sub(self.run.gateways.len()) {
-                None => self.outboxes.outgoing(index),
-                Some(gateway) => self.outboxes.copies(gateway),
-            };
-            for submit in transfers.chunks(MAX_BATCH) {
+        self.senders.wake(now);
+        for (gateway, stream) in self.streams.iter().enumerate() {
+            let outgoing = self.senders.outgoing(gateway);
+            for submit in outgoing.transfers.chunks(MAX_BATCH) {
                 // If the queue is full, their senders will time out and try elsewhere.
                 _ = stream.try_send(submit.to_vec());
             }
         }
+
+        let sent_at = self.run.clock.now();
+        let mut timeline = lock(&self.run.timeline);
+        timeline.at(now).resent += self.senders.take_resent();
+        for due_at in self.begun.drain(..) {
+            let lag = &mut timeline.at(due_at).lag;
+            lag.due += 1;
+            lag.finish(sent_at - due_at);
+        }
     }
 
-    fn hear(&mut self, stream: usize, news: News) {
-        let (now, gateways) = (self.run.clock.now(), self.run.gateways.len());
-        let (gateway, is_copy) = (stream % gateways, stream >= gateways);
+    fn hear(&mut self, gateway: usize, news: News) {
+        let now = self.run.clock.now();
         match news {
-            News::Answering(_) if is_copy => {}
-            News::Released(slots, why) if is_copy => {
-                slots.into_iter().for_each(|slot| self.outboxes.release_copy(slot, why, now))
-            }
-            News::Answering(answering) => self.outboxes.set_answering(gateway, answering, now),
+            News::Answering(answering) => self.senders.set_answering(gateway, answering, now),
             News::Confirmed(transfers, bundle) => {
                 self.run.record.add(Event::Bundle(bundle));
-                self.confirm(&transfers, is_copy.then_some(gateway), now);
+                self.confirm(gateway, &transfers, now);
             }
             News::Released(slots, why) => {
                 for slot in slots {
-                    if let Some(transfer) = self.outboxes.release(gateway, slot, why, now)
+                    if let Some(transfer) = self.senders.release(gateway, slot, why, now)
                         && matches!(why.code, Code::Conflict | Code::Invalid)
                     {
                         self.run.record.add(Event::Refused(transfer.to_bytes()));
@@ -227,11 +232,9 @@ impl Driver {
         }
     }
 
-    fn confirm(&mut self, transfers: &[Transfer], copied_to: Option<usize>, now: Micros) {
-        let ended: Vec<Due> = transfers.iter().filter_map(|it| self.outboxes.confirm(it, now)).collect();
-        if let Some(gateway) = copied_to {
-            ended.iter().for_each(|due| self.outboxes.prefer(&due.signed.transfer.sender, gateway));
-        }
+    fn confirm(&mut self, gateway: usize, transfers: &[Transfer], now: Micros) {
+        let ended: Vec<Due> =
+            transfers.iter().filter_map(|transfer| self.senders.confirm(gateway, transfer, now)).collect();
         let mut timeline = lock(&self.run.timeline);
         timeline.at(now).receipts += ended.len() as u64;
         for Due { row, signed, .. } in &ended {

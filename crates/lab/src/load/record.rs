@@ -39,7 +39,7 @@ pub struct Record {
 
 /// The checker at work.
 pub struct Checking {
-    record: Record,
+    queue: SyncSender<Option<(Micros, Event)>>,
     thread: JoinHandle<Result<Summary>>,
 }
 
@@ -67,7 +67,7 @@ impl Record {
 
 impl Checking {
     /// Starts the checker, for about `rate` payments a second. It also writes the whole record to `copy`, if that is given.
-    pub fn start(setup: &Setup, rate: u64, clock: Clock, copy: Option<&Path>) -> Result<Self> {
+    pub fn start(setup: &Setup, rate: u64, copy: Option<&Path>) -> Result<Self> {
         let create = |path| Recorder::new(BufWriter::new(File::create(path)?), setup);
         let mut recorder = copy.map(create).transpose().context("creating the record")?;
         let threads = NonZeroU8::MIN.saturating_add((rate / RATE_PER_THREAD).min(MAX_THREADS - 1) as u8);
@@ -86,17 +86,17 @@ impl Checking {
             recorder.map(Recorder::finish).transpose()?;
             Ok(team.finish())
         })?;
-        Ok(Self { record: Record { clock, queue, amnesias: watch::Sender::default() }, thread })
+        Ok(Self { queue, thread })
     }
 
-    /// Where to add events.
-    pub fn record(&self) -> Record {
-        self.record.clone()
+    /// Where to add events, timed by `clock`.
+    pub fn record(&self, clock: Clock) -> Record {
+        Record { clock, queue: self.queue.clone(), amnesias: watch::Sender::default() }
     }
 
     /// Waits for the checker to reach the end of the record.
     pub fn finish(self) -> Result<Summary> {
-        _ = self.record.queue.send(None);
+        _ = self.queue.send(None);
         self.thread.join().map_err(|_| anyhow!("the checker panicked"))?
     }
 }

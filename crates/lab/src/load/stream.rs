@@ -3,7 +3,7 @@
 //! The gateway is untrusted, so only verified receipts come out: each bundle's votes are checked once,
 //! then each transfer's path. A gateway that stops answering pings is reported, dead or not.
 
-use super::outboxes::Setback;
+use super::Setback;
 use futures_util::{Sink, SinkExt, Stream, StreamExt};
 use lantern_protocol::{
     Network, Slot, Transfer, Verify,
@@ -36,7 +36,17 @@ pub enum News {
     Forged(String),
 }
 
+/// What to do with a connection on which the gateway has stalled.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OnStall {
+    /// Keep it, in case the gateway wakes.
+    Wait,
+    /// Close it and dial again, as the SDKs do.
+    Close,
+}
+
 struct Connection {
+    on_stall: OnStall,
     index: usize,
     network: Arc<Network>,
     news: mpsc::Sender<(usize, News)>,
@@ -54,8 +64,19 @@ pub fn open(
     network: Arc<Network>,
     news: mpsc::Sender<(usize, News)>,
 ) -> mpsc::Sender<Submit> {
+    open_with(index, url, network, news, OnStall::Wait)
+}
+
+/// The same, with a choice of what to do when the gateway stalls.
+pub fn open_with(
+    index: usize,
+    url: String,
+    network: Arc<Network>,
+    news: mpsc::Sender<(usize, News)>,
+    on_stall: OnStall,
+) -> mpsc::Sender<Submit> {
     let (submits, mut queue) = mpsc::channel(4096);
-    let connection = Connection { index, network, news };
+    let connection = Connection { on_stall, index, network, news };
     tokio::spawn(async move {
         while !connection.news.is_closed() {
             let config = WebSocketConfig::default().max_frame_size(Some(64 << 20));
@@ -95,7 +116,7 @@ impl Connection {
         loop {
             let message = match timeout(if answering { STALL } else { DEAD }, stream.next()).await {
                 Ok(Some(Ok(message))) => Some(message),
-                Err(_) if answering => None,
+                Err(_) if answering && self.on_stall == OnStall::Wait => None,
                 _ => return,
             };
             if answering != message.is_some() {

@@ -14,6 +14,8 @@ pub struct Second {
     pub unstick: Latencies,
     /// Quorum reads, until their proofs were verified.
     pub read: Latencies,
+    /// Honest payments, until the load itself first sent them.
+    pub lag: Latencies,
     /// How many receipts were verified during this second, whenever they were due.
     pub receipts: u64,
     /// How many transfers were sent again during this second.
@@ -68,6 +70,7 @@ impl Second {
         self.settle.merge(&other.settle);
         self.unstick.merge(&other.unstick);
         self.read.merge(&other.read);
+        self.lag.merge(&other.lag);
         self.receipts += other.receipts;
         self.resent += other.resent;
     }

@@ -49,9 +49,18 @@ impl History {
 
     /// The processor time that it used between two times of day.
     pub fn cpu_ms(&self, from_ms: Millis, to_ms: Millis) -> f64 {
+        self.used(from_ms, to_ms, |sample| sample.cpu_ms)
+    }
+
+    /// The part of that which its rules' thread used.
+    pub fn rules_cpu_ms(&self, from_ms: Millis, to_ms: Millis) -> f64 {
+        self.used(from_ms, to_ms, |sample| sample.rules_cpu_ms)
+    }
+
+    fn used(&self, from_ms: Millis, to_ms: Millis, since_last: impl Fn(&Sample) -> u32) -> f64 {
         let within = |pair: &[Sample]| {
             let overlap = pair[1].at_ms.min(to_ms).saturating_sub(pair[0].at_ms.max(from_ms));
-            f64::from(pair[1].cpu_ms) * overlap as f64
+            f64::from(since_last(&pair[1])) * overlap as f64
                 / pair[1].at_ms.saturating_sub(pair[0].at_ms).max(1) as f64
         };
         self.samples.windows(2).map(within).sum()

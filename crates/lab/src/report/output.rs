@@ -41,6 +41,7 @@ impl Report {
                 "settle_ms": second.settle.spread(),
                 "unstick_ms": second.unstick.spread(),
                 "read_ms": second.read.spread(),
+                "load_lag_ms": second.lag.spread(),
                 "validator_cores": cores,
             })
         });
@@ -66,9 +67,16 @@ impl fmt::Display for Figures {
         )?;
         writeln!(f, "settled    {rate} a second: {}", self.settle_ms)?;
         writeln!(f, "backlog    at most {backlog_peak}, growing by {growth} a second")?;
+        let (drained, batched) = (show(self.drained_per_s), show(self.batched_per_confirmed));
+        writeln!(f, "drained    at {drained} a second; {batched} batched for each confirmed")?;
+        writeln!(f, "load       late by {}", self.load_lag_ms)?;
         writeln!(f, "unstuck    {unstuck} of {crashed}: {}", self.unstick_ms)?;
         writeln!(f, "read       {reads}: {}", self.read_ms)?;
-        writeln!(f, "validator  {cpu} µs a transfer, {rss} MiB of memory, {disk} MiB of disk")?;
+        let rules = show(self.rules_cpu_us);
+        writeln!(
+            f,
+            "validator  {cpu} µs a transfer ({rules} in its rules), {rss} MiB of memory, {disk} MiB of disk"
+        )?;
         let (catch_up, rebuild) = (show(self.catch_up_s), show(self.rebuild_s));
         writeln!(f, "faults     {faults}; caught up in {catch_up} s, rebuilt in {rebuild} s; seed {seed}")?;
         self.more.iter().try_for_each(|(key, figure)| writeln!(f, "{key:<10} {figure}"))?;

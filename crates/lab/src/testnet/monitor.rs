@@ -2,7 +2,7 @@
 //!
 //! All of that is appended to one file of JSON lines, so another process can read it, after a crash too.
 
-use super::{Files, Node, Usage};
+use super::{Files, Node, Usage, process::Thread};
 use crate::{
     line::{Line, lock},
     measure::unix_ms,
@@ -15,6 +15,7 @@ use std::{
     collections::BTreeMap,
     fs::{self, File},
     io::Write,
+    net::SocketAddr,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     sync::{Arc, Mutex},
@@ -27,6 +28,10 @@ use tokio::{
 
 const DIARY: &str = "diary.jsonl";
 const PERIOD: Duration = Duration::from_millis(250);
+/// How often a node's metrics are read. The ledgers rest at least this long before a run ends, so the last count is whole.
+const METRICS_PERIOD: Duration = Duration::from_millis(400);
+/// The thread that runs a validator's rules. It is the one part that more cores cannot speed up.
+const RULES_THREAD: &str = "rules";
 
 /// One look at one node.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
@@ -35,6 +40,8 @@ pub struct Sample {
     pub at_ms: Millis,
     /// The processor time that it used since the sample before.
     pub cpu_ms: u32,
+    /// The part of that which its rules' thread used.
+    pub rules_cpu_ms: u32,
     /// The most memory that its process has held.
     pub peak_rss_kib: u32,
     /// The disk that its store takes.
@@ -49,6 +56,8 @@ pub struct Sample {
 pub enum Note {
     /// A look at a node.
     Sample(Node, Sample),
+    /// A node has put so many more transfers in batches, repeats included.
+    Batched(Node, u64),
     /// A fault was injected or undone.
     Mark(crate::faults::Mark),
     /// A node broke down by itself.
@@ -67,15 +76,33 @@ struct Shared {
     running: Mutex<BTreeMap<Node, (u32, Option<Status>)>>,
 }
 
+/// A total that starts again from zero with each new process.
+#[derive(Default)]
+struct Counter {
+    process: u32,
+    total: u64,
+}
+
+impl Counter {
+    /// Takes a new reading. Returns by how much the total has risen since the last.
+    fn rise(&mut self, process: u32, total: u64) -> u64 {
+        let before = if process == self.process { self.total } else { 0 };
+        *self = Self { process, total };
+        total.saturating_sub(before)
+    }
+}
+
 impl Monitor {
     /// Starts to sample the nodes of `files`.
     pub fn start(files: &Files) -> Result<Self> {
         let diary = Mutex::new(File::options().create(true).append(true).open(files.root.join(DIARY))?);
         let (shared, folder) = (Arc::new(Shared { diary, running: Mutex::default() }), files.folder()?);
+        let http = reqwest::Client::builder().no_proxy().timeout(Duration::from_secs(2)).build()?;
         let mut tasks = JoinSet::new();
         for node in files.nodes() {
             let line = if let Node::Validator(id) = node { Some(Line::open(&folder, id)) } else { None };
             tasks.spawn(shared.clone().sample(node, line, files.store(node)));
+            tasks.spawn(shared.clone().count_batched(node, http.clone(), files.admin(node)));
         }
         Ok(Self { shared, _tasks: tasks })
     }
@@ -112,22 +139,54 @@ impl Shared {
         }
     }
 
+    async fn count_batched(self: Arc<Self>, node: Node, http: reqwest::Client, admin: SocketAddr) {
+        let name = match node {
+            Node::Validator(_) => "lantern_validator_batched_transfers_total ",
+            Node::Gateway(_) => "lantern_gateway_batched_transfers_total ",
+        };
+        let read = async || {
+            let page = http.get(format!("http://{admin}/metrics")).send().await.ok()?.text().await.ok()?;
+            page.lines().find_map(|line| line.strip_prefix(name)?.parse::<u64>().ok())
+        };
+
+        let mut counter = Counter::default();
+        let mut is_first = true;
+        loop {
+            tokio::time::sleep(METRICS_PERIOD).await;
+            let Some(process) = self.process(node) else { continue };
+            let Some(total) = read().await.filter(|_| self.process(node) == Some(process)) else { continue };
+            let more = counter.rise(process, total);
+            if std::mem::take(&mut is_first) || more > 0 {
+                self.note(&Note::Batched(node, more));
+            }
+        }
+    }
+
+    fn process(&self, node: Node) -> Option<u32> {
+        lock(&self.running).get(&node).map(|&(process, _)| process)
+    }
+
     async fn sample(self: Arc<Self>, node: Node, line: Option<Line>, store: PathBuf) {
         let mut ticks = interval(PERIOD);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let (mut last_process, mut last_cpu_ms) = (0, 0);
+        let mut cpu = Counter::default();
+        let mut rules_cpu = Counter::default();
+        let mut rules: Option<Thread> = None;
         loop {
             ticks.tick().await;
-            let Some(process) = lock(&self.running).get(&node).map(|it| it.0) else { continue };
+            let Some(process) = self.process(node) else { continue };
             let status = if let Some(line) = &line { line.status().await } else { None };
             let (at_ms, Some(usage)) = (unix_ms(), Usage::of(process)) else { continue };
-            let cpu_ms = usage.cpu_ms.saturating_sub(if process == last_process { last_cpu_ms } else { 0 });
-            (last_process, last_cpu_ms) = (process, usage.cpu_ms);
+            let rules_ms = rules.as_ref().and_then(Thread::cpu_ms);
+            if rules_ms.is_none() && line.is_some() {
+                rules = Thread::named(process, RULES_THREAD);
+            }
             let store = store.clone();
             let disk = tokio::task::spawn_blocking(move || disk(&store)).await.unwrap_or_default();
             let sample = Sample {
                 at_ms,
-                cpu_ms: cpu_ms as u32,
+                cpu_ms: cpu.rise(process, usage.cpu_ms) as u32,
+                rules_cpu_ms: rules_ms.map_or(0, |total| rules_cpu.rise(process, total)) as u32,
                 peak_rss_kib: (usage.peak_rss >> 10) as u32,
                 disk_kib: (disk >> 10) as u32,
                 settled: status.as_ref().map(|status| (status.settled, status.checkpoint)),

@@ -95,18 +95,40 @@ impl Drop for Process {
 impl Usage {
     /// The usage of process `id`, if it runs.
     pub fn of(id: u32) -> Option<Self> {
-        let stat = fs::read_to_string(format!("/proc/{id}/stat")).ok()?;
-        // The name may hold spaces. The user and system times are the 12th and 13th fields after it.
-        let times = stat.rsplit_once(") ")?.1.split(' ').skip(11).take(2);
-        let ticks: u64 = times.map(|field| field.parse::<u64>().ok()).sum::<Option<_>>()?;
+        let cpu_ms = cpu_ms(Path::new(&format!("/proc/{id}")))?;
         let status = fs::read_to_string(format!("/proc/{id}/status")).ok()?;
         let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?;
         let peak_kib: u64 = peak.trim().strip_suffix(" kB")?.parse().ok()?;
-        Some(Self {
-            cpu_ms: ticks * 1_000 / rustix::param::clock_ticks_per_second(),
-            peak_rss: peak_kib << 10,
-        })
+        Some(Self { cpu_ms, peak_rss: peak_kib << 10 })
     }
+}
+
+/// One thread of a running process.
+pub struct Thread(PathBuf);
+
+impl Thread {
+    /// The first thread of `process` that has `name`.
+    pub fn named(process: u32, name: &str) -> Option<Self> {
+        let mut threads =
+            fs::read_dir(format!("/proc/{process}/task")).ok()?.flatten().map(|entry| entry.path());
+        threads
+            .find(|thread| fs::read_to_string(thread.join("comm")).is_ok_and(|comm| comm.trim() == name))
+            .map(Self)
+    }
+
+    /// The processor time that it has used so far, if it runs.
+    pub fn cpu_ms(&self) -> Option<u64> {
+        cpu_ms(&self.0)
+    }
+}
+
+/// The processor time of the process or thread that has `folder` in `/proc`.
+fn cpu_ms(folder: &Path) -> Option<u64> {
+    let stat = fs::read_to_string(folder.join("stat")).ok()?;
+    // The name may hold spaces. The user and system times are the 12th and 13th fields after it.
+    let times = stat.rsplit_once(") ")?.1.split(' ').skip(11).take(2);
+    let ticks: u64 = times.map(|field| field.parse::<u64>().ok()).sum::<Option<_>>()?;
+    Some(ticks * 1_000 / rustix::param::clock_ticks_per_second())
 }
 
 /// The arguments of `lantern-lab tether`.

@@ -1,9 +1,10 @@
-//! What honest wallets do: keep each signed transfer, and send the same bytes until there is a receipt.
+//! Wallets that are harder on a network than the shipped ones: they copy a backlog into every gateway's queue.
 //!
-//! A sender's transfers all go through one gateway at a time, in order, so that they can share a run.
-//! It moves on when that gateway dies, stalls or gives up. Or, as in the SDKs, it leaves a slow gateway trying,
-//! sends another a *copy*, and follows the first receipt. No I/O and no clock is used here.
+//! A sender's transfers all go through one gateway at a time, in order, so that they can share a run. It moves
+//! on when that gateway dies, stalls, gives up, or takes a second. Fault tests are judged under this policy, so
+//! changing it changes their load.
 
+use super::{LEAST_PAUSE as PAUSE, MAX_WOKEN, Outgoing, Senders, Setback};
 use crate::{
     measure::{Micros, SECOND},
     traffic::Due,
@@ -16,37 +17,14 @@ use std::{
 
 /// How long a sender waits for any receipt before it tries elsewhere. This doubles, up to eight times.
 const PATIENCE: Micros = SECOND;
-/// For how long the SDKs call their tries copies.
-const INSIST_AFTER: Micros = 5 * SECOND;
-/// How long it waits when no gateway answers, or one asks for a retry without saying when.
-const PAUSE: Micros = SECOND / 20;
-/// The most senders that act in one call. A crowd of retries must not hold up the rows that come due.
-const MAX_WOKEN: usize = 1024;
-
-/// Why a gateway let go of a transfer.
-#[derive(Clone, Copy, Debug)]
-pub struct Setback {
-    /// The reason.
-    pub code: Code,
-    /// How long it said to wait.
-    pub retry_after_ms: Option<u32>,
-}
-
-impl Setback {
-    fn pause(self) -> Micros {
-        self.retry_after_ms.map_or(PATIENCE, |ms| (Micros::from(ms) * 1_000).max(PAUSE))
-    }
-}
 
 /// The transfers of every sender that still lack a receipt.
 pub struct Outboxes {
     outboxes: HashMap<Address, Outbox, ahash::RandomState>,
     timers: BinaryHeap<Reverse<(Micros, Address)>>,
     gateways: Gateways,
-    /// For how long a sender's tries are copies.
-    insist_after: Micros,
     /// How many transfers have been sent again since this was last cleared.
-    pub resent: u64,
+    resent: u64,
 }
 
 struct Outbox {
@@ -61,8 +39,6 @@ struct Outbox {
     moves: usize,
     /// How many times in a row it has waited in vain.
     timeouts: u32,
-    /// Until when its tries are copies.
-    insist_at: Micros,
     /// When it will next act, unless a receipt comes.
     deadline: Micros,
     /// Its live entry in the timers, which is never after the deadline.
@@ -75,7 +51,6 @@ struct Gateways {
     near: usize,
     answering: Vec<bool>,
     outgoing: Vec<Vec<SignedTransfer>>,
-    copies: Vec<Vec<SignedTransfer>>,
 }
 
 impl Outboxes {
@@ -83,22 +58,17 @@ impl Outboxes {
     pub fn new(count: usize, near: &[usize]) -> Self {
         let order = near.iter().copied().chain((0..count).filter(|index| !near.contains(index))).collect();
         let (answering, outgoing) = (vec![false; count], vec![Vec::new(); count]);
-        let gateways = Gateways { order, near: near.len(), answering, copies: outgoing.clone(), outgoing };
-        Self { outboxes: HashMap::default(), timers: BinaryHeap::new(), gateways, insist_after: 0, resent: 0 }
+        let gateways = Gateways { order, near: near.len(), answering, outgoing };
+        Self { outboxes: HashMap::default(), timers: BinaryHeap::new(), gateways, resent: 0 }
     }
+}
 
-    /// With senders that send copies, or that do not.
-    pub fn with_copies(self, copies: bool) -> Self {
-        Self { insist_after: if copies { INSIST_AFTER } else { 0 }, ..self }
-    }
-
-    /// Whether every transfer has its receipt.
-    pub fn is_empty(&self) -> bool {
+impl Senders for Outboxes {
+    fn is_empty(&self) -> bool {
         self.outboxes.is_empty()
     }
 
-    /// Takes a transfer that has come due.
-    pub fn pay(&mut self, due: Due, now: Micros) {
+    fn pay(&mut self, due: Due, now: Micros) {
         let sender = due.signed.transfer.sender;
         let outbox = self.outboxes.entry(sender).or_insert_with(|| {
             let gateway = self.gateways.choose(&sender, 0);
@@ -112,7 +82,6 @@ impl Outboxes {
                 sent: 0,
                 moves: 0,
                 timeouts: 0,
-                insist_at: now + self.insist_after,
                 deadline,
                 timer: deadline,
             }
@@ -121,8 +90,7 @@ impl Outboxes {
         outbox.send(&mut self.gateways);
     }
 
-    /// Takes a verified receipt. Returns the payment that it ends, unless that had one already.
-    pub fn confirm(&mut self, transfer: &Transfer, now: Micros) -> Option<Due> {
+    fn confirm(&mut self, _: usize, transfer: &Transfer, now: Micros) -> Option<Due> {
         let outbox = self.outboxes.get_mut(&transfer.sender)?;
         let index =
             outbox.find(transfer.sequence).filter(|&at| outbox.pending[at].signed.transfer == *transfer)?;
@@ -132,31 +100,12 @@ impl Outboxes {
         } else if outbox.gateway.is_some() && !outbox.held && index == 0 {
             // Only the oldest counts as progress, or a busy sender would never notice one left behind.
             (outbox.timeouts, outbox.deadline) = (0, outbox.deadline.max(now + PATIENCE));
-            outbox.insist_at = now + self.insist_after;
             outbox.send(&mut self.gateways);
         }
         due
     }
 
-    /// Moves `sender` to `gateway`, where a copy was the first to be confirmed.
-    pub fn prefer(&mut self, sender: &Address, gateway: usize) {
-        if let Some(outbox) = self.outboxes.get_mut(sender).filter(|it| it.gateway != Some(gateway)) {
-            (outbox.gateway, outbox.sent) = (Some(gateway), 0);
-            self.resent += outbox.send(&mut self.gateways);
-        }
-    }
-
-    /// Takes a gateway's refusal of a copy, which is tried again when it says.
-    pub fn release_copy(&mut self, slot: Slot, why: Setback, now: Micros) {
-        let Some(outbox) = self.outboxes.get_mut(&slot.sender).filter(|it| !it.held) else { return };
-        if outbox.pending[0].signed.transfer.slot() == slot && now + why.pause() < outbox.deadline {
-            (outbox.deadline, outbox.timer) = (now + why.pause(), now + why.pause());
-            self.timers.push(Reverse((outbox.timer, slot.sender)));
-        }
-    }
-
-    /// Takes the word of `gateway` that it has let go of `slot`. Returns the transfer, if it was waiting.
-    pub fn release(&mut self, gateway: usize, slot: Slot, why: Setback, now: Micros) -> Option<Transfer> {
+    fn release(&mut self, gateway: usize, slot: Slot, why: Setback, now: Micros) -> Option<Transfer> {
         let outbox = self.outboxes.get_mut(&slot.sender).filter(|it| it.gateway == Some(gateway))?;
         let transfer = outbox.pending[outbox.find(slot.sequence)?].signed.transfer;
         outbox.sent = outbox.sent.min(slot.sequence);
@@ -169,8 +118,7 @@ impl Outboxes {
         Some(transfer)
     }
 
-    /// Notes whether `gateway` answers. If it has stopped, its senders move at once.
-    pub fn set_answering(&mut self, gateway: usize, answering: bool, now: Micros) {
+    fn set_answering(&mut self, gateway: usize, answering: bool, now: Micros) {
         self.gateways.answering[gateway] = answering;
         if !answering {
             for (&sender, outbox) in self.outboxes.iter_mut().filter(|(_, it)| it.gateway == Some(gateway)) {
@@ -180,8 +128,7 @@ impl Outboxes {
         }
     }
 
-    /// Sends again whatever has waited long enough.
-    pub fn wake(&mut self, now: Micros) {
+    fn wake(&mut self, now: Micros) {
         for _ in 0..MAX_WOKEN {
             let Some(&Reverse((timer, sender))) = self.timers.peek().filter(|next| next.0.0 <= now) else {
                 return;
@@ -198,14 +145,12 @@ impl Outboxes {
         }
     }
 
-    /// Takes what is to be sent to `gateway`.
-    pub fn outgoing(&mut self, gateway: usize) -> Vec<SignedTransfer> {
-        std::mem::take(&mut self.gateways.outgoing[gateway])
+    fn outgoing(&mut self, gateway: usize) -> Outgoing {
+        Outgoing { transfers: std::mem::take(&mut self.gateways.outgoing[gateway]), withdrawn: Vec::new() }
     }
 
-    /// Takes the copies that are to be sent to `gateway`.
-    pub fn copies(&mut self, gateway: usize) -> Vec<SignedTransfer> {
-        std::mem::take(&mut self.gateways.copies[gateway])
+    fn take_resent(&mut self) -> u64 {
+        std::mem::take(&mut self.resent)
     }
 }
 
@@ -235,15 +180,6 @@ impl Outbox {
         }
         let gateway = gateways.choose(sender, self.moves);
         self.deadline = now + gateway.map_or(PAUSE, |_| PATIENCE << self.timeouts);
-        let mut others = (0..2).filter_map(|step| gateways.choose(sender, self.moves + step));
-        if timed_out
-            && now < self.insist_at
-            && let Some(other) = others.find(|&it| Some(it) != self.gateway)
-        {
-            self.deadline = self.deadline.min(self.insist_at);
-            gateways.copies[other].extend(self.pending.iter().take(MAX_RUN).map(|due| due.signed));
-            return self.pending.len().min(MAX_RUN) as u64;
-        }
         // A gateway that asked for a retry still has whatever it did not let go of.
         if timed_out || gateway != self.gateway {
             (self.gateway, self.sent) = (gateway, 0);

@@ -1,0 +1,86 @@
+use super::*;
+use crate::load::retry::due;
+
+const GATEWAYS: usize = 3;
+
+/// A sender whose first transfer has gone to its first gateway, and that sender's order of the gateways.
+fn waiting() -> (Shipped, [usize; GATEWAYS]) {
+    let urls = ["http://a/", "http://b", "http://c"].map(String::from);
+    let mut senders = Shipped::new(&urls, &[0, 1, 2]);
+    (0..GATEWAYS).for_each(|gateway| senders.set_answering(gateway, true, 0));
+    let order = [0, 1, 2].map(|rank| senders.gateways.ranked(&due(0).signed.transfer.sender, rank));
+    senders.pay(due(0), 0);
+    assert_eq!(asked(&mut senders, 0), [order[0]]);
+    (senders, order)
+}
+
+/// The gateways that are sent anything at `now`.
+fn asked(senders: &mut Shipped, now: Micros) -> Vec<usize> {
+    senders.wake(now);
+    (0..GATEWAYS).filter(|&gateway| !senders.outgoing(gateway).transfers.is_empty()).collect()
+}
+
+fn refuse(senders: &mut Shipped, gateway: usize, code: Code, now: Micros) {
+    let why = Setback { code, retry_after_ms: Some(1_000) };
+    senders.release(gateway, due(0).signed.transfer.slot(), why, now).unwrap();
+}
+
+#[test]
+fn gateways_are_ordered_by_hash_with_the_near_ones_first() {
+    let sender = Address([0; 32]);
+    let urls = ["http://a/", "http://b", "http://c"].map(String::from);
+    let order =
+        |near: &[usize]| [0, 1, 2].map(|rank| Shipped::new(&urls, near).gateways.ranked(&sender, rank));
+    assert_eq!(order(&[0, 1, 2]), [2, 0, 1]);
+    assert_eq!(order(&[1]), [1, 2, 0]);
+}
+
+#[test]
+fn a_slow_gateway_is_kept_and_the_extra_copies_are_withdrawn_on_a_receipt() {
+    let (mut senders, [first, second, third]) = waiting();
+    assert!(asked(&mut senders, 5 * SECOND - 1).is_empty());
+    assert_eq!(asked(&mut senders, 5 * SECOND), [second]);
+    assert!(asked(&mut senders, 15 * SECOND - 1).is_empty());
+    assert_eq!(asked(&mut senders, 15 * SECOND), [third]);
+    assert_eq!(senders.take_resent(), 2);
+
+    let transfer = due(0).signed.transfer;
+    senders.confirm(second, &transfer, 16 * SECOND).unwrap();
+    let withdrawn = [first, second, third].map(|gateway| senders.outgoing(gateway).withdrawn);
+    assert_eq!(withdrawn, [vec![transfer.slot()], vec![], vec![transfer.slot()]]);
+    assert!(senders.is_empty());
+}
+
+#[test]
+fn a_failed_gateway_is_left_at_once_and_the_sender_backs_off_when_all_have_failed() {
+    let (mut senders, [first, second, third]) = waiting();
+    senders.set_answering(first, false, 1);
+    assert_eq!(asked(&mut senders, 1), [second]);
+    refuse(&mut senders, second, Code::Unavailable, 2);
+    assert_eq!(asked(&mut senders, 2), [third]);
+    refuse(&mut senders, third, Code::Unavailable, 3);
+    assert!(asked(&mut senders, 3).is_empty());
+    assert!(asked(&mut senders, FIRST_BACKOFF).is_empty());
+    assert_eq!(asked(&mut senders, 2 * FIRST_BACKOFF), [second]);
+}
+
+#[test]
+fn overloaded_and_pending_are_retried_at_the_same_gateway() {
+    let (mut senders, [first, ..]) = waiting();
+    refuse(&mut senders, first, Code::Overloaded, 0);
+    assert!(asked(&mut senders, SECOND - 1).is_empty());
+    assert_eq!(asked(&mut senders, 3 * SECOND / 2), [first]);
+    refuse(&mut senders, first, Code::Pending, 2 * SECOND);
+    assert_eq!(asked(&mut senders, 2 * SECOND), [first]);
+}
+
+#[test]
+fn a_busy_sender_follows_the_gateway_that_confirmed() {
+    let (mut senders, [first, second, _]) = waiting();
+    senders.pay(due(1), 0);
+    asked(&mut senders, 5 * SECOND);
+    senders.confirm(second, &due(0).signed.transfer, 6 * SECOND).unwrap();
+    assert_eq!(senders.outgoing(first).withdrawn.len(), 2);
+    senders.pay(due(2), 6 * SECOND);
+    assert_eq!(asked(&mut senders, 6 * SECOND), [second]);
+}
