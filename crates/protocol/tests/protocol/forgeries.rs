@@ -168,7 +168,7 @@ const REPLIES: &[Sample<Reply>] = &[
     |forger| Reply::Receipt(forger.receipt().into()),
     |forger| {
         let locks = forger.held(ALICE).locks;
-        Reply::Look(Box::new(Look { account: None, locks, proof: Some(forger.equivocation()) }))
+        Reply::Look(Box::new(Look { account: None, depth: 16, locks, proof: Some(forger.equivocation()) }))
     },
     |forger| Reply::Mark(forger.mark(0)),
     |forger| Reply::Readout(vec![], forger.statement(0, Readout { leaves: 1, root: Digest::default() })),
