@@ -2,7 +2,7 @@
 
 use crate::Settings;
 use lantern_net::{FileError, read_toml, write_toml};
-use lantern_protocol::Backend;
+use lantern_protocol::{Address, Backend};
 use serde::{Deserialize, Serialize};
 use std::{
     net::{IpAddr, SocketAddr},
@@ -30,10 +30,24 @@ pub struct Config {
     /// Addresses that speak for many clients. Each connection from one, or from loopback, counts as a
     /// client of its own. Otherwise an address is one client.
     pub proxies: Vec<IpAddr>,
+    /// Where this operator's other gateways reach this one.
+    pub sibling_listen: Option<SocketAddr>,
+    /// This operator's other gateways. They share a backlog, so that each transfer waits only once.
+    pub siblings: Vec<Sibling>,
     /// Serves the public API over TLS.
     pub tls: Option<Tls>,
     /// Batching, admission and the feed.
     pub tuning: Settings,
+}
+
+/// Another gateway of the same operator.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Sibling {
+    /// Its `sibling_listen`, as `host:port`.
+    pub address: String,
+    /// The public half of its `key`.
+    pub key: Address,
 }
 
 /// The public API's certificate.
@@ -64,6 +78,8 @@ impl Config {
             signatures: Backend::default(),
             max_connections: 16_384,
             proxies: Vec::new(),
+            sibling_listen: None,
+            siblings: Vec::new(),
             tls: None,
             tuning: Settings::default(),
         }

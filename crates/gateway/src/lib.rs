@@ -11,7 +11,7 @@ mod http;
 mod problem;
 mod server;
 
-pub use config::{Config, Tls};
+pub use config::{Config, Sibling, Tls};
 pub use engine::{Engine, Outcomes, Submitter};
 pub use http::openapi_json;
 pub use lantern_core::gateway::Settings;

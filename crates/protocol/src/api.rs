@@ -19,8 +19,8 @@
 #[cfg(doc)]
 use crate::Receipt;
 use crate::{
-    Address, Bundle, Digest, DoubleVote, Equivocation, Millis, Query, SignedTransfer, Slot, ValidatorId,
-    decimal,
+    Address, Bundle, Digest, DoubleVote, Equivocation, Invalid, Millis, Query, SignedTransfer, Slot,
+    ValidatorId, decimal,
     text::Amount,
     wire::{Delivery, Status},
 };
@@ -93,6 +93,25 @@ pub struct Problem {
 
 /// One message from a client on the stream: at most [`MAX_BATCH`](crate::MAX_BATCH) transfers.
 pub type Submit = Vec<SignedTransfer>;
+
+/// A [`Submit`], and then the slots for which the client no longer wants a receipt from this gateway. A
+/// message that withdraws nothing may end after its transfers, so every `Submit` is one of these.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize)]
+pub struct StreamRequest {
+    /// The transfers to get receipts for.
+    pub transfers: Submit,
+    /// These get no outcome. Withdrawing cancels no payment: a signed transfer may always be confirmed.
+    pub withdrawn: Vec<Slot>,
+}
+
+impl StreamRequest {
+    /// Decodes one message.
+    pub fn decode(mut bytes: &[u8]) -> Result<Self, Invalid> {
+        let transfers = BorshDeserialize::deserialize(&mut bytes).map_err(|_| Invalid::Encoding)?;
+        let withdrawn = if bytes.is_empty() { Vec::new() } else { crate::decode(bytes)? };
+        Ok(Self { transfers, withdrawn })
+    }
+}
 
 /// One message from a gateway on the stream. Each transfer submitted ends in one.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

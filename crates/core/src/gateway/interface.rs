@@ -8,6 +8,7 @@ use lantern_protocol::{
     wire::{Answer, Ask},
 };
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 
 /// Who is charged for a request. The driver decides what counts as one client.
 pub type Client = u64;
@@ -35,6 +36,9 @@ pub struct Settings {
     /// How much padding is sent down each new link. TCP starts slowly, and on a far link would otherwise
     /// hold up the first second of a burst.
     pub padding_kib: usize,
+    /// How many shares of the window and of the queue each client gets. Any other client gets one.
+    #[serde(skip)]
+    pub weights: BTreeMap<Client, u32>,
 }
 
 impl Default for Settings {
@@ -47,6 +51,7 @@ impl Default for Settings {
             pending_hold_ms: 8_000,
             feed_sources: 4,
             padding_kib: 2048,
+            weights: BTreeMap::new(),
         }
     }
 }

@@ -20,7 +20,10 @@ use lantern_core::gateway::{Call, Client, Failure, Response, Ticket};
 use lantern_protocol::{
     Address, DoubleVote, Invalid, MAX_BATCH, Network, Query, ReadProof, Receipt, SecretKey, Signed,
     SignedTransfer, Slot, UndecidedPage, Verified, Verify,
-    api::{AccountView, Code, Delivered, NetworkStatus, Outcome, PaymentEvent, Problem, UndecidedQuery},
+    api::{
+        AccountView, Code, Delivered, NetworkStatus, Outcome, PaymentEvent, Problem, StreamRequest,
+        UndecidedQuery,
+    },
 };
 use std::{
     io,
@@ -256,8 +259,8 @@ pub struct Submitter {
 }
 
 impl Submitter {
-    /// Submits `transfers`. Each ends in an outcome; one that is sent again before that shares it.
-    pub async fn submit(&self, transfers: Vec<SignedTransfer>) {
+    /// Submits transfers. Each ends in an outcome; one that is sent again before that shares it.
+    pub async fn submit(&self, StreamRequest { transfers, .. }: StreamRequest) {
         let (client, ticket, is_copy) = (self.engine.client, self.ticket, self.engine.is_copy);
         let room = self.engine.room(transfers.len().clamp(1, INBOX)).await;
         self.engine.send(Message::Submit { client, ticket, transfers, is_copy, sink: None, room });

@@ -14,7 +14,7 @@ use axum::{
     response::Response,
 };
 use futures_util::{FutureExt as _, SinkExt as _};
-use lantern_protocol::{MAX_BATCH, Transfer, api::Submit, decode, encode};
+use lantern_protocol::{MAX_BATCH, Transfer, api::StreamRequest, encode};
 use std::time::Duration;
 
 /// The bytes of [`MAX_BATCH`] signed transfers, and their count.
@@ -71,8 +71,8 @@ async fn serve(mut socket: WebSocket, engine: Engine) -> Result<(), axum::Error>
 /// Returns whether the message made sense.
 async fn take(submitter: &Submitter, message: Message) -> bool {
     match message {
-        Message::Binary(bytes) => match decode::<Submit>(&bytes) {
-            Ok(transfers) => submitter.submit(transfers).await,
+        Message::Binary(bytes) => match StreamRequest::decode(&bytes) {
+            Ok(request) => submitter.submit(request).await,
             Err(_) => return false,
         },
         Message::Text(_) => return false,
