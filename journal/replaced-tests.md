@@ -201,6 +201,16 @@ We wrote a test of [an overloaded validator beside a liar that refuses half of e
 working on a remedy we replaced it with two other liars, and gave one of them twice as long to settle. A reviewer found that this was not as strict, and that we had not said so.
 The first is back, and the other has the first's timing. Both failed, and were marked as ignored until [the gateway was mended](hidden-overload.md). They now pass, and a reviewer confirmed that they are unchanged.
 
+## Wallet tests that expected what the wallets no longer say
+None has another limit, timing, load or fault.
+
+| Test | What changed | Why it is as strict |
+|---|---|---|
+| `books.rs`, `an_audit_adds_a_checkpoint_up_to_the_supply` | Its audit of the genesis need not exit 0. | It checks the same figures, and `candour.rs` demands exit code 3. |
+| `wallet.rs`, `a_payout_that_is_killed_again_and_again_pays_each_row_once` | Its ten recipients are keys, not hashes, half of which wallets now refuse. | The rows, the kills and the assertions are the same. |
+| `wallet.rs`, `a_link_is_paid_once_and_the_shop_sees_it` | It takes the payment from the first line of `history`, since the last is now a summary, and ignores the exit code of attempts. | It waits for the same row. |
+| `browser.test.ts`, "tabs that pay at once…" | It waits for the heading "Check this payment", not for the link's label. | It is the same screen. |
+
 ## A cut that never healed
 A run with `--outage 150 --reads 300` and a liar, among four validators, gave no verdict. With two of four faulty, reads piled up, and the lab ran out of files. Its proxy
 took a failed `accept` for the end, so the cut never healed. It now tries again. The load is unchanged, so that run would still run out of files.

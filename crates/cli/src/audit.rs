@@ -3,7 +3,13 @@
 //! A quorum signed the checkpoint, which names its manifest by hash, which names each chunk by hash. So
 //! it does not matter which validator sends what. Liars can at worst hide a newer checkpoint.
 
-use crate::{options::FolderOptions, output::Output, outsider::Outsider, prose, sums::Sums};
+use crate::{
+    options::FolderOptions,
+    output::{Incomplete, Output},
+    outsider::Outsider,
+    prose,
+    sums::Sums,
+};
 use anyhow::{Context as _, Result, bail, ensure};
 use futures_util::{StreamExt as _, stream};
 use lantern_net::NetworkFolder;
@@ -55,14 +61,16 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
             prose::time(claim.time / 1000),
             state.transfers
         ),
-        None => "No validator showed a checkpoint, so this audits the genesis.".to_owned(),
+        None => "This is the genesis.".to_owned(),
     };
     let supply = network.genesis().supply;
     let total = prose::amount(network, supply);
     out.print(
-        &json!({ "valid": true, "supply": supply.to_string(), "state": state, "checkpoint": checkpoint }),
+        &json!({ "valid": true, "complete": checkpoint.is_some(), "supply": supply.to_string(), "state": state, "checkpoint": checkpoint }),
         format!("{source}\nIts {} balances add up to {total}: exactly the genesis supply.", state.accounts),
     );
+    let reason = "no validator showed a checkpoint, so only the genesis was audited, and no payment since";
+    ensure!(checkpoint.is_some(), Incomplete(reason.into()));
     Ok(())
 }
 

@@ -12,7 +12,7 @@ pub use seen::Seen;
 
 use crate::{
     options::{FolderOptions, cannot_write, read_json, write_json},
-    output::Output,
+    output::{Incomplete, Output},
     outsider::Outsider,
 };
 use anyhow::{Context as _, Result, bail, ensure};
@@ -47,6 +47,36 @@ struct Cursor {
     position: Position,
     /// Whether this validator ever said that it had skipped something.
     gap: bool,
+    /// Whether the last export reached the end of the feed, as it was when that export began.
+    finished: bool,
+}
+
+impl Cursor {
+    fn path(export: &Path) -> PathBuf {
+        export.with_added_extension("cursor")
+    }
+}
+
+/// Fails if the export at `path`, which holds the slots `seen`, is known to lack transfers. The file shows a hole
+/// in one sender's sequence. Only the cursor beside it knows of senders that are missing altogether.
+pub fn check_whole(path: &Path, seen: &Seen) -> Result<()> {
+    let cursor: Option<Cursor> = read_json(&Cursor::path(path), "a cursor").ok();
+    let advice = "Run `lantern export` on this file again";
+    let reason = if seen.missing() > 0 {
+        format!(
+            "at least {} transfers are missing. {advice}, with the --validator of an archive",
+            seen.missing()
+        )
+    } else if cursor.is_some_and(|cursor| cursor.gap) {
+        format!(
+            "the validator no longer kept some older transfers. {advice}, with the --validator of an archive"
+        )
+    } else if cursor.is_some_and(|cursor| !cursor.finished) {
+        format!("the export was interrupted. {advice}")
+    } else {
+        return Ok(());
+    };
+    bail!(Incomplete(reason))
 }
 
 /// The one failure that another validator cannot mend.
@@ -71,12 +101,12 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
 
     let before = books.seen.count();
     for validator in (first..size).chain(0..first) {
-        let fresh = Cursor { network, validator, position: Position::default(), gap: false };
+        let fresh = Cursor { network, validator, position: Position::default(), gap: false, finished: false };
         let cursor = saved.filter(|saved| saved.validator == validator).unwrap_or(fresh);
         match books.follow(&folder, cursor, out).await {
             Ok(cursor) => {
                 books.report(before, cursor, out);
-                return Ok(());
+                return check_whole(&args.file, &books.seen);
             }
             Err(error) if error.is::<Unwritable>() => return Err(error),
             Err(error) => tracing::warn!("validator {validator}: {error:#}"),
@@ -103,8 +133,8 @@ impl Books {
         }
         ensure!(line.iter().zip(br#"{"transfers":"#).all(|(a, b)| a == b), "it is not an export");
         file.set_len(whole)?;
-        let cursor_path = path.with_added_extension("cursor");
-        if whole == 0 {
+        let cursor_path = Cursor::path(path);
+        if whole == 0 && read_json::<Cursor>(&cursor_path, "a cursor").is_ok() {
             // A cursor that outlived its file would skip all that the file held.
             _ = std::fs::remove_file(&cursor_path);
         }
@@ -118,6 +148,7 @@ impl Books {
         while goal.is_none_or(|goal| cursor.position < goal) {
             let page = next_page(&mut outsider, cursor.position).await?;
             (cursor.position, cursor.gap) = (page.until, cursor.gap || page.gap);
+            cursor.finished = cursor.position >= *goal.get_or_insert(page.end);
             self.append(&folder.network, &page.entries, &cursor).context(Unwritable)?;
             bar.set_length(goal.get_or_insert(page.end).index);
             bar.set_position(page.until.index);
@@ -139,12 +170,8 @@ impl Books {
 
     fn report(&self, before: u64, Cursor { validator, gap, .. }: Cursor, out: Output) {
         let (total, missing) = (self.seen.count(), self.seen.missing());
-        let mut prose =
+        let prose =
             format!("Added {} transfers from validator {validator}. The file holds {total}.", total - before);
-        if gap || missing > 0 {
-            prose += "\nThe file is INCOMPLETE: this validator did not send some older transfers. Run this again \
-                      with the --validator of an archive.";
-        }
         let value = json!({
             "added": total - before, "total": total, "validator": validator, "gap": gap, "missing": missing,
         });

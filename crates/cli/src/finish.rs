@@ -5,7 +5,7 @@ use crate::{
     output::Output,
     prose,
 };
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use lantern_client::Fate;
 use serde_json::json;
 use std::path::PathBuf;
@@ -32,13 +32,12 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
     let wallet = args.wallet.open(client)?;
     let finished = wallet.finish().await?;
     let beaten = wallet.sent(finished).await?.iter().filter(|sent| sent.fate == Fate::Beaten).count();
-    let prose = match (finished, beaten) {
-        (0, _) => "Nothing was pending.".to_owned(),
-        (_, 0) => format!("Finished {finished}. Nothing is pending now."),
-        _ => format!(
-            "Nothing is pending now, but {beaten} of {finished} were NOT PAID. See `lantern history`."
-        ),
-    };
+    let prose =
+        format!("Finished {finished}. Nothing is pending in this wallet, or at any validator in reach.");
     out.print(&json!({ "finished": finished, "beaten": beaten }), prose);
+    ensure!(
+        beaten == 0,
+        "{beaten} of those were NOT PAID: other transfers took their slots. See `lantern history`"
+    );
     Ok(())
 }

@@ -1,22 +1,27 @@
 //! `lantern history`: what the wallet has sent, and the receipts of what it was paid.
+//!
+//! The rows come from the wallet's folder, which knows nothing of another copy of its key, or of the time
+//! before a restore. So they are compared with a quorum read, and any difference is stated.
 
 use crate::{
     options::{ClientOptions, WalletOptions},
-    output::Output,
+    output::{Incomplete, Output},
     prose,
 };
-use anyhow::Result;
-use lantern_client::{Fate, Received, Sent};
+use anyhow::{Result, bail, ensure};
+use lantern_client::{Error, Fate, Received, Sent, Wallet};
+use lantern_net::NetworkFolder;
+use lantern_protocol::{Address, Digest, Manifest, Network, decode, decode_chunk};
 use serde_json::json;
-use std::time::Duration;
+use std::{fs, path::Path, time::Duration};
 
 #[derive(clap::Args)]
 pub struct Args {
     /// How many of the latest transfers to show
     #[arg(long, default_value_t = 20)]
     limit: u32,
-    /// How long to collect new payments from the feed first. Zero works offline
-    #[arg(long, default_value_t = 1, value_name = "SECONDS")]
+    /// The longest time to spend collecting payments from the feed. Zero works offline, and checks nothing
+    #[arg(long, default_value_t = 5, value_name = "SECONDS")]
     collect: u32,
     #[command(flatten)]
     wallet: WalletOptions,
@@ -24,25 +29,142 @@ pub struct Args {
     client: ClientOptions,
 }
 
+/// How the wallet's rows compare with a quorum read.
+struct Comparison {
+    balance: u128,
+    /// What was debited, beyond the rows that are known to be paid.
+    unlisted_out: u128,
+    /// What was credited, beyond the rows and the opening balance.
+    unlisted_in: u128,
+    /// Whether the read may leave out transfers whose senders equivocated.
+    undecided: bool,
+}
+
 pub async fn run(args: Args, out: Output) -> Result<()> {
     let wallet = args.wallet.open(args.client.connect()?)?;
-    let (network, limit) = (wallet.client().network(), args.limit as usize);
-    if args.collect > 0 {
-        match wallet.collect(Duration::from_secs(args.collect.into())).await {
-            Ok(false) => {}
-            Ok(true) => tracing::warn!("older receipts are no longer kept; the balance still counts them"),
-            Err(error) => tracing::warn!("new payments to this wallet are not shown: {error}"),
-        }
+    let network = wallet.client().network();
+    let limit = args.limit as usize;
+    if args.collect == 0 {
+        print_rows(&wallet, limit, out).await?;
+        bail!(Incomplete("offline, these rows cannot be checked against the balance".into()));
     }
 
+    let opening = opening_balance(args.client.network_folder(), network, wallet.address());
+    let comparison = collect_and_compare(&wallet, opening, Duration::from_secs(args.collect.into())).await;
+    print_rows(&wallet, limit, out).await?;
+    match comparison {
+        Ok(comparison) => comparison.report(network, opening, out),
+        Err(error) => {
+            bail!(Incomplete(format!("these rows could not be checked against the balance: {error}")))
+        }
+    }
+}
+
+async fn collect_and_compare(
+    wallet: &Wallet,
+    opening: Option<u64>,
+    time: Duration,
+) -> Result<Comparison, Error> {
+    let before = Comparison::make(wallet, opening).await?;
+    if before.unlisted_in == 0 {
+        return Ok(before);
+    }
+    if let Err(error) = wallet.collect(before.unlisted_in, time).await {
+        tracing::warn!("new payments to this wallet could not be collected: {error}");
+    }
+    Comparison::make(wallet, opening).await
+}
+
+impl Comparison {
+    async fn make(wallet: &Wallet, opening: Option<u64>) -> Result<Self, Error> {
+        // The read begins after the rows were added up, so it counts every one of them.
+        let listed = wallet.listed().await?;
+        let read = wallet.client().read(wallet.address()).await?;
+
+        let explained_in = listed.received + u128::from(opening.unwrap_or(0));
+        Ok(Self {
+            balance: read.amount,
+            unlisted_out: read.counters.debited.abs_diff(listed.sent),
+            unlisted_in: read.counters.credited.abs_diff(explained_in),
+            undecided: read.counters.undecided,
+        })
+    }
+
+    fn report(&self, network: &Network, opening: Option<u64>, out: Output) -> Result<()> {
+        let mut differences = Vec::new();
+        if self.unlisted_out > 0 {
+            differences.push(format!(
+                "What was sent differs by {}: another copy of this key has paid, this wallet was restored, or a \
+                 pending row has gone through.",
+                prose::amount(network, self.unlisted_out)
+            ));
+        }
+        if self.unlisted_in > 0 {
+            differences.push(format!(
+                "What was received differs by {}: receipts are late, withheld or no longer kept{}.",
+                prose::amount(network, self.unlisted_in),
+                if opening.is_none() { ", or the account had an opening balance" } else { "" }
+            ));
+        }
+
+        let mut text = format!("Balance {} (verified).", prose::amount(network, self.balance));
+        if let Some(opening @ 1..) = opening {
+            text += &format!(" The account opened with {}.", prose::amount(network, opening));
+        }
+        if differences.is_empty() {
+            text += " The wallet's rows add up to it.";
+        }
+        if self.undecided {
+            text += " Some transfers may be undecided: see `lantern balance`.";
+        }
+        let value = json!({
+            "complete": differences.is_empty(),
+            "balance": self.balance.to_string(),
+            "opening": opening.map(|opening| opening.to_string()),
+            "unlisted_out": self.unlisted_out.to_string(),
+            "unlisted_in": self.unlisted_in.to_string(),
+        });
+        out.print(&value, text);
+
+        let heading = "the wallet's rows do not add up to the balance.";
+        ensure!(differences.is_empty(), Incomplete(format!("{heading}\n{}", differences.join("\n"))));
+        Ok(())
+    }
+}
+
+/// What `account` held at genesis, if the network folder has the opening state. Wallets can do without it.
+fn opening_balance(folder: &Path, network: &Network, account: Address) -> Option<u64> {
+    let blob = |name: Digest| {
+        let bytes = fs::read(NetworkFolder::state(folder).join(name.to_string())).ok()?;
+        (Digest::of(&[&bytes]) == name).then_some(bytes)
+    };
+    let manifest: Manifest = decode(&blob(network.genesis().state.manifest)?).ok()?;
+
+    // Accounts are in order of address, so a binary search reads only a few chunks.
+    let mut candidates = &manifest[..];
+    while !candidates.is_empty() {
+        let middle = candidates.len() / 2;
+        let chunk = decode_chunk(&blob(candidates[middle])?).ok()?;
+        match chunk.binary_search_by_key(&account, |entry| entry.address) {
+            Ok(index) => return Some(chunk[index].balance),
+            Err(0) => candidates = &candidates[..middle],
+            Err(index) if index == chunk.len() => candidates = &candidates[middle + 1..],
+            Err(_) => break,
+        }
+    }
+    Some(0)
+}
+
+async fn print_rows(wallet: &Wallet, limit: usize, out: Output) -> Result<()> {
+    let network = wallet.client().network();
     let mut lines = Vec::new();
-    for Received { receipt, time } in wallet.received(limit).await?.into_iter().rev() {
+    for Received { receipt, time } in wallet.received(limit + 1).await?.into_iter().rev() {
         let transfer = *receipt.transfer();
         let amount = format!("+{}", prose::amount(network, transfer.amount));
         let text = format!("{amount:>14}  from {}{}", transfer.sender, prose::purpose(&transfer));
         lines.push((time, json!({ "direction": "in", "time": time, "transfer": transfer }), text));
     }
-    for Sent { signed, key, time, fate } in wallet.sent(limit).await?.into_iter().rev() {
+    for Sent { signed, key, time, fate } in wallet.sent(limit + 1).await?.into_iter().rev() {
         let transfer = signed.transfer;
         let note = match fate {
             Fate::Confirmed => "",
@@ -63,11 +185,14 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
         lines.push((time, value, text));
     }
     lines.sort_by_key(|(time, ..)| *time);
+    if lines.len() > limit && !out.json {
+        out.print(&(), "(Older rows are not shown. Raise --limit to see them.)");
+    }
     for (time, value, text) in &lines[lines.len().saturating_sub(limit)..] {
         out.print(value, format!("{}{text}", prose::time(*time)));
     }
     if lines.is_empty() && !out.json {
-        out.print(&(), "This wallet holds no transfers yet.");
+        out.print(&(), "This wallet holds no transfers.");
     }
     Ok(())
 }

@@ -4,15 +4,18 @@
 //! other users of the machine could read.
 
 use anyhow::{Context as _, Result};
-use lantern_client::{Client, KeyFile, Wallet};
+use lantern_client::{Client, KeyFile, Review, Wallet};
 use lantern_net::NetworkFolder;
 use lantern_protocol::{Address, Network};
-use serde::de::DeserializeOwned;
+use serde::{Serialize, de::DeserializeOwned};
 use std::{
     fs,
+    io::{self, Write as _},
+    os::unix::fs::PermissionsExt as _,
     path::{Path, PathBuf},
     time::Duration,
 };
+use tempfile::NamedTempFile;
 use zeroize::Zeroizing;
 
 const NO_NETWORK: &str =
@@ -51,6 +54,10 @@ pub struct ClientOptions {
 }
 
 impl ClientOptions {
+    pub fn network_folder(&self) -> &Path {
+        &self.folder.network
+    }
+
     pub fn connect(&self) -> Result<Client> {
         let client = if self.direct {
             Client::direct(&self.folder.network)?
@@ -104,6 +111,27 @@ impl WalletOptions {
     }
 }
 
+#[derive(clap::Args)]
+pub struct RepeatOptions {
+    /// You have checked that this was not paid from another copy of the wallet, or before a restore
+    #[arg(long)]
+    not_paid_before: bool,
+}
+
+impl RepeatOptions {
+    /// Refuses to sign what another folder with this key may have paid, unless the user has checked.
+    pub fn check(&self, review: Review) -> Result<()> {
+        anyhow::ensure!(
+            self.not_paid_before || review.signed_elsewhere == 0,
+            "this account signed {} transfers that this wallet has no names for, before a restore or in another \
+             copy, so this may have been paid already. Nothing new was signed. Check with your records or the \
+             recipients, and if it was not paid, add --not-paid-before",
+            review.signed_elsewhere
+        );
+        Ok(())
+    }
+}
+
 /// Reads a passphrase from `file`, or else asks for it.
 pub fn passphrase(file: Option<&Path>, prompt: &str) -> Result<Zeroizing<String>> {
     let Some(path) = file else {
@@ -128,8 +156,35 @@ pub fn read_json<T: DeserializeOwned>(path: &Path, what: &str) -> Result<T> {
     serde_json::from_slice(&bytes).with_context(|| format!("{} does not hold {what}", path.display()))
 }
 
-pub fn write_json(path: &Path, value: &impl serde::Serialize) -> Result<()> {
-    fs::write(path, serde_json::to_string_pretty(value)? + "\n").with_context(|| cannot_write(path))
+/// Writes `value` to a new file. Whatever is at `path` already is left alone.
+pub fn create_json(path: &Path, value: &impl Serialize) -> Result<()> {
+    let created = draft_json(path, value)?.persist_noclobber(path);
+    created.map(drop).with_context(|| cannot_write(path))
+}
+
+/// Writes `value` to a new file, or over an older value of its own kind. A mistyped path costs no key.
+pub fn write_json<T: Serialize + DeserializeOwned>(path: &Path, value: &T) -> Result<()> {
+    if !path.exists() {
+        return create_json(path, value);
+    }
+    let is_same_kind = read_json::<T>(path, "").is_ok();
+    anyhow::ensure!(is_same_kind, "{} holds something else, and was left alone", path.display());
+    draft_json(path, value)?.persist(path).map(drop).with_context(|| cannot_write(path))
+}
+
+/// A durable file beside `path`. Renaming it makes `value` appear whole or not at all.
+fn draft_json(path: &Path, value: &impl Serialize) -> Result<NamedTempFile> {
+    let text = serde_json::to_string_pretty(value)? + "\n";
+    let write = || -> io::Result<NamedTempFile> {
+        let parent = std::path::absolute(path)?.with_file_name("");
+        // As for any new file, the umask decides who may read it.
+        let ordinary = fs::Permissions::from_mode(0o666);
+        let mut draft = tempfile::Builder::new().permissions(ordinary).tempfile_in(parent)?;
+        draft.write_all(text.as_bytes())?;
+        draft.as_file().sync_data()?;
+        Ok(draft)
+    };
+    write().with_context(|| cannot_write(path))
 }
 
 /// Makes the folder at `path` appear whole or not at all. It must not exist, or be empty.

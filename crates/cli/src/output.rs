@@ -15,6 +15,14 @@ use tracing_subscriber::EnvFilter;
 /// The exit code when a payment's outcome is unknown: `EX_TEMPFAIL`.
 const PENDING: u8 = 75;
 
+/// The exit code when what was printed is true, but is not the whole answer.
+const INCOMPLETE: u8 = 3;
+
+/// Ends a command that has printed a partial answer, so that no script takes it for a whole one.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Incomplete(pub String);
+
 /// Where results go, and in which form.
 #[derive(Clone, Copy, Debug)]
 pub struct Output {
@@ -52,7 +60,7 @@ impl Output {
         bar.with_style(style.expect("the template is well formed")).with_message(what)
     }
 
-    /// Reports why a command failed. A pending payment has not failed, so it has an exit code of its own.
+    /// Reports why a command failed. A pending payment and a partial answer have exit codes of their own.
     pub fn fail(self, error: &anyhow::Error) -> ExitCode {
         let cause = error.downcast_ref::<Error>();
         let (mut text, mut proof) = (format!("{error:#}"), None);
@@ -63,12 +71,19 @@ impl Output {
             }
             _ => {}
         }
-        let pending = matches!(cause, Some(Error::Pending(_)));
+
+        let (label, code, exit) = match cause {
+            Some(Error::Pending(_)) => ("pending", Some("pending"), ExitCode::from(PENDING)),
+            None if error.is::<Incomplete>() => {
+                ("INCOMPLETE", Some("incomplete"), ExitCode::from(INCOMPLETE))
+            }
+            _ => ("error", cause.map(Error::code), ExitCode::FAILURE),
+        };
         if self.json {
-            self.print(&json!({ "error": text, "code": cause.map(Error::code), "proof": proof }), "");
+            self.print(&json!({ "error": text, "code": code, "proof": proof }), "");
         } else {
-            eprintln!("{}: {text}", if pending { "pending" } else { "error" });
+            eprintln!("{label}: {text}");
         }
-        if pending { ExitCode::from(PENDING) } else { ExitCode::FAILURE }
+        exit
     }
 }

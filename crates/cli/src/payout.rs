@@ -2,15 +2,16 @@
 //!
 //! Each row's key is the payout's id and the row's number. The id is the operator's to choose: one taken
 //! from the file's name or contents would change with a rename or an edit, and pay everybody again.
+//! Keys live in the wallet's folder, so a restored wallet does not know them, and refuses to guess.
 
 use crate::{
-    options::{ClientOptions, WalletOptions},
-    output::Output,
+    options::{ClientOptions, RepeatOptions, WalletOptions},
+    output::{Incomplete, Output},
     prose, table,
 };
 use anyhow::{Result, ensure};
-use lantern_client::{Error, Fate, Payment};
-use lantern_protocol::Invalid;
+use lantern_client::{Error, Fate, Payment, Sent};
+use lantern_protocol::{Invalid, Network};
 use serde_json::json;
 use std::path::PathBuf;
 
@@ -22,16 +23,19 @@ pub struct Args {
     #[arg(long)]
     id: String,
     #[command(flatten)]
+    repeat: RepeatOptions,
+    #[command(flatten)]
     wallet: WalletOptions,
     #[command(flatten)]
     client: ClientOptions,
 }
 
 pub async fn run(args: Args, out: Output) -> Result<()> {
-    let client = args.client.connect()?;
-    let network = client.network().clone();
+    let wallet = args.wallet.open(args.client.connect()?)?;
+    let network = wallet.client().network().clone();
     let mut payments = table::read(&args.file, network.genesis().decimals, out, |row| {
         ensure!(row.amount > 0, Invalid::ZeroAmount);
+        wallet.check_recipient(row.address)?;
         let reference = row.extra.map(str::parse).transpose()?.unwrap_or_default();
         Ok(Payment { recipient: row.address, amount: row.amount, reference, key: None })
     })?;
@@ -39,30 +43,48 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
         payment.key = Some(format!("payout/{}/{row}", args.id));
     }
 
-    let wallet = args.wallet.unlock(args.wallet.open(client)?)?;
-    let bar = out.progress("paying", payments.len() as u64);
-    let sent = wallet.pay_all(&payments, |done| bar.set_position(done as u64)).await.map_err(|error| {
-        let advice = match error {
-            Error::KeyReused(_) => "a row that was already signed has changed; put it back as it was",
-            _ => "the payout has stopped; run the same command again, and nobody will be paid twice",
-        };
-        anyhow::Error::new(error).context(advice)
-    })?;
-    drop(bar);
+    let review = wallet.review(&payments).await.map_err(advise)?;
+    args.repeat.check(review)?;
 
+    let wallet = args.wallet.unlock(wallet)?;
+    let bar = out.progress("paying", payments.len() as u64);
+    let sent = wallet.pay_all(&payments, |done| bar.set_position(done as u64)).await.map_err(advise)?;
+    drop(bar);
+    report(&network, &sent, out)
+}
+
+fn advise(error: Error) -> anyhow::Error {
+    let advice = match error {
+        Error::KeyReused(_) => "a row that was already signed has changed; put it back as it was",
+        _ => {
+            "the payout has stopped; run the same command with the same wallet, and nobody will be paid twice"
+        }
+    };
+    anyhow::Error::new(error).context(advice)
+}
+
+fn report(network: &Network, sent: &[Sent], out: Output) -> Result<()> {
     let rows = |fate| sent.iter().zip(1u64..).filter(move |(sent, _)| sent.fate == fate).map(|(_, row)| row);
-    let (beaten, settled): (Vec<_>, _) = (rows(Fate::Beaten).collect(), rows(Fate::Settled).count());
+    let beaten: Vec<_> = rows(Fate::Beaten).collect();
     ensure!(
         beaten.is_empty(),
-        "rows {beaten:?} were not paid, because another wallet with this key took their slots; all the others \
-         were. Pay those rows under a new --id"
+        "rows {beaten:?} were not paid, because another wallet with this key took their slots. Pay only those \
+         rows, under a new --id"
     );
-    let total: u128 = payments.iter().map(|payment| u128::from(payment.amount)).sum();
-    let value = json!({ "rows": sent.len(), "total": total.to_string(), "receipts": sent.len() - settled });
-    let (total, receipts) = (prose::amount(&network, total), sent.len() - settled);
-    out.print(
-        &value,
-        format!("Paid {} rows, {total} in all. The wallet holds {receipts} receipts.", sent.len()),
+
+    let total: u128 = sent.iter().map(|sent| u128::from(sent.signed.transfer.amount)).sum();
+    let receipts = rows(Fate::Confirmed).count();
+    let value = json!({ "rows": sent.len(), "total": total.to_string(), "receipts": receipts });
+    let total = prose::amount(network, total);
+    out.print(&value, format!("{} rows, {total} in all. {receipts} are paid, with receipts.", sent.len()));
+
+    let unproved = sent.len() - receipts;
+    ensure!(
+        unproved == 0,
+        Incomplete(format!(
+            "the slots of {unproved} rows are settled, but their receipts are no longer kept. They were paid, \
+             unless another copy of this key used those slots: `lantern history` shows whether the sums agree"
+        ))
     );
     Ok(())
 }

@@ -54,6 +54,7 @@ pub fn equivocation(proof: &Equivocation) -> String {
         "The proof is these two transfers, which both carry the account's signature:\n  1. {first}\n  \
          2. {second}\nThis happens when one key is used in two wallets at once. Validators keep trying both, \
          and at most one can\nwin. If one does, or if whoever holds its receipt runs `lantern deliver`, the \
-         account works again.\nUntil then, have new payments sent to another address."
+         account works again.\nThat may never happen: the freeze may be permanent. Have new payments sent to \
+         another address."
     )
 }

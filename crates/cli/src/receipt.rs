@@ -4,7 +4,7 @@ use crate::{
     options::{ClientOptions, WalletOptions},
     output::Output,
 };
-use anyhow::{Context as _, Result};
+use anyhow::Result;
 use lantern_protocol::{Address, Slot};
 
 #[derive(clap::Args)]
@@ -29,7 +29,7 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
     };
     let receipt = match held {
         Some(receipt) => receipt,
-        None => client.receipt(slot).await.context("no receipt was found")?.into_inner(),
+        None => client.receipt(slot).await?.into_inner(),
     };
     out.print(&receipt, serde_json::to_string_pretty(&receipt)?);
     Ok(())

@@ -7,6 +7,12 @@ use serde_json::json;
 use std::io::{IsTerminal as _, read_to_string, stdin};
 use zeroize::Zeroizing;
 
+const RESTORE_WARNING: &str = "\
+    If you still have the old wallet, run `lantern finish` there, and then stop using it.\n\
+    This one finishes the transfers that validators hold. One that was signed, but that no validator accepted,\n\
+    cannot be found. Whoever kept it can still put it through until this wallet pays, and if the two collide, the\n\
+    account can freeze for good. This wallet also has no record of which payments and payouts were made.";
+
 #[derive(clap::Subcommand)]
 pub enum Args {
     /// Make a new key, and show its recovery phrase
@@ -40,11 +46,8 @@ pub fn run(args: Args, out: Output) -> Result<()> {
             let words =
                 Zeroizing::new(if stdin().is_terminal() { prompt() } else { read_to_string(stdin()) }?);
             let address = setup.create(&Phrase::parse(&words)?)?.address();
-            let prose = format!(
-                "Restored {address}\nStop using the old wallet: one key in two places can freeze its account.\n\
-                 This one finishes whatever that one left pending, with its first payment or `lantern finish`."
-            );
-            out.print(&json!({ "address": address }), prose);
+            let value = json!({ "address": address, "warning": RESTORE_WARNING });
+            out.print(&value, format!("Restored {address}\n\n{RESTORE_WARNING}"));
         }
         Args::Phrase(wallet) => {
             let file = wallet.key_file()?;

@@ -15,7 +15,7 @@ fn pay(net: &Net, id: &str, rows: usize) {
 fn an_audit_adds_a_checkpoint_up_to_the_supply() {
     let mut net = Net::start("--checkpoint-bytes 1000");
     let supply = net.network().genesis().supply.to_string();
-    let genesis = net.run("audit").ok();
+    let genesis = net.run("audit").lines.remove(0);
     assert_eq!((&genesis["supply"], &genesis["state"]["transfers"]), (&supply.clone().into(), &0.into()));
 
     pay(&net, "a", 100);

@@ -43,7 +43,7 @@ fn the_first_payment_verifies_with_the_network_stopped() {
 fn the_commands_work_in_order() {
     let net = Net::start("");
     run(&net, &blocks(WALLETS, "sh\n").concat());
-    assert_eq!(net.balance(net.address("shop")), 100_000 + 5_00 + 12_50 + 1_00);
+    assert_eq!(net.balance(net.address("shop")), 100_000 + 5_00 + 12_50 + 1_00 + 3_00);
 }
 
 #[tokio::test]

@@ -4,8 +4,12 @@ mod harness;
 
 use harness::{Net, Outcome, Process, Server::*, eventually};
 use lantern_client::{Payment, PaymentLink, Wallet};
-use lantern_protocol::{Address, Digest, Reference};
+use lantern_protocol::{Digest, Reference, SecretKey};
 use std::{fmt::Write as _, fs, process::Stdio};
+
+fn key(seed: u8) -> SecretKey {
+    SecretKey::from_seed(&[seed; 32])
+}
 
 #[test]
 fn mistakes_get_plain_messages_and_move_no_money() {
@@ -15,11 +19,11 @@ fn mistakes_get_plain_messages_and_move_no_money() {
     net.run(&format!("pay {bob} 0")).fails("zero");
     net.run(&format!("pay {bob} 0.001")).fails("at most 2 digits");
     net.run(&format!("pay {bob} 999.01")).fails("can spend only 999.00");
-    net.run(&format!("pay {} 0.99", Address([9; 32]))).fails("at least 1.00 to open");
+    net.run(&format!("pay {} 0.99", key(9).address())).fails("at least 1.00 to open");
     net.run(&format!("pay lantern:{bob}?amount=1&network={}", Digest::default())).fails("another network");
     net.run(&format!("pay lantern:{bob}?amount=1&expires=1")).fails("expired");
     net.run(&format!("pay {bob} 1 --gateway http://127.0.0.1:1 --timeout 1")).fails("check the connection");
-    assert!(net.run("history --collect 0").ok().is_null());
+    assert_eq!(net.run("history").lines.len(), 1, "there is a summary, and no row");
 
     net.run(&format!("pay {alice} 999 --receipt self.json")).ok();
     assert_eq!(net.balance(alice), 100_000, "paying oneself makes and loses nothing");
@@ -57,7 +61,7 @@ fn a_link_is_paid_once_and_the_shop_sees_it() {
     let fetched = net.run(&format!("receipt 0 --sender {}", net.address("alice"))).ok();
     assert_eq!(fetched["inclusion"]["transfer"], *transfer);
     eventually("the shop's history shows it", || {
-        net.run("history --wallet localnet/wallets/shop").ok()["transfer"] == *transfer
+        net.run("history --wallet localnet/wallets/shop").lines[0]["transfer"] == *transfer
     });
 }
 
@@ -125,7 +129,7 @@ fn an_encrypted_wallet_is_restored_from_its_phrase() {
 async fn a_payout_that_is_killed_again_and_again_pays_each_row_once() {
     const ROWS: u64 = 20_000;
     let net = Net::start("");
-    let recipient = |row: u64| Address(Digest::of(&[&(row % 10).to_le_bytes()]).0);
+    let recipient = |row: u64| key((row % 10) as u8).address();
     let mut rows = String::from("address,amount\n");
     (0..ROWS).for_each(|row| writeln!(rows, "{},0.01", recipient(row)).unwrap());
     fs::write(net.path("rows.csv"), &rows).unwrap();

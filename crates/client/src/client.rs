@@ -116,7 +116,10 @@ impl Client {
     /// Fetches the receipt for `slot`. That none is found does not prove that none exists.
     pub async fn receipt(&self, slot: Slot) -> Result<Verified<Receipt>, Error> {
         let attempt = |gateway| async move { self.receipt_at(&gateway, slot).await };
-        self.race(self.hedge, attempt).await.map_err(Error::Unanswered)
+        self.race(self.hedge, attempt).await.map_err(|hint| match hint.code {
+            Some(Code::NotFound | Code::ReceiptExpired) => Error::NoReceipt(hint),
+            _ => Error::Unanswered(hint),
+        })
     }
 
     /// Hands a receipt to the validators. The answer is the gateway's word; a quorum read is the proof.

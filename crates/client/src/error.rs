@@ -25,11 +25,14 @@ impl fmt::Display for Hint {
 #[expect(missing_docs, reason = "each variant's message says it")]
 pub enum Error {
     // The transfer is signed, and may yet go through or already have.
-    #[error("the payment is pending: it is signed, and may still go through, so do not pay again ({0})")]
+    #[error(
+        "the payment is pending: it is signed, and may still go through, so do not pay again; the network may \
+         hold no copy of it, so keep yours ({0})"
+    )]
     Pending(Hint),
     #[error(
         "{} signed two different transfers with sequence {}, so it cannot send until one of them is \
-         certified; it keeps its funds, and can still receive",
+         certified; that may never happen, and then its funds are frozen for good",
         .0.slot().sender, .0.slot().sequence
     )]
     Contested(Box<Equivocation>),
@@ -47,12 +50,19 @@ pub enum Error {
     // Nothing was signed.
     #[error("no gateway gave an answer that could be verified; check the connection and try again ({0})")]
     Unanswered(Hint),
+    #[error("the network showed no receipt: it may not exist yet, or may no longer be kept ({0})")]
+    NoReceipt(Hint),
     #[error(transparent)]
     Invalid(#[from] Invalid),
     #[error("this needs {needed}, but the account can spend only {available}; nothing was signed")]
     InsufficientFunds { needed: String, available: String },
     #[error("{recipient} is a new account, which takes at least {reserve} to open; nothing was signed")]
     RecipientUnopened { recipient: Address, reserve: String },
+    #[error(
+        "no key can sign for {0}, so nobody could ever spend the money; nothing was signed. Ask its owner for \
+         the address again"
+    )]
+    Unspendable(Address),
     #[error("the key `{0}` already names a different payment; nothing was signed")]
     KeyReused(String),
     #[error("`{0}` is not a gateway's URL, such as https://gateway.example")]
@@ -76,7 +86,8 @@ pub enum Error {
     #[error("{0} holds no wallet; create one, or restore one from its recovery phrase")]
     NoWallet(PathBuf),
     #[error(
-        "{0} is damaged or from a newer version; upgrade, or restore the wallet from its recovery phrase"
+        "{0} is damaged or from another version; use the version that wrote it, or restore the wallet from its \
+         recovery phrase"
     )]
     Damaged(PathBuf),
     #[error("cannot use {0}: {1}")]
@@ -99,6 +110,8 @@ impl Error {
             }
             Self::InsufficientFunds { .. } => "insufficient_funds",
             Self::RecipientUnopened { .. } => "recipient_unopened",
+            Self::Unspendable(_) => "unspendable",
+            Self::NoReceipt(_) => "not_found",
             Self::KeyReused(_) => "key_reused",
             Self::Passphrase | Self::Locked => "passphrase",
             Self::TestKey => "test_key",

@@ -13,4 +13,4 @@ pub use amount::{AmountError, format_amount, parse_amount};
 pub use client::{Client, Paid, Payments, UndecidedList};
 pub use error::{Error, Hint};
 pub use link::{LinkError, PaymentLink};
-pub use wallet::{Fate, KeyFile, Payment, Phrase, Received, Sent, Wallet, slip10};
+pub use wallet::{Fate, KeyFile, Listed, Payment, Phrase, Received, Review, Sent, Wallet, slip10};

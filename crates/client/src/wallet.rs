@@ -7,12 +7,14 @@
 mod key_file;
 mod outbox;
 mod phrase;
+mod review;
 mod send;
 mod sign;
 mod sync;
 
 pub use key_file::KeyFile;
 pub use phrase::{Phrase, slip10};
+pub use review::Review;
 
 use crate::{Client, Error};
 use lantern_protocol::{Address, Receipt, Reference, SecretKey, SignedTransfer};
@@ -73,6 +75,16 @@ pub struct Received {
     pub receipt: Receipt,
     /// When its batch was issued, in seconds since the Unix epoch.
     pub time: u64,
+}
+
+/// What a wallet's rows add up to. A quorum read counts more if another copy of the key has paid, if the
+/// wallet was restored, if it lacks some receipts, or if the account had an opening balance.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Listed {
+    /// The sum of its transfers that are confirmed or settled.
+    pub sent: u128,
+    /// The sum of the payments that it has collected.
+    pub received: u128,
 }
 
 /// One account on one network. Any number of tasks and processes may use the same folder at once.
@@ -151,18 +163,25 @@ impl Wallet {
         self.transact(move |books| Ok(books.receipt(sequence)?)).await
     }
 
-    /// Follows the payment feed for `time`, from where it last stopped, and stores the receipts. Returns
-    /// whether some were missed because the network no longer keeps them.
-    pub async fn collect(&self, time: Duration) -> Result<bool, Error> {
-        let mut payments =
-            self.client.payments(self.address(), self.transact(|books| Ok(books.cursor()?)).await?);
-        let (deadline, mut gap) = (Instant::now() + time, false);
-        while let Ok(paid) = timeout_at(deadline, payments.try_next()).await {
+    /// What all its rows add up to. Compare this with a quorum read that begins afterwards.
+    pub async fn listed(&self) -> Result<Listed, Error> {
+        self.transact(|books| Ok(books.listed()?)).await
+    }
+
+    /// Follows the payment feed from where it last stopped, and stores the receipts. Stops after `time`, or
+    /// once the new payments add up to `wanted`.
+    pub async fn collect(&self, wanted: u128, time: Duration) -> Result<(), Error> {
+        let deadline = Instant::now() + time;
+        let cursor = self.transact(|books| Ok(books.cursor()?)).await?;
+        let mut payments = self.client.payments(self.address(), cursor);
+
+        let mut collected = 0;
+        while collected < wanted {
+            let Ok(paid) = timeout_at(deadline, payments.try_next()).await else { break };
             let paid = paid.map_err(Error::Unanswered)?;
-            gap |= paid.gap;
-            self.transact(move |books| Ok(books.receive(&paid)?)).await?;
+            collected += self.transact(move |books| Ok(books.receive(&paid)?)).await?;
         }
-        Ok(gap)
+        Ok(())
     }
 
     /// Runs a transaction where waiting for the disk, or for another process, holds up no other task.

@@ -23,7 +23,9 @@ async fn give(
 ) -> Result<Json<Receipt>, (StatusCode, String)> {
     match wallet.pay(Payment { recipient: address, amount, ..Payment::default() }).await {
         Ok(receipt) => Ok(Json(receipt.into_inner())),
-        Err(error @ Error::Invalid(_)) => Err((StatusCode::BAD_REQUEST, error.to_string())),
+        Err(error @ (Error::Invalid(_) | Error::Unspendable(_))) => {
+            Err((StatusCode::BAD_REQUEST, error.to_string()))
+        }
         Err(error) => Err((StatusCode::SERVICE_UNAVAILABLE, error.to_string())),
     }
 }

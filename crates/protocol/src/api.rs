@@ -48,7 +48,7 @@ pub enum Code {
     Pending,
     /// Pending: an earlier transfer of the sender has not settled.
     MissingPredecessor,
-    /// Pending: the balance does not cover it. It stays valid, and can go through once money arrives.
+    /// Pending: the balance does not cover it. It stays valid, but nothing holds it: send it again once there is money.
     InsufficientFunds,
     /// Pending: the recipient does not exist, and the amount is less than the reserve.
     RecipientUnopened,

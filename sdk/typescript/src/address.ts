@@ -1,7 +1,7 @@
 // Addresses: Ed25519 public keys in bech32m, whose checksum catches any four mistyped characters.
 
 import { bech32m } from "@scure/base";
-import { isWeak } from "./crypto.ts";
+import { hash, isPoint, isWeak } from "./crypto.ts";
 import { LanternError } from "./errors.ts";
 
 /** An account or a validator: `lp1…`, in lower case. */
@@ -26,4 +26,20 @@ export function parseAddress(input: string): Address {
   const address = /^[0-9A-Z]+$/.test(typed) ? typed.toLowerCase() : typed;
   if (isWeak(addressBytes(address))) throw new LanternError("address");
   return address;
+}
+
+/** Where `account`'s stake is held. It is not a point of the curve, so nobody can ever spend from it. */
+export function stakeAddress(account: Address): Address {
+  let candidate = hash("stake", addressBytes(account));
+  while (isPoint(candidate)) candidate = hash("stakeRetry", candidate);
+  return toAddress(candidate);
+}
+
+/**
+ * Refuses a recipient that no key can sign for. Validators would confirm such a payment, and the money would
+ * be gone. The exception is the sender's own stake, where that is the purpose.
+ */
+export function checkRecipient(sender: Address, recipient: Address): void {
+  const isSpendable = isPoint(addressBytes(recipient));
+  if (!isSpendable && recipient !== stakeAddress(sender)) throw new LanternError("unspendable");
 }

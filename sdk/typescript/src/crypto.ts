@@ -6,7 +6,7 @@ import { utf8ToBytes } from "@noble/hashes/utils.js";
 import { hex, join, u8, u32, type Hex } from "./bytes.ts";
 import { demand } from "./errors.ts";
 
-const TAGS = { leaf: 0, node: 1, transfer: 2, run: 3, genesis: 4 } as const;
+const TAGS = { leaf: 0, node: 1, transfer: 2, run: 3, genesis: 4, stake: 8, stakeRetry: 9 } as const;
 
 export function hash(tag: keyof typeof TAGS, ...parts: Uint8Array[]): Uint8Array {
   return sha256(join(u8(TAGS[tag]), ...parts));
@@ -40,7 +40,12 @@ export function isSigned(key: Uint8Array, domain: string, message: Uint8Array, s
   return ed25519.verify(hex(signature, 64), underDomain(domain, message), key, { zip215: true });
 }
 
+/** Whether `key` encodes a point of the curve, as ZIP-215 decodes them. If not, nobody can sign for it. */
+export function isPoint(key: Uint8Array): boolean {
+  return ed25519.utils.isValidPublicKey(key, true);
+}
+
 /** Whether `key` encodes a point of small order, for which anyone can sign. */
 export function isWeak(key: Uint8Array): boolean {
-  return ed25519.utils.isValidPublicKey(key, true) && ed25519.Point.fromBytes(key, true).isSmallOrder();
+  return isPoint(key) && ed25519.Point.fromBytes(key, true).isSmallOrder();
 }

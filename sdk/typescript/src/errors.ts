@@ -3,6 +3,9 @@
 const MESSAGES = {
   invalid: "This does not verify. Do not rely on it.",
   address: "This is not a Lantern Pay address, or it is mistyped. Copy it again from its owner.",
+  unspendable:
+    "No key can sign for this address, so nobody could ever spend the money. Nothing was paid. Ask its " +
+    "owner for the address again.",
   amount: "This is not an amount that can be paid.",
   link: "This is not a payment link, or part of it is missing. Copy it again.",
   expired: "This payment link has expired. Nothing was paid. Ask for a new one.",
@@ -14,12 +17,15 @@ const MESSAGES = {
   unopened: "This is too little to open the recipient's account. Nothing was paid. Send more.",
   unreachable: "The network cannot be reached. Nothing was lost. Check your connection, then try again.",
   not_found: "No gateway has this receipt. It may not exist yet, or may no longer be kept.",
-  pending: "This payment is saved, but not confirmed yet. Do not pay again: the wallet will finish it.",
+  pending:
+    "This payment is not confirmed yet, but it can still go through, so do not pay again. Only this " +
+    "wallet is sure to hold it: keep the wallet, which sends it again whenever it is open.",
   blocked: "An earlier payment has to finish first. Nothing new was paid. Try again later.",
   beaten: "Another wallet with the same key paid at the same moment. This payment did not happen.",
   contested:
-    "This key signed two payments with one sequence number, so the account cannot send until one of " +
-    "them is confirmed. It can still receive. Use each key in one wallet at a time.",
+    "This account is frozen: its key signed two payments with one sequence number, as can happen when it " +
+    "is used in two wallets. It cannot send until one of them is confirmed, and that may never happen: " +
+    "the freeze may be permanent. Money sent to it is frozen too, so be paid at a new address.",
 } as const;
 
 /** What went wrong. Only after `pending` and `contested` can the payment still happen. */

@@ -1,6 +1,6 @@
 // Lantern Pay for Node and browsers. The stores are in "lantern-pay/node" and "lantern-pay/browser".
 
-export { parseAddress, type Address } from "./address.ts";
+export { checkRecipient, parseAddress, stakeAddress, type Address } from "./address.ts";
 export type { Decimal, Hex } from "./bytes.ts";
 export { Client, type ClientOptions } from "./client.ts";
 export { hasCode, LanternError, type ErrorCode } from "./errors.ts";

@@ -1,10 +1,10 @@
 // A wallet: one key, its outbox, and a client.
 //
 // It signs only what has claimed a slot in the outbox, and claims a slot only when a quorum read shows
-// that the slot is next and the money is there. An unfunded transfer would not fail. It would wait, hold
-// up the account, and go through whenever money arrived.
+// that the slot is next and the money is there. An unfunded transfer would stay valid for ever, and
+// so hold up the account, yet no validator would keep it for a restored wallet to find.
 
-import { parseAddress, type Address } from "./address.ts";
+import { checkRecipient, parseAddress, type Address } from "./address.ts";
 import { hex } from "./bytes.ts";
 import type { Client } from "./client.ts";
 import { hasCode, LanternError } from "./errors.ts";
@@ -56,6 +56,7 @@ export class Wallet {
    */
   async pay(payment: Payment): Promise<Receipt> {
     const recipient = parseAddress(payment.recipient);
+    checkRecipient(this.address, recipient);
     const amount = `${checkAmount(payment.amount)}`;
     const reference = payment.reference?.toLowerCase() ?? NO_REFERENCE;
     hex(reference, 16);

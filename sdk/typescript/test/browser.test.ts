@@ -4,12 +4,12 @@ import assert from "node:assert/strict";
 import { readFile } from "node:fs/promises";
 import { test, type TestContext } from "node:test";
 import type { Page } from "playwright-core";
-import { Client, formatLink, Key, verifyReceipt, Wallet } from "../src/index.ts";
+import { Client, formatLink, Key, signTransfer, verifyReceipt, Wallet } from "../src/index.ts";
 import { fileStore } from "../src/node.ts";
-import { gateway, Ledger } from "./support/fake.ts";
+import { gateway, Ledger, type Twist } from "./support/fake.ts";
 import { reference, scratch } from "./support/harness.ts";
 import { alerted, balance, create, heading, openWallet, press, unlock } from "./support/page.ts";
-import { alice, carol, network } from "./support/vectors.ts";
+import { alice, carol, network, NOBODY } from "./support/vectors.ts";
 
 const link = (order: number, more = {}) =>
   formatLink(network, {
@@ -20,12 +20,27 @@ const link = (order: number, more = {}) =>
     ...more,
   });
 
-async function setUp(t: TestContext) {
+async function setUp(t: TestContext, twist?: Twist) {
   const ledger = new Ledger();
-  const gateways = [await gateway(t, ledger)];
+  const gateways = [await gateway(t, ledger, twist)];
   const faucet = new Wallet(new Client(network, gateways), alice, fileStore(scratch(t)));
   const { url, profile } = await openWallet(t, network.genesis, gateways, faucet, 10_000n);
   return { ledger, url, profile, page: await (await profile()).newPage() };
+}
+
+/** Makes a wallet that holds 100.00, and returns its key. */
+async function createFunded(page: Page, url: string): Promise<Key> {
+  await page.goto(url);
+  const phrase = await create(page);
+  await press(page, "Get test funds");
+  await balance(page, "100.00");
+  return Key.fromPhrase(phrase);
+}
+
+/** What another wallet with `key` signs. */
+function elsewhere(key: Key, amount: string) {
+  const transfer = { sender: key.address, sequence: 0, recipient: carol.address, amount };
+  return signTransfer(network, key, { ...transfer, reference: reference(99) });
 }
 
 /** Checks that the screen fits a desktop and a phone. */
@@ -44,7 +59,7 @@ test("a newcomer opens a link, makes a wallet, pays once, and restores it elsewh
   await heading(page, "Make a wallet");
   await look(page, "create");
   const phrase = await create(page);
-  await heading(page, "Jasmine tea <b>");
+  await heading(page, "Check this payment");
   await press(page, "Pay 12.50");
   await alerted(page, /not enough/);
   await look(page, "review");
@@ -66,7 +81,7 @@ test("a newcomer opens a link, makes a wallet, pays once, and restores it elsewh
   assert.equal(await page.locator("#address").textContent(), Key.fromPhrase(phrase).address);
   await look(page, "receive");
   await page.goto(`${url}/#${encodeURIComponent(link(1))}`);
-  await heading(page, "Already paid");
+  await heading(page, "You have paid this before");
 
   const other = await (await profile()).newPage();
   await other.goto(url);
@@ -90,6 +105,7 @@ test("each mistake gets a plain message", async (t) => {
   await press(page, "Pay");
   const mistakes = [
     [carol.address.replace("genz", "gena"), /mistyped/],
+    [link(1, { recipient: NOBODY }), /nobody could ever spend/i],
     [link(1, { expires: 1 }), /expired/],
     [link(1).replace(network.id, "0".repeat(64)), /another network/],
   ] as const;
@@ -117,7 +133,7 @@ test("tabs that pay at once, and are closed with a payment pending, never sign t
     const tabs = await Promise.all(orders.map(() => context.newPage()));
     for (const [at, tab] of tabs.entries())
       await tab.goto(`${url}/#${link(orders[at]!)}`).then(() => unlock(tab));
-    await Promise.all(tabs.map((tab) => heading(tab, "Jasmine tea <b>")));
+    await Promise.all(tabs.map((tab) => heading(tab, "Check this payment")));
     await Promise.all(tabs.map((tab) => press(tab, "Pay 12.50")));
     return tabs;
   };
@@ -139,4 +155,74 @@ test("tabs that pay at once, and are closed with a payment pending, never sign t
       .sort(),
     [1, 2, 3, 4].map(reference),
   );
+});
+
+test("a link's label is never the headline, and is shown as nobody's word", async (t) => {
+  const { url, page } = await setUp(t);
+  await createFunded(page, url);
+  await page.goto(`${url}/#${link(1, { label: "Harbor Tea ✓ Verified <b>" })}`);
+  await page.getByRole("button", { name: "Pay 12.50" }).waitFor();
+  assert.equal(await page.getByRole("heading", { name: /Harbor/ }).count(), 0);
+  await page.getByText(/Harbor Tea ✓ Verified <b>.*Anyone can write/).waitFor();
+  await look(page, "label");
+});
+
+test("the second half of an order can be paid, but only on purpose", async (t) => {
+  const { ledger, url, page } = await setUp(t);
+  await createFunded(page, url);
+  await page.goto(`${url}/#${link(1)}`);
+  await press(page, "Pay 12.50");
+  await heading(page, "Paid");
+
+  // A shop that wants 25.00 and has had 12.50 shows the very same link.
+  await page.goto(`${url}/#${link(1)}`);
+  await heading(page, "You have paid this before");
+  await look(page, "paid-before");
+  await press(page, "Pay another 12.50");
+  await heading(page, "Paid");
+  assert.equal(ledger.counters(carol.address).credited, "2500");
+});
+
+test("activity that does not add up to the balance says so", async (t) => {
+  let isPruned = false;
+  const { ledger, url, page } = await setUp(t, (answer, path) =>
+    isPruned && path.includes("/receipts/") ? "not_found" : answer,
+  );
+  const key = await createFunded(page, url);
+  await page.getByText("+100.00").waitFor();
+  await page.getByText(/does not add up/).waitFor({ state: "hidden" });
+
+  isPruned = true;
+  ledger.submit(elsewhere(key, "700"));
+  await page.reload();
+  await unlock(page);
+  await balance(page, "93.00");
+  await page.getByText(/does not add up.*7\.00 that was sent/).waitFor();
+  await look(page, "unlisted");
+  await page.goto(`${url}/#${link(99, { amount: 700n })}`);
+  await page.getByText(/cannot tell whether you have paid this before/).waitFor();
+});
+
+test("a frozen account is told that the freeze may be permanent", async (t) => {
+  const { url, page } = await setUp(t);
+  const key = await createFunded(page, url);
+  await page.route("**/v1/transfers", (route) => {
+    const proof = { first: route.request().postDataJSON(), second: elsewhere(key, "1") };
+    const json = { code: "conflict", retry: false, proof };
+    return route.fulfill({ status: 409, json, headers: { "access-control-allow-origin": "*" } });
+  });
+  await page.goto(`${url}/#${link(1)}`);
+  await press(page, "Pay 12.50");
+  await alerted(page, /may be permanent/);
+  await look(page, "frozen");
+  await press(page, "Go to wallet");
+  await alerted(page, /may be permanent/);
+});
+
+test("a restore warns of signed payments that nothing holds", async (t) => {
+  const { url, page } = await setUp(t);
+  await page.goto(url);
+  await press(page, "Restore from a recovery phrase");
+  await page.getByText(/cannot be found.*can still go through/).waitFor();
+  await look(page, "restore");
 });

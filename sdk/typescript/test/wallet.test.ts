@@ -8,7 +8,7 @@ import { fileStore } from "../src/node.ts";
 import { gateway, Ledger, OPENING, type Twist } from "./support/fake.ts";
 import { DEAD, reference, scratch } from "./support/harness.ts";
 import { runPayers } from "./support/payers.ts";
-import { alice, bob, carol, network } from "./support/vectors.ts";
+import { alice, bob, carol, network, NOBODY } from "./support/vectors.ts";
 
 const order = (number: number) => ({
   recipient: carol.address,
@@ -55,11 +55,13 @@ test("a mistake signs nothing", async (t) => {
     [{ amount: 0n }, "amount"],
     [{ amount: 1n << 64n }, "amount"],
     [{ recipient: carol.address.replace("genz", "gena") }, "address"],
+    [{ recipient: NOBODY }, "unspendable"],
     [{ reference: "order 1" }, "invalid"],
     [{ expires: 1 }, "expired"],
   ] as const;
   for (const [mistake, code] of mistakes)
     await assert.rejects(open().pay({ ...order(1), ...mistake }), { code });
+  await assert.rejects(open().payLink(`lantern:${NOBODY}?amount=1`), { code: "unspendable" });
   const offline = new Wallet(new Client(network, [DEAD], { timeoutMs: 200 }), alice, fileStore(scratch(t)));
   await assert.rejects(offline.pay(order(1)), { code: "unreachable" });
   assert.deepEqual([ledger.seen.size, await open().history(), await offline.history()], [0, [], []]);

@@ -2,7 +2,7 @@
 
 use super::{DESCRIPTORS, balances::Balances, descriptor::Descriptor};
 use crate::{
-    options::{create_folder, read_json, write_json},
+    options::{create_folder, create_json, read_json},
     output::Output,
 };
 use anyhow::{Context as _, Result, ensure};
@@ -75,7 +75,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
             state: balances.write(parameters.chunk_accounts, &NetworkFolder::state(path), out)?,
             parameters,
         })?;
-        write_json(&path.join(DESCRIPTORS), &descriptors)?;
+        create_json(&path.join(DESCRIPTORS), &descriptors)?;
         let validators = descriptors.into_iter().map(|descriptor| descriptor.endpoint).collect();
         let folder = NetworkFolder { network, peers: Peers { validators, gateways: args.gateway } };
         folder.save(path)?;

@@ -4,14 +4,14 @@
 //! across processes and ends with an fsync. So a crash leaves either the transfer or no trace of it, and no
 //! two transfers share a slot. Rows are never deleted, and no signed transfer in one is ever changed.
 
-use super::{Fate, Received, Sent};
+use super::{Fate, Listed, Received, Sent};
 use crate::{Error, Paid};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lantern_protocol::{Bundle, Certificate, Inclusion, Receipt, SignedTransfer, decode, encode};
 use rusqlite::{Connection, OptionalExtension as _, Result, Row, TransactionBehavior, params, types::Type};
-use std::{path::Path, time::Duration};
+use std::{ops::Range, path::Path, time::Duration};
 
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
 
 const SCHEMA: &str = "
     CREATE TABLE account (tally BLOB, cursor TEXT);
@@ -23,12 +23,14 @@ const SCHEMA: &str = "
         signed BLOB NOT NULL,
         time INTEGER NOT NULL DEFAULT (unixepoch()),
         fate TEXT NOT NULL DEFAULT 'pending',
+        signed_elsewhere INTEGER NOT NULL DEFAULT FALSE,
         inclusion BLOB,
         certificate INTEGER REFERENCES certificates
     );
     CREATE INDEX pending ON sent (sequence) WHERE fate = 'pending';
     CREATE TABLE received (
         slot BLOB PRIMARY KEY,
+        amount BLOB NOT NULL,
         time INTEGER NOT NULL,
         inclusion BLOB NOT NULL,
         certificate INTEGER NOT NULL REFERENCES certificates
@@ -87,6 +89,37 @@ impl Books<'_> {
         let mut insert =
             self.0.prepare_cached("INSERT INTO sent (sequence, key, signed) VALUES (?, ?, ?)")?;
         insert.execute(params![signed.transfer.sequence, key, encode(signed)]).map(drop)
+    }
+
+    /// Takes in a transfer that another copy of the key signed, unless its slot is taken here.
+    pub fn adopt(&self, signed: &SignedTransfer) -> Result<()> {
+        let mut insert = self.0.prepare_cached(
+            "INSERT OR IGNORE INTO sent (sequence, signed, signed_elsewhere) VALUES (?, ?, TRUE)",
+        )?;
+        insert.execute(params![signed.transfer.sequence, encode(signed)]).map(drop)
+    }
+
+    /// How many of these slots hold a transfer that this outbox signed, and that no other has beaten.
+    pub fn signed_here(&self, sequences: Range<u64>) -> Result<u64> {
+        let count = "SELECT count(*) FROM sent
+                     WHERE sequence >= ? AND sequence < ? AND NOT signed_elsewhere AND fate != 'beaten'";
+        self.0.query_row(count, [sequences.start, sequences.end], |row| row.get(0))
+    }
+
+    /// Adds up every row that is known to have moved money.
+    pub fn listed(&self) -> Result<Listed> {
+        let mut listed = Listed::default();
+
+        let mut sent = self.0.prepare("SELECT signed FROM sent WHERE fate IN ('confirmed', 'settled')")?;
+        for signed in sent.query_map([], |row| column::<SignedTransfer>(row, 0))? {
+            listed.sent += u128::from(signed?.transfer.amount);
+        }
+
+        let mut received = self.0.prepare("SELECT amount FROM received")?;
+        for amount in received.query_map([], |row| column::<u64>(row, 0))? {
+            listed.received += u128::from(amount?);
+        }
+        Ok(listed)
     }
 
     pub fn by_key(&self, key: &str) -> Result<Option<Sent>> {
@@ -152,22 +185,28 @@ impl Books<'_> {
         self.0.query_row("SELECT cursor FROM account", [], |row| row.get(0))
     }
 
-    /// Stores payments to the account, and the cursor past them.
-    pub fn receive(&self, paid: &Paid) -> Result<()> {
-        let mut insert = self.0.prepare_cached("INSERT OR IGNORE INTO received VALUES (?, ?, ?, ?)")?;
+    /// Stores payments to the account, and the cursor past them. Returns the sum of those that were new.
+    pub fn receive(&self, paid: &Paid) -> Result<u128> {
+        let mut sum = 0;
+        let mut insert = self.0.prepare_cached("INSERT OR IGNORE INTO received VALUES (?, ?, ?, ?, ?)")?;
         for bundle in &paid.bundles {
             let (certificate, time) =
                 (self.store(&bundle.certificate)?, bundle.certificate.header.issued / 1000);
             for inclusion in &bundle.inclusions {
-                insert.execute(params![
+                let inserted = insert.execute(params![
                     encode(&inclusion.transfer.slot()),
+                    encode(&inclusion.transfer.amount),
                     time,
                     encode(inclusion),
                     certificate
                 ])?;
+                if inserted > 0 {
+                    sum += u128::from(inclusion.transfer.amount);
+                }
             }
         }
-        self.0.execute("UPDATE account SET cursor = ?", [&paid.cursor]).map(drop)
+        self.0.execute("UPDATE account SET cursor = ?", [&paid.cursor])?;
+        Ok(sum)
     }
 
     /// The newest payments to the account, newest first.

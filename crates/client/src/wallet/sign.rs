@@ -58,6 +58,7 @@ impl Wallet {
     async fn check(&self, new: &[Payment]) -> Result<u128, Error> {
         let network = self.client.network();
         new.iter().try_for_each(|payment| payment.transfer(self.address(), 0).check_fields())?;
+        new.iter().try_for_each(|payment| self.check_recipient(payment.recipient))?;
         let reserve = network.parameters().reserve;
         let small: BTreeSet<_> =
             new.iter().filter(|new| new.amount < reserve).map(|new| new.recipient).collect();
@@ -67,11 +68,16 @@ impl Wallet {
                 return Err(Error::RecipientUnopened { recipient, reserve });
             }
         }
-        match self.sync().await {
-            // What is pending there is an older transfer. These payments are not signed.
-            Err(Error::Pending(hint)) => Err(Error::Unanswered(hint)),
-            synced => Ok(synced?.credited),
+        Ok(self.sync_before_signing().await?.credited)
+    }
+
+    /// Refuses a recipient that no key can sign for. Validators would confirm such a payment, and the money
+    /// would be gone. The exception is the wallet's own stake, where that is the purpose.
+    pub fn check_recipient(&self, recipient: Address) -> Result<(), Error> {
+        if recipient.is_point() || recipient == self.address().stake_address() {
+            return Ok(());
         }
+        Err(Error::Unspendable(recipient))
     }
 }
 
@@ -98,7 +104,7 @@ fn unsigned(books: &Books<'_>, payments: &[Payment]) -> Result<Vec<Payment>, Err
 }
 
 /// The transfer that was signed for this payment's key, if one was.
-fn lookup(books: &Books<'_>, payment: &Payment) -> Result<Option<SignedTransfer>, Error> {
+pub(super) fn lookup(books: &Books<'_>, payment: &Payment) -> Result<Option<SignedTransfer>, Error> {
     let Some(key) = &payment.key else { return Ok(None) };
     let Some(sent) = books.by_key(key)? else { return Ok(None) };
     let transfer = sent.signed.transfer;

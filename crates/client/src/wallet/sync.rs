@@ -1,7 +1,8 @@
 //! Learning what the key has signed elsewhere: before this folder was restored, or in a copy of it.
 //!
 //! A quorum read finishes every lock of the account that the quorum holds. A look through every gateway
-//! finds others. **The limit:** a transfer that was signed elsewhere, and that nobody shows, cannot be found.
+//! finds others. **The limit:** a transfer that was signed elsewhere, and that no validator locked,
+//! cannot be found. Validators keep nothing of one that they refuse, as for lack of funds, yet it stays valid.
 
 use super::{Wallet, outbox::Tally};
 use crate::Error;
@@ -38,6 +39,14 @@ impl Wallet {
         }
     }
 
+    /// As [`Self::sync`], for a caller whose own payments are not signed yet, and so cannot be pending.
+    pub(super) async fn sync_before_signing(&self) -> Result<Synced, Error> {
+        match self.sync().await {
+            Err(Error::Pending(hint)) => Err(Error::Unanswered(hint)),
+            synced => synced,
+        }
+    }
+
     /// Finishes all that anyone shows signed, and only then takes over the network's counters.
     async fn catch_up(&self) -> Result<Synced, Error> {
         let shown = self.client.survey(self.address()).await?.into_iter().flat_map(|view| view.pending);
@@ -49,15 +58,7 @@ impl Wallet {
         let found: Vec<_> = settled.chain(open).collect();
         let mut adopted = 0;
         if let Some(last) = found.last().map(|signed| signed.transfer.sequence) {
-            self.transact(move |books| {
-                for signed in &found {
-                    if books.by_sequence(signed.transfer.sequence)?.is_none() {
-                        books.insert(None, signed)?;
-                    }
-                }
-                Ok(())
-            })
-            .await?;
+            self.transact(move |books| Ok(found.iter().try_for_each(|signed| books.adopt(signed))?)).await?;
             adopted = self.send_through(last).await?;
         }
 

@@ -88,6 +88,11 @@ async fn nothing_is_signed_that_could_not_settle() {
     assert!(matches!(together, Err(Error::InsufficientFunds { .. })));
     let dust = wallet.pay(Payment { recipient: unopened(), ..payment(RESERVE - 1, "a") }).await;
     assert!(matches!(dust, Err(Error::RecipientUnopened { .. })));
+    let anothers_stake = key(8).address().stake_address();
+    let burnt = wallet
+        .pay_all(&[payment(1, "a"), Payment { recipient: anothers_stake, ..payment(50, "b") }], |_| {})
+        .await;
+    assert!(matches!(burnt, Err(Error::Unspendable(_))));
     assert!(wallet.sent(1).await.unwrap().is_empty());
     wallet.pay(payment(FUNDS - RESERVE, "a")).await.unwrap();
 }

@@ -12,12 +12,22 @@ const HISTORY = 50;
 
 export type Activity = Sent | { state: "received"; transfer: Transfer; receipt: Receipt };
 
+/** What a quorum read counts, and this wallet has no receipts for. */
+export interface Unlisted {
+  sent: bigint;
+  received: bigint;
+}
+
 export class Account {
   readonly network: Network;
   readonly wallet: Wallet;
   readonly faucet?: string;
   balance?: Balance;
+  /** The latest payments, newest first. */
   activity: Activity[] = [];
+  /** Whether the wallet holds older payments than those. */
+  hasOlder = false;
+  unlisted: Unlisted = { sent: 0n, received: 0n };
   /** Why the last refresh failed, if it did. */
   trouble = "";
   /** Set by the screen on show. */
@@ -108,10 +118,24 @@ export class Account {
       receipt,
     }));
     const rank = (it: Activity) => issued(it) ?? (it.state === "pending" ? Number.MAX_VALUE : 0);
-    const all = [...(await this.wallet.history(HISTORY)), ...received];
+    const all = [...(await this.wallet.history(Infinity)), ...received];
     this.activity = all.sort((a, b) => rank(b) - rank(a)).slice(0, HISTORY);
+    this.hasOlder = all.length > HISTORY;
+    if (this.balance) {
+      this.unlisted = {
+        sent: beyond(this.balance.debited, all, "confirmed"),
+        received: beyond(this.balance.credited, all, "received"),
+      };
+    }
     this.onChange();
   }
+}
+
+/** How much of a read's `counter` the payments in `state` leave unexplained. Some may be newer than the read. */
+function beyond(counter: bigint, all: Activity[], state: Activity["state"]): bigint {
+  const proved = all.filter((activity) => activity.state === state);
+  const total = proved.reduce((sum, { transfer }) => sum + BigInt(transfer.amount), 0n);
+  return counter > total ? counter - total : 0n;
 }
 
 /** When its batch was issued, by the gateway's clock. */

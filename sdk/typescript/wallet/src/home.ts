@@ -17,6 +17,8 @@ export function showHome(account: Account): void {
   ];
   const list = h("ul", { className: "history" });
   const empty = h("p", {}, "No payments yet.");
+  const omissions = h("p", { className: "note" });
+  const older = h("small", {}, "Older payments are not shown.");
   let drawn = "";
   account.onChange = () => {
     const { balance, activity } = account;
@@ -24,7 +26,9 @@ export function showHome(account: Account): void {
     proof.className = balance && !account.trouble ? "good" : "";
     proof.textContent = vouch(account);
     trouble.textContent = account.trouble;
-    empty.hidden = activity.length > 0;
+    omissions.textContent = describeUnlisted(account);
+    empty.hidden = !balance || activity.length > 0 || omissions.textContent !== "";
+    older.hidden = !account.hasOlder;
     // Redrawing an unchanged list would take the focus away from someone using the keyboard.
     const contents = JSON.stringify(activity.map(({ state, transfer }) => [state, transfer]));
     if (contents !== drawn) list.replaceChildren(...activity.map((it) => h("li", {}, row(account, it))));
@@ -51,7 +55,7 @@ export function showHome(account: Account): void {
       "div",
       { className: "home" },
       purse,
-      h("section", { className: "card" }, h("h2", {}, "Activity"), empty, list),
+      h("section", { className: "card" }, h("h2", {}, "Activity"), omissions, empty, list, older),
     ),
   );
 }
@@ -61,6 +65,18 @@ function vouch({ balance, trouble, network }: Account): string {
   if (trouble) return "As last verified";
   const undecided = balance.undecided ? ". A contested payment may be left out." : "";
   return `✓ Signed by at least ${network.quorum} of ${network.genesis.validators.length} validators${undecided}`;
+}
+
+function describeUnlisted({ unlisted, network }: Account): string {
+  const parts = [];
+  if (unlisted.sent > 0n) parts.push(`${network.formatAmount(unlisted.sent)} that was sent`);
+  if (unlisted.received > 0n) parts.push(`${network.formatAmount(unlisted.received)} that was received`);
+  if (parts.length === 0) return "";
+
+  return (
+    `This list does not add up to the balance: this wallet has no receipts for ${parts.join(", or for ")}. ` +
+    "The balance counts everything. Receipts can be late, or too old for the network to keep."
+  );
 }
 
 function row(account: Account, activity: Activity): HTMLElement {
@@ -79,7 +95,7 @@ function row(account: Account, activity: Activity): HTMLElement {
     ),
     h(
       "span",
-      { className: incoming ? "good" : "" },
+      { className: incoming ? "good" : activity.state === "beaten" ? "void" : "" },
       `${incoming ? "+" : "−"}${account.network.formatAmount(amount)}`,
     ),
   );

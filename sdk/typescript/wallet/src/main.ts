@@ -19,7 +19,7 @@ try {
     const link = location.hash.slice(1);
     // Once a link is open, a reload must not offer it again.
     history.replaceState(null, "", location.pathname + location.search);
-    if (link) openLink(account, link);
+    if (link) void openLink(account, link);
     else showHome(account);
   };
   addEventListener("hashchange", route);

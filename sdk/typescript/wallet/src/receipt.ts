@@ -12,7 +12,9 @@ export const STATES = {
   received: { name: "Received", meaning: FINAL },
   pending: {
     name: "Pending",
-    meaning: "This is saved, but not confirmed yet. Do not pay again: the wallet will finish it.",
+    meaning:
+      "This is not confirmed yet, but it can still go through, so do not pay again. Only this wallet is " +
+      "sure to hold it: keep the wallet, which sends it again whenever it is open.",
   },
   beaten: {
     name: "Not paid",
@@ -25,16 +27,12 @@ export const STATES = {
   },
 };
 
-export function showActivity(
-  account: Account,
-  activity: Activity,
-  heading = STATES[activity.state].name,
-): void {
+export function showActivity(account: Account, activity: Activity): void {
   const { network } = account;
   const { sender, recipient, amount, reference } = activity.transfer;
   const [receipt, when] = ["receipt" in activity && activity.receipt, issued(activity)];
   const screen = card(
-    heading,
+    STATES[activity.state].name,
     h("p", { className: "amount" }, network.formatAmount(amount)),
     h("p", {}, STATES[activity.state].meaning),
     facts({
