@@ -44,7 +44,7 @@ the day that it was written. [The design](../docs/design.md) describes the syste
 - [The TypeScript outbox has no lock](typescript-outbox.md): write-once names, and a test that could not fail.
 - [Verifying in JavaScript](verifying-in-javascript.md): what a second client showed about the first.
 - [Two thousand invoices a second](merchant-batched-writes.md): one writer, and one transaction for all that waits.
-- [When may an invoice expire?](merchant-missing-payments.md): only after a quorum read.
+- [When may an invoice expire?](merchant-missing-payments.md): only after a quorum read, and not while its payment may be missing.
 
 ## Checking and measuring
 

@@ -28,6 +28,38 @@ These were reasoned, not measured. Two limits remain, and the guide states both.
 We also weighed taking the opening balance from a read at first start. The feed then replays older payments
 on top of it, and that surplus would hide real losses. So it is a setting, and zero for a new wallet.
 
+## The rule was wrong: holding invoices
+
+Outside testing stopped the service for longer than feeds are kept. An invoice that had been paid in time expired,
+and its page said "check out again", while the service knew that exactly that sum was missing. We had let invoices
+expire once money was reported missing, for fear of keeping all of them open. Writing the test showed three more ways
+to the same false answer, each seen to fail first (`tests/service/missing.rs`):
+
+- One new payment after the read covered for the lost one, so a shop with any trade never noticed at all.
+- A late payment expired its invoice at once. A stranger's late dust, read before the payer's payment, did that.
+- An opening balance that overlapped the feed left a surplus, which hid a later loss of that size.
+
+| Option | Why not, or why |
+|---|---|
+| Expire nothing while anything is missing | One lost receipt holds every later invoice too. And with any trade, "missing" reads zero. |
+| Expire only when the books *before* a read equal it, which proves them whole | Exact, but a shop that is paid without a pause never gets that proof, and nothing would ever expire. |
+| Let a receipt turn an expired invoice into a paid one | The payer's gateway chooses the time, so anyone could revive any invoice. |
+| **Demand that proof only after a sign of loss, and only for invoices that the loss could have paid** | The signs are a shortfall, or a gap that the feed admits. A false gap only delays expiry. |
+
+The full remedy is lasting history, from which the service could fetch the receipt itself.
+
+The opening balance now comes from a quorum read in `init`. The surplus that we had feared is measured, not avoided:
+the books can never truly exceed a later read, so any excess is overlap, and is taken off the opening balance.
+
+## Refunds that were promised and not sent
+
+A refund counted as `refunded` when it was asked for, so the page said "Refunded" over an empty account. It now counts
+as `refunding` until it is confirmed. Cancelling must exclude signing. A "signing" status in the books would refuse a
+cancellation for the whole of a network outage, so both take one lock instead, and cancelling asks the wallet too.
+
+Looking for siblings, we deleted the wallet's outbox while a refund was in flight, as a restore from the phrase would.
+The refund was paid twice. The books now note its slot before it is sent.
+
 ## Bugs between correct parts
 
 After a part payment, the checkout page shows a link for the rest. `lantern pay` keyed each link by its

@@ -16,6 +16,7 @@ use std::{
     net::SocketAddr,
     os::unix::fs::OpenOptionsExt as _,
     path::{Path, PathBuf, absolute},
+    time::Duration,
 };
 use tokio::net::TcpListener;
 
@@ -57,13 +58,19 @@ struct Init {
     /// Where to listen
     #[arg(long, default_value = "127.0.0.1:7370")]
     listen: SocketAddr,
+    /// All that the account was ever credited, in the smallest unit [default: ask a quorum]
+    #[arg(long, value_name = "UNITS")]
+    opening_balance: Option<u128>,
+    /// How long to keep asking a quorum
+    #[arg(long, env = "LANTERN_TIMEOUT", default_value_t = 15, value_name = "SECONDS")]
+    timeout: u32,
     #[command(flatten)]
     folder: FolderOptions,
 }
 
 pub async fn run(args: Args, out: Output) -> Result<()> {
     if let Some(Command::Init(init)) = args.command {
-        return init.write(&args.config, out);
+        return init.write(&args.config, out).await;
     }
     let config = Config::load(&args.config)?;
     let NetworkFolder { network, peers } = NetworkFolder::load(&config.network)?;
@@ -87,11 +94,27 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
 }
 
 impl Init {
-    fn write(self, path: &Path, out: Output) -> Result<()> {
-        self.folder.load()?;
+    /// What the account was credited before the shop opened. The service would otherwise report it missing.
+    async fn opening_balance(&self, account: Address) -> Result<u128> {
+        let NetworkFolder { network, peers } = self.folder.load()?;
+        if let Some(given) = self.opening_balance {
+            return Ok(given);
+        }
+        let patience = Duration::from_secs(self.timeout.into());
+        let client = Client::new(network, &peers.gateways)?.with_patience(patience);
+        let balance = client.read(account).await.context(
+            "cannot learn what the account was credited so far; give --opening-balance, which is 0 for a new wallet",
+        )?;
+        Ok(balance.counters.credited)
+    }
+
+    async fn write(self, path: &Path, out: Output) -> Result<()> {
         let of_wallet = self.wallet.as_deref().map(KeyFile::load).transpose()?.map(|file| file.address());
         let account = self.account.or(of_wallet).expect("clap requires one of the two");
+        let opening_balance = self.opening_balance(account).await?;
+
         let mut config = Config::new(self.name, absolute(self.folder.network)?, account, self.listen);
+        config.opening_balance = opening_balance;
         config.wallet = self.wallet.map(absolute).transpose()?;
         config.webhook = self.webhook.map(Endpoint::new);
         config.database = self.database.unwrap_or(config.database);

@@ -6,23 +6,32 @@
 
 mod invoices;
 mod payments;
+mod reconciling;
 mod refunds;
 mod sql;
 
-pub use invoices::Order;
+pub use invoices::{HELD, Order};
+pub use reconciling::Comparison;
+pub use refunds::{PENDING, Progress};
 pub use sql::Record;
 
 use crate::{
-    Error, Invoice, now,
+    Config, Error, Invoice, now,
     records::{Event, Kind, Totals, Webhook},
     timestamp,
     watchers::Watchers,
 };
-use lantern_protocol::{Address, Digest, Millis};
-use serde::Serialize;
+use lantern_protocol::{Digest, Millis, Reference};
+use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use sqlx::{Any, AnyPool, Executor, Transaction, any::AnyPoolOptions};
 use tokio::sync::{Mutex, MutexGuard, Notify};
+
+/// The version of `schema.sql`. Books of any other are refused.
+const VERSION: u64 = 2;
+
+/// The most records in one page of a list.
+pub const PAGE: usize = 1000;
 
 /// A commit must survive a power cut, and readers must not wait for it.
 const SQLITE_SETTINGS: &str = "PRAGMA busy_timeout = 10000; PRAGMA journal_mode = WAL; \
@@ -46,33 +55,31 @@ pub struct Books {
 }
 
 impl Books {
-    /// Opens the books of `account` at `url`, creating them if there are none.
-    pub async fn open(url: &str, network: Digest, account: Address) -> Result<Self, Error> {
+    /// Opens the books that `config` names, creating them if there are none.
+    pub async fn open(config: &Config, network: Digest) -> Result<Self, Error> {
         sqlx::any::install_default_drivers();
+        config.make_database_private()?;
+        let url = &config.database_url();
         let writer = connect(url, 1).await?;
+        check_version(&writer).await?;
+
         let mut db = writer.begin().await?;
         db.execute(include_str!("books/schema.sql")).await?;
-        match sql::select::<Totals>(&mut db, "", &[]).await?.pop() {
-            Some(totals) if (totals.id, totals.network) == (account, network) => {}
-            Some(Totals { id, network, .. }) => {
-                let owner = format!("account {id} on network {network}");
-                return Err(Error::Setup(format!("This database belongs to {owner}. Use another database.")));
-            }
-            None => {
-                let totals = Totals {
-                    id: account,
-                    network,
-                    feed_cursor: None,
-                    payments: 0,
-                    events: 0,
-                    received: 0,
-                    missing: 0,
-                    reconciled_at: None,
-                };
-                sql::put(&mut db, &[totals]).await?;
-            }
+        let stored = sql::select::<Totals>(&mut db, "", &[]).await?.pop();
+        let mut totals = stored.unwrap_or_else(|| first_totals(config, network));
+        if (totals.id, totals.network) != (config.account, network) {
+            let owner = format!("account {} on network {}", totals.id, totals.network);
+            return Err(Error::Setup(format!("This database belongs to {owner}. Use another database.")));
         }
+
+        // The overlap was measured against the old setting. The next quorum read measures it again.
+        if totals.opening_balance != config.opening_balance {
+            totals.opening_balance = config.opening_balance;
+            totals.counted_twice = 0;
+        }
+        sql::put(&mut db, &[totals]).await?;
         db.commit().await?;
+
         Ok(Self {
             readers: connect(url, 4).await?,
             writer: Mutex::new(writer),
@@ -85,6 +92,19 @@ impl Books {
     /// The records that `clause` picks.
     pub async fn select<R: Record>(&self, clause: &str, values: &[Value]) -> Result<Vec<R>, Error> {
         Ok(sql::select(&mut *self.readers.acquire().await?, clause, values).await?)
+    }
+
+    /// One page of the invoices or refunds that meet `condition`, oldest first. It starts after the
+    /// record with the given time of creation and id.
+    pub async fn page<R: Record>(
+        &self,
+        condition: &str,
+        after: Option<(Millis, Reference)>,
+    ) -> Result<Vec<R>, Error> {
+        let (time, id) = after.map_or((0, String::new()), |(time, id)| (time, id.to_string()));
+        let clause =
+            format!("WHERE {condition} AND (created_at, id) > ($1, $2) ORDER BY created_at, id LIMIT {PAGE}");
+        self.select(&clause, &[time.into(), id.into()]).await
     }
 
     /// The record with `id`.
@@ -118,6 +138,48 @@ impl Books {
         let lock = "UPDATE totals SET events = events RETURNING *".into();
         let totals = sql::run(&mut db, lock, &[]).await?.pop().ok_or(sqlx::Error::RowNotFound)?;
         Ok(Write { books: self, db, _turn: turn, totals, now: now(), invoices: vec![], events: vec![] })
+    }
+}
+
+fn first_totals(config: &Config, network: Digest) -> Totals {
+    Totals {
+        id: config.account,
+        version: VERSION,
+        network,
+        feed_cursor: None,
+        payments: 0,
+        events: 0,
+        received: 0,
+        opening_balance: config.opening_balance,
+        counted_twice: 0,
+        missing: 0,
+        doubted_at: None,
+        reconciled_at: None,
+    }
+}
+
+/// The one column of the totals that every version must understand. Version 1 did not have it.
+#[derive(Serialize, Deserialize)]
+struct Stamp {
+    version: Option<u64>,
+}
+
+impl Record for Stamp {
+    const TABLE: &str = Totals::TABLE;
+    const NAME: &str = "version";
+}
+
+/// Refuses books of another version, before anything is written to them.
+async fn check_version(pool: &AnyPool) -> Result<(), Error> {
+    // A new database has no such table. Any other failure will happen again in the caller's next step.
+    let stamps = sql::select::<Stamp>(&mut *pool.acquire().await?, "", &[]).await.unwrap_or_default();
+    match stamps.first().map(|stamp| stamp.version.unwrap_or(1)) {
+        None | Some(VERSION) => Ok(()),
+        Some(found) => Err(Error::Setup(format!(
+            "This database has version {found} of the books, and this program reads version {VERSION}. \
+             Nothing was changed. Download its statement with the program that wrote it, and then name a \
+             new `database`."
+        ))),
     }
 }
 

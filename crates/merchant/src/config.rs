@@ -4,9 +4,15 @@ use crate::{Endpoint, Error};
 use lantern_protocol::{Address, decimal};
 use serde::{Deserialize, Serialize};
 use std::{
+    fs::{self, File, Permissions},
+    io::ErrorKind,
     net::SocketAddr,
+    os::unix::fs::{OpenOptionsExt, PermissionsExt},
     path::{Path, PathBuf},
 };
+
+/// Read and write for the file's owner, and nothing for anyone else.
+const OWNER_ONLY: u32 = 0o600;
 
 /// How one shop's service is set up. Paths are relative to the file.
 #[derive(Clone, Serialize, Deserialize)]
@@ -18,7 +24,7 @@ pub struct Config {
     pub network: PathBuf,
     /// The account that is paid.
     pub account: Address,
-    /// What the account was credited that no feed will show: its balance at genesis, and old payments.
+    /// What the account had been credited when the books were opened, and any sum since given up as missing.
     #[serde(default, with = "decimal")]
     pub opening_balance: u128,
     /// The account's wallet, for refunds.
@@ -74,6 +80,33 @@ impl Config {
     pub(crate) fn check(&self) -> Result<(), Error> {
         if self.api_key.len() < 24 {
             return Err(Error::Setup("The `api_key` could be guessed. Use 24 characters or more.".into()));
+        }
+        Ok(())
+    }
+
+    /// Creates a SQLite database that only its owner can read, or makes an existing one so. It lists who
+    /// bought what, and the id of an invoice opens its checkout page.
+    pub(crate) fn make_database_private(&self) -> Result<(), Error> {
+        if self.is_postgres() {
+            return Ok(());
+        }
+        let cannot = |error| Error::Setup(format!("Cannot make {} private: {error}.", self.database));
+
+        // Never opened if it exists: closing any descriptor of a file drops all of this process's locks on it.
+        match File::options().write(true).create_new(true).mode(OWNER_ONLY).open(&self.database) {
+            Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(cannot(error)),
+            _ => {}
+        }
+
+        // SQLite gives new side files the database's mode, but a crash may have left old ones.
+        for suffix in ["", "-wal", "-shm"] {
+            match fs::set_permissions(
+                format!("{}{suffix}", self.database),
+                Permissions::from_mode(OWNER_ONLY),
+            ) {
+                Err(error) if error.kind() != ErrorKind::NotFound => return Err(cannot(error)),
+                _ => {}
+            }
         }
         Ok(())
     }

@@ -29,6 +29,12 @@ pub enum Error {
     /// A refund is not possible.
     #[error("{0}")]
     NotRefundable(String),
+    /// A refund can no longer be taken back.
+    #[error("{0}")]
+    NotCancellable(&'static str),
+    /// The route exists, with another method.
+    #[error("This route does not take that method.")]
+    WrongMethod,
     /// A queue is full.
     #[error("The service has too much to do, and has not taken the request.")]
     Overloaded,
@@ -46,9 +52,11 @@ pub enum Error {
 impl Error {
     fn advice(&self) -> (u16, &'static str, &'static str) {
         match self {
-            Self::Invalid(_) => (400, "invalid", "Correct the request. Amounts are strings of digits."),
+            Self::Invalid(_) => (400, "invalid", "Correct the request, as `detail` says."),
             Self::Unauthorized => (401, "unauthorized", "Send `Authorization: Bearer` and the `api_key`."),
             Self::NotFound(_) => (404, "not_found", "Check the id."),
+            Self::WrongMethod => (405, "wrong_method", "Use a method that the `Allow` header names."),
+            Self::NotCancellable(_) => (409, "not_cancellable", "Look the refund up, and wait for it."),
             Self::KeyReused => (409, "key_reused", "Repeat the first request exactly, or use a new key."),
             Self::NotRefundable(_) => (409, "not_refundable", "Nothing was sent. Look the payment up first."),
             Self::BadReceipt(_) => (422, "bad_receipt", "Hand nothing over. Ask the payer for it again."),

@@ -40,6 +40,8 @@ async fn write(merchant: &Merchant, mut receiver: mpsc::Receiver<Paid>) -> Resul
     while receiver.recv_many(&mut events, MAX_EVENTS).await > 0 {
         if events.iter().any(|paid| paid.gap) {
             tracing::info!("the feed has dropped old entries; reconciling will show if any were payments");
+            // Before the cursor moves past the gap, so that no crash can make us forget it.
+            merchant.books.doubt().await?;
         }
         let cursor = events.last().map(|paid| paid.cursor.clone());
         let bundles: Vec<_> = events.drain(..).flat_map(|paid| paid.bundles).collect();

@@ -3,6 +3,9 @@
 //! An invoice leaves `open` once, for `paid` or `expired`, and never changes status again. So a shop
 //! can hand goods over on `paid` alone. A certified transfer cannot be refused, so money that fits
 //! badly is recorded all the same, and named as the invoice's exception.
+//!
+//! No payment closes an invoice as expired, however late it is: payments are learnt in any order, so one
+//! that was made in time may still follow. Only reconciling does that, or the shop.
 
 use crate::{Error, records::Kind};
 use lantern_protocol::{Millis, Reference, decimal};
@@ -78,6 +81,18 @@ pub enum Exception {
     Excess,
     /// Some came after the deadline.
     Late,
+    /// The whole price was paid in time, but the service learnt of it only after the invoice had expired.
+    Overlooked,
+}
+
+/// Why an invoice is still open after its deadline. Either way, it may have been paid in time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Hold {
+    /// A quorum says that the account was paid more than any feed has shown.
+    PaymentMissing,
+    /// The feed may have skipped payments, and new ones have come too steadily for a quorum to settle it.
+    Unreconciled,
 }
 
 /// A request for payment.
@@ -89,15 +104,23 @@ pub struct Invoice {
     pub status: Status,
     /// What needs a person's attention, if anything.
     pub exception: Option<Exception>,
+    /// Why it has not expired, if it is open past its deadline and cannot be decided.
+    pub hold: Option<Hold>,
     /// The price.
     #[serde(with = "decimal")]
     pub amount: u64,
     /// The sum of its payments.
     #[serde(with = "decimal")]
     pub received: u128,
-    /// The sum of their refunds.
+    /// The part of that which was paid too late to count towards the price.
+    #[serde(with = "decimal")]
+    pub received_late: u128,
+    /// The sum of their confirmed refunds.
     #[serde(with = "decimal")]
     pub refunded: u128,
+    /// The sum of their pending refunds. The payer does not have this money yet.
+    #[serde(with = "decimal")]
+    pub refunding: u128,
     /// What is sold.
     pub description: String,
     /// The shop's own name for the order.
@@ -112,6 +135,8 @@ pub struct Invoice {
     pub expires_at: Millis,
     /// When it became paid.
     pub paid_at: Option<Millis>,
+    /// When it became expired. That is before its deadline if the shop cancelled it.
+    pub expired_at: Option<Millis>,
 }
 
 impl Invoice {
@@ -120,9 +145,12 @@ impl Invoice {
             id: Reference(rand::random()),
             status: Status::Open,
             exception: None,
+            hold: None,
             amount: terms.amount,
             received: 0,
+            received_late: 0,
             refunded: 0,
+            refunding: 0,
             description: terms.description,
             order_id: terms.order_id,
             return_url: terms.return_url,
@@ -130,6 +158,7 @@ impl Invoice {
             created_at: now,
             expires_at: now + terms.expires_in * 1000,
             paid_at: None,
+            expired_at: None,
         }
     }
 
@@ -143,42 +172,58 @@ impl Invoice {
         }
     }
 
-    /// What is left to pay.
+    /// What is left of the price, after the payments that were made in time.
     pub fn due(&self) -> u64 {
-        u128::from(self.amount).saturating_sub(self.received) as u64
+        u128::from(self.amount).saturating_sub(self.received - self.received_late) as u64
     }
 
     /// Counts a new payment that was made at `made_at`, and says what the shop must be told.
     pub(crate) fn receive(&mut self, amount: u64, made_at: Millis, now: Millis) -> Vec<Kind> {
-        let mut events = Vec::new();
-        if made_at > self.expires_at {
-            events.extend(self.expire());
-        }
+        let was_due = self.due();
+        let is_late = made_at > self.expires_at || self.expired_at.is_some_and(|closed| made_at > closed);
         self.received += u128::from(amount);
-        if self.status == Status::Open && self.due() == 0 {
-            (self.status, self.paid_at) = (Status::Paid, Some(now));
+        if is_late {
+            self.received_late += u128::from(amount);
+        }
+
+        let mut events = Vec::new();
+        let completes_price = was_due > 0 && self.due() == 0;
+        if completes_price && self.status == Status::Open {
+            self.status = Status::Paid;
+            self.paid_at = Some(now);
+            self.hold = None;
             events.push(Kind::InvoicePaid);
         }
-        let (exception, event) = match self.status {
-            Status::Open => (Exception::Partial, Kind::InvoicePartial),
-            Status::Expired => (Exception::Late, Kind::InvoiceLate),
-            Status::Paid if self.received > self.amount.into() => (Exception::Excess, Kind::InvoiceExcess),
-            Status::Paid => {
-                self.exception = None;
-                return events;
-            }
-        };
-        self.exception = Some(exception);
-        events.push(event);
+
+        self.exception = self.exception_now();
+        events.extend(match self.status {
+            Status::Paid => self.exception.map(|_| Kind::InvoiceExcess),
+            _ if completes_price => Some(Kind::InvoiceOverlooked),
+            _ if is_late || was_due == 0 => Some(Kind::InvoiceLate),
+            _ => Some(Kind::InvoicePartial),
+        });
         events
     }
 
+    /// How the money received, of which there is some, differs from what was asked for.
+    fn exception_now(&self) -> Option<Exception> {
+        match self.status {
+            Status::Paid => (self.received > self.amount.into()).then_some(Exception::Excess),
+            _ if self.due() == 0 => Some(Exception::Overlooked),
+            _ if self.received_late > 0 => Some(Exception::Late),
+            _ => Some(Exception::Partial),
+        }
+    }
+
     /// Closes it, if it is still open.
-    pub(crate) fn expire(&mut self) -> Option<Kind> {
-        (self.status == Status::Open).then(|| {
-            self.status = Status::Expired;
-            Kind::InvoiceExpired
-        })
+    pub(crate) fn expire(&mut self, now: Millis) -> Option<Kind> {
+        if self.status != Status::Open {
+            return None;
+        }
+        self.status = Status::Expired;
+        self.expired_at = Some(now);
+        self.hold = None;
+        Some(Kind::InvoiceExpired)
     }
 }
 
@@ -189,11 +234,18 @@ mod tests {
     const EARLY: Millis = 1_000;
     const LATE: Millis = 1_001;
 
-    fn after(payments: &[(u64, Millis)]) -> (Status, Option<Exception>, Vec<Kind>) {
+    fn invoice() -> Invoice {
         let terms = serde_json::from_str(r#"{"amount": "10", "expires_in": 1}"#).unwrap();
-        let mut invoice = Invoice::new(terms, None, 0);
+        Invoice::new(terms, None, 0)
+    }
+
+    fn pay(mut invoice: Invoice, payments: &[(u64, Millis)]) -> (Status, Option<Exception>, Vec<Kind>) {
         let events = payments.iter().flat_map(|&(amount, at)| invoice.receive(amount, at, LATE)).collect();
         (invoice.status, invoice.exception, events)
+    }
+
+    fn after(payments: &[(u64, Millis)]) -> (Status, Option<Exception>, Vec<Kind>) {
+        pay(invoice(), payments)
     }
 
     #[test]
@@ -203,12 +255,23 @@ mod tests {
         assert_eq!(after(&[(9, EARLY), (1, EARLY)]), (Paid, None, vec![InvoicePartial, InvoicePaid]));
         assert_eq!(after(&[(11, EARLY)]), (Paid, Some(Excess), vec![InvoicePaid, InvoiceExcess]));
         assert_eq!(after(&[(10, EARLY), (1, LATE)]), (Paid, Some(Excess), vec![InvoicePaid, InvoiceExcess]));
-        assert_eq!(after(&[(10, LATE)]), (Expired, Some(Late), vec![InvoiceExpired, InvoiceLate]));
+        assert_eq!(after(&[(10, LATE)]), (Open, Some(Late), vec![InvoiceLate]));
+        assert_eq!(after(&[(9, LATE), (1, EARLY)]), (Open, Some(Late), vec![InvoiceLate, InvoicePartial]));
     }
 
     #[test]
     fn an_expired_invoice_never_becomes_paid() {
-        let (status, _, events) = after(&[(1, LATE), (10, EARLY)]);
-        assert_eq!((status, events), (Expired, vec![InvoiceExpired, InvoiceLate, InvoiceLate]));
+        let expired_at = |time| {
+            let mut invoice = invoice();
+            invoice.expire(time);
+            invoice
+        };
+        assert_eq!(pay(expired_at(LATE), &[(10, LATE)]), (Expired, Some(Late), vec![InvoiceLate]));
+        assert_eq!(
+            pay(expired_at(LATE), &[(10, EARLY)]),
+            (Expired, Some(Overlooked), vec![InvoiceOverlooked])
+        );
+        // The shop cancelled it, and the payment came afterwards.
+        assert_eq!(pay(expired_at(EARLY - 1), &[(10, EARLY)]), (Expired, Some(Late), vec![InvoiceLate]));
     }
 }

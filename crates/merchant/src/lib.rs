@@ -25,7 +25,7 @@ mod webhooks;
 
 pub use config::Config;
 pub use error::Error;
-pub use invoice::{Exception, Invoice, Status, Terms};
+pub use invoice::{Exception, Hold, Invoice, Status, Terms};
 pub use webhooks::Endpoint;
 
 use axum::serve::ListenerExt;
@@ -33,6 +33,7 @@ use books::Books;
 use desk::Desk;
 use lantern_client::{Client, PaymentLink, Wallet, format_amount};
 use lantern_protocol::Millis;
+use refunds::Till;
 use std::{
     sync::Arc,
     time::{Duration, SystemTime, UNIX_EPOCH},
@@ -44,7 +45,7 @@ use webhooks::Courier;
 pub struct Merchant {
     config: Config,
     client: Client,
-    wallet: Option<Wallet>,
+    till: Option<Till>,
     courier: Option<Courier>,
     books: Books,
     desk: Desk,
@@ -62,11 +63,11 @@ impl Merchant {
             ));
         }
         let courier = config.webhook.as_ref().map(Courier::new).transpose()?;
-        let books = Books::open(&config.database_url(), client.network().id(), config.account).await?;
+        let books = Books::open(&config, client.network().id()).await?;
         Ok(Arc::new(Self {
             config,
             client,
-            wallet,
+            till: wallet.map(Till::new),
             courier,
             books,
             desk: Desk::new(),
@@ -115,7 +116,8 @@ impl Merchant {
             label: Some(self.config.name.clone()),
             expires: Some(invoice.expires_at / 1000),
         };
-        (invoice.status == Status::Open).then(|| link.to_uri(self.client.network()))
+        (invoice.status == Status::Open && now() < invoice.expires_at)
+            .then(|| link.to_uri(self.client.network()))
     }
 
     /// `units` as people write it.

@@ -1,14 +1,12 @@
 //! Checking the books against a quorum, and only then expiring invoices.
 //!
-//! A gateway cannot forge a payment, but it can leave one out. A quorum read proves how much had been
-//! credited when it began. If the books do not reach that sum, a search starts at the other gateways,
-//! and what it does not find is reported as missing. An invoice expires only after a read that began
-//! past its deadline has been through this, so an outage expires nothing that was paid in time.
-//!
-//! The limit: this compares sums, so payments that arrive just after a read can stand in for a missing
-//! one. An account that is never idle for a moment learns of a small loss only when it is.
+//! A gateway cannot forge a payment, but it can leave one out, and validators prune their feeds. A quorum
+//! read proves how much had been credited when it began. If the books do not reach that sum, a search
+//! starts at the other gateways, and what it does not find is reported as missing. An invoice expires only
+//! after a read that began past its deadline has been through this. `books/reconciling.rs` says which
+//! invoices stay open even then.
 
-use crate::{Error, Merchant, feed, now};
+use crate::{Error, Merchant, books::Comparison, feed, now};
 use std::{sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
@@ -27,22 +25,27 @@ pub async fn run(merchant: Arc<Merchant>) -> Result<(), Error> {
     let start_search = || AbortOnDropHandle::new(tokio::spawn(feed::search(merchant.clone())));
     let mut search = None;
     loop {
+        // In this order: whatever the books hold now was certified before the read begins.
+        let before = books.totals().await?;
         let began = now();
         let credited = client.read(config.account).await?.counters.credited;
-        let credited = credited.saturating_sub(config.opening_balance);
-        let known_missing = books.totals().await?.missing;
+
+        let known_missing = before.missing;
         let expected = credited.saturating_sub(known_missing);
         if !reaches(&merchant, expected, FEED_PATIENCE).await? {
             search = Some(start_search());
             reaches(&merchant, expected, SEARCH_PATIENCE).await?;
         }
-        let missing = books.reconcile(credited, began).await?;
+
+        let comparison = Comparison { began, credited, explained_before: before.explained() };
+        let missing = books.reconcile(&comparison).await?;
         if missing > known_missing {
             let missing = merchant.money(missing);
             tracing::error!("a quorum says that {missing} more was paid than any gateway has shown");
         }
         search = (missing > 0).then(|| search.unwrap_or_else(start_search));
-        books.expire_invoices(began).await?;
+
+        books.close_overdue_invoices(&comparison).await?;
         sleep(INTERVAL).await;
     }
 }
@@ -51,12 +54,12 @@ pub async fn run(merchant: Arc<Merchant>) -> Result<(), Error> {
 async fn reaches(merchant: &Merchant, expected: u128, patience: Duration) -> Result<bool, Error> {
     let (began, mut moved, mut last) = (Instant::now(), Instant::now(), 0);
     loop {
-        let received = merchant.books.totals().await?.received;
-        if std::mem::replace(&mut last, received) != received {
+        let explained = merchant.books.totals().await?.explained();
+        if std::mem::replace(&mut last, explained) != explained {
             moved = Instant::now();
         }
-        if received >= expected || moved.elapsed() > patience || began.elapsed() > patience * EXTENSIONS {
-            return Ok(received >= expected);
+        if explained >= expected || moved.elapsed() > patience || began.elapsed() > patience * EXTENSIONS {
+            return Ok(explained >= expected);
         }
         sleep(Duration::from_millis(50)).await;
     }

@@ -15,9 +15,12 @@ pub struct Payment {
     /// How much.
     #[serde(with = "decimal")]
     pub amount: u64,
-    /// The sum of its refunds.
+    /// The sum of its confirmed refunds.
     #[serde(with = "decimal")]
     pub refunded: u64,
+    /// The sum of its pending refunds.
+    #[serde(with = "decimal")]
+    pub refunding: u64,
     /// The reference that it carried.
     pub reference: Reference,
     /// The invoice with that reference, if there is one.
@@ -33,11 +36,31 @@ impl Payment {
     }
 }
 
-/// Money going back to a payer. It is pending until it is confirmed, and never fails.
+/// How far a refund has got. It is *pending* while it is unsigned or signed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RefundStatus {
+    /// No transfer exists that could pay it, so it can still be cancelled.
+    Unsigned,
+    /// Its transfer is signed. Anyone who has seen that can finish it, so it cannot be taken back.
+    Signed,
+    /// The payer has the money.
+    Confirmed,
+    /// It was never sent, and never will be.
+    Cancelled,
+}
+
+/// Money going back to a payer.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Refund {
     /// The reference that its transfer carries.
     pub id: Reference,
+    /// How far it has got.
+    pub status: RefundStatus,
+    /// Why the last attempt failed, while it is pending. The service keeps trying.
+    pub problem: Option<String>,
+    /// The sequence number of its transfer, once that is signed.
+    pub sequence: Option<u64>,
     /// The payment that it returns.
     pub payment: String,
     /// That payment's invoice.
@@ -49,7 +72,7 @@ pub struct Refund {
     pub amount: u64,
     /// When it was asked for.
     pub created_at: Millis,
-    /// When its receipt was verified.
+    /// When it was confirmed.
     pub confirmed_at: Option<Millis>,
 }
 
@@ -68,9 +91,15 @@ pub enum Kind {
     /// More came than was asked for.
     #[serde(rename = "invoice.excess")]
     InvoiceExcess,
-    /// Money came for an expired invoice.
+    /// Money came after the deadline, or after the invoice was cancelled.
     #[serde(rename = "invoice.late")]
     InvoiceLate,
+    /// The deadline has passed, but the invoice stays open, because it may have been paid in time.
+    #[serde(rename = "invoice.held")]
+    InvoiceHeld,
+    /// An expired invoice turns out to have been paid in time.
+    #[serde(rename = "invoice.overlooked")]
+    InvoiceOverlooked,
     /// Money came for no invoice.
     #[serde(rename = "payment.unmatched")]
     PaymentUnmatched,
@@ -80,6 +109,9 @@ pub enum Kind {
     /// A refund has its receipt.
     #[serde(rename = "refund.confirmed")]
     RefundConfirmed,
+    /// A refund could not be sent, for the first time.
+    #[serde(rename = "refund.stuck")]
+    RefundStuck,
 }
 
 /// Something that the shop must be told, and how the telling has gone.
@@ -118,6 +150,8 @@ pub struct Webhook<T> {
 pub struct Totals {
     /// The merchant's account.
     pub id: Address,
+    /// The version of the books' tables.
+    pub version: u64,
     /// The network's id.
     pub network: Digest,
     /// Where the payment feed resumes.
@@ -129,11 +163,26 @@ pub struct Totals {
     /// The sum of all payments.
     #[serde(with = "decimal")]
     pub received: u128,
-    /// What a quorum says was credited beyond that, and no search has found.
+    /// The setting of that name, as it was at the last start.
+    #[serde(with = "decimal")]
+    pub opening_balance: u128,
+    /// The part of the opening balance that the feed has shown after all, and so is in `received` too.
+    #[serde(with = "decimal")]
+    pub counted_twice: u128,
+    /// What a quorum says was credited beyond all that, and no search has found.
     #[serde(with = "decimal")]
     pub missing: u128,
+    /// When a sign last came that the books lack a payment, unless a quorum has since shown them whole.
+    pub doubted_at: Option<Millis>,
     /// When a quorum read was last compared with the books.
     pub reconciled_at: Option<Millis>,
+}
+
+impl Totals {
+    /// How much of what the account was ever credited the books can explain.
+    pub(crate) fn explained(&self) -> u128 {
+        self.opening_balance.saturating_add(self.received) - self.counted_twice
+    }
 }
 
 /// The receipts of consecutive payments, with their certificate written once.

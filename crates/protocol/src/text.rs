@@ -44,7 +44,9 @@ macro_rules! as_text {
 
         impl<'de> serde::Deserialize<'de> for $name {
             fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-                $crate::text::decimal::deserialize(deserializer)
+                <String as serde::Deserialize>::deserialize(deserializer)?
+                    .parse()
+                    .map_err(serde::de::Error::custom)
             }
         }
     };
@@ -100,6 +102,11 @@ pub mod decimal {
         T: FromStr<Err: Display>,
         D: Deserializer<'de>,
     {
-        String::deserialize(deserializer)?.parse().map_err(D::Error::custom)
+        let text = String::deserialize(deserializer)?;
+        // Rust's own parser would also take a leading `+`.
+        if !text.bytes().all(|byte| byte.is_ascii_digit()) {
+            return Err(D::Error::custom("expected a whole number, written in digits alone"));
+        }
+        text.parse().map_err(D::Error::custom)
     }
 }

@@ -1,9 +1,12 @@
-//! Opening and expiring invoices. An idempotency key names one invoice, for ever.
+//! Opening and cancelling invoices. An idempotency key names one invoice, for ever.
 
 use super::{Books, Write, sql};
 use crate::{Error, Invoice, Terms};
-use lantern_protocol::{Millis, Reference};
+use lantern_protocol::Reference;
 use std::collections::HashMap;
+
+/// Picks the invoices that are held open past their deadline.
+pub const HELD: &str = "hold IS NOT NULL";
 
 /// A shop's request for an invoice.
 pub struct Order {
@@ -47,25 +50,11 @@ impl Books {
         write.commit().await?;
         Ok(invoice)
     }
-
-    /// Expires the open invoices whose deadline is before `time`.
-    pub async fn expire_invoices(&self, time: Millis) -> Result<(), Error> {
-        // A page at a time, so that payments do not wait long behind it.
-        let overdue = "WHERE status = 'open' AND expires_at < $1 LIMIT 512";
-        while !self.select::<Invoice>(overdue, &[time.into()]).await?.is_empty() {
-            let mut write = self.write().await?;
-            for invoice in sql::select(&mut write.db, overdue, &[time.into()]).await? {
-                write.expire(invoice);
-            }
-            write.commit().await?;
-        }
-        Ok(())
-    }
 }
 
 impl Write<'_> {
-    fn expire(&mut self, mut invoice: Invoice) -> &Invoice {
-        if let Some(kind) = invoice.expire() {
+    pub(super) fn expire(&mut self, mut invoice: Invoice) -> &Invoice {
+        if let Some(kind) = invoice.expire(self.now) {
             self.tell(kind, &invoice);
         }
         self.invoices.push_mut(invoice)

@@ -57,19 +57,6 @@ impl Books {
         });
         receipt.ok_or(Error::NotFound("receipt"))
     }
-
-    /// Notes that payments summing to `credited` had been certified by `time`. Says how much is missing.
-    pub async fn reconcile(&self, credited: u128, time: Millis) -> Result<u128, Error> {
-        let mut write = self.write().await?;
-        let missing = credited.saturating_sub(write.totals.received);
-        let is_news = missing > write.totals.missing;
-        (write.totals.missing, write.totals.reconciled_at) = (missing, Some(time));
-        if is_news {
-            write.tell(Kind::PaymentMissing, &write.totals.clone());
-        }
-        write.commit().await?;
-        Ok(missing)
-    }
 }
 
 impl Write<'_> {
@@ -102,6 +89,7 @@ impl Write<'_> {
             sender: transfer.sender,
             amount: transfer.amount,
             refunded: 0,
+            refunding: 0,
             reference: transfer.reference,
             invoice: invoice.as_ref().map(|invoice| invoice.id),
             created_at: self.now,

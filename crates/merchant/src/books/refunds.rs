@@ -1,11 +1,31 @@
 //! Recording refunds. A payment's refunds go to its sender, and never sum to more than it.
+//!
+//! A pending refund counts as `refunding` on its payment and invoice. It moves to `refunded` only in the
+//! write that confirms it, so nothing that reads the books can call money returned before it is.
 
-use super::{Books, sql};
+use super::{Books, Write, sql};
 use crate::{
     Error, Invoice, Status,
-    records::{Kind, Payment, Refund},
+    records::{Kind, Payment, Refund, RefundStatus},
 };
 use lantern_protocol::{Digest, Reference};
+
+/// Picks the refunds that are still to be paid.
+pub const PENDING: &str = "status IN ('unsigned', 'signed')";
+
+/// What has happened to a pending refund.
+pub enum Progress {
+    /// Its transfer was signed, with this sequence number.
+    Signed(u64),
+    /// Another transfer from the same key was certified for that slot, so it needs signing again.
+    Beaten,
+    /// An attempt to sign or send it failed, for this reason.
+    Failed(String),
+    /// The payer has the money.
+    Confirmed,
+    /// The shop took it back, and the wallet has signed nothing that could pay it.
+    Cancelled,
+}
 
 impl Books {
     /// Promises to return `amount` of `payment`, or all that is left of it.
@@ -21,7 +41,7 @@ impl Books {
         }
         let found = sql::find::<Payment>(&mut write.db, "id", &[payment]).await?.pop();
         let mut payment = found.ok_or(Error::NotFound("payment"))?;
-        let left = payment.amount - payment.refunded;
+        let left = payment.amount - payment.refunded - payment.refunding;
         let amount = amount.unwrap_or(left);
         if !(1..=left).contains(&amount) {
             return Err(Error::NotRefundable(format!(
@@ -33,12 +53,15 @@ impl Books {
             if invoice.status == Status::Open {
                 return Err(Error::NotRefundable("Its invoice is still open. Cancel that first.".into()));
             }
-            invoice.refunded += u128::from(amount);
+            invoice.refunding += u128::from(amount);
             write.invoices.push(invoice);
         }
-        payment.refunded += amount;
+        payment.refunding += amount;
         let refund = Refund {
             id,
+            status: RefundStatus::Unsigned,
+            problem: None,
+            sequence: None,
             payment: payment.id.clone(),
             invoice: payment.invoice,
             recipient: payment.sender,
@@ -53,15 +76,67 @@ impl Books {
         Ok(refund)
     }
 
-    /// Notes that the refund with `id` has its receipt.
-    pub async fn confirm_refund(&self, id: Reference) -> Result<(), Error> {
+    /// Notes `progress` on the refund with `id`, unless that is no longer pending. Returns it as it now is.
+    pub async fn advance_refund(&self, id: Reference, progress: Progress) -> Result<Refund, Error> {
         let mut write = self.write().await?;
-        let pending = "WHERE id = $1 AND confirmed_at IS NULL";
-        for mut refund in sql::select::<Refund>(&mut write.db, pending, &[id.to_string().into()]).await? {
-            refund.confirmed_at = Some(write.now);
-            write.tell(Kind::RefundConfirmed, &refund);
-            sql::put(&mut write.db, &[refund]).await?;
+        let found = sql::find::<Refund>(&mut write.db, "id", &[id]).await?.pop();
+        let before = found.ok_or(Error::NotFound("refund"))?;
+        if matches!(before.status, RefundStatus::Confirmed | RefundStatus::Cancelled) {
+            return Ok(before);
         }
-        write.commit().await
+
+        let mut refund = Refund { problem: None, ..before.clone() };
+        match progress {
+            Progress::Signed(sequence) => {
+                refund.status = RefundStatus::Signed;
+                refund.sequence = Some(sequence);
+            }
+            Progress::Beaten => {
+                refund.status = RefundStatus::Unsigned;
+                refund.sequence = None;
+            }
+            Progress::Failed(problem) => {
+                // It may quote a gateway, and PostgreSQL refuses a NUL.
+                refund.problem = Some(problem.replace(char::is_control, " "));
+                if before.problem.is_none() {
+                    write.tell(Kind::RefundStuck, &refund);
+                }
+            }
+            Progress::Confirmed => {
+                refund.status = RefundStatus::Confirmed;
+                refund.confirmed_at = Some(write.now);
+                write.end_refund(&refund, refund.amount).await?;
+                write.tell(Kind::RefundConfirmed, &refund);
+            }
+            Progress::Cancelled => {
+                refund.status = RefundStatus::Cancelled;
+                refund.sequence = None;
+                write.end_refund(&refund, 0).await?;
+            }
+        }
+
+        // A stuck refund fails the same way every few seconds, which is not worth a sync.
+        if refund != before {
+            sql::put(&mut write.db, std::slice::from_ref(&refund)).await?;
+            write.commit().await?;
+        }
+        Ok(refund)
+    }
+}
+
+impl Write<'_> {
+    /// Stops counting `refund` as pending on its payment and invoice, and counts `returned` as refunded.
+    async fn end_refund(&mut self, refund: &Refund, returned: u64) -> Result<(), Error> {
+        for mut payment in sql::find::<Payment>(&mut self.db, "id", &[&refund.payment]).await? {
+            payment.refunding -= refund.amount;
+            payment.refunded += returned;
+            sql::put(&mut self.db, &[payment]).await?;
+        }
+        for mut invoice in sql::find::<Invoice>(&mut self.db, "id", refund.invoice.as_slice()).await? {
+            invoice.refunding -= u128::from(refund.amount);
+            invoice.refunded += u128::from(returned);
+            self.invoices.push(invoice);
+        }
+        Ok(())
     }
 }

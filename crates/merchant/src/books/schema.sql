@@ -1,14 +1,19 @@
 -- The same statements serve SQLite and PostgreSQL. Times are milliseconds since the Unix epoch.
 -- Amounts are decimal text, because neither database has an unsigned 64-bit integer.
+-- Any change here needs a new `VERSION` in books.rs.
 
 CREATE TABLE IF NOT EXISTS totals (
     id TEXT PRIMARY KEY,
+    version BIGINT NOT NULL,
     network TEXT NOT NULL,
     feed_cursor TEXT,
     payments BIGINT NOT NULL,
     events BIGINT NOT NULL,
     received TEXT NOT NULL,
+    opening_balance TEXT NOT NULL,
+    counted_twice TEXT NOT NULL,
     missing TEXT NOT NULL,
+    doubted_at BIGINT,
     reconciled_at BIGINT
 );
 
@@ -16,18 +21,24 @@ CREATE TABLE IF NOT EXISTS invoices (
     id TEXT PRIMARY KEY,
     status TEXT NOT NULL,
     exception TEXT,
+    hold TEXT,
     amount TEXT NOT NULL,
     received TEXT NOT NULL,
+    received_late TEXT NOT NULL,
     refunded TEXT NOT NULL,
+    refunding TEXT NOT NULL,
     description TEXT NOT NULL,
     order_id TEXT,
     return_url TEXT,
     idempotency_key TEXT UNIQUE,
     created_at BIGINT NOT NULL,
     expires_at BIGINT NOT NULL,
-    paid_at BIGINT
+    paid_at BIGINT,
+    expired_at BIGINT
 );
-CREATE INDEX IF NOT EXISTS open_invoices ON invoices (expires_at) WHERE status = 'open';
+CREATE INDEX IF NOT EXISTS open_invoices ON invoices (expires_at, id) WHERE status = 'open';
+CREATE INDEX IF NOT EXISTS invoices_by_age ON invoices (created_at, id);
+CREATE INDEX IF NOT EXISTS held_invoices ON invoices (created_at, id) WHERE hold IS NOT NULL;
 
 CREATE TABLE IF NOT EXISTS payments (
     id TEXT PRIMARY KEY,
@@ -35,6 +46,7 @@ CREATE TABLE IF NOT EXISTS payments (
     sender TEXT NOT NULL,
     amount TEXT NOT NULL,
     refunded TEXT NOT NULL,
+    refunding TEXT NOT NULL,
     reference TEXT NOT NULL,
     invoice TEXT,
     created_at BIGINT NOT NULL
@@ -48,6 +60,9 @@ CREATE TABLE IF NOT EXISTS bundles (
 
 CREATE TABLE IF NOT EXISTS refunds (
     id TEXT PRIMARY KEY,
+    status TEXT NOT NULL,
+    problem TEXT,
+    sequence BIGINT,
     payment TEXT NOT NULL,
     invoice TEXT,
     recipient TEXT NOT NULL,
@@ -56,6 +71,8 @@ CREATE TABLE IF NOT EXISTS refunds (
     confirmed_at BIGINT
 );
 CREATE INDEX IF NOT EXISTS refunds_by_confirmation ON refunds (confirmed_at, id);
+CREATE INDEX IF NOT EXISTS refunds_by_age ON refunds (created_at, id);
+CREATE INDEX IF NOT EXISTS pending_refunds ON refunds (created_at, id) WHERE status IN ('unsigned', 'signed');
 
 CREATE TABLE IF NOT EXISTS events (
     id TEXT PRIMARY KEY,

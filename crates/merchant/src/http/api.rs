@@ -2,7 +2,9 @@
 
 use super::Service;
 use crate::{
-    Error, Invoice, Merchant, Status, Terms, now,
+    Error, Invoice, Merchant, Status, Terms,
+    books::{HELD, PENDING},
+    now,
     records::{Event, Payment, Refund, Totals},
 };
 use axum::{
@@ -13,7 +15,7 @@ use axum::{
     },
     http::{HeaderMap, StatusCode},
 };
-use lantern_protocol::{Bundle, Receipt, Reference, Verify};
+use lantern_protocol::{Bundle, Receipt, Reference, Verify, decimal};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use std::time::Duration;
@@ -21,7 +23,7 @@ use tokio::time::{Instant, timeout_at};
 
 const MAX_WAIT_SECONDS: u64 = 60;
 const PAGE: &str = "ORDER BY number LIMIT 1000";
-/// Reconciling runs every few seconds, so a minute without it is an outage.
+/// Reconciling runs every few seconds, and a refund takes about one. A minute for either is an outage.
 const STALE_MS: u64 = 60_000;
 
 type Answer<T> = Result<Json<T>, Error>;
@@ -85,6 +87,24 @@ pub async fn invoice(
     }
 }
 
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct InvoicePage {
+    after: Option<String>,
+    #[serde(default)]
+    held: bool,
+}
+
+pub async fn invoices(State(merchant): Service, options: Options<InvoicePage>) -> Answer<Vec<Invoice>> {
+    let Query(InvoicePage { after, held }) = options?;
+    let last = match after {
+        Some(id) => Some(merchant.invoice(&id).await?),
+        None => None,
+    };
+    let condition = if held { HELD } else { "true" };
+    merchant.books.page(condition, last.map(|last| (last.created_at, last.id))).await.map(Json)
+}
+
 pub async fn cancel_invoice(State(merchant): Service, Path(id): Path<String>) -> Answer<Payable> {
     payable(&merchant, merchant.books.cancel_invoice(invoice_id(&id)?).await?)
 }
@@ -135,8 +155,11 @@ pub async fn take_receipt(State(merchant): Service, receipt: Body<Receipt>) -> A
 #[serde(deny_unknown_fields)]
 pub struct RefundOrder {
     payment: String,
-    amount: Option<String>,
+    amount: Option<Amount>,
 }
+
+#[derive(Deserialize)]
+struct Amount(#[serde(with = "decimal")] u64);
 
 pub async fn open_refund(
     State(merchant): Service,
@@ -144,11 +167,10 @@ pub async fn open_refund(
     order: Body<RefundOrder>,
 ) -> Answer<Refund> {
     let Json(RefundOrder { payment, amount }) = order?;
-    let amount = amount.map(|amount| amount.parse()).transpose();
-    let amount = amount.or(Err(Error::Invalid("`amount` must be a whole number.".into())))?;
+    let amount = amount.map(|Amount(amount)| amount);
     let key = idempotency_key(&headers)?;
     let key = key.ok_or(Error::Invalid("A refund needs an `Idempotency-Key` header.".into()))?;
-    if merchant.wallet.is_none() {
+    if merchant.till.is_none() {
         return Err(Error::NotRefundable("This service holds no key. Set `wallet` in merchant.toml.".into()));
     }
     let payment: Payment = merchant.books.get(&payment).await?;
@@ -157,6 +179,31 @@ pub async fn open_refund(
 
 pub async fn refund(State(merchant): Service, Path(id): Path<String>) -> Answer<Refund> {
     merchant.books.get(&id).await.map(Json)
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RefundPage {
+    after: Option<String>,
+    #[serde(default)]
+    pending: bool,
+}
+
+pub async fn refunds(State(merchant): Service, options: Options<RefundPage>) -> Answer<Vec<Refund>> {
+    let Query(RefundPage { after, pending }) = options?;
+    let last = match after {
+        Some(id) => Some(merchant.books.get::<Refund>(&id).await?),
+        None => None,
+    };
+    let condition = if pending { PENDING } else { "true" };
+    merchant.books.page(condition, last.map(|last| (last.created_at, last.id))).await.map(Json)
+}
+
+pub async fn cancel_refund(State(merchant): Service, Path(id): Path<String>) -> Answer<Refund> {
+    let refund: Refund = merchant.books.get(&id).await?;
+    let no_wallet = "Only the wallet knows whether it was signed. Set `wallet` in merchant.toml.";
+    let till = merchant.till.as_ref().ok_or(Error::NotCancellable(no_wallet))?;
+    till.cancel(&merchant.books, refund.id).await.map(Json)
 }
 
 #[derive(Deserialize)]
@@ -188,14 +235,25 @@ pub async fn account(State(merchant): Service) -> Answer<Totals> {
     merchant.books.totals().await.map(Json)
 }
 
-/// Whether the database and a quorum both answer, and agree.
-pub async fn health(State(merchant): Service) -> Result<(StatusCode, &'static str), Error> {
-    let totals = merchant.books.totals().await?;
-    Ok(if totals.reconciled_at.is_none_or(|time| time + STALE_MS < now()) {
-        (StatusCode::SERVICE_UNAVAILABLE, "The books have not been compared with a quorum lately.\n")
-    } else if totals.missing > 0 {
-        (StatusCode::SERVICE_UNAVAILABLE, "Payments are missing from the books.\n")
-    } else {
-        (StatusCode::OK, "ok\n")
-    })
+/// Whether the database and a quorum both answer and agree, and nothing waits for a person. Anyone may
+/// ask, so it gives no sums and no ids.
+pub async fn health(State(merchant): Service) -> Result<(StatusCode, String), Error> {
+    let books = &merchant.books;
+    let stale = now().saturating_sub(STALE_MS);
+    let totals = books.totals().await?;
+    let held: Vec<Invoice> = books.select(&format!("WHERE {HELD} LIMIT 1"), &[]).await?;
+    let stuck = format!("WHERE {PENDING} AND (problem IS NOT NULL OR created_at < $1) LIMIT 1");
+    let stuck: Vec<Refund> = books.select(&stuck, &[stale.into()]).await?;
+
+    let checks = [
+        (totals.reconciled_at < Some(stale), "The books have not been compared with a quorum lately.\n"),
+        (totals.missing > 0, "Payments are missing from the books. See /v1/account.\n"),
+        (!held.is_empty(), "An invoice is held open past its deadline. See /v1/invoices?held=true.\n"),
+        (!stuck.is_empty(), "A refund is stuck. See /v1/refunds?pending=true.\n"),
+    ];
+    let troubles: String = checks.iter().filter(|(fails, _)| *fails).map(|(_, words)| *words).collect();
+    if troubles.is_empty() {
+        return Ok((StatusCode::OK, "ok\n".into()));
+    }
+    Ok((StatusCode::SERVICE_UNAVAILABLE, troubles))
 }

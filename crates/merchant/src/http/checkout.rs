@@ -33,7 +33,7 @@ struct Missing;
 struct Card<'a> {
     merchant: &'a Merchant,
     invoice: Invoice,
-    /// The invoice's status, or `closing` from its deadline until it expires.
+    /// The invoice's status, or, while it is open past its deadline, `closing` or `held`.
     state: &'static str,
     left_ms: u64,
     link: String,
@@ -49,6 +49,7 @@ impl<'a> Card<'a> {
     fn new(merchant: &'a Merchant, invoice: Invoice) -> Self {
         let left_ms = invoice.expires_at.saturating_sub(now());
         let state = match invoice.status {
+            Status::Open if invoice.hold.is_some() => "held",
             Status::Open if left_ms > 0 => "open",
             Status::Open => "closing",
             Status::Paid => "paid",
@@ -62,15 +63,17 @@ impl<'a> Card<'a> {
         let what = match self.state {
             "open" => format!("Pay {}", self.merchant.money(self.invoice.due().into())),
             "paid" => "Paid".into(),
-            _ => "Expired".into(),
+            "expired" => "Expired".into(),
+            _ => "Checking for your payment".into(),
         };
         format!("{what} · {}", self.merchant.config.name)
     }
 
-    /// What the shop holds beyond what it is owed.
+    /// What the shop holds beyond what it is owed, and has not yet undertaken to return.
     fn surplus(&self) -> u128 {
-        let Invoice { status, amount, received, refunded, .. } = self.invoice;
-        (received - refunded).saturating_sub(if status == Status::Expired { 0 } else { amount.into() })
+        let Invoice { status, amount, received, refunded, refunding, .. } = self.invoice;
+        let owed = if status == Status::Expired { 0 } else { amount.into() };
+        (received - refunded - refunding).saturating_sub(owed)
     }
 
     fn return_url(&self) -> Option<Url> {

@@ -7,7 +7,7 @@ use crate::{
 use futures_util::future::join_all;
 use lantern_merchant::{Config, Merchant};
 use serde_json::json;
-use std::collections::HashSet;
+use std::{collections::HashSet, fs, os::unix::fs::PermissionsExt};
 
 #[tokio::test]
 async fn the_api_needs_the_key() {
@@ -40,6 +40,7 @@ async fn bad_requests_are_refused_plainly() {
     let bad = [
         json!({"amount": 5}),
         json!({"amount": "0"}),
+        json!({"amount": "+5"}),
         json!({"amount": "1.50"}),
         json!({"amount": "5", "expires_in": u64::MAX}),
         json!({"amount": "5", "description": "\0"}),
@@ -60,6 +61,46 @@ async fn the_books_refuse_another_account() {
     let config = Config { account: key(8).address(), ..shop.config.clone() };
     let error = Merchant::open(config, shop.client.clone(), None).await.err().unwrap();
     assert!(error.to_string().contains("belongs to"));
+}
+
+#[tokio::test]
+async fn books_of_the_first_version_are_refused_clearly() {
+    let mut shop = Shop::open().await;
+    shop.stop().await;
+    shop.execute("ALTER TABLE totals DROP COLUMN version").await;
+    let error = Merchant::open(shop.config.clone(), shop.client.clone(), None).await.err().unwrap();
+    assert!(error.to_string().contains("has version 1 of the books"), "{error}");
+}
+
+#[tokio::test]
+async fn only_its_owner_can_read_a_sqlite_database() {
+    let mut shop = Shop::open().await;
+    let database = shop.config.database.clone();
+    if database.starts_with("postgres://") {
+        return;
+    }
+    let files = ["", "-wal", "-shm"].map(|suffix| format!("{database}{suffix}"));
+    let modes = || files.each_ref().map(|file| fs::metadata(file).unwrap().permissions().mode() & 0o777);
+    assert_eq!(modes(), [0o600; 3]);
+
+    // As a careless restore from a backup would leave it.
+    shop.stop().await;
+    fs::set_permissions(&database, fs::Permissions::from_mode(0o644)).unwrap();
+    shop.start().await;
+    assert_eq!(modes(), [0o600; 3]);
+}
+
+#[tokio::test]
+async fn invoices_are_listed_in_pages_and_every_refusal_says_what_to_do() {
+    let shop = Shop::open().await;
+    join_all((0..3).map(|_| shop.invoice(900))).await;
+    let all = shop.get("/v1/invoices").await;
+    let rest = shop.get(&format!("/v1/invoices?after={}", all[0]["id"].as_str().unwrap())).await;
+    assert_eq!(rest, json!([all[1], all[2]]));
+
+    assert_eq!(shop.get("/v1/receipts").await["code"], "wrong_method");
+    let refusal = shop.get("/v1/statement.csv?from=yesterday").await;
+    assert!(!refusal.to_string().to_lowercase().contains("amount"), "{refusal}");
 }
 
 #[tokio::test]

@@ -4,6 +4,7 @@
 use axum::{
     Json, Router,
     extract::{Path, Query as Options, State},
+    http::StatusCode,
     response::{IntoResponse, Sse, sse::Event},
     routing::{get, post},
 };
@@ -12,7 +13,10 @@ use lantern_protocol::{api::PaymentEvent, *};
 use serde_json::json;
 use std::{
     collections::HashMap,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
     time::{SystemTime, UNIX_EPOCH},
 };
 use tokio::sync::watch;
@@ -81,23 +85,35 @@ impl Committee {
 #[derive(Clone)]
 pub struct Gateway {
     committee: Arc<Committee>,
-    feed: watch::Sender<Vec<Receipt>>,
+    /// Each event of the feed. `None` says that entries were pruned.
+    feed: watch::Sender<Vec<Option<Receipt>>>,
     /// While it is set, transfers are certified but never answered.
     pub is_mute: watch::Sender<bool>,
+    /// While it is set, 10.00 is paid just after each read, as in a shop that never pauses.
+    pub is_busy: Arc<AtomicBool>,
 }
 
 impl Gateway {
     pub fn new(committee: Arc<Committee>) -> Self {
-        Self { committee, feed: watch::Sender::default(), is_mute: watch::Sender::default() }
+        Self {
+            committee,
+            feed: watch::Sender::default(),
+            is_mute: watch::Sender::default(),
+            is_busy: Arc::default(),
+        }
     }
 
     /// Puts `receipt` in its feed, true or not.
     pub fn show(&self, receipt: &Receipt) {
-        self.feed.send_modify(|feed| feed.push(receipt.clone()));
+        self.feed.send_modify(|feed| feed.push(Some(receipt.clone())));
+    }
+
+    /// Says in its feed that entries were pruned, as an honest gateway does after a long absence.
+    pub fn admit_gap(&self) {
+        self.feed.send_modify(|feed| feed.push(None));
     }
 
     pub fn router(&self) -> Router {
-        let read = async |State(it): State<Self>, Json(query)| Json(it.committee.read(query));
         let look = async |Path(address): Path<Address>| {
             let (pending, proof) = (vec![], None);
             Json(api::AccountView {
@@ -116,9 +132,23 @@ impl Gateway {
             .route("/v1/transfers", post(pay))
             .route("/v1/receipts", post(async || Json(json!({"state": wire::Delivery::Settled}))))
             .route("/v1/accounts/{address}", get(look))
+            .route("/v1/accounts/{address}/receipts/{sequence}", get(receipt))
             .route("/v1/accounts/{address}/payments", get(payments))
             .with_state(self.clone())
     }
+}
+
+async fn read(State(gateway): State<Gateway>, Json(query): Json<Query>) -> Json<ReadProof> {
+    let proof = gateway.committee.read(query);
+    if gateway.is_busy.load(Ordering::Relaxed) {
+        let stranger = key(7).address();
+        let sequence = rand::random::<u32>().into();
+        let reference = Reference::default();
+        let transfer =
+            Transfer { sender: stranger, sequence, recipient: query.account, amount: 1000, reference };
+        gateway.show(&gateway.committee.certify(transfer, now()));
+    }
+    Json(proof)
 }
 
 async fn pay(State(gateway): State<Gateway>, Json(signed): Json<SignedTransfer>) -> Json<Receipt> {
@@ -127,16 +157,25 @@ async fn pay(State(gateway): State<Gateway>, Json(signed): Json<SignedTransfer>)
     Json(receipt)
 }
 
+async fn receipt(
+    State(gateway): State<Gateway>,
+    Path((sender, sequence)): Path<(Address, u64)>,
+) -> Result<Json<Receipt>, StatusCode> {
+    let transfer = gateway.committee.ledger.borrow().get(&Slot { sender, sequence }).copied();
+    Ok(Json(gateway.committee.certify(transfer.ok_or(StatusCode::NOT_FOUND)?, now())))
+}
+
 async fn payments(
     State(gateway): State<Gateway>,
     Options(options): Options<HashMap<String, String>>,
 ) -> impl IntoResponse {
     let start: usize = options["cursor"].parse().unwrap_or(0);
     Sse::new(stream::unfold((gateway.feed.subscribe(), start), async |(mut feed, index)| {
-        let Receipt { inclusion, certificate } =
-            feed.wait_for(|feed| feed.len() > index).await.ok()?[index].clone();
-        let bundles = vec![Bundle { inclusions: vec![inclusion], certificate }];
-        let event = PaymentEvent { bundles, cursor: (index + 1).to_string(), gap: false };
+        let receipt = feed.wait_for(|feed| feed.len() > index).await.ok()?[index].clone();
+        let gap = receipt.is_none();
+        let bundle = |Receipt { inclusion, certificate }| Bundle { inclusions: vec![inclusion], certificate };
+        let bundles = receipt.into_iter().map(bundle).collect();
+        let event = PaymentEvent { bundles, cursor: (index + 1).to_string(), gap };
         Some((Event::default().json_data(event), (feed, index + 1)))
     }))
 }

@@ -3,5 +3,7 @@
 
 mod api;
 mod gateway;
+mod missing;
 mod payments;
+mod refunds;
 mod shop;

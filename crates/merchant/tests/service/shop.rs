@@ -10,7 +10,9 @@ use lantern_client::{Client, KeyFile, Phrase, Wallet};
 use lantern_merchant::{Config, Endpoint, Merchant};
 use lantern_protocol::{Receipt, Transfer};
 use serde_json::{Value, json};
-use sqlx::{AssertSqlSafe, Connection, Executor, PgConnection};
+use sqlx::{
+    AssertSqlSafe, Connection, Executor, PgConnection, SqliteConnection, sqlite::SqliteConnectOptions,
+};
 use std::{sync::Arc, time::Duration};
 use tempfile::TempDir;
 use tokio::{net::TcpListener, sync::watch, task::JoinSet};
@@ -149,6 +151,40 @@ impl Shop {
 
     pub async fn invoice_once(&self, id: &str, field: &str, value: &str) -> Value {
         self.once(&format!("/v1/invoices/{id}"), field, value).await
+    }
+
+    /// When the invoice was made, which is a time at which it could be paid.
+    pub async fn created_at(&self, id: &str) -> u64 {
+        self.get(&format!("/v1/invoices/{id}")).await["created_at"].as_u64().unwrap()
+    }
+
+    /// Waits for a whole round of reconciling, expiry included, that began after `time`.
+    pub async fn reconciled_after(&self, mut time: u64) {
+        // A round stores its time before it expires invoices, so only the next shows that it has ended.
+        for _ in 0..2 {
+            let latest = async || self.get("/v1/account").await["reconciled_at"].as_u64();
+            time = eventually(async || latest().await.filter(|&latest| latest > time)).await;
+        }
+    }
+
+    /// Leaves the wallet as a restore from its recovery phrase would.
+    pub fn lose_outbox(&self) {
+        for entry in std::fs::read_dir(self.folder.path()).unwrap().map(Result::unwrap) {
+            if entry.file_name().to_string_lossy().starts_with("outbox") {
+                std::fs::remove_file(entry.path()).unwrap();
+            }
+        }
+    }
+
+    /// Runs `sql` on the service's database.
+    pub async fn execute(&self, sql: &'static str) {
+        let database = &self.config.database;
+        if database.starts_with("postgres://") {
+            PgConnection::connect(database).await.unwrap().execute(sql).await.unwrap();
+        } else {
+            let options = SqliteConnectOptions::new().filename(database);
+            SqliteConnection::connect_with(&options).await.unwrap().execute(sql).await.unwrap();
+        }
     }
 
     /// The type of every event so far.

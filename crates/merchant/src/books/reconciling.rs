@@ -1,0 +1,130 @@
+//! What a quorum read says of the books, and so which invoices may expire.
+//!
+//! A read gives only a sum: all that the account was ever credited. Payments keep arriving while it is
+//! under way, so it bounds what the books lack from two sides.
+//!
+//! - What they still cannot explain some time *after* the read is certainly missing. New payments make
+//!   this look smaller, so in a busy shop it can be zero although a payment is lost.
+//! - They lacked at most what they could not explain *before* the read. Payments in flight make this look
+//!   larger. When it is zero, the books are proved whole.
+//!
+//! The books are *in doubt* from when money goes missing, or the feed admits a gap, until they are proved
+//! whole. Meanwhile an invoice is held open if what they lack could have paid it. So neither an outage nor
+//! pruning expires an invoice that was paid in time. An invoice opened after the last sign of loss, or with
+//! more due than could be lacking, expires as usual. So one lost receipt, or lost dust, holds few.
+//!
+//! The limit: if gateways leave a payment out and admit no gap, and new payments hide the shortfall until
+//! its invoice is overdue, that invoice expires. Its receipt then marks it as overlooked.
+
+use super::{Books, sql};
+use crate::{
+    Error, Hold, Invoice, Status,
+    records::{Kind, Totals},
+};
+use lantern_protocol::Millis;
+
+/// A page at a time, so that payments do not wait long behind it.
+const OVERDUE: &str = "WHERE status = 'open' AND expires_at < $1 AND (expires_at, id) > ($2, $3) \
+    ORDER BY expires_at, id LIMIT 512";
+
+/// One quorum read, beside the books as they were just before it.
+pub struct Comparison {
+    /// When the read began.
+    pub began: Millis,
+    /// All that the account had been credited, by the read.
+    pub credited: u128,
+    /// How much the books could explain before the read began.
+    pub explained_before: u128,
+}
+
+impl Comparison {
+    /// The most that the books can have lacked when the read began.
+    fn most_lacking(&self) -> u128 {
+        self.credited.saturating_sub(self.explained_before)
+    }
+
+    /// Why the overdue `invoice` must stay open, if it must.
+    fn hold(&self, invoice: &Invoice, totals: &Totals) -> Option<Hold> {
+        // An invoice's id is random, so no payment can name it before it exists.
+        let existed = invoice.created_at <= totals.doubted_at?;
+        // Its payments that came after the read began are both in `due` and in the bound, which is safe.
+        let could_be_paid = u128::from(invoice.due()) <= self.most_lacking();
+        let reason = if totals.missing > 0 { Hold::PaymentMissing } else { Hold::Unreconciled };
+        (existed && could_be_paid).then_some(reason)
+    }
+}
+
+impl Books {
+    /// Notes that the feed may have skipped payments.
+    pub async fn doubt(&self) -> Result<(), Error> {
+        let mut write = self.write().await?;
+        write.totals.doubted_at = Some(write.now);
+        write.commit().await
+    }
+
+    /// Notes what `comparison` shows. Says how much is missing.
+    pub async fn reconcile(&self, comparison: &Comparison) -> Result<u128, Error> {
+        let mut write = self.write().await?;
+        let totals = &mut write.totals;
+
+        // The books cannot truly explain more than was credited. If they seem to, the feed has shown payments
+        // that the opening balance already held, and that surplus would hide a later loss.
+        let surplus = comparison.explained_before.saturating_sub(comparison.credited);
+        totals.counted_twice = (totals.counted_twice + surplus).min(totals.opening_balance);
+
+        let missing = comparison.credited.saturating_sub(totals.explained());
+        let is_news = missing > totals.missing;
+        totals.missing = missing;
+        totals.reconciled_at = Some(comparison.began);
+
+        if is_news {
+            totals.doubted_at = Some(write.now);
+            write.tell(Kind::PaymentMissing, &write.totals.clone());
+        } else if comparison.most_lacking() == 0 && totals.doubted_at < Some(comparison.began) {
+            totals.doubted_at = None;
+        }
+        write.commit().await?;
+        Ok(missing)
+    }
+
+    /// Expires or holds each open invoice whose deadline had passed when the read began.
+    pub async fn close_overdue_invoices(&self, comparison: &Comparison) -> Result<(), Error> {
+        let totals = self.totals().await?;
+        let mut after = (0, String::new());
+        loop {
+            let values = [comparison.began.into(), after.0.into(), after.1.into()];
+            let mut page: Vec<Invoice> = self.select(OVERDUE, &values).await?;
+            let Some(last) = page.last() else { return Ok(()) };
+            after = (last.expires_at, last.id.to_string());
+
+            // An invoice may be held for days, and needs no write until the reason changes.
+            page.retain(|invoice| {
+                invoice.hold.is_none() || invoice.hold != comparison.hold(invoice, &totals)
+            });
+            if !page.is_empty() {
+                self.close(&page, comparison).await?;
+            }
+        }
+    }
+
+    async fn close(&self, overdue: &[Invoice], comparison: &Comparison) -> Result<(), Error> {
+        let mut write = self.write().await?;
+
+        // Read again under the lock, since a payment may just have closed one.
+        let ids: Vec<_> = overdue.iter().map(|invoice| invoice.id).collect();
+        let mut overdue = sql::find::<Invoice>(&mut write.db, "id", &ids).await?;
+        overdue.retain(|invoice| invoice.status == Status::Open);
+
+        for mut invoice in overdue {
+            let Some(hold) = comparison.hold(&invoice, &write.totals) else {
+                write.expire(invoice);
+                continue;
+            };
+            if invoice.hold.replace(hold).is_none() {
+                write.tell(Kind::InvoiceHeld, &invoice);
+            }
+            write.invoices.push(invoice);
+        }
+        write.commit().await
+    }
+}

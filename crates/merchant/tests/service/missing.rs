@@ -1,0 +1,114 @@
+//! Payments that the network holds and no feed shows. Nobody who paid in time is told to pay again.
+
+use crate::{gateway::now, shop::Shop};
+use lantern_protocol::Receipt;
+use serde_json::json;
+use std::sync::atomic::Ordering;
+
+/// Opens an invoice that lasts three seconds, has it paid in time, and stops the service. No feed keeps
+/// the receipt.
+async fn paid_unseen(shop: &mut Shop) -> (String, Receipt) {
+    let id = shop.invoice(3).await;
+    let in_time = shop.created_at(&id).await;
+    let receipt = shop.committee.certify(shop.transfer(&id, 1000), in_time);
+    shop.stop().await;
+    (id, receipt)
+}
+
+#[tokio::test]
+async fn an_invoice_stays_open_while_its_payment_may_be_the_missing_one() {
+    let mut shop = Shop::open().await;
+    let (id, receipt) = paid_unseen(&mut shop).await;
+    shop.start().await;
+    shop.once("/v1/account", "missing", "1000").await;
+
+    // This one was opened after the loss was seen, so the missing money is not its.
+    let later = shop.invoice(1).await;
+    shop.invoice_once(&later, "status", "expired").await;
+
+    let invoice = shop.get(&format!("/v1/invoices/{id}")).await;
+    assert_eq!(invoice["status"], "open");
+    assert_eq!(invoice["hold"], "payment_missing");
+    assert_eq!(invoice["payment_link"], json!(null));
+    assert_eq!(shop.get("/v1/invoices?held=true").await[0]["id"], id);
+    let page = shop.text(&format!("/pay/{id}")).await;
+    assert!(page.contains("Do not pay again") && page.contains("receipt"), "{page}");
+    assert!(!page.contains("check out again") && !page.to_lowercase().contains("expired"), "{page}");
+
+    shop.post("/v1/receipts", "k", json!(receipt)).await;
+    let invoice = shop.get(&format!("/v1/invoices/{id}")).await;
+    assert_eq!(invoice["status"], "paid");
+    assert_eq!([&invoice["exception"], &invoice["hold"]], [&json!(null); 2]);
+
+    // The two invoices may have been decided in one write, in either order.
+    let mut events = shop.events().await;
+    events.sort_by_key(ToString::to_string);
+    assert_eq!(events, ["invoice.expired", "invoice.held", "invoice.paid", "payment.missing"]);
+}
+
+#[tokio::test]
+async fn new_payments_do_not_stand_in_for_one_that_the_feed_pruned() {
+    let mut shop = Shop::open().await;
+    let abandoned = shop.invoice(3).await;
+    let (id, receipt) = paid_unseen(&mut shop).await;
+    for gateway in &shop.gateways {
+        gateway.admit_gap();
+        gateway.is_busy.store(true, Ordering::Relaxed);
+    }
+    shop.start().await;
+    shop.reconciled_after(now() + 3000).await;
+
+    let invoice = shop.get(&format!("/v1/invoices/{id}")).await;
+    assert_eq!(invoice["status"], "open");
+    assert!(invoice["hold"].is_string());
+    assert_ne!(shop.text("/health").await, "ok\n");
+
+    // Once the books are whole again, what nobody paid expires.
+    shop.gateways.iter().for_each(|gateway| gateway.is_busy.store(false, Ordering::Relaxed));
+    shop.post("/v1/receipts", "k", json!(receipt)).await;
+    shop.invoice_once(&id, "status", "paid").await;
+    assert_eq!(shop.invoice_once(&abandoned, "status", "expired").await["hold"], json!(null));
+}
+
+#[tokio::test]
+async fn late_money_does_not_close_an_invoice_that_was_paid_in_time() {
+    let mut shop = Shop::open().await;
+    let (id, receipt) = paid_unseen(&mut shop).await;
+    // A feed has no order between payers, so a stranger's late dust can come first.
+    shop.show(&shop.committee.certify(shop.transfer(&id, 1), now() + 3001));
+    shop.show(&receipt);
+    tokio::time::sleep(std::time::Duration::from_millis(3100)).await;
+    shop.start().await;
+    assert_eq!(shop.invoice_once(&id, "received", "1001").await["status"], "paid");
+}
+
+#[tokio::test]
+async fn a_payment_made_in_time_is_not_called_late_because_its_receipt_was() {
+    let shop = Shop::open().await;
+    let id = shop.invoice(900).await;
+    let in_time = shop.created_at(&id).await;
+    shop.post(&format!("/v1/invoices/{id}/cancel"), "k", json!({})).await;
+
+    let receipt = shop.committee.certify(shop.transfer(&id, 1000), in_time);
+    shop.post("/v1/receipts", "k", json!(receipt)).await;
+    assert_eq!(shop.get(&format!("/v1/invoices/{id}")).await["exception"], "overlooked");
+    assert_eq!(shop.events().await, ["invoice.expired", "invoice.overlooked"]);
+    let page = shop.text(&format!("/pay/{id}")).await;
+    assert!(page.contains("You paid in time") && !page.contains("check out again"), "{page}");
+}
+
+#[tokio::test]
+async fn old_payments_in_both_the_opening_balance_and_the_feed_hide_no_loss() {
+    let mut shop = Shop::open().await;
+    shop.stop().await;
+    shop.pay(&"0".repeat(32), 5000);
+    shop.config.opening_balance = 5000;
+    shop.start().await;
+    shop.once("/v1/account", "received", "5000").await;
+    shop.reconciled_after(now()).await;
+    assert_eq!(shop.text("/health").await, "ok\n");
+
+    shop.committee.certify(shop.transfer(&"0".repeat(32), 1000), now());
+    shop.reconciled_after(now()).await;
+    assert_eq!(shop.get("/v1/account").await["missing"], "1000");
+}
