@@ -186,10 +186,12 @@ impl Exam {
         self.check(name, true, String::new);
     }
 
-    /// Has this shard's funded wallet `index` sign a transfer to the private wallet `to`.
+    /// Has this shard's funded wallet `index` sign a transfer to the private wallet `to`. Its first opens
+    /// that wallet, and so carries the reserve on top of `amount`.
     fn sign(&self, index: u64, sequence: u64, to: u64, amount: u64, act: Act) -> SignedTransfer {
         let key = wallets::key(index * self.shard.count + self.shard.index);
         let recipient = wallets::key(PRIVATE + to).address();
+        let amount = amount + if sequence == 0 { self.spec.funds.reserve() } else { 0 };
         let transfer =
             Transfer { sender: key.address(), sequence, recipient, amount, reference: Reference::default() };
         self.record(&Event::Sent(transfer.to_bytes(), act));

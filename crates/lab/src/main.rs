@@ -7,6 +7,7 @@
 mod commands;
 mod examine;
 mod faults;
+mod grants;
 mod line;
 mod load;
 mod measure;

@@ -10,10 +10,12 @@ pub use generator::Mix;
 pub use signer::{Due, Schedule};
 
 use crate::{
+    grants::Grants,
     measure::Micros,
     wallets::{Funds, Wallet},
 };
 use anyhow::{Result, bail};
+use rayon::prelude::*;
 use serde::Deserialize;
 use std::path::PathBuf;
 
@@ -76,7 +78,7 @@ impl Shard {
 #[derive(Clone, Debug, clap::Args)]
 pub struct Traffic {
     /// Transfers a second.
-    #[arg(long, requires = "seconds", required_unless_present = "trace")]
+    #[arg(long, requires = "seconds")]
     pub rate: Option<u64>,
     /// How long the load lasts.
     #[arg(long, requires = "rate")]
@@ -109,6 +111,28 @@ pub struct Rows {
 }
 
 impl Traffic {
+    /// Whether any traffic was asked for.
+    pub fn is_given(&self) -> bool {
+        self.rate.is_some() || self.trace.is_some()
+    }
+
+    /// What the genesis must hold for this traffic, given the `rows` of each of its `shards`.
+    pub fn grants(
+        &self,
+        funds: Funds,
+        shards: u64,
+        rows: impl Fn(Shard) -> Result<Rows> + Sync,
+    ) -> Result<Grants> {
+        // A trace is the same however it is shared out, and was not written for this reserve, as generated rows are.
+        if self.trace.is_some() {
+            let mut grants = Grants::for_peaks(funds, rows(Shard::WHOLE)?.rows)?;
+            grants.cover_reserves(funds, rows(Shard::WHOLE)?.rows)?;
+            return Ok(grants);
+        }
+        let of_shard = |index| Grants::for_peaks(funds, rows(Shard { index, count: shards })?.rows);
+        (0..shards).into_par_iter().map(of_shard).try_reduce(Grants::default, |some, more| Ok(some.and(more)))
+    }
+
     /// The rows of `shard`. In a `hostile` run some senders cheat, unless told otherwise.
     pub fn rows(&self, funds: Funds, shard: Shard, seed: u64, hostile: bool) -> Result<Rows> {
         let (Some(rate), Some(seconds)) = (self.rate, self.seconds) else {

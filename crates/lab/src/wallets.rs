@@ -5,16 +5,22 @@
 
 use anyhow::{Context, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
-use lantern_protocol::{Account, Address, ChunkWriter, Digest, Parameters, SecretKey, State};
+use lantern_protocol::{
+    Account, Address, ChunkWriter, Digest, Manifest, Parameters, SecretKey, State, decode, decode_chunk,
+};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use std::{
+    collections::BTreeMap,
     fs,
     path::{Path, PathBuf},
 };
 
 /// A wallet's number.
 pub type Wallet = u64;
+
+/// Are paid by the second transfer of each equivocation. No generated row names them, so they fund nothing by accident.
+pub const ACCOMPLICES: [Wallet; 2] = [u64::MAX, u64::MAX - 1];
 
 /// The key of `wallet`.
 pub fn key(wallet: Wallet) -> SecretKey {
@@ -30,10 +36,13 @@ pub struct Funds {
     /// What each of them starts with.
     #[arg(long, default_value_t = 1_000_000, value_parser = clap::value_parser!(u64).range(1..))]
     pub balance: u64,
+    /// What opens an account, what it can never spend, and the price of depth [default: a thousandth of the balance].
+    #[arg(long)]
+    pub reserve: Option<u64>,
 }
 
 /// An opening state on disk.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Opening {
     /// Its name in the genesis.
     pub state: State,
@@ -47,6 +56,16 @@ impl Funds {
         if wallet < self.wallets { self.balance } else { 0 }
     }
 
+    /// The reserve of the genesis.
+    pub fn reserve(&self) -> u64 {
+        self.reserve.unwrap_or((self.balance / 1_000).max(1))
+    }
+
+    /// What each funded wallet can spend.
+    pub fn spendable(&self) -> u64 {
+        self.balance.saturating_sub(self.reserve())
+    }
+
     /// The sum of all balances.
     pub fn supply(&self) -> Result<u64> {
         self.wallets
@@ -54,7 +73,7 @@ impl Funds {
             .context("the wallets' balances add up to more than 64 bits hold")
     }
 
-    /// Finds the opening state in `cache`, or derives it there: on every core, in 32 bytes a wallet.
+    /// Finds the state of the funded wallets alone in `cache`, or derives it there: on every core, in 32 bytes a wallet.
     pub fn opening(&self, cache: &Path) -> Result<Opening> {
         let folder = cache.join(format!("{}-wallets-of-{}", self.wallets, self.balance));
         let (blobs, index) = (folder.join("state"), folder.join("state.json"));
@@ -62,28 +81,68 @@ impl Funds {
             return Ok(Opening { state, blobs });
         }
         fs::create_dir_all(&blobs).with_context(|| format!("creating {}", blobs.display()))?;
-        let state = self.write_blobs(&blobs).context("writing the opening state")?;
+        let state =
+            write_state(&blobs, std::iter::once(Ok(self.accounts()))).context("writing the opening state")?;
         // Written last, so that an interrupted derivation is never taken for a whole one.
         fs::write(index, serde_json::to_vec(&state)?)?;
         Ok(Opening { state, blobs })
     }
 
-    fn write_blobs(&self, folder: &Path) -> std::io::Result<State> {
+    fn accounts(&self) -> impl Iterator<Item = Account> {
         let numbers = (0..self.wallets as usize).into_par_iter();
         let mut addresses: Vec<Address> = numbers.map(|wallet| key(wallet as Wallet).address()).collect();
         addresses.par_sort_unstable();
-
-        let mut written = Ok(());
-        let mut put = |name: Digest, bytes: &[u8]| {
-            if written.is_ok() {
-                written = fs::write(folder.join(name.to_string()), bytes);
-            }
-        };
-        let mut writer = ChunkWriter::new(Parameters::default().chunk_accounts);
-        for address in addresses {
-            writer.push(&Account { address, balance: self.balance, ..Account::default() }, &mut put);
-        }
-        let state = writer.finish(&mut put);
-        written.map(|()| state)
+        addresses.into_iter().map(|address| Account { address, balance: self.balance, ..Account::default() })
     }
+}
+
+impl Opening {
+    /// This state with `credits` added, written to `blobs`. It derives no key, so it takes seconds at any size.
+    pub fn with(self, mut credits: BTreeMap<Address, u64>, blobs: &Path) -> Result<Self> {
+        if credits.is_empty() {
+            return Ok(self);
+        }
+
+        let read = |name: &Digest| fs::read(self.blobs.join(name.to_string()));
+        let chunks: Manifest = decode(&read(&self.state.manifest)?)?;
+        let credit_chunk = |(index, name): (usize, &Digest)| -> Result<Vec<Account>> {
+            let mut accounts = decode_chunk(&read(name)?)?;
+            // A chunk takes the credits up to its last address, and the last chunk takes the rest.
+            let end = accounts.last().map(|last| last.address).filter(|_| index + 1 < chunks.len());
+            for (address, amount) in
+                credits.extract_if(.., |address, _| end.is_none_or(|end| *address <= end))
+            {
+                match accounts.binary_search_by_key(&address, |account| account.address) {
+                    Ok(found) => accounts[found].balance += amount,
+                    Err(place) => {
+                        accounts.insert(place, Account { address, balance: amount, ..Account::default() })
+                    }
+                }
+            }
+            Ok(accounts)
+        };
+
+        fs::create_dir_all(blobs)?;
+        let state = write_state(blobs, chunks.iter().enumerate().map(credit_chunk))?;
+        Ok(Self { state, blobs: blobs.to_owned() })
+    }
+}
+
+/// Writes the blobs of the state that has the accounts in `parts`, which are in order.
+fn write_state(
+    folder: &Path,
+    parts: impl Iterator<Item = Result<impl IntoIterator<Item = Account>>>,
+) -> Result<State> {
+    let mut written = Ok(());
+    let mut put = |name: Digest, bytes: &[u8]| {
+        if written.is_ok() {
+            written = fs::write(folder.join(name.to_string()), bytes);
+        }
+    };
+    let mut writer = ChunkWriter::new(Parameters::default().chunk_accounts);
+    for part in parts {
+        part?.into_iter().for_each(|account| writer.push(&account, &mut put));
+    }
+    let state = writer.finish(&mut put);
+    Ok(written.map(|()| state)?)
 }

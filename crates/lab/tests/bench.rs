@@ -94,10 +94,25 @@ fn every_promise_holds_in_chaos() {
     let (_alone, folder) = (alone(), tempdir().unwrap());
     let result = succeed(
         folder.path(),
-        &format!("{SMALL} --rate 300 --seconds 15 --reads 10 --chaos 1 --retry impatient"),
+        &format!("{SMALL} --rate 300 --seconds 15 --reads 10 --chaos 1 --retry impatient --reserve 0"),
     );
     assert_clean(&result, 4_500);
     assert!(evidence(&result, "P9 Catch-up") + evidence(&result, "P10 Amnesia") > 0);
+}
+
+#[test]
+fn a_busy_sender_is_staked_and_ordinary_ones_are_not() {
+    let (_alone, folder) = (alone(), tempdir().unwrap());
+    let payroll: String = (0..100).map(|row| format!("{row},1,{},5,pay\n", row + 2)).collect();
+    fs::write(
+        folder.path().join("payroll.csv"),
+        format!("at_us,from,to,amount,act\n{payroll}100,2,3,5,pay\n"),
+    )
+    .unwrap();
+    let result = succeed(folder.path(), &format!("{SMALL} --trace payroll.csv --reserve 10 --cache cache"));
+    assert_clean(&result, 101);
+    // Depth starts at 16, and each reserve buys 16 more.
+    assert_eq!(result["staked"], 60);
 }
 
 #[test]

@@ -58,7 +58,8 @@ fn machines_that_share_nothing_make_one_checked_run() {
 fn the_examining_clients_find_nothing_wrong_across_a_lost_disk() {
     let (_alone, folder) = (alone(), tempfile::tempdir().unwrap());
     let (folder, host, port) = (folder.path(), HOSTS[0], rand::random_range(10_000..30_000));
-    let network = format!("--validators 4 --wallets 5000 --seed 1 --port {port} --dir net --cache cache");
+    let network =
+        format!("--validators 4 --wallets 5000 --reserve 0 --seed 1 --port {port} --dir net --cache cache");
     succeed(
         folder,
         &format!("prepare {network} --validator-hosts {host} --gateway-hosts {host} --host {host}"),

@@ -8,7 +8,7 @@ use serde_json::Value;
 fn bench(pressure: &str) -> Value {
     let (_machine, folder) = (alone(), tempfile::tempdir().unwrap());
     let line = format!(
-        "bench --validators 4 --gateways 1 --wallets 8000 --rate 200 --seconds 3 --retry impatient --out run {pressure}"
+        "bench --validators 4 --gateways 1 --wallets 8000 --rate 200 --seconds 3 --retry impatient --reserve 0 --out run {pressure}"
     );
     let result = succeed(folder.path(), &line);
     assert_clean(&result, 600);

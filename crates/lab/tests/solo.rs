@@ -30,7 +30,7 @@ fn it_fetches_what_it_missed_while_it_restarted() {
     let result = succeed(
         folder.path(),
         "solo --committee 4 --wallets 5000 --rate 1000 --seconds 10 --gateways 3 --out run --restart-at 2 \
-         --signatures conservative",
+         --signatures conservative --reserve 0",
     );
     assert_clean(&result, 10_000);
     assert!(result["missed"].as_u64() > Some(0));

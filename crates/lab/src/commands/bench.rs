@@ -5,7 +5,7 @@ use crate::{
     load::{self, Load},
     pressure,
     report::Report,
-    testnet::{Conduct, Cores, Cuts, Host, Node, Scratch, Shape, final_state},
+    testnet::{Cores, Cuts, Host, Node, Scratch, Shape, final_state},
     traffic::{Shard, Traffic},
 };
 use anyhow::Result;
@@ -53,9 +53,12 @@ pub async fn run(mut args: Args, json: bool) -> Result<ExitCode> {
         args.shape.hasten_checkpoints();
     }
     let spec = args.shape.here(args.gateways, seed)?;
-    let hostile = chaos || !spec.with(Conduct::Lying).is_empty();
+    let hostile = chaos || spec.has_liars();
     let mut pressure = args.pressure.plan(spec.funds, args.traffic.rate.unwrap_or_default())?;
-    let rows = pressure.beside(|funds| args.traffic.rows(funds, Shard::WHOLE, seed, hostile))?;
+    let rows = |shard| pressure.beside(|funds| args.traffic.rows(funds, shard, seed, hostile));
+    let grants = args.traffic.grants(spec.funds, 1, rows)?;
+    let spec = spec.granting(grants);
+    let rows = rows(Shard::WHOLE)?;
     let plan = args.faults.plan(&spec, rows.span)?;
     let comparison =
         if spec.funds.wallets + rows.count <= EXACT { Comparison::Exact } else { spec.fingerprint() };

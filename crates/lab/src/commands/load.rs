@@ -4,7 +4,7 @@ use crate::{
     load::{self, Load},
     measure::Clock,
     summary::Summary,
-    testnet::{Conduct, Files},
+    testnet::Files,
     traffic::{Shard, Traffic},
 };
 use anyhow::{Context, Result, ensure};
@@ -51,7 +51,7 @@ pub async fn run(mut args: Args, json: bool) -> Result<ExitCode> {
     if args.near.is_empty() {
         args.near = (shard.index as usize % gateways..gateways).step_by(shard.count as usize).collect();
     }
-    let rows = args.traffic.rows(spec.funds, shard, spec.seed, !spec.with(Conduct::Lying).is_empty())?;
+    let rows = args.traffic.rows(spec.funds, shard, spec.seed, spec.has_liars())?;
     let clock = args.start_at.map(Clock::starting_at_second).transpose()?;
     // Every run signs from sequence zero. On a used ledger that would be equivocation.
     File::create_new(files.root.join(format!("load-{}.ran", shard.index)))

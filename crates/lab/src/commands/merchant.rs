@@ -8,8 +8,10 @@ mod audit;
 mod shop;
 
 use crate::{
+    grants::Grants,
     measure::{Clock, Micros, SECOND},
-    testnet::{Files, HOST, Process, Scratch, Shape, Usage, free_ports, lantern},
+    testnet::{Files, HOST, Process, Scratch, Shape, Spec, Usage, free_ports, lantern},
+    traffic::{Act, Row},
     wallets,
 };
 use anyhow::{Context, Result};
@@ -61,7 +63,7 @@ impl Args {
     /// Runs the benchmark. Fails if any payment was lost or counted twice.
     pub async fn run(self) -> Result<ExitCode> {
         let scratch = Scratch::create(&self.out)?;
-        let host = scratch.start(&self.shape, 2, &self.out).await?;
+        let host = scratch.start(&self.spec()?, &self.out).await?;
         let folder = host.files.folder()?;
         let client = Client::new(folder.network, &folder.peers.gateways)?.with_patience(PATIENCE);
 
@@ -81,6 +83,25 @@ impl Args {
         fs::write(self.out.join("result.json"), serde_json::to_vec_pretty(&report)?)?;
         println!("{report}\n{}", serde_json::to_string(&report)?);
         Ok(if report.violations.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    }
+
+    /// The network, with the customers staked if they are few, and the shop's account open if the price is too low to open it.
+    fn spec(&self) -> Result<Spec> {
+        let funds = self.shape.funds;
+        let payment = |order: u64| {
+            let at_us = order * SECOND / self.rate;
+            Ok(Row {
+                at_us,
+                from: order % funds.wallets,
+                to: funds.wallets,
+                amount: shop::PRICE,
+                act: Act::Pay,
+            })
+        };
+        let payments = || (0..self.rate * self.seconds).map(payment);
+        let mut grants = Grants::for_peaks(funds, payments())?;
+        grants.cover_reserves(funds, payments())?;
+        Ok(self.shape.clone().here(2, rand::random::<u32>().into())?.granting(grants))
     }
 
     /// Writes `merchant.toml`, and returns it with the socket that its webhooks go to.

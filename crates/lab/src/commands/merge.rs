@@ -4,7 +4,7 @@ use crate::{
     faults::{Fault, Mark},
     report::Report,
     summary::{StateSummary, Summary},
-    testnet::{Node, Note},
+    testnet::{Node, Note, Scratch},
 };
 use anyhow::{Context, Result};
 use clap::ValueEnum;
@@ -40,7 +40,8 @@ pub fn run(args: Args, json: bool) -> Result<ExitCode> {
     let dated = |mark: Mark| Note::Mark(Mark { at_ms: first.start_ms + mark.at_ms, ..mark });
     let notes = args.fault.into_iter().flatten().map(dated).collect();
     states.push(StateSummary { spec: first.spec.id(), notes, ledgers: Vec::new() });
-    let opening = first.spec.funds.opening(&args.cache)?;
+    let scratch = Scratch::create(&args.out)?;
+    let opening = first.spec.opening(&args.cache, scratch.path())?;
     Report::new(loads, states, &opening)?.publish(&args.out, json)
 }
 

@@ -1,6 +1,10 @@
 //! `lantern-lab prepare`: makes one machine's share of a network that spans many.
 
-use crate::testnet::{Files, Node, Shape};
+use crate::{
+    grants::Grants,
+    testnet::{Files, Node, Shape},
+    traffic::Traffic,
+};
 use anyhow::{Result, ensure};
 use lantern_protocol::{Digest, State};
 use std::{path::PathBuf, process::ExitCode};
@@ -10,6 +14,12 @@ use std::{path::PathBuf, process::ExitCode};
 pub struct Args {
     #[command(flatten)]
     shape: Shape,
+    /// The traffic that the loads will be given, so that the genesis stakes just the senders that need it.
+    #[command(flatten)]
+    traffic: Traffic,
+    /// How many shards will share that traffic.
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..))]
+    shards: u64,
     /// Decides the keys and the traffic. Use a new one for each run.
     #[arg(long)]
     seed: u64,
@@ -31,7 +41,7 @@ pub struct Args {
     /// Where to keep opening states between runs.
     #[arg(long, required_unless_present = "manifest")]
     cache: Option<PathBuf>,
-    /// The manifest that `prepare` printed for these wallets. It spares a machine with no validator from
+    /// The manifest that `prepare` printed for these wallets and traffic. It spares a machine with no validator from
     /// deriving them.
     #[arg(long)]
     manifest: Option<Digest>,
@@ -40,17 +50,30 @@ pub struct Args {
 /// Derives the network, and creates this machine's keys, settings and stores.
 pub fn run(args: Args, json: bool) -> Result<ExitCode> {
     let spec = args.shape.on(args.validator_hosts, args.gateway_hosts, args.port, args.seed)?;
-    let nodes = spec.nodes_on(&args.host);
+    let grants = if args.traffic.is_given() {
+        args.traffic.grants(spec.funds, args.shards, |shard| {
+            args.traffic.rows(spec.funds, shard, spec.seed, spec.has_liars())
+        })?
+    } else {
+        Grants::for_any_rate(spec.funds)
+    };
+    let files = Files::create(&args.dir, spec.granting(grants), args.host)?;
+
+    let (spec, nodes) = (&files.spec, files.nodes());
     let stores = nodes.iter().any(|node| matches!(node, Node::Validator(_)));
-    let (state, blobs) = match (args.manifest, args.cache) {
+    let state = match (args.manifest, args.cache) {
         (Some(manifest), _) if !stores => {
-            (State { transfers: 0, accounts: spec.funds.wallets, manifest }, None)
+            let accounts = spec.funds.wallets + spec.grants.new_accounts(spec.funds);
+            let state = State { transfers: 0, accounts, manifest };
+            files.set_up(state, None)?;
+            state
         }
-        (_, Some(cache)) => spec.funds.opening(&cache).map(|opening| (opening.state, Some(opening.blobs)))?,
+        (_, Some(cache)) => files.found(&cache)?.state,
         (_, None) => anyhow::bail!("a machine with validators needs --cache"),
     };
     ensure!(args.manifest.is_none_or(|given| given == state.manifest), "--manifest is of other wallets");
-    let network = Files::create(&args.dir, spec, args.host, state, blobs.as_deref())?.folder()?.network.id();
+
+    let network = files.folder()?.network.id();
     let nodes: Vec<_> = nodes.iter().map(Node::to_string).collect();
     if json {
         println!("{}", serde_json::json!({ "network": network, "manifest": state.manifest, "nodes": nodes }));

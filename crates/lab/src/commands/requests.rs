@@ -62,7 +62,8 @@ impl Args {
         let offered = self.rate * self.seconds;
         ensure!(offered <= self.shape.funds.wallets, "each payment needs a wallet of its own");
         let scratch = Scratch::create(&self.out)?;
-        let host = scratch.start(&self.shape, 1, &self.out).await?;
+        let host =
+            scratch.start(&self.shape.clone().here(1, rand::random::<u32>().into())?, &self.out).await?;
         let folder = host.files.folder()?;
         let (network, url) = (folder.network, folder.peers.gateways[0].clone());
         let transfers = sign(&network, 0..offered);

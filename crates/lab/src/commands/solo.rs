@@ -2,6 +2,7 @@
 
 use crate::{
     faults::{Fault, Mark},
+    grants::Grants,
     line::Line,
     measure::{Clock, SECOND, Timeline, unix_ms},
     report::{Measured, Report, round},
@@ -10,11 +11,12 @@ use crate::{
         Cores, Files, HOST, Host, Node, Note, Scratch, Shape, Spec, Usage, final_state, free_ports,
         opening_ledger,
     },
-    traffic::{Mix, Schedule, Shard},
+    traffic::{Mix, Rows, Schedule, Shard},
 };
 use anyhow::{Result, ensure};
 use futures_util::future::{join_all, try_join_all};
 use lantern_protocol::{Backend, Millis, Network};
+use rayon::prelude::*;
 use serde_json::{Value, json};
 use std::{
     path::{Path, PathBuf},
@@ -134,7 +136,17 @@ impl Args {
         let spec =
             self.shape.clone().on(validators, gateways, free_ports(2 * (size + self.gateways))?, seed)?;
         ensure!(spec.faulty() == 0, "the lab plays only honest validators");
-        Ok(spec)
+        let of_gateway = |index| Grants::for_peaks(spec.funds, self.rows(&spec, index)?.rows);
+        let shards = (0..self.gateways).into_par_iter().map(of_gateway);
+        let grants = shards.try_reduce(Grants::default, |some, more| Ok(some.and(more)))?;
+        Ok(spec.granting(grants))
+    }
+
+    /// The traffic of gateway `index`.
+    fn rows(&self, spec: &Spec, index: u16) -> Result<Rows> {
+        let mix =
+            Mix { rate: self.rate, seconds: self.seconds, crash_rate: 0.0, hot_sender_rate: 0, cheats: 0 };
+        mix.rows(spec.funds, Shard { index: index.into(), count: self.gateways.into() }, spec.seed)
     }
 
     /// The validator chooses its threads for the cores that it finds, as it does when it ships.
@@ -151,12 +163,8 @@ impl Args {
 
     async fn arm(&self, stage: &Arc<Stage>, spec: &Spec, network: &Network) -> Result<Vec<Gateway>> {
         eprintln!("signing ahead");
-        let mix =
-            Mix { rate: self.rate, seconds: self.seconds, crash_rate: 0.0, hot_sender_rate: 0, cheats: 0 };
         let arm = |index: u16| {
-            let rows =
-                mix.rows(spec.funds, Shard { index: index.into(), count: self.gateways.into() }, spec.seed)?;
-            let schedule = Schedule::start(Arc::new(network.clone()), rows)?;
+            let schedule = Schedule::start(Arc::new(network.clone()), self.rows(spec, index)?)?;
             Ok(Gateway::arm(stage.clone(), index, schedule, PROBES_PER_SECOND / self.rate as f64))
         };
         Ok(join_all((0..self.gateways).map(arm).collect::<Result<Vec<_>>>()?).await)

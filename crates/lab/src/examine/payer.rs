@@ -41,15 +41,14 @@ pub async fn pay(exam: &Exam, index: u64) {
 /// Both accounts must show `last` and all before it, and nothing more.
 async fn read(exam: &Exam, name: &'static str, last: &Transfer) {
     let count = last.sequence + 1;
+    let paid = u128::from(count + exam.spec.funds.reserve());
     let (from, to) = tokio::join!(exam.read(last.sender), exam.read(last.recipient));
     if let Some(from) = from.map(|it| it.counters) {
-        let exact = (from.next, from.debited) == (count, count.into());
+        let exact = (from.next, from.debited) == (count, paid);
         exam.check(name, exact, || format!("{} sent {count}, and reads {from:?}", last.sender));
     }
     if let Some(to) = to {
-        exam.check(name, to.amount == count.into(), || {
-            format!("{} got {count}, and reads {to:?}", last.recipient)
-        });
+        exam.check(name, to.amount == paid, || format!("{} got {count}, and reads {to:?}", last.recipient));
     }
 }
 

@@ -65,7 +65,7 @@ pub async fn empty(exam: &Exam) {
         }
         let paid = exam.read(transfer.recipient).await.map(|it| it.amount);
         let how = || format!("{transfer:?} was {delivered:?}, and paid {paid:?}");
-        exam.check("P7 a withheld receipt pays when delivered", paid == Some(AMOUNT.into()), how);
+        exam.check("P7 a withheld receipt pays when delivered", paid == Some(transfer.amount.into()), how);
     };
     stream::iter(pockets.into_iter().rev()).for_each_concurrent(WIDTH, deliver).await;
 }
@@ -102,7 +102,7 @@ async fn make(exam: &Exam, index: u64) -> Option<Pocket> {
 /// The limit on reads: the recipient's read counts the transfer, or else lists it as undecided.
 async fn look_for(exam: &Exam, pocket: &Pocket) {
     let transfer = *pocket.receipt.transfer();
-    let counts = |amount: u128| amount == AMOUNT.into();
+    let counts = |amount: u128| amount == transfer.amount.into();
     let Some(read) = exam.read(transfer.recipient).await else { return };
     let (mut shown, mut then) = (counts(read.amount), String::new());
     if !shown && read.counters.undecided {

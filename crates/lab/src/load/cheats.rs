@@ -9,7 +9,7 @@ use crate::{
     measure::unix_ms,
     testnet::{Conduct, Node},
     traffic::Due,
-    wallets,
+    wallets::{self, ACCOMPLICES},
 };
 use futures_util::future::{BoxFuture, join, join_all};
 use lantern_checker::{Act, Event};
@@ -27,8 +27,6 @@ use std::{
 use tokio::time::sleep;
 
 const PAUSE: Duration = Duration::from_millis(100);
-/// Is paid by the second transfer of each equivocation. No row names it, so it funds nothing by accident.
-const ACCOMPLICE: wallets::Wallet = u64::MAX;
 
 /// A batch, and the votes on it so far.
 struct Attempt {
@@ -104,7 +102,7 @@ pub async fn withhold(run: Arc<Run>, due: Due) {
 /// Then each half is shown the other's. Whoever ends up with a receipt delivers it.
 pub async fn equivocate(run: Arc<Run>, due: Due) {
     let first = due.signed.transfer;
-    let recipient = wallets::key(ACCOMPLICE - u64::from(due.row.to == ACCOMPLICE)).address();
+    let recipient = wallets::key(ACCOMPLICES[usize::from(due.row.to == ACCOMPLICES[0])]).address();
     // With amounts that differ, the sender's own counters show which of the two settled.
     let amount = if first.amount > 1 { first.amount - 1 } else { 2 };
     let second = Transfer { recipient, amount, ..first }.sign(&run.network, &wallets::key(due.row.from));

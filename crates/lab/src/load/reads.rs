@@ -18,7 +18,10 @@ const LONGEST: Duration = Duration::from_secs(10);
 pub async fn read(run: &Run, wallet: Wallet, account: Address, gateway: usize) {
     let query = Query { nonce: Nonce(rand::random()), account };
     let bytes = encode(&query).try_into().expect("a query has a fixed size");
-    run.record.add(Event::ReadBegan { query: bytes, opening: run.spec.funds.of(wallet) });
+    run.record.add(Event::ReadBegan {
+        query: bytes,
+        opening: run.spec.grants.opening_balance(run.spec.funds, wallet),
+    });
     let (mut asks, mut next, mut tries) = (FuturesUnordered::new(), Instant::now(), 0);
     let proof = loop {
         let backoff = 1 << tries.min(4);

@@ -3,12 +3,14 @@
 //! ```text
 //! lab.json          the spec, and which host this is
 //! network/          the network folder
+//! opening/          the opening state, if it is not the cache's
 //! validator-3/      config.toml, key, store/, and a network folder of its own
 //! ```
 //!
 //! Each node has its own network folder, so that its links can be routed through a proxy.
 
 use super::{Conduct, Cuts, Node, Spec, process};
+use crate::wallets::Opening;
 use anyhow::{Context, Result, ensure};
 use lantern_net::NetworkFolder;
 use lantern_protocol::State;
@@ -40,9 +42,8 @@ pub struct Files {
 }
 
 impl Files {
-    /// Makes the folder afresh, with a new store for each of the host's validators, which needs the `blobs`
-    /// of the opening `state`. It replaces only a folder that the lab made.
-    pub fn create(root: &Path, spec: Spec, host: String, state: State, blobs: Option<&Path>) -> Result<Self> {
+    /// Makes the folder afresh, with no node in it yet. It replaces only a folder that the lab made.
+    pub fn create(root: &Path, spec: Spec, host: String) -> Result<Self> {
         if fs::read_dir(root).is_ok_and(|mut entries| entries.next().is_some()) {
             ensure!(root.join(MARKER).exists(), "{} holds files that are not the lab's", root.display());
             fs::remove_dir_all(root)?;
@@ -50,19 +51,30 @@ impl Files {
         fs::create_dir_all(root).with_context(|| format!("creating {}", root.display()))?;
         let files = Self { root: absolute(root)?, spec, host };
         fs::write(root.join(MARKER), serde_json::to_vec_pretty(&files)?)?;
-        let folder = files.spec.folder(state)?;
+        Ok(files)
+    }
+
+    /// Derives the opening state, with the help of `cache`, and sets the host's nodes up on it.
+    pub fn found(&self, cache: &Path) -> Result<Opening> {
+        let opening = self.spec.opening(cache, &self.root.join("opening"))?;
+        self.set_up(opening.state, Some(&opening.blobs))?;
+        Ok(opening)
+    }
+
+    /// Sets the host's nodes up. A validator's new store needs the `blobs` of the opening `state`.
+    pub fn set_up(&self, state: State, blobs: Option<&Path>) -> Result<()> {
+        let folder = self.spec.folder(state)?;
         let blobs = blobs.map(absolute).transpose()?;
         let save = |parent: &Path| -> Result<()> {
             folder.save(&parent.join("network"))?;
             let state = NetworkFolder::state(&parent.join("network"));
             Ok(blobs.iter().try_for_each(|blobs| symlink(blobs, &state))?)
         };
-        save(root)?;
-        files.nodes().into_par_iter().try_for_each(|node| {
-            save(&files.home(node))?;
-            files.configure(node).with_context(|| format!("setting up {node}"))
-        })?;
-        Ok(files)
+        save(&self.root)?;
+        self.nodes().into_par_iter().try_for_each(|node| {
+            save(&self.home(node))?;
+            self.configure(node).with_context(|| format!("setting up {node}"))
+        })
     }
 
     /// The folder that `prepare` made at `root`.

@@ -35,16 +35,20 @@ impl Scratch {
         Ok(Self(path))
     }
 
+    pub fn path(&self) -> &Path {
+        &self.0
+    }
+
     /// Writes the nodes' files here. The opening state is here too, unless there is a `cache`.
     pub fn found(&self, spec: &Spec, cache: Option<&Path>) -> Result<(Files, Opening)> {
-        let opening = spec.funds.opening(cache.unwrap_or(&self.0))?;
-        let root = self.0.join("nodes");
-        Ok((Files::create(&root, spec.clone(), HOST.into(), opening.state, Some(&opening.blobs))?, opening))
+        let files = Files::create(&self.0.join("nodes"), spec.clone(), HOST.into())?;
+        let opening = files.found(cache.unwrap_or(&self.0))?;
+        Ok((files, opening))
     }
 
     /// Starts a new network, with its logs under `out`, and waits until it is ready.
-    pub async fn start(&self, shape: &Shape, gateways: u16, out: &Path) -> Result<Host> {
-        let (files, _) = self.found(&shape.clone().here(gateways, rand::random::<u32>().into())?, None)?;
+    pub async fn start(&self, spec: &Spec, out: &Path) -> Result<Host> {
+        let (files, _) = self.found(spec, None)?;
         let mut host = Host::start(files, &out.join("logs"))?;
         host.files.clone().ready(|| host.check()).await?;
         Ok(host)

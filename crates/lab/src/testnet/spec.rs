@@ -1,6 +1,9 @@
 //! What a test network is made of, and all that follows from that: its keys, addresses and genesis.
 
-use crate::wallets::Funds;
+use crate::{
+    grants::Grants,
+    wallets::{ACCOMPLICES, Funds, Opening},
+};
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use clap::ValueEnum;
@@ -9,7 +12,7 @@ use lantern_net::{KeyFile, NetworkFolder, Peers};
 use lantern_protocol::{Digest, Genesis, Member, Network, Parameters, State, ValidatorId, encode};
 use lantern_sim::liars::Kind;
 use serde::{Deserialize, Serialize};
-use std::{fmt, str::FromStr};
+use std::{fmt, path::Path, str::FromStr};
 
 /// How a validator behaves.
 #[derive(
@@ -113,6 +116,8 @@ pub struct Spec {
     pub validators: u16,
     /// The opening balances.
     pub funds: Funds,
+    /// What the genesis holds beside them.
+    pub grants: Grants,
     faulty: Option<Faulty>,
     /// The most disk that each validator may use, if not the default.
     pub disk_budget_mib: Option<u32>,
@@ -145,11 +150,16 @@ impl Shape {
         let ports = 2 * (usize::from(validators) + gateway_hosts.len());
         ensure!(usize::from(port) + ports <= 1 << 16, "there are too few ports above {port}");
         funds.supply()?;
+        ensure!(funds.reserve() <= funds.balance, "the balance must cover the reserve");
+        // Otherwise validators would refuse the second transfer of an equivocation, and never see the conflict.
+        let mut grants = Grants::default();
+        ACCOMPLICES.into_iter().for_each(|wallet| grants.add_reserve(funds, wallet));
         let parameters = self.parameters();
         Ok(Spec {
             seed,
             validators,
             funds,
+            grants,
             faulty,
             disk_budget_mib,
             parameters,
@@ -170,12 +180,29 @@ impl Shape {
         Parameters {
             checkpoint_bytes: self.checkpoint_kib.map_or(fitted, |kib| kib.saturating_mul(1 << 10)),
             checkpoint_turn_ms: self.checkpoint_turn_ms.unwrap_or(usual.checkpoint_turn_ms),
+            reserve: self.funds.reserve(),
             ..usual
         }
     }
 }
 
 impl Spec {
+    /// This network, with `more` in its genesis.
+    pub fn granting(self, more: Grants) -> Self {
+        Self { grants: self.grants.and(more), ..self }
+    }
+
+    /// The opening state. The funded wallets' part is kept in `cache`, and the whole is written to `blobs`.
+    pub fn opening(&self, cache: &Path, blobs: &Path) -> Result<Opening> {
+        self.supply()?;
+        self.funds.opening(cache)?.with(self.grants.credits(self.funds), blobs)
+    }
+
+    fn supply(&self) -> Result<u64> {
+        let supply = u128::from(self.funds.supply()?) + self.grants.total(self.funds);
+        supply.try_into().context("the balances and stakes add up to more than 64 bits hold")
+    }
+
     /// `f`, how many validators may be faulty.
     pub fn faults(&self) -> usize {
         usize::from(self.validators - 1) / 3
@@ -190,6 +217,11 @@ impl Spec {
     pub fn unhelpful(&self) -> usize {
         let is_only_a_source = |id: &ValidatorId| self.liar(*id) == Some(Kind::LiesAsSource);
         self.faulty() - (0..self.validators).filter(is_only_a_source).count()
+    }
+
+    /// Whether any validator lies. Some senders then cheat too, unless the load is told otherwise.
+    pub fn has_liars(&self) -> bool {
+        !self.with(Conduct::Lying).is_empty()
     }
 
     /// Whether all the nodes run on one machine.
@@ -277,7 +309,7 @@ impl Spec {
             epoch: 0,
             validators: validators.clone().map(member).collect(),
             parameters: self.parameters.clone(),
-            supply: self.funds.supply()?,
+            supply: self.supply()?,
             state,
         };
         let endpoint = |node| format!("{}:{}", self.host(node), self.port(node));

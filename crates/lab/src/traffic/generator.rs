@@ -3,6 +3,9 @@
 //!
 //! Every second holds exactly the rate. Shards draw the merchants and the bursts from the same seed, so
 //! theirs coincide. An honest sender spends only its opening balance, or the payment that opened it.
+//!
+//! A payment that opens a wallet carries the reserve on top. Under a reserve the busy senders are also the first
+//! wallets, whatever the seed, so that a genesis can stake them before the rate is known.
 
 use super::{Act, Row, Rows, Shard};
 use crate::{
@@ -68,6 +71,10 @@ struct Generator {
     absent: HashMap<Wallet, Micros>,
     /// How many more wallets may be frozen by their own cheating.
     expendable: usize,
+    /// Under a reserve: how many of this shard's first wallets have been tried as busy senders.
+    busy_tried: u64,
+    /// How many wallets are still to be opened, because the sender that was drawn to open one could not.
+    openings_owed: u64,
     next_new: Wallet,
     /// New wallets that will spend: when, which, and how much.
     arrivals: BinaryHeap<Reverse<(Micros, Wallet, u64)>>,
@@ -90,6 +97,8 @@ impl Generator {
             spent: vec![0; owned],
             absent: HashMap::new(),
             expendable: owned / 4,
+            busy_tried: 0,
+            openings_owed: 0,
             next_new: owned as u64 * shard.count + shard.index,
             arrivals: BinaryHeap::new(),
         }
@@ -134,9 +143,20 @@ impl Generator {
             let (from, amount) = self.sender()?;
             (from, amount, Act::Pay)
         };
-        let opens = act == Act::Pay && self.own.random_bool(TO_NEW_WALLETS);
-        let to = if opens { self.new_wallet(at_us, amount) } else { self.recipient() };
-        Ok(Row { at_us, from, to, amount, act })
+        self.openings_owed += u64::from(act == Act::Pay && self.own.random_bool(TO_NEW_WALLETS));
+        if act == Act::Pay && self.openings_owed > 0 && self.spend_reserve(from) {
+            self.openings_owed -= 1;
+            let to = self.new_wallet(at_us, amount);
+            return Ok(Row { at_us, from, to, amount: amount + self.funds.reserve(), act });
+        }
+        Ok(Row { at_us, from, to: self.recipient(), amount, act })
+    }
+
+    /// Has `wallet` pay for another's reserve, if it can. A new wallet has nothing to spare, and a busy sender
+    /// would soon run dry.
+    fn spend_reserve(&mut self, wallet: Wallet) -> bool {
+        let is_ordinary = wallet < self.funds.wallets && !self.hot.contains(&Some(wallet));
+        self.funds.reserve() == 0 || (is_ordinary && self.spend(wallet, self.funds.reserve()))
     }
 
     fn cheat(&mut self, at_us: Micros) -> Result<Row> {
@@ -148,7 +168,7 @@ impl Generator {
         };
         if act != Act::Withhold {
             self.expendable -= 1;
-            self.spent[(from / self.shard.count) as usize] = self.funds.balance;
+            self.spent[(from / self.shard.count) as usize] = self.funds.spendable();
         }
         Ok(Row { at_us, from, to: self.recipient(), amount, act })
     }
@@ -177,12 +197,19 @@ impl Generator {
         {
             return Ok(wallet);
         }
+        while self.funds.reserve() > 0 && self.busy_tried < self.spent.len() as u64 {
+            let wallet = self.busy_tried * self.shard.count + self.shard.index;
+            self.busy_tried += 1;
+            if !self.absent.contains_key(&wallet) && self.spend(wallet, 1) {
+                return Ok(*self.hot[rank].insert(wallet));
+            }
+        }
         self.sender().map(|(wallet, _)| *self.hot[rank].insert(wallet))
     }
 
     fn spend(&mut self, wallet: Wallet, amount: u64) -> bool {
         let spent = &mut self.spent[(wallet / self.shard.count) as usize];
-        let affordable = amount <= self.funds.balance - *spent;
+        let affordable = amount <= self.funds.spendable() - *spent;
         *spent += if affordable { amount } else { 0 };
         affordable
     }
@@ -214,7 +241,7 @@ impl Generator {
 mod tests {
     use super::*;
 
-    const FUNDS: Funds = Funds { wallets: 1_000, balance: 2_000 };
+    const FUNDS: Funds = Funds { wallets: 1_000, balance: 2_000, reserve: Some(50) };
     const MIX: Mix = Mix { rate: 3_001, seconds: 10, crash_rate: 0.01, hot_sender_rate: 500, cheats: 0 };
 
     fn rows(shard: Shard, seed: u64) -> Vec<Row> {
@@ -232,7 +259,9 @@ mod tests {
                 assert!(shard.owns(row.from));
                 let balance = held.entry(row.from).or_insert(FUNDS.of(row.from));
                 *balance = balance.checked_sub(row.amount).expect("the sender can afford it");
+                assert!(*balance >= FUNDS.reserve(), "it keeps its reserve");
                 if row.to >= FUNDS.wallets {
+                    assert!(row.amount > FUNDS.reserve());
                     assert_eq!(held.insert(row.to, row.amount), None);
                 }
             }
