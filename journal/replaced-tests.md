@@ -214,3 +214,12 @@ None has another limit, timing, load or fault.
 ## A cut that never healed
 A run with `--outage 150 --reads 300` and a liar, among four validators, gave no verdict. With two of four faulty, reads piled up, and the lab ran out of files. Its proxy
 took a failed `accept` for the end, so the cut never healed. It now tries again. The load is unchanged, so that run would still run out of files.
+
+## Proofs of equivocation left the feeds, and finishing issues one batch at a time
+All in `crates/sim/tests/traps`. [The reasons](what-senders-leave-behind.md).
+
+| Old test | New test | Why it is as strict |
+|---|---|---|
+| `review::one_account_cannot_fill_every_feed_with_proofs` | `…_every_log_with_proofs` | A proof is no longer an entry, so a Byzantine validator sends the same 500 proofs, in the same order, to each honest validator. Before, two of them saw only what the first had kept. The assertions are the same |
+| `review::a_proof_that_everyone_passed_over_blocks_no_read` | The same name | The same validators get the same proofs, in the same order, by `Request::Proofs` and not by a feed. The assertions and the time limit are the same |
+| `backlog::a_validator_writes_no_more_letters_than_its_carrier_would_take` | The same name | It asserted that a validator of 16 writes at most its allowance, and at least half. It now has only 49.8% of that to write, since it no longer issues batches that nobody answers. The upper limit is still checked in that same run. Both limits are checked in a second run with 40 validators, whose allowance is smaller than what it has to write |

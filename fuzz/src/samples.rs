@@ -97,7 +97,7 @@ fn proof() -> Equivocation {
 
 pub fn entries() -> Vec<Entry> {
     let partial = certificate(batch().batch.header(), &[Shortfall { run: 1, accepted: 0 }]);
-    vec![Entry::Batch(batch().batch, partial), receipt().into(), Entry::Equivocation(proof().into())]
+    vec![Entry::Batch(batch().batch, partial), receipt().into()]
 }
 
 fn checkpoint() -> Checkpoint {
@@ -136,6 +136,7 @@ pub fn requests() -> Vec<Request> {
         Request::Fetch(vec![Digest::default()]),
         Request::Report { through: 7, fence: true, after: None },
         Request::Finish(batch()),
+        Request::Proofs(vec![proof()]),
         Request::Propose(signed(3, Cut { time: 7, position: START, entries: vec![], parked: vec![slot] })),
         Request::Endorse(signed(3, checkpoint().claim)),
     ];

@@ -2,8 +2,8 @@
 //! not matter who brings one.
 
 use crate::{
-    Batch, Certificate, Digest, Equivocation, Header, Invalid, MAX_RUN, Millis, Network, Receipt, Statement,
-    Transfer, Verify, crypto::tag, encode, running_hash, verify::require,
+    Batch, Certificate, Digest, Header, Invalid, MAX_RUN, Millis, Network, Receipt, Statement, Transfer,
+    Verify, crypto::tag, encode, running_hash, verify::require,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -168,8 +168,6 @@ pub enum Entry {
     Batch(Arc<Batch>, Certificate),
     /// A part of one run is final.
     Excerpt(Box<Excerpt>),
-    /// A slot is contested.
-    Equivocation(Box<Equivocation>),
 }
 
 impl From<Receipt> for Entry {
@@ -194,7 +192,6 @@ impl Entry {
         let what = match self {
             Self::Batch(batch, _) => return Listing::Outline(Outline::new(batch.header(), certified)),
             Self::Excerpt(excerpt) => encode(&(1u8, &excerpt.transfers)),
-            Self::Equivocation(proof) => encode(&(2u8, proof.slot())),
         };
         Listing::Id(Digest::of(&[tag::ENTRY, &what]))
     }
@@ -204,7 +201,6 @@ impl Entry {
         match self {
             Self::Batch(batch, _) => batch.transfers(),
             Self::Excerpt(excerpt) => &excerpt.transfers,
-            Self::Equivocation(_) => &[],
         }
     }
 
@@ -215,7 +211,6 @@ impl Entry {
                 batch.prefixes(&certificate.shortfalls(network)).filter(|run| !run.is_empty()).collect()
             }
             Self::Excerpt(excerpt) => std::iter::once(0..excerpt.transfers.len()).collect(),
-            Self::Equivocation(_) => Vec::new(),
         }
     }
 }
@@ -228,7 +223,6 @@ impl Verify for Entry {
                 certificate.verify(network)
             }
             Self::Excerpt(excerpt) => excerpt.verify(network),
-            Self::Equivocation(proof) => proof.verify(network),
         }
     }
 }

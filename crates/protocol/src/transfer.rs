@@ -194,12 +194,20 @@ impl Equivocation {
     pub fn slot(&self) -> Slot {
         self.first.transfer.slot()
     }
+
+    /// Checks many proofs, with all their signatures in one batch.
+    pub fn verify_all(network: &Network, proofs: &[Self]) -> Result<(), Invalid> {
+        for Self { first, second } in proofs {
+            let is_conflict =
+                first.transfer.slot() == second.transfer.slot() && first.transfer != second.transfer;
+            require(is_conflict, Invalid::NoConflict)?;
+        }
+        SignedTransfer::verify_all(network, proofs.iter().flat_map(|proof| [&proof.first, &proof.second]))
+    }
 }
 
 impl Verify for Equivocation {
     fn verify(&self, network: &Network) -> Result<(), Invalid> {
-        let (first, second) = (self.first.transfer, self.second.transfer);
-        require(first.slot() == second.slot() && first != second, Invalid::NoConflict)?;
-        SignedTransfer::verify_all(network, [&self.first, &self.second])
+        Self::verify_all(network, std::slice::from_ref(self))
     }
 }

@@ -13,8 +13,9 @@ pub use parts::{
 };
 
 use crate::{
-    Address, Certificate, Checkpoint, Counters, Cut, Digest, Entry, EntryId, Header, Mark, Millis, Position,
-    Query, Read, Readout, Receipt, Signed, SignedBatch, Slot, StateClaim, TransferId, UndecidedPage, Vote,
+    Address, Certificate, Checkpoint, Counters, Cut, Digest, Entry, EntryId, Equivocation, Header, Mark,
+    Millis, Position, Query, Read, Readout, Receipt, Signed, SignedBatch, Slot, StateClaim, TransferId,
+    UndecidedPage, Vote,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -59,7 +60,7 @@ pub enum Request {
     /// Settle a batch that was lately sent for a vote. Gets no reply. Under the id of that [`Request::Vote`], it says
     /// that no more votes are wanted, and a validator may take the two together as a [`Request::Deliver`].
     Certify(Certificate),
-    /// Take a receipt, a certified batch or a proof. Gets [`Reply::Delivered`].
+    /// Take a receipt or a certified batch. Gets [`Reply::Delivered`].
     Deliver(Entry),
     /// Find the receipt for a slot. Gets [`Reply::Receipt`].
     Receipt(Slot),
@@ -119,6 +120,8 @@ pub enum Request {
     /// Others' votes on the batch that was sent under the same id, in case it still waits to be checked. See
     /// [`Ask::vouched`]. Gets no reply.
     Vouch(Vec<Vote>),
+    /// Validators only: these slots are contested. At most as many as a batch has transfers. Gets no reply.
+    Proofs(Vec<Equivocation>),
 }
 
 /// What a validator says. It says nothing that its disk does not yet hold.

@@ -8,11 +8,12 @@ use serde::Serialize;
 use std::{collections::BTreeMap, fmt, ops::Range, sync::Mutex, thread};
 
 /// The simulator's own rare paths. Every [`Event`] of a validator is one too.
-const PATHS: [&str; 12] = [
+const PATHS: [&str; 13] = [
     "blackout",
     "caught_double_vote",
     "invalid_message",
     "lost_unsynced_writes",
+    "listed_undecided",
     "payment_feed",
     "pocketed",
     "pruned",

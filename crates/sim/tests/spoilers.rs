@@ -1,7 +1,7 @@
 //! Liars that put off checkpoints, with the usual turns and margins. They can waste their own turns, and no others.
 
 use lantern_core::validator::Event;
-use lantern_protocol::{Millis, Parameters, ValidatorId};
+use lantern_protocol::{Millis, Parameters, ValidatorId, wire::Request};
 use lantern_sim::{Cluster, Founding, liars::Kind};
 
 const TURN: Millis = 30_000;
@@ -88,6 +88,54 @@ fn nor_when_one_signer_is_handed_a_receipt_that_liars_list_and_never_send() {
         }
     };
     only_liars_turns_fail(&play(cluster(), hand_over));
+}
+
+/// A proposer stays silent if most of its peers are ahead of it. Here they always are: every 800 ms a receipt is handed
+/// to all but the next proposer, and the liars, who list it too, stall whoever asks them for it.
+#[test]
+fn a_stream_of_receipts_that_liars_never_send_silences_no_proposer() {
+    const PLAYED: u64 = 14;
+    const RECEIPTS_PER_TURN: u64 = 13;
+    let parameters = Parameters { checkpoint_bytes: 1_000, ..Parameters::default() };
+    let balances = [100; 1 + (PLAYED * RECEIPTS_PER_TURN) as usize];
+    let mut cluster = Cluster::new(Founding::new(31, &balances, parameters));
+    cluster.conditions.tick = 50;
+    let (honest, liars): (Vec<_>, Vec<_>) = cluster.validators().partition(|validator| *validator < 21);
+    liars.iter().for_each(|&liar| cluster.corrupt(liar, Some(Kind::SpoilsCheckpoints)));
+
+    let mut senders = 1..;
+    let mut marks = String::new();
+    for _ in 0..PLAYED {
+        let wall = cluster.time(cluster.client()).wall;
+        let turn = (wall + 10_000).next_multiple_of(TURN);
+        let proposer = cluster.founding.network.proposer(turn).unwrap().0;
+        cluster.run(turn - 10_000 - wall);
+        if liars.contains(&proposer) {
+            cluster.run(TURN / 2);
+            continue;
+        }
+
+        let before = cluster.count(proposer, Event::Proposed);
+        let others: Vec<_> = honest.iter().copied().filter(|validator| *validator != proposer).collect();
+        for sender in senders.by_ref().take(RECEIPTS_PER_TURN as usize) {
+            // The slot is contested, so that nobody can finish it, and only the feeds can spread it.
+            let [paid, rival] =
+                [1, 2].map(|amount| cluster.batch(&[cluster.founding.transfer(sender, 0, 0, amount)]));
+            let next = cluster.now() + 800;
+            cluster.tell(
+                cluster.client(),
+                others[11..].iter().copied().chain([proposer]),
+                Request::Vote(rival),
+            );
+            let receipt = Cluster::receipt(&paid, 0, &cluster.collect(&paid, &others[..11], &liars));
+            cluster.tell(cluster.client(), liars.iter().copied(), Request::Deliver(receipt.clone().into()));
+            cluster.run(next - cluster.now());
+            cluster.tell(cluster.client(), others.iter().copied(), Request::Deliver(receipt.into()));
+        }
+        cluster.run(TURN / 3);
+        marks.push(if cluster.count(proposer, Event::Proposed) > before { '.' } else { '!' });
+    }
+    assert!(!marks.is_empty() && !marks.contains('!'), "an honest proposer's turn was lost: {marks}");
 }
 
 #[test]

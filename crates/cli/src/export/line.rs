@@ -30,7 +30,6 @@ impl Line {
             .collect();
         let proof = match entry {
             _ if new.is_empty() => return None,
-            Entry::Equivocation(_) => return None,
             Entry::Excerpt(excerpt) => Proof::Excerpt(excerpt.clone()),
             Entry::Batch(batch, certificate) => {
                 let prover = Prover::new(batch);

@@ -40,8 +40,9 @@ impl Client {
 
     /// The transfers from or to `account`, past the slot `after`, that no quorum can call certified or not.
     pub async fn undecided(&self, account: Address, after: Option<Slot>) -> Result<UndecidedList, Error> {
+        // One nonce for all attempts, as for a read.
+        let asked = UndecidedQuery { query: Query { nonce: Nonce(rand::random()), account }, after };
         let attempt = |gateway: Gateway| async move {
-            let asked = UndecidedQuery { query: Query { nonce: Nonce(rand::random()), account }, after };
             let pages: Vec<Signed<UndecidedPage>> = gateway.post("/v1/reads/undecided", &asked).await?;
             self.merge(&asked, &pages).ok_or_else(|| gateway.lied("it is not a quorum's answer"))
         };

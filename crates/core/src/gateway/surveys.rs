@@ -1,6 +1,10 @@
 //! Questions that take one round: deliveries, looks, and pages of undecided transfers.
 //!
 //! Each keeps one fitting reply from each validator, asks the silent ones again, and ends with enough.
+//!
+//! A list of undecided transfers is as slow as a read, and in a backlog that is longer than a caller can be kept
+//! waiting. One that began again each time would never end. So it goes on without its caller, and answers whoever asks
+//! again with the same nonce.
 
 use super::{
     Failure, Response, Ticket,
@@ -15,15 +19,24 @@ use std::collections::BTreeMap;
 
 const MAX_OPEN: usize = 4_096;
 const ASK_AGAIN_AFTER: Millis = 500;
+/// The wait doubles this often. It must stay well under the ten seconds for which a validator keeps a list going.
+const MAX_DOUBLINGS: u32 = 3;
+/// How long a caller is kept waiting.
 const GIVE_UP_AFTER: Millis = 5_000;
+/// How long a list goes on, with or without a caller.
+const LIST_LIFETIME: Millis = 30_000;
+/// The most lists that go on without a caller. Each may hold a page from every validator.
+const MAX_UNATTENDED: usize = 64;
 
 /// How many validators a look asks at first, and how many it waits for.
 const LOOK: (usize, usize) = (7, 5);
 
 struct Survey {
-    ticket: Ticket,
+    /// Who waits for the answer, and since when.
+    caller: Option<(Ticket, Millis)>,
     request: Request,
     started: Millis,
+    asked_at: Millis,
     /// How often it has been asked again.
     repeats: u32,
     replies: BTreeMap<ValidatorId, Reply>,
@@ -67,12 +80,16 @@ impl Surveys {
         ticket: Ticket,
         query: UndecidedQuery,
     ) -> Result<(), Failure> {
-        self.start(
-            context,
-            ticket,
-            context.peers.up().collect(),
-            Request::Undecided(query.query, query.after),
-        )
+        let request = Request::Undecided(query.query, query.after);
+        let mut unattended = self.open.iter_mut().filter(|(_, survey)| survey.caller.is_none());
+        let Some((&id, survey)) = unattended.find(|(_, survey)| survey.request == request) else {
+            return self.start(context, ticket, context.peers.up().collect(), request);
+        };
+        survey.caller = Some((ticket, context.now));
+        if survey.answer_if_ready(context) {
+            self.open.remove(&id);
+        }
+        Ok(())
     }
 
     fn start(
@@ -86,7 +103,14 @@ impl Surveys {
             return Err(Code::Overloaded.into());
         }
         let id = context.ask(to, request.clone());
-        let survey = Survey { ticket, request, started: context.now, repeats: 0, replies: BTreeMap::new() };
+        let survey = Survey {
+            caller: Some((ticket, context.now)),
+            request,
+            started: context.now,
+            asked_at: context.now,
+            repeats: 0,
+            replies: BTreeMap::new(),
+        };
         self.open.insert(id, survey);
         Ok(())
     }
@@ -94,32 +118,48 @@ impl Surveys {
     pub fn hear(&mut self, context: &mut Context, from: ValidatorId, id: AskId, reply: Reply) {
         let Some(survey) = self.open.get_mut(&id).filter(|survey| survey.fits(from, &reply)) else { return };
         survey.replies.insert(from, reply);
-        if let Some(response) = survey.conclude(context) {
-            context.answer(survey.ticket, Ok(response));
+        if survey.answer_if_ready(context) {
             self.open.remove(&id);
         }
     }
 
     pub fn tick(&mut self, context: &mut Context) {
+        let now = context.now;
+        let mut unattended = self.open.values().filter(|survey| survey.caller.is_none()).count();
         self.open.retain(|&id, survey| {
-            let age = context.now - survey.started;
-            if age < (ASK_AGAIN_AFTER << survey.repeats).min(GIVE_UP_AFTER) {
-                return true;
+            if now
+                >= survey.asked_at + (ASK_AGAIN_AFTER << survey.repeats.saturating_sub(1).min(MAX_DOUBLINGS))
+            {
+                survey.repeats += 1;
+                survey.asked_at = now;
+                if survey.answer_if_ready(context) {
+                    return false;
+                }
+                let silent = context.peers.up().filter(|peer| !survey.replies.contains_key(peer)).collect();
+                context.ask_again(id, silent, survey.request.clone());
             }
-            survey.repeats += 1;
-            let result = survey.conclude(context).ok_or(Code::Unavailable.into());
-            if result.is_ok() || age >= GIVE_UP_AFTER {
-                context.answer(survey.ticket, result);
-                return false;
+
+            if let Some((ticket, _)) = survey.caller.take_if(|(_, since)| now >= *since + GIVE_UP_AFTER) {
+                context.answer(ticket, Err(Code::Unavailable.into()));
+                if !matches!(survey.request, Request::Undecided(..)) || unattended == MAX_UNATTENDED {
+                    return false;
+                }
+                unattended += 1;
             }
-            let silent = context.peers.up().filter(|it| !survey.replies.contains_key(it)).collect();
-            context.ask_again(id, silent, survey.request.clone());
-            true
+            survey.caller.is_some() || now < survey.started + LIST_LIFETIME
         });
     }
 }
 
 impl Survey {
+    /// Answers the caller, if there is one and there are replies enough. Returns whether it did.
+    fn answer_if_ready(&self, context: &mut Context) -> bool {
+        let Some((ticket, _)) = self.caller else { return false };
+        let Some(response) = self.conclude(context) else { return false };
+        context.answer(ticket, Ok(response));
+        true
+    }
+
     fn fits(&self, from: ValidatorId, reply: &Reply) -> bool {
         match (&self.request, reply) {
             (Request::Deliver(_), Reply::Delivered(_)) => true,

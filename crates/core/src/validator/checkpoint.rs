@@ -13,13 +13,8 @@ use super::{
     build::{Builder, Built, Hint, Slice},
     ledger::SHARDS,
 };
-use lantern_protocol::{
-    Checkpoint, Cut, Entry, Millis, Signed, State, StateClaim, ValidatorId, wire::Request,
-};
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use lantern_protocol::{Checkpoint, Cut, Millis, Signed, State, StateClaim, ValidatorId, wire::Request};
+use std::collections::{BTreeMap, BTreeSet};
 
 /// How many shards a build may fall short of its pace before it stops yielding.
 const HEAD_START: usize = 32;
@@ -171,10 +166,10 @@ impl Validator {
             self.outbox.append(Record::Spares(spares.to_vec()));
         }
         let parked = self.parked.entries().filter(|learnt| learnt.index < covered).map(|it| it.entry.clone());
-        let proofs = self.contested.values().map(|proof| Arc::new(Entry::Equivocation(Box::new(*proof))));
-        for entry in parked.chain(proofs).collect::<Vec<_>>() {
+        for entry in parked.collect::<Vec<_>>() {
             self.list(entry);
         }
+        self.log_proofs(&self.contested.values().copied().collect::<Vec<_>>());
         self.batches.release_records(covered);
         let keep_from = self.feed.oldest_body(covered);
         Edge { covered, keep_from, written: self.outbox.written() }

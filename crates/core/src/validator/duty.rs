@@ -1,12 +1,15 @@
 //! On duty: a validator gathers the overdue transfers that holders send it, and does a gateway's job.
 //!
-//! It first accepts them as it would any batch, so it issues only what it would vote for. Where it meets
-//! a conflict, it tells the holder, whose readers then stop waiting for that lock.
+//! It first accepts them as it would any batch, so it issues only what it would vote for. It tells everyone of the
+//! contests that it finds, so that their readers stop waiting for those locks.
+//!
+//! It issues one batch at a time. While a quorum has not answered the last, the validators that it needs are slow or
+//! away, and more batches would only wait in front of the payments that they have yet to see.
 
-use super::{Audience, Event, Validator};
+use super::{Audience, Event, Validator, finish::FROZEN_PER_TURN};
 use lantern_protocol::{
-    Address, Certificate, Entry, Equivocation, Header, MAX_BATCH, Millis, Shortfall, SignedBatch, Slot,
-    ValidatorId, Vote,
+    Address, Certificate, Equivocation, Header, MAX_BATCH, Millis, Shortfall, SignedBatch, SignedTransfer,
+    Slot, ValidatorId, Vote,
     wire::{Refusal, Request},
 };
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,8 +21,6 @@ const LINGER: Millis = 200;
 /// The most senders in one batch. In a backlog every holder has others to hand over, nearly all of them still with
 /// their gateways, and whatever is issued costs the slowest validator as much as a new payment.
 const MAX_SENDERS: usize = 1_024;
-/// The most proofs sent back for one batch. The others are in the feed.
-const MAX_PROOFS: usize = 16;
 
 /// A batch that this validator issued. Unlike a gateway, it answers nobody, so it need not count leaf by leaf.
 #[derive(Debug, Default)]
@@ -30,8 +31,6 @@ struct Flight {
     send_at: Option<Millis>,
     /// What the last certificate sent fell short by.
     sent: Option<Vec<Shortfall>>,
-    /// The senders whose equivocation everyone has been told of.
-    exposed: BTreeSet<Address>,
 }
 
 #[derive(Debug, Default)]
@@ -40,19 +39,24 @@ pub(super) struct Duty {
     senders: BTreeMap<ValidatorId, Vec<Address>>,
     issue_at: Millis,
     flights: BTreeMap<Header, Flight>,
+    /// The contests that it has found since the last tick.
+    found: Vec<Equivocation>,
 }
 
 impl Validator {
     pub(super) fn on_finish(&mut self, holder: ValidatorId, signed: &SignedBatch) {
-        let senders = self.worth_trying(signed);
-        let Ok(verdict) = self.accept(signed) else { return };
-        self.gather(holder, senders);
-        let conflicts = verdict.refusals.iter().filter_map(|refusal| match refusal {
-            Refusal::Conflict(other) => self.contested.get(&other.transfer.sender).copied(),
-            _ => None,
-        });
-        for proof in conflicts.take(MAX_PROOFS).collect::<Vec<_>>() {
-            self.tell(Audience::One(holder), Request::Deliver(Entry::Equivocation(Box::new(proof))));
+        // The holder may have missed these when they were found.
+        let senders = signed.batch.runs().map(|run| signed.batch.transfers()[run.start].sender);
+        let known: Vec<_> = senders.filter_map(|sender| self.contested.get(&sender)).copied().collect();
+        if !known.is_empty() {
+            self.tell(Audience::One(holder), Request::Proofs(known));
+        }
+
+        let worth_trying = self.worth_trying(signed);
+        let proofs_before = self.unlogged_proofs.len();
+        if self.accept(signed).is_ok() {
+            self.finisher.duty.found.extend(&self.unlogged_proofs[proofs_before..]);
+            self.gather(holder, worth_trying);
         }
     }
 
@@ -75,21 +79,51 @@ impl Validator {
         for header in lingering.map(|(header, _)| *header).collect::<Vec<_>>() {
             self.certify(header);
         }
-        if now >= self.finisher.duty.issue_at {
+
+        for proofs in std::mem::take(&mut self.finisher.duty.found).chunks(MAX_BATCH) {
+            self.tell(Audience::All, Request::Proofs(proofs.to_vec()));
+        }
+        if now >= self.finisher.duty.issue_at && !self.awaits_votes() {
             self.issue();
         }
     }
 
-    fn issue(&mut self) {
-        // One from each holder in turn, in a secret order, so that liars cannot fill the batch.
+    /// Whether a batch that may still be arriving has yet to be answered by a quorum.
+    fn awaits_votes(&self) -> bool {
+        let delay = self.network.parameters().delay_ms;
+        let mut flights = self.finisher.duty.flights.values();
+        flights.any(|flight| {
+            flight.votes.len() < self.network.quorum() && self.now.steady < flight.issued_at + delay
+        })
+    }
+
+    /// Takes the transfers for the next batch from what holders have sent. What does not fit, they will send again.
+    fn take_gathered(&mut self) -> Vec<SignedTransfer> {
+        // One sender from each holder in turn, in a secret order, so that liars cannot fill the batch.
         let lists = std::mem::take(&mut self.finisher.duty.senders);
         let holders = self.in_secret_order(lists.keys().copied());
         let longest = lists.values().map(Vec::len).max().unwrap_or(0);
         let nth_of_each =
             |at: usize| holders.iter().map(|holder| &lists[holder]).filter_map(move |list| list.get(at));
-        let (in_turn, mut seen) = ((0..longest).flat_map(nth_of_each), BTreeSet::new());
-        let senders = in_turn.filter(|sender| seen.insert(*sender)).take(self.ration(MAX_SENDERS));
-        let stuck = senders.flat_map(|sender| self.live_locks(sender)).take(MAX_BATCH).collect();
+        let mut seen = BTreeSet::new();
+        let in_turn = (0..longest).flat_map(nth_of_each).filter(|sender| seen.insert(*sender));
+
+        let most = self.ration(MAX_SENDERS);
+        let (mut uncontested, mut frozen) = (Vec::new(), Vec::new());
+        for sender in in_turn.filter(|sender| self.locks.of(sender).is_some()) {
+            if self.is_frozen(sender) { &mut frozen } else { &mut uncontested }.push(sender);
+            if uncontested.len() >= most {
+                break;
+            }
+        }
+        frozen.truncate(FROZEN_PER_TURN);
+
+        let senders = uncontested.into_iter().chain(frozen).take(most);
+        senders.flat_map(|sender| self.finishable_locks(sender)).take(MAX_BATCH).collect()
+    }
+
+    fn issue(&mut self) {
+        let stuck = self.take_gathered();
         let Ok(signed) = SignedBatch::new(self.now.wall, stuck) else { return };
         let Ok((vote, _)) = self.vote(&signed) else { return };
         let flight =
@@ -98,21 +132,21 @@ impl Validator {
         self.tell(Audience::All, Request::Vote(signed));
     }
 
-    /// A voter holds a rival to a transfer that we issued. Everyone is told, since our feed may not do: those
-    /// who once passed the proof over, for one on a lower slot, never fetch it again.
+    /// Looks in a voter's refusals for rivals to the transfers that we issued.
     pub(super) fn on_refusals(&mut self, header: &Header, refusals: &[Refusal]) {
+        if !self.finisher.duty.flights.contains_key(header) {
+            return;
+        }
         for refusal in refusals {
             if let Refusal::Conflict(second) = refusal
                 && let Slot { sender, sequence } = second.transfer.slot()
                 && let Some(lock) = self.locks.of(&sender).and_then(|locked| locked.get(sequence))
                 && let Some(&first) = lock.against(&second.transfer)
-                && let Some(Flight { exposed, .. }) = self.finisher.duty.flights.get_mut(header)
-                && exposed.len() < MAX_PROOFS
-                && exposed.insert(sender)
             {
                 let proof = Equivocation { first, second: **second };
-                self.learn_equivocation(proof);
-                self.tell(Audience::All, Request::Deliver(Entry::Equivocation(Box::new(proof))));
+                if self.learn_equivocation(proof) {
+                    self.finisher.duty.found.push(proof);
+                }
             }
         }
     }

@@ -2,10 +2,17 @@
 //!
 //! Holders do not each issue a batch, for that would be a hundred small ones. Time is cut into turns, and
 //! they send what is overdue to the two validators on duty, which act as gateways. Duty rotates, so an
-//! honest validator soon has it. Under overload every lock looks stuck, so patience grows with the time
-//! that certificates take and with the backlog, each try waits longer than the last, and a turn's work is capped.
+//! honest validator soon has it.
+//!
+//! Under overload every lock looks stuck. So patience grows with the time that certificates take and with the
+//! backlog, each try waits longer than the last, and a turn's work is capped. Within that cap, what a read waits
+//! for goes first, and what will probably never settle goes last.
 
-use super::{Audience, Event, Validator, duty::Duty, overdue::Overdue};
+use super::{
+    Audience, Event, Validator,
+    duty::Duty,
+    overdue::{Line, Overdue},
+};
 use lantern_protocol::{
     Address, Entry, Equivocation, Millis, SignedBatch, SignedTransfer, Slot, ValidatorId, wire::Request,
 };
@@ -14,8 +21,14 @@ const TURN: Millis = 250;
 const ON_DUTY: u8 = 2;
 /// The most transfers that one holder hands over in a turn.
 const PER_TURN: usize = 1024;
+/// The most frozen accounts that are tried in a turn. Each draws a refusal from many voters, with a signature to check.
+pub(super) const FROZEN_PER_TURN: usize = 64;
+/// Most overdue accounts turn out to have settled, so a turn looks at this many for each transfer that it may hand over.
+const LOOKS_PER_TRANSFER: usize = 16;
 /// How long a lock may stay open before it is overdue.
 const PATIENCE: std::ops::RangeInclusive<Millis> = 700..=5_000;
+/// A certificate that comes this soon after our vote shows that the network has no backlog.
+const PROMPT: Millis = *PATIENCE.start() / 2;
 /// The wait between the first few tries. It then doubles, up to a limit.
 const RETRY: Millis = 500;
 const PROMPT_TRIES: u32 = 3;
@@ -30,11 +43,11 @@ pub(super) struct Finisher {
     pub duty: Duty,
     /// A moving average, by transfer, of the time from vote to certificate, in microseconds.
     round_trip: u64,
-    /// The mean age of the young locks, as this turn began.
-    backlog: Millis,
+    /// How long a lock that is not stuck may take to settle, as this turn began.
+    settling_time: Millis,
     turn: u64,
-    /// When a certificate last came promptly. No backlog is taken to be older than that, or locks that are really
-    /// stuck would raise patience, stay young for longer, and so keep it raised.
+    /// When a certificate last came promptly. No backlog is taken to be older than that. Senders can sit on
+    /// certificates, or abandon transfers, but that slows no honest gateway's certificate, and so raises no patience.
     prompt_at: Millis,
 }
 
@@ -42,9 +55,11 @@ impl Finisher {
     pub fn observe(&mut self, voted_at: Millis, now: Millis, transfers: u32) {
         const MEMORY: u64 = 20_000;
         let round_trip = now - voted_at;
-        if round_trip < PATIENCE.start() / 2 {
+        if round_trip < PROMPT {
             self.prompt_at = now;
         }
+        let round_trip = round_trip.min(PROMPT + now - self.prompt_at);
+
         // A lone transfer counts for a little more than one, so that a quiet network forgets a busy spell.
         let (sample, weight) = (round_trip.min(*PATIENCE.end()) * 1000, u64::from(transfers) + 100);
         self.round_trip = (self.round_trip * MEMORY + sample * weight) / (MEMORY + weight);
@@ -54,9 +69,15 @@ impl Finisher {
         self.round_trip / 1000
     }
 
-    pub fn patience(&self) -> Millis {
+    fn patience(&self) -> Millis {
+        self.settling_time.max(*PATIENCE.start())
+    }
+
+    /// Estimates the settling time, from recent certificates and from the `mean_age` of the young locks.
+    fn estimate_settling_time(&mut self, mean_age: Millis, now: Millis) {
         // The oldest lock of a backlog has twice the mean age, and may be a turn older by now.
-        (2 * self.round_trip()).max(3 * self.backlog + TURN).clamp(*PATIENCE.start(), *PATIENCE.end())
+        let by_locks = 3 * mean_age.min(now - self.prompt_at) + TURN;
+        self.settling_time = by_locks.max(2 * self.round_trip()).min(*PATIENCE.end());
     }
 
     /// Makes a wait that would pass over a turn for all end at one. Otherwise the tries could miss them all.
@@ -81,11 +102,6 @@ impl Validator {
         most * TURN as usize / (TURN + self.queue_ms) as usize
     }
 
-    /// An account is frozen while its next slot is contested.
-    pub(super) fn is_frozen(&self, sender: &Address) -> bool {
-        self.contested.get(sender).is_some_and(|proof| proof.slot().sequence == self.ledger.next(sender))
-    }
-
     /// An account's locks that could be certified as things stand. The rest are *dormant*: they come after
     /// a gap, or after the settled balance runs out. A credit can change that, so it is never stored.
     pub(super) fn live_locks(&self, sender: &Address) -> impl Iterator<Item = SignedTransfer> {
@@ -98,11 +114,26 @@ impl Validator {
         })
     }
 
+    /// The locks that are worth a vote. Until a contested slot settles, those behind it are not.
+    pub(super) fn finishable_locks(&self, sender: &Address) -> impl Iterator<Item = SignedTransfer> {
+        self.live_locks(sender).take(if self.is_frozen(sender) { 1 } else { usize::MAX })
+    }
+
     pub(super) fn make_overdue(&mut self, sender: Address) {
         if let Some(locked) = self.locks.of(&sender) {
             let is_frozen = self.is_frozen(&sender);
             self.finisher.overdue.insert(sender, locked, is_frozen, self.now.steady);
         }
+    }
+
+    /// If the account is frozen, sees that its locks are indexed as such. Returns whether it is.
+    pub(super) fn index_if_frozen(&mut self, sender: Address) -> bool {
+        let is_frozen = self.is_frozen(&sender);
+        let is_indexed = |locked| self.finisher.overdue.has_as_frozen(&sender, locked);
+        if is_frozen && !self.locks.of(&sender).is_some_and(is_indexed) {
+            self.make_overdue(sender);
+        }
+        is_frozen
     }
 
     /// Once a turn, hands what is overdue to the validators on duty.
@@ -111,26 +142,25 @@ impl Validator {
         if std::mem::replace(&mut self.finisher.turn, turn) == turn {
             return;
         }
-        let (now, patience) = (self.now.steady, self.finisher.patience() + self.queue_ms);
-        let (mut stuck, ration) = (Vec::new(), self.ration(PER_TURN));
+
+        // A lock is overdue once it has outlasted our patience, or the settling time if a read waits for it.
+        let now = self.now.steady;
+        let ration = self.ration(PER_TURN);
+        let patience = self.finisher.patience() + self.queue_ms;
         self.age_locks(now.saturating_sub(patience), ration);
-        self.finisher.backlog = self.batches.mean_age(now, patience).min(now - self.finisher.prompt_at);
-        for _ in 0..16 * ration {
-            let Some(due) = self.finisher.overdue.next_due(self.now.steady) else { break };
-            self.try_account(due, &mut stuck);
-            if stuck.len() >= ration {
-                break;
-            }
-        }
-        let Ok(batch) = SignedBatch::new(self.now.wall, stuck) else { return };
-        self.outbox.count(Event::Overdue);
-        for validator in self.on_duty(turn) {
-            if validator == self.me {
-                self.gather(self.me, self.worth_trying(&batch));
-            } else {
-                self.tell(Audience::One(validator), Request::Finish(batch.clone()));
-            }
-        }
+        self.finisher.estimate_settling_time(self.batches.mean_age(now, patience), now);
+        self.hurry_awaited_locks(now.saturating_sub(self.finisher.settling_time + self.queue_ms), ration);
+
+        // Anyone can read, so half of the turn is kept for the locks that nobody waits for, if they need it.
+        let mut awaited = self.try_line(Line::Awaited, ration / 2);
+        let mut others = self.try_line(Line::Usual, ration.saturating_sub(awaited.len()));
+        awaited.extend(self.try_line(Line::Awaited, ration.saturating_sub(awaited.len() + others.len())));
+        let room = ration.saturating_sub(awaited.len() + others.len());
+        others.extend(self.try_line(Line::Hopeless, room.min(FROZEN_PER_TURN)));
+
+        // A batch is sorted by sender, so priority needs a message of its own.
+        self.hand_over(awaited, turn);
+        self.hand_over(others, turn);
     }
 
     /// Makes overdue at `most` so many of the accounts that have been locked since `time`, the oldest first.
@@ -141,21 +171,69 @@ impl Validator {
         }
     }
 
-    fn try_account(
-        &mut self,
-        (sender, through, tries): (Address, u64, u32),
-        stuck: &mut Vec<SignedTransfer>,
-    ) {
-        self.revisit(&sender);
-        if !self.locks.has(Slot { sender, sequence: through }) {
-            return self.finisher.overdue.forget(&sender);
+    /// Moves to the front the locks that reads have waited for since `time`: at `most` so many for each account read.
+    fn hurry_awaited_locks(&mut self, time: Millis, most: usize) {
+        let rest = self.finisher.wait(0) - TURN / 2;
+        for Slot { sender, sequence } in self.waits.take_stuck(time, &self.locks, most) {
+            if self.index_if_frozen(sender) {
+                continue;
+            }
+            if self.finisher.overdue.through(&sender) < Some(sequence) {
+                self.make_overdue(sender);
+            }
+            self.finisher.overdue.hurry(sender, rest);
         }
-        stuck.extend(self.live_locks(&sender).take(PER_TURN));
-        let is_frozen = self.is_frozen(&sender);
-        let wait = self.finisher.wait(tries).min(if is_frozen { MAX_RETRY_FROZEN } else { MAX_RETRY });
-        let wait = self.finisher.aim(wait);
+    }
+
+    /// Tries the accounts that are due in `line`, until they have given `most` transfers. Returns those.
+    fn try_line(&mut self, line: Line, most: usize) -> Vec<SignedTransfer> {
+        let mut stuck = Vec::new();
+        for _ in 0..LOOKS_PER_TRANSFER * most {
+            let Some((sender, through)) = self.finisher.overdue.next_due(line, self.now.steady) else {
+                break;
+            };
+            self.revisit(&sender);
+            if self.locks.has(Slot { sender, sequence: through }) {
+                stuck.extend(self.try_account(sender, line));
+            } else {
+                self.finisher.overdue.forget(&sender);
+            }
+            if stuck.len() >= most {
+                break;
+            }
+        }
+        stuck
+    }
+
+    /// Returns the transfers to hand over for an account that was due in `line`, and schedules its next try.
+    fn try_account(&mut self, sender: Address, line: Line) -> Vec<SignedTransfer> {
+        let is_frozen = self.index_if_frozen(sender);
+        if is_frozen && line != Line::Hopeless {
+            // Indexing has moved it to the line where it belongs.
+            return Vec::new();
+        }
+
+        let stuck: Vec<_> = self.finishable_locks(&sender).take(PER_TURN).collect();
+        let next_line = if is_frozen || stuck.is_empty() { Line::Hopeless } else { line.min(Line::Usual) };
+        let backoff = self.finisher.wait(self.finisher.overdue.tries(&sender));
+        let wait = self.finisher.aim(backoff.min(if is_frozen { MAX_RETRY_FROZEN } else { MAX_RETRY }));
+
         // Half a turn early, so that a wait of two turns does not become three.
-        self.finisher.overdue.try_again(&sender, self.now.steady + wait - TURN / 2, is_frozen);
+        let now = self.now.steady;
+        self.finisher.overdue.try_again(sender, next_line, now + wait - TURN / 2, now);
+        stuck
+    }
+
+    fn hand_over(&mut self, stuck: Vec<SignedTransfer>, turn: u64) {
+        let Ok(batch) = SignedBatch::new(self.now.wall, stuck) else { return };
+        self.outbox.count(Event::Overdue);
+        for validator in self.on_duty(turn) {
+            if validator == self.me {
+                self.gather(self.me, self.worth_trying(&batch));
+            } else {
+                self.tell(Audience::One(validator), Request::Finish(batch.clone()));
+            }
+        }
     }
 
     /// The senders of `signed` whose locks are not in a batch that may yet be certified. Each holder backs

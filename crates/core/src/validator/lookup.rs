@@ -134,7 +134,7 @@ fn bundle(network: &Network, entry: &Entry, wanted: impl Fn(&Transfer) -> bool) 
         Entry::Excerpt(excerpt) if wanted(excerpt.receipt.transfer()) => {
             (vec![excerpt.receipt.inclusion.clone()], &excerpt.receipt.certificate)
         }
-        Entry::Excerpt(_) | Entry::Equivocation(_) => return None,
+        Entry::Excerpt(_) => return None,
     };
     Some(Bundle { inclusions, certificate: certificate.clone() })
 }

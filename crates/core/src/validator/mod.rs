@@ -19,6 +19,7 @@
 mod batches;
 mod build;
 mod checkpoint;
+mod contests;
 mod driver;
 mod duty;
 mod feed;
@@ -94,6 +95,8 @@ pub struct Validator {
     locks: locks::Locks,
     parked: parked::Parked,
     contested: Map<Address, Equivocation>,
+    /// The proofs that have been added to `contested` since the last tick.
+    unlogged_proofs: Vec<Equivocation>,
     history: history::History,
     batches: batches::Batches,
     recent: recent::Recent,
@@ -170,7 +173,13 @@ impl Validator {
         use Request as R;
         let is_for_peers = matches!(
             request,
-            R::Follow { .. } | R::Fetch(_) | R::Report { .. } | R::Finish(_) | R::Propose(_) | R::Endorse(_)
+            R::Follow { .. }
+                | R::Fetch(_)
+                | R::Report { .. }
+                | R::Finish(_)
+                | R::Proofs(_)
+                | R::Propose(_)
+                | R::Endorse(_)
         );
         let is_ready = match request {
             R::Status | R::Relay | R::Letter(_) | R::Padding(_) | R::Vouch(_) => true,
@@ -226,6 +235,9 @@ impl Validator {
                 self.on_report_request(to, peer.ok_or(Rejection::Forbidden)?, through, fence, after);
             }
             Request::Finish(signed) => self.on_finish(peer.ok_or(Rejection::Forbidden)?, &signed),
+            Request::Proofs(proofs) => {
+                proofs.into_iter().for_each(|proof| _ = self.learn_equivocation(proof))
+            }
             Request::Propose(cut) => self.on_cut(cut),
             Request::Endorse(endorsement) => self.on_endorsement(endorsement),
             // These have done their work by the time that they get here.
@@ -281,6 +293,7 @@ impl Validator {
             self.checkpoint();
         }
         self.install();
+        self.log_new_proofs();
         if now >= self.synced_at + SYNC {
             self.synced_at = now;
             self.outbox.sync();

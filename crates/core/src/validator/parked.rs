@@ -2,6 +2,9 @@
 //!
 //! Some honest voter saw each one funded, so what it waits for can be fetched. Until then its entry stays
 //! in memory, charged to whoever brought it.
+//!
+//! A validator with no room for its gateways' certificates soon stops voting. So what it fetches from peers has room of
+//! its own, and what anyone may deliver can take only half of the certificates' room.
 
 use super::{Hasher, Map, record::entry_weight, settle::Learnt};
 use lantern_protocol::{Address, Slot, ValidatorId};
@@ -23,17 +26,20 @@ pub(super) struct Parked {
     slots: Map<Address, BTreeMap<u64, (u64, usize)>>,
     entries: BTreeMap<u64, Pinned>,
     transfers: u64,
-    bytes: usize,
-    bytes_from: Vec<usize>,
-    /// Beyond this many bytes, certificates that nobody asked for are dropped: the feeds will bring them
-    /// back. Beyond three times as many, the peers that brought the most are followed slowly.
+    /// The bytes of the entries that came unasked.
+    unasked: usize,
+    /// The bytes of those that were fetched: in all, and from each peer.
+    fetched: usize,
+    fetched_from: Vec<usize>,
+    /// Beyond this many `unasked` bytes, certificates are dropped: the feeds will bring them back. Beyond twice as many
+    /// `fetched`, the peers that brought the most are followed slowly.
     limit: usize,
 }
 
 impl Parked {
     pub fn new(hasher: Hasher, peers: usize, limit: usize) -> Self {
         let (slots, entries) = (Map::with_hasher(hasher), BTreeMap::new());
-        Self { slots, entries, transfers: 0, bytes: 0, bytes_from: vec![0; peers], limit }
+        Self { slots, entries, transfers: 0, unasked: 0, fetched: 0, fetched_from: vec![0; peers], limit }
     }
 
     pub fn len(&self) -> u64 {
@@ -41,12 +47,17 @@ impl Parked {
     }
 
     pub fn is_full(&self) -> bool {
-        self.bytes > self.limit
+        self.unasked > self.limit
+    }
+
+    pub fn is_half_full(&self) -> bool {
+        self.unasked > self.limit / 2
     }
 
     /// Whether `peer` has filled more than its share of a memory that is running out.
     pub fn is_crowded_by(&self, peer: ValidatorId) -> bool {
-        self.bytes > 3 * self.limit && self.bytes_from[usize::from(peer)] > self.bytes / self.bytes_from.len()
+        self.fetched > 2 * self.limit
+            && self.fetched_from[usize::from(peer)] >= self.fetched / self.fetched_from.len()
     }
 
     pub fn senders(&self) -> impl Iterator<Item = &Address> {
@@ -107,9 +118,12 @@ impl Parked {
     }
 
     fn charge(&mut self, source: Option<ValidatorId>, bytes: isize) {
-        self.bytes = self.bytes.strict_add_signed(bytes);
-        if let Some(peer) = source.map(usize::from) {
-            self.bytes_from[peer] = self.bytes_from[peer].strict_add_signed(bytes);
+        match source.map(usize::from) {
+            None => self.unasked = self.unasked.strict_add_signed(bytes),
+            Some(peer) => {
+                self.fetched = self.fetched.strict_add_signed(bytes);
+                self.fetched_from[peer] = self.fetched_from[peer].strict_add_signed(bytes);
+            }
         }
     }
 }

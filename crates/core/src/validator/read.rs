@@ -6,23 +6,25 @@
 //! that voter's, and only then answers. A lock behind a contested slot may never settle: it is skipped,
 //! and the reader is told. The list of those takes round one too, since it may come from another quorum,
 //! whose honest voter has yet to hear of the contest.
+//!
+//! A list shows every lock that its round one skipped and that is still open, even if the contest in front of that
+//! lock has ended meanwhile. To wait for such a lock instead would let senders who keep thawing hold the list up.
 
 use super::{
-    Event, Map, Validator,
+    Connection, Event, Map, Validator,
+    overdue::Contest,
     post::Return,
     waits::{Pass, Waited},
 };
 use lantern_protocol::{
-    Address, Counters, Digest, Mark, Millis, Query, Read, Readout, Signed, Slot, Undecided, UndecidedPage,
-    ValidatorId,
+    Address, Counters, Digest, Equivocation, Mark, Millis, Query, Read, Readout, Signed, Slot, Undecided,
+    UndecidedPage, ValidatorId,
     wire::{Rejection, Reply},
 };
-use std::{
-    cell::LazyCell,
-    collections::{BTreeMap, BTreeSet},
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 const MAX_READS: usize = 2048;
+/// A gateway passes on any client's list by itself, so lists are counted apart from its reads.
 const MAX_READS_PER_CONNECTION: usize = 128;
 
 /// How long a read is kept after it was last asked.
@@ -63,6 +65,11 @@ pub(super) struct Reading {
 }
 
 impl Reading {
+    /// Whose share of the room it takes.
+    fn holder(&self) -> (Connection, bool) {
+        (self.to.connection, self.wanted == Wanted::Mark)
+    }
+
     /// It is asked again. Whatever was sent may have been lost, but no lock that has come since need be waited for.
     fn repeat(&mut self, now: Millis) {
         self.expires_at = (now + TIMEOUT).min(self.arrived_at + LIFETIME);
@@ -80,7 +87,8 @@ impl Validator {
         {
             return reading.repeat(self.now.steady);
         }
-        let theirs = self.reads.iter().filter(|reading| reading.to.connection == to.connection).count();
+        let holder = (to.connection, wanted == Wanted::Mark);
+        let theirs = self.reads.iter().filter(|reading| reading.holder() == holder).count();
         if theirs >= MAX_READS_PER_CONNECTION {
             return self.reply_at_once(to, Reply::Rejected(Rejection::Busy));
         }
@@ -105,24 +113,10 @@ impl Validator {
     /// Drops the oldest read of the connection that has the most, so that a flood pushes out its own.
     fn make_room(&mut self) {
         let mut held = Map::<_, usize>::with_hasher(self.hasher.clone());
-        self.reads.iter().for_each(|reading| *held.entry(reading.to.connection).or_default() += 1);
+        self.reads.iter().for_each(|reading| *held.entry(reading.holder()).or_default() += 1);
         let most = held.values().max();
-        let oldest = self.reads.iter().position(|reading| held.get(&reading.to.connection) == most);
+        let oldest = self.reads.iter().position(|reading| held.get(&reading.holder()) == most);
         self.reads.remove(oldest.expect("someone has the most"));
-    }
-
-    /// `sender` has thawed, so its later locks are listed no longer. A list that passed over them starts again.
-    pub(super) fn relist(&mut self, sender: Address) {
-        let Some(locked) = self.locks.of(&sender) else { return };
-        let paid = locked.candidates().chain(self.locks.spares.of(sender, None));
-        // Lists are rare, and a sender may have thousands of locks.
-        let accounts: LazyCell<BTreeSet<_>, _> =
-            LazyCell::new(|| paid.map(|it| it.transfer.recipient).chain([sender]).collect());
-        for reading in &mut self.reads {
-            if reading.wanted != Wanted::Mark && accounts.contains(&reading.read.queries[0].account) {
-                reading.round_one = RoundOne::Arrived;
-            }
-        }
     }
 
     pub(super) fn on_meet(&mut self, from: Return, marks: Vec<Signed<Mark>>) {
@@ -173,7 +167,8 @@ impl Validator {
         }
         reading.round_one = RoundOne::Marked;
         if let Wanted::List(after) = reading.wanted {
-            return self.reply(reading.to, Reply::Undecided(self.undecided(reading.read.queries[0], after)));
+            let page = self.undecided(reading.read.queries[0], after, reading.arrived_at);
+            return self.reply(reading.to, Reply::Undecided(page));
         }
         if !reading.skipped.is_empty() {
             self.outbox.count(Event::Skipped);
@@ -207,27 +202,41 @@ impl Validator {
         reading.is_answered = true;
     }
 
-    /// The locks from or to an account that are at or behind a contested slot, in order of slot.
-    fn undecided(&self, query: Query, after: Option<Slot>) -> Signed<UndecidedPage> {
+    /// If the sender has been frozen at any time `since`: the proof, and the last sequence that was locked behind it.
+    fn contest_since(&self, sender: &Address, since: Millis) -> Option<(Equivocation, u64)> {
+        if self.is_frozen(sender) {
+            return Some((self.contested[sender], u64::MAX));
+        }
+        let thaw = self.finisher.overdue.last_thaw(sender).filter(|thaw| thaw.at >= since)?;
+        Some((thaw.proof, thaw.through))
+    }
+
+    /// The locks from or to an account that have been at or behind a contested slot `since` a time, in order of slot.
+    fn undecided(&self, query: Query, after: Option<Slot>, since: Millis) -> Signed<UndecidedPage> {
         const LIMIT: usize = UndecidedPage::LIMIT;
         let account = query.account;
         let listed = |sender: Address| {
-            let frozen =
-                self.locks.of(&sender).zip(self.contested.get(&sender)).filter(|_| self.is_frozen(&sender));
-            frozen
-                .into_iter()
-                .flat_map(|(locked, &proof)| {
-                    locked.candidates().map(move |&transfer| Undecided { transfer, proof })
-                })
-                .filter(move |it| sender == account || it.transfer.transfer.recipient == account)
-                .filter(move |it| Some(it.transfer.transfer.slot()) > after)
+            let contested = self.locks.of(&sender).zip(self.contest_since(&sender, since));
+            contested.into_iter().flat_map(move |(locked, (proof, through))| {
+                locked
+                    .candidates()
+                    .filter(move |signed| sender == account || signed.transfer.recipient == account)
+                    .filter(move |signed| {
+                        Some(signed.transfer.slot()) > after && signed.transfer.sequence <= through
+                    })
+                    .map(move |&transfer| Undecided { transfer, proof })
+            })
         };
-        let payers =
-            self.finisher.overdue.paying(account, true, after.map_or_else(Address::default, |it| it.sender));
-        let mut transfers: Vec<_> =
-            payers.filter(|it| *it != account).flat_map(listed).take(LIMIT + 1).collect();
-        transfers.extend(listed(account).take(LIMIT + 1));
-        transfers.extend(self.undecided_spares(account, after).take(LIMIT + 1));
+
+        // Each source is in order, so a page and one more from each is enough.
+        let first_sender = after.map_or_else(Address::default, |slot| slot.sender);
+        let mut transfers: Vec<_> = listed(account).take(LIMIT + 1).collect();
+        for contest in [Contest::Frozen, Contest::Thawed] {
+            let payers = self.finisher.overdue.paying(account, contest, first_sender);
+            transfers.extend(payers.filter(|payer| *payer != account).flat_map(listed).take(LIMIT + 1));
+        }
+        transfers.extend(self.undecided_spares(account, after, since).take(LIMIT + 1));
+
         let slot = |undecided: &Undecided| undecided.transfer.transfer.slot();
         transfers.sort_by_key(slot);
         let first_left_out = transfers.get(LIMIT).map(slot);
@@ -237,13 +246,21 @@ impl Validator {
         self.sign(UndecidedPage { query, after, transfers, more: first_left_out.is_some() })
     }
 
-    fn undecided_spares(&self, account: Address, after: Option<Slot>) -> impl Iterator<Item = Undecided> {
+    fn undecided_spares(
+        &self,
+        account: Address,
+        after: Option<Slot>,
+        since: Millis,
+    ) -> impl Iterator<Item = Undecided> {
         let from = after.map(|slot| Slot { sequence: slot.sequence.saturating_add(1), ..slot });
         let from = from.unwrap_or(Slot { sender: Address::default(), sequence: 0 });
-        let frozen = self.locks.spares.paying(account, from.sender).filter(|sender| self.is_frozen(sender));
-        frozen.flat_map(move |sender| {
+        let frozen = self
+            .locks
+            .spares
+            .paying(account, from.sender)
+            .filter_map(move |sender| Some((sender, self.contest_since(&sender, since)?)));
+        frozen.flat_map(move |(sender, (proof, _))| {
             let spares = self.locks.spares.to(account, from.max(Slot { sender, sequence: 0 }));
-            let proof = self.contested[&sender];
             spares
                 .take_while(move |it| it.transfer.sender == sender)
                 .map(move |&transfer| Undecided { transfer, proof })

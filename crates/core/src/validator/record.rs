@@ -6,8 +6,8 @@
 use super::{Disk, locks::Locked};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lantern_protocol::{
-    Address, Batch, Certificate, Checkpoint, Entry, Millis, Position, Shortfall, Signed, SignedBatch,
-    SignedTransfer, decode,
+    Address, Batch, Certificate, Checkpoint, Entry, Equivocation, Millis, Position, Shortfall, Signed,
+    SignedBatch, SignedTransfer, decode,
 };
 use std::sync::Arc;
 
@@ -34,6 +34,8 @@ pub enum Record {
     Spares(Vec<SignedTransfer>),
     /// The first record on top of an installed checkpoint that has this many transfers.
     Jump(u64),
+    /// Proofs of equivocation: new, or carried past a checkpoint.
+    Proofs(Vec<Equivocation>),
 }
 
 /// What decides whether a validator may vote, and on which batches.
@@ -93,6 +95,7 @@ impl Record {
             Self::Learnt(entry) => entry_weight(entry),
             Self::Locks(accounts) => accounts.len() * 200,
             Self::Spares(spares) => spares.len() * 160,
+            Self::Proofs(proofs) => size_of_val(proofs.as_slice()),
             Self::Cursors(cursors) => cursors.len() * 100,
             Self::Standing(_) | Self::Founded | Self::Suspect | Self::Jump(_) => 0,
         };
@@ -110,7 +113,6 @@ pub(super) fn entry_weight(entry: &Entry) -> usize {
         + match entry {
             Entry::Batch(_, certificate) => certificate_weight(certificate),
             Entry::Excerpt(excerpt) => certificate_weight(&excerpt.receipt.certificate) + 600,
-            Entry::Equivocation(_) => 320,
         }
 }
 

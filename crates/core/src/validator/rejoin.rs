@@ -94,7 +94,10 @@ impl Validator {
         *may_report_at = self.now.steady + PACE;
         if fence && through > self.standing.fence {
             // Only over batches that have had time to arrive, so a liar's fence stops no live one.
-            if through > self.now.wall.saturating_sub(self.network.parameters().delay_ms) {
+            // Nor over a cut that we have taken up, until we have begun on it or given it up.
+            if through > self.now.wall.saturating_sub(self.network.parameters().delay_ms)
+                || self.turns.is_settling_by(through)
+            {
                 return self.reply_at_once(to, Reply::Rejected(Rejection::Early));
             }
             self.standing.fence = through;

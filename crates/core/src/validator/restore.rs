@@ -82,6 +82,7 @@ impl Restore {
             locks: Locks::new(hasher.clone()),
             parked: Parked::new(hasher.clone(), network.size(), parked_bytes),
             contested: Map::with_hasher(hasher.clone()),
+            unlogged_proofs: Vec::new(),
             history: History::new(hasher.clone(), fingerprints.first_chunk().expect("a hash has 16 bytes")),
             batches: Batches::new(hasher.clone()),
             recent: Default::default(),
@@ -178,6 +179,7 @@ impl Restore {
                 }
             }
             Record::Spares(spares) => spares.into_iter().for_each(|it| _ = validator.locks.keep_spare(it)),
+            Record::Proofs(proofs) => proofs.into_iter().for_each(|proof| _ = validator.contest(proof)),
             Record::Cursors(cursors) => {
                 let peers = validator.follower.peers.iter_mut().zip(cursors);
                 peers.for_each(|(peer, (cursor, end))| *peer = Peer::resume(cursor, end));

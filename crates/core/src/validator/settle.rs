@@ -6,11 +6,11 @@
 
 use super::{
     Event, Record, Room, Validator,
-    ledger::{Applied, WARM},
+    ledger::{Applied, Ledger, WARM},
     trail,
 };
 use lantern_protocol::{
-    Address, Certificate, Entry, EntryId, Equivocation, Excerpt, Transfer, ValidatorId,
+    Address, Certificate, Entry, EntryId, Excerpt, Transfer, ValidatorId,
     wire::{Delivery, Rejection},
 };
 use std::{ops::Range, sync::Arc};
@@ -39,17 +39,19 @@ impl Validator {
     }
 
     pub(super) fn deliver(&mut self, entry: Entry) -> Result<Delivery, Rejection> {
-        if self.has_no_room() {
-            return Err(Rejection::Busy);
-        }
         let runs = entry.certified(&self.network);
         let lasts: Vec<_> = runs.iter().map(|run| entry.transfers()[run.end - 1].slot()).collect();
-        match entry {
-            Entry::Equivocation(proof) => self.learn_equivocation(*proof),
-            _ => drop(self.learn(entry, None)),
+        let is_settled = |ledger: &Ledger| lasts.iter().all(|last| last.sequence < ledger.next(&last.sender));
+
+        // An entry without news leaves no trace. Anyone can send any number, and they would push out those that a cut
+        // may name. If a cut does name this one, it is in the proposer's feed, and we will fetch it from there.
+        if !is_settled(&self.ledger) {
+            if self.has_no_room() || self.parked.is_half_full() {
+                return Err(Rejection::Busy);
+            }
+            self.learn(entry, None);
         }
-        let is_settled = lasts.iter().all(|last| last.sequence < self.ledger.next(&last.sender));
-        Ok(if is_settled { Delivery::Settled } else { Delivery::Parked })
+        Ok(if is_settled(&self.ledger) { Delivery::Settled } else { Delivery::Parked })
     }
 
     /// Whether entries that nobody asked for must be dropped.
@@ -128,9 +130,6 @@ impl Validator {
         certified: Vec<Range<usize>>,
         source: Option<ValidatorId>,
     ) -> bool {
-        if let Entry::Equivocation(proof) = &*learnt.entry {
-            return self.contest(proof);
-        }
         // In a backlog a batch has several certificates. Only the first should cost a pass over its accounts.
         let mut leaves: Vec<_> = certified.into_iter().flatten().collect();
         if let Some(open) = self.outlines.open(&learnt.entry) {
@@ -177,11 +176,11 @@ impl Validator {
             }
             // While replaying, a lock that this beat may be in a part of the log that is gone.
             self.history.push(transfer, record, !is_beaten && !self.replaying);
-            if self.contested.get(&transfer.sender).is_some_and(|it| it.slot().sequence <= transfer.sequence)
+            if let Some(&proof) = self.contested.get(&transfer.sender)
+                && proof.slot().sequence <= transfer.sequence
             {
                 self.contested.remove(&transfer.sender);
-                self.finisher.overdue.thaw(&transfer.sender, self.now.steady);
-                self.relist(transfer.sender);
+                self.finisher.overdue.thaw(proof, self.now.steady);
             }
             stirred
                 .extend([transfer.sender, transfer.recipient].into_iter().filter(|it| self.parked.has(it)));
@@ -206,33 +205,10 @@ impl Validator {
         }
     }
 
-    /// Takes in a proof, even a known one. It may have been passed over before, while a lower slot was contested.
-    pub(super) fn learn_equivocation(&mut self, proof: Equivocation) {
-        if self.contest(&proof) {
-            self.list(Arc::new(Entry::Equivocation(Box::new(proof))));
-        }
-    }
-
     /// Puts an entry that is already absorbed in the feed.
     pub(super) fn list(&mut self, entry: Arc<Entry>) {
         let listing = entry.listing(&self.network);
         let index = self.outbox.append(Record::Learnt(entry));
         self.feed.push(index, listing.id(), listing, None);
-    }
-
-    /// Keeps one proof for each existing account. Only one for its next slot replaces another, or a sender
-    /// could count down from any height, and every step would be an entry in every feed.
-    fn contest(&mut self, proof: &Equivocation) -> bool {
-        let slot = proof.slot();
-        let Some(next) = self.ledger.get(&slot.sender).map(|account| account.next) else { return false };
-        let is_kept = match self.contested.get(&slot.sender) {
-            None => slot.sequence >= next,
-            Some(kept) => slot.sequence == next && slot < kept.slot(),
-        };
-        if is_kept {
-            self.contested.insert(slot.sender, *proof);
-            self.outbox.count(Event::Contested);
-        }
-        is_kept
     }
 }

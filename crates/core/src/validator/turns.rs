@@ -26,6 +26,15 @@ pub(super) struct Turns {
     pub settling: Option<(Signed<Cut>, Millis)>,
 }
 
+impl Turns {
+    /// Whether a fence at `time` would forbid the cut that is being settled. Such a fence must wait, or any Byzantine
+    /// validator could end every cut that takes us longer than a batch may. A cut is given up after `cut_lag`, and none
+    /// is taken up long after its time, so a peer that is really recovering waits only seconds.
+    pub fn is_settling_by(&self, time: Millis) -> bool {
+        self.settling.as_ref().is_some_and(|(cut, _)| cut.statement.time <= time)
+    }
+}
+
 impl Validator {
     pub(super) fn take_turn(&mut self) {
         if let Some(cut) = self.turns.early.take() {

@@ -4,8 +4,8 @@ use super::{
     Answer, Ask, Held, Letter, MAX_PAGE, MAX_WATCHED, Mail, PAGE_OUTLINES, Refusal, Reply, Report, Request,
 };
 use crate::{
-    Counters, Invalid, MAX_QUERIES, MAX_RUN, Network, Signed, SignedTransfer, Slot, UndecidedPage, Verify,
-    Vote, decode, verify::require,
+    Counters, Equivocation, Invalid, MAX_BATCH, MAX_QUERIES, MAX_RUN, Network, Signed, SignedTransfer, Slot,
+    UndecidedPage, Verify, Vote, decode, verify::require,
 };
 
 impl Verify for Ask {
@@ -22,6 +22,10 @@ impl Verify for Ask {
             Request::Payments { accounts, .. } => require(accounts.len() <= MAX_WATCHED, Invalid::Size),
             Request::Letter(letter) => verify_letter(letter, network),
             Request::Fetch(ids) => require(ids.len() <= MAX_PAGE, Invalid::Size),
+            Request::Proofs(proofs) => {
+                require(proofs.len() <= MAX_BATCH, Invalid::Size)?;
+                Equivocation::verify_all(network, proofs)
+            }
             Request::Propose(cut) => cut.verify(network),
             Request::Endorse(claim) => claim.verify(network),
             // A vouch is checked with its batch, or not used.

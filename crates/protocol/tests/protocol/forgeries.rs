@@ -82,7 +82,7 @@ impl Forger {
     }
 
     fn entries(&mut self) -> Vec<Entry> {
-        vec![self.batch_entry(), self.receipt().into(), Entry::Equivocation(self.equivocation().into())]
+        vec![self.batch_entry(), self.receipt().into()]
     }
 
     fn mark(&mut self, signer: ValidatorId) -> Signed<Mark> {
@@ -125,7 +125,7 @@ const REQUESTS: &[Sample<Request>] = &[
     |forger| Request::Certify(forger.certificate()),
     |forger| Request::Deliver(forger.batch_entry()),
     |forger| Request::Deliver(forger.receipt().into()),
-    |forger| Request::Deliver(Entry::Equivocation(forger.equivocation().into())),
+    |forger| Request::Proofs(vec![forger.equivocation(), forger.equivocation()]),
     |_| Request::Receipt(slot()),
     |_| Request::Look(address(ALICE)),
     |_| Request::Read(Read { queries: vec![reads::query()] }),
@@ -210,6 +210,7 @@ fn signatures_in_request(request: &Request) -> usize {
         Request::Certify(certificate) => certificate.votes.len(),
         Request::Deliver(entry) => signatures_in_entry(entry),
         Request::Meet(marks) => marks.len(),
+        Request::Proofs(proofs) => 2 * proofs.len(),
         Request::Letter(letter) => match decode(&letter.statement.mail).unwrap() {
             Mail::Ask(ask) => 1 + signatures_in_request(&ask.request),
             Mail::Answer(answer) => 1 + signatures_in_reply(&answer.reply),
@@ -264,7 +265,6 @@ fn signatures_in_entry(entry: &Entry) -> usize {
     match entry {
         Entry::Batch(_, certificate) => certificate.votes.len(),
         Entry::Excerpt(excerpt) => excerpt.receipt.certificate.votes.len(),
-        Entry::Equivocation(_) => 2,
     }
 }
 

@@ -88,7 +88,6 @@ impl Cluster {
             Effect::Append(Record::Learnt(entry)) => match &**entry {
                 Entry::Batch(_, certificate) => certificate,
                 Entry::Excerpt(excerpt) => &excerpt.receipt.certificate,
-                Entry::Equivocation(_) => return,
             },
             _ => return,
         };

@@ -165,6 +165,7 @@ impl Plot {
                 scene.cluster.reach("pocketed");
                 scene.record(&Event::Receipt(encode(&receipt)));
                 scene.shown.extend(spendable.then(|| receipt.clone()));
+                scene.pocketed.push(*receipt.transfer());
                 self.pocket.push(receipt);
             }
         }

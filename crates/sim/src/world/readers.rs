@@ -4,7 +4,7 @@ use super::{Gateways, Scene, gateways::HONEST};
 use lantern_checker::Event;
 use lantern_core::gateway::{Call, Failure, Input, Response, Ticket};
 use lantern_protocol::{
-    Address, Millis, Nonce, Query, Slot,
+    Address, Millis, Nonce, Query, Signed, Slot, Transfer, UndecidedPage,
     api::{PaymentEvent, UndecidedQuery},
     encode,
 };
@@ -18,6 +18,8 @@ const READ_AGAIN: Millis = 2_000;
 pub struct Readers {
     tickets: Ticket,
     reading: BTreeMap<Ticket, (usize, Query)>,
+    /// For each list of undecided transfers: the pocketed payments to its account when it was asked for.
+    listing: BTreeMap<Ticket, Vec<Transfer>>,
     /// A wallet that must be read before the run is over, and when to try again.
     wanted: Option<(usize, Millis)>,
     /// A merchant that follows its payments from the oldest, and has been told of no gap.
@@ -92,6 +94,11 @@ impl Readers {
         {
             scene.record(&Event::Receipt(encode(receipt)));
         }
+        if let Some(pocketed) = self.listing.remove(&ticket)
+            && let Ok(Response::Undecided(pages)) = &result
+        {
+            judge_list(scene, pages, &pocketed);
+        }
         let Some((wallet, query)) = self.reading.remove(&ticket) else { return };
         let proved = match result {
             Ok(Response::Read(proof)) => proof.verify(&network, &query).ok().map(|balance| (proof, balance)),
@@ -112,12 +119,10 @@ impl Readers {
         scene.cluster.reach("read");
         self.wanted.take_if(|(wanted, _)| *wanted == wallet);
         if balance.counters.undecided {
-            gateways.call(
-                scene,
-                HONEST,
-                self.ticket(),
-                Call::Undecided(UndecidedQuery { query, after: None }),
-            );
+            let ticket = self.ticket();
+            let pocketed = scene.pocketed.iter().filter(|transfer| transfer.recipient == query.account);
+            self.listing.insert(ticket, pocketed.copied().collect());
+            gateways.call(scene, HONEST, ticket, Call::Undecided(UndecidedQuery { query, after: None }));
         }
     }
 
@@ -148,6 +153,21 @@ impl Readers {
     fn ticket(&mut self) -> Ticket {
         self.tickets += 1;
         FIRST_TICKET + self.tickets
+    }
+}
+
+/// An honest validator must list each `pocketed` transfer, unless its certificate has come to light since.
+fn judge_list(scene: &mut Scene, pages: &[Signed<UndecidedPage>], pocketed: &[Transfer]) {
+    let honest = pages.iter().filter(|page| scene.plan.honest.contains(&page.signer));
+    let listed: Vec<_> =
+        honest.flat_map(|page| &page.statement.transfers).map(|item| item.transfer.transfer).collect();
+
+    for transfer in pocketed {
+        if listed.contains(transfer) {
+            scene.cluster.reach("listed_undecided");
+        } else if scene.cluster.archived(transfer.slot()).is_none() {
+            scene.violate(format!("P8 Fresh: {transfer:?} is in a pocket, and was not listed as undecided"));
+        }
     }
 }
 

@@ -18,6 +18,8 @@ pub struct Scene {
     pub owed: BTreeMap<Slot, Address>,
     /// Receipts that attackers have shown to the wallets that they pay, which may spend the money.
     pub shown: Vec<Receipt>,
+    /// The transfers for which attackers hold receipts.
+    pub pocketed: Vec<Transfer>,
     /// The wallets that someone wants read at once.
     pub to_read: Vec<usize>,
     /// Transfers that attackers want to hand to the ordinary gateways.
@@ -48,8 +50,9 @@ impl Scene {
             cluster.reach("full_committee");
         }
         let checker = Checker::new(setup).expect("the genesis is well formed");
-        let (owed, shown, to_read, to_submit, restarts) = Default::default();
-        let mut scene = Self { cluster, plan, dice, checker, owed, shown, to_read, to_submit, restarts };
+        let (owed, shown, pocketed, to_read, to_submit, restarts) = Default::default();
+        let mut scene =
+            Self { cluster, plan, dice, checker, owed, shown, pocketed, to_read, to_submit, restarts };
         scene.record(&Event::Outage);
         scene
     }

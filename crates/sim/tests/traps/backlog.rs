@@ -76,13 +76,14 @@ fn a_validator_that_does_not_vote_yet_does_not_wait_for_its_own_queue() {
     assert_eq!(behind, prompt);
 }
 
-#[test]
-fn a_validator_writes_no_more_letters_than_its_carrier_would_take() {
-    // A sixteenth of the postage, in bytes a millisecond, and a second's worth of debt.
-    let (rate, span) = (2_048, 4_000);
+/// The bytes of the letters that a validator with stuck transfers writes in four seconds, while all its peers are
+/// silent. Checks that they are within its allowance, and returns that too.
+fn letters_written_among(validators: ValidatorId) -> (usize, usize) {
+    // Its part of the postage, in bytes a millisecond, and a second's worth of debt.
+    let (rate, span) = (32_768 / usize::from(validators), 4_000);
     let allowance = rate * (span as usize + 1_000);
-    let mut cluster = Cluster::new(Founding::new(16, &[100; 4_000], Parameters::default()));
-    (1..16).for_each(|peer| cluster.crash(peer));
+    let mut cluster = Cluster::new(Founding::new(validators.into(), &[100; 4_000], Parameters::default()));
+    (1..validators).for_each(|peer| cluster.crash(peer));
     cluster.run(4_000);
     abandon(&mut cluster, 0..4_000);
     let mut costs = Vec::new();
@@ -94,7 +95,16 @@ fn a_validator_writes_no_more_letters_than_its_carrier_would_take() {
         }
     }
     let (spent, dearest) = (costs.iter().sum::<usize>(), costs.iter().max().unwrap());
-    assert!((allowance / 2..allowance + dearest).contains(&spent), "{spent} bytes, of {allowance}");
+    assert!(spent < allowance + dearest, "{spent} bytes, of {allowance}");
+    (spent, allowance)
+}
+
+#[test]
+fn a_validator_writes_no_more_letters_than_its_carrier_would_take() {
+    letters_written_among(16);
+    // In a larger committee it has more to write than its part allows, and must use most of that.
+    let (spent, allowance) = letters_written_among(40);
+    assert!(spent >= allowance / 2, "{spent} bytes, of {allowance}");
 }
 
 /// For 40 s, 1,500 transfers a second are left with two holders. Returns how many are locked at the end.

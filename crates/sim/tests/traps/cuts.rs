@@ -95,6 +95,62 @@ fn one_batch_certified_in_many_ways_spoils_no_cut() {
 }
 
 #[test]
+fn half_a_gigabyte_of_old_entries_spoils_no_cut() {
+    let (mut cluster, proposer) = before_a_turn(10_000);
+    let victim = (proposer + 1) % 3;
+    let old = cluster.batch(&RICH.map(|wallet| run_of(&cluster, wallet, 0..MAX_RUN as u64)).concat());
+    let whole = cluster.collect(&old, HONEST, &[]);
+    cluster.tell(cluster.client(), HONEST.iter().copied(), Request::Certify(whole.clone()));
+
+    // The cut will name the entry that the proposer settled a payment from. To the victim, that one held no news.
+    run_up_to(&mut cluster, 1_500);
+    let [first, second] = [0, 1].map(|_| {
+        let batch = cluster.batch(&[cluster.founding.transfer(ALICE, 0, SHOP, 1)]);
+        certified(&mut cluster, &batch, &[0, 1])
+    });
+    cluster.deliver(proposer, first.clone()).unwrap();
+    cluster.deliver(victim, second).unwrap();
+    cluster.deliver(victim, first).unwrap();
+
+    for variant in 0..600 {
+        let entry =
+            Entry::Batch(old.batch.clone(), cut_short(&cluster, &whole, [variant / 30, variant % 30]));
+        cluster.deliver(victim, entry).unwrap();
+    }
+    the_turn_succeeds(&mut cluster);
+}
+
+/// How many checkpoints are made in nine turns, if validator 2 hears nothing from its peers for the first 5 s of each.
+fn checkpoints_beside_a_laggard(is_fenced: bool) -> u64 {
+    let parameters = Parameters { checkpoint_bytes: 6_000, chunk_accounts: 2, ..Default::default() };
+    let mut cluster = Cluster::new(Founding::new(4, &[100, 100, 0, 0], parameters));
+    cluster.corrupt(LIAR, None);
+    cluster.crash(LIAR);
+    for step in 0..2_400 {
+        cluster.heal();
+        if !(5_000..29_000).contains(&(cluster.time(0).wall % TURN)) {
+            [0, 1].into_iter().for_each(|peer| cluster.cut_one_way(2, peer));
+        }
+        if step % 5 == 0 {
+            let next = cluster.account(0, BOB).next;
+            cluster.pay(cluster.founding.transfer(BOB, next, BOB, 1), HONEST);
+        }
+        if is_fenced {
+            let through = cluster.time(LIAR).wall - 3_000;
+            cluster.tell(LIAR, [2], Request::Report { through, fence: true, after: None });
+        }
+        cluster.run(110);
+    }
+    cluster.count(0, Event::Checkpointed)
+}
+
+#[test]
+fn a_liars_fences_spoil_no_cut() {
+    let [usual, fenced] = [false, true].map(checkpoints_beside_a_laggard);
+    assert!(usual > 0 && fenced == usual, "{usual} checkpoints without the liar's fences, and {fenced} with");
+}
+
+#[test]
 fn runs_that_wake_together_spoil_no_cut() {
     let (mut cluster, proposer) = before_a_turn(5_000);
     let voters: Vec<_> = HONEST.iter().copied().filter(|it| *it != proposer).collect();

@@ -4,8 +4,11 @@
 
 mod backlog;
 mod checkpoints;
+mod crowding;
 mod cuts;
 mod following;
+mod leftovers;
+mod lists;
 mod outlines;
 mod paying;
 mod reading;

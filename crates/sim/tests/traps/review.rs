@@ -2,8 +2,8 @@
 
 use super::*;
 use lantern_protocol::{
-    Checkpoint, Digest, Entry, Equivocation, MAX_RUN, Nonce, Position, Query, Read, Signed, State,
-    StateClaim, decode, encode,
+    Checkpoint, Digest, Equivocation, MAX_RUN, Nonce, Position, Query, Read, Signed, State, StateClaim,
+    decode, encode,
     wire::{Answer, Ask, Held, Letter, Mail, Page, Reply, Report, Request},
 };
 
@@ -66,11 +66,11 @@ fn a_proof_that_everyone_passed_over_blocks_no_read() {
         let [first, second] = [SHOP, RIVAL].map(|to| cluster.founding.transfer(ALICE, sequence, to, 1));
         Equivocation { first, second }
     });
-    let deliver = |proof: Equivocation| Request::Deliver(Entry::Equivocation(proof.into()));
+    let deliver = |proof: Equivocation| Request::Proofs(vec![proof]);
 
-    // One validator lists the higher proof. The others fetch it, and pass it over for the lower one.
-    cluster.tell(cluster.client(), [0], deliver(higher));
-    cluster.tell(cluster.client(), honest[1..].iter().copied(), deliver(lower));
+    // One validator keeps the higher proof. The others get it too, and pass it over for the lower one.
+    cluster.tell(liars[0], honest[1..].iter().copied(), deliver(lower));
+    cluster.tell(liars[0], honest.iter().copied(), deliver(higher));
     cluster.run(3_000);
     cluster.pay(lower.second, &honest);
 
@@ -215,12 +215,12 @@ fn a_stream_of_reads_pushes_out_only_its_own() {
 }
 
 #[test]
-fn one_account_cannot_fill_every_feed_with_proofs() {
+fn one_account_cannot_fill_every_log_with_proofs() {
     let mut cluster = cluster();
     for sequence in (0..500).rev() {
         let [first, second] = [SHOP, RIVAL].map(|to| cluster.founding.transfer(ALICE, sequence, to, 1));
-        let proof = Entry::Equivocation(Equivocation { first, second }.into());
-        cluster.ask(0, Request::Deliver(proof)).unwrap();
+        cluster.tell(LIAR, HONEST.iter().copied(), Request::Proofs(vec![Equivocation { first, second }]));
+        cluster.run(2);
     }
     cluster.run(2_000);
     for &validator in HONEST {

@@ -1,0 +1,21 @@
+# Attacks that we had only reasoned about
+
+`docs/security.md` listed several attacks as "not played out". We played them in the simulator. The tests are in `crates/sim/tests`.
+
+## Fences against cuts
+A validator may ask for a fence over anything 3 s old, and a signer checked its fence again once it had caught up with a cut. So one Byzantine validator
+cut the lag that a checkpoint tolerates from 10 s to 3 s. With one needed signer 5 s behind, nine turns made 5 checkpoints without the fences, and none with them.
+
+The second check is needed: a recovering peer relies on our report to cover every state that we will sign for an older cut. So the *fence* now waits, and is
+refused as early while such a cut is being settled. That delays a real recovery by ten seconds or so at worst. Giving fences a longer delay of their own would have delayed every recovery.
+
+## Keeping the room for parked batches full
+It worked (`traps/crowding.rs`). A validator that lacks one predecessor was handed padded batches that follow it, by a stranger or through one Byzantine
+feed. It then dropped every gateway's certificate, even those that it could settle at once, and under load it would have stopped voting.
+
+One limit covered all three ways in. Now fetched entries are counted apart, and deliveries are refused at half of the limit. The total is the same.
+We rejected dropping only the certificates that would park, since the attacker can put one such transfer in every honest batch.
+
+## Old entries against a cut
+It worked (`half_a_gigabyte_of_old_entries_spoils_no_cut`). A validator kept every entry that held no news, in case a cut named it, up to 400 MB. A stranger could fill
+that, which pushed out the one that mattered. A delivered entry without news is now neither kept nor marked as known. If a cut names it, it is in the proposer's feed, and is fetched.

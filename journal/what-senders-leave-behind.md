@@ -1,0 +1,36 @@
+# What senders leave behind
+
+## The problem
+Finishing took 1,024 transfers a turn, in order of time. A frozen account was retried with all its locks, so a hundred accounts with 1,024 locks each filled the
+turns for ever, and an honest abandoned payment took 25 s. Reads waited in the same line. Each proof of equivocation was an entry in every feed, fetched by itself.
+
+## What changed
+All figures are simulated time, from `crates/sim/tests/traps/leftovers.rs`, with four validators and links of a millisecond.
+
+| Case | Before | Change | The test's limit now |
+|---|---|---|---|
+| 100 frozen accounts with long runs | 25 s to finish | They have their own line, which goes last, and only the contested transfer is retried | 1.5 s |
+| A read, when one payer has crashed | 1,088 ms | Its locks are overdue after the settling time, without the floor of 700 ms | 700 ms |
+| A read behind 24,000 abandoned transfers | 5,835 ms | What a read waits for has its own line, which goes first | 1 s |
+| A read beside 2,000 equivocators a second | 4,546 ms | Both of those, and proofs in bulk | 1 s |
+| Senders who sit on certificates for 3 s | Patience rose for everyone | A late certificate counts for little while others come promptly | 1.5 s to finish |
+| Half of the committee frozen for 8 s | 55 batches waited at each | One unanswered batch for each validator on duty | 6 batches |
+
+Three thousand crashes a second, with three of ten validators dark, were each finished within 2 s both before and after.
+
+## Why not finish what a read waits for at once?
+Nearly every lock that a read finds is still with its gateway. A busy merchant is read all the time, so each payment to it would be batched twice. So
+the read first waits for twice the usual time from vote to certificate, and at least 250 ms.
+
+## Proofs
+| Option | Verdict |
+|---|---|
+| Many proofs to a feed entry | An entry is fetched once because everyone gives it the same id. Up to `n` validators find a contest at the same moment, and each would bundle it differently, so each follower would fetch it up to `n` times |
+| Proofs in no feed | Chosen. Only a lock's holder needs the proof, and a holder without one keeps handing its lock over. The validator on duty sends what it finds to everyone, and what it knew already to the holder |
+
+## What we got wrong
+We first capped the *average* time to a certificate by the time since the last prompt one. Once honest traffic paused, the cap rose twice as fast as any lock aged.
+Each sample is now capped as it is taken.
+
+## What is left
+On a network with no honest traffic at all, senders who sit on certificates look just like a backlog, and can raise patience to 5 s.
