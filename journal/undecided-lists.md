@@ -5,7 +5,7 @@
 kept it from ending. And one run had reported a pocketed transfer as "neither counted nor listed", 30 s after a split, which nobody had explained.
 
 ## Was that report a wrong answer?
-The run's record is gone, so we looked for every way to produce it. The check fails if the list lacks the transfer, *or if no list comes*.
+The run's record was not kept, so we looked for every way to produce it. The check fails if the list lacks the transfer, *or if no list comes*.
 
 - **A list that lacks it.** The simulator asked for lists and never looked at them. It now requires an honest page to show each pocketed transfer whose
   certificate has not come to light. On the old rules, 1,999 seeds listed 413 such transfers, and left none out.
