@@ -43,6 +43,7 @@ the day that it was written. [The design](../docs/design.md) describes the syste
 
 - [A wallet that cannot sign twice](wallet-outbox.md): the outbox, and how much can safely be spent.
 - [Saying what a wallet does not know](what-a-wallet-does-not-know.md): short histories, repeated payouts, and partial answers.
+- [Offering a stake](offering-a-stake.md): how much depth a payout is offered, and how a script consents.
 - [A client that trusts no gateway](trusting-no-gateway.md): racing gateways, and believing only proof.
 - [The TypeScript outbox has no lock](typescript-outbox.md): write-once names, and a test that could not fail.
 - [Verifying in JavaScript](verifying-in-javascript.md): what a second client showed about the first.

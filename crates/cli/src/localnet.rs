@@ -30,8 +30,8 @@ pub struct Args {
     /// The first gateway's port. If it is taken, or zero, any free one will do
     #[arg(long, default_value_t = 7368)]
     port: u16,
-    /// A new network's reserve: what it takes to open an account
-    #[arg(long, default_value = "0", value_name = "AMOUNT")]
+    /// A new network's reserve: what an account must keep, and the price of each step of depth
+    #[arg(long, default_value = "0.01", value_name = "AMOUNT")]
     reserve: String,
     /// How much log makes a checkpoint due, on a new network
     #[arg(long, default_value_t = 64 << 20)]

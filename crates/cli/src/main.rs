@@ -19,6 +19,7 @@ mod history;
 mod pay;
 mod payout;
 mod receipt;
+mod stake;
 mod verify;
 mod wallet;
 mod watch;
@@ -67,6 +68,8 @@ enum Command {
     Pay(pay::Args),
     /// Pay every row of a CSV file, once
     Payout(payout::Args),
+    /// Show the account's depth, which sets how fast it can pay many, or buy more
+    Stake(stake::Args),
     /// Show a balance that a quorum of validators signed
     Balance(balance::Args),
     /// Show what the wallet has sent and received
@@ -116,6 +119,7 @@ async fn run(command: Command, out: Output) -> anyhow::Result<()> {
         Command::Address(args) => address::run(args, out),
         Command::Pay(args) => pay::run(args, out).await,
         Command::Payout(args) => payout::run(args, out).await,
+        Command::Stake(args) => stake::run(args, out).await,
         Command::Balance(args) => balance::run(args, out).await,
         Command::History(args) => history::run(args, out).await,
         Command::Watch(args) => watch::run(args, out).await,

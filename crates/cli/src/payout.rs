@@ -7,7 +7,9 @@
 use crate::{
     options::{ClientOptions, RepeatOptions, WalletOptions},
     output::{Incomplete, Output},
-    prose, table,
+    prose,
+    stake::StakeOptions,
+    table,
 };
 use anyhow::{Result, ensure};
 use lantern_client::{Error, Fate, Payment, Sent};
@@ -24,6 +26,8 @@ pub struct Args {
     id: String,
     #[command(flatten)]
     repeat: RepeatOptions,
+    #[command(flatten)]
+    stake: StakeOptions,
     #[command(flatten)]
     wallet: WalletOptions,
     #[command(flatten)]
@@ -47,6 +51,8 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
     args.repeat.check(review)?;
 
     let wallet = args.wallet.unlock(wallet)?;
+    args.stake.offer(&wallet, &payments, review, out).await?;
+
     let bar = out.progress("paying", payments.len() as u64);
     let sent = wallet.pay_all(&payments, |done| bar.set_position(done as u64)).await.map_err(advise)?;
     drop(bar);

@@ -11,6 +11,9 @@ use std::{path::Path, process::Command};
 const README: &str = include_str!("../../../README.md");
 const WALLETS: &str = include_str!("../../../docs/wallets.md");
 
+/// The reserve that `lantern localnet` gives a reader of these pages.
+const AS_LOCALNET: &str = "--reserve 0.01";
+
 fn blocks<'a>(document: &'a str, language: &str) -> Vec<&'a str> {
     let fenced = document.split("```").skip(1).step_by(2);
     let blocks: Vec<_> = fenced.filter_map(|block| block.strip_prefix(language)).collect();
@@ -32,7 +35,7 @@ fn run(net: &Net, script: &str) {
 #[test]
 fn the_first_payment_verifies_with_the_network_stopped() {
     let [pay, verify] = blocks(README, "sh\n")[..] else { panic!("the README has other examples") };
-    let mut net = Net::start("");
+    let mut net = Net::start(AS_LOCALNET);
     run(&net, pay);
     assert_eq!(net.balance(net.address("bob")), 100_000 + 5_00);
     net.kill_all();
@@ -41,7 +44,7 @@ fn the_first_payment_verifies_with_the_network_stopped() {
 
 #[test]
 fn the_commands_work_in_order() {
-    let net = Net::start("");
+    let net = Net::start(AS_LOCALNET);
     run(&net, &blocks(WALLETS, "sh\n").concat());
     assert_eq!(net.balance(net.address("shop")), 100_000 + 5_00 + 12_50 + 1_00 + 3_00);
 }
@@ -49,7 +52,7 @@ fn the_commands_work_in_order() {
 #[tokio::test]
 async fn the_program_pays_once() {
     assert!(include_str!("../../client/examples/pay.rs").contains(&blocks(WALLETS, "rust\n").concat()));
-    let net = Net::start("");
+    let net = Net::start(AS_LOCALNET);
     let (network, wallet) = (net.path("localnet/network"), net.path("localnet/wallets/alice"));
     for _ in 0..2 {
         example::pay(&network, &wallet, net.address("shop")).await.unwrap();

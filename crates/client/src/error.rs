@@ -63,6 +63,8 @@ pub enum Error {
          the address again"
     )]
     Unspendable(Address),
+    #[error("that depth costs {price}, which is more than was agreed; nothing was signed")]
+    DepthCostsMore { price: String },
     #[error("the key `{0}` already names a different payment; nothing was signed")]
     KeyReused(String),
     #[error("`{0}` is not a gateway's URL, such as https://gateway.example")]
@@ -112,6 +114,7 @@ impl Error {
             Self::RecipientUnopened { .. } => "recipient_unopened",
             Self::Unspendable(_) => "unspendable",
             Self::NoReceipt(_) => "not_found",
+            Self::DepthCostsMore { .. } => "depth_costs_more",
             Self::KeyReused(_) => "key_reused",
             Self::Passphrase | Self::Locked => "passphrase",
             Self::TestKey => "test_key",

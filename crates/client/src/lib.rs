@@ -7,10 +7,12 @@ mod amount;
 mod client;
 mod error;
 mod link;
+mod stake;
 mod wallet;
 
 pub use amount::{AmountError, format_amount, parse_amount};
 pub use client::{Client, Paid, Payments, UndecidedList};
 pub use error::{Error, Hint};
 pub use link::{LinkError, PaymentLink};
+pub use stake::Stake;
 pub use wallet::{Fate, KeyFile, Listed, Payment, Phrase, Received, Review, Sent, Wallet, slip10};

@@ -1,10 +1,10 @@
 // The gateways' API, with every answer verified. A client holds no key and keeps no state.
 
-import { parseAddress, type Address } from "./address.ts";
+import { parseAddress, stakeAddress, type Address } from "./address.ts";
 import { demand, LanternError } from "./errors.ts";
 import { follow, type FeedOptions, type PaymentEvent } from "./feed.ts";
 import { Gateways, Problem, problemsIn, request, type Attempt } from "./gateways.ts";
-import type { Network } from "./network.ts";
+import type { Network, Stake } from "./network.ts";
 import { newQuery, verifyRead, verifyUndecided } from "./read.ts";
 import type { Balance, ReadProof, SignedPage, Undecided } from "./read.ts";
 import { verifyReceipt, type Receipt } from "./receipt.ts";
@@ -37,6 +37,12 @@ export class Client {
     return this.#first(async (gateway, signal) =>
       verifyRead(this.network, query, await request<ReadProof>(`${gateway}/v1/reads`, signal, query)),
     );
+  }
+
+  /** The stake of `account`, by a quorum read. */
+  async stake(account: Address): Promise<Stake> {
+    const { amount } = await this.balance(stakeAddress(parseAddress(account)));
+    return { amount, depth: this.network.depth(amount) };
   }
 
   /**

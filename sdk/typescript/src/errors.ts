@@ -15,6 +15,7 @@ const MESSAGES = {
   passphrase: "That passphrase is wrong. Try again, or restore the wallet from its recovery phrase.",
   insufficient_funds: "There is not enough in this wallet. Nothing was paid. Add funds, then try again.",
   unopened: "This is too little to open the recipient's account. Nothing was paid. Send more.",
+  depth_costs_more: "That depth costs more than was agreed. Nothing was paid.",
   unreachable: "The network cannot be reached. Nothing was lost. Check your connection, then try again.",
   not_found: "No gateway has this receipt. It may not exist yet, or may no longer be kept.",
   pending:

@@ -7,7 +7,7 @@ export { hasCode, LanternError, type ErrorCode } from "./errors.ts";
 export type { FeedOptions, PaymentEvent } from "./feed.ts";
 export { Key, newPhrase, type SealedKey } from "./key.ts";
 export { formatLink, hasExpired, parseLink, type Link } from "./link.ts";
-export { Network, type Genesis } from "./network.ts";
+export { Network, type Genesis, type Stake } from "./network.ts";
 export type { Store } from "./outbox.ts";
 export type { Balance, Undecided } from "./read.ts";
 export { verifyReceipt, type Receipt } from "./receipt.ts";

@@ -28,6 +28,18 @@ export interface Genesis {
   state: { transfers: number; accounts: number; manifest: Hex };
 }
 
+/** The depth of an account with no stake, and what each reserve in its stake adds. */
+const BASE_DEPTH = 16;
+/** The depth beyond which a stake buys nothing. */
+const MAX_DEPTH = 4096;
+
+/** What an account has staked, and what that has bought. */
+export interface Stake {
+  amount: bigint;
+  /** How many of its transfers one round trip can confirm. */
+  depth: number;
+}
+
 /** One validator's signature on the bytes of a statement. */
 export interface Claim {
   signer: number;
@@ -75,6 +87,19 @@ export class Network {
       demand(signed, "a signature is wrong, or was made for another network");
       previous = signer;
     }
+  }
+
+  /** The depth of an account whose stake address holds `stake`. With no reserve, depth is free. */
+  depth(stake: bigint): number {
+    const reserve = BigInt(this.genesis.parameters.reserve);
+    if (reserve === 0n) return MAX_DEPTH;
+    return Math.min(BASE_DEPTH * (1 + Number(stake / reserve)), MAX_DEPTH);
+  }
+
+  /** What it costs to raise `stake` to `depth`, or to the greatest depth if that is less. It is whole reserves. */
+  priceOfDepth(stake: Stake, depth: number): bigint {
+    const lacking = Math.max(0, Math.min(depth, MAX_DEPTH) - stake.depth);
+    return BigInt(Math.ceil(lacking / BASE_DEPTH)) * BigInt(this.genesis.parameters.reserve);
   }
 
   /** From what a person wrote, such as "12.50", to the smallest unit. Never rounds. */

@@ -4,13 +4,13 @@
 // that the slot is next and the money is there. An unfunded transfer would stay valid for ever, and
 // so hold up the account, yet no validator would keep it for a restored wallet to find.
 
-import { checkRecipient, parseAddress, type Address } from "./address.ts";
+import { checkRecipient, parseAddress, stakeAddress, type Address } from "./address.ts";
 import { hex } from "./bytes.ts";
 import type { Client } from "./client.ts";
 import { hasCode, LanternError } from "./errors.ts";
 import type { Key } from "./key.ts";
 import { hasExpired, parseLink, type Link } from "./link.ts";
-import { checkAmount } from "./network.ts";
+import { checkAmount, type Stake } from "./network.ts";
 import { Outbox, type Store } from "./outbox.ts";
 import type { Balance } from "./read.ts";
 import type { Receipt } from "./receipt.ts";
@@ -93,6 +93,25 @@ export class Wallet {
     return this.pay({ ...link, amount });
   }
 
+  /**
+   * Raises the account's depth to at least `depth`, for at most `limit`. **The money is gone for good.** This
+   * pays only for what is lacking, so it is safe to repeat after any failure.
+   */
+  async buyDepth(depth: number, limit: bigint): Promise<Stake> {
+    // An earlier purchase may be pending, and the read must count it.
+    await this.sync();
+    const stake = await this.#client.stake(this.address);
+
+    const price = this.#client.network.priceOfDepth(stake, depth);
+    if (price === 0n) return stake;
+    if (!(price <= limit)) throw new LanternError("depth_costs_more");
+
+    // Every process that makes this purchase at once gives it the same reference, so only one of them pays.
+    const reference = stake.depth.toString(16).padStart(32, "0");
+    await this.pay({ recipient: stakeAddress(this.address), amount: price, reference });
+    return this.#client.stake(this.address);
+  }
+
   /** Finishes every pending transfer, and returns the verified balance. Call it at start. */
   sync(): Promise<Balance> {
     return this.#inTurn(() => this.#catchUp());
@@ -148,7 +167,11 @@ export class Wallet {
 
   async #checkFunds(balance: Balance, recipient: Address, amount: bigint): Promise<void> {
     const reserve = BigInt(this.#client.network.genesis.parameters.reserve);
-    if (amount + reserve > balance.amount) throw new LanternError("insufficient_funds");
+    if (amount > balance.amount) throw new LanternError("insufficient_funds");
+    if (amount + reserve > balance.amount) {
+      const message = `An account must keep ${this.#client.network.formatAmount(reserve)}. Nothing was paid. Pay less, or add funds.`;
+      throw new LanternError("insufficient_funds", { message });
+    }
     if (amount < reserve && (await this.#client.balance(recipient)).credited === 0n)
       throw new LanternError("unopened");
   }

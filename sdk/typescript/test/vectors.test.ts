@@ -3,7 +3,7 @@
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { addressBytes, toAddress } from "../src/address.ts";
+import { addressBytes, stakeAddress, toAddress } from "../src/address.ts";
 import { isSigned, isWeak } from "../src/crypto.ts";
 import {
   Key,
@@ -21,10 +21,11 @@ import { alice, bob, network, vectors } from "./support/vectors.ts";
 const INVALID = { code: "invalid" };
 
 test("keys and addresses", () => {
-  for (const { seed, public: key, address } of vectors.keys) {
+  for (const { seed, public: key, address, stake } of vectors.keys) {
     assert.equal(new Key(hexToBytes(seed)).address, address);
     assert.equal(bytesToHex(addressBytes(address)), key);
     assert.equal(parseAddress(` ${address.toUpperCase()}\n`), address);
+    assert.equal(stakeAddress(address), stake);
     assert.ok(!isWeak(hexToBytes(key)));
   }
   for (const { name, text } of vectors.bad_addresses)

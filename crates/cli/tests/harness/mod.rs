@@ -112,8 +112,11 @@ fn ports(dir: &Path, folder: &NetworkFolder) -> BTreeSet<u16> {
 }
 
 impl Net {
-    /// Founds a network with these options of `lantern localnet`, and starts nothing.
+    /// Founds a network with these options of `lantern localnet`, and starts nothing. Unless they name a
+    /// reserve there is none, so that every account has full depth, and can spend all that it holds.
     pub fn prepare(options: &str) -> Self {
+        let options =
+            if options.contains("--reserve") { options.into() } else { format!("--reserve 0 {options}") };
         let dir = tempfile::tempdir().unwrap();
         // A port is free until its server starts, and again while it is down, so two tests could draw the same.
         static DRAWN: Mutex<BTreeSet<u16>> = Mutex::new(BTreeSet::new());

@@ -4,7 +4,10 @@
 //! transfers that the account signed in another folder: before a restore, or since a backup was taken. The
 //! wallet cannot tell what those were for, but it can count them, since every transfer takes one slot.
 
-use super::{Payment, Wallet, sign::lookup};
+use super::{
+    Payment, Wallet,
+    sign::{available, lookup},
+};
 use crate::Error;
 
 /// Where a list of payments stands.
@@ -15,6 +18,8 @@ pub struct Review {
     /// How many transfers the account has signed elsewhere that could be some of those. Unless this is zero,
     /// signing the rest may pay someone twice.
     pub signed_elsewhere: u64,
+    /// What the account could still spend after paying the rest. It is zero if there is no rest.
+    pub spare: u128,
 }
 
 impl Wallet {
@@ -23,23 +28,37 @@ impl Wallet {
         let payments = payments.to_vec();
         let count_unsigned = self.transact(move |books| {
             let mut unsigned = 0;
+            let mut needed = 0;
             // A list is signed in order, so its unsigned part can only lie in slots after its signed part.
             let mut first_suspect = 0;
             for payment in &payments {
                 match lookup(&books, payment)? {
                     Some(signed) => first_suspect = first_suspect.max(signed.transfer.sequence + 1),
-                    None => unsigned += 1,
+                    None => {
+                        unsigned += 1;
+                        needed += u128::from(payment.amount);
+                    }
                 }
             }
-            Ok((unsigned, first_suspect))
+            Ok((unsigned, needed, first_suspect))
         });
-        let (unsigned, first_suspect) = count_unsigned.await?;
+        let (unsigned, needed, first_suspect) = count_unsigned.await?;
         if unsigned == 0 {
             return Ok(Review::default());
         }
 
-        let next = self.sync_before_signing().await?.tally.next;
+        let synced = self.sync_before_signing().await?;
+        let next = synced.tally.next;
         let signed_here = self.transact(move |books| Ok(books.signed_here(first_suspect..next)?)).await?;
-        Ok(Review { unsigned, signed_elsewhere: next.saturating_sub(first_suspect) - signed_here })
+        Ok(Review {
+            unsigned,
+            signed_elsewhere: next.saturating_sub(first_suspect) - signed_here,
+            spare: available(self.client.network(), synced.credited, synced.tally).saturating_sub(needed),
+        })
+    }
+
+    /// Fails as [`Self::pay_all`] would if any of `payments` could not settle, and signs nothing.
+    pub async fn check_all(&self, payments: &[Payment]) -> Result<(), Error> {
+        self.sign_first(0, payments).await.map(drop)
     }
 }

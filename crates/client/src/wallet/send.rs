@@ -25,7 +25,7 @@ impl Wallet {
         payments: &[Payment],
         mut progress: impl FnMut(usize),
     ) -> Result<Vec<Sent>, Error> {
-        self.sign_first(0, payments).await?;
+        self.check_all(payments).await?;
         let mut done = Vec::with_capacity(payments.len());
         for run in payments.chunks(MAX_RUN) {
             let sequences: Vec<_> =

@@ -114,8 +114,13 @@ pub(super) fn lookup(books: &Books<'_>, payment: &Payment) -> Result<Option<Sign
     Ok(Some(sent.signed))
 }
 
+/// What the account can still sign away.
+pub(super) fn available(network: &Network, credited: u128, tally: Tally) -> u128 {
+    credited.saturating_sub(tally.debited + u128::from(network.parameters().reserve))
+}
+
 fn afford(network: &Network, credited: u128, tally: Tally, needed: u128) -> Result<(), Error> {
-    let available = credited.saturating_sub(tally.debited + u128::from(network.parameters().reserve));
+    let available = available(network, credited, tally);
     if needed <= available {
         return Ok(());
     }

@@ -15,7 +15,7 @@ use std::{
     time::Duration,
 };
 
-/// What every account opens with, except [`unopened`].
+/// What every account opens with, except [`unopened`] and stakes.
 pub const FUNDS: u64 = 1_000;
 pub const RESERVE: u64 = 10;
 
@@ -125,7 +125,7 @@ impl Fake {
     }
 
     fn counters(&self, account: Address) -> Counters {
-        let opening = if account == unopened() { 0 } else { FUNDS };
+        let opening = if account == unopened() || !account.is_point() { 0 } else { FUNDS };
         let mut counters = Counters { credited: opening.into(), ..Counters::default() };
         for transfer in self.ledger().settled.values() {
             counters.next += u64::from(transfer.sender == account);

@@ -149,3 +149,19 @@ async fn a_liar_cannot_keep_a_wallet_waiting_for_a_receipt_that_has_expired() {
         assert_eq!(Wallet::open(scene.folder.path(), client).unwrap().finish().await.unwrap(), 1);
     }
 }
+
+#[tokio::test]
+async fn depth_is_bought_in_whole_reserves_within_the_limit_and_a_pending_purchase_counts() {
+    let scene = Scene::new();
+    let wallet = scene.open(&[Honest]).await;
+    let refused = wallet.buy_depth(33, 2 * RESERVE - 1).await;
+    assert!(matches!(refused, Err(Error::DepthCostsMore { .. })));
+    assert!(wallet.sent(1).await.unwrap().is_empty());
+
+    let pending = scene.open(&[Refuses(Code::Invalid)]).await.buy_depth(17, RESERVE).await;
+    assert!(matches!(pending, Err(Error::Pending(_))));
+    for _ in 0..2 {
+        let stake = wallet.buy_depth(33, 2 * RESERVE).await.unwrap();
+        assert_eq!((stake.amount, stake.depth), (2 * RESERVE, 48));
+    }
+}

@@ -10,6 +10,7 @@ import {
   Key,
   NO_REFERENCE,
   signTransfer,
+  stakeAddress,
   transferId,
   verifyReceipt,
   Wallet,
@@ -50,6 +51,23 @@ test("Rust and TypeScript read each other's phrases, links and receipts", async 
   const paid = verifyReceipt(network, await lantern("pay", link));
   assert.deepEqual([paid.recipient, paid.amount, paid.reference], [recipient, "1250", reference(1)]);
   assert.equal((await client.balance(recipient)).amount, 2150n);
+});
+
+test("depth is bought once, within the limit, and nobody else's stake can be paid", async (t) => {
+  const { network, client, funded } = await localnet(t, "--reserve", "1");
+  const { wallet, key } = await funded("10");
+  const stake = await client.stake(key.address);
+  assert.deepEqual([stake.depth, network.priceOfDepth(stake, 50)], [16, 300n]);
+  assert.equal(network.priceOfDepth(stake, 1e6), 255_00n);
+  await assert.rejects(wallet.buyDepth(50, 299n), { code: "depth_costs_more" });
+  await assert.rejects(wallet.pay({ recipient: stakeAddress(recipient), amount: 100n }), {
+    code: "unspendable",
+  });
+
+  const bought = await Promise.all([1, 2, 3].map(() => wallet.buyDepth(50, 300n)));
+  bought.push(await wallet.buyDepth(64, 0n));
+  for (const stake of bought) assert.deepEqual(stake, { amount: 300n, depth: 64 });
+  assert.equal((await client.balance(key.address)).amount, 700n);
 });
 
 test("payers are killed, and so are a validator and a gateway; a feed sees each order paid once", async (t) => {

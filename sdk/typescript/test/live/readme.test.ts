@@ -13,7 +13,7 @@ import { localnet } from "../support/localnet.ts";
 const PACKAGE = fileURLToPath(new URL("../..", import.meta.url));
 
 test("the README's examples print what it says", async (t) => {
-  const { cwd, gateways, lantern } = await localnet(t);
+  const { cwd, gateways, lantern } = await localnet(t, "--reserve", "0.01");
   const blocks = readFileSync(join(PACKAGE, "README.md"), "utf8").matchAll(/^```js\n(.*?)^```/gms);
   const program = [...blocks].map(([, code]) => code).join("\n");
   writeFileSync(join(cwd, "example.mjs"), program);
@@ -39,5 +39,5 @@ test("the README's examples print what it says", async (t) => {
     printed,
     [...program.matchAll(/console\.log.*; \/\/ (.*)/g)].map(([, said]) => said),
   );
-  assert.equal(printed.length, 4);
+  assert.equal(printed.length, 6);
 });

@@ -15,7 +15,9 @@ import { fileStore } from "../../src/node.ts";
 const LANTERN =
   process.env.LANTERN ?? fileURLToPath(new URL("../../../../target/debug/lantern", import.meta.url));
 
+/** Unless `options` name a reserve there is none, so that an account can spend all that it holds. */
 export async function localnet(t: TestContext, ...options: string[]) {
+  if (!options.includes("--reserve")) options.push("--reserve", "0");
   const cwd = mkdtempSync(join(tmpdir(), "lantern-ts-"));
   const child = spawn(LANTERN, ["localnet", "--json", "--port", "0", "--gateways", "2", ...options], {
     cwd,

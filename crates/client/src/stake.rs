@@ -1,0 +1,72 @@
+//! Buying depth: how many of an account's transfers one round trip can confirm.
+//!
+//! Depth only sets the speed, so nothing here is needed to pay. A stake can never be taken back, so a wallet
+//! buys only when it is asked to, and never for more than its caller has agreed.
+
+use crate::{Client, Error, Fate, Payment, Wallet, format_amount};
+use lantern_protocol::{Address, Parameters};
+
+/// What an account has staked, and what that has bought.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Stake {
+    /// The balance of its stake address.
+    pub amount: u64,
+    /// How many of its transfers one round trip can confirm.
+    pub depth: u16,
+}
+
+impl Stake {
+    /// What it costs to raise this to `depth`, or to the greatest depth if that is less.
+    ///
+    /// The price is whole reserves, because a smaller payment cannot open a stake address, and buys nothing.
+    pub fn price(&self, parameters: &Parameters, depth: usize) -> u64 {
+        parameters.stake_for(depth).saturating_sub(parameters.stake_for(self.depth.into()))
+    }
+}
+
+impl Client {
+    /// The stake of `account`, by a quorum read.
+    pub async fn stake(&self, account: Address) -> Result<Stake, Error> {
+        let balance = self.read(account.stake_address()).await?.amount;
+        let amount = u64::try_from(balance).unwrap_or(u64::MAX);
+        Ok(Stake { amount, depth: self.network().parameters().depth(amount) })
+    }
+}
+
+impl Wallet {
+    /// Raises the account's depth to at least `depth`, for at most `limit`. **The money is gone for good.**
+    ///
+    /// This pays only for what is lacking, so it is safe to repeat after any failure. Call it before signing many
+    /// payments: it has to wait for all that are signed already.
+    pub async fn buy_depth(&self, depth: usize, limit: u64) -> Result<Stake, Error> {
+        // An earlier purchase may be pending, and the read must count it.
+        self.finish().await?;
+        let network = self.client().network();
+        let stake = self.client().stake(self.address()).await?;
+
+        let price = stake.price(network.parameters(), depth);
+        if price == 0 {
+            return Ok(stake);
+        }
+        if price > limit {
+            return Err(Error::DepthCostsMore { price: format_amount(price, network.genesis().decimals) });
+        }
+
+        let key = Some(self.purchase_key(stake, price).await?);
+        let recipient = self.address().stake_address();
+        self.pay(Payment { recipient, amount: price, key, ..Payment::default() }).await?;
+        self.client().stake(self.address()).await
+    }
+
+    /// A key that is the same for every process that makes this purchase at once, so that only one of them pays.
+    async fn purchase_key(&self, stake: Stake, price: u64) -> Result<String, Error> {
+        let mut attempt = 0;
+        loop {
+            let key = format!("stake/{}/{price}/{attempt}", stake.depth);
+            if self.find(&key).await?.is_none_or(|earlier| earlier.fate != Fate::Beaten) {
+                return Ok(key);
+            }
+            attempt += 1;
+        }
+    }
+}
