@@ -8,8 +8,8 @@ mod check;
 mod parts;
 
 pub use parts::{
-    Delivery, Export, Held, Letter, Look, Mail, Page, Payments, Phase, Refusal, Rejection, Report, Status,
-    Trail,
+    Delivery, Export, Held, Letter, Look, Mail, Notice, Notices, Page, Payments, Phase, Refusal, Rejection,
+    Report, Status, Trail,
 };
 
 use crate::{
@@ -33,6 +33,12 @@ pub const PAGE_OUTLINES: usize = 256 << 10;
 
 /// The most accounts in a [`Request::Payments`].
 pub const MAX_WATCHED: usize = 4096;
+
+/// The most recipients in a [`Request::Notices`].
+pub const MAX_NOTICED: usize = 65_536;
+
+/// The most notices in a page of [`Notices`].
+pub const MAX_NOTICES: usize = 32_768;
 
 /// A request, with a number of the asker's choice.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -122,6 +128,13 @@ pub enum Request {
     Vouch(Vec<Vote>),
     /// Validators only: these slots are contested. At most as many as a batch has transfers. Gets no reply.
     Proofs(Vec<Equivocation>),
+    /// Name the payments that [`Request::Payments`] would list, without their receipts. Gets [`Reply::Notices`].
+    Notices {
+        /// At most [`MAX_NOTICED`] accounts, each by its [`Notices::prefix`].
+        recipients: Vec<u64>,
+        /// Where to resume.
+        from: Position,
+    },
 }
 
 /// What a validator says. It says nothing that its disk does not yet hold.
@@ -168,4 +181,6 @@ pub enum Reply {
     Report(Box<Report>),
     /// The whole request was turned down, and changed nothing.
     Rejected(Rejection),
+    /// The names of payments.
+    Notices(Notices),
 }

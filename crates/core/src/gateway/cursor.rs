@@ -3,13 +3,17 @@
 use lantern_protocol::{Invalid, Position, ValidatorId};
 use std::{fmt, str::FromStr};
 
-/// The most validators that a cursor names.
-pub(super) const MAX_SOURCES: usize = 64;
-
-/// For each of a few validators, a position before which the subscriber has every payment in that
-/// validator's feed. A cursor that names none stands before all that is kept, and is written `oldest`.
+/// For each validator, a position before which the subscriber has every payment in that validator's feed.
+/// One that is not named is read from its start. A cursor that names none is written `oldest`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Cursor(pub(super) Vec<(ValidatorId, Position)>);
+
+impl Cursor {
+    pub(super) fn position(&self, validator: ValidatorId) -> Position {
+        let found = self.0.binary_search_by_key(&validator, |(named, _)| *named);
+        found.map_or_else(|_| Position::default(), |at| self.0[at].1)
+    }
+}
 
 impl fmt::Display for Cursor {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -34,7 +38,6 @@ impl FromStr for Cursor {
         };
         let sources: Vec<(ValidatorId, _)> =
             text.split('-').map(part).collect::<Option<_>>().ok_or(Invalid::Encoding)?;
-        let fits = sources.len() <= MAX_SOURCES && sources.is_sorted_by(|a, b| a.0 < b.0);
-        if fits { Ok(Self(sources)) } else { Err(Invalid::Encoding) }
+        if sources.is_sorted_by(|a, b| a.0 < b.0) { Ok(Self(sources)) } else { Err(Invalid::Encoding) }
     }
 }

@@ -31,7 +31,8 @@ pub struct Settings {
     pub refused_hold_ms: Millis,
     /// How long a transfer is tried again while its outcome is unknown.
     pub pending_hold_ms: Millis,
-    /// How many validators a payment feed reads, up to `f + 1`. It misses nothing if one is honest.
+    /// How many validators the payment feed polls ten times a second, up to `f + 1`. If all of those hide a
+    /// payment, it comes from the others about three seconds later.
     pub feed_sources: usize,
     /// How much padding is sent down each new link. TCP starts slowly, and on a far link would otherwise
     /// hold up the first second of a burst.

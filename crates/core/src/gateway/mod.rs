@@ -29,7 +29,6 @@ mod pool;
 mod reads;
 mod relay;
 mod seniority;
-mod subscriber;
 mod surveys;
 mod tally;
 mod verdict;
@@ -185,7 +184,7 @@ impl Gateway {
         match reply {
             Reply::Letter(letter) => relay::carry(context, from, letter),
             reply if self.surveys.awaits(id) => self.surveys.hear(context, from, id, reply),
-            reply if self.feed.awaits(id) => self.feed.hear(context, from, id, reply),
+            reply if self.feed.awaits(from, id) => self.feed.hear(context, from, id, reply),
             reply if self.reads.awaits(id) => {
                 for subscriber in self.reads.hear(context, from, id, reply) {
                     self.feed.met(context, subscriber, from);

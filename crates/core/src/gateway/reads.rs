@@ -42,7 +42,7 @@ const LIFETIME: Millis = 30_000;
 #[derive(Clone, Copy)]
 pub enum Reader {
     Caller(Ticket),
-    /// A subscriber to the feed, and when its handover started. It only needs to know who has answered.
+    /// A subscriber to the feed, and when its audit started. It only needs to know who has answered.
     Subscriber(Ticket, Millis),
 }
 
@@ -247,7 +247,7 @@ impl Round {
         if self.is_late(context) {
             return true;
         }
-        // A subscriber's sources need not be among the first to answer.
+        // Those who can vouch for a subscriber need not be among the first to answer.
         if self.answers.len() >= quorum
             && (self.subscribers().next().is_none()
                 || now >= self.started + ASK_AGAIN_AFTER

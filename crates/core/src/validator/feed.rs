@@ -131,6 +131,11 @@ impl Feed {
         }
     }
 
+    /// The index of every entry from `index` on, unless the list no longer reaches back that far.
+    pub fn indexes_from(&self, index: u64) -> Option<impl Iterator<Item = u64>> {
+        (index >= self.covers[0].index).then(|| self.from(index).map(|listed| listed.index))
+    }
+
     fn from(&self, index: u64) -> impl Iterator<Item = &Listed> {
         self.listed.range(self.listed.partition_point(|listed| listed.index < index)..)
     }

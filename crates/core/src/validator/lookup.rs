@@ -1,22 +1,25 @@
 //! Answers that are read from the disk: receipts, entries, payments and blobs.
 //!
 //! There is no index by recipient. A merchant's payments are found by reading the feed, as an indexer
-//! would, and each request reads a bounded stretch of it.
+//! would, and each request reads a bounded stretch of it. The last few seconds are still in memory, so a
+//! gateway that keeps up costs one table lookup for each transfer.
 
 use super::{
-    Disk,
+    Disk, Hasher,
     record::{entry_weight, read_entry},
 };
 use lantern_protocol::{
     Address, Bundle, Digest, Entry, Network, Position, Prover, Slot, Transfer,
-    wire::{Export, MAX_PAGE, Payments, Rejection, Reply},
+    wire::{Export, MAX_NOTICES, MAX_PAGE, Notice, Notices, Payments, Rejection, Reply},
 };
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::Arc};
 
 /// A reply holds one item, and then more while they stay within this many bytes.
 const REPLY_BYTES: usize = 2 << 20;
 /// The most bytes of entries that one request may have read.
 const SCAN_BYTES: usize = 8 << 20;
+/// An entry that is in memory need not be read, decoded and hashed, so it counts for this much less.
+const MEMORY_SPEEDUP: usize = 16;
 /// About what one transfer takes in a bundle, with its path.
 const INCLUSION_BYTES: usize = 560;
 
@@ -27,17 +30,20 @@ pub(super) enum Lookup {
     /// The entries in the records at these indexes.
     Entries(Vec<u64>),
     Payments(Vec<Address>, Stretch),
+    Notices(Vec<u64>, Hasher, Stretch),
     Export(Stretch),
     Blob(Digest),
 }
 
 /// The part of the feed that a client has yet to read.
-#[derive(Clone, Copy, Debug)]
+#[derive(Debug)]
 pub(super) struct Stretch {
     pub from: u64,
     pub end: Position,
     /// Whether it misses transfers that came in a checkpoint.
     pub gap: bool,
+    /// Which of its first records are entries, if that is known, each with the entry if that is still in memory.
+    pub listed: Option<Vec<(u64, Option<Arc<Entry>>)>>,
 }
 
 impl Lookup {
@@ -60,7 +66,7 @@ impl Lookup {
                         .collect(),
                 )
             }
-            Self::Payments(accounts, stretch) => {
+            Self::Payments(accounts, mut stretch) => {
                 let accounts: BTreeSet<_> = accounts.into_iter().collect();
                 let (wanted, mut is_unproved) = (|it: &Transfer| accounts.contains(&it.recipient), false);
                 let (bundles, until, gap) = stretch.scan(disk, |entry| {
@@ -73,7 +79,18 @@ impl Lookup {
                 });
                 Reply::Payments(Payments { bundles, until, end: stretch.end, gap: gap || is_unproved })
             }
-            Self::Export(stretch) => {
+            Self::Notices(recipients, hasher, mut stretch) => {
+                let mut watched = hashbrown::HashSet::with_hasher(hasher);
+                watched.extend(recipients);
+                let (found, until, gap) = stretch.scan(disk, |entry| {
+                    let found = notices(network, &entry, |transfer| {
+                        watched.contains(&Notices::prefix(&transfer.recipient))
+                    });
+                    Some((found.len() * REPLY_BYTES / MAX_NOTICES, found))
+                });
+                Reply::Notices(Notices { notices: found.concat(), until, end: stretch.end, gap })
+            }
+            Self::Export(mut stretch) => {
                 let (entries, until, gap) = stretch.scan(disk, |entry| Some((entry_weight(&entry), entry)));
                 Reply::Export(Export { entries, until, end: stretch.end, gap })
             }
@@ -86,26 +103,44 @@ impl Stretch {
     /// Reads entries in order, and collects what `pick` makes of them, with its size, while there is room.
     /// Also returns where it stopped, and whether it missed anything.
     fn scan<T>(
-        self,
+        &mut self,
         disk: &dyn Disk,
         mut pick: impl FnMut(Entry) -> Option<(usize, T)>,
     ) -> (Vec<T>, Position, bool) {
-        let (mut index, mut gap) = (self.from.max(disk.first()), self.gap || self.from < disk.first());
-        let last = self.end.index.min(index + MAX_PAGE as u64);
-        let (mut picked, mut room, mut scanned) = (Vec::new(), Room::default(), 0);
-        while index < last && scanned < SCAN_BYTES {
-            let entry = read_entry(disk, index);
-            gap |= entry.is_err();
-            if let Ok(Some(entry)) = entry {
-                scanned += entry_weight(&entry);
-                match pick(entry) {
-                    Some((size, _)) if !room.take(size) => break,
-                    item => picked.extend(item.map(|(_, item)| item)),
-                }
+        let first = self.from.max(disk.first());
+        let mut gap = self.gap || self.from < first;
+        let records = self.listed.take().unwrap_or_else(|| {
+            (first..self.end.index).take(MAX_PAGE + 1).map(|index| (index, None)).collect()
+        });
+
+        let mut picked = Vec::new();
+        let mut room = Room::default();
+        let mut scanned = 0;
+        let mut until = self.end;
+        for (count, (index, at_hand)) in records.into_iter().enumerate() {
+            if count == MAX_PAGE || scanned >= SCAN_BYTES {
+                until.index = index;
+                break;
             }
-            index += 1;
+
+            let speed = if at_hand.is_some() { MEMORY_SPEEDUP } else { 1 };
+            let entry = match at_hand {
+                Some(entry) => Ok(Some(Arc::unwrap_or_clone(entry))),
+                None => read_entry(disk, index),
+            };
+            gap |= entry.is_err();
+            let Ok(Some(entry)) = entry else { continue };
+            scanned += entry_weight(&entry) / speed;
+
+            match pick(entry) {
+                Some((size, _)) if !room.take(size) => {
+                    until.index = index;
+                    break;
+                }
+                item => picked.extend(item.map(|(_, item)| item)),
+            }
         }
-        (picked, Position { index, ..self.end }, gap)
+        (picked, until, gap)
     }
 }
 
@@ -120,6 +155,16 @@ impl Room {
         self.used += bytes;
         is_first || self.used <= REPLY_BYTES
     }
+}
+
+/// Notices of the certified transfers of `entry` that are `wanted`.
+fn notices(network: &Network, entry: &Entry, wanted: impl Fn(&Transfer) -> bool) -> Vec<Notice> {
+    let transfers = entry.transfers();
+    if !transfers.iter().any(&wanted) {
+        return Vec::new();
+    }
+    let certified = entry.certified(network).into_iter().flatten().map(|leaf| &transfers[leaf]);
+    certified.filter(|transfer| wanted(transfer)).map(Notice::of).collect()
 }
 
 /// Receipts for the certified transfers of `entry` that are `wanted`, if there are any.

@@ -63,7 +63,7 @@ use job::Outcome;
 use lantern_protocol::{
     Account, Address, Equivocation, Millis, Network, Position, Read, SecretKey, Signed, Slot, Statement,
     ValidatorId,
-    wire::{Answer, Ask, Look, Phase, Rejection, Reply, Request, Status},
+    wire::{Answer, Ask, Look, MAX_PAGE, Phase, Rejection, Reply, Request, Status},
 };
 use lookup::{Lookup, Stretch};
 use post::Return;
@@ -218,6 +218,9 @@ impl Validator {
             Request::Payments { accounts, from } => {
                 self.look_up(to, Lookup::Payments(accounts, self.stretch(from)))
             }
+            Request::Notices { recipients, from } => {
+                self.look_up(to, Lookup::Notices(recipients, self.hasher.clone(), self.stretch(from)))
+            }
             Request::Export(from) => self.look_up(to, Lookup::Export(self.stretch(from))),
             Request::Status => self.reply_at_once(to, Reply::Status(self.status())),
             Request::Checkpoint => {
@@ -326,7 +329,14 @@ impl Validator {
     fn stretch(&self, cursor: Position) -> Stretch {
         let end = self.position();
         let from = if cursor.incarnation == end.incarnation { cursor.index.min(end.index) } else { 0 };
-        Stretch { from, end, gap: self.base.as_ref().is_some_and(|base| base.installed.is_after(from)) }
+        let gap = self.base.as_ref().is_some_and(|base| base.installed.is_after(from));
+
+        let at_hand = self.recent.since(from);
+        let listed = self.feed.indexes_from(from).map(|indexes| {
+            let entry = |index| (index, at_hand.get(&index).map(|&entry| entry.clone()));
+            indexes.take(MAX_PAGE + 1).map(entry).collect()
+        });
+        Stretch { from, end, gap, listed }
     }
 
     fn sign<T: Statement>(&self, statement: T) -> Signed<T> {

@@ -7,8 +7,11 @@
 //! that it takes, and no more, and entries that settled nothing cannot push out those that did.
 
 use super::{record::entry_weight, settle::Learnt};
-use lantern_protocol::{Entry, EntryId, Millis, Transfer};
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use lantern_protocol::{Entry, EntryId, Millis, Transfer, wire::MAX_PAGE};
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
+};
 
 /// However fast a validator catches up, it remembers no more transfers than this.
 const MAX_TRANSFERS: usize = 4 << 20;
@@ -87,6 +90,13 @@ impl Recent {
             ids.insert(step.learnt.id);
         }
         (ids, None)
+    }
+
+    /// Entries from the record at `index` on, by their records. It spares reading them from the disk, and need not
+    /// hold them all: it looks only at the latest few steps.
+    pub fn since(&self, index: u64) -> BTreeMap<u64, &Arc<Entry>> {
+        let latest = self.steps().rev().take(2 * MAX_PAGE).map(|step| &step.learnt);
+        latest.filter(|learnt| learnt.index >= index).map(|learnt| (learnt.index, &learnt.entry)).collect()
     }
 
     /// Every entry that came lately, whether it settled anything or not.

@@ -1,7 +1,7 @@
 //! A subscriber misses no payment, through any change of gateway or of sources.
 
 use crate::{
-    scripted::Role,
+    scripted::{Role, Scripted},
     world::{World, wallet},
 };
 use lantern_core::gateway::{Cursor, Effect, Input, Ticket};
@@ -85,7 +85,14 @@ fn a_cursor_resumes_at_another_gateway_although_one_source_died_and_one_censors(
     trade(&mut world, 120);
     world.run(500);
     assert_none_missed(&world, &[1, 2]);
-    assert!(!sources(&cursor(&world, 2)).contains(&old[0]), "the handover finished");
+
+    // The new cursor does not depend on the dead source: it repeats nothing, and goes on to what is new.
+    world.run(5_000);
+    let left = cursor(&world, 2);
+    subscribe(&mut world, 0, 3, Some(&left));
+    trade(&mut world, 1);
+    world.run(500);
+    assert_eq!(amounts(&world, 3).len(), 1);
 }
 
 #[test]
@@ -129,14 +136,124 @@ fn pruned_history_is_reported_as_a_gap() {
 }
 
 #[test]
-fn liars_cannot_outvote_the_one_honest_source_on_a_gap() {
+fn liars_cannot_hide_a_gap() {
     let mut world = World::new(7, 20);
     trade(&mut world, 3);
     world.cast(0..2, Role::Censor);
-    world.validators[2].keeps = false;
+    world.validators[2..].iter_mut().for_each(|validator| validator.keeps = false);
     subscribe(&mut world, 1, 1, Some("0.0.0-1.0.0-2.0.0"));
     world.run(100);
     assert!(events(&world, 1).any(|event| event.gap));
+}
+
+#[test]
+fn a_payment_comes_as_long_as_one_honest_validator_keeps_it() {
+    let mut world = World::new(7, 20);
+    trade(&mut world, 3);
+    world.cast(0..2, Role::Censor);
+    world.validators[2..6].iter_mut().for_each(|validator| validator.keeps = false);
+    subscribe(&mut world, 1, 1, Some("0.0.0-1.0.0-2.0.0"));
+    world.run(1_000);
+    assert_none_missed(&world, &[1]);
+}
+
+#[test]
+fn a_gap_is_reported_although_the_subscriber_changes_gateway_while_the_losses_add_up() {
+    let mut world = World::new(4, 20);
+    subscribe(&mut world, 0, 1, None);
+    world.input(0, Input::Unsubscribe(1));
+    trade(&mut world, 3);
+    world.cast(0..1, Role::Censor);
+    world.cast(3..4, Role::Dark);
+    world.validators.iter_mut().skip(1).for_each(Scripted::wipe);
+
+    let left = cursor(&world, 1);
+    subscribe(&mut world, 0, 2, Some(&left));
+    world.run(20_000);
+    world.input(0, Input::Unsubscribe(2));
+
+    world.cast(3..4, Role::Honest);
+    let left = cursor(&world, 2);
+    subscribe(&mut world, 1, 3, Some(&left));
+    world.run(5_000);
+    assert!(events(&world, 3).any(|event| event.gap));
+}
+
+#[test]
+fn payments_that_others_still_hold_come_without_a_gap_after_any_f_plus_one_lose_their_disks() {
+    let mut world = World::new(7, 20);
+    subscribe(&mut world, 0, 1, None);
+    trade(&mut world, 5);
+    world.run(500);
+    world.input(0, Input::Unsubscribe(1));
+    let left = cursor(&world, 1);
+
+    trade(&mut world, 20);
+    for validator in sources(&left).into_iter().take(3) {
+        world.validators[validator].wipe();
+    }
+    world.run(2_000);
+    subscribe(&mut world, 0, 2, Some(&left));
+    world.run(3_000);
+    assert_none_missed(&world, &[1, 2]);
+}
+
+#[test]
+fn losses_that_are_made_good_do_not_add_up_to_a_gap() {
+    let mut world = World::new(4, 20);
+    subscribe(&mut world, 0, 1, None);
+    for validator in 0..4 {
+        trade(&mut world, 3);
+        world.validators[validator].wipe();
+        world.run(if validator == 0 { 8_000 } else { 16_000 });
+    }
+    assert_none_missed(&world, &[1]);
+}
+
+#[test]
+fn liars_cannot_raise_a_false_gap() {
+    let mut world = World::new(4, 20);
+    world.validators[0].role = Role::CriesGap;
+    subscribe(&mut world, 1, 1, Some("0.0.0-1.0.0"));
+    trade(&mut world, 30);
+    world.run(500);
+    assert_none_missed(&world, &[1]);
+}
+
+fn asked_for_receipts(world: &World) -> BTreeSet<usize> {
+    let polls = world.requests().filter(|(_, request)| matches!(request, Request::Payments { .. }));
+    polls.map(|(to, _)| usize::from(to[0])).collect()
+}
+
+#[test]
+fn four_liars_cannot_hide_a_payment_although_they_are_all_that_the_gateway_takes_receipts_from() {
+    let mut world = World::new(13, 20);
+    subscribe(&mut world, 1, 1, None);
+    trade(&mut world, 50);
+    let trusted = asked_for_receipts(&world);
+    assert_eq!(trusted.len(), 4, "while those are honest, nobody else is asked for a receipt");
+
+    trusted.into_iter().for_each(|validator| world.validators[validator].role = Role::Censor);
+    trade(&mut world, 5);
+    world.run(3_000);
+    assert_none_missed(&world, &[1]);
+}
+
+#[test]
+fn a_thousand_idle_subscribers_cause_no_more_requests_than_one() {
+    let requests = |idle: u64| {
+        let mut world = World::new(4, 20);
+        for ticket in 0..idle {
+            let account = wallet(SHOP + 1 + ticket).address();
+            world.input(1, Input::Subscribe { client: ticket, ticket, account, cursor: None });
+        }
+        world.run(3_000);
+        world.effects.clear();
+        trade(&mut world, 40);
+        assert!(asked_for_receipts(&world).is_empty());
+        world.requests().count()
+    };
+    assert!(requests(1_000) <= requests(1));
 }
 
 #[test]

@@ -23,6 +23,8 @@ pub enum Role {
     SignsAnything,
     /// Shows no payments in its feed.
     Censor,
+    /// Says on every page of its feed that it has skipped something.
+    CriesGap,
     /// Takes no certificates.
     Deaf,
 }
@@ -36,6 +38,11 @@ pub struct Scripted {
     pub reads_out: bool,
     /// How long it says that its queue is.
     pub queue_ms: Millis,
+    /// Receipts that it adds to every page of payments.
+    pub stuffing: Vec<Bundle>,
+    incarnation: Millis,
+    /// How much of its feed it got as a checkpoint.
+    installed: u64,
     id: ValidatorId,
     network: Arc<Network>,
     accounts: BTreeMap<Address, Account>,
@@ -58,6 +65,9 @@ impl Scripted {
             keeps: true,
             reads_out: true,
             queue_ms: 0,
+            stuffing: Vec::new(),
+            incarnation: 0,
+            installed: 0,
             id,
             network,
             accounts,
@@ -104,7 +114,17 @@ impl Scripted {
                 Some(Reply::Mark(self.sign(mark)))
             }
             Request::Meet(marks) if self.reads_out => self.read_out(id, &marks),
-            Request::Payments { accounts, from } => Some(self.payments(&accounts, from)),
+            Request::Payments { accounts, from } => {
+                let mut page = self.payments(|recipient| accounts.contains(recipient), from);
+                page.bundles.extend(self.stuffing.iter().cloned());
+                Some(Reply::Payments(page))
+            }
+            Request::Notices { recipients, from } => {
+                let page = self.payments(|recipient| recipients.contains(&Notices::prefix(recipient)), from);
+                let inclusions = page.bundles.iter().flat_map(|bundle| &bundle.inclusions);
+                let notices = inclusions.map(|inclusion| Notice::of(&inclusion.transfer)).collect();
+                Some(Reply::Notices(Notices { notices, until: page.until, end: page.end, gap: page.gap }))
+            }
             Request::Status => Some(Reply::Status(Status {
                 phase: Phase::Voting,
                 clock: 0,
@@ -127,8 +147,14 @@ impl Scripted {
         Signed::new(&self.network, self.id, &validator_key(self.id), statement)
     }
 
+    /// Loses its disk, and comes back with a checkpoint of all that it had.
+    pub fn wipe(&mut self) {
+        self.incarnation += 1;
+        self.installed = self.feed.len() as u64;
+    }
+
     fn end(&self) -> Position {
-        Position { incarnation: 0, index: self.feed.len() as u64 }
+        Position { incarnation: self.incarnation, index: self.feed.len() as u64 }
     }
 
     fn vote(&mut self, batch: &SignedBatch) -> Reply {
@@ -225,15 +251,15 @@ impl Scripted {
     }
 
     /// Pages are short, so that catching up takes several.
-    fn payments(&self, accounts: &[Address], from: Position) -> Reply {
+    fn payments(&self, is_watched: impl Fn(&Address) -> bool, from: Position) -> Payments {
         let end = self.end();
-        let wanted = if from.incarnation == 0 { from.index.min(end.index) } else { 0 };
-        let from = if self.keeps { wanted } else { end.index };
-        let shown = |it: &Transfer| self.role != Role::Censor && accounts.contains(&it.recipient);
+        let wanted = if from.incarnation == self.incarnation { from.index.min(end.index) } else { 0 };
+        let from = if self.keeps { wanted.max(self.installed) } else { end.index };
+        let shown = |it: &Transfer| self.role != Role::Censor && is_watched(&it.recipient);
         let bundles =
             self.bundles(from as usize, shown).take(8).filter(|it| !it.inclusions.is_empty()).collect();
         let until = Position { index: end.index.min(from + 8), ..end };
-        Reply::Payments(Payments { bundles, until, end, gap: from > wanted })
+        Payments { bundles, until, end, gap: from > wanted || self.role == Role::CriesGap }
     }
 
     /// A liar's counters do not match the root that it signs.

@@ -1,7 +1,8 @@
 //! All the checks on a message that need no state: its sizes, and every signature that will be relied on.
 
 use super::{
-    Answer, Ask, Held, Letter, MAX_PAGE, MAX_WATCHED, Mail, PAGE_OUTLINES, Refusal, Reply, Report, Request,
+    Answer, Ask, Held, Letter, MAX_NOTICED, MAX_NOTICES, MAX_PAGE, MAX_WATCHED, Mail, PAGE_OUTLINES, Refusal,
+    Reply, Report, Request,
 };
 use crate::{
     Counters, Equivocation, Invalid, MAX_BATCH, MAX_QUERIES, MAX_RUN, Network, Signed, SignedTransfer, Slot,
@@ -19,6 +20,7 @@ impl Verify for Ask {
                 require(marks.iter().all(|mark| mark.statement.skipped.len() <= MAX_QUERIES), Invalid::Size)?;
                 Signed::verify_all(network, marks)
             }
+            Request::Notices { recipients, .. } => require(recipients.len() <= MAX_NOTICED, Invalid::Size),
             Request::Payments { accounts, .. } => require(accounts.len() <= MAX_WATCHED, Invalid::Size),
             Request::Letter(letter) => verify_letter(letter, network),
             Request::Fetch(ids) => require(ids.len() <= MAX_PAGE, Invalid::Size),
@@ -73,6 +75,7 @@ impl Verify for Answer {
                 page.verify(network)?;
                 page.statement.transfers.iter().try_for_each(|undecided| undecided.verify(network))
             }
+            Reply::Notices(page) => require(page.notices.len() <= MAX_NOTICES, Invalid::Size),
             Reply::Payments(page) => page.bundles.iter().try_for_each(|bundle| bundle.verify(network)),
             Reply::Export(page) => page.entries.iter().try_for_each(|entry| entry.verify(network)),
             Reply::Entries(entries) => {

@@ -2,8 +2,8 @@
 
 use super::{Answer, Ask};
 use crate::{
-    Account, Bundle, Checkpoint, Entry, Equivocation, Invalid, Listing, Millis, Position, Signed,
-    SignedTransfer, Statement, TransferId, ValidatorId,
+    Account, Address, Bundle, Checkpoint, Entry, Equivocation, Invalid, Listing, Millis, Position, Signed,
+    SignedTransfer, Statement, Transfer, TransferId, ValidatorId,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -93,6 +93,43 @@ pub struct Payments {
     pub end: Position,
     /// Whether a payment may have been skipped: it is no longer kept, or it settled here with no receipt.
     pub gap: bool,
+}
+
+/// One validator's unproved word that a payment is in its feed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Notice {
+    /// The recipient's [`Notices::prefix`].
+    pub recipient: u64,
+    /// The first 16 bytes of the transfer's id.
+    pub name: u128,
+}
+
+impl Notice {
+    /// The notice of `transfer`.
+    pub fn of(transfer: &Transfer) -> Self {
+        let name = u128::from_le_bytes(*transfer.id().0.first_chunk().expect("an id has 32 bytes"));
+        Self { recipient: Notices::prefix(&transfer.recipient), name }
+    }
+}
+
+/// As [`Payments`], with a notice in place of each receipt.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Notices {
+    /// The payments.
+    pub notices: Vec<Notice>,
+    /// Where to resume.
+    pub until: Position,
+    /// Where the feed ends now.
+    pub end: Position,
+    /// Whether a payment may have been skipped, because it is no longer kept.
+    pub gap: bool,
+}
+
+impl Notices {
+    /// The first eight bytes of an account. Two accounts that share them only cost a needless request for receipts.
+    pub fn prefix(account: &Address) -> u64 {
+        u64::from_le_bytes(*account.0.first_chunk().expect("an address has 32 bytes"))
+    }
 }
 
 /// A stretch of one validator's feed, whole.

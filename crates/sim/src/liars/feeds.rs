@@ -25,6 +25,10 @@ impl Lie for LiesInFeeds {
                 }
             },
             Reply::Payments(payments) => payments.until = mouth.false_position(payments.until),
+            Reply::Notices(page) => {
+                page.until = mouth.false_position(page.until);
+                page.gap |= mouth.dice.below(2) == 0;
+            }
             _ => {}
         }
         mouth.reply(to, reply);

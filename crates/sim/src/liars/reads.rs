@@ -34,6 +34,7 @@ impl Lie for LiesInReads {
                 *page = mouth.sign(UndecidedPage { transfers: Vec::new(), more, ..page.statement });
             }
             Reply::Payments(payments) => payments.bundles.clear(),
+            Reply::Notices(page) => page.notices.clear(),
             Reply::Status(status) => status.settled = mouth.distort(status.settled),
             _ => {}
         }

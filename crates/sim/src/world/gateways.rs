@@ -121,7 +121,7 @@ impl Process {
     fn start(party: Party, cheat: Option<Cheat>, scene: &mut Scene) -> Self {
         let gateway = Gateway::new(
             scene.cluster.founding.network.clone(),
-            Settings { feed_sources: scene.plan.validators, ..Settings::default() },
+            Settings { feed_sources: 1, ..Settings::default() },
             scene.dice.any(),
         );
         scene.cluster.narrate(format_args!("party {party} is a gateway: {cheat:?}"));
