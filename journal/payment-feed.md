@@ -1,35 +1,49 @@
-# A payment feed that survives its sources
+# A payment feed that neither liars nor lost disks can make incomplete
 
 Validators have no index by recipient. Each numbers its own feed, and positions in two feeds are unrelated. A
 merchant must still miss nothing when a validator dies, lags or hides payments, or when it changes gateway.
 
-## How many validators to read
+## The first design, and what was wrong with it
 
-Reading one lets that one hide a payment. Reading `f + 1` is certain, but each poll makes the validator scan its
-log at about 0.7 µs a transfer. By arithmetic, at 150,000 a second with 12 gateways reading 34 of 100, that is 0.4
-of a core at every validator, and each gateway would check each certificate 34 times.
+A subscriber read receipts from four validators, and its cursor named those. To change sources it noted the new ones'
+positions, ran a quorum read, and read each old source that answered to its end. Outside testing found three faults.
 
-We considered checking the sum of the payments against a quorum read of `credited`. It costs nothing per payment,
-but a read is only bounded between two moments, so a busy account never gives an exact figure to compare.
+- With 33 liars of 100, all four sources were liars in about one draw of 30, and a payment was then hidden for good.
+- If the cursor's sources lost their disks, one at a time, nobody else was asked. 100 payments that every other
+  validator still held were never shown.
+- One source's word raised a gap. It was raised in 14 of 17 runs that missed nothing, so nobody could act on it.
 
-The default is four sources: the nearest, and three drawn at random, since liars can choose to be near. That is
-`f + 1` up to ten validators. At 100 with 33 colluding, the three are all liars about once in 30 draws.
-`feed_sources` buys certainty for whoever wants it, and `docs/gateway.md` states the limit.
+A fourth was in the code: a page was copied once for each recipient in it, with its certificate. One valid page of 7.8 MB
+ended the process.
 
-## Changing sources
+## Options
 
-The first idea was to rewind the new source by some seconds. That silently loses payments whenever the old source
-lags by more. Comparing the counts that validators have settled is no better: equal counts are not equal sets.
+| Option | Why not, or why |
+|---|---|
+| Read receipts from `f + 1` | Certain. But a scan from disk costs about 0.7 µs a transfer, so by arithmetic 12 gateways at 150,000 a second take 0.4 of a core at every validator, and each checks every certificate 34 times. |
+| Compare the sum with a quorum read of `credited` | Free, but a read is only bounded between two moments, so a busy account never gives an exact figure. And a liar can make up the sum with old payments. |
+| The gateway downloads every batch | Proves that nothing in a batch is left out, but resuming after five minutes would download 4 GB. |
+| **Ask everyone for names, and a few for receipts** | Chosen. |
 
-What is needed is "the old source holds all that the new one had at this position". A quorum read gives exactly
-that, with no clock. So a handover notes the new sources' positions, runs a read, and reads each old source that
-answers it to its end. Only then does the cursor name the new ones. If every old source is gone, the new ones start
-from the oldest that they keep, and payments repeat.
+What made reading many feeds expensive was the disk, the hashing and the certificates, and none of them is needed to *name* a
+payment. Validators already keep their last seconds of entries in memory, for checkpoints. Naming the payments in those
+takes one table lookup for each transfer, and 24 bytes for each payment. We have not measured this at 100 validators.
 
-Two mistakes were caught in reading the first draft. An answer to one handover's read could count for the next, so
-reads now carry the handover's start. And a feed that began at `oldest` hid the fact that history had been pruned.
+Following all `n`, and not `f + 1`, then deleted the handover: there are no sources to change. It also makes the gap exact
+enough to use. A payment is missed only if every honest validator has lost it, so a quorum must say so, and `f` cannot.
+
+## Details that we got wrong at first, on paper
+
+- **Losses must be forgiven,** or validators that lose their disks months apart add up to a gap. Forgiving them once
+  `f + 1` others have been read to the end is not enough: those may be `f` liars and one honest laggard. So the `f + 1` must first
+  answer a quorum read, which is what the handover had used.
+- **The cursor stays before a loss** until it is forgiven or reported. Otherwise a change of gateway forgets the count.
+- **A slow source always names the last 100 ms of a busy account's payments before a fast one has delivered them.** Without half a
+  second of grace, every validator would be asked for the receipts.
+- Reporting a gap only with the next periodic cursor was two seconds slower than before, and two existing tests said so.
 
 ## What is left
 
-A payment that is certified only through a later transfer's running hash has no receipt of its own, and is not
-listed. A page is verified before its repeats are dropped, so a gateway checks each certificate once for each source.
+A cursor is as long as the committee: about 1.4 KB at 100. Resuming from beyond the validators' memory reads each one's log
+from there, until an audit makes the rest needless. That is paced, at 50 pages a second for each gateway. A page is verified before its
+repeats are dropped, so a gateway checks a certificate once for each fast source.

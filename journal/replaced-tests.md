@@ -223,3 +223,12 @@ All in `crates/sim/tests/traps`. [The reasons](what-senders-leave-behind.md).
 | `review::one_account_cannot_fill_every_feed_with_proofs` | `…_every_log_with_proofs` | A proof is no longer an entry, so a Byzantine validator sends the same 500 proofs, in the same order, to each honest validator. Before, two of them saw only what the first had kept. The assertions are the same |
 | `review::a_proof_that_everyone_passed_over_blocks_no_read` | The same name | The same validators get the same proofs, in the same order, by `Request::Proofs` and not by a feed. The assertions and the time limit are the same |
 | `backlog::a_validator_writes_no_more_letters_than_its_carrier_would_take` | The same name | It asserted that a validator of 16 writes at most its allowance, and at least half. It now has only 49.8% of that to write, since it no longer issues batches that nobody answers. The upper limit is still checked in that same run. Both limits are checked in a second run with 40 validators, whose allowance is smaller than what it has to write |
+
+## The payment feed follows every validator
+
+Both are in `crates/core/tests/gateway/feed.rs`. Not yet checked by anyone else.
+
+| Old | New | Why it is as strict |
+|---|---|---|
+| `liars_cannot_outvote_the_one_honest_source_on_a_gap`: of seven, two liars and one that had pruned are the cursor's sources, and a gap must come in 100 ms | `liars_cannot_hide_a_gap`, and `a_payment_comes_as_long_as_one_honest_validator_keeps_it` | In the old scene four honest validators still held the payments, so the gap that it demanded was the bug. The first new test has the same liars, cursor and 100 ms, with every honest validator pruned. The second demands the payments themselves, with only one honest validator keeping them. |
+| The last line of `a_cursor_resumes_at_another_gateway_although_one_source_died_and_one_censors`: the cursor no longer names the dead source | The last cursor resumes at the other gateway, with that source still dead, repeats nothing, and shows a new payment in 600 ms | A cursor now names every validator. The old line stood for "the cursor does not depend on the dead one", which is now tested directly. The rest of the test is unchanged. |

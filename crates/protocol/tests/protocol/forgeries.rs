@@ -133,6 +133,7 @@ const REQUESTS: &[Sample<Request>] = &[
     |_| Request::Undecided(reads::query(), None),
     |_| Request::Payments { accounts: vec![address(CAROL)], from: START },
     |_| Request::Export(START),
+    |_| Request::Notices { recipients: vec![1], from: START },
     |_| Request::Status,
     |_| Request::Checkpoint,
     |_| Request::Blob(Digest::default()),
@@ -181,6 +182,7 @@ const REPLIES: &[Sample<Reply>] = &[
         let bundles = vec![forger.bundle(), forger.bundle()];
         Reply::Payments(Payments { bundles, until: START, end: START, gap: false })
     },
+    |_| Reply::Notices(Notices { notices: Vec::new(), until: START, end: START, gap: false }),
     |forger| Reply::Export(Export { entries: forger.entries(), until: START, end: START, gap: false }),
     |_| Reply::Status(status()),
     |forger| Reply::Checkpoint(Some(forger.checkpoint())),
@@ -223,6 +225,7 @@ fn signatures_in_request(request: &Request) -> usize {
         | Request::Read(_)
         | Request::Undecided(..)
         | Request::Payments { .. }
+        | Request::Notices { .. }
         | Request::Export(_)
         | Request::Status
         | Request::Checkpoint
@@ -246,6 +249,7 @@ fn signatures_in_reply(reply: &Reply) -> usize {
         Reply::Look(look) => look.locks.len() + 2 * look.proof.iter().count(),
         Reply::Mark(_) | Reply::Readout(..) => 1,
         Reply::Undecided(page) => 1 + 3 * page.statement.transfers.len(),
+        Reply::Notices(_) => 0,
         Reply::Payments(page) => page.bundles.iter().map(|bundle| bundle.certificate.votes.len()).sum(),
         Reply::Export(Export { entries, .. }) | Reply::Entries(entries) => {
             entries.iter().map(signatures_in_entry).sum()
