@@ -37,7 +37,7 @@ the day that it was written. [The design](../docs/design.md) describes the syste
 - [Attacks that we had only reasoned about](attacks-played-out.md): most of them worked.
 - [Appeals](appeals.md): a refused run, when a silent validator may be dark or only stalled.
 - [What a gateway admits](gateway-admission.md): overload, floods, and what a transfer costs it.
-- [A payment feed that survives its sources](payment-feed.md): changing validators without a clock.
+- [A payment feed that liars cannot make incomplete](payment-feed.md): names from everyone, receipts from a few.
 
 ## Wallets and merchants
 
