@@ -71,12 +71,17 @@ impl KeyFile {
 
     /// The key appears whole or not at all, readable by its owner alone, and is on disk on return.
     fn write(&self, folder: &Path) -> io::Result<()> {
+        let folder = &std::path::absolute(folder)?;
+        let new_folders = folder.ancestors().take_while(|ancestor| !ancestor.exists()).count();
         DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+
         let mut draft = tempfile::NamedTempFile::new_in(folder)?;
         draft.write_all(&serde_json::to_vec_pretty(self)?)?;
         draft.as_file().sync_all()?;
         draft.persist_noclobber(folder.join(NAME))?;
-        File::open(folder)?.sync_all()
+
+        // A name lasts only once the folder that holds it is synced, and that goes for new folders' names too.
+        folder.ancestors().take(new_folders + 1).try_for_each(|holder| File::open(holder)?.sync_all())
     }
 
     /// Reads the key file in `folder`.

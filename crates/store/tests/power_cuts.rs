@@ -1,0 +1,125 @@
+//! A power cut at any moment, which loses all that was not synced, loses nothing that the store promised.
+
+#![cfg(target_os = "linux")]
+
+use lantern_power_cut::{Disk, Image};
+use lantern_protocol::Digest;
+use lantern_store::{Log, Setup, Store};
+use std::{ops::Range, path::Path};
+
+/// What the store has promised to keep.
+#[derive(Clone, Debug, Default)]
+struct Promise {
+    /// The records that are synced, and not given up for pruning.
+    records: Range<u64>,
+    /// The base, which is the name of a blob once it is first set.
+    base: Vec<u8>,
+}
+
+fn setup(root: &Path) -> Setup {
+    let genesis_state = root.join("state");
+    // A segment takes about three commits.
+    Setup { folder: root.join("store"), genesis_state, owner: Digest([1; 32]), segment_bytes: 100 }
+}
+
+fn record(index: u64) -> Vec<u8> {
+    vec![index as u8 + 1; index as usize * 7 % 23]
+}
+
+fn commit(log: &mut Log) {
+    for index in log.end()..log.end() + 2 {
+        log.append(|bytes| bytes.extend(record(index)));
+    }
+    log.sync().unwrap();
+}
+
+/// Starts a store from `image`. It must keep what both `old` and `new` promise, and hold either's base.
+fn check(image: &Image, old: &Promise, new: &Promise) {
+    let folder = image.restore();
+    let store = Store::lock(setup(folder.path())).unwrap();
+    let mut log = store.open_log().expect("a power cut does not look like damage");
+
+    let promised = new.records.start..old.records.end;
+    let held = log.reader().held();
+    assert!(held.start <= promised.start && promised.end <= held.end, "holds {held:?} of {promised:?}");
+    assert_eq!(log.reader().read(held.clone()).unwrap(), held.map(record).collect::<Vec<_>>());
+
+    let base = store.base().expect("the base is replaced whole");
+    assert!(base == old.base || base == new.base, "the base is neither the old nor the new");
+    if let Ok(name) = base.try_into() {
+        assert!(store.blobs().get(&Digest(name)).unwrap().is_some(), "the base names a blob that was lost");
+    }
+    commit(&mut log);
+}
+
+/// A store under test, which is checked against a power cut at every moment of every step.
+struct Trial {
+    disk: Disk,
+    promise: Promise,
+}
+
+impl Trial {
+    /// Checks the step that has just ended, and that changed the promise as `change` says.
+    fn survives(&mut self, change: impl FnOnce(&mut Promise)) {
+        let old = self.promise.clone();
+        change(&mut self.promise);
+
+        let cuts = self.disk.cuts();
+        cuts.during.iter().for_each(|image| check(image, &old, &self.promise));
+        cuts.after.iter().for_each(|image| check(image, &self.promise, &self.promise));
+    }
+}
+
+fn create() -> (Trial, Store) {
+    let disk = Disk::new();
+    let store = Store::create(setup(disk.path())).unwrap();
+
+    // A store that was cut off while being created has promised nothing, and counts as damaged.
+    let promise = Promise::default();
+    disk.cuts().after.iter().for_each(|image| check(image, &promise, &promise));
+    (Trial { disk, promise }, store)
+}
+
+#[test]
+fn a_power_cut_loses_no_synced_record() {
+    let (mut trial, store) = create();
+    let mut log = store.open_log().unwrap();
+
+    for round in 1..=24 {
+        commit(&mut log);
+        trial.survives(|promise| promise.records.end = log.end());
+
+        if round % 5 == 0 {
+            log.sync_watermark().unwrap();
+            trial.survives(|_| {});
+        }
+        if round % 7 == 0 {
+            log = store.open_log().unwrap();
+            trial.survives(|_| {});
+        }
+        if round % 11 == 0 {
+            let keep_from = log.end() - 4;
+            log.reader().prune(keep_from).unwrap();
+            trial.survives(|promise| promise.records.start = keep_from);
+        }
+    }
+    assert!(log.reader().held().start > 0, "segments were filled, and pruned");
+}
+
+#[test]
+fn a_power_cut_leaves_a_whole_base_with_the_blobs_that_it_names() {
+    let (mut trial, store) = create();
+
+    for round in 1..=3 {
+        let blob = vec![round; 100];
+        let name = Digest::of(&[&blob]);
+        store.blobs().put(&name, &blob).unwrap();
+        trial.survives(|_| {});
+
+        store.set_base(&name.0).unwrap();
+        trial.survives(|promise| promise.base = name.0.into());
+
+        store.blobs().retain(|kept| *kept == name).unwrap();
+        trial.survives(|_| {});
+    }
+}
