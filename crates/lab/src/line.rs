@@ -80,6 +80,12 @@ impl Line {
         lock(&self.asks).up
     }
 
+    /// Sends `request`, and ignores any reply.
+    pub fn tell(&self, request: Request) {
+        // Asks are numbered from zero up, so none has this id.
+        self.link.send(Frame::new(&Ask { id: u64::MAX, request }));
+    }
+
     /// The first reply to `request`, unless the validator is down or takes too long.
     pub async fn ask(&self, request: Request) -> Option<Reply> {
         self.ask_then(request, None).await

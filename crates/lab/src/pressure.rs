@@ -9,6 +9,7 @@ mod surge;
 use crate::{
     load::Record,
     measure::{Clock, Micros, Timeline},
+    testnet::Spec,
     traffic::{Row, Rows},
     wallets::{Funds, Wallet},
 };
@@ -35,13 +36,14 @@ pub struct Options {
 /// The pressure on one run, which may be none.
 pub struct Pressure {
     options: Options,
-    funds: Funds,
+    spec: Spec,
     wallets: Range<Wallet>,
     surging: Option<Surging>,
 }
 
 /// What the pressure works with.
 struct Scene {
+    spec: Spec,
     folder: NetworkFolder,
     clock: Clock,
     record: Record,
@@ -61,7 +63,8 @@ pub enum Pressed {
 
 impl Options {
     /// Sets wallets aside, for a load of `rate` a second.
-    pub fn plan(self, funds: Funds, rate: u64) -> Result<Pressure> {
+    pub fn plan(self, spec: &Spec, rate: u64) -> Result<Pressure> {
+        let funds = spec.funds;
         let count = match (self.abuse, self.surge) {
             (Some(abuse), _) => (abuse.wallets)(funds.wallets),
             (_, Some(surge)) => surge.payments(rate),
@@ -69,7 +72,12 @@ impl Options {
         };
         let needed = count.saturating_mul(4).div_ceil(3);
         ensure!(funds.wallets >= needed, "each payment of a surge takes a wallet: give --wallets {needed}");
-        Ok(Pressure { options: self, funds, wallets: funds.wallets - count..funds.wallets, surging: None })
+        Ok(Pressure {
+            options: self,
+            spec: spec.clone(),
+            wallets: funds.wallets - count..funds.wallets,
+            surging: None,
+        })
     }
 }
 
@@ -77,7 +85,7 @@ impl Pressure {
     /// The honest `rows`, drawn for the wallets that are left. New wallets move up, past those set aside.
     pub fn beside(&self, rows: impl FnOnce(Funds) -> Result<Rows>) -> Result<Rows> {
         let Range { start, end } = self.wallets;
-        let rows = rows(Funds { wallets: start, ..self.funds })?;
+        let rows = rows(Funds { wallets: start, ..self.spec.funds })?;
         let shift = move |wallet| if wallet < start { wallet } else { wallet + (end - start) };
         let shifted =
             rows.rows.map(move |row| row.map(|row| Row { from: shift(row.from), to: shift(row.to), ..row }));
@@ -101,7 +109,8 @@ impl Pressure {
         record: Record,
         span: Micros,
     ) -> impl Future<Output = Result<Pressed>> {
-        let (scene, (tell, told)) = (Arc::new(Scene { folder, clock, record, span }), oneshot::channel());
+        let (scene, (tell, told)) =
+            (Arc::new(Scene { spec: self.spec, folder, clock, record, span }), oneshot::channel());
         let press = async move {
             Ok(match (self.options.abuse, self.surging) {
                 (Some(abuse), _) => Pressed::Flood(abuse.flood(scene, self.wallets).await?),

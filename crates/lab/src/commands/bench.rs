@@ -54,7 +54,7 @@ pub async fn run(mut args: Args, json: bool) -> Result<ExitCode> {
     }
     let spec = args.shape.here(args.gateways, seed)?;
     let hostile = chaos || spec.has_liars();
-    let mut pressure = args.pressure.plan(spec.funds, args.traffic.rate.unwrap_or_default())?;
+    let mut pressure = args.pressure.plan(&spec, args.traffic.rate.unwrap_or_default())?;
     let rows = |shard| pressure.beside(|funds| args.traffic.rows(funds, shard, seed, hostile));
     let grants = args.traffic.grants(spec.funds, 1, rows)?;
     let spec = spec.granting(grants);

@@ -3,8 +3,12 @@
 //! Each has a file of its own, which defines an [`Abuse`] named `KIND`. To add one, declare its module and
 //! give it a line in [`KINDS`]. What attackers have in common is in [`flood`].
 
+mod ballot;
+mod direct;
 mod flood;
 mod forged;
+mod funded;
+mod hoard;
 mod idle;
 mod reads;
 mod tiny_batches;
@@ -22,7 +26,10 @@ use std::{ops::Range, sync::Arc};
 /// Every attacker, one to a line.
 #[rustfmt::skip]
 const KINDS: &[Abuse] = &[
+    direct::KIND,
     forged::KIND,
+    funded::KIND,
+    hoard::KIND,
     idle::KIND,
     reads::KIND,
     tiny_batches::KIND,

@@ -5,6 +5,7 @@ use crate::{
     load::stream,
     measure::{SECOND, unix_ms},
     pressure::Scene,
+    testnet::Conduct,
     wallets::{self, Wallet},
 };
 use anyhow::Result;
@@ -41,6 +42,8 @@ pub struct Flood {
     pub wallets: Range<Wallet>,
     /// A stranger's line to each validator.
     pub lines: Vec<Line>,
+    /// The validators that are not faulty.
+    pub honest: Vec<ValidatorId>,
     /// How many transfers, requests or connections gateways were sent.
     pub to_gateways: AtomicU64,
     /// The same for validators.
@@ -50,7 +53,8 @@ pub struct Flood {
 impl Flood {
     pub fn new(scene: Arc<Scene>, wallets: Range<Wallet>) -> Self {
         let lines = scene.folder.network.validators().map(|id| Line::open(&scene.folder, id)).collect();
-        Self { scene, wallets, lines, to_gateways: 0.into(), to_validators: 0.into() }
+        let honest = scene.spec.with(Conduct::Honest);
+        Self { scene, wallets, lines, honest, to_gateways: 0.into(), to_validators: 0.into() }
     }
 
     /// Lets `tasks` run until the honest load ends, and then stops them.
