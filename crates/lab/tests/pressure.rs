@@ -31,3 +31,33 @@ fn each_payment_of_a_surge_is_confirmed_or_told_when_to_retry() {
     assert_eq!(surge["unanswered"], 0);
     assert_eq!(surge["refused_without_retry_time"], 0);
 }
+
+#[track_caller]
+fn assert_above_zero(figures: &Value, keys: &[&str]) {
+    for key in keys {
+        assert!(figures[key].as_u64() > Some(0), "{key} in {figures}");
+    }
+}
+
+#[test]
+fn the_hoarder_leaves_locks_that_last() {
+    // Money for only a few short runs, which is all that a busy machine has time for.
+    let abuse = &bench("--abuse hoard --balance 1000")["abuse"];
+    assert_above_zero(
+        abuse,
+        &["stranded_accounts", "frozen_accounts", "spent", "locks", "oldest_account_locks"],
+    );
+}
+
+#[test]
+fn the_funded_flood_is_confirmed() {
+    let abuse = &bench("--abuse funded")["abuse"];
+    assert_above_zero(abuse, &["confirmed_per_s"]);
+    assert_eq!(abuse["unconfirmed"], 0);
+}
+
+#[test]
+fn senders_withhold_crash_and_equivocate_at_validators() {
+    let abuse = &bench("--abuse direct")["abuse"];
+    assert_above_zero(abuse, &["withheld", "crashed", "equivocated", "never_settled"]);
+}

@@ -15,10 +15,11 @@ use lantern_protocol::{
     Network, Reference, SignedBatch, SignedTransfer, Transfer, ValidatorId, encode,
     wire::{Ask, Request},
 };
+use rayon::{ThreadPool, ThreadPoolBuilder, prelude::*};
 use std::{
     ops::Range,
     sync::{
-        Arc,
+        Arc, LazyLock,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
@@ -148,6 +149,14 @@ impl Flood {
             sleep(PAUSE).await;
         }
     }
+}
+
+/// Maps `items` on every core, since one thread signs more slowly than validators verify. It does not use the
+/// threads that sign the honest load, or that load would be sent late.
+pub fn in_parallel<T: Sync, U: Send>(items: &[T], map: impl Fn(&T) -> U + Sync + Send) -> Vec<U> {
+    static THREADS: LazyLock<ThreadPool> =
+        LazyLock::new(|| ThreadPoolBuilder::new().build().expect("threads can be started"));
+    THREADS.install(|| items.par_iter().map(map).collect())
 }
 
 /// Connects from a loopback address that no honest client has. Dropping the socket resets it.

@@ -3,7 +3,7 @@
 //! It does nothing invalid, and all that it sends is confirmed in the end. It has one stream to each gateway. Each
 //! account pays itself one unit, and again as soon as it has the receipt. Told to wait, it sends again at once.
 
-use super::{Abuse, Flood};
+use super::{Abuse, Flood, flood::in_parallel};
 use crate::{
     load::stream::{self, News},
     measure::{Micros, SECOND},
@@ -133,39 +133,42 @@ impl Payer {
     }
 
     fn next_list(&mut self, now: Micros) -> Vec<SignedTransfer> {
-        let mut list = Vec::new();
-        while list.len() < LIST
-            && let Some(sender) = self.refused.pop_front().or_else(|| self.sign_another(now))
-        {
-            let account = self.accounts.get_mut(&sender).expect("only its own accounts are queued");
-            account.sent_at = Some(now);
-            list.extend(account.unconfirmed);
+        let mut senders: Vec<_> = self.refused.drain(..self.refused.len().min(LIST)).collect();
+        if now < self.flood.scene.span {
+            senders.extend(self.sign_more(LIST - senders.len()));
         }
-        list
+
+        let send = |sender| {
+            let account = self.accounts.get_mut(&sender)?;
+            account.sent_at = account.unconfirmed.map(|_| now);
+            account.unconfirmed
+        };
+        senders.into_iter().filter_map(send).collect()
     }
 
-    /// Signs the next transfer of an account that has none under way, while the honest load lasts.
-    fn sign_another(&mut self, now: Micros) -> Option<Address> {
-        if now >= self.flood.scene.span {
-            return None;
+    /// Signs a transfer for each of up to `count` accounts that have none under way, and returns those accounts.
+    fn sign_more(&mut self, count: usize) -> Vec<Address> {
+        let mut senders: Vec<_> = self.idle.drain(..self.idle.len().min(count)).collect();
+        let wallets: Vec<_> = self.unused.by_ref().take(count - senders.len()).collect();
+        for key in in_parallel(&wallets, |&wallet| wallets::key(wallet)) {
+            senders.push(key.address());
+            self.accounts
+                .insert(key.address(), Account { key, sequence: 0, unconfirmed: None, sent_at: None });
         }
-        let sender = self.idle.pop_front().or_else(|| self.take_up_an_account())?;
-        let account = self.accounts.get_mut(&sender).expect("only its own accounts are idle");
 
-        let sequence = account.sequence;
-        let transfer =
-            Transfer { sender, sequence, recipient: sender, amount: 1, reference: Reference::default() };
-        account.unconfirmed = Some(transfer.sign(&self.flood.scene.folder.network, &account.key));
-        account.sequence += 1;
-        self.counts.unconfirmed += 1;
-        Some(sender)
-    }
-
-    fn take_up_an_account(&mut self) -> Option<Address> {
-        let key = wallets::key(self.unused.next()?);
-        let address = key.address();
-        self.accounts.insert(address, Account { key, sequence: 0, unconfirmed: None, sent_at: None });
-        Some(address)
+        let sign = |&sender: &Address| {
+            let Account { key, sequence, .. } = &self.accounts[&sender];
+            let reference = Reference::default();
+            Transfer { sender, sequence: *sequence, recipient: sender, amount: 1, reference }
+                .sign(&self.flood.scene.folder.network, key)
+        };
+        for signed in in_parallel(&senders, sign) {
+            let account = self.accounts.get_mut(&signed.transfer.sender).expect("its key has just signed");
+            account.unconfirmed = Some(signed);
+            account.sequence += 1;
+        }
+        self.counts.unconfirmed += senders.len() as u64;
+        senders
     }
 
     fn hear(&mut self, now: Micros, news: News) -> Result<()> {

@@ -11,7 +11,11 @@
 //! It learns from the first votes how long a run may be. It does not stake, since a reserve buys as many locks in a
 //! new account as in a stake, and the account is state too.
 
-use super::{Abuse, Flood, ballot::batch, flood::PAUSE};
+use super::{
+    Abuse, Flood,
+    ballot::batch,
+    flood::{PAUSE, in_parallel},
+};
 use crate::{
     measure::SECOND,
     wallets::{self, Wallet},
@@ -38,8 +42,9 @@ pub const KIND: Abuse = Abuse {
 const FIRST_ACCOUNT: Wallet = 1 << 61;
 /// The most accounts that it opens in a round: a run that a wallet with no stake may send.
 const MAX_ACCOUNTS: usize = 16;
-/// One round in this many uses the way that buys fewer locks, so that both are always put to the test.
-const DEARER_EVERY: u64 = 4;
+/// Freezing leaves three times the locks for a reserve, so only one round in this many strands. The first does,
+/// since its runs are as long as any can be, and their money should come back if most is refused.
+const STRAND_EVERY: u64 = 8;
 /// How long after the load it keeps trying to settle a payment that it has begun.
 const GRACE: u64 = 5 * SECOND;
 
@@ -53,6 +58,7 @@ struct Hoarder {
     /// The longest run that validators are known to lock.
     depth: usize,
     rounds: u64,
+    strandings: usize,
     opened: u64,
     stranded: u64,
     frozen: u64,
@@ -94,6 +100,7 @@ impl Hoarder {
             reserve,
             depth: MAX_RUN,
             rounds: 0,
+            strandings: 0,
             opened: 0,
             stranded: 0,
             frozen: 0,
@@ -114,10 +121,9 @@ impl Hoarder {
         let count = affordable.min(MAX_BATCH as u64 / length).min(MAX_ACCOUNTS as u64);
 
         let accounts = self.open(count, self.reserve + length).await?;
-        let runs = accounts.iter().map(|key| {
-            (0..length).map(|sequence| self.sign(key, sequence, key.address(), 1)).collect::<Vec<_>>()
-        });
-        let runs: Vec<_> = runs.flatten().collect();
+        let slots = accounts.iter().flat_map(|key| (0..length).map(move |sequence| (key, sequence)));
+        let slots: Vec<_> = slots.collect();
+        let runs = in_parallel(&slots, |&(key, sequence)| self.sign(key, sequence, key.address(), 1));
 
         if self.should_freeze(length) {
             self.freeze(&accounts, runs).await;
@@ -129,16 +135,11 @@ impl Hoarder {
     }
 
     fn should_freeze(&self, length: u64) -> bool {
-        let network = &self.flood.scene.folder.network;
-        // Freezing fills all n validators for a reserve and the run's money. Stranding fills f for a reserve, and
-        // needs a quorum without them.
-        let is_cheaper =
-            network.size() as u64 * self.reserve > network.faults() as u64 * (self.reserve + length);
-        let is_dearer_round = self.rounds % DEARER_EVERY == 1;
-        let can_strand = self.flood.honest.len() > network.quorum();
+        let has_quorum_to_spare = self.flood.honest.len() > self.flood.scene.folder.network.quorum();
         // With no reserve, stranding is free for ever, provided that some money is kept to do it with.
         let is_last_of_the_money = self.reserve == 0 && self.spendable < length;
-        !can_strand || (self.rounds > 0 && is_cheaper != is_dearer_round && !is_last_of_the_money)
+        let should_strand = self.rounds.is_multiple_of(STRAND_EVERY) || is_last_of_the_money;
+        !(has_quorum_to_spare && should_strand)
     }
 
     /// Pays `amount` to each of `count` new accounts.
@@ -165,7 +166,8 @@ impl Hoarder {
         // Two groups take turns, since it takes more than f validators to stop the network.
         let mut majority = self.flood.honest.clone();
         let spare = majority.len() - self.flood.scene.folder.network.quorum();
-        let first = spare * (self.stranded / accounts.len() as u64 % 2) as usize;
+        let first = spare * (self.strandings % 2);
+        self.strandings += 1;
         let minority: Vec<_> = majority.drain(first..first + spare).collect();
 
         // The runs are shown only once their rivals are certified. So they can never settle, and are left out of
