@@ -41,8 +41,7 @@ fn assert_above_zero(figures: &Value, keys: &[&str]) {
 
 #[test]
 fn the_hoarder_leaves_locks_that_last() {
-    // Money for only a few short runs, which is all that a busy machine has time for.
-    let abuse = &bench("--abuse hoard --balance 1000")["abuse"];
+    let abuse = &bench("--abuse hoard")["abuse"];
     assert_above_zero(
         abuse,
         &["stranded_accounts", "frozen_accounts", "spent", "locks", "oldest_account_locks"],

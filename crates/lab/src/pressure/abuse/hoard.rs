@@ -72,7 +72,10 @@ async fn attack(flood: Arc<Flood>) -> Result<Value> {
     let mut hoarder = Hoarder::new(flood.clone());
     let capital = hoarder.spendable;
     flood.scene.clock.reach(0).await;
-    while flood.scene.clock.now() < flood.scene.span && hoarder.round().await.is_some() {}
+    // However short the load, it strands once and freezes once.
+    while (hoarder.rounds < 2 || flood.scene.clock.now() < flood.scene.span)
+        && hoarder.round().await.is_some()
+    {}
     let stopped_at = flood.scene.clock.now();
 
     flood.scene.clock.reach(flood.scene.span).await;
