@@ -30,10 +30,11 @@ pub const KIND: Abuse = Abuse {
 
 /// How many senders start each second, unless there are too few wallets for that.
 const SENDERS_PER_SECOND: u64 = 6_000;
-/// Afterwards it asks what settled, this many accounts at a time, until nothing has for `AT_REST`, or for `GRACE` at most.
+/// Afterwards it asks what settled, this many accounts at a time. It stops once all that must settle has, and nothing
+/// more has for `AT_REST`, or else after `GRACE`.
 const OPEN_LOOKS: usize = 256;
 const AT_REST: Micros = 3 * SECOND;
-const GRACE: Micros = 90 * SECOND;
+const GRACE: Micros = 120 * SECOND;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Offence {
@@ -50,6 +51,13 @@ struct Sender {
     succeeded: bool,
     /// Whether an honest validator voted for its only transfer, which must then settle.
     must_settle: bool,
+}
+
+/// What became of the senders' transfers.
+struct Aftermath {
+    /// When all that must settle had been seen to.
+    cleared_at: Option<Micros>,
+    never_settled: usize,
 }
 
 async fn attack(flood: Arc<Flood>) -> Result<Value> {
@@ -71,7 +79,10 @@ async fn attack(flood: Arc<Flood>) -> Result<Value> {
         "crashed": succeeded(Offence::Crash),
         "equivocated": succeeded(Offence::Equivocate),
     });
-    figures["never_settled"] = json!(record(&flood, senders).await);
+
+    let aftermath = follow_up(&flood, senders).await;
+    figures["cleared_after_s"] = json!(aftermath.cleared_at.map(|at| at.saturating_sub(span) / SECOND));
+    figures["never_settled"] = json!(aftermath.never_settled);
     Ok(figures)
 }
 
@@ -108,31 +119,37 @@ async fn votes(flood: &Flood, signed: SignedTransfer, validators: &[ValidatorId]
     flood.show(&batch, validators).filter(|vote| ready(vote.shortfalls.is_empty())).count().await
 }
 
-/// Tells the checker what must settle, and returns how many of the other transfers did not.
+/// Watches the senders' transfers settle, and puts them in the record.
 ///
 /// The checker can work out a few doubtful outcomes from the final sums, but not many thousands. So one honest
-/// validator is asked which of them it settled, and all the others are held to that.
-async fn record(flood: &Flood, senders: Vec<Sender>) -> usize {
+/// validator is asked which of the doubtful transfers it settled, and all the others are held to that.
+async fn follow_up(flood: &Flood, mut unsettled: Vec<Sender>) -> Aftermath {
     let scene = &flood.scene;
     let note = |sender: &Sender, act| scene.record.add(Event::Sent(sender.transfer.to_bytes(), act));
-    let (certain, mut doubtful): (Vec<_>, Vec<_>) =
-        senders.into_iter().partition(|sender| sender.must_settle);
-    certain.iter().for_each(|sender| note(sender, Act::Abandon));
-
     let mut changed_at = scene.clock.now();
-    while scene.clock.now() < (changed_at + AT_REST).min(scene.span + GRACE) {
+    let mut cleared_at = None;
+
+    while scene.clock.now() < scene.span + GRACE
+        && (cleared_at.is_none() || scene.clock.now() < changed_at + AT_REST)
+    {
         scene.clock.reach(scene.clock.now() + SECOND).await;
-        let accounts: Vec<_> = doubtful.iter().map(|sender| sender.transfer.sender).collect();
+        let accounts: Vec<_> = unsettled.iter().map(|sender| sender.transfer.sender).collect();
         let looks = stream::iter(accounts).map(|account| has_settled(flood, account));
         let mut settled = looks.buffered(OPEN_LOOKS).collect::<Vec<_>>().await.into_iter();
-        for sender in doubtful.extract_if(.., |_| settled.next() == Some(true)) {
+
+        for sender in unsettled.extract_if(.., |_| settled.next() == Some(true)) {
             note(&sender, Act::Abandon);
             changed_at = scene.clock.now();
         }
+        if !unsettled.iter().any(|sender| sender.must_settle) {
+            cleared_at.get_or_insert(scene.clock.now());
+        }
     }
 
-    doubtful.iter().for_each(|sender| note(sender, Act::Stray));
-    doubtful.len()
+    for sender in &unsettled {
+        note(sender, if sender.must_settle { Act::Abandon } else { Act::Stray });
+    }
+    Aftermath { cleared_at, never_settled: unsettled.len() }
 }
 
 async fn has_settled(flood: &Flood, account: Address) -> bool {
