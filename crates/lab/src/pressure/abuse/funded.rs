@@ -31,8 +31,8 @@ pub const KIND: Abuse = Abuse {
 /// More than the queues of two gateways hold.
 const MAX_ACCOUNTS: u64 = 600_000;
 /// Each stream sends at most this many transfers in each tick: 200,000 a second.
-const LIST: usize = 1_000;
-const TICK: Micros = 5_000;
+const LIST: usize = 4_000;
+const TICK: Micros = 20_000;
 /// After this long with no answer, a transfer is taken for lost.
 const LOST_AFTER: Micros = 5 * SECOND;
 /// How long after the load it waits for its last receipts. Without them, the checker could not tell what settled.
