@@ -107,7 +107,7 @@ fn checkpoint() -> Checkpoint {
 
 fn undecided() -> Signed<UndecidedPage> {
     let transfers = vec![Undecided { transfer: proof().first, proof: proof() }];
-    signed(1, UndecidedPage { query: query(), after: None, transfers, more: false })
+    signed(1, UndecidedPage { query: query(), after: None, transfers, more: false, incomplete: false })
 }
 
 const START: Position = Position { incarnation: 0, index: 0 };
@@ -158,8 +158,7 @@ pub fn asks() -> Vec<Vec<u8>> {
 pub fn answers() -> Vec<Vec<u8>> {
     let Certificate { header, mut votes } =
         certificate(batch().batch.header(), &[Shortfall { run: 0, accepted: 0 }]);
-    let trails = vec![Trail { first: 0, ids: vec![proof().first.transfer.id()] }];
-    let held = vec![Held { locks: vec![proof().first, proof().second], trails }];
+    let held = vec![Held { signed: proof().first, rival: Some(proof().second), has_more: true }];
     let replies = [
         Reply::Vote {
             header,
@@ -213,7 +212,7 @@ pub fn records() -> Vec<Vec<u8>> {
     let records = [
         Record::Voted(batch(), vec![Shortfall { run: 0, accepted: 1 }]),
         Record::Certified(0, bundle().certificate),
-        Record::Locks(vec![(query().account, Default::default())]),
+        Record::Locks(vec![Held::from(proof().first).into()]),
         Record::Cursors(vec![(START, Some(signed(1, START)))]),
         Record::Standing(Default::default()),
         Record::Founded,

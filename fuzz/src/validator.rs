@@ -25,8 +25,8 @@ enum Step {
     Ask(Box<Request>),
     /// Answers the latest poll of the liar's feed.
     Page(Box<Page>),
-    /// Answers the latest request for the liar's report.
-    Report(Position, Vec<Brief>, Vec<Trail>, bool),
+    /// Answers the latest request for the liar's report. Each lock has a transfer, perhaps a rival, and perhaps more.
+    Report(Position, Vec<(Brief, Option<Brief>, bool)>, bool),
     /// Answers the latest request for entries or for a blob.
     Send(Box<Reply>),
     Vote(Vec<Brief>),
@@ -199,8 +199,13 @@ impl Run {
             }
             Step::Ask(request) => self.ask(*request),
             Step::Page(page) => answer(LIAR, self.asked[0], Reply::Page(page)),
-            Step::Report(position, locks, trails, more) => {
-                let held = vec![Held { locks: locks.into_iter().take(8).map(transfer).collect(), trails }];
+            Step::Report(position, locks, more) => {
+                let hold = |(first, rival, has_more): (Brief, Option<Brief>, bool)| Held {
+                    signed: transfer(first),
+                    rival: rival.map(transfer),
+                    has_more,
+                };
+                let held = locks.into_iter().take(8).map(hold).collect();
                 answer(
                     LIAR,
                     self.asked[1],
@@ -252,8 +257,8 @@ pub fn validator(bytes: &[u8]) {
 pub fn seeds() -> Vec<Vec<u8>> {
     let wait = |times| (0..times).map(|_| Step::Wait(150));
     let report = || {
-        let trail = Trail { first: 0, ids: vec![Digest::default(); 2] };
-        Step::Report(Position::default(), vec![[3, 0, 1, 5], [3, 0, 2, 5], [3, 1, 2, 5]], vec![trail], false)
+        let locks = vec![([3, 0, 1, 5], Some([3, 0, 2, 5]), true), ([3, 1, 2, 5], None, false)];
+        Step::Report(Position::default(), locks, false)
     };
     let pay = || [Step::Vote(vec![[0, 0, 4, 9], [0, 1, 2, 9], [4, 0, 1, 3]]), Step::Vote(vec![[0, 0, 2, 9]])];
     let mut scripts: Vec<Vec<_>> = vec![

@@ -174,39 +174,70 @@ pub fn climb(leaf: Hash, index: u64, leaves: u64, path: &[Hash]) -> Option<Hash>
 pub struct Inclusion<'a> {
     transfer: &'a [u8],
     run: u16,
-    offset: u16,
-    prior: Hash,
+    /// The recipient, amount and reference of each transfer before it that the receipt or bundle has not yet given.
+    earlier: &'a [[u8; 56]],
     leaf: u32,
     path: &'a [Hash],
 }
 
 impl<'a> Inclusion<'a> {
     pub fn read(reader: &mut Reader<'a>) -> Option<Self> {
-        let (transfer, run, offset) = (reader.take(96)?, reader.u16()?, reader.u16()?);
-        let (prior, leaf, height) = (reader.array()?, reader.u32()?, reader.u32()?);
-        Some(Self {
-            transfer,
-            run,
-            offset,
-            prior,
-            leaf,
-            path: reader.take(32 * height as usize)?.as_chunks().0,
-        })
+        let transfer = reader.take(96)?;
+        let run = reader.u16()?;
+        let count = reader.u32()?;
+        let earlier = reader.take(56 * count as usize)?.as_chunks().0;
+        let leaf = reader.u32()?;
+        let height = reader.u32()?;
+        let path = reader.take(32 * height as usize)?.as_chunks().0;
+        Some(Self { transfer, run, earlier, leaf, path })
     }
 
     pub fn sender(&self) -> Address {
         prefix(self.transfer)
     }
 
-    pub fn placed(&self) -> Placed {
-        Placed { transfer: Transfer::new(&prefix(self.transfer)), run: self.run, offset: self.offset }
+    /// Whether `next`, which follows this in a bundle, leaves out this and what comes before it.
+    pub fn is_continued_by(&self, next: &Self) -> bool {
+        self.run == next.run && self.leaf < next.leaf
     }
 
-    /// Whether its path leads from `placed` to the root of `header`.
-    pub fn is_in(&self, placed: &Placed, header: &Header) -> bool {
-        let (_, leaf) = placed.hashes(&self.prior);
-        climb(leaf, self.leaf.into(), header.leaves().into(), self.path) == Some(header.root())
+    /// The earlier transfers that it lists, and then its own.
+    fn transfers(&self) -> impl Iterator<Item = Transfer> {
+        let sequence = u64::from_le_bytes(prefix(&self.transfer[32..]));
+        let earlier =
+            self.earlier.iter().zip((1..=self.earlier.len() as u64).rev()).map(move |(rest, back)| {
+                let bytes = [&self.sender()[..], &sequence.wrapping_sub(back).to_le_bytes(), rest].concat();
+                Transfer::new(&prefix(&bytes))
+            });
+        earlier.chain([Transfer::new(&prefix(self.transfer))])
     }
+}
+
+/// What an inclusion shows.
+pub struct Shown {
+    /// The earlier transfers that it lists, and then its own.
+    pub transfers: Vec<Placed>,
+    /// Whether its path leads from them to the root.
+    pub is_included: bool,
+}
+
+/// Follows inclusions that continue each other, from the start of their run, in the batch that has `header`.
+pub fn follow_run(inclusions: &[Inclusion], header: &Header) -> Vec<Shown> {
+    let mut running = [0; 32];
+    let mut offset = 0u16;
+    let follow = |inclusion: &Inclusion| {
+        let mut transfers = Vec::new();
+        let mut leaf = [0; 32];
+        for transfer in inclusion.transfers() {
+            let placed = Placed { transfer, run: inclusion.run, offset };
+            (running, leaf) = placed.hashes(&running);
+            transfers.push(placed);
+            offset = offset.saturating_add(1);
+        }
+        let root = climb(leaf, inclusion.leaf.into(), header.leaves().into(), inclusion.path);
+        Shown { transfers, is_included: root == Some(header.root()) }
+    };
+    inclusions.iter().map(follow).collect()
 }
 
 pub struct Vote<'a> {

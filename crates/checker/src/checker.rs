@@ -3,7 +3,9 @@
 use crate::{
     Act, Event, Ledger, Micros, Promise, Setup, Summary,
     books::{Books, Bounds},
-    bytes::{Hash, Header, Inclusion, Reader, Transfer, Vote, name, parse, prefix, read_batch},
+    bytes::{
+        Hash, Header, Inclusion, Reader, Shown, Transfer, Vote, follow_run, name, parse, prefix, read_batch,
+    },
     committee::Committee,
     judge::audit,
     reads::{self, Reads},
@@ -159,15 +161,19 @@ impl Checker {
         let votes = self.committee.genuine(&header, votes);
         let mut certified = Vec::new();
         let share = self.share;
-        for inclusion in inclusions.iter().filter(|it| share.has(&it.sender())) {
-            let placed = inclusion.placed();
-            let (transfer, included) = (placed.transfer, inclusion.is_in(&placed, &header));
+        let mut predecessors = Vec::new();
+        let runs = inclusions.chunk_by(Inclusion::is_continued_by);
+        let ours = runs.filter(|run| run.iter().any(|inclusion| share.has(&inclusion.sender())));
+        for Shown { mut transfers, is_included: included } in ours.flat_map(|run| follow_run(run, &header)) {
+            let placed = transfers.pop().expect("an inclusion has its own transfer");
+            let transfer = placed.transfer;
             if included && self.books.equivocated(&transfer.sender) {
                 self.pool.place(header, 0, [placed]);
             }
             let signers = votes.iter().filter(|vote| included && vote.covers(&placed)).count();
             self.summary.verdict.saw(Promise::Confirmed, 1);
             if signers >= self.committee.quorum() {
+                predecessors.extend(transfers.iter().map(|placed| placed.transfer));
                 certified.push(transfer);
             } else {
                 let how = format!("a receipt for {transfer} was accepted with {signers} good votes");
@@ -175,6 +181,10 @@ impl Checker {
             }
         }
         self.count(at, &header, &votes);
+        // A receipt proves its whole run, but a client waits for each transfer's own.
+        for transfer in predecessors {
+            self.books.certify(&transfer, &mut self.summary);
+        }
         for transfer in certified {
             self.books.certify(&transfer, &mut self.summary);
             if let Some((_, sent)) = self.waiting.remove(&transfer.id) {

@@ -6,7 +6,7 @@ use crate::{
     prose,
 };
 use anyhow::Result;
-use lantern_client::Client;
+use lantern_client::{Client, UndecidedList};
 use lantern_protocol::{Address, Undecided};
 use serde_json::json;
 
@@ -36,12 +36,16 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
         return Ok(());
     }
 
-    let (mut balance, mut undecided, mut more) = (client.read(address).await?, Vec::new(), false);
+    let mut balance = client.read(address).await?;
+    let mut list = UndecidedList::default();
     if balance.counters.undecided {
-        (undecided, more) = list_undecided(&client, address).await?;
+        list = list_undecided(&client, address).await?;
         // A transfer that settled between the read and the list would be in neither.
         balance = client.read(address).await?;
     }
+    let UndecidedList { transfers: undecided, after, incomplete } = list;
+    let more = after.is_some();
+
     let mut text =
         format!("{} (verified: a quorum signed it just now)", prose::amount(network, balance.amount));
     if !undecided.is_empty() {
@@ -53,6 +57,10 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
     }
     if more {
         text += "\n  and more";
+    }
+    if incomplete {
+        text += "\n\nA payment from a sender that signed several transfers for one slot may be neither counted nor listed. \
+                 If you hold a receipt that is not counted, run `lantern deliver` on it.";
     }
     if let Some(own) = undecided.iter().find(|undecided| undecided.proof.slot().sender == address) {
         text += &format!("\n\nThis account cannot send. {}", prose::equivocation(&own.proof));
@@ -66,19 +74,21 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
         "debited": balance.counters.debited.to_string(),
         "undecided": undecided,
         "more_undecided": more,
+        "undecided_incomplete": incomplete,
     });
     out.print(&value, text);
     Ok(())
 }
 
-async fn list_undecided(client: &Client, address: Address) -> Result<(Vec<Undecided>, bool)> {
-    let (mut all, mut after) = (Vec::new(), None);
+async fn list_undecided(client: &Client, address: Address) -> Result<UndecidedList> {
+    let mut all = UndecidedList::default();
     loop {
-        let list = client.undecided(address, after).await?;
-        all.extend(list.transfers);
-        after = list.after;
-        if after.is_none() || all.len() >= MAX_UNDECIDED {
-            return Ok((all, after.is_some()));
+        let page = client.undecided(address, all.after).await?;
+        all.transfers.extend(page.transfers);
+        all.after = page.after;
+        all.incomplete |= page.incomplete;
+        if all.after.is_none() || all.transfers.len() >= MAX_UNDECIDED {
+            return Ok(all);
         }
     }
 }

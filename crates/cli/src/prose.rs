@@ -25,7 +25,8 @@ pub fn purpose(transfer: &Transfer) -> String {
 /// What a verified receipt proves.
 pub fn receipt(network: &Network, receipt: &Receipt) -> String {
     let (transfer, inclusion) = (receipt.transfer(), &receipt.inclusion);
-    let votes = receipt.certificate.votes.iter().filter(|vote| vote.covers(inclusion.run, inclusion.offset));
+    let votes =
+        receipt.certificate.votes.iter().filter(|vote| vote.covers(inclusion.run, inclusion.offset()));
     format!(
         "  amount    {}{}\n  from      {}\n  to        {}\n  sequence  {}\n  \
          signed by {} of the {} validators of {:?}",

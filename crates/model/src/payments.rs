@@ -97,7 +97,7 @@ pub struct Scenario {
     /// The batches.
     pub batches: &'static [Batch],
     /// Transfers that are signed but in no batch, for the liar to report as its locks.
-    pub spares: &'static [Transfer],
+    pub decoys: &'static [Transfer],
     /// How many times some validator crashes.
     pub crashes: u8,
     /// The validators that lose their disks, in this order.
@@ -125,8 +125,8 @@ pub enum Flaw {
     UnlockContested,
     /// A certified transfer is applied without the funds.
     SettleUnfunded,
-    /// A lock does not keep what came before it in its run.
-    NoTrails,
+    /// A receipt holds only its own transfer, and not those before it in its run.
+    BareReceipts,
     /// A mark does not wait for open locks.
     MarkAtOnce,
     /// A mark waits for locks from the account, but not to it.
@@ -149,8 +149,12 @@ pub enum Flaw {
     RecoverWithoutFollowing,
     /// Of two reported locks it keeps the first, and votes for that.
     AdoptFirst,
-    /// Of three reported locks it keeps the first two.
-    NoSpares,
+    /// Of three reported locks it keeps the first two, and does not note that there were more.
+    DropInSilence,
+    /// It does not take on a peer's note that there were more.
+    IgnoreOthersDrops,
+    /// It takes Eve's depth for one, and drops the reported locks beyond that instead of refusing the report.
+    DropDeepLocks,
     /// It reports the locks that it voted for, but not those that it adopted.
     HideAdopted,
 }
@@ -162,6 +166,6 @@ impl Scenario {
 
     fn signed(&self) -> Set {
         let batched = self.batches.iter().flat_map(|(_, run)| *run);
-        batched.chain(self.spares).fold(0, |set, transfer| set | transfer.bit())
+        batched.chain(self.decoys).fold(0, |set, transfer| set | transfer.bit())
     }
 }

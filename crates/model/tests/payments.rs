@@ -8,7 +8,7 @@ use common::{breaks, holds};
 use lantern_model::payments::{Account::*, Flaw::*, Transfer::*, *};
 
 const QUIET: Scenario =
-    Scenario { batches: &[], spares: &[], crashes: 0, losses: &[], read: None, flaw: None };
+    Scenario { batches: &[], decoys: &[], crashes: 0, losses: &[], read: None, flaw: None };
 
 const RUNS: Scenario = Scenario {
     batches: &[(1, &[ToMia, ThenToMia]), (1, &[ToNed, ThenToNed]), (1, &[AllToNed]), (1, &[Onward])],
@@ -28,7 +28,8 @@ const TWO_LOSSES: Scenario =
     Scenario { batches: &[(1, &[ToMia]), (2, &[ToNed]), (3, &[ToNed])], losses: &[0, 1], ..QUIET };
 const READ_AFTER_LOSS: Scenario =
     Scenario { batches: &[(1, &[ToMia]), (2, &[ToNed])], losses: &[0], read: Some(Mia), ..QUIET };
-const READ_OF_THREE_RIVALS: Scenario = Scenario { spares: &[AllToNed], ..READ_AFTER_LOSS };
+const READ_OF_THREE_RIVALS: Scenario = Scenario { decoys: &[AllToNed], ..READ_AFTER_LOSS };
+const RUN_AND_LOSS: Scenario = Scenario { batches: &[(1, &[ToMia, ThenToMia]), (2, &[ThenToNed])], ..LOSS };
 
 macro_rules! sound {
     ($($(#[$attribute:meta])* $name:ident: $scenario:expr;)*) => {$(
@@ -56,8 +57,10 @@ sound! {
     a_read_of_money_spent_on_arrival: HONEST_READ;
     a_lost_disk: LOSS;
     two_lost_disks: TWO_LOSSES;
+    a_run_and_a_lost_disk: RUN_AND_LOSS;
+    a_run_whose_voters_both_forget_it: Scenario { batches: &[(1, &[ToMia, ThenToMia]), (1, &[ToNed])], decoys: &[AllToNed], ..TWO_LOSSES };
     a_read_and_a_lost_disk: READ_AFTER_LOSS;
-    a_lost_disk_and_three_rivals: Scenario { spares: &[AllToNed], ..LOSS };
+    a_lost_disk_and_three_rivals: Scenario { decoys: &[AllToNed], ..LOSS };
     a_read_a_lost_disk_and_three_rivals: READ_OF_THREE_RIVALS;
     #[ignore = "large"]
     a_read_two_lost_disks_and_three_rivals: Scenario { losses: &[0, 1], ..READ_OF_THREE_RIVALS };
@@ -79,7 +82,7 @@ traps! {
     voting_for_the_winner_signs_two: RUNS, VoteForTheWinner => ONE_VOTE;
     unlocking_a_contested_slot_spends_twice: RUNS, UnlockContested => UNIQUE;
     settling_without_funds_goes_negative: RUNS, SettleUnfunded => SOLVENT;
-    a_receipt_from_the_middle_of_a_run_needs_trails: RUNS, NoTrails => FINISHABLE;
+    a_receipt_from_the_middle_of_a_run_must_hold_its_start: RUNS, BareReceipts => FINISHABLE;
     a_read_must_wait_for_locks: HONEST_READ, MarkAtOnce => FRESH;
     a_read_must_wait_for_credits_too: HONEST_READ, MarkSendersOnly => FRESH;
     a_read_must_not_wait_for_dormant_locks: READ, WaitForDormant => FINISHABLE;
@@ -91,6 +94,8 @@ traps! {
     recovery_needs_a_quorum_of_others: LOSS, RecoverWithSelf => UNIQUE;
     recovery_must_follow_the_feeds: LOSS, RecoverWithoutFollowing => UNIQUE;
     conflicting_reports_must_silence_both: LOSS, AdoptFirst => UNIQUE;
-    a_third_rival_must_be_kept_for_reads: READ_OF_THREE_RIVALS, NoSpares => FRESH;
+    a_read_must_admit_to_a_dropped_rival: READ_OF_THREE_RIVALS, DropInSilence => FRESH;
+    a_read_must_admit_to_a_rival_that_a_peer_dropped: Scenario { losses: &[0, 1], ..READ_OF_THREE_RIVALS }, IgnoreOthersDrops => FRESH;
+    dropping_locks_that_look_too_deep_spends_twice: RUN_AND_LOSS, DropDeepLocks => UNIQUE;
     adopted_locks_must_be_reported: TWO_LOSSES, HideAdopted => UNIQUE;
 }

@@ -100,7 +100,10 @@ fn keep_to_budget(storage: &Storage, keep_from: u64, watch: &mut Watch) {
     let Storage { hub, store, log, .. } = storage;
     let (blobs, free) = (store.blobs().bytes(), or_halt(store.free_bytes()));
     let states = blobs.max(2 * ACCOUNT_BYTES * hub.status().map_or(0, |status| status.accounts));
-    let (used, needed) = (blobs + log.bytes_from(0), states + log.bytes_from(keep_from));
+    // The next checkpoint writes the locks again before their old records can go, so they need their room twice.
+    let reserved = states + hub.status().map_or(0, |status| status.lock_bytes);
+    let used = blobs + log.bytes_from(0);
+    let needed = reserved + log.bytes_from(keep_from);
     hub.metrics.disk_used.set(used as i64);
     hub.metrics.disk_needed.set(needed as i64);
     hub.metrics.disk_free.set(free as i64);
@@ -109,7 +112,7 @@ fn keep_to_budget(storage: &Storage, keep_from: u64, watch: &mut Watch) {
 
     // The margins are for what is written between two looks.
     let room = (budget - budget / 8).min((used + free).saturating_sub(SPARE_BYTES));
-    while states + log.bytes_from(0) > room
+    while reserved + log.bytes_from(0) > room
         && let Some(start) = log.next_start().filter(|start| *start <= keep_from)
     {
         or_halt(log.prune(start));

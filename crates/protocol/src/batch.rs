@@ -19,7 +19,7 @@ use utoipa::ToSchema;
 /// The most transfers in a batch.
 pub const MAX_BATCH: usize = 8192;
 
-/// The most transfers in a run, and so the most that one account can have open at once.
+/// The most transfers in a run. A vote covers fewer, unless the account has staked for the greatest depth.
 pub const MAX_RUN: usize = 4096;
 
 /// What names a batch, and what votes sign.
@@ -102,7 +102,7 @@ fn runs(transfers: &[Transfer]) -> impl Iterator<Item = &[Transfer]> {
 }
 
 /// Extends a run's running hash, which starts as zeros, by the transfers that have `ids`.
-pub fn running_hash(start: Digest, ids: impl IntoIterator<Item = TransferId>) -> Digest {
+pub(crate) fn running_hash(start: Digest, ids: impl IntoIterator<Item = TransferId>) -> Digest {
     ids.into_iter().fold(start, |prior, id| Digest::of(&[&running_bytes(&prior, &id)]))
 }
 

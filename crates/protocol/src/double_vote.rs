@@ -42,7 +42,7 @@ impl DoubleVote {
 
 impl Support {
     fn find(Receipt { inclusion, certificate }: &Receipt, voter: ValidatorId) -> Option<Self> {
-        let backs = |vote: &&Vote| vote.voter == voter && vote.covers(inclusion.run, inclusion.offset);
+        let backs = |vote: &&Vote| vote.voter == voter && vote.covers(inclusion.run, inclusion.offset());
         let vote = certificate.votes.iter().find(backs)?.clone();
         Some(Self { inclusion: inclusion.clone(), header: certificate.header, vote })
     }
@@ -57,7 +57,7 @@ impl Verify for DoubleVote {
         require(conflicts(&self.first.inclusion, &self.second.inclusion), Invalid::NoConflict)?;
         [&self.first, &self.second].into_iter().try_for_each(|Support { inclusion, header, vote }| {
             require(vote.voter == self.voter, Invalid::Signer)?;
-            require(vote.covers(inclusion.run, inclusion.offset), Invalid::NoConflict)?;
+            require(vote.covers(inclusion.run, inclusion.offset()), Invalid::NoConflict)?;
             inclusion.check_path(header)?;
             Vote::verify_all(network, header, std::slice::from_ref(vote))
         })

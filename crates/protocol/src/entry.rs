@@ -2,12 +2,12 @@
 //! not matter who brings one.
 
 use crate::{
-    Batch, Certificate, Digest, Header, Invalid, MAX_RUN, Millis, Network, Receipt, Statement, Transfer,
-    Verify, crypto::tag, encode, running_hash, verify::require,
+    Batch, Certificate, Digest, Header, Invalid, Millis, Network, Receipt, Statement, Transfer, Verify,
+    crypto::tag, encode, verify::require,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use std::{ops::Range, sync::Arc};
+use std::{io, ops::Range, sync::Arc};
 use utoipa::ToSchema;
 
 /// A point in one validator's feed: all that it had recorded before `index`.
@@ -39,30 +39,30 @@ impl Statement for Position {
     const DOMAIN: &'static str = "lantern/position";
 }
 
-/// A receipt, with transfers from earlier in its run, which its running hash certifies too.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-pub struct Excerpt {
-    /// The running hash before the first of `transfers`.
-    pub start: Digest,
-    /// Consecutive transfers of the run, ending with the receipt's.
-    pub transfers: Vec<Transfer>,
-    /// The receipt.
-    pub receipt: Receipt,
+/// A receipt, with the transfers that it proves written out. Its bytes are the receipt's alone.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
+pub struct ProvedRun {
+    receipt: Receipt,
+    #[borsh(skip)]
+    transfers: Vec<Transfer>,
 }
 
-impl From<Receipt> for Excerpt {
-    fn from(receipt: Receipt) -> Self {
-        Self { start: receipt.inclusion.prior, transfers: vec![*receipt.transfer()], receipt }
+impl ProvedRun {
+    /// The receipt, which is for the last of the transfers.
+    pub fn receipt(&self) -> &Receipt {
+        &self.receipt
     }
 }
 
-impl Verify for Excerpt {
-    fn verify(&self, network: &Network) -> Result<(), Invalid> {
-        let (last, earlier) = self.transfers.split_last().ok_or(Invalid::Size)?;
-        require(earlier.len() < MAX_RUN, Invalid::Size)?;
-        let prior = running_hash(self.start, earlier.iter().map(Transfer::id));
-        require(last == self.receipt.transfer() && prior == self.receipt.inclusion.prior, Invalid::Root)?;
-        self.receipt.verify(network)
+impl From<Receipt> for ProvedRun {
+    fn from(receipt: Receipt) -> Self {
+        Self { transfers: receipt.inclusion.transfers().collect(), receipt }
+    }
+}
+
+impl BorshDeserialize for ProvedRun {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        Receipt::deserialize_reader(reader).map(Self::from)
     }
 }
 
@@ -166,13 +166,13 @@ impl Listing {
 pub enum Entry {
     /// The transfers of a batch that a certificate covers are final.
     Batch(Arc<Batch>, Certificate),
-    /// A part of one run is final.
-    Excerpt(Box<Excerpt>),
+    /// One run is final, from its start through a receipt's transfer.
+    Receipt(Box<ProvedRun>),
 }
 
 impl From<Receipt> for Entry {
     fn from(receipt: Receipt) -> Self {
-        Self::Excerpt(Box::new(receipt.into()))
+        Self::Receipt(Box::new(receipt.into()))
     }
 }
 
@@ -191,7 +191,7 @@ impl Entry {
     pub fn listing_from(&self, certified: &[Range<usize>]) -> Listing {
         let what = match self {
             Self::Batch(batch, _) => return Listing::Outline(Outline::new(batch.header(), certified)),
-            Self::Excerpt(excerpt) => encode(&(1u8, &excerpt.transfers)),
+            Self::Receipt(run) => encode(&(1u8, &run.transfers)),
         };
         Listing::Id(Digest::of(&[tag::ENTRY, &what]))
     }
@@ -200,8 +200,14 @@ impl Entry {
     pub fn transfers(&self) -> &[Transfer] {
         match self {
             Self::Batch(batch, _) => batch.transfers(),
-            Self::Excerpt(excerpt) => &excerpt.transfers,
+            Self::Receipt(run) => &run.transfers,
         }
+    }
+
+    /// Whether a receipt can be made from it for that one of [`Self::transfers`], if it is certified. A receipt has the
+    /// Merkle path of its last transfer only.
+    pub fn has_path_to(&self, leaf: usize) -> bool {
+        matches!(self, Self::Batch(..)) || leaf + 1 == self.transfers().len()
     }
 
     /// Which of [`Self::transfers`] a valid entry certifies: for each sender, one range that is not empty.
@@ -210,7 +216,7 @@ impl Entry {
             Self::Batch(batch, certificate) => {
                 batch.prefixes(&certificate.shortfalls(network)).filter(|run| !run.is_empty()).collect()
             }
-            Self::Excerpt(excerpt) => std::iter::once(0..excerpt.transfers.len()).collect(),
+            Self::Receipt(run) => std::iter::once(0..run.transfers.len()).collect(),
         }
     }
 }
@@ -222,7 +228,7 @@ impl Verify for Entry {
                 require(batch.header() == certificate.header, Invalid::Root)?;
                 certificate.verify(network)
             }
-            Self::Excerpt(excerpt) => excerpt.verify(network),
+            Self::Receipt(run) => run.receipt.verify(network),
         }
     }
 }

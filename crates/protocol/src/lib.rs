@@ -26,17 +26,17 @@ mod vote;
 mod vouch;
 pub mod wire;
 
-pub use batch::{Batch, Header, MAX_BATCH, MAX_RUN, SignedBatch, running_hash};
+pub use batch::{Batch, Header, MAX_BATCH, MAX_RUN, SignedBatch};
 pub use checkpoint::{Account, Checkpoint, ChunkWriter, Cut, Manifest, State, StateClaim, decode_chunk};
 pub use crypto::{Address, Backend, Claim, Digest, SecretKey, Signature};
 pub use double_vote::{DoubleVote, Support};
-pub use entry::{Entry, EntryId, Excerpt, Leaves, Listing, Outline, Position};
+pub use entry::{Entry, EntryId, Leaves, Listing, Outline, Position, ProvedRun};
 pub use genesis::{Genesis, Member, Network, Parameters, ValidatorId};
 pub use read::{
     Balance, Counters, MAX_QUERIES, Mark, Nonce, Query, Read, ReadProof, Readout, Undecided, UndecidedPage,
     Witness,
 };
-pub use receipt::{Bundle, Inclusion, Prover, Receipt};
+pub use receipt::{Bundle, Earlier, Inclusion, Predecessor, Prover, Receipt};
 pub use stake::{BASE_DEPTH, MAX_DEPTH};
 pub use text::{ParseError, decimal};
 pub use transfer::{Equivocation, Reference, SignedTransfer, Slot, Transfer, TransferId};

@@ -76,7 +76,7 @@ pub struct Mark {
     pub read: Digest,
     /// The position.
     pub position: Position,
-    /// The queries, by index, for which it skipped a lock as contested.
+    /// The queries, by index, for which it skipped a lock as contested, or may have forgotten one.
     pub skipped: Vec<u16>,
 }
 
@@ -109,7 +109,7 @@ pub struct Counters {
     #[serde(with = "decimal")]
     #[schema(value_type = Amount)]
     pub debited: u128,
-    /// Whether round one skipped a contested transfer from or to it.
+    /// Whether round one skipped a contested transfer from or to it, or may have.
     pub undecided: bool,
 }
 
@@ -228,6 +228,9 @@ pub struct UndecidedPage {
     pub transfers: Vec<Undecided>,
     /// Whether more follow.
     pub more: bool,
+    /// Whether the validator may have forgotten one. A sender signed three or more transfers for a slot that is still
+    /// open, and it kept only two when it recovered from the loss of its disk. It no longer knows whom the others pay.
+    pub incomplete: bool,
 }
 
 impl UndecidedPage {

@@ -1,27 +1,38 @@
 //! Receipts: what a merchant hands goods over on. One verifies offline, against the committee alone.
+//!
+//! A receipt holds its run from the start, and proves every transfer in it. A transfer settles only after those before
+//! it, and validators that lose their disks may forget which those were. So there is no shorter form: one that named its
+//! predecessors only by a hash could be valid, and yet never settle.
+
+mod abridged;
+mod earlier;
+
+pub use earlier::{Earlier, Predecessor};
 
 use crate::{
     Batch, Certificate, Digest, Header, Invalid, Network, Transfer, Verified, Verify,
-    batch::{Leaf, tree},
+    batch::{Leaf, running_hash, tree},
     merkle::{self, Tree},
-    running_hash,
     verify::require,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
+use std::{cell::OnceCell, ops::Range};
 use utoipa::ToSchema;
 
-/// A transfer, and where it lies in a batch.
+/// A transfer, those before it in its run, and where it lies in a batch.
+///
+/// Those of one run share their memory, so they are cheap to clone. But each one encodes its whole run, of up to 229 KB.
+/// To store or send many, encode a [`Bundle`].
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
 pub struct Inclusion {
     /// The transfer.
     pub transfer: Transfer,
     /// Its run's index in the batch.
     pub run: u16,
-    /// Its index in the run.
-    pub offset: u16,
-    /// The running hash of the run before it.
-    pub prior: Digest,
+    /// The transfers before it, from the start of the run.
+    #[schema(value_type = Vec<Predecessor>)]
+    pub earlier: Earlier,
     /// Its index in the batch.
     pub leaf: u32,
     /// The Merkle path from that leaf to the header's root.
@@ -29,24 +40,78 @@ pub struct Inclusion {
 }
 
 impl Inclusion {
-    /// Checks that `certificate` certifies the transfer. Many can share one certificate's cost this way.
-    pub fn verify_in(&self, network: &Network, certificate: &Verified<Certificate>) -> Result<(), Invalid> {
-        self.check(network, certificate)
+    /// The transfer's index in its run.
+    pub fn offset(&self) -> u16 {
+        self.earlier.len() as u16
     }
 
-    fn check(&self, network: &Network, certificate: &Certificate) -> Result<(), Invalid> {
-        self.check_path(&certificate.header)?;
-        require(certificate.covers(network, self.run, self.offset), Invalid::Quorum)
+    /// The run, from its start through this transfer.
+    pub fn transfers(&self) -> impl Iterator<Item = Transfer> {
+        self.predecessors(0).chain([self.transfer])
+    }
+
+    /// Checks that `certificate` certifies the transfer. Many can share one certificate's cost this way.
+    pub fn verify_in(&self, network: &Network, certificate: &Verified<Certificate>) -> Result<(), Invalid> {
+        check_all(network, std::slice::from_ref(self), certificate)
     }
 
     pub(crate) fn check_path(&self, header: &Header) -> Result<(), Invalid> {
-        let running = running_hash(self.prior, [self.transfer.id()]);
-        let leaf = Digest::of(&[&Leaf { run: self.run, offset: self.offset, running }.bytes()]);
+        self.check_path_after(self.hash_predecessors(0, Digest::default()), header)
+    }
+
+    /// The sequence at which the run starts. A forged one may wrap round, and then matches no batch.
+    fn first_sequence(&self) -> u64 {
+        self.transfer.sequence.wrapping_sub(self.offset().into())
+    }
+
+    /// The earlier transfers, from the offset `from` on.
+    fn predecessors(&self, from: usize) -> impl Iterator<Item = Transfer> {
+        (from..self.earlier.len()).map(|offset| {
+            let sequence = self.first_sequence().wrapping_add(offset as u64);
+            self.earlier[offset].at(self.transfer.sender, sequence)
+        })
+    }
+
+    /// The running hash of all the earlier transfers, given that of the first `known` of them.
+    fn hash_predecessors(&self, known: usize, hash: Digest) -> Digest {
+        running_hash(hash, self.predecessors(known).map(|transfer| transfer.id()))
+    }
+
+    /// Whether its earlier transfers are known, without comparing them, to begin with those of `other`.
+    fn extends(&self, other: &Self) -> bool {
+        self.earlier.extends(&other.earlier)
+            && self.transfer.sender == other.transfer.sender
+            && self.first_sequence() == other.first_sequence()
+    }
+
+    fn check_path_after(&self, prior: Digest, header: &Header) -> Result<(), Invalid> {
+        let running = running_hash(prior, [self.transfer.id()]);
+        let leaf = Digest::of(&[&Leaf { run: self.run, offset: self.offset(), running }.bytes()]);
         require(merkle::climb(leaf, self.leaf, header.leaves, &self.path) == Some(header.root), Invalid::Root)
     }
 }
 
-/// The proof that one transfer is certified, and so final.
+/// Checks that `certificate` covers each of `inclusions`. Neighbours from one run hash its transfers once between them.
+///
+/// The certificate must have been verified. Otherwise a forger could choose the root, and with it inclusions that all
+/// pass here while none can reuse its neighbour's hash.
+fn check_all(network: &Network, inclusions: &[Inclusion], certificate: &Certificate) -> Result<(), Invalid> {
+    let mut last: Option<(&Inclusion, Digest)> = None;
+    for inclusion in inclusions {
+        let prior = match last {
+            Some((last, hash)) if inclusion.extends(last) => {
+                inclusion.hash_predecessors(last.earlier.len(), hash)
+            }
+            _ => inclusion.hash_predecessors(0, Digest::default()),
+        };
+        inclusion.check_path_after(prior, &certificate.header)?;
+        require(certificate.covers(network, inclusion.run, inclusion.offset()), Invalid::Quorum)?;
+        last = Some((inclusion, prior));
+    }
+    Ok(())
+}
+
+/// The proof that one transfer is certified, and so final, with those before it in its run.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
 pub struct Receipt {
     /// The transfer, and its place in the batch.
@@ -56,7 +121,7 @@ pub struct Receipt {
 }
 
 impl Receipt {
-    /// The transfer that it proves.
+    /// The transfer that it is the receipt for.
     pub fn transfer(&self) -> &Transfer {
         &self.inclusion.transfer
     }
@@ -64,15 +129,18 @@ impl Receipt {
 
 impl Verify for Receipt {
     fn verify(&self, network: &Network) -> Result<(), Invalid> {
-        self.inclusion.check(network, &self.certificate)?;
-        self.certificate.verify(network)
+        self.certificate.verify(network)?;
+        check_all(network, std::slice::from_ref(&self.inclusion), &self.certificate)
     }
 }
 
-/// Receipts from one batch, with their certificate written once.
+/// Receipts from one batch, with their certificate and each run written once.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
 pub struct Bundle {
-    /// The transfers.
+    /// The transfers, best in order of leaf. Once encoded, one that follows another of its run lists as `earlier` only
+    /// the transfers between the two.
+    #[borsh(serialize_with = "abridged::write", deserialize_with = "abridged::read")]
+    #[serde(with = "abridged")]
     pub inclusions: Vec<Inclusion>,
     /// The votes on the batch.
     pub certificate: Certificate,
@@ -84,12 +152,17 @@ impl Bundle {
         let inclusions = self.inclusions.iter().cloned();
         inclusions.map(|inclusion| Receipt { inclusion, certificate: self.certificate.clone() })
     }
+
+    /// How many bytes it takes once encoded.
+    pub fn size(&self) -> usize {
+        borsh::object_length(self).expect("a bundle's length fits in memory")
+    }
 }
 
 impl Verify for Bundle {
     fn verify(&self, network: &Network) -> Result<(), Invalid> {
-        self.inclusions.iter().try_for_each(|inclusion| inclusion.check(network, &self.certificate))?;
-        self.certificate.verify(network)
+        self.certificate.verify(network)?;
+        check_all(network, &self.inclusions, &self.certificate)
     }
 }
 
@@ -99,20 +172,33 @@ pub struct Prover<'a> {
     batch: &'a Batch,
     leaves: Vec<Leaf>,
     tree: Tree,
+    /// Each run's leaves, and the list that its inclusions share once one of them needs it.
+    runs: Vec<(Range<usize>, OnceCell<Earlier>)>,
 }
 
 impl<'a> Prover<'a> {
     /// Builds the tree of `batch`.
     pub fn new(batch: &'a Batch) -> Self {
         let (leaves, tree) = tree(batch.transfers());
-        Self { batch, leaves, tree }
+        let runs = batch.runs().map(|leaves| (leaves, OnceCell::new())).collect();
+        Self { batch, leaves, tree, runs }
     }
 
     /// Places the transfer at `leaf`.
     pub fn inclusion(&self, leaf: usize) -> Inclusion {
         let Leaf { run, offset, .. } = self.leaves[leaf];
-        let prior = if offset == 0 { Digest::default() } else { self.leaves[leaf - 1].running };
-        let transfer = self.batch.transfers()[leaf];
-        Inclusion { transfer, run, offset, prior, leaf: leaf as u32, path: self.tree.path(leaf) }
+        let transfers = self.batch.transfers();
+
+        let (leaves, shared) = &self.runs[usize::from(run)];
+        let all_but_last = || {
+            let predecessors = transfers[leaves.start..leaves.end - 1].iter().map(Predecessor::from);
+            Earlier::try_from(Vec::from_iter(predecessors)).expect("no run of a batch is too long")
+        };
+        let earlier = match offset {
+            0 => Earlier::default(),
+            _ => shared.get_or_init(all_but_last).prefix(offset.into()),
+        };
+
+        Inclusion { transfer: transfers[leaf], run, earlier, leaf: leaf as u32, path: self.tree.path(leaf) }
     }
 }

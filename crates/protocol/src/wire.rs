@@ -9,13 +9,13 @@ mod parts;
 
 pub use parts::{
     Delivery, Export, Held, Letter, Look, Mail, Notice, Notices, Page, Payments, Phase, Refusal, Rejection,
-    Report, Status, Trail,
+    Report, Status,
 };
 
 use crate::{
     Address, Certificate, Checkpoint, Counters, Cut, Digest, Entry, EntryId, Equivocation, Header, Mark,
-    Millis, Position, Query, Read, Readout, Receipt, Signed, SignedBatch, Slot, StateClaim, TransferId,
-    UndecidedPage, Vote,
+    Millis, Position, Query, Read, Readout, Receipt, Signed, SignedBatch, Slot, StateClaim, UndecidedPage,
+    Vote,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -30,6 +30,9 @@ pub const MAX_PAGE: usize = 1024;
 
 /// A [`Page`] ends with the entry that takes its outlines past this many bytes.
 pub const PAGE_OUTLINES: usize = 256 << 10;
+
+/// The most slots in a [`Report`].
+pub const MAX_REPORT: usize = 4096;
 
 /// The most accounts in a [`Request::Payments`].
 pub const MAX_WATCHED: usize = 4096;
@@ -112,8 +115,8 @@ pub enum Request {
         through: Millis,
         /// Whether to fence at `through` first. Without a fence, no locks are reported.
         fence: bool,
-        /// Resume after this transfer.
-        after: Option<(Slot, TransferId)>,
+        /// Resume after this slot.
+        after: Option<Slot>,
     },
     /// Validators only: it is your turn to finish these overdue transfers. Gets no reply.
     Finish(SignedBatch),

@@ -58,7 +58,12 @@ impl Founding {
 
     /// A signed transfer between two wallets.
     pub fn transfer(&self, from: usize, sequence: u64, to: usize, amount: u64) -> SignedTransfer {
-        let (sender, recipient) = (self.address(from), self.address(to));
+        self.transfer_to(from, sequence, self.address(to), amount)
+    }
+
+    /// A signed transfer from a wallet to any address.
+    pub fn transfer_to(&self, from: usize, sequence: u64, recipient: Address, amount: u64) -> SignedTransfer {
+        let sender = self.address(from);
         let transfer = Transfer { sender, sequence, recipient, amount, reference: Reference::default() };
         transfer.sign(&self.network, &self.wallets[from])
     }

@@ -2,7 +2,7 @@
 
 use lantern_core::validator::Event;
 use lantern_protocol::{
-    Digest, Entry, Excerpt, Parameters, Position,
+    Parameters, Position,
     wire::{Reply, Request},
 };
 use lantern_sim::{Cluster, Founding, liars::Kind};
@@ -61,8 +61,7 @@ fn a_payment_that_settled_without_a_receipt_is_a_gap_in_its_recipients_feed() {
     let run = [cluster.founding.transfer(0, 0, 2, 7), cluster.founding.transfer(0, 1, 1, 1)];
     let batch = cluster.batch(&run);
     let receipt = Cluster::receipt(&batch, 1, &cluster.collect(&batch, &[1, 2], &[3]));
-    let excerpt = Excerpt { start: Digest::default(), transfers: run.map(|it| it.transfer).into(), receipt };
-    cluster.deliver(0, Entry::Excerpt(Box::new(excerpt))).unwrap();
+    cluster.deliver(0, receipt).unwrap();
     assert_eq!(cluster.account(0, 2).balance, 7);
 
     let mut feed = |wallet| {

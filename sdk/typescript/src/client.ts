@@ -48,8 +48,11 @@ export class Client {
   /**
    * The undecided transfers from or to `account`, in order of slot. Anyone can make this list long. One that
    * settles after a read is in neither that balance nor this list, so read the balance again afterwards.
+   *
+   * `onIncomplete` is called, once, if a validator may have forgotten one after losing its disk. A receipt for that
+   * transfer still settles when it is delivered.
    */
-  async *undecided(account: Address): AsyncGenerator<Undecided> {
+  async *undecided(account: Address, onIncomplete?: () => void): AsyncGenerator<Undecided> {
     const query = newQuery(parseAddress(account));
     const page = (after: Slot | null) =>
       this.#first(async (gateway, signal) => {
@@ -58,7 +61,11 @@ export class Client {
       });
     let after: Slot | null = null;
     do {
-      const { transfers, resume } = await page(after);
+      const { transfers, incomplete, resume } = await page(after);
+      if (incomplete) {
+        onIncomplete?.();
+        onIncomplete = undefined;
+      }
       yield* transfers;
       after = resume;
     } while (after);

@@ -49,7 +49,7 @@ export interface Undecided {
 
 export interface SignedPage {
   signer: number;
-  statement: { query: Query; after: Slot | null; transfers: Undecided[]; more: boolean };
+  statement: { query: Query; after: Slot | null; transfers: Undecided[]; more: boolean; incomplete: boolean };
   signature: Hex;
 }
 
@@ -91,16 +91,22 @@ export function verifyRead(network: Network, query: Query, proof: ReadProof): Ba
 
 /**
  * Checks a quorum of pages, and returns their union as far as every page reaches. The next page starts
- * after `resume`, unless that is null.
+ * after `resume`, unless that is null. If `incomplete`, a validator may have forgotten a transfer that belongs here.
  */
 export function verifyUndecided(network: Network, query: Query, after: Slot | null, pages: SignedPage[]) {
   return judge(() => {
-    const claims = pages.map(({ signer, statement: { transfers, more }, signature }) => {
+    const claims = pages.map(({ signer, statement: { transfers, more, incomplete }, signature }) => {
       demand(transfers.length <= 64, "a page is too long");
       const start = after ? join(u8(1), slotBytes(after)) : u8(0);
       return {
         signer,
-        statement: join(queryBytes(query), start, list(transfers, undecidedBytes), bool(more)),
+        statement: join(
+          queryBytes(query),
+          start,
+          list(transfers, undecidedBytes),
+          bool(more),
+          bool(incomplete),
+        ),
         signature,
       };
     });
@@ -123,7 +129,8 @@ export function verifyUndecided(network: Network, query: Query, after: Slot | nu
     const [end] = ends.sort(compareSlots);
     const transfers = [...union.values()].filter((it) => !end || compareSlots(slot(it), end) <= 0);
     transfers.sort((a, b) => compareSlots(slot(a), slot(b))).forEach((it) => checkUndecided(network, it));
-    return { transfers, resume: end ? { sender: end.sender, sequence: end.sequence } : null };
+    const incomplete = pages.some(({ statement }) => statement.incomplete);
+    return { transfers, incomplete, resume: end ? { sender: end.sender, sequence: end.sequence } : null };
   });
 }
 

@@ -1,7 +1,7 @@
 // Receipts: what a merchant hands goods over on. One verifies offline, against the committee alone.
 //
 // A vote accepts a prefix of each run of a batch. A transfer is certified once a quorum of votes on one
-// batch covers it.
+// batch covers it. A receipt holds its run from the start, so it settles whatever the validators have forgotten.
 
 import { bytesToHex } from "@noble/hashes/utils.js";
 import { hex, join, list, u16, u32, u64, type Hex } from "./bytes.ts";
@@ -9,6 +9,8 @@ import { climb, hash } from "./crypto.ts";
 import { demand, judge } from "./errors.ts";
 import type { Network } from "./network.ts";
 import { transferBytes, type Transfer } from "./transfer.ts";
+
+const MAX_RUN = 4096;
 
 export interface Vote {
   voter: number;
@@ -22,12 +24,14 @@ export interface Certificate {
   votes: Vote[];
 }
 
-/** A transfer, and where it lies in a batch. */
+/** An earlier transfer of a run. Its sender and sequence follow from its place. */
+export type Predecessor = Pick<Transfer, "recipient" | "amount" | "reference">;
+
+/** A transfer, those before it in its run, and where it lies in a batch. */
 export interface Inclusion {
   transfer: Transfer;
   run: number;
-  offset: number;
-  prior: Hex;
+  earlier: Predecessor[];
   leaf: number;
   path: Hex[];
 }
@@ -38,7 +42,10 @@ export interface Receipt {
   certificate: Certificate;
 }
 
-/** Receipts from one batch, with their certificate written once. */
+/**
+ * Receipts from one batch, with their certificate and each run written once. An inclusion that follows another of
+ * its run lists as `earlier` only the transfers between the two, so take receipts from `verifyBundle`, not from here.
+ */
 export interface Bundle {
   inclusions: Inclusion[];
   certificate: Certificate;
@@ -54,15 +61,63 @@ export function verifyReceipt(network: Network, receipt: Receipt): Transfer {
 export function verifyBundle(network: Network, bundle: Bundle): Receipt[] {
   return judge(() => {
     const { inclusions, certificate } = bundle;
-    inclusions.forEach((inclusion) => checkInclusion(network, inclusion, certificate));
     checkVotes(network, certificate);
-    return inclusions.map((inclusion) => ({ inclusion, certificate }));
+
+    let run = new Run();
+    return inclusions.map((inclusion, at) => {
+      const previous = inclusions[at - 1];
+      if (!(previous?.run === inclusion.run && previous.leaf < inclusion.leaf)) run = new Run();
+      const offset = run.extend(inclusion);
+      checkInclusion(network, inclusion, offset, run.hash, certificate);
+      return { inclusion: run.complete(inclusion, offset), certificate };
+    });
   });
 }
 
-function checkInclusion(network: Network, inclusion: Inclusion, { header, votes }: Certificate): void {
-  const { transfer, run, offset, prior, leaf, path } = inclusion;
-  const running = hash("run", hex(prior, 32), hash("transfer", transferBytes(transfer)));
+/** A run, as far as a bundle has given it. */
+class Run {
+  hash: Uint8Array = new Uint8Array(32);
+  #transfers: Predecessor[] = [];
+
+  /** Adds the transfers that `inclusion` lists, and then its own. Returns the offset of that. */
+  extend({ transfer, earlier }: Inclusion): number {
+    demand(Array.isArray(earlier), "expected a list");
+    demand(this.#transfers.length + earlier.length < MAX_RUN, "a run is too long");
+
+    const first = transfer.sequence - earlier.length;
+    earlier.forEach((rest, at) => this.#push({ ...rest, sender: transfer.sender, sequence: first + at }));
+    this.#push(transfer);
+    return this.#transfers.length - 1;
+  }
+
+  /** `inclusion`, with all that comes before its `offset`. */
+  complete(inclusion: Inclusion, offset: number): Inclusion {
+    if (inclusion.earlier.length === offset) return inclusion;
+
+    // Copied only when it is read, or the receipts of one long run would take memory for the square of its length.
+    const transfers = this.#transfers;
+    return {
+      ...inclusion,
+      get earlier() {
+        return transfers.slice(0, offset);
+      },
+    };
+  }
+
+  #push(transfer: Transfer): void {
+    const { recipient, amount, reference } = transfer;
+    this.hash = hash("run", this.hash, hash("transfer", transferBytes(transfer)));
+    this.#transfers.push({ recipient, amount, reference });
+  }
+}
+
+function checkInclusion(
+  network: Network,
+  { run, leaf, path }: Inclusion,
+  offset: number,
+  running: Uint8Array,
+  { header, votes }: Certificate,
+): void {
   const root = climb(join(u16(run), u16(offset), running), leaf, header.leaves, path);
   demand(bytesToHex(root) === header.root, "the transfer is not the one that the validators signed");
   const covers = (vote: Vote) => vote.shortfalls.every((it) => it.run !== run || offset < it.accepted);

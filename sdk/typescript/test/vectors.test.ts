@@ -14,6 +14,7 @@ import {
   verifyReceipt,
   verifyTransfer,
 } from "../src/index.ts";
+import { verifyBundle } from "../src/receipt.ts";
 import { verifyRead, verifyUndecided } from "../src/read.ts";
 import { transferBytes, verifyEquivocation } from "../src/transfer.ts";
 import { alice, bob, network, vectors } from "./support/vectors.ts";
@@ -68,6 +69,20 @@ test("receipts", () => {
   }
   for (const { name, json } of vectors.bad_receipts)
     assert.throws(() => verifyReceipt(network, json), INVALID, name);
+});
+
+test("each receipt of a bundle holds its whole run, and verifies alone", () => {
+  for (const { json } of vectors.bundles) {
+    const receipts = verifyBundle(network, json);
+    assert.equal(receipts.length, json.inclusions.length);
+    for (const receipt of receipts) {
+      const stored = JSON.parse(JSON.stringify(receipt));
+      assert.deepEqual(verifyReceipt(network, stored), vectors.batch.transfers[receipt.inclusion.leaf]);
+    }
+  }
+
+  const { inclusions, certificate } = vectors.bundles[0].json;
+  assert.throws(() => verifyReceipt(network, { inclusion: inclusions.at(-1), certificate }), INVALID);
 });
 
 /** Each copy of `value` in which one field is missing, has another type, or is spelt another way. */

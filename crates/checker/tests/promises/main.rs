@@ -56,7 +56,7 @@ fn p1_fails_on_every_kind_of_false_receipt() {
         |receipt| receipt.certificate.votes[2] = receipt.certificate.votes[1].clone(),
         |receipt| receipt.certificate.votes[2].signature.0[0] ^= 1,
         |receipt| receipt.certificate.votes[2].voter = 4,
-        |receipt| receipt.inclusion.prior.0[0] ^= 1,
+        |receipt| receipt.inclusion.earlier = vec![receipt.transfer().into()].try_into().unwrap(),
         |receipt| {
             let shortfalls = vec![Shortfall { run: 0, accepted: 0 }];
             receipt.certificate.votes[2] =

@@ -1,7 +1,7 @@
 //! One line of an export: transfers that no earlier line holds, and the proof that they are final.
 
 use super::Seen;
-use lantern_protocol::{Bundle, Entry, Excerpt, Network, Prover, Transfer, Verify as _};
+use lantern_protocol::{Bundle, Entry, Network, Prover, Receipt, Transfer, Verify as _};
 use serde::{Deserialize, Serialize};
 use std::collections::HashSet;
 
@@ -15,7 +15,7 @@ pub struct Line {
 #[serde(rename_all = "snake_case")]
 enum Proof {
     Bundle(Bundle),
-    Excerpt(Box<Excerpt>),
+    Receipt(Box<Receipt>),
 }
 
 impl Line {
@@ -30,7 +30,7 @@ impl Line {
             .collect();
         let proof = match entry {
             _ if new.is_empty() => return None,
-            Entry::Excerpt(excerpt) => Proof::Excerpt(excerpt.clone()),
+            Entry::Receipt(run) => Proof::Receipt(Box::new(run.receipt().clone())),
             Entry::Batch(batch, certificate) => {
                 let prover = Prover::new(batch);
                 let inclusions = new.iter().map(|&leaf| prover.inclusion(leaf)).collect();
@@ -42,10 +42,11 @@ impl Line {
 
     pub fn is_proved(&self, network: &Network) -> bool {
         let (verdict, proved): (_, HashSet<_>) = match &self.proof {
-            Proof::Bundle(bundle) => {
-                (bundle.verify(network), bundle.inclusions.iter().map(|it| &it.transfer).collect())
-            }
-            Proof::Excerpt(excerpt) => (excerpt.verify(network), excerpt.transfers.iter().collect()),
+            Proof::Bundle(bundle) => (
+                bundle.verify(network),
+                bundle.inclusions.iter().map(|inclusion| inclusion.transfer).collect(),
+            ),
+            Proof::Receipt(receipt) => (receipt.verify(network), receipt.inclusion.transfers().collect()),
         };
         verdict.is_ok() && self.transfers.iter().all(|transfer| proved.contains(transfer))
     }

@@ -17,12 +17,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use tokio::time::timeout;
 
 /// A stretch of an account's undecided transfers.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct UndecidedList {
     /// The transfers, in order of slot, each with the proof against its sender.
     pub transfers: Vec<Undecided>,
     /// Where to go on from, if there are more.
     pub after: Option<Slot>,
+    /// Whether one may be missing. Some sender signed three or more transfers for a slot, and a validator that then lost
+    /// its disk kept only two. A receipt for a missing one still settles when it is delivered.
+    pub incomplete: bool,
 }
 
 impl Client {
@@ -79,7 +82,8 @@ impl Client {
         }
         let after = ends.into_iter().min();
         let reached = union.into_iter().filter(|((slot, _), _)| after.is_none_or(|end| *slot <= end));
-        Some(UndecidedList { transfers: reached.map(|(_, item)| item).collect(), after })
+        let incomplete = pages.iter().any(|page| page.statement.incomplete);
+        Some(UndecidedList { transfers: reached.map(|(_, item)| item).collect(), after, incomplete })
     }
 
     /// A cheap look at `account`, on one validator's word. **Its balance and sequence are unverified.**

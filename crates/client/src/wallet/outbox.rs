@@ -7,7 +7,7 @@
 use super::{Fate, Listed, Received, Sent};
 use crate::{Error, Paid};
 use borsh::{BorshDeserialize, BorshSerialize};
-use lantern_protocol::{Bundle, Certificate, Inclusion, Receipt, SignedTransfer, decode, encode};
+use lantern_protocol::{Bundle, Inclusion, Receipt, SignedTransfer, decode, encode};
 use rusqlite::{Connection, OptionalExtension as _, Result, Row, TransactionBehavior, params, types::Type};
 use std::{ops::Range, path::Path, time::Duration};
 
@@ -16,7 +16,7 @@ const VERSION: u32 = 2;
 const SCHEMA: &str = "
     CREATE TABLE account (tally BLOB, cursor TEXT);
     INSERT INTO account VALUES (NULL, NULL);
-    CREATE TABLE certificates (id INTEGER PRIMARY KEY, certificate BLOB NOT NULL);
+    CREATE TABLE bundles (id INTEGER PRIMARY KEY, bytes BLOB NOT NULL);
     CREATE TABLE sent (
         sequence INTEGER PRIMARY KEY,
         key TEXT UNIQUE,
@@ -24,16 +24,16 @@ const SCHEMA: &str = "
         time INTEGER NOT NULL DEFAULT (unixepoch()),
         fate TEXT NOT NULL DEFAULT 'pending',
         signed_elsewhere INTEGER NOT NULL DEFAULT FALSE,
-        inclusion BLOB,
-        certificate INTEGER REFERENCES certificates
+        bundle INTEGER REFERENCES bundles,
+        position INTEGER
     );
     CREATE INDEX pending ON sent (sequence) WHERE fate = 'pending';
     CREATE TABLE received (
         slot BLOB PRIMARY KEY,
         amount BLOB NOT NULL,
         time INTEGER NOT NULL,
-        inclusion BLOB NOT NULL,
-        certificate INTEGER NOT NULL REFERENCES certificates
+        bundle INTEGER NOT NULL REFERENCES bundles,
+        position INTEGER NOT NULL
     );";
 
 /// What the account's counters will be once all that it has signed has settled.
@@ -157,14 +157,14 @@ impl Books<'_> {
 
     /// Stores verified receipts for the account's own slots. One for another transfer beats ours.
     pub fn decide(&self, bundle: &Bundle) -> Result<()> {
-        let certificate = self.store(&bundle.certificate)?;
+        let id = self.store(bundle)?;
         let mut update = self.0.prepare_cached(
-            "UPDATE sent SET inclusion = ?, certificate = ?,
+            "UPDATE sent SET bundle = ?, position = ?,
                  fate = iif(substr(signed, 1, length(?3)) = ?3, 'confirmed', 'beaten')
              WHERE sequence = ?4",
         )?;
-        for inclusion @ Inclusion { transfer, .. } in &bundle.inclusions {
-            update.execute(params![encode(inclusion), certificate, encode(transfer), transfer.sequence])?;
+        for (position, Inclusion { transfer, .. }) in bundle.inclusions.iter().enumerate() {
+            update.execute(params![id, position, encode(transfer), transfer.sequence])?;
         }
         Ok(())
     }
@@ -176,9 +176,8 @@ impl Books<'_> {
 
     /// The receipt for one of the account's slots, whichever transfer won it.
     pub fn receipt(&self, sequence: u64) -> Result<Option<Receipt>> {
-        let select = "SELECT inclusion, certificates.certificate FROM sent
-                      JOIN certificates ON id = sent.certificate WHERE sequence = ?";
-        self.0.query_row(select, [sequence], receipt).optional()
+        let select = "SELECT bundle, position FROM sent WHERE sequence = ? AND bundle NOTNULL";
+        self.0.query_row(select, [sequence], |row| self.receipt_at(row, &mut None)).optional()
     }
 
     pub fn cursor(&self) -> Result<Option<String>> {
@@ -190,15 +189,15 @@ impl Books<'_> {
         let mut sum = 0;
         let mut insert = self.0.prepare_cached("INSERT OR IGNORE INTO received VALUES (?, ?, ?, ?, ?)")?;
         for bundle in &paid.bundles {
-            let (certificate, time) =
-                (self.store(&bundle.certificate)?, bundle.certificate.header.issued / 1000);
-            for inclusion in &bundle.inclusions {
+            let id = self.store(bundle)?;
+            let time = bundle.certificate.header.issued / 1000;
+            for (position, inclusion) in bundle.inclusions.iter().enumerate() {
                 let inserted = insert.execute(params![
                     encode(&inclusion.transfer.slot()),
                     encode(&inclusion.transfer.amount),
                     time,
-                    encode(inclusion),
-                    certificate
+                    id,
+                    position
                 ])?;
                 if inserted > 0 {
                     sum += u128::from(inclusion.transfer.amount);
@@ -211,22 +210,36 @@ impl Books<'_> {
 
     /// The newest payments to the account, newest first.
     pub fn received(&self, limit: usize) -> Result<Vec<Received>> {
-        let mut select = self.0.prepare(
-            "SELECT inclusion, certificates.certificate, time FROM received
-             JOIN certificates ON id = received.certificate ORDER BY received.rowid DESC LIMIT ?",
-        )?;
-        select.query_map([limit], |row| Ok(Received { receipt: receipt(row)?, time: row.get(2)? }))?.collect()
+        let mut select =
+            self.0.prepare("SELECT bundle, position, time FROM received ORDER BY rowid DESC LIMIT ?")?;
+        let mut last = None;
+        let received =
+            |row: &Row<'_>| Ok(Received { receipt: self.receipt_at(row, &mut last)?, time: row.get(2)? });
+        select.query_map([limit], received)?.collect()
     }
 
-    fn store(&self, certificate: &Certificate) -> Result<i64> {
-        self.0
-            .prepare_cached("INSERT INTO certificates (certificate) VALUES (?)")?
-            .insert([encode(certificate)])
+    /// Bundles are stored whole, since each receipt on its own would repeat all of its run before it.
+    fn store(&self, bundle: &Bundle) -> Result<i64> {
+        self.0.prepare_cached("INSERT INTO bundles (bytes) VALUES (?)")?.insert([encode(bundle)])
     }
-}
 
-fn receipt(row: &Row<'_>) -> Result<Receipt> {
-    Ok(Receipt { inclusion: column(row, 0)?, certificate: column(row, 1)? })
+    /// The receipt that a row's first two columns point to. `last` keeps its bundle, which the next row often shares.
+    fn receipt_at(&self, row: &Row<'_>, last: &mut Option<(i64, Bundle)>) -> Result<Receipt> {
+        let id = row.get(0)?;
+        let position: usize = row.get(1)?;
+
+        let bundle = match last.take() {
+            Some((last_id, bundle)) if last_id == id => bundle,
+            _ => self.0.query_row("SELECT bytes FROM bundles WHERE id = ?", [id], |row| column(row, 0))?,
+        };
+        let (_, Bundle { inclusions, certificate }) = last.insert((id, bundle));
+
+        let missing = rusqlite::Error::IntegralValueOutOfRange(1, position as i64);
+        Ok(Receipt {
+            inclusion: inclusions.get(position).ok_or(missing)?.clone(),
+            certificate: certificate.clone(),
+        })
+    }
 }
 
 fn column<T: BorshDeserialize>(row: &Row<'_>, index: usize) -> Result<T> {

@@ -13,11 +13,16 @@ use super::{
     build::{Builder, Built, Hint, Slice},
     ledger::SHARDS,
 };
-use lantern_protocol::{Checkpoint, Cut, Millis, Signed, State, StateClaim, ValidatorId, wire::Request};
+use lantern_protocol::{
+    Checkpoint, Cut, Equivocation, Millis, Signed, State, StateClaim, ValidatorId, wire::Request,
+};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// How many shards a build may fall short of its pace before it stops yielding.
 const HEAD_START: usize = 32;
+
+/// This keeps a record of carried locks under 1.4 MB.
+const LOCKS_PER_RECORD: usize = 4096;
 
 /// What the base will be, if the state being computed becomes a checkpoint.
 #[derive(Clone, Copy, Debug)]
@@ -151,28 +156,43 @@ impl Validator {
         self.next_slice(cut.time, self.now.steady, Box::new(builder));
     }
 
-    /// Writes again all that must outlive the records before `covered`: the standing, the cursors, the
-    /// locks, the proofs and whatever is parked.
+    /// Writes again all that must outlive the records before `covered`: the standing, the cursors and
+    /// whatever is parked. The locks wait for [`Self::carry_locks`].
     pub(super) fn carry(&mut self, covered: u64) -> Edge {
         let covered = covered.max(self.base.as_ref().map_or(0, |base| base.covered));
         self.outbox.append(Record::Standing(self.standing));
         self.outbox.append(self.follower.record());
-        let mut locks = self.locks.iter().map(|(sender, locked)| (*sender, locked.clone())).peekable();
-        while locks.peek().is_some() {
-            self.outbox.append(Record::Locks(locks.by_ref().take(1024).collect()));
-        }
-        drop(locks);
-        for spares in self.locks.spares.iter().copied().collect::<Vec<_>>().chunks(1024) {
-            self.outbox.append(Record::Spares(spares.to_vec()));
-        }
         let parked = self.parked.entries().filter(|learnt| learnt.index < covered).map(|it| it.entry.clone());
         for entry in parked.collect::<Vec<_>>() {
             self.list(entry);
         }
-        self.log_proofs(&self.contested.values().copied().collect::<Vec<_>>());
         self.batches.release_records(covered);
         let keep_from = self.feed.oldest_body(covered);
         Edge { covered, keep_from, written: self.outbox.written() }
+    }
+
+    /// Writes every lock and proof of equivocation again, so that the records that made them can be pruned.
+    ///
+    /// These can last for ever, and a cut can fail in every turn. So this waits until the base is about to move, and what it
+    /// writes does not count towards the next checkpoint, or enough locks would make one due for ever.
+    pub(super) fn carry_locks(&mut self, edge: Edge) -> Edge {
+        let before = self.outbox.written();
+
+        let mut locks = self.locks.iter().flat_map(|(_, locked)| &locked.locks).cloned().peekable();
+        while locks.peek().is_some() {
+            self.outbox.append(Record::Locks(locks.by_ref().take(LOCKS_PER_RECORD).collect()));
+        }
+        drop(locks);
+
+        let proofs: Vec<_> = self.contested.values().copied().collect();
+        self.log_proofs(&proofs);
+
+        Edge { written: edge.written + (self.outbox.written() - before), ..edge }
+    }
+
+    /// About how many bytes [`Self::carry_locks`] would write now. The disk must keep that much free.
+    pub(super) fn lasting_bytes(&self) -> u64 {
+        (self.locks.bytes() + self.contested.len() * size_of::<Equivocation>()) as u64
     }
 
     /// Copies about a chunk's worth of shards for the builder, with all that settled since the last copy.
@@ -228,6 +248,7 @@ impl Validator {
     fn adopt_draft(&mut self, checkpoint: Checkpoint) {
         let (_, edge, _) = self.checkpointer.draft.take().expect("the checkpoint is our draft");
         self.outbox.count(Event::Checkpointed);
+        let edge = self.carry_locks(edge);
         self.rebase(checkpoint, edge);
     }
 

@@ -148,8 +148,6 @@ pub enum Event {
     Beaten,
     /// It learnt that a slot is contested.
     Contested,
-    /// It used a receipt's running hash to certify earlier transfers from its locks.
-    Widened,
     /// It sent overdue transfers to the validators on duty.
     Overdue,
     /// On duty, it got a certificate for overdue transfers.
@@ -172,6 +170,8 @@ pub enum Event {
     Recovering,
     /// It raised its fence for a peer.
     Fenced,
+    /// It refused a peer's report, which had a lock that no honest validator can hold.
+    ReportRefused,
     /// It adopted a peer's lock.
     Adopted,
     /// It will vote for neither of two transfers.

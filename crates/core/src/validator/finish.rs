@@ -14,7 +14,7 @@ use super::{
     overdue::{Line, Overdue},
 };
 use lantern_protocol::{
-    Address, Entry, Equivocation, Millis, SignedBatch, SignedTransfer, Slot, ValidatorId, wire::Request,
+    Address, Equivocation, Millis, SignedBatch, SignedTransfer, Slot, ValidatorId, wire::Request,
 };
 
 const TURN: Millis = 250;
@@ -255,11 +255,6 @@ impl Validator {
             && let Some(rival) = &lock.rival
         {
             self.learn_equivocation(Equivocation { first: lock.signed, second: **rival });
-        }
-        if let Some((learnt, _)) = self.parked.first(sender)
-            && matches!(*learnt.entry, Entry::Excerpt(_))
-        {
-            self.learn((*learnt.entry).clone(), None);
         }
     }
 

@@ -223,6 +223,7 @@ impl Validator {
         let (from, end) = (self.base.as_ref().map_or(0, |base| base.covered), self.outbox.end());
         let kept = u128::from(self.growth()) * u128::from(end - covered) / u128::from(end - from).max(1);
         let edge = self.carry(covered);
+        let edge = self.carry_locks(edge);
         if is_held {
             // Our next state must contain this one.
             (self.checkpointer.floor, self.installer) = (self.now.steady, None);

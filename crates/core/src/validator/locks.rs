@@ -2,53 +2,88 @@
 //!
 //! A slot's lock is never replaced, and goes only when the slot settles (P3). Even a contested slot stays
 //! locked: one honest vote in sight may belong to a certificate that a merchant already holds.
+//!
+//! So locks can last for ever, and what bounds them is depth. An account's locks lie within its depth of its next
+//! sequence, and each holds at most two transfers. That is at most 32 transfers for each reserve that was given up.
 
-use super::{
-    Hasher,
-    spares::{Place, Spares, place},
-    trail,
-};
+use super::Hasher;
 use borsh::{BorshDeserialize, BorshSerialize};
 use hashbrown::HashTable;
-use lantern_protocol::{
-    Address, MAX_RUN, Millis, SignedTransfer, Slot, Transfer,
-    wire::{Held, Trail},
-};
+use lantern_protocol::{Address, Millis, SignedTransfer, Slot, Transfer, wire::Held};
 use std::{collections::VecDeque, hint::black_box};
 
+/// What a signed transfer takes in the log, and what a lock takes beside its transfers.
+const SIGNED_BYTES: usize = Transfer::SIZE + 64;
+const LOCK_BYTES: usize = 10;
+
+/// What binds this validator's votes in one slot.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub(super) struct Lock {
-    pub signed: SignedTransfer,
-    /// A second transfer that a forgotten vote may have been for. Then neither gets a vote.
-    /// Any more are among the spares.
-    pub rival: Option<Box<SignedTransfer>>,
+pub struct Lock {
+    pub(super) signed: SignedTransfer,
+    /// A second transfer that a forgotten vote may have been for. Then no transfer gets a vote here, so a third could
+    /// bind us no further.
+    pub(super) rival: Option<Box<SignedTransfer>>,
+    /// Whether a third was reported and dropped. It may be the certified one, and reads must allow for that (P8).
+    has_more: bool,
     /// No later than the issue of any batch in which it got a vote. A recovering peer needs only old locks.
-    pub issued: Millis,
+    pub(super) issued: Millis,
 }
 
 impl Lock {
-    pub fn sequence(&self) -> u64 {
+    pub(super) fn sequence(&self) -> u64 {
         self.signed.transfer.sequence
     }
 
     /// The locked transfer, and its rival.
-    pub fn candidates(&self) -> impl Iterator<Item = &SignedTransfer> {
+    pub(super) fn candidates(&self) -> impl Iterator<Item = &SignedTransfer> {
         std::iter::once(&self.signed).chain(self.rival.as_deref())
     }
 
     /// What stops `transfer` from getting a vote.
-    pub fn against(&self, transfer: &Transfer) -> Option<&SignedTransfer> {
+    pub(super) fn against(&self, transfer: &Transfer) -> Option<&SignedTransfer> {
         self.candidates().find(|candidate| candidate.transfer != *transfer)
+    }
+
+    /// How many bytes it takes in the log.
+    pub(super) fn bytes(&self) -> usize {
+        LOCK_BYTES + SIGNED_BYTES * self.candidates().count()
+    }
+
+    /// What a report says of it.
+    pub(super) fn held(&self) -> Held {
+        Held { signed: self.signed, rival: self.rival.as_deref().copied(), has_more: self.has_more }
+    }
+
+    /// Takes in what a peer holds in the same slot. Returns whether that changed anything.
+    fn merge(&mut self, held: &Held) -> bool {
+        let before = (self.rival.is_some(), self.has_more, self.issued);
+        for candidate in held.candidates() {
+            if self.candidates().any(|kept| kept.transfer == candidate.transfer) {
+                continue;
+            }
+            match self.rival {
+                None => self.rival = Some(Box::new(*candidate)),
+                Some(_) => self.has_more = true,
+            }
+        }
+        self.has_more |= held.has_more;
+        // Nothing says when the forgotten vote was cast, so every later recovery must be told of it.
+        self.issued = 0;
+        before != (self.rival.is_some(), self.has_more, self.issued)
+    }
+}
+
+impl From<Held> for Lock {
+    fn from(held: Held) -> Self {
+        Self { signed: held.signed, rival: held.rival.map(Box::new), has_more: held.has_more, issued: 0 }
     }
 }
 
 /// One account's open locks, in order of sequence.
-#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
-pub struct Locked {
+#[derive(Debug, Default)]
+pub(super) struct Locked {
     pub(super) locks: VecDeque<Lock>,
-    pub(super) trails: Vec<Trail>,
     /// When they were last in a batch, by the steady clock.
-    #[borsh(skip)]
     pub(super) tried_at: Millis,
 }
 
@@ -58,13 +93,13 @@ impl Locked {
     }
 
     /// The lock on the slot of `new`, which becomes that lock if there was none. Also says whether it did.
-    pub(super) fn get_or_insert(&mut self, new: Lock) -> (&mut Lock, bool) {
+    fn get_or_insert(&mut self, new: Lock) -> (&mut Lock, bool) {
         match self.search(new.sequence()) {
             Ok(at) => (&mut self.locks[at], false),
             Err(at) => {
-                if self.locks.is_empty() {
-                    // Nearly every account has a single lock, and the default is room for four.
-                    self.locks.reserve_exact(1);
+                if self.locks.len() == self.locks.capacity() {
+                    // Most accounts have one lock, and some keep theirs for ever, so doubling would waste too much.
+                    self.locks.reserve_exact(1 + self.locks.len() / 4);
                 }
                 self.locks.insert(at, new);
                 (&mut self.locks[at], true)
@@ -86,22 +121,60 @@ impl Locked {
     }
 }
 
+/// What locking one run did.
+#[derive(Default)]
+pub(super) struct Locking {
+    /// Whether it changed what must be remembered.
+    pub is_changed: bool,
+    /// The first leaf whose slot had no lock.
+    pub first_new: Option<usize>,
+}
+
+/// Sums over all the locks.
+#[derive(Debug, Default)]
+struct Totals {
+    bytes: usize,
+    with_more: usize,
+}
+
+impl Totals {
+    fn add(&mut self, lock: &Lock) {
+        self.bytes += lock.bytes();
+        self.with_more += usize::from(lock.has_more);
+    }
+
+    fn remove(&mut self, lock: &Lock) {
+        self.bytes -= lock.bytes();
+        self.with_more -= usize::from(lock.has_more);
+    }
+}
+
 /// Every account that has an open lock.
 #[derive(Debug)]
 pub(super) struct Locks {
     hasher: Hasher,
     /// Boxed, so that the table stays in the cache, and a new account takes memory that another has just left.
     accounts: HashTable<Box<(Address, Locked)>>,
-    pub spares: Spares,
+    totals: Totals,
 }
 
 impl Locks {
     pub fn new(hasher: Hasher) -> Self {
-        Self { hasher, accounts: HashTable::new(), spares: Spares::default() }
+        Self { hasher, accounts: HashTable::new(), totals: Totals::default() }
     }
 
     pub fn len(&self) -> usize {
         self.accounts.len()
+    }
+
+    /// How many bytes it takes to write them all to the log.
+    pub fn bytes(&self) -> usize {
+        self.totals.bytes
+    }
+
+    /// Whether some open slot had more candidates than were kept. Nothing says whom those pay.
+    pub fn is_incomplete(&self) -> bool {
+        self.totals.with_more > 0
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (&Address, &Locked)> {
@@ -130,39 +203,62 @@ impl Locks {
         }));
     }
 
-    /// The account's locks, for adding at least one.
-    pub fn open(&mut self, sender: Address) -> &mut Locked {
+    /// The locks of `sender`, for adding at least one, and the totals that must count it.
+    fn open(&mut self, sender: Address) -> (&mut Locked, &mut Totals) {
         let hash = |address| self.hasher.hash_one::<Address>(address);
-        let account = self.accounts.entry(hash(sender), |it| it.0 == sender, |it| hash(it.0));
-        &mut account.or_insert_with(|| Box::new((sender, Locked::default()))).into_mut().1
+        let account = self.accounts.entry(hash(sender), |kept| kept.0 == sender, |kept| hash(kept.0));
+        let account = account.or_insert_with(|| Box::new((sender, Locked::default()))).into_mut();
+        (&mut account.1, &mut self.totals)
     }
 
-    /// What a report says of an account: its candidates beyond `after`, in order, as many as fit.
-    pub fn held(&self, sender: Address, next: u64, after: Option<Place>) -> Option<Held> {
-        let locked = self.of(&sender)?;
-        let candidates = locked.candidates().chain(self.spares.of(sender, after).take(2 * MAX_RUN));
-        let mut later: Vec<_> =
-            candidates.map(|it| (place(&it.transfer), it)).filter(|it| Some(it.0) > after).collect();
-        later.sort_unstable_by_key(|it| it.0);
-        let locks: Vec<_> = later.into_iter().map(|it| *it.1).take(2 * MAX_RUN).collect();
-        let mut trails = locked.trails.clone();
-        trail::trim(&mut trails, next);
-        (!locks.is_empty()).then_some(Held { locks, trails })
+    /// Locks `run`, which is one or more of `sender`'s transfers from a batch issued at `issued`. Each comes with its leaf.
+    pub fn lock(
+        &mut self,
+        sender: Address,
+        run: impl Iterator<Item = (usize, SignedTransfer)>,
+        issued: Millis,
+        now: Millis,
+    ) -> Locking {
+        let (locked, totals) = self.open(sender);
+        locked.tried_at = now;
+
+        let mut locking = Locking::default();
+        for (leaf, signed) in run {
+            let (lock, is_new) = locked.get_or_insert(Lock { signed, rival: None, has_more: false, issued });
+            assert!(lock.signed.transfer == signed.transfer, "a vote is only ever for the locked transfer");
+            if is_new {
+                totals.add(lock);
+                locking.first_new.get_or_insert(leaf);
+                locking.is_changed = true;
+            } else if issued < lock.issued {
+                // Straight to zero, or ever older batches could each cost a record.
+                lock.issued = 0;
+                locking.is_changed = true;
+            }
+        }
+        locking
     }
 
-    /// Keeps `signed` as a spare, if its slot has a lock with two others. Returns whether it was new.
-    pub fn keep_spare(&mut self, signed: SignedTransfer) -> bool {
-        let lock = self.of(&signed.transfer.sender).and_then(|locked| locked.get(signed.transfer.sequence));
-        let is_third =
-            |lock: &Lock| lock.candidates().filter(|it| it.transfer != signed.transfer).count() == 2;
-        lock.is_some_and(is_third) && self.spares.insert(signed)
+    /// Takes on what a peer holds in an unsettled slot. Returns the slot's lock, if that changed.
+    pub fn adopt(&mut self, held: &Held) -> Option<&Lock> {
+        let (locked, totals) = self.open(held.slot().sender);
+        let (lock, is_new) = locked.get_or_insert(held.clone().into());
+        if !is_new {
+            totals.remove(lock);
+        }
+
+        let is_changed = is_new || lock.merge(held);
+        totals.add(lock);
+        is_changed.then_some(lock)
     }
 
-    /// Puts back an account's locks from the log, but for those before `next`.
-    pub fn restore(&mut self, sender: Address, mut locked: Locked, next: u64) {
-        locked.locks.retain(|lock| lock.sequence() >= next);
-        if !locked.locks.is_empty() {
-            *self.open(sender) = locked;
+    /// Puts back a lock from the log, in place of any that an earlier record left in its slot.
+    pub fn restore(&mut self, restored: Lock) {
+        let (locked, totals) = self.open(restored.signed.transfer.sender);
+        totals.add(&restored);
+        let (lock, is_new) = locked.get_or_insert(restored.clone());
+        if !is_new {
+            totals.remove(&std::mem::replace(lock, restored));
         }
     }
 
@@ -173,19 +269,13 @@ impl Locks {
             return false;
         };
         let locked = &mut account.get_mut().1;
-        let lock = locked.locks.front().filter(|lock| lock.sequence() == settled.sequence);
-        let is_beaten = lock.is_some_and(|lock| lock.against(settled).is_some());
-        if lock.is_some_and(|lock| lock.rival.is_some()) {
-            self.spares.release(settled.slot());
-        }
-        if lock.is_some() {
-            locked.locks.pop_front();
-        }
+        let lock = locked.locks.pop_front_if(|lock| lock.sequence() == settled.sequence);
         if locked.locks.is_empty() {
             account.remove();
-        } else if settled.sequence.is_multiple_of(256) {
-            trail::trim(&mut locked.trails, settled.sequence + 1);
         }
-        is_beaten
+
+        let Some(lock) = lock else { return false };
+        self.totals.remove(&lock);
+        lock.against(settled).is_some()
     }
 }

@@ -20,8 +20,6 @@ const REPLY_BYTES: usize = 2 << 20;
 const SCAN_BYTES: usize = 8 << 20;
 /// An entry that is in memory need not be read, decoded and hashed, so it counts for this much less.
 const MEMORY_SPEEDUP: usize = 16;
-/// About what one transfer takes in a bundle, with its path.
-const INCLUSION_BYTES: usize = 560;
 
 #[derive(Debug)]
 pub(super) enum Lookup {
@@ -70,12 +68,11 @@ impl Lookup {
                 let accounts: BTreeSet<_> = accounts.into_iter().collect();
                 let (wanted, mut is_unproved) = (|it: &Transfer| accounts.contains(&it.recipient), false);
                 let (bundles, until, gap) = stretch.scan(disk, |entry| {
-                    // Only the last transfer of an excerpt has a receipt. The others must not pass in silence.
-                    is_unproved |= matches!(entry, Entry::Excerpt(_))
+                    // Only a receipt's last transfer has a Merkle path. The others must not pass in silence.
+                    is_unproved |= matches!(entry, Entry::Receipt(_))
                         && entry.transfers().iter().rev().skip(1).any(wanted);
                     let bundle = bundle(network, &entry, wanted)?;
-                    let votes = entry_weight(&entry) - size_of_val(entry.transfers());
-                    Some((votes + bundle.inclusions.len() * INCLUSION_BYTES, bundle))
+                    Some((bundle.size(), bundle))
                 });
                 Reply::Payments(Payments { bundles, until, end: stretch.end, gap: gap || is_unproved })
             }
@@ -176,10 +173,10 @@ fn bundle(network: &Network, entry: &Entry, wanted: impl Fn(&Transfer) -> bool) 
             let prover = (!leaves.is_empty()).then(|| Prover::new(batch))?;
             (leaves.into_iter().map(|leaf| prover.inclusion(leaf)).collect(), certificate)
         }
-        Entry::Excerpt(excerpt) if wanted(excerpt.receipt.transfer()) => {
-            (vec![excerpt.receipt.inclusion.clone()], &excerpt.receipt.certificate)
+        Entry::Receipt(run) if wanted(run.receipt().transfer()) => {
+            (vec![run.receipt().inclusion.clone()], &run.receipt().certificate)
         }
-        Entry::Excerpt(_) => return None,
+        Entry::Receipt(_) => return None,
     };
     Some(Bundle { inclusions, certificate: certificate.clone() })
 }

@@ -45,8 +45,6 @@ mod restore;
 mod settle;
 mod sift;
 mod source;
-mod spares;
-mod trail;
 mod turns;
 mod vote;
 mod waits;
@@ -54,6 +52,7 @@ mod waits;
 pub use driver::{Audience, Caller, Connection, Disk, Effect, Event, Input, Machine, Room, TICK};
 pub use follow::poll_interval;
 pub use job::{Done, Job};
+pub use locks::Lock;
 pub use parked::PARKED_BYTES;
 pub use record::{Base, Record, Standing};
 pub use restore::{Damaged, Identity, Restore};
@@ -387,6 +386,7 @@ impl Validator {
             settled: self.ledger.transfers(),
             accounts: self.ledger.len(),
             locked: self.locks.len() as u64,
+            lock_bytes: self.lasting_bytes(),
             parked: self.parked.len(),
             contested: self.contested.len() as u64,
             checkpoint: self.checkpoint_transfers(),

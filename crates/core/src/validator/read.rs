@@ -9,6 +9,9 @@
 //!
 //! A list shows every lock that its round one skipped and that is still open, even if the contest in front of that
 //! lock has ended meanwhile. To wait for such a lock instead would let senders who keep thawing hold the list up.
+//!
+//! The honest voter may have lost its disk, and kept only two of a slot's many candidates. Until the slot settles it cannot
+//! tell whom the certified one pays, so it tells every reader that something may be undecided, and missing from its list.
 
 use super::{
     Connection, Event, Map, Validator,
@@ -235,35 +238,14 @@ impl Validator {
             let payers = self.finisher.overdue.paying(account, contest, first_sender);
             transfers.extend(payers.filter(|payer| *payer != account).flat_map(listed).take(LIMIT + 1));
         }
-        transfers.extend(self.undecided_spares(account, after, since).take(LIMIT + 1));
 
         let slot = |undecided: &Undecided| undecided.transfer.transfer.slot();
         transfers.sort_by_key(slot);
         let first_left_out = transfers.get(LIMIT).map(slot);
-        // Rivals share a slot, and a page ends only between slots. One with too many shows what fits.
+        // Rivals share a slot, and a page ends only between slots.
         let whole = transfers.partition_point(|it| first_left_out.is_none_or(|left_out| slot(it) < left_out));
-        transfers.truncate(if whole == 0 { LIMIT } else { whole });
-        self.sign(UndecidedPage { query, after, transfers, more: first_left_out.is_some() })
-    }
-
-    fn undecided_spares(
-        &self,
-        account: Address,
-        after: Option<Slot>,
-        since: Millis,
-    ) -> impl Iterator<Item = Undecided> {
-        let from = after.map(|slot| Slot { sequence: slot.sequence.saturating_add(1), ..slot });
-        let from = from.unwrap_or(Slot { sender: Address::default(), sequence: 0 });
-        let frozen = self
-            .locks
-            .spares
-            .paying(account, from.sender)
-            .filter_map(move |sender| Some((sender, self.contest_since(&sender, since)?)));
-        frozen.flat_map(move |(sender, (proof, _))| {
-            let spares = self.locks.spares.to(account, from.max(Slot { sender, sequence: 0 }));
-            spares
-                .take_while(move |it| it.transfer.sender == sender)
-                .map(move |&transfer| Undecided { transfer, proof })
-        })
+        transfers.truncate(whole);
+        let more = first_left_out.is_some();
+        self.sign(UndecidedPage { query, after, transfers, more, incomplete: self.locks.is_incomplete() })
     }
 }

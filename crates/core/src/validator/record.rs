@@ -3,11 +3,11 @@
 //! An empty log means recovery. Only [`Record::Founded`], which an operator writes once, lets a
 //! validator start without it. So no crash and no lost file can pass for a fresh start.
 
-use super::{Disk, locks::Locked};
+use super::{Disk, locks::Lock};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lantern_protocol::{
-    Address, Batch, Certificate, Checkpoint, Entry, Equivocation, Millis, Position, Shortfall, Signed,
-    SignedBatch, SignedTransfer, decode,
+    Batch, Certificate, Checkpoint, Entry, Equivocation, Millis, Position, Shortfall, Signed, SignedBatch,
+    decode,
 };
 use std::sync::Arc;
 
@@ -20,8 +20,8 @@ pub enum Record {
     Certified(u64, Certificate),
     /// An entry of its feed, whole.
     Learnt(Arc<Entry>),
-    /// All the locks of some accounts: adopted, or carried past a checkpoint.
-    Locks(Vec<(Address, Locked)>),
+    /// Some locks as they now stand: adopted from a peer, or carried past a checkpoint.
+    Locks(Vec<Lock>),
     /// How far it has followed each peer, and the latest position that each signed.
     Cursors(Vec<(Position, Option<Signed<Position>>)>),
     /// Its standing changed.
@@ -30,8 +30,6 @@ pub enum Record {
     Founded,
     /// An operator declared that this disk may be old.
     Suspect,
-    /// Third and later candidates for slots that are locked: adopted, or carried past a checkpoint.
-    Spares(Vec<SignedTransfer>),
     /// The first record on top of an installed checkpoint that has this many transfers.
     Jump(u64),
     /// Proofs of equivocation: new, or carried past a checkpoint.
@@ -93,8 +91,7 @@ impl Record {
             Self::Voted(signed, _) => signed.signatures.len() * 160,
             Self::Certified(_, certificate) => certificate_weight(certificate),
             Self::Learnt(entry) => entry_weight(entry),
-            Self::Locks(accounts) => accounts.len() * 200,
-            Self::Spares(spares) => spares.len() * 160,
+            Self::Locks(locks) => locks.iter().map(Lock::bytes).sum(),
             Self::Proofs(proofs) => size_of_val(proofs.as_slice()),
             Self::Cursors(cursors) => cursors.len() * 100,
             Self::Standing(_) | Self::Founded | Self::Suspect | Self::Jump(_) => 0,
@@ -112,7 +109,10 @@ pub(super) fn entry_weight(entry: &Entry) -> usize {
     size_of_val(entry.transfers())
         + match entry {
             Entry::Batch(_, certificate) => certificate_weight(certificate),
-            Entry::Excerpt(excerpt) => certificate_weight(&excerpt.receipt.certificate) + 600,
+            Entry::Receipt(run) => {
+                let receipt = run.receipt();
+                certificate_weight(&receipt.certificate) + size_of_val(&*receipt.inclusion.earlier) + 600
+            }
         }
 }
 

@@ -6,20 +6,20 @@
 //! certificate, an honest member of that quorum has already voted with it, and reports the lock or has
 //! settled it. The validator follows them, adopts their locks, and only then votes.
 //!
+//! Byzantine peers can report any number of transfers that a sender in league with them has signed, so two rules bound
+//! what is adopted. A slot keeps at most two, which is enough to stop all votes there. And a report is judged only once
+//! its peer's feed has been followed. Our ledger then holds all that the peer's did, so an honest peer's locks lie within
+//! the depth of an existing account, and any other report is refused whole. Dropping only the locks that look too deep would
+//! turn a mistake about depth into a double spend, where this turns it into a stall.
+//!
 //! Every other start only follows a quorum, of which its own disk is one, and asks each peer for the last
 //! position that it signed. If that shows the disk to be old, it recovers. If not, it adopts no locks: its
 //! own are on its disk, and a disk that is old where nobody can tell counts among the `f` in any case.
 
-use super::{
-    Audience, Event, Record, Validator,
-    locks::Lock,
-    post::Return,
-    spares::{Place, place},
-    trail,
-};
+use super::{Audience, Event, Record, Validator, post::Return};
 use lantern_protocol::{
-    Equivocation, MAX_RUN, Millis, Position, Signed, ValidatorId, Verify,
-    wire::{Held, Phase, Rejection, Reply, Report, Request},
+    BASE_DEPTH, Equivocation, Millis, Position, Signed, Slot, ValidatorId, Verify,
+    wire::{Held, MAX_REPORT, Phase, Rejection, Reply, Report, Request},
 };
 
 const ASK_AGAIN: Millis = 500;
@@ -27,16 +27,12 @@ const ASK_AGAIN: Millis = 500;
 const GIVE_UP: Millis = 2_000;
 /// The least time between two reports to one peer.
 const PACE: Millis = 100;
-/// A report ends with the account that takes it past this many locks and ids.
-const PAGE: usize = MAX_RUN;
-/// A peer's next page waits this long for each spare in its last. Liars can make up any number.
-const PAUSE_PER_SPARE: Millis = 1;
 
 #[derive(Debug)]
 enum Progress {
     Asking {
         id: u64,
-        after: Option<Place>,
+        after: Option<Slot>,
         at: Millis,
     },
     /// With the time at which it came.
@@ -85,7 +81,7 @@ impl Validator {
         asker: ValidatorId,
         through: Millis,
         fence: bool,
-        after: Option<Place>,
+        after: Option<Slot>,
     ) {
         let may_report_at = &mut self.follower.peer(asker).may_report_at[usize::from(to.letter.is_some())];
         if self.now.steady < *may_report_at {
@@ -110,29 +106,26 @@ impl Validator {
     }
 
     /// One page of the locks from batches issued `through` a time, and whether more may follow.
-    fn binding(&self, through: Millis, after: Option<Place>) -> (Vec<Held>, bool) {
-        let mut binding: Vec<_> = (self.locks.iter())
-            .filter(|(sender, locked)| {
-                Some(**sender) >= after.map(|(slot, _)| slot.sender)
-                    && locked.locks.iter().any(|it| it.issued <= through)
-            })
+    fn binding(&self, through: Millis, after: Option<Slot>) -> (Vec<Held>, bool) {
+        let first_sender = after.map(|slot| slot.sender);
+        let mut accounts: Vec<_> = (self.locks.iter())
+            .filter(|(sender, _)| Some(**sender) >= first_sender)
+            .filter(|(_, locked)| locked.locks.iter().any(|lock| lock.issued <= through))
             .collect();
-        if binding.len() > PAGE + 1 {
-            binding.select_nth_unstable_by_key(PAGE + 1, |(sender, _)| **sender);
-            binding.truncate(PAGE + 1);
+
+        // Each has a lock, so these fill the page even if the first was wholly on the last page.
+        let enough = MAX_REPORT + 1;
+        if accounts.len() > enough {
+            accounts.select_nth_unstable_by_key(enough, |(sender, _)| **sender);
+            accounts.truncate(enough);
         }
-        binding.sort_unstable_by_key(|(sender, _)| **sender);
-        let (mut held, mut size) = (Vec::new(), 0);
-        for (&sender, _) in binding {
-            if size >= PAGE {
-                break;
-            }
-            let Some(part) = self.locks.held(sender, self.ledger.next(&sender), after) else { continue };
-            size += part.locks.len() + part.trails.iter().map(|trail| trail.ids.len()).sum::<usize>();
-            held.push(part);
-        }
-        // An account that was cut short fills the page, so the next page resumes inside it.
-        (held, size >= PAGE)
+        accounts.sort_unstable_by_key(|(sender, _)| **sender);
+
+        let locks = accounts.into_iter().flat_map(|(_, locked)| &locked.locks);
+        let later = locks.filter(|lock| Some(lock.signed.transfer.slot()) > after);
+        let held: Vec<_> = later.take(MAX_REPORT).map(|lock| lock.held()).collect();
+        let is_full = held.len() == MAX_REPORT;
+        (held, is_full)
     }
 
     pub(super) fn on_report(&mut self, peer: ValidatorId, id: u64, report: Box<Report>) {
@@ -204,14 +197,19 @@ impl Validator {
                 self.ask(Audience::One(peer), *id, Request::Report { through, fence, after: *after });
             }
             Progress::Following(report, _) if self.follow_to(peer, report.position) => {
-                report.held.retain(|_| fence);
-                let last = report.held.last().and_then(|held| held.locks.last());
-                let after = last.filter(|_| report.more).map(|last| place(&last.transfer));
-                let spares: usize =
-                    std::mem::take(&mut report.held).into_iter().map(|held| self.adopt(held)).sum();
-                let at = now + PACE + spares as Millis * PAUSE_PER_SPARE;
-                *progress = match after {
-                    Some(_) => Progress::Asking { id: self.post.new_id(), after, at },
+                // An ordinary restart has its own locks on its disk, and adopts none.
+                let held = if fence { &report.held[..] } else { &[] };
+                if !self.could_be_honest(held) {
+                    self.outbox.count(Event::ReportRefused);
+                    *progress = Progress::Asking { id: self.post.new_id(), after: None, at: now + ASK_AGAIN };
+                    return;
+                }
+
+                self.adopt(held);
+                *progress = match held.last().filter(|_| report.more) {
+                    Some(last) => {
+                        Progress::Asking { id: self.post.new_id(), after: Some(last.slot()), at: now + PACE }
+                    }
                     None => Progress::Complete,
                 };
             }
@@ -223,45 +221,42 @@ impl Validator {
         }
     }
 
-    /// Takes on a peer's locks, as far as a vote of ours could have been on them. Returns how many
-    /// spares that added.
-    fn adopt(&mut self, held: Held) -> usize {
-        let sender = held.locks[0].transfer.sender;
-        let Some(next) = self.ledger.get(&sender).map(|account| account.next) else { return 0 };
-        let (mut changed, mut spares) = (false, Vec::new());
-        for signed in
-            held.locks.into_iter().filter(|it| (next..next + MAX_RUN as u64).contains(&it.transfer.sequence))
-        {
-            let new = Lock { signed, rival: None, issued: 0 };
-            let (lock, is_new) = self.locks.open(sender).get_or_insert(new);
-            let (first, mut event) = (lock.signed, is_new.then_some(Event::Adopted));
-            if first.transfer != signed.transfer && lock.rival.is_none() {
-                lock.rival = Some(Box::new(signed));
-                event = Some(Event::Silenced);
-            }
-            changed |= event.is_some() | (std::mem::take(&mut lock.issued) > 0);
-            event.into_iter().for_each(|event| self.outbox.count(event));
-            if first.transfer != signed.transfer {
-                self.learn_equivocation(Equivocation { first, second: signed });
-            }
-            spares.extend(self.locks.keep_spare(signed).then_some(signed));
-        }
-        if self.locks.of(&sender).is_none() {
-            return 0;
-        }
-        let locked = self.locks.open(sender);
-        for reported in held.trails {
-            changed |= locked.trails.len() < trail::MAX_TRAILS && trail::add(&mut locked.trails, reported);
-        }
-        trail::trim(&mut locked.trails, next);
-        if changed {
-            self.outbox.append(Record::Locks(vec![(sender, locked.clone())]));
-            self.make_overdue(sender);
-        }
-        let added = spares.len();
-        if added > 0 {
-            self.outbox.append(Record::Spares(spares));
-        }
-        added
+    /// Whether each of a peer's locks lies within the depth of an existing account. Its feed must have been followed.
+    fn could_be_honest(&self, held: &[Held]) -> bool {
+        by_sender(held).all(|locks| {
+            let last = locks[locks.len() - 1].slot();
+            self.ledger.get(&last.sender).is_some_and(|account| {
+                let ahead = last.sequence.saturating_sub(account.next);
+                ahead < BASE_DEPTH.into() || ahead < self.depth(&last.sender).into()
+            })
+        })
     }
+
+    /// Takes on those of a peer's locks that have not settled. Only what changes is logged, so repeats cost no disk.
+    fn adopt(&mut self, held: &[Held]) {
+        for locks in by_sender(held) {
+            let sender = locks[0].slot().sender;
+            let next = self.ledger.next(&sender);
+
+            let mut changed = Vec::new();
+            for held in locks.iter().filter(|held| held.slot().sequence >= next) {
+                let Some(lock) = self.locks.adopt(held).cloned() else { continue };
+                self.outbox.count(if lock.rival.is_some() { Event::Silenced } else { Event::Adopted });
+                if let Some(rival) = &lock.rival {
+                    self.learn_equivocation(Equivocation { first: lock.signed, second: **rival });
+                }
+                changed.push(lock);
+            }
+
+            if !changed.is_empty() {
+                self.outbox.append(Record::Locks(changed));
+                self.make_overdue(sender);
+            }
+        }
+    }
+}
+
+/// The locks of a verified report, one account at a time.
+fn by_sender(held: &[Held]) -> impl Iterator<Item = &[Held]> {
+    held.chunk_by(|a, b| a.slot().sender == b.slot().sender)
 }

@@ -138,7 +138,8 @@ impl Restore {
             Record::Learnt(entry) => entry,
             _ => return,
         };
-        for leaf in entry.certified(&self.validator.network).into_iter().flatten() {
+        let certified = entry.certified(&self.validator.network).into_iter().flatten();
+        for leaf in certified.filter(|&leaf| entry.has_path_to(leaf)) {
             self.validator.history.push(&entry.transfers()[leaf], index, false);
         }
     }
@@ -173,12 +174,13 @@ impl Restore {
                 self.entry(index, Arc::new(Entry::Batch(batch, certificate)), Some(body));
             }
             Record::Learnt(entry) => self.entry(index, entry, None),
-            Record::Locks(accounts) => {
-                for (sender, locked) in accounts {
-                    validator.locks.restore(sender, locked, validator.ledger.next(&sender));
+            Record::Locks(locks) => {
+                for lock in locks {
+                    if lock.sequence() >= validator.ledger.next(&lock.signed.transfer.sender) {
+                        validator.locks.restore(lock);
+                    }
                 }
             }
-            Record::Spares(spares) => spares.into_iter().for_each(|it| _ = validator.locks.keep_spare(it)),
             Record::Proofs(proofs) => proofs.into_iter().for_each(|proof| _ = validator.contest(proof)),
             Record::Cursors(cursors) => {
                 let peers = validator.follower.peers.iter_mut().zip(cursors);

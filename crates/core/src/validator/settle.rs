@@ -7,10 +7,9 @@
 use super::{
     Event, Record, Room, Validator,
     ledger::{Applied, Ledger, WARM},
-    trail,
 };
 use lantern_protocol::{
-    Address, Certificate, Entry, EntryId, Excerpt, Transfer, ValidatorId,
+    Address, Certificate, Entry, EntryId, Transfer, ValidatorId,
     wire::{Delivery, Rejection},
 };
 use std::{ops::Range, sync::Arc};
@@ -62,10 +61,13 @@ impl Validator {
     /// Takes in a verified entry, from `source`'s feed or from elsewhere. Returns whether it held news.
     pub(super) fn learn(&mut self, entry: Entry, source: Option<ValidatorId>) -> bool {
         let mut is_news = false;
-        if let Entry::Excerpt(excerpt) = &entry
-            && let Some(wider) = self.widen(excerpt)
+        // With the batch at hand, a receipt's votes settle all that they cover, and give every recipient a receipt.
+        if let Entry::Receipt(run) = &entry
+            && let certificate = &run.receipt().certificate
+            && let Some(seen) = self.batches.get_mut(&certificate.header)
         {
-            is_news = self.learn_exactly(wider, source);
+            let whole = Entry::Batch(seen.batch.clone(), certificate.clone());
+            is_news = self.learn_exactly(whole, source);
         }
         is_news | self.learn_exactly(entry, source)
     }
@@ -94,20 +96,6 @@ impl Validator {
         assert_eq!(self.outbox.append(record), learnt.index, "absorbing appends nothing");
         self.feed.push(learnt.index, id, listing, body);
         true
-    }
-
-    /// An entry that certifies more than `excerpt` does, on the strength of the same votes.
-    pub(super) fn widen(&mut self, excerpt: &Excerpt) -> Option<Entry> {
-        let Excerpt { receipt, transfers, .. } = excerpt;
-        if let Some(seen) = self.batches.get_mut(&receipt.certificate.header) {
-            return Some(Entry::Batch(seen.batch.clone(), receipt.certificate.clone()));
-        }
-        let sender = &receipt.transfer().sender;
-        let wider = trail::widen(&self.locks, self.ledger.next(sender), receipt)?;
-        (wider.transfers.len() > transfers.len()).then(|| {
-            self.outbox.count(Event::Widened);
-            Entry::Excerpt(Box::new(wider))
-        })
     }
 
     /// Strikes what has settled from a batch's young locks. Returns the record that holds the batch.
@@ -154,8 +142,9 @@ impl Validator {
         }
         if self.replaying {
             // The checkpoint holds these already, but their receipts are here.
-            let transfers = repeated.iter().map(|&leaf| &learnt.entry.transfers()[usize::from(leaf)]);
-            transfers.for_each(|transfer| self.history.push(transfer, learnt.index, false));
+            for leaf in repeated.into_iter().map(usize::from).filter(|&leaf| learnt.entry.has_path_to(leaf)) {
+                self.history.push(&learnt.entry.transfers()[leaf], learnt.index, false);
+            }
         }
         if parked {
             self.outbox.count(Event::Parked);

@@ -7,10 +7,10 @@
 //! Depth counts from the start of the run, settled transfers included. So it bounds both the locks that an account
 //! can leave here and the length of a receipt, which holds its run from the start.
 
-use super::{Event, Record, Room, Validator, ledger::WARM, locks::Lock, trail};
+use super::{Event, Record, Room, Validator, ledger::WARM, locks::Locking};
 use lantern_protocol::{
     Address, BASE_DEPTH, Equivocation, Millis, Shortfall, SignedBatch, Transfer, Vote,
-    wire::{Phase, Refusal, Rejection, Trail},
+    wire::{Phase, Refusal, Rejection},
 };
 use std::ops::Range;
 
@@ -23,15 +23,6 @@ const MAX_LOCKED_WHILE_BEHIND: usize = 1 << 15;
 pub(super) struct Verdict {
     pub shortfalls: Vec<Shortfall>,
     pub refusals: Vec<Refusal>,
-}
-
-/// What locking one run did.
-#[derive(Default)]
-pub(super) struct Locking {
-    /// Whether it changed what must be remembered.
-    is_changed: bool,
-    /// The first leaf whose slot had no lock.
-    first_new: Option<usize>,
 }
 
 impl Validator {
@@ -162,28 +153,13 @@ impl Validator {
     /// Locks the slots of an accepted `prefix`, from `next` on.
     pub(super) fn lock_run(&mut self, signed: &SignedBatch, prefix: Range<usize>, next: u64) -> Locking {
         let transfers = &signed.batch.transfers()[prefix.clone()];
-        let mut locking = Locking::default();
-        let Some(last) = transfers.last().filter(|last| last.sequence >= next) else { return locking };
-        let issued = signed.batch.header().issued;
-        let locked = self.locks.open(last.sender);
-        locked.tried_at = self.now.steady;
-        for (leaf, signed) in
-            prefix.map(|it| (it, signed.get(it))).filter(|it| it.1.transfer.sequence >= next)
-        {
-            let (lock, is_new) = locked.get_or_insert(Lock { signed, rival: None, issued });
-            assert!(lock.signed.transfer == signed.transfer, "a vote is only ever for the locked transfer");
-            locking.is_changed |= is_new || issued < lock.issued;
-            locking.first_new = locking.first_new.or(is_new.then_some(leaf));
-            if issued < lock.issued {
-                // Straight to zero, or ever older batches could each cost a record.
-                lock.issued = 0;
-            }
-        }
-        if transfers.len() > 1 {
-            let ids = transfers.iter().map(Transfer::id).collect();
-            locking.is_changed |= trail::add(&mut locked.trails, Trail { first: transfers[0].sequence, ids });
-        }
-        locking
+        let Some(last) = transfers.last().filter(|last| last.sequence >= next) else {
+            return Locking::default();
+        };
+
+        let run = prefix.map(|leaf| (leaf, signed.get(leaf)));
+        let unsettled = run.filter(|(_, signed)| signed.transfer.sequence >= next);
+        self.locks.lock(last.sender, unsettled, signed.batch.header().issued, self.now.steady)
     }
 
     /// Appends what a vote `changed`. Returns the record's index if it holds the whole batch.

@@ -98,14 +98,12 @@ impl Validator {
     /// The account's own locks, and those to it that are not young.
     fn older_locks(&self, account: Address) -> Wait {
         let paying = |contest| self.finisher.overdue.paying(account, contest, Address::default());
-        let senders = paying(Contest::None)
-            .chain(paying(Contest::Thawed))
-            .chain(self.locks.spares.paying(account, Address::default()))
-            .chain([account]);
+        let senders = paying(Contest::None).chain(paying(Contest::Thawed)).chain([account]);
         let last = |sender| Some(Slot { sender, sequence: self.locks.of(&sender)?.last() });
         Wait {
             slots: senders.filter_map(last).collect(),
-            has_skipped: paying(Contest::Frozen).next().is_some(),
+            // A candidate that recovery dropped may pay any account.
+            has_skipped: paying(Contest::Frozen).next().is_some() || self.locks.is_incomplete(),
         }
     }
 

@@ -132,6 +132,7 @@ impl Scripted {
                 settled: 0,
                 accounts: 0,
                 locked: 0,
+                lock_bytes: 0,
                 parked: 0,
                 contested: 0,
                 checkpoint: 0,

@@ -5,10 +5,12 @@ use crate::{Set, Time, members};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Lock {
-    /// The locked transfer, and its rivals. Empty if the slot has no lock.
+    /// The locked transfer, and at most one rival. Empty if the slot has no lock.
     pub candidates: Set,
     /// The one that was locked first.
     first: Set,
+    /// Whether a third was reported, and dropped.
+    has_more: bool,
     issued: Time,
     /// Whether it has had no vote since it was reported. Only a flaw looks at this.
     adopted: bool,
@@ -22,10 +24,6 @@ pub struct Store {
     /// The settled transfers that it may vote for again.
     pub votable: Set,
     locks: [Lock; SLOTS],
-    /// The batches whose last transfer is parked, and whose running hash certifies the first too.
-    receipts: Set,
-    /// The batches whose ids it keeps.
-    trails: Set,
     /// Eve's lowest unsettled slot that it holds a proof for. Of her two, the lower is her next.
     contested: Option<u8>,
     pub fence: Time,
@@ -41,6 +39,11 @@ impl Store {
 
     pub fn locked(&self) -> Set {
         self.locks.iter().fold(0, |set, lock| set | lock.candidates)
+    }
+
+    /// Whether it has dropped a candidate for a slot that is still open.
+    pub fn is_incomplete(&self) -> bool {
+        self.locks.iter().any(|lock| lock.has_more)
     }
 
     pub fn is_taken(&self, transfer: Transfer) -> bool {
@@ -87,15 +90,8 @@ impl Store {
             _ if issued < lock.issued => 0,
             _ => lock.issued,
         };
-        *lock = Lock { candidates: transfer.bit(), first: transfer.bit(), issued, adopted: false };
+        *lock = Lock { candidates: transfer.bit(), first: transfer.bit(), issued, ..Lock::default() };
         true
-    }
-
-    pub fn keep_trail(&mut self, batch: usize, scenario: &Scenario) {
-        if !scenario.has(Flaw::NoTrails) {
-            self.trails |= 1 << batch;
-            self.settle(scenario);
-        }
     }
 
     fn contest(&mut self, slot: usize) {
@@ -104,10 +100,11 @@ impl Store {
         }
     }
 
-    /// Takes the receipt for one transfer of a batch.
+    /// Takes the receipt for one transfer of a batch, which holds its run from the start.
     pub fn deliver(&mut self, batch: usize, offset: usize, scenario: &Scenario) {
-        self.receipts |= u8::from(offset > 0) << batch;
-        self.learn(scenario.batches[batch].1[offset].bit(), scenario);
+        let start = if scenario.has(Flaw::BareReceipts) { offset } else { 0 };
+        let run = &scenario.batches[batch].1[start..=offset];
+        self.learn(run.iter().fold(0, |set, transfer| set | transfer.bit()), scenario);
     }
 
     pub fn learn(&mut self, certified: Set, scenario: &Scenario) {
@@ -117,16 +114,11 @@ impl Store {
 
     /// Takes every entry of a peer's feed.
     pub fn follow(&mut self, peer: &Self, scenario: &Scenario) {
-        self.receipts |= peer.receipts;
         self.learn(peer.held, scenario);
         peer.contested.into_iter().for_each(|slot| self.contest(slot.into()));
     }
 
     fn settle(&mut self, scenario: &Scenario) {
-        // Widening: a trail and a lock show which transfer a receipt's running hash certifies.
-        for batch in members(self.receipts & self.trails) {
-            self.held |= scenario.batches[batch].1[0].bit() & self.locked();
-        }
         // The transfers are listed so that each comes after all that it can wait for.
         for transfer in Transfer::all_in(self.held) {
             let is_funded = self.balance(transfer.sender()) >= transfer.amount();
@@ -139,10 +131,6 @@ impl Store {
                 }
                 self.contested.take_if(|slot| usize::from(*slot) == transfer.slot());
             }
-        }
-        // Both are of use only until Eve's first slot settles. Forgetting them merges equal states.
-        if self.is_taken(Transfer::ToMia) {
-            (self.receipts, self.trails) = (0, 0);
         }
         self.revisit();
     }
@@ -187,23 +175,29 @@ impl Store {
                 reported.flat_map(members).for_each(|it| self.adopt(TRANSFERS[it], scenario));
             }
         }
-        self.trails |= peer.trails;
+        if !scenario.has(Flaw::IgnoreOthersDrops) {
+            for (ours, theirs) in self.locks.iter_mut().zip(&peer.locks) {
+                ours.has_more |= theirs.has_more && ours.candidates != 0;
+            }
+        }
         self.settle(scenario);
     }
 
     pub fn adopt(&mut self, transfer: Transfer, scenario: &Scenario) {
         let exists = transfer.sender() == Account::Eve || self.balance(Account::Mia) > 0;
-        if self.is_taken(transfer) || !exists {
+        let is_dropped = scenario.has(Flaw::DropDeepLocks) && !self.is_next(transfer);
+        if self.is_taken(transfer) || !exists || is_dropped {
             return;
         }
         let lock = &mut self.locks[transfer.slot()];
         if lock.candidates == 0 {
-            *lock = Lock { candidates: transfer.bit(), first: transfer.bit(), issued: 0, adopted: true };
+            *lock =
+                Lock { candidates: transfer.bit(), first: transfer.bit(), adopted: true, ..Lock::default() };
         }
         lock.issued = 0;
-        if (lock.candidates.count_ones() < 2 || !scenario.has(Flaw::NoSpares))
-            && !scenario.has(Flaw::AdoptFirst)
-        {
+        if (lock.candidates | transfer.bit()).count_ones() > 2 {
+            lock.has_more = !scenario.has(Flaw::DropInSilence);
+        } else if !scenario.has(Flaw::AdoptFirst) {
             lock.candidates |= transfer.bit();
         }
         if lock.first != transfer.bit() {

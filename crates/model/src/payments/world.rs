@@ -93,9 +93,6 @@ impl World {
         (node.phase == Phase::Voting && !is_early && issued > node.store.fence).then_some(())?;
         let accepted = node.store.accept(issued, run, scenario);
         node.votes[batch] |= accepted;
-        if accepted.count_ones() > 1 {
-            node.store.keep_trail(batch, scenario);
-        }
         if !scenario.has(Flaw::VoteBeforeSync) {
             self.speak(voter);
         }
@@ -161,7 +158,8 @@ impl World {
     fn mark(&mut self, validator: usize, scenario: &Scenario) -> Option<()> {
         let Node { round: Round::Finishing(locks), store, .. } = self.nodes[validator] else { return None };
         Transfer::all_in(locks).all(|lock| !store.is_waited_for(lock, scenario)).then_some(())?;
-        let skipped = Transfer::all_in(locks).any(|lock| !store.is_taken(lock) && store.is_frozen(lock));
+        let is_contested = |lock| !store.is_taken(lock) && store.is_frozen(lock);
+        let skipped = Transfer::all_in(locks).any(is_contested) || store.is_incomplete();
         let (held, skipped) = (self.speak(validator).held, skipped && !scenario.has(Flaw::SkipInSilence));
         self.nodes[validator].round = Round::Marked { held, skipped };
         Some(())

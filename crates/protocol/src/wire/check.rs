@@ -1,11 +1,11 @@
 //! All the checks on a message that need no state: its sizes, and every signature that will be relied on.
 
 use super::{
-    Answer, Ask, Held, Letter, MAX_NOTICED, MAX_NOTICES, MAX_PAGE, MAX_WATCHED, Mail, PAGE_OUTLINES, Refusal,
-    Reply, Report, Request,
+    Answer, Ask, Held, Letter, MAX_NOTICED, MAX_NOTICES, MAX_PAGE, MAX_REPORT, MAX_WATCHED, Mail,
+    PAGE_OUTLINES, Refusal, Reply, Report, Request,
 };
 use crate::{
-    Counters, Equivocation, Invalid, MAX_BATCH, MAX_QUERIES, MAX_RUN, Network, Signed, SignedTransfer, Slot,
+    Counters, Equivocation, Invalid, MAX_BATCH, MAX_QUERIES, MAX_RUN, Network, Signed, SignedTransfer,
     UndecidedPage, Verify, Vote, decode, verify::require,
 };
 
@@ -112,16 +112,15 @@ fn verify_letter(letter: &Signed<Letter>, network: &Network) -> Result<(), Inval
 
 impl Verify for Report {
     fn verify(&self, network: &Network) -> Result<(), Invalid> {
-        require(self.held.iter().map(|held| held.locks.len()).sum::<usize>() <= 3 * MAX_RUN, Invalid::Size)?;
-        for Held { locks, trails } in &self.held {
-            require((1..=2 * MAX_RUN).contains(&locks.len()), Invalid::Size)?;
-            require(
-                locks.iter().all(|lock| lock.transfer.sender == locks[0].transfer.sender),
-                Invalid::Order,
-            )?;
-            require(trails.iter().all(|trail| trail.ids.len() <= 2 * MAX_RUN), Invalid::Size)?;
-            require(trails.iter().all(|trail| trail.first <= Slot::MAX_SEQUENCE), Invalid::Sequence)?;
+        require(self.held.len() <= MAX_REPORT, Invalid::Size)?;
+        require(self.held.is_sorted_by(|a, b| a.slot() < b.slot()), Invalid::Order)?;
+        for held in &self.held {
+            let is_contested = held.rival.is_some_and(|rival| {
+                rival.transfer.slot() == held.slot() && rival.transfer != held.signed.transfer
+            });
+            require(is_contested || (held.rival.is_none() && !held.has_more), Invalid::NoConflict)?;
         }
-        SignedTransfer::verify_all(network, self.held.iter().flat_map(|held| &held.locks))
+
+        SignedTransfer::verify_all(network, self.held.iter().flat_map(Held::candidates))
     }
 }

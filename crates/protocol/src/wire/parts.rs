@@ -3,7 +3,7 @@
 use super::{Answer, Ask};
 use crate::{
     Account, Address, Bundle, Checkpoint, Entry, Equivocation, Invalid, Listing, Millis, Position, Signed,
-    SignedTransfer, Statement, Transfer, TransferId, ValidatorId,
+    SignedTransfer, Slot, Statement, Transfer, ValidatorId,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -175,6 +175,8 @@ pub struct Status {
     pub accounts: u64,
     /// How many accounts have an open lock.
     pub locked: u64,
+    /// About how many bytes its locks and proofs of equivocation take on disk. Each checkpoint writes them again.
+    pub lock_bytes: u64,
     /// How many certified transfers are parked.
     pub parked: u64,
     /// How many accounts have a contested slot.
@@ -212,23 +214,33 @@ impl Page {
     }
 }
 
-/// The ids of consecutive transfers of one account, from runs that a validator voted on.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Trail {
-    /// The sequence of the first.
-    pub first: u64,
-    /// The ids.
-    pub ids: Vec<TransferId>,
-}
-
-/// What binds a validator's votes on one account.
+/// What binds a validator's votes in one slot.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Held {
-    /// Its locks, all from one sender, in order of sequence and id. Where it votes for none of several
-    /// rivals, all are here, or on the next page.
-    pub locks: Vec<SignedTransfer>,
-    /// What came before them in their runs.
-    pub trails: Vec<Trail>,
+    /// The transfer that it is locked to.
+    pub signed: SignedTransfer,
+    /// A second, if it has lost its disk and cannot tell which it voted for. It then votes for none.
+    pub rival: Option<SignedTransfer>,
+    /// Whether there were still more, which it did not keep.
+    pub has_more: bool,
+}
+
+impl Held {
+    /// The slot.
+    pub fn slot(&self) -> Slot {
+        self.signed.transfer.slot()
+    }
+
+    /// The transfer, and its rival.
+    pub fn candidates(&self) -> impl Iterator<Item = &SignedTransfer> {
+        std::iter::once(&self.signed).chain(&self.rival)
+    }
+}
+
+impl From<SignedTransfer> for Held {
+    fn from(signed: SignedTransfer) -> Self {
+        Self { signed, rival: None, has_more: false }
+    }
 }
 
 /// One page of what binds a validator's votes.
@@ -236,7 +248,7 @@ pub struct Held {
 pub struct Report {
     /// Where its feed ends. Locks that have since settled are found there.
     pub position: Position,
-    /// Its open locks, in order of account.
+    /// At most [`MAX_REPORT`](super::MAX_REPORT) of its open locks, in rising order of slot.
     pub held: Vec<Held>,
     /// Whether more may follow.
     pub more: bool,

@@ -103,7 +103,11 @@ impl Forger {
     }
 
     fn held(&mut self, sender: u8) -> Held {
-        Held { locks: vec![self.transfer(sender, 0, 1), self.transfer(sender, 1, 1)], trails: vec![] }
+        Held {
+            signed: self.transfer(sender, 0, 1),
+            rival: Some(self.transfer(sender, 0, 2)),
+            has_more: false,
+        }
     }
 }
 
@@ -168,14 +172,15 @@ const REPLIES: &[Sample<Reply>] = &[
     |_| Reply::Delivered(Delivery::Settled),
     |forger| Reply::Receipt(forger.receipt().into()),
     |forger| {
-        let locks = forger.held(ALICE).locks;
+        let locks = vec![forger.transfer(ALICE, 0, 1), forger.transfer(ALICE, 1, 1)];
         Reply::Look(Box::new(Look { account: None, depth: 16, locks, proof: Some(forger.equivocation()) }))
     },
     |forger| Reply::Mark(forger.mark(0)),
     |forger| Reply::Readout(vec![], forger.statement(0, Readout { leaves: 1, root: Digest::default() })),
     |forger| {
         let transfers = vec![forger.undecided(0), forger.undecided(1)];
-        let page = UndecidedPage { query: reads::query(), after: None, transfers, more: false };
+        let page =
+            UndecidedPage { query: reads::query(), after: None, transfers, more: false, incomplete: false };
         Reply::Undecided(forger.statement(0, page))
     },
     |forger| {
@@ -194,7 +199,7 @@ const REPLIES: &[Sample<Reply>] = &[
     },
     |forger| Reply::Entries(forger.entries()),
     |forger| {
-        let held = vec![forger.held(ALICE), forger.held(BOB)];
+        let held = vec![forger.held(BOB), forger.held(ALICE)];
         Reply::Report(Box::new(Report { position: START, held, more: false, yours: None }))
     },
     |_| Reply::Rejected(Rejection::Busy),
@@ -260,7 +265,7 @@ fn signatures_in_reply(reply: &Reply) -> usize {
         // A page's `end` returns to its signer as a report's `yours`. Only the signer acts on it, and its
         // rules check the signature then. A bad one must not spoil the report of the honest peer that kept it.
         Reply::Page(page) => page.checkpoint.iter().map(in_checkpoint).sum(),
-        Reply::Report(report) => report.held.iter().map(|held| held.locks.len()).sum(),
+        Reply::Report(report) => report.held.iter().map(|held| held.candidates().count()).sum(),
         Reply::Delivered(_) | Reply::Status(_) | Reply::Blob(_) | Reply::Rejected(_) => 0,
     }
 }
@@ -268,7 +273,7 @@ fn signatures_in_reply(reply: &Reply) -> usize {
 fn signatures_in_entry(entry: &Entry) -> usize {
     match entry {
         Entry::Batch(_, certificate) => certificate.votes.len(),
-        Entry::Excerpt(excerpt) => excerpt.receipt.certificate.votes.len(),
+        Entry::Receipt(run) => run.receipt().certificate.votes.len(),
     }
 }
 

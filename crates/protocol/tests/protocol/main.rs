@@ -2,6 +2,7 @@
 
 mod addresses;
 mod batches;
+mod bundles;
 mod checkpoints;
 mod fixture;
 mod forgeries;

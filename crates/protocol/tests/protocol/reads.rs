@@ -68,7 +68,13 @@ pub fn pages() -> Vec<Signed<UndecidedPage>> {
     let held: [(&[u64], bool); 3] = [(&[], false), (&[5, 7], false), (&[6], true)];
     let page = |((sequences, more), signer): ((&[u64], bool), _)| {
         let transfers = sequences.iter().map(undecided).collect();
-        let page = UndecidedPage { query: query(), after: Some(transfer(BOB, 4, 1).slot()), transfers, more };
+        let page = UndecidedPage {
+            query: query(),
+            after: Some(transfer(BOB, 4, 1).slot()),
+            transfers,
+            more,
+            incomplete: false,
+        };
         Signed::new(&network(), signer, &validator(signer), page)
     };
     held.into_iter().zip(0..).map(page).collect()

@@ -29,6 +29,10 @@ pub fn bad() -> Vec<Bad<Receipt>> {
     let last_vote = |vote| spoilt(&good, |it| it.certificate.votes[2] = vote);
     let outsider = |voter| Vote::new(&network, voter, &key(CAROL), &header, vec![]);
     let inclusion = |spoil: fn(&mut Inclusion)| spoilt(&good, |it| spoil(&mut it.inclusion));
+    let earlier = |spoil: fn(&mut Vec<Predecessor>)| {
+        let list = spoilt(&good.inclusion.earlier.to_vec(), spoil);
+        spoilt(&good, |receipt| receipt.inclusion.earlier = list.try_into().unwrap())
+    };
     let erased = spoilt(&uneven(), |it| it.votes[1].shortfalls.clear());
     let reissued = Header { issued: ISSUED + 1, ..header };
     let forged = Invalid::Signature;
@@ -55,8 +59,10 @@ pub fn bad() -> Vec<Bad<Receipt>> {
         ("the recipient was changed", inclusion(|it| it.transfer.recipient = address(BOB)), Root),
         ("the reference was changed", inclusion(|it| it.transfer.reference.0[0] ^= 1), Root),
         ("the run was changed", inclusion(|it| it.run = 0), Root),
-        ("the offset was changed", inclusion(|it| it.offset = 0), Root),
-        ("the running hash was changed", inclusion(|it| it.prior = Digest::default()), Root),
+        ("a predecessor is missing", earlier(|list| list.clear()), Root),
+        ("a predecessor was added", earlier(|list| list.push(list[0])), Root),
+        ("a predecessor was changed", earlier(|list| list[0].amount += 1), Root),
+        ("the run would start before sequence zero", inclusion(|it| it.transfer.sequence = 0), Root),
         ("the leaf is beyond the tree", inclusion(|it| it.leaf = 5), Root),
         ("the path is too short", inclusion(|it| _ = it.path.pop()), Root),
         ("the path is too long", inclusion(|it| it.path.push(Digest::default())), Root),
@@ -130,19 +136,27 @@ fn coverage_matches_a_count_of_the_votes() {
 
 #[test]
 fn a_receipt_certifies_its_own_predecessors_and_no_others() {
-    let transfers = batch().batch.transfers()[2..].to_vec();
-    let good = Excerpt { start: Digest::default(), transfers, receipt: good().swap_remove(4) };
-    assert_eq!(good.verify(&network()), Ok(()));
+    let entry = Entry::from(good().swap_remove(4));
+    assert_eq!(entry.verify(&network()), Ok(()));
+    assert_eq!(entry.transfers(), &batch().batch.transfers()[2..]);
+    assert_eq!(decode::<Entry>(&encode(&entry)).as_ref(), Ok(&entry));
+
+    let receipt = good().swap_remove(4);
+    let earlier = |spoil: fn(&mut Vec<Predecessor>)| {
+        let list = spoilt(&receipt.inclusion.earlier.to_vec(), spoil);
+        Entry::from(spoilt(&receipt, |receipt| receipt.inclusion.earlier = list.try_into().unwrap()))
+    };
     assert_refused(vec![
-        ("empty", spoilt(&good, |it| it.transfers.clear()), Size),
-        ("a predecessor was changed", spoilt(&good, |it| it.transfers[0].amount += 1), Root),
-        ("a predecessor is missing", spoilt(&good, |it| _ = it.transfers.remove(1)), Root),
-        ("the last was changed", spoilt(&good, |it| it.transfers[2].amount += 1), Root),
+        ("it has no predecessors", earlier(|list| list.clear()), Root),
+        ("a predecessor was changed", earlier(|list| list[0].amount += 1), Root),
+        ("the first is missing", earlier(|list| _ = list.remove(0)), Root),
+        ("one in the middle is missing", earlier(|list| _ = list.remove(1)), Root),
         (
-            "it reaches into another run",
-            spoilt(&good, |it| it.transfers.insert(0, transfer(BOB, 1, 99))),
+            "the last was changed",
+            spoilt(&receipt, |receipt| receipt.inclusion.transfer.amount += 1).into(),
             Root,
         ),
+        ("it reaches into another run", earlier(|list| list.insert(0, (&transfer(BOB, 1, 99)).into())), Root),
     ]);
 }
 

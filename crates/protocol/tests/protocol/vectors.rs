@@ -2,7 +2,7 @@
 //!
 //! To change one on purpose, run these tests with `UPDATE_VECTORS=1`.
 
-use crate::{addresses, checkpoints, fixture::*, reads, receipts, signatures, transfers, wire};
+use crate::{addresses, bundles, checkpoints, fixture::*, reads, receipts, signatures, transfers, wire};
 use borsh::BorshSerialize;
 use lantern_protocol::*;
 use serde::Serialize;
@@ -48,6 +48,19 @@ fn zip215() -> Value {
     signatures::cases().into_iter().map(case).collect()
 }
 
+/// Each leaf's running hash, worked out as the document says.
+fn running_hashes(batch: &Batch) -> Vec<Digest> {
+    let mut hashes = Vec::new();
+    for run in batch.runs() {
+        let mut running = Digest::default();
+        for transfer in &batch.transfers()[run] {
+            running = Digest::of(&[&[3], &running.0, &transfer.id().0]);
+            hashes.push(running);
+        }
+    }
+    hashes
+}
+
 fn vectors() -> Value {
     let (network, batch, (ask, answer)) = (network(), batch(), wire::exchange());
     let blobs = write_state(&opening_accounts(), network.parameters().chunk_accounts).1;
@@ -61,9 +74,10 @@ fn vectors() -> Value {
         "transfers": good_transfers(),
         "bad_transfers": refused(transfers::bad()),
         "equivocation": transfers::equivocation(),
-        "batch": { "header": batch.batch.header(), "transfers": batch.batch.transfers(), "bytes": bytes(&batch) },
+        "batch": { "header": batch.batch.header(), "transfers": batch.batch.transfers(), "running": running_hashes(&batch.batch), "bytes": bytes(&batch) },
         "receipts": Value::from_iter(receipts::good().iter().map(both)),
         "bad_receipts": refused(receipts::bad()),
+        "bundles": Value::from_iter(bundles::good().iter().map(both)),
         "query": reads::query(),
         "reads": good_reads(),
         "bad_reads": refused(reads::bad()),

@@ -64,7 +64,7 @@ impl Cluster {
             let batch = self.watch.batches.get(&certificate.header)?;
             let leaf = batch.transfers().iter().position(|transfer| transfer.slot() == slot)?;
             let inclusion = Prover::new(batch).inclusion(leaf);
-            let is_covered = certificate.covers(&self.founding.network, inclusion.run, inclusion.offset);
+            let is_covered = certificate.covers(&self.founding.network, inclusion.run, inclusion.offset());
             is_covered.then(|| Bundle { inclusions: vec![inclusion], certificate: certificate.clone() })
         })
     }
@@ -87,7 +87,7 @@ impl Cluster {
             Effect::Append(Record::Certified(_, certificate)) => certificate,
             Effect::Append(Record::Learnt(entry)) => match &**entry {
                 Entry::Batch(_, certificate) => certificate,
-                Entry::Excerpt(excerpt) => &excerpt.receipt.certificate,
+                Entry::Receipt(run) => &run.receipt().certificate,
             },
             _ => return,
         };

@@ -56,7 +56,8 @@ impl Cluster {
 
     pub(super) fn answer(&mut self, from: Party, connection: Connection, answer: &Answer) {
         if let Reply::Report(report) = &answer.reply {
-            self.wires.reported_locks += report.held.iter().map(|held| held.locks.len()).sum::<usize>();
+            self.wires.reported_locks +=
+                report.held.iter().map(|held| held.candidates().count()).sum::<usize>();
         }
         let (to, id) = (connection as Party, self.host(from).id);
         if Connection::from(self.station(to).life) != connection >> Party::BITS {

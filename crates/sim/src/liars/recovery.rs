@@ -4,10 +4,10 @@
 use super::{Lie, Mouth, To};
 use lantern_core::validator::Audience;
 use lantern_protocol::{
-    Digest, Millis, Position, Signature, Signed, SignedTransfer,
-    wire::{Held, Reply, Report, Request, Trail},
+    Millis, Position, Signature, Signed, SignedTransfer,
+    wire::{Held, Reply, Report, Request},
 };
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 const OVERHEARD: usize = 16;
 const FENCE_EVERY: Millis = 1_500;
@@ -63,16 +63,22 @@ impl LiesInRecovery {
             }
             2 | 3 => {
                 report.more = mouth.dice.percent(50);
-                for &lock in &self.overheard {
-                    let ids = (0..3).map(|_| Digest(mouth.dice.bytes())).collect();
-                    report.held.push(Held {
-                        locks: vec![lock],
-                        trails: vec![Trail { first: lock.transfer.sequence, ids }],
-                    });
-                }
+                report.held = as_report(self.overheard.iter().copied());
             }
             _ => {}
         }
         report
     }
+}
+
+/// A well-formed report of `transfers`. Where a slot has more than two, it shows two and says that there were more.
+fn as_report(transfers: impl Iterator<Item = SignedTransfer>) -> Vec<Held> {
+    let mut slots = BTreeMap::new();
+    for signed in transfers {
+        let held = slots.entry(signed.transfer.slot()).or_insert(Held::from(signed));
+        if held.candidates().all(|kept| kept.transfer != signed.transfer) {
+            held.has_more = held.rival.replace(signed).is_some();
+        }
+    }
+    slots.into_values().collect()
 }

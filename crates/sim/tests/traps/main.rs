@@ -9,6 +9,7 @@ mod cuts;
 mod following;
 mod leftovers;
 mod lists;
+mod locks;
 mod outlines;
 mod paying;
 mod reading;

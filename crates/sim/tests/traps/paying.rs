@@ -68,7 +68,7 @@ fn a_receipt_from_the_middle_of_a_run_settles_it_even_after_pruning() {
     assert_eq!(cluster.account(0, SHOP).balance, 10);
 
     // To the one validator that knows nothing of the run.
-    assert_eq!(cluster.deliver(2, receipt), Ok(Delivery::Parked));
+    assert_eq!(cluster.deliver(2, receipt), Ok(Delivery::Settled));
     settles(&mut cluster, HONEST, SHOP, 30);
 }
 

@@ -1,14 +1,21 @@
 //! The holes that a hostile reading of the validator found. `journal/hostile-review.md` tells each.
 
-use super::*;
+use super::{
+    locks::{decoys, recover_amid},
+    *,
+};
 use lantern_protocol::{
-    Checkpoint, Digest, Equivocation, MAX_RUN, Nonce, Position, Query, Read, Signed, State, StateClaim,
-    decode, encode,
-    wire::{Answer, Ask, Held, Letter, Mail, Page, Reply, Report, Request},
+    Checkpoint, Digest, Equivocation, Nonce, Position, Query, Read, Signed, State, StateClaim, decode,
+    encode,
+    wire::{Answer, Ask, Letter, Mail, Page, Reply, Request},
 };
 
 /// Answers, by letter, a validator's next ask of the liar for which `answer` has a reply.
-fn answer_as_liar(cluster: &mut Cluster, validator: ValidatorId, answer: impl Fn(Request) -> Option<Reply>) {
+pub fn answer_as_liar(
+    cluster: &mut Cluster,
+    validator: ValidatorId,
+    answer: impl Fn(Request) -> Option<Reply>,
+) {
     let offer = cluster.tell(cluster.client(), [validator], Request::Relay);
     let answer = loop {
         let Some((_, Reply::Letter(letter))) = cluster.await_reply(offer, cluster.now() + 4_000) else {
@@ -124,34 +131,16 @@ fn replaying_its_letters_does_not_keep_a_validator_from_joining() {
     assert!(cluster.is_voting(0));
 }
 
-/// Has `victim` lose its disk and recover, with the liar's `decoys` as the first locks that it hears of.
-fn recover_amid(cluster: &mut Cluster, victim: ValidatorId, decoys: &[SignedTransfer]) {
-    cluster.wipe(victim);
-    cluster.isolate(victim);
-    cluster.start(victim);
-    cluster.run(6_000);
-    let held = vec![Held { locks: decoys.to_vec(), trails: vec![] }];
-    let report = Report { position: Position::default(), held, more: false, yours: None };
-    answer_as_liar(cluster, victim, |it| {
-        matches!(it, Request::Report { .. }).then(|| Reply::Report(report.clone().into()))
-    });
-    cluster.run(100);
-    cluster.heal();
-    joins(cluster, victim);
-}
-
 #[test]
-fn no_number_of_rivals_hides_a_pocketed_payment_after_lost_disks() {
+fn rivals_never_hide_a_pocketed_payment_in_silence_after_lost_disks() {
     let mut cluster = cluster();
-    let decoy = |amount| cluster.founding.transfer(ALICE, 0, RIVAL, amount as u64);
-    // Enough that the first to recover cannot report them all on one page.
-    let decoys: Vec<_> = (1..=2 * MAX_RUN).map(decoy).collect();
+    let decoys = decoys(&cluster, 0..1);
     let paid = cluster.founding.transfer(ALICE, 0, SHOP, 100);
-    cluster.vote(2, &cluster.batch(&decoys[..1])).unwrap();
+    cluster.vote(2, &cluster.batch(&[decoys[0].signed])).unwrap();
     let receipt = pocket(&mut cluster, &[paid], &[0, 1]);
 
     let query = Query { nonce: Nonce::default(), account: cluster.founding.address(SHOP) };
-    let lists_it = |cluster: &mut Cluster, validator| {
+    let admits_it = |cluster: &mut Cluster, validator| {
         let id = cluster.tell(cluster.client(), [validator], Request::Read(Read { queries: vec![query] }));
         let Some((_, Reply::Mark(mark))) = cluster.await_reply(id, cluster.now() + 5_000) else {
             panic!("no mark")
@@ -160,18 +149,19 @@ fn no_number_of_rivals_hides_a_pocketed_payment_after_lost_disks() {
         let Some(Reply::Undecided(page)) = cluster.ask(validator, Request::Undecided(query, None)) else {
             panic!("no list")
         };
-        assert_eq!(page.statement.transfers.iter().map(|it| it.transfer).collect::<Vec<_>>(), [paid]);
+        assert_eq!(page.statement.transfers, []);
+        assert!(page.statement.incomplete, "validator {validator} says that its list may lack something");
     };
-    // Both honest voters forget it in turn. The second can learn of it only from the first.
+    // Both honest voters forget it in turn. The second can learn that something is missing only from the first.
     for victim in [0, 1] {
         recover_amid(&mut cluster, victim, &decoys);
-        lists_it(&mut cluster, victim);
+        admits_it(&mut cluster, victim);
     }
     prune(&mut cluster, HONEST, 2);
     cluster.crash(1);
     cluster.start(1);
     joins(&mut cluster, 1);
-    lists_it(&mut cluster, 1);
+    admits_it(&mut cluster, 1);
 
     cluster.deliver(0, receipt).unwrap();
     settles(&mut cluster, HONEST, SHOP, 100);
@@ -247,7 +237,7 @@ fn one_lock_in_many_batches_delays_no_finishing() {
 fn a_lock_below_an_adopted_one_is_found_by_its_recipient() {
     let mut cluster = cluster();
     let decoy = cluster.founding.transfer(ALICE, 5, RIVAL, 1);
-    recover_amid(&mut cluster, 1, &[decoy]);
+    recover_amid(&mut cluster, 1, &[decoy.into()]);
     assert_eq!(cluster.count(1, Event::Adopted), 1);
     cluster.start(LIAR);
     joins(&mut cluster, LIAR);

@@ -101,7 +101,7 @@ function certify(transfer: Transfer): Receipt {
     signature: key.sign("lantern/vote", ballot),
   }));
   return {
-    inclusion: { transfer, run: 0, offset: 0, prior: bytesToHex(prior), leaf: 0, path: [] },
+    inclusion: { transfer, run: 0, earlier: [], leaf: 0, path: [] },
     certificate: { header: { issued, leaves: 1, root: bytesToHex(root), seal: bytesToHex(seal) }, votes },
   };
 }
