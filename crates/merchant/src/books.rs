@@ -21,7 +21,7 @@ use crate::{
     timestamp,
     watchers::Watchers,
 };
-use lantern_protocol::{Digest, Millis, Reference};
+use lantern_protocol::{Digest, Millis, Network, Reference};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use sqlx::{Any, AnyPool, Executor, Transaction, any::AnyPoolOptions};
@@ -46,6 +46,8 @@ pub struct Books {
     readers: AnyPool,
     /// A pool of one, which readers cannot exhaust. The mutex keeps notices in the order of commits.
     writer: Mutex<AnyPool>,
+    /// Payments smaller than this may be dust.
+    dust_below: u64,
     /// Told of each invoice that changed, after the commit.
     pub watchers: Watchers,
     /// Rung when an event has become due.
@@ -56,7 +58,7 @@ pub struct Books {
 
 impl Books {
     /// Opens the books that `config` names, creating them if there are none.
-    pub async fn open(config: &Config, network: Digest) -> Result<Self, Error> {
+    pub async fn open(config: &Config, network: &Network) -> Result<Self, Error> {
         sqlx::any::install_default_drivers();
         config.make_database_private()?;
         let url = &config.database_url();
@@ -66,8 +68,8 @@ impl Books {
         let mut db = writer.begin().await?;
         db.execute(include_str!("books/schema.sql")).await?;
         let stored = sql::select::<Totals>(&mut db, "", &[]).await?.pop();
-        let mut totals = stored.unwrap_or_else(|| first_totals(config, network));
-        if (totals.id, totals.network) != (config.account, network) {
+        let mut totals = stored.unwrap_or_else(|| first_totals(config, network.id()));
+        if (totals.id, totals.network) != (config.account, network.id()) {
             let owner = format!("account {} on network {}", totals.id, totals.network);
             return Err(Error::Setup(format!("This database belongs to {owner}. Use another database.")));
         }
@@ -83,6 +85,7 @@ impl Books {
         Ok(Self {
             readers: connect(url, 4).await?,
             writer: Mutex::new(writer),
+            dust_below: config.dust_below.unwrap_or(network.parameters().reserve),
             watchers: Watchers::default(),
             new_events: Notify::new(),
             new_refunds: Notify::new(),

@@ -27,6 +27,8 @@ pub struct Config {
     /// What the account had been credited when the books were opened, and any sum since given up as missing.
     #[serde(default, with = "decimal")]
     pub opening_balance: u128,
+    /// Payments smaller than this many units may be dust. By default, the network's reserve.
+    pub dust_below: Option<u64>,
     /// The account's wallet, for refunds.
     pub wallet: Option<PathBuf>,
     /// Where to listen.
@@ -51,6 +53,7 @@ impl Config {
             network,
             account,
             opening_balance: 0,
+            dust_below: None,
             wallet: None,
             listen,
             public_url: format!("http://{listen}"),

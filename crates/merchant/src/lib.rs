@@ -63,7 +63,7 @@ impl Merchant {
             ));
         }
         let courier = config.webhook.as_ref().map(Courier::new).transpose()?;
-        let books = Books::open(&config, client.network().id()).await?;
+        let books = Books::open(&config, client.network()).await?;
         Ok(Arc::new(Self {
             config,
             client,

@@ -185,7 +185,7 @@ impl Totals {
     }
 }
 
-/// The receipts of consecutive payments, with their certificate written once.
+/// The receipts of consecutive payments, but for any that were dust, with their certificate written once.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct StoredBundle {
     /// The number of the first of those payments.

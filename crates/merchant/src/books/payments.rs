@@ -3,6 +3,10 @@
 //! Only a verified bundle gets in, and only its transfers to this account count. A payment's key is
 //! its slot, not its receipt, since one transfer can have many receipts. The sender signed its
 //! reference, so it can count towards that invoice and no other.
+//!
+//! Anyone can pay the shop one unit, for nothing more than that unit, and a receipt takes kilobytes. So
+//! a small payment that changes no invoice's status or exception is *dust*: it gets its row, so that it is
+//! counted once and can be refunded, but no stored receipt and no webhook.
 
 use super::{Books, Write, sql};
 use crate::{
@@ -15,6 +19,11 @@ use std::collections::{HashMap, HashSet};
 
 const MAX_CURSOR: usize = 4096;
 
+struct Counted {
+    payment: Payment,
+    is_dust: bool,
+}
+
 impl Books {
     /// Records the payments in `bundles` that are new, and with them the feed's `cursor`. Says how many.
     pub async fn record(&self, bundles: &[Verified<Bundle>], cursor: Option<&str>) -> Result<usize, Error> {
@@ -26,13 +35,17 @@ impl Books {
         let mut invoices = found.into_iter().map(|invoice| (invoice.id, invoice)).collect();
 
         let (mut payments, mut stored) = (Vec::new(), Vec::new());
-        for bundle in &bundles {
-            let bytes = BASE64_STANDARD.encode(encode(bundle));
-            stored.push(StoredBundle { id: write.totals.payments + 1, bytes });
+        for mut bundle in bundles {
+            let id = write.totals.payments + 1;
             // The batch's time of issue, so that our own outage makes nobody late.
             let made_at = bundle.certificate.header.issued.min(write.now);
-            for inclusion in &bundle.inclusions {
-                payments.push(write.count(&inclusion.transfer, made_at, &mut invoices));
+            bundle.inclusions.retain(|inclusion| {
+                let Counted { payment, is_dust } = write.count(&inclusion.transfer, made_at, &mut invoices);
+                payments.push(payment);
+                !is_dust
+            });
+            if !bundle.inclusions.is_empty() {
+                stored.push(StoredBundle { id, bytes: BASE64_STANDARD.encode(encode(&bundle)) });
             }
         }
         sql::put(&mut write.db, &payments).await?;
@@ -46,13 +59,14 @@ impl Books {
         Ok(payments.len())
     }
 
-    /// The receipt that `payment` was recorded on.
+    /// The receipt that `payment` was recorded on, unless it was dust.
     pub async fn receipt(&self, payment: &Payment) -> Result<Receipt, Error> {
         let latest = "WHERE id <= $1 ORDER BY id DESC LIMIT 1";
         let stored = self.select::<StoredBundle>(latest, &[payment.number.into()]).await?.pop();
         let receipt = stored.and_then(|stored| {
             let bundle: Bundle = decode(&BASE64_STANDARD.decode(stored.bytes).ok()?).ok()?;
-            let inclusion = bundle.inclusions.into_iter().nth((payment.number - stored.id) as usize)?;
+            let proves_it = |inclusion: &Inclusion| Payment::id_of(inclusion.transfer.slot()) == payment.id;
+            let inclusion = bundle.inclusions.into_iter().find(proves_it)?;
             Some(Receipt { inclusion, certificate: bundle.certificate })
         });
         receipt.ok_or(Error::NotFound("receipt"))
@@ -79,7 +93,7 @@ impl Write<'_> {
         transfer: &Transfer,
         made_at: Millis,
         invoices: &mut HashMap<Reference, Invoice>,
-    ) -> Payment {
+    ) -> Counted {
         self.totals.payments += 1;
         self.totals.received += u128::from(transfer.amount);
         let invoice = invoices.get_mut(&transfer.reference);
@@ -94,14 +108,20 @@ impl Write<'_> {
             invoice: invoice.as_ref().map(|invoice| invoice.id),
             created_at: self.now,
         };
+
+        let mut is_dust = transfer.amount < self.books.dust_below;
         match invoice {
             Some(invoice) => {
-                for kind in invoice.receive(transfer.amount, made_at, self.now) {
-                    self.tell(kind, invoice);
+                let before = (invoice.status, invoice.exception);
+                let events = invoice.receive(transfer.amount, made_at, self.now);
+                is_dust &= (invoice.status, invoice.exception) == before;
+                if !is_dust {
+                    events.into_iter().for_each(|kind| self.tell(kind, invoice));
                 }
             }
+            None if is_dust => {}
             None => self.tell(Kind::PaymentUnmatched, &payment),
         }
-        payment
+        Counted { payment, is_dust }
     }
 }

@@ -74,6 +74,31 @@ async fn late_excess_and_stray_money_is_recorded() {
 }
 
 #[tokio::test]
+async fn dust_is_counted_but_stores_no_receipt_and_queues_no_webhook() {
+    let mut shop = Shop::open().await;
+    shop.stop().await;
+    shop.config.dust_below = Some(5000);
+    shop.start().await;
+
+    let id = shop.invoice(900).await;
+    for _ in 0..20 {
+        shop.pay(&"0".repeat(32), 1);
+        shop.pay(&id, 1);
+    }
+    // However small, a payment that changes an invoice is not dust.
+    let last = shop.pay(&id, 980);
+    shop.once("/v1/account", "received", "1020").await;
+    assert_eq!(shop.events().await, ["invoice.partial", "invoice.paid"]);
+
+    let mut receipts = Vec::new();
+    for payment in shop.get("/v1/payments").await.as_array().unwrap() {
+        receipts.push(shop.get(&format!("/v1/payments/{}/receipt", payment["id"].as_str().unwrap())).await);
+    }
+    assert_eq!(receipts.iter().filter(|receipt| receipt["code"] == "not_found").count(), 39);
+    assert_eq!(receipts[40], json!(last));
+}
+
+#[tokio::test]
 async fn an_outage_past_the_deadline_makes_nobody_late() {
     let mut shop = Shop::open().await;
     let id = shop.invoice(3).await;
