@@ -138,7 +138,7 @@ async fn run(command: Command, out: Output) -> anyhow::Result<()> {
         Command::Validator(args) => validator::run(args).await,
         Command::Recover(args) => validator::recover(args, out),
 
-        Command::Gateway(args) => gateway::run(args).await,
+        Command::Gateway(args) => gateway::run(args, out).await,
         Command::Status(args) => status::run(args, out).await,
         // Taking payments.
         Command::Merchant(args) => merchant::run(args, out).await,

@@ -7,18 +7,20 @@ use crate::{
 };
 use axum::{Extension, Router, http::header::CONTENT_TYPE, response::IntoResponse, routing::get};
 use lantern_core::gateway::Meter;
+use lantern_http::{Limits, Server};
 use lantern_protocol::api::ValidatorView;
 use std::fmt::Display;
 use tokio::net::TcpListener;
+
+/// Enough for a few monitors.
+const LIMITS: Limits = Limits { connections: 64, bytes: 8 << 20, head_bytes: 8 << 10, body_bytes: |_| 0 };
 
 pub async fn serve(listener: TcpListener, engine: Engine) {
     let routes = Router::new()
         .route("/metrics", get(metrics))
         .route("/health", get(health))
         .route("/ready", get(ready));
-    if let Err(error) = axum::serve(listener, routes.layer(Extension(engine))).await {
-        tracing::error!(%error, "the admin port failed");
-    }
+    Server::new(listener, LIMITS).serve(routes.layer(Extension(engine)), std::future::pending()).await;
 }
 
 async fn metrics(Extension(engine): Extension<Engine>) -> Result<impl IntoResponse, Fault> {

@@ -2,9 +2,10 @@
 
 use crate::Settings;
 use lantern_net::{FileError, read_toml, write_toml};
-use lantern_protocol::{Address, Backend};
+use lantern_protocol::{Address, Backend, Digest};
 use serde::{Deserialize, Serialize};
 use std::{
+    collections::BTreeSet,
     net::{IpAddr, SocketAddr},
     path::{Path, PathBuf},
 };
@@ -27,9 +28,13 @@ pub struct Config {
     pub signatures: Backend,
     /// The most open connections. Beyond this, the idlest of whoever has the most are closed.
     pub max_connections: usize,
-    /// Addresses that speak for many clients. Each connection from one, or from loopback, counts as a
-    /// client of its own. Otherwise an address is one client.
+    /// The memory for requests and answers of all clients that have no token. One address may hold a quarter.
+    pub request_memory_mib: usize,
+    /// Proxies whose `X-Forwarded-For` is believed.
     pub proxies: Vec<IpAddr>,
+    /// Clients that are known by a token, and not by their address.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub clients: Vec<KnownClient>,
     /// Where this operator's other gateways reach this one.
     pub sibling_listen: Option<SocketAddr>,
     /// This operator's other gateways. They share a backlog, so that each transfer waits only once.
@@ -48,6 +53,29 @@ pub struct Sibling {
     pub address: String,
     /// The public half of its `key`.
     pub key: Address,
+}
+
+/// A client that sends `Authorization: Bearer TOKEN`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct KnownClient {
+    /// For the operator.
+    pub name: String,
+    /// The SHA-256 of the token, so that this file holds no secret.
+    pub token_sha256: Digest,
+    /// How many addresses it counts for, in the queue and in memory.
+    pub weight: u32,
+}
+
+impl KnownClient {
+    /// A weight beyond this would leave other clients next to nothing.
+    pub const MAX_WEIGHT: u32 = 1_000;
+
+    /// A new client, and its token.
+    pub fn generate(name: String, weight: u32) -> (Self, String) {
+        let token = Digest(rand::random()).to_string();
+        (Self { name, token_sha256: Digest::of(&[token.as_bytes()]), weight }, token)
+    }
 }
 
 /// The public API's certificate.
@@ -77,7 +105,9 @@ impl Config {
             evidence: None,
             signatures: Backend::default(),
             max_connections: 16_384,
+            request_memory_mib: 256,
             proxies: Vec::new(),
+            clients: Vec::new(),
             sibling_listen: None,
             siblings: Vec::new(),
             tls: None,
@@ -97,11 +127,29 @@ impl Config {
         if [max_window, config.max_connections].iter().any(|count| !(1..=1 << 22).contains(count)) {
             return Err(FileError::new(path, "max_window and max_connections must be from 1 to 4194304"));
         }
+        config.check_clients().map_err(|problem| FileError::new(path, problem))?;
         let tls = config.tls.iter_mut().flat_map(|tls| [&mut tls.certificate, &mut tls.key]);
         for relative in tls.chain(&mut config.key).chain(&mut config.evidence).chain([&mut config.network]) {
             *relative = path.with_file_name("").join(&relative);
         }
         Ok(config)
+    }
+
+    fn check_clients(&self) -> Result<(), String> {
+        if !(1..=1 << 20).contains(&self.request_memory_mib) {
+            return Err("request_memory_mib must be from 1 to 1048576".into());
+        }
+
+        let mut hashes = BTreeSet::new();
+        for KnownClient { name, token_sha256, weight } in &self.clients {
+            if !(1..=KnownClient::MAX_WEIGHT).contains(weight) {
+                return Err(format!("the weight of {name:?} must be from 1 to {}", KnownClient::MAX_WEIGHT));
+            }
+            if !hashes.insert(token_sha256) {
+                return Err(format!("{name:?} has the same token as an earlier client"));
+            }
+        }
+        Ok(())
     }
 
     /// Writes it to `path`.

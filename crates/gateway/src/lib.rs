@@ -11,8 +11,8 @@ mod http;
 mod problem;
 mod server;
 
-pub use config::{Config, Sibling, Tls};
-pub use engine::{Engine, Outcomes, Submitter};
+pub use config::{Config, KnownClient, Sibling, Tls};
+pub use engine::{Engine, Outcomes, Submitter, Subscription};
 pub use http::openapi_json;
 pub use lantern_core::gateway::Settings;
 pub use server::{Error, Server, run};

@@ -1,6 +1,6 @@
 //! The gateway as a process.
 
-use crate::{Config, Engine, admin, evidence, http};
+use crate::{Config, Engine, Settings, admin, evidence, http};
 use lantern_net::{FileError, KeyFile, NetworkFolder, bind, stop_signal};
 use std::{io, net::SocketAddr, sync::Arc};
 use tokio::{net::TcpListener, task::JoinSet};
@@ -26,7 +26,9 @@ pub async fn run(config: Config) -> Result<(), Error> {
 
 /// A gateway that has its ports, and is dialling the validators.
 pub struct Server {
-    door: http::Door,
+    address: SocketAddr,
+    http: lantern_http::Server,
+    engine: Engine,
     /// Ends with the server.
     _background: JoinSet<()>,
 }
@@ -37,7 +39,11 @@ impl Server {
         let NetworkFolder { network, peers } = NetworkFolder::load(&config.network)?;
         let key = config.key.as_ref().map(|path| KeyFile::load_for(path, &network)).transpose()?;
         let network = Arc::new(network.with_backend(config.signatures));
-        let engine = Engine::start(network, &peers.validators, key.as_ref(), config.tuning.clone())?;
+
+        // The HTTP server numbers a client with a token by its place in the list.
+        let weights = (0..).zip(config.clients.iter().map(|client| client.weight)).collect();
+        let settings = Settings { weights, ..config.tuning.clone() };
+        let engine = Engine::start(network, &peers.validators, key.as_ref(), settings)?;
         let mut background = JoinSet::new();
         if let Some(folder) = &config.evidence {
             background.spawn(evidence::keep(folder.clone(), &engine)?);
@@ -45,18 +51,22 @@ impl Server {
         if let Some(address) = config.admin {
             background.spawn(admin::serve(listen(address)?, engine.clone()));
         }
-        Ok(Self { door: http::Door::new(listen(config.listen)?, &config, engine)?, _background: background })
+
+        let listener = listen(config.listen)?;
+        let address = listener.local_addr()?;
+        let http = http::server(listener, &config, engine.network().size())?;
+        Ok(Self { address, http, engine, _background: background })
     }
 
     /// Where the public API listens.
     pub fn address(&self) -> SocketAddr {
-        self.door.address()
+        self.address
     }
 
     /// Serves until `stop`. Requests under way then get a moment to finish.
     pub async fn serve(self, stop: impl Future<Output = ()>) {
         tracing::info!(address = %self.address(), "the gateway is listening");
-        self.door.serve(stop).await;
+        self.http.serve(http::router(self.engine), stop).await;
         tracing::info!("the gateway has stopped");
     }
 }

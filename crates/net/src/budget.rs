@@ -89,6 +89,13 @@ impl Budget {
         Some(Grant { budget: self.clone(), identity, cost })
     }
 
+    /// Charges for `bytes` that exist already, even beyond the limits, as [`Grant::resize`] does.
+    pub fn charge(&self, identity: Identity, bytes: usize) -> Grant {
+        let cost = bytes + Self::OVERHEAD;
+        self.0.lock().change(identity, |account| account.held += cost);
+        Grant { budget: self.clone(), identity, cost }
+    }
+
     /// The bytes that are granted, to all identities together.
     pub fn held(&self) -> usize {
         self.0.lock().held

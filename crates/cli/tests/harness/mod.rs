@@ -155,6 +155,10 @@ impl Net {
         self.running.remove(&server).expect("it is running");
     }
 
+    pub fn pid(&self, server: Server) -> u32 {
+        self.running[&server].id()
+    }
+
     pub fn kill_all(&mut self) {
         self.running.clear();
     }

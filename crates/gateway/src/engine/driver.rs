@@ -58,6 +58,7 @@ pub enum Message {
         admitted: Once<()>,
         room: Room,
     },
+    Unsubscribe(Ticket),
     Checked(Findings),
     Answer(ValidatorId, Verified<Answer>, Grant),
     Link(ValidatorId, bool),
@@ -145,6 +146,10 @@ impl Driver {
                 if let Some(Sink::Feed(_, admitted)) = self.sinks.get_mut(&ticket) {
                     admitted.take().map(|admitted| admitted.send(Ok(())));
                 }
+            }
+            Message::Unsubscribe(ticket) => {
+                self.sinks.remove(&ticket);
+                self.input(Input::Unsubscribe(ticket));
             }
             Message::Checked(findings) => {
                 for Checked { client, ticket, valid, forged, .. } in self.intake.finish(self.now.0, findings)

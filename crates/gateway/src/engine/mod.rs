@@ -128,8 +128,8 @@ impl Engine {
     }
 
     /// Hands `receipt` to the validators.
-    pub async fn deliver(&self, receipt: Receipt) -> Result<Delivered, Problem> {
-        match self.call(Call::Deliver(self.check(receipt).await?)).await? {
+    pub async fn deliver(&self, receipt: Verified<Receipt>) -> Result<Delivered, Problem> {
+        match self.call(Call::Deliver(receipt)).await? {
             Response::Deliver(delivered) => Ok(delivered),
             other => unreachable!("a delivery ended in {other:?}"),
         }
@@ -171,18 +171,15 @@ impl Engine {
 
     /// Follows the payments to `account`, from `cursor` or from now. If the events end, resume from the
     /// last one's cursor.
-    pub async fn payments(
-        &self,
-        account: Address,
-        cursor: Option<String>,
-    ) -> Result<mpsc::Receiver<PaymentEvent>, Problem> {
+    pub async fn payments(&self, account: Address, cursor: Option<String>) -> Result<Subscription, Problem> {
         let cursor = cursor.map(|text| text.parse()).transpose();
         let cursor =
             cursor.map_err(|_| problem(Code::Invalid, "that is not a cursor that a gateway gave"))?;
         let ((sink, events), (admitted, verdict)) = (mpsc::channel(UNREAD.1), oneshot::channel());
         let (client, ticket, room) = (self.client, self.ticket(), self.room(1).await);
         self.send(Message::Subscribe { client, ticket, account, cursor, sink, admitted, room });
-        wait(verdict).await.map(|()| events)
+        let subscription = Subscription { engine: self.clone(), ticket, events };
+        wait(verdict).await.map(|()| subscription)
     }
 
     /// The network, as this engine sees it.
@@ -190,15 +187,19 @@ impl Engine {
         Ok(self.snapshot().await?.status)
     }
 
-    pub(crate) async fn check(&self, receipt: Receipt) -> Result<Verified<Receipt>, Problem> {
+    /// Verifies the receipt that `parse` gives. Parsing a long one takes milliseconds, so that waits its turn too.
+    pub(crate) async fn check(
+        &self,
+        parse: impl FnOnce() -> Result<Receipt, Problem> + Send + 'static,
+    ) -> Result<Verified<Receipt>, Problem> {
         let (network, turn) =
             (self.shared.network.clone(), self.shared.checking.clone().acquire_owned().await);
         let checked = tokio::task::spawn_blocking(move || {
             // The turn lasts as long as the work, even if the caller hangs up.
             let _turn = turn;
-            receipt.verified(&network)
+            parse()?.verified(&network).map_err(invalid)
         });
-        checked.await.map_err(|_| stopped())?.map_err(invalid)
+        checked.await.map_err(|_| stopped())?
     }
 
     pub(crate) async fn snapshot(&self) -> Result<Snapshot, Problem> {
@@ -249,6 +250,26 @@ fn invalid(error: Invalid) -> Problem {
 
 fn stopped() -> Problem {
     problem(Code::Unavailable, "the gateway is stopping")
+}
+
+/// The events of one account's payment feed. Dropping it unsubscribes.
+pub struct Subscription {
+    engine: Engine,
+    ticket: Ticket,
+    events: mpsc::Receiver<PaymentEvent>,
+}
+
+impl Subscription {
+    /// The next event, unless the subscription was cut off for not being read.
+    pub async fn recv(&mut self) -> Option<PaymentEvent> {
+        self.events.recv().await
+    }
+}
+
+impl Drop for Subscription {
+    fn drop(&mut self) {
+        self.engine.send(Message::Unsubscribe(self.ticket));
+    }
 }
 
 /// The sending half of a stream.

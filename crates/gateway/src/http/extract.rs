@@ -1,7 +1,8 @@
 //! Reading requests, so that every way of getting one wrong ends in problem+json.
 
-use crate::problem::problem;
+use crate::{Engine, problem::problem};
 use axum::{
+    body::Bytes,
     extract::{FromRequest, FromRequestParts, Request},
     http::{
         StatusCode,
@@ -10,11 +11,10 @@ use axum::{
     },
     response::{IntoResponse, Response},
 };
+use lantern_http::Caller;
 use lantern_protocol::api::{Code, Problem};
 use serde::de::DeserializeOwned;
-use std::{fmt::Display, time::Duration};
-
-const BODY_TIMEOUT: Duration = Duration::from_secs(10);
+use std::{convert::Infallible, fmt::Display};
 
 /// A problem, as a response.
 pub struct Fault(Box<Problem>);
@@ -39,23 +39,37 @@ impl IntoResponse for Fault {
     }
 }
 
-/// A JSON body of at most `LIMIT` bytes, whatever type it claims, so that a bare `curl -d` works.
-pub struct Body<T, const LIMIT: usize = 4_096>(pub T);
+/// The engine, charging whoever sent the request.
+pub struct Charged(pub Engine);
 
-impl<T: DeserializeOwned, S: Sync, const LIMIT: usize> FromRequest<S> for Body<T, LIMIT> {
+impl<S: Sync> FromRequestParts<S> for Charged {
+    type Rejection = Infallible;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Infallible> {
+        let engine: &Engine = parts.extensions.get().expect("the router gives each request the engine");
+        let caller: &Caller = parts.extensions.get().expect("the server gives each request its caller");
+        Ok(Self(engine.for_client(caller.client())))
+    }
+}
+
+/// A JSON body, whatever type it claims, so that a bare `curl -d` works. The server has already bounded it.
+pub struct Body<T>(pub T);
+
+impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for Body<T> {
     type Rejection = Fault;
 
-    async fn from_request(request: Request, _: &S) -> Result<Self, Fault> {
-        let bytes =
-            tokio::time::timeout(BODY_TIMEOUT, axum::body::to_bytes(request.into_body(), LIMIT)).await;
-        let bytes = bytes.map_err(|_| Fault::invalid("the body took too long to arrive"))?;
-        let bytes = bytes.map_err(|_| problem(Code::TooLarge, format!("the limit is {LIMIT} bytes")))?;
-        // Serde would also take a list in place of an object.
-        if bytes.trim_ascii_start().first() != Some(&b'{') {
-            return Err(Fault::invalid("the body must be a JSON object"));
-        }
-        serde_json::from_slice(&bytes).map(Self).map_err(Fault::invalid)
+    async fn from_request(request: Request, state: &S) -> Result<Self, Fault> {
+        let bytes = Bytes::from_request(request, state).await.map_err(Fault::invalid)?;
+        Ok(Self(parse(&bytes)?))
     }
+}
+
+pub fn parse<T: DeserializeOwned>(json: &[u8]) -> Result<T, Problem> {
+    // Serde would also take a list in place of an object.
+    if json.trim_ascii_start().first() != Some(&b'{') {
+        return Err(problem(Code::Invalid, "the body must be a JSON object"));
+    }
+    serde_json::from_slice(json).map_err(|error| problem(Code::Invalid, error))
 }
 
 /// What another extractor finds in a request's path, query or headers.

@@ -1,28 +1,65 @@
 //! The public API, and the status page. The routes and their OpenAPI document come from one list.
 
-mod connections;
-mod door;
 mod extract;
+mod feed;
 mod openapi;
 mod routes;
 mod stream;
+mod tls;
 
-pub use door::Door;
 pub use extract::Fault;
 pub use routes::{health, ready};
 
-use crate::problem::problem;
+use crate::{Config, Engine, problem::problem};
 use axum::{
-    Router,
+    Extension, Router,
     body::Bytes,
-    http::header::{CONTENT_SECURITY_POLICY, CONTENT_TYPE},
+    extract::DefaultBodyLimit,
+    http::header::{ACCESS_CONTROL_ALLOW_ORIGIN, CONTENT_SECURITY_POLICY, CONTENT_TYPE},
+    response::{IntoResponse as _, Response},
     routing::{MethodRouter, get},
 };
+use lantern_http::{Access, Limits, Refusal, Server, Token};
+use lantern_net::FileError;
 use lantern_protocol::api::{Code, Problem};
 use std::time::Duration;
-use tower_http::cors::{Any, CorsLayer};
+use tokio::net::TcpListener;
+use tower_http::cors::{AllowHeaders, Any, CorsLayer};
 use utoipa::OpenApi as _;
 use utoipa_axum::{router::OpenApiRouter, routes};
+
+/// A request's line and headers. They may hold a cursor twice, and that is under 3 KB with 100 validators.
+const HEAD_BYTES: usize = 8 << 10;
+const HEAD_BYTES_PER_VALIDATOR: usize = 80;
+
+/// The longest body that is not a receipt.
+const BODY_BYTES: usize = 4_096;
+
+/// The server for the public API, which [`router`] completes.
+pub fn server(listener: TcpListener, config: &Config, validators: usize) -> Result<Server, FileError> {
+    let limits = Limits {
+        connections: config.max_connections,
+        bytes: config.request_memory_mib << 20,
+        head_bytes: HEAD_BYTES.max(validators * HEAD_BYTES_PER_VALIDATOR),
+        body_bytes: |path| if path.starts_with("/v1/receipts") { routes::RECEIPT_LIMIT } else { BODY_BYTES },
+    };
+    let tokens =
+        config.clients.iter().map(|client| Token { hash: client.token_sha256, weight: client.weight });
+    let access = Access { tokens: tokens.collect(), proxies: config.proxies.clone() };
+    let tls = config.tls.as_ref().map(tls::acceptor).transpose()?;
+    Ok(Server::new(listener, limits).with_access(access).with_tls(tls).with_refusals(refuse))
+}
+
+/// These never reach the router, so they say for themselves that any page may read them.
+fn refuse(refusal: Refusal) -> Response {
+    let problem = match refusal {
+        Refusal::TooLarge(_) => problem(Code::TooLarge, refusal),
+        // It may have been evicted, and the same request can then succeed.
+        Refusal::Unfinished | Refusal::Overloaded => problem(Code::Overloaded, refusal),
+        Refusal::UnknownToken => Problem { status: 401, ..problem(Code::Invalid, refusal) },
+    };
+    ([(ACCESS_CONTROL_ALLOW_ORIGIN, "*")], Fault::from(problem)).into_response()
+}
 
 fn api() -> OpenApiRouter {
     OpenApiRouter::with_openapi(openapi::Base::openapi())
@@ -34,7 +71,7 @@ fn api() -> OpenApiRouter {
         .routes(routes!(routes::check))
         .routes(routes!(routes::look))
         .routes(routes!(routes::receipt))
-        .routes(routes!(routes::payments))
+        .routes(routes!(feed::payments))
         .routes(routes!(routes::read))
         .routes(routes!(routes::undecided))
         .routes(routes!(routes::health))
@@ -46,10 +83,12 @@ pub fn openapi_json() -> String {
     api().into_openapi().to_pretty_json().expect("the document is JSON") + "\n"
 }
 
-/// Each request must carry its client's [`Engine`](crate::Engine) as an extension.
-fn router() -> Router {
+pub fn router(engine: Engine) -> Router {
     // No route uses cookies, and every payment carries its own signature, so any page may call any route.
-    let cors = CorsLayer::new().allow_origin(Any).allow_methods(Any).allow_headers(Any).expose_headers(Any);
+    // A wildcard would not cover `Authorization`.
+    let headers = AllowHeaders::mirror_request();
+    let cors =
+        CorsLayer::new().allow_origin(Any).allow_methods(Any).allow_headers(headers).expose_headers(Any);
     Router::from(api())
         .route("/", file("text/html; charset=utf-8", include_str!("../../page/index.html")))
         .route("/page.css", file("text/css; charset=utf-8", include_str!("../../page/page.css")))
@@ -66,8 +105,8 @@ fn router() -> Router {
             })
         })
         .layer(cors.max_age(Duration::from_secs(86_400)))
-        // Builds each handler's service once, and not for every request.
-        .with_state(())
+        .layer(DefaultBodyLimit::disable())
+        .layer(Extension(engine))
 }
 
 fn file(kind: &'static str, bytes: impl Into<Bytes>) -> MethodRouter {

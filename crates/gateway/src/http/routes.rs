@@ -1,31 +1,25 @@
 //! The handlers. Each one's documentation is its entry in the OpenAPI file.
 
 use super::{
-    extract::{Body, Fault, Valid},
+    extract::{Body, Charged, Fault, Valid, parse},
     openapi::{NoReceipt, Problems, Unconfirmed},
 };
-use crate::{Engine, problem::problem};
+use crate::problem::problem;
 use axum::{
-    Extension, Json,
+    Json,
+    body::Bytes,
     extract::{self, Path},
-    http::HeaderMap,
-    response::{
-        IntoResponse,
-        sse::{Event, KeepAlive, Sse},
-    },
 };
-use futures_util::stream;
 use lantern_protocol::{
     Address, Genesis, Query, ReadProof, Receipt, Signed, SignedTransfer, Slot, Transfer, UndecidedPage,
-    api::{AccountView, Code, Delivered, NetworkStatus, PaymentEvent, UndecidedQuery},
+    api::{AccountView, Code, Delivered, NetworkStatus, UndecidedQuery},
 };
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 /// Room for a receipt in which a third of the committee cut every run short.
-const RECEIPT_LIMIT: usize = 2 << 20;
+pub const RECEIPT_LIMIT: usize = 2 << 20;
 
-type Caller = Extension<Engine>;
 type Reply<T> = Result<Json<T>, Fault>;
 
 /// The genesis
@@ -36,7 +30,7 @@ type Reply<T> = Result<Json<T>, Fault>;
     get, path = "/v1/network",
     responses((status = 200, description = "The genesis", body = Genesis)),
 )]
-pub async fn network(Extension(engine): Caller) -> Json<Genesis> {
+pub async fn network(Charged(engine): Charged) -> Json<Genesis> {
     Json(engine.network().genesis().clone())
 }
 
@@ -45,7 +39,7 @@ pub async fn network(Extension(engine): Caller) -> Json<Genesis> {
     get, path = "/v1/status",
     responses((status = 200, description = "The status", body = NetworkStatus), Problems),
 )]
-pub async fn status(Extension(engine): Caller) -> Reply<NetworkStatus> {
+pub async fn status(Charged(engine): Charged) -> Reply<NetworkStatus> {
     Ok(Json(engine.status().await?))
 }
 
@@ -68,7 +62,7 @@ pub struct Sending {
     responses((status = 200, description = "The transfer is final", body = Receipt), Unconfirmed, Problems),
 )]
 pub async fn pay(
-    Extension(engine): Caller,
+    Charged(engine): Charged,
     Valid(extract::Query(Sending { copy })): Valid<extract::Query<Sending>>,
     Body(signed): Body<SignedTransfer>,
 ) -> Reply<Receipt> {
@@ -82,11 +76,8 @@ pub async fn pay(
     post, path = "/v1/receipts", request_body = Receipt,
     responses((status = 200, description = "A quorum holds it", body = Delivered), Problems),
 )]
-pub async fn deliver(
-    Extension(engine): Caller,
-    Body(receipt): Body<Receipt, RECEIPT_LIMIT>,
-) -> Reply<Delivered> {
-    Ok(Json(engine.deliver(receipt).await?))
+pub async fn deliver(Charged(engine): Charged, json: Bytes) -> Reply<Delivered> {
+    Ok(Json(engine.deliver(engine.check(move || parse(&json)).await?).await?))
 }
 
 /// Check a receipt
@@ -97,11 +88,8 @@ pub async fn deliver(
     post, path = "/v1/receipts/check", request_body = Receipt,
     responses((status = 200, description = "The transfer that it proves", body = Transfer), Problems),
 )]
-pub async fn check(
-    Extension(engine): Caller,
-    Body(receipt): Body<Receipt, RECEIPT_LIMIT>,
-) -> Reply<Transfer> {
-    Ok(Json(*engine.check(receipt).await?.transfer()))
+pub async fn check(Charged(engine): Charged, json: Bytes) -> Reply<Transfer> {
+    Ok(Json(*engine.check(move || parse(&json)).await?.transfer()))
 }
 
 /// Look at an account
@@ -112,7 +100,7 @@ pub async fn check(
     responses((status = 200, description = "The account", body = AccountView), Problems),
 )]
 pub async fn look(
-    Extension(engine): Caller,
+    Charged(engine): Charged,
     Valid(Path(address)): Valid<Path<Address>>,
 ) -> Reply<AccountView> {
     Ok(Json(engine.look(address).await?))
@@ -125,46 +113,10 @@ pub async fn look(
     responses((status = 200, description = "The receipt", body = Receipt), NoReceipt, Problems),
 )]
 pub async fn receipt(
-    Extension(engine): Caller,
+    Charged(engine): Charged,
     Valid(Path((sender, sequence))): Valid<Path<(Address, u64)>>,
 ) -> Reply<Receipt> {
     Ok(Json(engine.receipt(Slot { sender, sequence }).await?))
-}
-
-#[derive(Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
-pub struct Resume {
-    /// An earlier event's cursor, from any gateway, or `oldest` for all that is kept. Without one, the feed
-    /// starts now.
-    cursor: Option<String>,
-}
-
-/// Follow the payments to an account
-///
-/// Server-sent events. Each one's data is a `PaymentEvent`, and its id is that event's cursor, so a
-/// browser's `EventSource` resumes by itself. An event comes at least every few seconds.
-#[utoipa::path(
-    get, path = "/v1/accounts/{address}/payments",
-    params(("address" = Address, Path, description = "The recipient"), Resume),
-    responses(
-        (status = 200, description = "Events", body = PaymentEvent, content_type = "text/event-stream"),
-        Problems,
-    ),
-)]
-pub async fn payments(
-    Extension(engine): Caller,
-    Valid(Path(address)): Valid<Path<Address>>,
-    Valid(extract::Query(Resume { cursor })): Valid<extract::Query<Resume>>,
-    headers: HeaderMap,
-) -> Result<impl IntoResponse, Fault> {
-    let resumed = headers.get("last-event-id").and_then(|id| id.to_str().ok()).map(str::to_owned);
-    let mut events = engine.payments(address, resumed.or(cursor)).await?;
-    let events = stream::poll_fn(move |task| {
-        events
-            .poll_recv(task)
-            .map(|next| next.map(|event| Event::default().id(&event.cursor).json_data(&event)))
-    });
-    Ok(Sse::new(events).keep_alive(KeepAlive::new().interval(std::time::Duration::from_secs(5))))
 }
 
 /// Read an account from a quorum
@@ -175,7 +127,7 @@ pub async fn payments(
     post, path = "/v1/reads", request_body = Query,
     responses((status = 200, description = "A quorum's answer", body = ReadProof), Problems),
 )]
-pub async fn read(Extension(engine): Caller, Body(query): Body<Query>) -> Reply<ReadProof> {
+pub async fn read(Charged(engine): Charged, Body(query): Body<Query>) -> Reply<ReadProof> {
     Ok(Json(engine.read(query).await?))
 }
 
@@ -190,20 +142,20 @@ pub struct Pages(Vec<Signed<UndecidedPage>>);
     post, path = "/v1/reads/undecided", request_body = UndecidedQuery,
     responses((status = 200, description = "The pages", body = Pages), Problems),
 )]
-pub async fn undecided(Extension(engine): Caller, Body(query): Body<UndecidedQuery>) -> Reply<Pages> {
+pub async fn undecided(Charged(engine): Charged, Body(query): Body<UndecidedQuery>) -> Reply<Pages> {
     Ok(Json(Pages(engine.undecided(query).await?)))
 }
 
 /// Whether the gateway runs
 #[utoipa::path(get, path = "/health", responses((status = 200, description = "It runs", body = str), Problems))]
-pub async fn health(Extension(engine): Caller) -> Result<&'static str, Fault> {
+pub async fn health(Charged(engine): Charged) -> Result<&'static str, Fault> {
     engine.status().await?;
     Ok("ok\n")
 }
 
 /// Whether the gateway reaches a quorum of voting validators
 #[utoipa::path(get, path = "/ready", responses((status = 200, description = "It can pay", body = str), Problems))]
-pub async fn ready(Extension(engine): Caller) -> Result<&'static str, Fault> {
+pub async fn ready(Charged(engine): Charged) -> Result<&'static str, Fault> {
     let NetworkStatus { voting, quorum, .. } = engine.status().await?;
     if voting < quorum {
         return Err(

@@ -1,26 +1,26 @@
 //! Many payments over one WebSocket.
 //!
-//! One task reads and writes, and writes first. So a client that stops reading stops being read, and what
-//! waits for it is bounded by what it had been admitted.
+//! Reading and writing do not wait for each other. Each outcome is taken from the engine at once, and charged to
+//! the client by the byte until it is written, so a client that stops reading is cut off.
 
-use super::{extract::Valid, openapi::Problems, routes::Sending};
-use crate::{Engine, Submitter};
+use super::{
+    extract::{Charged, Fault, Valid},
+    openapi::Problems,
+    routes::Sending,
+};
+use crate::{Engine, Outcomes, Submitter};
 use axum::{
-    Extension,
-    extract::{
-        Query,
-        ws::{CloseFrame, Message, WebSocket, WebSocketUpgrade, close_code},
-    },
+    extract::{Query, Request},
     response::Response,
 };
-use futures_util::{FutureExt as _, SinkExt as _};
+use lantern_http::websocket::{self, Close, Receiver, Sender};
 use lantern_protocol::{MAX_BATCH, Transfer, api::StreamRequest, encode};
-use std::time::Duration;
 
 /// The bytes of [`MAX_BATCH`] signed transfers, and their count.
 const MAX_MESSAGE: usize = 4 + MAX_BATCH * (Transfer::SIZE + 64);
 
-const PING_EVERY: Duration = Duration::from_secs(20);
+const NONSENSE: Close = Close { code: 1007, reason: "send binary lists of signed transfers" };
+const ENDED: Close = Close { code: 1013, reason: "the gateway has ended this stream" };
 
 /// Pay many
 ///
@@ -32,55 +32,46 @@ const PING_EVERY: Duration = Duration::from_secs(20);
     responses((status = 101, description = "It is open"), Problems),
 )]
 pub async fn open(
-    Extension(engine): Extension<Engine>,
+    Charged(engine): Charged,
     Valid(Query(Sending { copy })): Valid<Query<Sending>>,
-    Valid(upgrade): Valid<WebSocketUpgrade>,
-) -> Response {
-    let upgrade =
-        upgrade.max_message_size(MAX_MESSAGE).max_frame_size(MAX_MESSAGE).read_buffer_size(16 << 10);
-    upgrade.on_upgrade(async move |socket| drop(serve(socket, engine.for_copies(copy)).await))
+    request: Request,
+) -> Result<Response, Fault> {
+    let session = move |receiver, sender| serve(engine.for_copies(copy), receiver, sender);
+    websocket::accept(request, MAX_MESSAGE, session).map_err(Fault::invalid)
 }
 
-async fn serve(mut socket: WebSocket, engine: Engine) -> Result<(), axum::Error> {
-    let (submitter, mut outcomes) = engine.stream();
-    let mut pings = tokio::time::interval_at(tokio::time::Instant::now() + PING_EVERY, PING_EVERY);
+async fn serve(engine: Engine, receiver: Receiver, sender: Sender) -> Close {
+    let (submitter, outcomes) = engine.stream();
+    tokio::select! {
+        close = read(receiver, submitter) => close,
+        close = write(outcomes, sender) => close,
+    }
+}
+
+async fn read(mut receiver: Receiver, submitter: Submitter) -> Close {
     loop {
-        tokio::select! {
-            biased;
-            outcome = outcomes.recv() => {
-                let Some(first) = outcome else { return close(socket, close_code::AGAIN, "read faster").await };
-                let mut next = Some(first);
-                while let Some(outcome) = next {
-                    socket.feed(Message::binary(encode(&outcome))).await?;
-                    next = outcomes.recv().now_or_never().flatten();
-                }
-                socket.flush().await?;
-            }
-            _ = pings.tick() => socket.send(Message::Ping(Default::default())).await?,
-            message = socket.recv() => match message {
-                None => return Ok(()),
-                Some(Err(_)) => return close(socket, close_code::SIZE, "the message is malformed or too large").await,
-                Some(Ok(message)) => if !take(&submitter, message).await {
-                    return close(socket, close_code::INVALID, "send binary lists of signed transfers").await;
-                },
-            },
+        let message = match receiver.recv().await {
+            Ok(message) => message,
+            Err(close) => return close,
+        };
+        if !take(&submitter, &message.bytes).await {
+            return NONSENSE;
         }
     }
 }
 
 /// Returns whether the message made sense.
-async fn take(submitter: &Submitter, message: Message) -> bool {
-    match message {
-        Message::Binary(bytes) => match StreamRequest::decode(&bytes) {
-            Ok(request) => submitter.submit(request).await,
-            Err(_) => return false,
-        },
-        Message::Text(_) => return false,
-        Message::Ping(_) | Message::Pong(_) | Message::Close(_) => {}
+async fn take(submitter: &Submitter, message: &[u8]) -> bool {
+    match StreamRequest::decode(message) {
+        Ok(request) => submitter.submit(request).await,
+        Err(_) => return false,
     }
     true
 }
 
-async fn close(mut socket: WebSocket, code: u16, reason: &'static str) -> Result<(), axum::Error> {
-    socket.send(Message::Close(Some(CloseFrame { code, reason: reason.into() }))).await
+async fn write(mut outcomes: Outcomes, sender: Sender) -> Close {
+    while let Some(outcome) = outcomes.recv().await {
+        sender.send(&encode(&outcome));
+    }
+    ENDED
 }

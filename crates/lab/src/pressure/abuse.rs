@@ -4,6 +4,7 @@
 //! give it a line in [`KINDS`]. What attackers have in common is in [`flood`].
 
 mod ballot;
+mod bodies;
 mod direct;
 mod flood;
 mod forged;
@@ -11,6 +12,7 @@ mod funded;
 mod hoard;
 mod idle;
 mod reads;
+mod subscriptions;
 mod tiny_batches;
 mod unfunded;
 
@@ -26,12 +28,14 @@ use std::{ops::Range, sync::Arc};
 /// Every attacker, one to a line.
 #[rustfmt::skip]
 const KINDS: &[Abuse] = &[
+    bodies::KIND,
     direct::KIND,
     forged::KIND,
     funded::KIND,
     hoard::KIND,
     idle::KIND,
     reads::KIND,
+    subscriptions::KIND,
     tiny_batches::KIND,
     unfunded::KIND,
 ];

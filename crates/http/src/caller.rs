@@ -1,0 +1,123 @@
+//! Charging a caller for what it sends, and for what it is sent.
+
+use crate::{
+    access::{Allowance, Payer},
+    connection::{Busy, Connection},
+};
+use bytes::Bytes;
+use lantern_net::Grant;
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+use tokio::{
+    sync::oneshot,
+    time::{sleep, timeout},
+};
+
+/// A message must arrive within this time, and a second more for each `SLOWEST_BYTES_PER_S` of its length.
+const READ_WITHIN: Duration = Duration::from_secs(10);
+const SLOWEST_BYTES_PER_S: usize = 64 << 10;
+
+/// An answer must be written within this time.
+const WRITE_WITHIN: Duration = Duration::from_secs(30);
+
+/// While a budget is overdrawn, a connection may have only this much unsent, and only for this long.
+const OVERDRAFT_BYTES: usize = 1 << 20;
+const OVERDRAFT_FOR: Duration = Duration::from_millis(500);
+
+/// Who sent a request. Its connection stays open while a clone of this lives, unless it is evicted.
+#[derive(Clone)]
+pub struct Caller {
+    pub(crate) payer: Payer,
+    is_socket: bool,
+    busy: Arc<Busy>,
+}
+
+/// An answer's bytes. Dropping them, once they are written, tells the task that holds their grant.
+struct Watched {
+    bytes: Bytes,
+    _written: oneshot::Sender<()>,
+}
+
+impl AsRef<[u8]> for Watched {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+impl Caller {
+    pub(crate) fn new(payer: Payer, connection: Arc<Connection>) -> Self {
+        Self { payer, is_socket: false, busy: Arc::new(Busy::new(connection)) }
+    }
+
+    /// The same caller, charged for a WebSocket.
+    pub(crate) fn on_socket(self) -> Self {
+        Self { is_socket: true, ..self }
+    }
+
+    pub(crate) fn allowance(&self) -> &Allowance {
+        if self.is_socket { &self.payer.class.sockets } else { &self.payer.class.requests }
+    }
+
+    /// A number for sharing anything else fairly. It is the index of the caller's token, or else stands for its
+    /// address. From loopback, or from a proxy that names no address, it stands for the connection.
+    pub fn client(&self) -> u64 {
+        self.payer.client
+    }
+
+    /// Charges the caller for `bytes`, which are on their way to it, until the bytes that this returns are dropped.
+    /// If that takes too long, or too long for others who need the room, its connection is closed.
+    ///
+    /// The bytes exist already, so this cannot wait for room. It returns nothing, and closes the connection, if
+    /// the caller has left too much unread.
+    pub fn hold(&self, bytes: Bytes) -> Option<Bytes> {
+        let connection = self.connection();
+        if connection.unsent() > OVERDRAFT_BYTES && self.is_overdrawn() {
+            connection.hang_up();
+            return None;
+        }
+
+        let grant = self.allowance().budget.charge(self.payer.identity, bytes.len());
+        connection.unsent.fetch_add(grant.bytes(), Relaxed);
+        let (sender, written) = oneshot::channel();
+        tokio::spawn(self.clone().await_reader(grant, written));
+        Some(Bytes::from_owner(Watched { bytes, _written: sender }))
+    }
+
+    async fn await_reader(self, grant: Grant, written: oneshot::Receiver<()>) {
+        let overdrawn = async {
+            sleep(OVERDRAFT_FOR).await;
+            while !self.is_overdrawn() {
+                sleep(OVERDRAFT_FOR).await;
+            }
+        };
+        let is_written = tokio::select! {
+            biased;
+            ended = grant.wait_for_client(timeout(WRITE_WITHIN, written)) => matches!(ended, Ok(Ok(_))),
+            () = overdrawn => false,
+        };
+
+        let connection = self.connection();
+        connection.unsent.fetch_sub(grant.bytes(), Relaxed);
+        if is_written { connection.touch() } else { connection.hang_up() }
+    }
+
+    fn is_overdrawn(&self) -> bool {
+        self.allowance().is_overdrawn(self.payer.identity)
+    }
+
+    pub(crate) fn connection(&self) -> &Connection {
+        &self.busy.0
+    }
+}
+
+/// Runs `reading`, which takes up to `length` bytes from a client. Gives up if the client is too slow.
+pub(crate) async fn read_in_time<T>(
+    grant: &Grant,
+    length: usize,
+    reading: impl Future<Output = T>,
+) -> Option<T> {
+    let deadline = READ_WITHIN + Duration::from_secs((length / SLOWEST_BYTES_PER_S) as u64);
+    grant.wait_for_client(timeout(deadline, reading)).await.ok()?.ok()
+}

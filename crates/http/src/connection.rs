@@ -1,0 +1,158 @@
+//! One connection's places, and when it must close.
+//!
+//! It counts as active only when the server *writes*, so dripping a request in slowly does not protect it.
+
+use lantern_net::{Identity, Place, Places};
+use parking_lot::Mutex;
+use std::{
+    net::IpAddr,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep_until},
+};
+use tokio_util::sync::CancellationToken;
+
+/// How long a connection has for its handshake and its first request's headers.
+const FIRST_REQUEST_WITHIN: Duration = Duration::from_secs(10);
+
+/// How long it stays open with no request under way.
+const IDLE_LIMIT: Duration = Duration::from_secs(60);
+
+/// The places that connections hold.
+pub(crate) struct Tables {
+    strangers: Places,
+    /// For proxies, and clients that have shown a token. Strangers cannot evict these.
+    known: Places,
+    /// A stranger holds one of these too, while it may have the buffers of a TLS handshake or of HTTP/2.
+    costly: Places,
+}
+
+impl Tables {
+    pub fn new(strangers: usize, known: usize) -> Self {
+        // A small server is not made smaller still.
+        let costly = (strangers / 4).max(256);
+        Self { strangers: Places::new(strangers), known: Places::new(known), costly: Places::new(costly) }
+    }
+}
+
+#[derive(Clone)]
+struct Seat {
+    place: Arc<Place>,
+    costly: Option<Arc<Place>>,
+    is_known: bool,
+}
+
+struct Activity {
+    requests: usize,
+    /// When it closes, unless a request is under way then.
+    deadline: Instant,
+}
+
+pub(crate) struct Connection {
+    pub peer: IpAddr,
+    pub number: u64,
+    /// The bytes of answers that wait to be written.
+    pub unsent: AtomicUsize,
+    seat: watch::Sender<Seat>,
+    activity: Mutex<Activity>,
+    hung_up: CancellationToken,
+}
+
+impl Connection {
+    pub fn admit(tables: &Tables, peer: IpAddr, is_proxy: bool, stop: &CancellationToken) -> Arc<Self> {
+        let identity = Identity::address(peer);
+        let table = if is_proxy { &tables.known } else { &tables.strangers };
+        let seat = Seat {
+            place: Arc::new(table.admit(identity)),
+            costly: (!is_proxy).then(|| Arc::new(tables.costly.admit(identity))),
+            is_known: is_proxy,
+        };
+        Arc::new(Self {
+            peer,
+            number: rand::random(),
+            unsent: AtomicUsize::new(0),
+            seat: watch::Sender::new(seat),
+            activity: Mutex::new(Activity { requests: 0, deadline: Instant::now() + FIRST_REQUEST_WITHIN }),
+            hung_up: stop.child_token(),
+        })
+    }
+
+    /// It has turned out to speak HTTP/1.
+    pub fn mark_cheap(&self) {
+        self.seat.send_if_modified(|seat| seat.costly.take().is_some());
+    }
+
+    /// It has carried a request with the token of `identity`.
+    pub fn mark_known(&self, tables: &Tables, identity: Identity) {
+        self.seat.send_if_modified(|seat| {
+            let is_news = !seat.is_known;
+            if is_news {
+                *seat = Seat { place: Arc::new(tables.known.admit(identity)), costly: None, is_known: true };
+            }
+            is_news
+        });
+    }
+
+    pub fn touch(&self) {
+        let seat = self.seat.borrow();
+        seat.place.touch();
+        seat.costly.iter().for_each(|place| place.touch());
+    }
+
+    pub fn hang_up(&self) {
+        self.hung_up.cancel();
+    }
+
+    /// Ends when whoever has the socket must drop it.
+    pub async fn closed(&self) {
+        let mut seats = self.seat.subscribe();
+        loop {
+            let Seat { place, costly, .. } = seats.borrow_and_update().clone();
+            let Some(look_again) = self.idle_until() else { return };
+            tokio::select! {
+                biased;
+                () = self.hung_up.cancelled() => return,
+                _ = seats.changed() => {}
+                () = place.evicted() => return,
+                () = costly.as_ref().unwrap_or(&place).evicted() => return,
+                () = sleep_until(look_again) => {}
+            }
+        }
+    }
+
+    /// The earliest time at which it can have been idle for too long, unless that has passed.
+    fn idle_until(&self) -> Option<Instant> {
+        let now = Instant::now();
+        let activity = self.activity.lock();
+        let deadline = if activity.requests > 0 { now + IDLE_LIMIT } else { activity.deadline };
+        (now < deadline).then_some(deadline)
+    }
+
+    pub fn unsent(&self) -> usize {
+        self.unsent.load(Relaxed)
+    }
+}
+
+/// A connection that has a request under way, for as long as this lives.
+pub(crate) struct Busy(pub Arc<Connection>);
+
+impl Busy {
+    pub fn new(connection: Arc<Connection>) -> Self {
+        connection.activity.lock().requests += 1;
+        Self(connection)
+    }
+}
+
+impl Drop for Busy {
+    fn drop(&mut self) {
+        let mut activity = self.0.activity.lock();
+        activity.requests -= 1;
+        activity.deadline = Instant::now() + IDLE_LIMIT;
+    }
+}

@@ -1,0 +1,51 @@
+//! An HTTP and WebSocket server whose memory and connections no client can exhaust. It serves any axum router.
+//!
+//! Everything that a client can make it hold is either bytes of a [`Budget`](lantern_net::Budget) or one of a
+//! bounded number of [`Places`](lantern_net::Places), and is charged to the client's address or token:
+//!
+//! | What | Charged as | When it runs out |
+//! |---|---|---|
+//! | A connection | a place | The idlest of whoever holds most is closed. |
+//! | A request, or a WebSocket message | bytes, taken before its body is read | It waits, and evicts what is stalled. |
+//! | An answer, until it has been written | bytes | A client that does not read is hung up on. |
+//! | An answer without end, such as a feed | a place, and bytes for each part | The idlest of whoever holds most is ended. |
+//!
+//! Nothing is first come, first served, so a newcomer gets in even if it shares the attacker's address.
+//!
+//! A handler finds its body already in memory, and its [`Caller`] among the request's extensions.
+
+mod access;
+mod caller;
+mod connection;
+mod request;
+mod server;
+pub mod websocket;
+
+pub use access::{Access, Token};
+pub use caller::Caller;
+pub use request::Refusal;
+pub use server::Server;
+
+/// What a [`Server`] may hold.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// Open connections. Each takes about 12 KB and up to `head_bytes` more. One that is new or speaks HTTP/2 can take
+    /// several times that, so only a quarter may be of those kinds. Half as many may carry an answer without end.
+    pub connections: usize,
+    /// The bytes of all strangers' requests and answers. One address may hold a quarter of them. A client with a
+    /// token has a budget of its own beside this one: such a quarter, times its weight.
+    ///
+    /// WebSockets have half as much again, apart. Requests that wait for the server cannot be evicted, and would
+    /// otherwise let a client stop the sockets of others who have its address.
+    pub bytes: usize,
+    /// The longest request line and headers. At least 8 KiB.
+    pub head_bytes: usize,
+    /// The longest body, for each path.
+    pub body_bytes: fn(&str) -> usize,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self { connections: 8_192, bytes: 64 << 20, head_bytes: 16 << 10, body_bytes: |_| 64 << 10 }
+    }
+}

@@ -1,0 +1,184 @@
+//! Accepting connections, TLS, and a clean stop.
+
+use crate::{
+    Access, Limits, Refusal,
+    access::Directory,
+    connection::{Connection, Tables},
+    request,
+};
+use axum::{
+    Router,
+    response::{IntoResponse, Response},
+};
+use hyper::service::service_fn;
+use hyper_util::{
+    rt::{TokioExecutor, TokioIo},
+    server::{
+        conn::auto::Builder,
+        graceful::{GracefulShutdown, Watcher},
+    },
+    service::TowerToHyperService,
+};
+use std::{pin::pin, sync::Arc, time::Duration};
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    net::{TcpListener, TcpStream},
+    time::{sleep, timeout},
+};
+use tokio_rustls::TlsAcceptor;
+use tokio_util::sync::CancellationToken;
+
+/// How long requests under way get to finish after a stop. Streams are then cut.
+const GRACE: Duration = Duration::from_secs(1);
+
+/// Files that are left for the rest of the process: links to validators, a database, and connections that have
+/// been evicted and are about to close.
+const OTHER_FILES: u64 = 384;
+
+/// However few files the process may open, it takes this many connections.
+const FEWEST_CONNECTIONS: usize = 16;
+
+/// What one HTTP/2 connection may have under way. Each request is charged to a budget as well.
+const H2_REQUESTS: u32 = 1_024;
+
+/// How much of its body an HTTP/2 request can send before it has room, and how much a whole connection can.
+const H2_REQUEST_WINDOW: u32 = 64 << 10;
+const H2_CONNECTION_WINDOW: u32 = 256 << 10;
+
+/// An HTTP/1 and HTTP/2 server, about to start.
+pub struct Server {
+    listener: TcpListener,
+    limits: Limits,
+    access: Access,
+    tls: Option<TlsAcceptor>,
+    refuse: fn(Refusal) -> Response,
+}
+
+/// What all connections share.
+pub(crate) struct Site {
+    pub router: TowerToHyperService<Router>,
+    pub limits: Limits,
+    pub directory: Directory,
+    pub tables: Tables,
+    pub refuse: fn(Refusal) -> Response,
+    tls: Option<TlsAcceptor>,
+    protocols: Builder<TokioExecutor>,
+}
+
+impl Server {
+    /// A server without TLS, to which everyone is a stranger.
+    pub fn new(listener: TcpListener, limits: Limits) -> Self {
+        Self { listener, limits, access: Access::default(), tls: None, refuse: Refusal::into_response }
+    }
+
+    /// Knows these clients and proxies.
+    pub fn with_access(self, access: Access) -> Self {
+        Self { access, ..self }
+    }
+
+    /// Speaks TLS, if given an acceptor.
+    pub fn with_tls(self, tls: Option<TlsAcceptor>) -> Self {
+        Self { tls, ..self }
+    }
+
+    /// Words its refusals with `refuse`, and not as plain text.
+    pub fn with_refusals(self, refuse: fn(Refusal) -> Response) -> Self {
+        Self { refuse, ..self }
+    }
+
+    /// Serves `router` until `stop`, and then gives requests under way a moment to finish. Dropping the future
+    /// closes every connection at once.
+    pub async fn serve(self, router: Router, stop: impl Future<Output = ()>) {
+        let site = Arc::new(Site {
+            router: TowerToHyperService::new(router.with_state(())),
+            limits: self.limits,
+            directory: Directory::new(&self.limits, &self.access),
+            tables: tables(self.limits.connections, &self.access),
+            refuse: self.refuse,
+            tls: self.tls,
+            protocols: protocols(&self.limits),
+        });
+        let stopped = CancellationToken::new();
+        let _stop_on_drop = stopped.clone().drop_guard();
+        let graceful = GracefulShutdown::new();
+
+        let mut stop = pin!(stop);
+        loop {
+            let accepted = tokio::select! {
+                accepted = self.listener.accept() => accepted,
+                () = &mut stop => break,
+            };
+            let Ok((socket, peer)) = accepted else {
+                // Out of files, most likely. Those that were evicted are about to close.
+                sleep(Duration::from_millis(10)).await;
+                continue;
+            };
+
+            let is_proxy = site.directory.is_proxy(peer.ip());
+            let connection = Connection::admit(&site.tables, peer.ip(), is_proxy, &stopped);
+            let conversation = open(site.clone(), connection.clone(), socket, graceful.watcher());
+            tokio::spawn(async move {
+                tokio::select! {
+                    () = conversation => {}
+                    () = connection.closed() => {}
+                }
+            });
+        }
+
+        drop(self.listener);
+        let _ = timeout(GRACE, graceful.shutdown()).await;
+    }
+}
+
+/// Raises the limit on open files. If that is still too low, there are fewer places, since a server that cannot
+/// accept a connection cannot evict for it either.
+fn tables(connections: usize, access: &Access) -> Tables {
+    let classes = if access.tokens.is_empty() && access.proxies.is_empty() { 1 } else { 2 };
+    let wanted = (classes * connections) as u64 + OTHER_FILES;
+    let files = rlimit::increase_nofile_limit(2 * wanted).unwrap_or(wanted);
+
+    let allowed = (files.saturating_sub(OTHER_FILES) as usize / classes).max(FEWEST_CONNECTIONS);
+    if allowed < connections {
+        tracing::warn!(allowed, "the limit on open files allows fewer connections than were configured");
+    }
+    Tables::new(connections.min(allowed), connections.min(allowed))
+}
+
+fn protocols(limits: &Limits) -> Builder<TokioExecutor> {
+    let mut builder = Builder::new(TokioExecutor::new());
+    builder.http1().max_buf_size(limits.head_bytes);
+    builder
+        .http2()
+        .max_header_list_size(limits.head_bytes as u32)
+        .max_concurrent_streams(H2_REQUESTS)
+        .initial_stream_window_size(H2_REQUEST_WINDOW)
+        .initial_connection_window_size(H2_CONNECTION_WINDOW);
+    builder
+}
+
+async fn open(site: Arc<Site>, connection: Arc<Connection>, socket: TcpStream, watcher: Watcher) {
+    let _ = socket.set_nodelay(true);
+    // Each is boxed, so that a connection does not carry the state of both, or of a handshake that has ended.
+    match site.tls.clone() {
+        None => Box::pin(converse(site, connection, socket, watcher)).await,
+        Some(tls) => {
+            if let Ok(socket) = Box::pin(tls.accept(socket)).await {
+                Box::pin(converse(site, connection, Box::new(socket), watcher)).await;
+            }
+        }
+    }
+}
+
+async fn converse(
+    site: Arc<Site>,
+    connection: Arc<Connection>,
+    socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    watcher: Watcher,
+) {
+    let shared = site.clone();
+    let service =
+        service_fn(move |request| Box::pin(request::answer(shared.clone(), connection.clone(), request)));
+
+    // A client that hangs up or talks nonsense is not worth a line in the log.
+    let _ = watcher.watch(site.protocols.serve_connection_with_upgrades(TokioIo::new(socket), service)).await;
+}
