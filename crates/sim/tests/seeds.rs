@@ -44,3 +44,9 @@ fn with_one_liar_too_many_the_double_spend_succeeds_and_is_reported() {
     let reported = sweep.failures.iter().filter(|failure| failure.violations.iter().any(is_double_spend));
     assert!(reported.count() >= 5, "{sweep}");
 }
+
+#[test]
+fn the_worst_liars_break_no_promise() {
+    let sweep = sweep(0..20, 2, Options { worst: true, ..Options::default() });
+    assert!(sweep.passed(), "{sweep}");
+}

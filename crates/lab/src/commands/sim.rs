@@ -15,14 +15,17 @@ pub struct Args {
     /// Let f + 1 validators lie. The double spend then succeeds, and the run fails.
     #[arg(long)]
     too_many_liars: bool,
+    /// Make f validators the worst liar, in place of those that each seed would choose.
+    #[arg(long, conflicts_with = "too_many_liars")]
+    worst: bool,
     /// Tell each fault and event on standard error. Use it to replay one seed.
     #[arg(long)]
     narrate: bool,
 }
 
-pub fn run(Args { seeds, threads, too_many_liars, narrate }: Args, json: bool) -> Result<ExitCode> {
+pub fn run(Args { seeds, threads, too_many_liars, worst, narrate }: Args, json: bool) -> Result<ExitCode> {
     let threads = threads.map_or_else(available_parallelism, Ok)?;
-    let sweep = sweep(seeds, threads.get(), Options { too_many_liars, narrate });
+    let sweep = sweep(seeds, threads.get(), Options { too_many_liars, worst, narrate });
     println!("{sweep}");
     if json {
         println!("{}", serde_json::to_string(&sweep)?);

@@ -48,9 +48,11 @@ impl Host {
         Usage::of(self.processes.get(&node)?.id())
     }
 
-    /// The process ids of the validators that run.
+    /// The process ids of the validators that run and share the validators' cores. The worst liars do not: they would
+    /// do harm merely by taking an honest validator's core, which a real one cannot.
     pub fn validators(&self) -> impl Iterator<Item = u32> {
-        self.processes.iter().filter(|(node, _)| matches!(node, Node::Validator(_))).map(|(_, it)| it.id())
+        let shares = |node: &Node| matches!(node, Node::Validator(id) if !self.files.spec.is_worst(*id));
+        self.processes.iter().filter(move |(node, _)| shares(node)).map(|(_, process)| process.id())
     }
 
     /// Starts `node`, unless it runs.

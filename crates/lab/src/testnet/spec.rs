@@ -35,7 +35,7 @@ pub enum Conduct {
 pub struct Faulty {
     count: u16,
     conduct: Conduct,
-    /// The one lie that they all tell, as an index into [`Kind::ALL`]. Otherwise they tell a mixture.
+    /// The one lie that they all tell, as an index into [`Kind::NAMED`]. Otherwise they tell a mixture.
     lie: Option<usize>,
 }
 
@@ -44,13 +44,13 @@ impl FromStr for Faulty {
 
     fn from_str(text: &str) -> Result<Self, String> {
         let parse = |(count, name): (&str, &str)| {
-            let lie = Kind::ALL.iter().position(|kind| kind.to_string() == name);
+            let lie = Kind::NAMED.iter().position(|kind| kind.to_string() == name);
             let conduct = Conduct::from_str(name, false).ok().or(lie.map(|_| Conduct::Lying))?;
             Some(Self { count: count.parse().ok()?, conduct, lie })
         };
         text.split_once(':')
             .and_then(parse)
-            .ok_or("expected K:dark, K:slow, K:lying, or K and a liar's name".into())
+            .ok_or("expected K:dark, K:slow, K:lying, K:worst, or K and a liar's name".into())
     }
 }
 
@@ -93,7 +93,7 @@ pub struct Shape {
     pub validators: u16,
     #[command(flatten)]
     pub funds: Funds,
-    /// Makes K validators, spread evenly over the ids, dark, slow, lying, or one named liar.
+    /// Makes K validators, spread evenly over the ids, dark, slow, lying, worst, or one named liar.
     #[arg(long, value_name = "K:CONDUCT")]
     faulty: Option<Faulty>,
     /// The most disk that each validator may use. Checkpoints are made often enough to keep to it.
@@ -247,12 +247,17 @@ impl Spec {
         match self.conduct(validator) {
             Conduct::Honest | Conduct::Dark => None,
             Conduct::Slow => Some(Kind::Slow),
-            Conduct::Lying if let Some(lie) = self.faulty?.lie => Kind::ALL.get(lie).copied(),
+            Conduct::Lying if let Some(lie) = self.faulty?.lie => Kind::NAMED.get(lie).copied(),
             Conduct::Lying if self.faulty() == 1 => Some(Kind::Fickle),
             Conduct::Lying => {
                 Some(Kind::mixed(self.with(Conduct::Lying).partition_point(|&id| id < validator)))
             }
         }
+    }
+
+    /// Whether `validator` is the worst of the named liars.
+    pub fn is_worst(&self, validator: ValidatorId) -> bool {
+        self.liar(validator) == Some(Kind::Worst)
     }
 
     /// The gateways.

@@ -15,6 +15,7 @@ mod slow;
 mod source;
 mod spoils_checkpoints;
 mod stalls;
+mod worst;
 mod wrong_batch;
 
 use crate::dice::Dice;
@@ -61,11 +62,16 @@ pub enum Kind {
     LiesAsSource,
     /// Is each of the others in turn.
     Fickle,
+    /// Does all that it can, in league with its fellows, to slow the network.
+    Worst,
 }
 
 impl Kind {
-    /// Every kind.
-    pub const ALL: &[Self] = Self::VARIANTS;
+    /// Every kind that can be asked for by name.
+    pub const NAMED: &[Self] = Self::VARIANTS;
+
+    /// Every kind that a mixed group is drawn from. The worst works only in a league of its own kind.
+    pub const ALL: &[Self] = Self::NAMED.split_last().expect("the worst is the last").1;
 
     /// The kind of the liar at `index` in a mixed group. Any three in a row hold one that signs everything
     /// and one that is fickle, so a few liars tell every lie.
@@ -81,7 +87,10 @@ impl Kind {
     pub fn wrap(self, identity: Identity, validator: Validator) -> Box<dyn Machine> {
         let dice = Dice::new(decode(&identity.entropy[..8]).expect("eight bytes are a number"));
         let mouth = Mouth { identity, dice, now: Time::default(), said: VecDeque::new() };
-        Box::new(Liar { validator, lie: self.lie(), mouth })
+        match self {
+            Self::Worst => Box::new(worst::Worst::new(validator, mouth)),
+            _ => Box::new(Liar { validator, lie: self.lie(), mouth }),
+        }
     }
 
     fn lie(self) -> Box<dyn Lie> {
@@ -99,6 +108,7 @@ impl Kind {
             Self::SpoilsCheckpoints => Box::<spoils_checkpoints::SpoilsCheckpoints>::default(),
             Self::LiesAsSource => Box::new(source::LiesAsSource),
             Self::Fickle => Box::<fickle::Fickle>::default(),
+            Self::Worst => unreachable!("it is a machine of its own, and no other liar imitates it"),
         }
     }
 }

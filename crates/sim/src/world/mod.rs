@@ -37,6 +37,8 @@ const BEAT: Millis = 40;
 pub struct Options {
     /// Whether `f + 1` validators lie. Then the double spend succeeds, and must be reported.
     pub too_many_liars: bool,
+    /// Whether `f` validators are the worst liar, in place of those that the seed would choose.
+    pub worst: bool,
     /// Whether to tell each fault and event on standard error.
     pub narrate: bool,
 }

@@ -57,6 +57,8 @@ impl Plan {
         let liars = if dice.percent(65) { faults } else { dice.below(faults + 1) };
         let faulty: BTreeMap<_, _> = if options.too_many_liars {
             honest.drain(..=faults).map(|id| (id, Role::Liar(Kind::SignsEverything))).collect()
+        } else if options.worst {
+            honest.drain(..faults).map(|id| (id, Role::Liar(Kind::Worst))).collect()
         } else {
             honest.drain(..liars).map(|id| (id, role(&mut dice))).collect()
         };

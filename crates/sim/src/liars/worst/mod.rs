@@ -1,0 +1,143 @@
+//! The most harmful Byzantine validator that we know how to write. It attacks speed, and leaves safety to others.
+//!
+//! It stays within every limit and sends nothing invalid, so it is never penalised. It gives nothing that is of use
+//! unless giving it does more harm than silence would. The validator inside only keeps it informed.
+//!
+//! | Module | What it does |
+//! |---|---|
+//! | `voting` | Votes at once, refuses just enough, falls silent, and fakes its queue. |
+//! | `peer_flood` | Keeps each honest peer verifying, scanning its log, and finishing what is not stuck. Fences. |
+//! | `gateway_flood` | Keeps each gateway verifying, and has it relay requests whose answers fill its links. |
+//! | `drip` | Lists its feed truly, so that peers fetch from it, and then keeps them waiting. |
+//! | `spoils_checkpoints` | Wastes its turns to propose a cut. |
+//!
+//! The league needs no messages. Its members choose their tactics by the wall clock and their victims by address, so
+//! they all act alike, and each knows a fellow's flood by its ids and ignores it.
+
+mod drip;
+mod gateway_flood;
+mod overheard;
+mod peer_flood;
+mod voting;
+
+use super::{Lie, Mouth, To, spoils_checkpoints::SpoilsCheckpoints};
+use drip::Drip;
+use gateway_flood::GatewayFlood;
+use lantern_core::{
+    Time,
+    validator::{Caller, Effect, Input, Machine, Validator},
+};
+use lantern_protocol::{
+    Mark, Position, Read,
+    wire::{Answer, Ask, Reply, Request},
+};
+use overheard::Overheard;
+use peer_flood::PeerFlood;
+
+pub struct Worst {
+    validator: Validator,
+    mouth: Mouth,
+    overheard: Overheard,
+    peer_flood: PeerFlood,
+    gateway_flood: GatewayFlood,
+    drip: Drip,
+    spoiler: SpoilsCheckpoints,
+}
+
+impl Machine for Worst {
+    fn handle(&mut self, now: Time, input: Input) {
+        self.mouth.now = now;
+        match &input {
+            Input::Ask(_, ask) if PeerFlood::is_flood(ask.id) => return,
+            Input::Answer(peer, answer) if PeerFlood::is_flood(answer.id) => {
+                return self.peer_flood.answered(*peer, answer.id, now.steady);
+            }
+            Input::Ask(caller, ask) => self.hear(*caller, ask),
+            Input::Tick => {
+                self.peer_flood.fence(&mut self.mouth);
+                self.drip.tick(&mut self.mouth);
+                self.spoiler.tick(&mut self.mouth);
+            }
+            _ => {}
+        }
+        self.validator.handle(now, input);
+    }
+
+    fn poll(&mut self) -> Option<Effect> {
+        while self.mouth.said.is_empty() {
+            match self.validator.poll()? {
+                Effect::Answer(connection, Answer { id, reply }) => self.censor((connection, id), reply),
+                // So it never proposes, endorses or finishes anything.
+                Effect::Ask(_, ask) if !is_for_its_own_good(&ask.request) => {}
+                effect => return Some(effect),
+            }
+        }
+        self.mouth.said.pop_front()
+    }
+
+    fn validator(&self) -> &Validator {
+        &self.validator
+    }
+}
+
+impl Worst {
+    pub fn new(validator: Validator, mouth: Mouth) -> Self {
+        Self {
+            validator,
+            peer_flood: PeerFlood::new(&mouth.identity),
+            mouth,
+            overheard: Overheard::default(),
+            gateway_flood: GatewayFlood::default(),
+            drip: Drip::default(),
+            spoiler: SpoilsCheckpoints::default(),
+        }
+    }
+
+    fn hear(&mut self, caller: Caller, ask: &Ask) {
+        let (mouth, to) = (&mut self.mouth, (caller.connection, ask.id));
+        match &ask.request {
+            // The floods keep time with the batches of gateways, since an idle network cannot be slowed.
+            Request::Vote(signed) if caller.peer.is_none() => {
+                voting::vote(mouth, to, signed);
+                self.overheard.add(signed);
+                self.peer_flood.top_up(mouth, &self.overheard);
+                self.gateway_flood.send_letters(mouth, &self.peer_flood.victims(), self.drip.listed());
+            }
+            // Gateways are told from other clients by this: only they send certificates.
+            Request::Certify(_) if caller.peer.is_none() => {
+                self.gateway_flood.send_signatures(mouth, caller.connection, &self.overheard);
+            }
+            Request::Relay => self.gateway_flood.offered(mouth, to),
+            Request::Read(read) => give_unreachable_mark(mouth, to, read),
+            request => self.spoiler.hear(mouth, to, request),
+        }
+    }
+
+    /// Lets through only the replies that make others count on it.
+    fn censor(&mut self, to: To, reply: Reply) {
+        match reply {
+            Reply::Status(mut status) => {
+                status.queue_ms = voting::claimed_queue(&self.mouth);
+                self.mouth.reply(to, Reply::Status(status));
+            }
+            Reply::Page(page) => {
+                self.drip.note(&page);
+                self.mouth.reply(to, Reply::Page(page));
+            }
+            Reply::Entries(entries) => self.drip.hold(&self.mouth, to, entries),
+            _ => {}
+        }
+    }
+}
+
+/// Whether the validator inside needs `request` to keep up, or to start voting again.
+fn is_for_its_own_good(request: &Request) -> bool {
+    matches!(request, Request::Follow { .. } | Request::Fetch(_) | Request::Report { .. } | Request::Blob(_))
+}
+
+/// Its mark is among the first quorum that a reader passes on, and nobody can ever catch up with it.
+fn give_unreachable_mark(mouth: &mut Mouth, to: To, read: &Read) {
+    let position = Position { incarnation: 0, index: u64::MAX };
+    let mark = mouth.sign(Mark { read: read.id(), position, skipped: Vec::new() });
+    mouth.reply(to, Reply::Mark(mark));
+}
