@@ -1,0 +1,85 @@
+//! The worst liar really does what it claims. Otherwise a run that survives it would prove nothing.
+
+use lantern_core::validator::Event;
+use lantern_protocol::{
+    Parameters, SignedBatch, ValidatorId,
+    wire::{Reply, Request},
+};
+use lantern_sim::{Cluster, Founding, liars::Kind};
+use std::collections::BTreeSet;
+
+const HONEST: [ValidatorId; 3] = [0, 1, 2];
+const LIAR: ValidatorId = 3;
+const SENDERS: usize = 100;
+
+fn cluster() -> Cluster {
+    let mut cluster = Cluster::new(Founding::new(4, &[100; SENDERS], Parameters::default()));
+    cluster.corrupt(LIAR, Some(Kind::Worst));
+    cluster.run(1_000);
+    cluster
+}
+
+/// A batch in which every wallet pays `amount`.
+fn batch(cluster: &Cluster, amount: u64) -> SignedBatch {
+    let transfers: Vec<_> =
+        (0..SENDERS).map(|wallet| cluster.founding.transfer(wallet, 0, 0, amount)).collect();
+    cluster.batch(&transfers)
+}
+
+#[test]
+fn it_refuses_a_few_or_all_or_falls_silent_and_fakes_its_queue() {
+    let mut cluster = cluster();
+    let (mut refused, mut queues) = (BTreeSet::new(), BTreeSet::new());
+    for _ in 0..20 {
+        refused.insert(match cluster.ask(LIAR, Request::Vote(batch(&cluster, 1))) {
+            Some(Reply::Vote { vote, .. }) => Some(vote.shortfalls.len()),
+            _ => None,
+        });
+        if let Some(Reply::Status(status)) = cluster.ask(LIAR, Request::Status) {
+            queues.insert(status.queue_ms);
+        }
+        cluster.run(400);
+    }
+
+    assert!(matches!(Vec::from_iter(refused)[..], [None, Some(10..40), Some(SENDERS)]));
+    assert_eq!(Vec::from_iter(queues), [0, 3_000]);
+}
+
+#[test]
+fn it_keeps_every_peer_fenced() {
+    let mut cluster = cluster();
+    let (stale, before) = (batch(&cluster, 1), HONEST.map(|id| cluster.count(id, Event::Fenced)));
+    cluster.run(3_500);
+
+    for (id, before) in HONEST.into_iter().zip(before) {
+        assert!(cluster.count(id, Event::Fenced) >= before + 20);
+        assert!(cluster.vote(id, &stale).is_err());
+    }
+}
+
+#[test]
+fn it_makes_every_peer_batch_what_it_overhears() {
+    let mut cluster = cluster();
+    cluster.ask(LIAR, Request::Vote(batch(&cluster, 1)));
+    cluster.run(2_000);
+
+    // No client showed the batch to an honest validator.
+    assert!(HONEST.into_iter().all(|id| cluster.count(id, Event::Voted) > 0));
+}
+
+#[test]
+fn it_sends_a_gateway_signatures_to_check_and_requests_to_relay() {
+    let mut cluster = cluster();
+    let (gateway, signed) = (cluster.client(), batch(&cluster, 1));
+    let certificate = cluster.collect(&signed, &HONEST, &[]);
+    let offer = cluster.tell(gateway, [LIAR], Request::Relay);
+    for _ in 0..3 {
+        cluster.tell(gateway, [LIAR], Request::Vote(signed.clone()));
+        cluster.tell(gateway, [LIAR], Request::Certify(certificate.clone()));
+        cluster.run(200);
+    }
+
+    let end = cluster.now() + 500;
+    assert!(matches!(cluster.await_reply(0, end), Some((LIAR, Reply::Look(look))) if !look.locks.is_empty()));
+    assert!(matches!(cluster.await_reply(offer, end), Some((LIAR, Reply::Letter(_)))));
+}
