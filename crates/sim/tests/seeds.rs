@@ -9,6 +9,16 @@ fn the_first_seeds_keep_every_promise_and_take_every_rare_path() {
     assert!(sweep.passed(), "{sweep}");
 }
 
+#[test]
+fn hoarders_break_no_promise_and_leave_only_what_they_paid_for() {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
+    let sweep = sweep(0..200, threads, Options { hoarders: true, ..Options::default() });
+    assert!(sweep.passed(), "{sweep}");
+    for path in ["staked_locks", "report_refused", "silenced"] {
+        assert!(sweep.paths.contains_key(path), "no seed reached {path}: {sweep}");
+    }
+}
+
 /// `journal/bugs-found.md` tells what each found. A seed's run changes with the code, so each bug also has
 /// a scripted test.
 #[test]

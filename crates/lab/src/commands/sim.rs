@@ -18,14 +18,17 @@ pub struct Args {
     /// Make f validators the worst liar, in place of those that each seed would choose.
     #[arg(long, conflicts_with = "too_many_liars")]
     worst: bool,
+    /// Give depth a price, and add attackers that try to leave more locks behind than they have paid for.
+    #[arg(long)]
+    hoarders: bool,
     /// Tell each fault and event on standard error. Use it to replay one seed.
     #[arg(long)]
     narrate: bool,
 }
 
-pub fn run(Args { seeds, threads, too_many_liars, worst, narrate }: Args, json: bool) -> Result<ExitCode> {
+pub fn run(Args { seeds, threads, too_many_liars, worst, hoarders, narrate }: Args, json: bool) -> Result<ExitCode> {
     let threads = threads.map_or_else(available_parallelism, Ok)?;
-    let sweep = sweep(seeds, threads.get(), Options { too_many_liars, worst, narrate });
+    let sweep = sweep(seeds, threads.get(), Options { too_many_liars, worst, hoarders, narrate });
     println!("{sweep}");
     if json {
         println!("{}", serde_json::to_string(&sweep)?);

@@ -5,6 +5,7 @@
 
 mod calm;
 mod gateways;
+mod hoarder;
 mod plan;
 mod plots;
 mod readers;
@@ -39,6 +40,8 @@ pub struct Options {
     pub too_many_liars: bool,
     /// Whether `f` validators are the worst liar, in place of those that the seed would choose.
     pub worst: bool,
+    /// Whether depth has a price, and some attackers try to leave more locks behind than they have paid for.
+    pub hoarders: bool,
     /// Whether to tell each fault and event on standard error.
     pub narrate: bool,
 }

@@ -1,6 +1,6 @@
 //! What a seed chooses before the run begins.
 
-use super::Options;
+use super::{Options, hoarder};
 use crate::{Conditions, dice::Dice, liars::Kind};
 use lantern_protocol::{Millis, Parameters, ValidatorId};
 use std::collections::BTreeMap;
@@ -37,6 +37,8 @@ pub struct Plan {
     /// The opening balances: of the honest wallets, and then of the attackers'.
     pub balances: Vec<u64>,
     pub wallets: usize,
+    /// How many of the attackers, counting from the last, are hoarders.
+    pub hoarders: usize,
     pub storm: Millis,
     /// The mean time between honest payments.
     pub payment_gap: Millis,
@@ -70,7 +72,12 @@ impl Plan {
         let opening = |wallet| if wallet == 0 || dice.percent(40) { 1_000 } else { 0 };
         let mut balances: Vec<_> = (0..wallets).map(opening).collect();
         balances.resize(wallets + 2 + dice.below(4), STAKE);
-        let parameters = parameters(&mut dice);
+        let mut parameters = parameters(&mut dice);
+        let hoarders = if options.hoarders { 1 + dice.below(2) } else { 0 };
+        if options.hoarders {
+            parameters.reserve = hoarder::RESERVE;
+            balances.extend(vec![hoarder::BALANCE; hoarders]);
+        }
         Self {
             validators,
             conditions: conditions(&mut dice),
@@ -79,6 +86,7 @@ impl Plan {
             forgetful,
             balances,
             wallets,
+            hoarders,
             storm: dice.within(3_000..=if validators > 10 { 7_000 } else { 14_000 }),
             payment_gap: dice.pick(&[250, 500, 1_000]),
             has_islands: dice.percent(15),

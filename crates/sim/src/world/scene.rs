@@ -6,7 +6,9 @@ use super::{
 };
 use crate::{Cluster, Founding, Party, cluster::Sighting, dice::Dice};
 use lantern_checker::{Act, Checker, Comparison, Event, Fault, Ledger, Setup};
-use lantern_protocol::{Address, Millis, Receipt, SignedTransfer, Slot, Transfer, ValidatorId, encode};
+use lantern_protocol::{
+    Address, BASE_DEPTH, Millis, Receipt, SignedTransfer, Slot, Transfer, ValidatorId, encode,
+};
 use std::collections::BTreeMap;
 
 pub struct Scene {
@@ -89,6 +91,11 @@ impl Scene {
     pub fn sign(&mut self, from: usize, sequence: u64, to: usize, amount: u64, act: Act) -> SignedTransfer {
         let signed = self.cluster.founding.transfer(from, sequence, to, amount);
         self.cluster.narrate(format_args!("{act:?}: wallet {from} #{sequence} pays {amount} to {to}"));
+        self.send(signed, act)
+    }
+
+    /// Tells the checker that `signed` exists, and what its sender means by it.
+    pub fn send(&mut self, signed: SignedTransfer, act: Act) -> SignedTransfer {
         self.record(&Event::Sent(signed.transfer.to_bytes(), act));
         if matches!(act, Act::Pay | Act::Abandon) {
             self.owe(&signed.transfer);
@@ -123,8 +130,28 @@ impl Scene {
         self.cluster.watch.violations.push(how);
     }
 
+    /// Checks that an honest validator holds no lock that was not paid for.
+    pub fn check_depths(&mut self, validator: ValidatorId) {
+        for wallet in 0..self.plan.balances.len() {
+            let look = self.cluster.validator(validator).look(&self.cluster.founding.address(wallet));
+            let paid_for =
+                look.account.map_or(0..0, |account| account.next..account.next + u64::from(look.depth));
+            if look.locks.iter().any(|lock| !paid_for.contains(&lock.transfer.sequence)) {
+                self.violate(format!(
+                    "Depth: validator {validator} holds a lock beyond wallet {wallet}'s depth"
+                ));
+            }
+            if look.locks.len() > BASE_DEPTH.into() {
+                self.cluster.reach("staked_locks");
+            }
+        }
+    }
+
     pub fn judge(mut self, calm: Millis) -> Outcome {
         self.record_sightings();
+        for validator in self.plan.honest.clone() {
+            self.check_depths(validator);
+        }
         let ledger = |accounts: &[u8]| {
             let mut ledger = Ledger::new(Comparison::Exact);
             ledger.add(accounts);

@@ -2,6 +2,7 @@
 
 use super::{
     Scene,
+    hoarder::hoard,
     plan::STAKE,
     plots::{Plot, Step},
 };
@@ -13,7 +14,8 @@ pub fn hatch(scene: &mut Scene) -> Vec<Plot> {
     let wallets = scene.plan.wallets..scene.plan.balances.len();
     let plot = |wallet| {
         let start = Step::Wait(scene.dice.within(300..=scene.plan.storm * 2 / 3));
-        let steps = scene.dice.pick(&schemes)(scene, wallet);
+        let is_hoarder = wallet + scene.plan.hoarders >= scene.plan.balances.len();
+        let steps = if is_hoarder { hoard(scene, wallet) } else { scene.dice.pick(&schemes)(scene, wallet) };
         Plot::new(scene.cluster.add_client(), [vec![start], steps].concat())
     };
     wallets.map(plot).collect()
@@ -112,7 +114,7 @@ fn rivals(scene: &mut Scene, wallet: usize) -> [Step; 2] {
     [10, 20].map(|amount| Step::Issue(run(scene, wallet, amount, Act::Equivocate)))
 }
 
-fn cash_in(scene: &mut Scene) -> Vec<Step> {
+pub fn cash_in(scene: &mut Scene) -> Vec<Step> {
     let steps = vec![Step::Wait(pause(scene)), Step::Cash { spendable: false }, Step::Read];
     if scene.dice.percent(30) { steps } else { [steps, deliveries(scene)].concat() }
 }
@@ -133,7 +135,7 @@ fn run(scene: &mut Scene, wallet: usize, amount: u64, act: Act) -> Vec<SignedTra
 }
 
 /// As many honest validators as make a quorum with the liars and `victim`, and then the rest of them.
-fn halves(scene: &mut Scene, victim: Option<ValidatorId>) -> (Vec<ValidatorId>, Vec<ValidatorId>) {
+pub fn halves(scene: &mut Scene, victim: Option<ValidatorId>) -> (Vec<ValidatorId>, Vec<ValidatorId>) {
     let mut one = scene.dice.shuffled(scene.plan.honest.iter().copied().filter(|id| Some(*id) != victim));
     let needed =
         scene.cluster.founding.network.quorum() - scene.plan.faulty.len() - usize::from(victim.is_some());
@@ -147,6 +149,6 @@ fn keeper(scene: &mut Scene) -> ValidatorId {
 }
 
 /// Long enough for votes to come back, as a rule.
-fn pause(scene: &Scene) -> Millis {
+pub fn pause(scene: &Scene) -> Millis {
     2 * scene.plan.conditions.latency + scene.plan.conditions.sync + 20
 }

@@ -60,6 +60,7 @@ impl Storm {
         let witness = scene.dice.pick(&scene.plan.honest);
         if scene.happens(1_500) && scene.cluster.is_running(witness) {
             scene.record(&Event::Snapshot(witness, scene.accounts(witness)));
+            scene.check_depths(witness);
         }
     }
 
