@@ -232,3 +232,20 @@ Both are in `crates/core/tests/gateway/feed.rs`. Not yet checked by anyone else.
 |---|---|---|
 | `liars_cannot_outvote_the_one_honest_source_on_a_gap`: of seven, two liars and one that had pruned are the cursor's sources, and a gap must come in 100 ms | `liars_cannot_hide_a_gap`, and `a_payment_comes_as_long_as_one_honest_validator_keeps_it` | In the old scene four honest validators still held the payments, so the gap that it demanded was the bug. The first new test has the same liars, cursor and 100 ms, with every honest validator pruned. The second demands the payments themselves, with only one honest validator keeping them. |
 | The last line of `a_cursor_resumes_at_another_gateway_although_one_source_died_and_one_censors`: the cursor no longer names the dead source | The last cursor resumes at the other gateway, with that source still dead, repeats nothing, and shows a new payment in 600 ms | A cursor now names every validator. The old line stood for "the cursor does not depend on the dead one", which is now tested directly. The rest of the test is unchanged. |
+
+## Receipts hold their run, and recovery keeps two transfers for a slot
+[The reasons](paying-for-locks.md). Not yet checked by anyone else. **The first row and the fourth are weaker, by design:** they demanded that a validator keep any number of rivals,
+which is what let one liar fill its disk.
+
+| Old test | New test | How they compare |
+|---|---|---|
+| traps `review::no_number_of_rivals_hides_a_pocketed_payment_after_lost_disks` | `review::rivals_never_hide_a_pocketed_payment_in_silence_after_lost_disks` | The same losses, pruning, restart and delivery. The read must still say "undecided". The list had to hold the payment, and must now say that it is incomplete. The liar sent 8,192 rivals, and now sends the two that a report can hold. Paging through a long report is now in `locks::a_recovery_adopts_more_locks_than_fit_in_one_report` |
+| traps `paying::a_receipt_from_the_middle_of_a_run_settles_it_even_after_pruning` | The same name | The delivery had to be `Parked`, and must now be `Settled` at once. The rest is unchanged |
+| model `a_receipt_from_the_middle_of_a_run_needs_trails` | `…_must_hold_its_start` | The same scenario and property. The weakened rule is now a receipt without its predecessors |
+| model `a_third_rival_must_be_kept_for_reads` | `a_read_must_admit_to_a_dropped_rival` | The same scenario and property. The old weakened rule, keeping two in silence, still breaks it. The sound rule now keeps two and says so |
+| `regressions::a_payment_that_settled_without_a_receipt_is_a_gap_in_its_recipients_feed` | The same name | It delivers the receipt, which now holds what its excerpt did. The assertions are the same |
+| protocol `a_receipt_certifies_its_own_predecessors_and_no_others`, the bad receipts with a changed offset or running hash, and one forgery in the checker's `p1_fails_on_every_kind_of_false_receipt` | The same names | Those fields are gone. The forgeries now change, drop and add predecessors, which is what sets both |
+| The liar `lies-in-recovery`, and the fuzzer's reports | The same | They sent false trails, which no message can now hold. The liar reports the same overheard transfers, in order of slot |
+| The helper `recover_amid` in traps `review.rs` | The same name, in `locks.rs` | If the victim has not joined in 20 s, the liar answers once more, since installing a checkpoint starts the reports afresh. It then has the same 60 s |
+| The planted bug `receipt-never-widened` | `receipt-settles-only-its-own-transfer` | The same fault in the new code: a receipt's predecessors do not settle |
+| The simulator's check that a pocketed transfer is listed | The same | In worlds with hoarders, which are new, an honest page that says it is incomplete excuses it. In all others it is unchanged |

@@ -107,6 +107,7 @@ fn a_real_network_must_choose_its_reserve_and_is_told_what_that_bounds() {
     let args = format!("genesis assemble --network-name harbor --balances balances.csv {ALL}");
     let unchosen = lantern(ceremony.0.path(), &args).output().unwrap();
     assert!(!unchosen.status.success() && !ceremony.0.path().join("network").exists());
+    ceremony.run(&format!("{args} --reserve 0")).fails("above 0");
     assert_eq!(ceremony.assemble(ALL).ok()["most_opened"], 85);
 }
 

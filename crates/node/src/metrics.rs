@@ -138,6 +138,7 @@ fn describe(status: Option<&Status>) -> Registry {
     let (fetched, chunks) = status.fetching.unwrap_or_default();
     gauge("accounts", "Accounts that exist", status.accounts);
     gauge("locked_accounts", "Accounts with an open lock", status.locked);
+    gauge("lock_bytes", "What locks and proofs of equivocation take in the log", status.lock_bytes);
     gauge("parked_transfers", "Certified transfers that wait for a predecessor or a credit", status.parked);
     gauge("contested_accounts", "Accounts with a contested slot", status.contested);
     gauge("checkpoint_transfers", "Transfers in its checkpoint", status.checkpoint);

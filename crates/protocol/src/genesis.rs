@@ -126,6 +126,8 @@ impl Network {
         let spans = [skew_ms, delay_ms, checkpoint_turn_ms];
         require(spans.iter().all(|span| (1..=3_600_000).contains(span)), Invalid::Parameter)?;
         require((1..=65_536).contains(&chunk_accounts) && genesis.decimals <= 18, Invalid::Parameter)?;
+        // With no reserve, accounts and locks are free, and anyone could fill every validator's disk.
+        require(genesis.test || genesis.parameters.reserve > 0, Invalid::Parameter)?;
         Ok(Self {
             id: Digest::of(&[tag::GENESIS, &encode(&genesis)]),
             genesis,

@@ -69,7 +69,9 @@ pub fn sweep(seeds: Range<u64>, threads: usize, options: Options) -> Sweep {
     let mut sweep = sweep.into_inner().expect("nothing panics with the lock");
     sweep.failures.sort_by_key(|failure| failure.seed);
     if sweep.seeds >= THOROUGH {
-        let rare = Event::ALL.iter().map(|event| event.name()).chain(PATHS);
+        // Only hoarders sign transfers so far beyond their depth that a liar's report of them is refused.
+        let is_expected = |event: &&Event| options.hoarders || **event != Event::ReportRefused;
+        let rare = Event::ALL.iter().filter(is_expected).map(|event| event.name()).chain(PATHS);
         sweep.missed = rare.filter(|path| !sweep.paths.contains_key(path)).collect();
     }
     sweep

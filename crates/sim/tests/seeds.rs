@@ -14,7 +14,7 @@ fn hoarders_break_no_promise_and_leave_only_what_they_paid_for() {
     let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
     let sweep = sweep(0..200, threads, Options { hoarders: true, ..Options::default() });
     assert!(sweep.passed(), "{sweep}");
-    for path in ["staked_locks", "report_refused", "silenced"] {
+    for path in ["staked_locks", "report_refused", "admitted_a_forgotten_transfer"] {
         assert!(sweep.paths.contains_key(path), "no seed reached {path}: {sweep}");
     }
 }

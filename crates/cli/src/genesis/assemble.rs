@@ -34,8 +34,8 @@ pub struct Args {
     /// How many digits amounts have after the point
     #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u8).range(..=18))]
     decimals: u8,
-    /// What it takes to open an account, and what an account can never spend. There can be at most
-    /// supply / reserve accounts, so 0 lets dust fill every validator's memory [default for a test: 0]
+    /// What it takes to open an account, what an account can never spend, and the price of each step of depth. It bounds
+    /// what an attacker can make validators keep, so only a test network may have 0 [default for a test: 0]
     #[arg(long, value_name = "AMOUNT", required_unless_present = "test")]
     reserve: Option<String>,
     /// How far apart clocks may be
@@ -62,6 +62,10 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         reserve: parse_amount(args.reserve.as_deref().unwrap_or("0"), args.decimals).context("--reserve")?,
         ..Parameters::default()
     };
+    anyhow::ensure!(
+        args.test || parameters.reserve > 0,
+        "a real network needs a --reserve above 0, or anyone could fill every validator's disk for nothing"
+    );
     let network = create_folder(&args.out, |path| {
         let balances = Balances::read(&args.balances, args.decimals, out)?;
         let network = Network::new(Genesis {

@@ -1,6 +1,6 @@
 use crate::fake;
 use lantern_client::{Client, Error, KeyFile, Phrase, Wallet, slip10};
-use lantern_protocol::{Genesis, Network};
+use lantern_protocol::{Genesis, Network, Parameters};
 use std::{fs, os::unix::fs::PermissionsExt as _};
 
 #[test]
@@ -77,7 +77,8 @@ fn test_keys_stay_off_real_networks() {
     let folder = tempfile::tempdir().unwrap();
     assert!(matches!(KeyFile::create(folder.path(), &abandon(), 0, Some("secret")), Err(Error::TestKey)));
     KeyFile::create(folder.path(), &Phrase::generate(), 0, None).unwrap();
-    let real = Network::new(Genesis { test: false, ..fake::genesis() }).unwrap();
+    let parameters = Parameters { reserve: 1, ..Parameters::default() };
+    let real = Network::new(Genesis { test: false, parameters, ..fake::genesis() }).unwrap();
     let client = Client::new(real, &["http://127.0.0.1:1"]).unwrap();
     assert!(matches!(Wallet::open(folder.path(), client), Err(Error::TestKey)));
 }

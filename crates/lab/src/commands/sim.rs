@@ -26,7 +26,10 @@ pub struct Args {
     narrate: bool,
 }
 
-pub fn run(Args { seeds, threads, too_many_liars, worst, hoarders, narrate }: Args, json: bool) -> Result<ExitCode> {
+pub fn run(
+    Args { seeds, threads, too_many_liars, worst, hoarders, narrate }: Args,
+    json: bool,
+) -> Result<ExitCode> {
     let threads = threads.map_or_else(available_parallelism, Ok)?;
     let sweep = sweep(seeds, threads.get(), Options { too_many_liars, worst, hoarders, narrate });
     println!("{sweep}");

@@ -23,6 +23,12 @@ fn each_reserve_buys_sixteen_slots_up_to_the_longest_run() {
 fn with_no_reserve_depth_is_free() {
     let parameters = Parameters { reserve: 0, ..Parameters::default() };
     assert_eq!((parameters.depth(0), parameters.stake_for(MAX_RUN)), (MAX_DEPTH, 0));
+
+    // So only a test network may have none.
+    let real =
+        |reserve| Genesis { test: false, parameters: Parameters { reserve, ..parameters }, ..genesis(4) };
+    assert_eq!(Network::new(real(0)).err(), Some(Invalid::Parameter));
+    assert!(Network::new(real(1)).is_ok());
 }
 
 #[test]

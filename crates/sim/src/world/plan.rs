@@ -57,13 +57,19 @@ impl Plan {
         let faults = (validators - 1) / 3;
         let mut honest = dice.shuffled(0..validators as ValidatorId);
         let liars = if dice.percent(65) { faults } else { dice.below(faults + 1) };
-        let faulty: BTreeMap<_, _> = if options.too_many_liars {
+        let mut faulty: BTreeMap<_, _> = if options.too_many_liars {
             honest.drain(..=faults).map(|id| (id, Role::Liar(Kind::SignsEverything))).collect()
         } else if options.worst {
             honest.drain(..faults).map(|id| (id, Role::Liar(Kind::Worst))).collect()
         } else {
             honest.drain(..liars).map(|id| (id, role(&mut dice))).collect()
         };
+        if options.hoarders
+            && let Some(mut accomplice) = faulty.first_entry()
+            && dice.percent(50)
+        {
+            accomplice.insert(Role::Liar(Kind::LiesInRecovery));
+        }
         let may_recover = faulty.values().filter(|role| !matches!(role, Role::Liar(_))).count();
         let forgetful = honest[..if dice.percent(60) { faults - may_recover } else { 0 }].to_vec();
 
