@@ -249,3 +249,11 @@ which is what let one liar fill its disk.
 | The helper `recover_amid` in traps `review.rs` | The same name, in `locks.rs` | If the victim has not joined in 20 s, the liar answers once more, since installing a checkpoint starts the reports afresh. It then has the same 60 s |
 | The planted bug `receipt-never-widened` | `receipt-settles-only-its-own-transfer` | The same fault in the new code: a receipt's predecessors do not settle |
 | The simulator's check that a pocketed transfer is listed | The same | In worlds with hoarders, which are new, an honest page that says it is incomplete excuses it. In all others it is unchanged |
+
+## An offer to relay names the validators that it reaches
+
+| Old | New | Why it is as strict |
+|---|---|---|
+| The simulator's tests that sent a bare `Request::Relay`, in `regressions.rs` and in `traps/` (`backlog`, `following`, `review`) | The same tests, with `cluster.offer_to_relay()` | That offer names every validator, which is what the bare one meant. Nothing else in them changed. |
+| `letters_are_carried_only_for_a_validator_that_keeps_saying_not_yet`, in `core/tests/gateway/paying.rs` | The same name | It matches an offer with any list. |
+| `crates/node/src/verify/tests.rs` | The same names | Only the way in which a test makes a connection changed. |

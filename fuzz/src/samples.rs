@@ -131,7 +131,7 @@ pub fn requests() -> Vec<Request> {
         Request::Status,
         Request::Checkpoint,
         Request::Blob(GENESIS_STATE.0.manifest),
-        Request::Relay,
+        Request::Relay(vec![1, 3]),
         Request::Letter(signed(3, Letter { to: 0, mail })),
         Request::Follow { from: START, checkpoint: 0 },
         Request::Fetch(vec![Digest::default()]),

@@ -102,7 +102,7 @@ fn answer(peer: ValidatorId, id: u64, reply: Reply) -> Option<Input> {
 
 fn ask(request: Request) -> Option<Input> {
     Some(Input::Ask(
-        Caller { connection: 1, peer: Some(LIAR) },
+        Caller { connection: 1, source: Source::Validator(LIAR) },
         Ask { id: 1, request }.verified(&NETWORK).ok()?,
     ))
 }

@@ -11,18 +11,33 @@ const RATE: u64 = 32 << 10;
 const ENVELOPE: usize = 128;
 const MAX_DEBT: Millis = 1_000;
 
-/// Where a writer's letters have brought it, in an allowance of bytes that grows with the clock.
+/// Debts are kept in nanoseconds, so that no small letter's cost is rounded away.
+const NANOS_PER_MILLI: u128 = 1_000_000;
+
+/// A token bucket for one writer's letters: the time by which all that it has sent is paid for.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Postage(u64);
+pub struct Postage(u128);
 
 impl Postage {
+    /// Whether a letter of any size could be paid for now.
+    pub fn is_allowed(&self, now: Millis) -> bool {
+        self.0 < u128::from(now + MAX_DEBT) * NANOS_PER_MILLI
+    }
+
     /// Pays for a letter that holds `mail`, unless the debt is too great already.
     pub fn pay(&mut self, network: &Network, mail: &[u8], now: Millis) -> bool {
-        let rate = RATE.div_ceil(network.size() as u64);
-        let is_allowed = self.0 < (now + MAX_DEBT) * rate;
-        if is_allowed {
-            self.0 = (now * rate).max(self.0) + (ENVELOPE + mail.len()) as u64;
+        self.pay_from_part(network, 1, mail, now)
+    }
+
+    /// As [`Self::pay`], for a bucket that fills at one of so many `parts` of a writer's rate.
+    pub fn pay_from_part(&mut self, network: &Network, parts: usize, mail: &[u8], now: Millis) -> bool {
+        if !self.is_allowed(now) {
+            return false;
         }
-        is_allowed
+
+        let bytes = (ENVELOPE + mail.len()) as u128;
+        let cost = bytes * (parts * network.size()) as u128 * NANOS_PER_MILLI / u128::from(RATE);
+        self.0 = self.0.max(u128::from(now) * NANOS_PER_MILLI) + cost;
+        true
     }
 }

@@ -89,11 +89,42 @@ impl Budget {
         Some(Grant { budget: self.clone(), identity, cost })
     }
 
-    /// Charges for `bytes` that exist already, even beyond the limits, as [`Grant::resize`] does.
+    /// Takes room for `bytes` even beyond the limits, as [`Grant::resize`] does, for memory that exists already.
     pub fn charge(&self, identity: Identity, bytes: usize) -> Grant {
         let cost = bytes + Self::OVERHEAD;
-        self.0.lock().change(identity, |account| account.held += cost);
+        self.0.lock().replace(identity, 0, cost);
         Grant { budget: self.clone(), identity, cost }
+    }
+
+    /// As [`Self::charge`], unless the identity or the whole budget holds twice its limit already. Waiting requests
+    /// can fill a share but not pass it, so this is room that they leave for answers.
+    pub fn try_overdraw(&self, identity: Identity, bytes: usize) -> Option<Grant> {
+        let books = self.0.lock();
+        let has_credit = books.held_by(identity) / 2 < books.share && books.held / 2 < books.total;
+        drop(books);
+        has_credit.then(|| self.charge(identity, bytes))
+    }
+
+    /// As [`Grant::wait_for_client`], for a client whose eviction would free at least `bytes` of its grants.
+    pub async fn wait_for_client<T>(
+        &self,
+        identity: Identity,
+        bytes: usize,
+        step: impl Future<Output = T>,
+    ) -> Result<T, Evicted> {
+        let evicted = async {
+            tokio::time::sleep(GRACE).await;
+            let (sender, evicted) = oneshot::channel();
+            let ticket = self.0.lock().stall(identity, bytes + Self::OVERHEAD, sender);
+            let _stalled = Stalled { budget: self, identity, ticket };
+            evicted.await.ok();
+        };
+
+        tokio::select! {
+            biased;
+            outcome = step => Ok(outcome),
+            () = evicted => Err(Evicted),
+        }
     }
 
     /// The bytes that are granted, to all identities together.
@@ -139,19 +170,7 @@ impl Grant {
     /// Runs `step`, whose pace the client sets: reading its message, or writing its answer. Fails if it is slow
     /// while others need the room. With room to spare it waits for ever, so give `step` a deadline too.
     pub async fn wait_for_client<T>(&self, step: impl Future<Output = T>) -> Result<T, Evicted> {
-        let evicted = async {
-            tokio::time::sleep(GRACE).await;
-            let (sender, evicted) = oneshot::channel();
-            let ticket = self.budget.0.lock().stall(self.identity, self.cost, sender);
-            let _stalled = Stalled { grant: self, ticket };
-            evicted.await.ok();
-        };
-
-        tokio::select! {
-            biased;
-            outcome = step => Ok(outcome),
-            () = evicted => Err(Evicted),
-        }
+        self.budget.wait_for_client(self.identity, self.bytes(), step).await
     }
 }
 
@@ -187,14 +206,15 @@ impl Drop for InLine<'_> {
 
 /// Lists a grant as one that may be evicted, for as long as this lives.
 struct Stalled<'a> {
-    grant: &'a Grant,
+    budget: &'a Budget,
+    identity: Identity,
     ticket: Ticket,
 }
 
 impl Drop for Stalled<'_> {
     fn drop(&mut self) {
-        let mut books = self.grant.budget.0.lock();
-        books.change(self.grant.identity, |account| account.stalled.remove(&self.ticket));
+        let mut books = self.budget.0.lock();
+        books.change(self.identity, |account| account.stalled.remove(&self.ticket));
     }
 }
 
@@ -335,7 +355,7 @@ impl Books {
         if !account.stalled.is_empty() {
             self.evictable.insert((account.held, identity));
         }
-        if account.held == 0 && account.waiting.is_empty() {
+        if account.held == 0 && account.waiting.is_empty() && account.stalled.is_empty() {
             self.accounts.remove(&identity);
         }
         outcome

@@ -1,13 +1,13 @@
 //! One connection, from either end. Both ends prove a key: a caller that has none makes one up.
 
-use crate::{Reader, Writer, tls};
+use crate::{Evicted, Knock, Reader, Writer, tls};
 use lantern_protocol::{
     Address, SecretKey,
     wire::{ALPN, MAX_FRAME},
 };
 use rustls::{AlertDescription, CertificateError, pki_types::ServerName};
 use std::{io, sync::Arc, time::Duration};
-use tokio::{net::TcpStream, time::timeout};
+use tokio::{io::AsyncWriteExt as _, net::TcpStream, time::timeout};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 /// Long enough for one lost SYN. Starting again is quicker than waiting for the kernel's third.
@@ -33,10 +33,18 @@ pub enum Error {
     Closed,
     #[error("a frame of {0} bytes is over the limit of {MAX_FRAME}")]
     Oversized(usize),
-    #[error("a packed frame is malformed")]
+    #[error("a packed frame, or a piece of a message, is malformed")]
     Packing,
+    #[error("the connection was closed to make room")]
+    Evicted,
     #[error(transparent)]
     Io(io::Error),
+}
+
+impl From<Evicted> for Error {
+    fn from(_: Evicted) -> Self {
+        Self::Evicted
+    }
 }
 
 impl From<io::Error> for Error {
@@ -83,8 +91,9 @@ impl Connection {
             TlsStream::Client(stream) => stream.get_mut().1.set_buffer_limit(Some(WRITE_BUFFER)),
             TlsStream::Server(stream) => stream.get_mut().1.set_buffer_limit(Some(WRITE_BUFFER)),
         }
+        let is_dialler = matches!(stream, TlsStream::Client(_));
         let (read, write) = tokio::io::split(stream);
-        Ok(Self { key, reader: Reader::new(read), writer: Writer::new(write) })
+        Ok(Self { key, reader: Reader::new(read, is_dialler), writer: Writer::new(write) })
     }
 }
 
@@ -98,21 +107,41 @@ fn prepare(socket: TcpStream) -> io::Result<TcpStream> {
 pub struct Dialer {
     endpoint: String,
     connector: TlsConnector,
+    server: Address,
+    /// The key that it knocks with, unless it is a stranger.
+    identity: Option<Arc<SecretKey>>,
 }
 
 impl Dialer {
     /// Calls the holder of `server` at `endpoint` (`host:port`), as `identity` or as a stranger.
     pub fn new(endpoint: impl Into<String>, server: Address, identity: Option<&SecretKey>) -> Self {
-        let identity = identity.cloned().unwrap_or_else(|| SecretKey::from_seed(&rand::random()));
-        Self { endpoint: endpoint.into(), connector: Arc::new(tls::client(&identity, server)).into() }
+        let identity = identity.cloned().map(Arc::new);
+        let key = identity.clone().unwrap_or_else(|| Arc::new(SecretKey::from_seed(&rand::random())));
+        Self {
+            endpoint: endpoint.into(),
+            connector: Arc::new(tls::client(&key, server)).into(),
+            server,
+            identity,
+        }
     }
 
     /// Tries once. The host's name is looked up afresh, so a validator can move.
     pub async fn connect(&self) -> Result<Connection, Error> {
         let socket = within(CONNECT_TIMEOUT, TcpStream::connect(&self.endpoint)).await?;
+        self.shake_hands(socket).await
+    }
+
+    /// As [`Self::connect`], over a `socket` that the caller opened.
+    pub async fn shake_hands(&self, socket: TcpStream) -> Result<Connection, Error> {
         let name = ServerName::from(socket.peer_addr()?.ip());
-        let stream = within(HANDSHAKE_TIMEOUT, self.connector.connect(name, prepare(socket)?)).await?;
-        Connection::new(stream.into())
+        let mut socket = prepare(socket)?;
+        let handshake = async {
+            if let Some(identity) = &self.identity {
+                socket.write_all(&Knock::new(identity, self.server).to_bytes()).await?;
+            }
+            self.connector.connect(name, socket).await
+        };
+        Connection::new(within(HANDSHAKE_TIMEOUT, handshake).await?.into())
     }
 }
 
@@ -126,9 +155,13 @@ impl Acceptor {
         Self(Arc::new(tls::server(identity)).into())
     }
 
-    /// Shakes hands with whoever opened `socket`.
-    pub async fn accept(&self, socket: TcpStream) -> Result<Connection, Error> {
-        Connection::new(within(HANDSHAKE_TIMEOUT, self.0.accept(prepare(socket)?)).await?.into())
+    /// Shakes hands with whoever opened `socket`. A [`Knock`] that has not been read is passed over.
+    pub async fn accept(&self, mut socket: TcpStream) -> Result<Connection, Error> {
+        let handshake = async {
+            Knock::read(&mut socket).await?;
+            self.0.accept(prepare(socket)?).await
+        };
+        Connection::new(within(HANDSHAKE_TIMEOUT, handshake).await?.into())
     }
 }
 
@@ -140,7 +173,7 @@ async fn both_sides_name_an_unknown_version() {
     let mut config = tls::client(&key, key.address());
     config.alpn_protocols = vec![b"lantern/1".to_vec()];
     let (endpoint, connector) = (listener.local_addr().unwrap().to_string(), Arc::new(config).into());
-    let dialer = Dialer { endpoint, connector };
+    let dialer = Dialer { endpoint, connector, server: key.address(), identity: None };
     let accept = async { Acceptor::new(&key).accept(listener.accept().await.unwrap().0).await };
     assert!(matches!(tokio::join!(accept, dialer.connect()), (Err(Error::Version), Err(Error::Version))));
 }

@@ -5,6 +5,9 @@
 //!
 //! A length with its top bit set is of a *packed* message: a second length follows, and then an LZ4 block of that
 //! many bytes. A gateway's limit is what it can send, since every batch goes to every validator.
+//!
+//! A length with its next bit set is of a *piece* of a long message, and the bit after that marks the last piece.
+//! Whole frames may come between the pieces, which is how a vote overtakes a long answer. Only a server sends pieces.
 
 use crate::{
     Error, Grant,
@@ -16,13 +19,17 @@ use lantern_protocol::wire::MAX_FRAME;
 use std::time::Duration;
 use tokio::io::{AsyncReadExt as _, ReadHalf};
 
-pub(crate) const HEARTBEAT_AFTER: Duration = Duration::from_secs(1);
+/// A side that has sent nothing for this long sends a heartbeat.
+pub const HEARTBEAT_AFTER: Duration = Duration::from_secs(1);
 const DEAD_AFTER: Duration = Duration::from_secs(4);
 
 /// The most memory that a length alone can claim. Beyond this, it grows with the bytes that arrive.
 const FIRST_ALLOCATION: usize = 128 << 10;
 
 const PACKED: u32 = 1 << 31;
+const PIECE: u32 = 1 << 30;
+const LAST_PIECE: u32 = 1 << 29;
+
 /// Packing must make a message shorter, but not by more than this factor, or a few bytes could claim much memory.
 const MAX_RATIO: usize = 3;
 
@@ -35,7 +42,11 @@ fn may_pack(length: usize, packed: usize) -> bool {
 pub struct Frame(pub(crate) Bytes);
 
 impl Frame {
-    pub(crate) const HEARTBEAT: Self = Self(Bytes::from_static(&[0; 4]));
+    /// The empty frame.
+    pub const HEARTBEAT: Self = Self(Bytes::from_static(&[0; 4]));
+
+    /// The size of a [`Self::piece`]. At 100 Mbit/s, a frame that waits behind one waits 3 ms.
+    pub const PIECE: usize = 32 << 10;
 
     /// Encodes `message`. The receiver hangs up on one that is longer than [`MAX_FRAME`].
     pub fn new(message: &impl BorshSerialize) -> Self {
@@ -62,6 +73,15 @@ impl Frame {
         Self(bytes.into())
     }
 
+    /// The piece with this `index` of a frame that is not packed, and whether it is the last.
+    pub fn piece(&self, index: usize) -> (Self, bool) {
+        let rest = &self.0[4 + index * Self::PIECE..];
+        let is_last = rest.len() <= Self::PIECE;
+        let piece = &rest[..rest.len().min(Self::PIECE)];
+        let word = piece.len() as u32 | PIECE | if is_last { LAST_PIECE } else { 0 };
+        (Self([&word.to_le_bytes(), piece].concat().into()), is_last)
+    }
+
     /// Its size on the wire.
     pub fn size(&self) -> usize {
         self.0.len()
@@ -71,13 +91,23 @@ impl Frame {
 /// The receiving half of a connection. After an error or a cancelled call, it is of no more use.
 pub struct Reader {
     half: ReadHalf<Stream>,
-    /// Whether the message whose length was just read is packed.
-    is_packed: bool,
+    /// How the message whose length was just read comes.
+    form: Form,
+    /// The pieces so far of one message, if this side takes pieces. A server does not: it must make room for a
+    /// message before it reads any of it.
+    pieces: Option<Vec<u8>>,
+}
+
+enum Form {
+    Plain,
+    Packed,
+    /// It came in pieces, which have all been read.
+    Joined(Vec<u8>),
 }
 
 impl Reader {
-    pub(crate) fn new(half: ReadHalf<Stream>) -> Self {
-        Self { half, is_packed: false }
+    pub(crate) fn new(half: ReadHalf<Stream>, takes_pieces: bool) -> Self {
+        Self { half, form: Form::Plain, pieces: takes_pieces.then(Vec::new) }
     }
 
     /// The bytes of the next message.
@@ -90,7 +120,14 @@ impl Reader {
     pub async fn length(&mut self) -> Result<usize, Error> {
         loop {
             let word = within(DEAD_AFTER, self.half.read_u32_le()).await?;
-            self.is_packed = word & PACKED != 0;
+            if word & (PACKED | PIECE) == PIECE && self.pieces.is_some() {
+                let Some(message) = self.read_piece(word).await? else { continue };
+                let length = message.len();
+                self.form = Form::Joined(message);
+                return Ok(length);
+            }
+
+            self.form = if word & PACKED != 0 { Form::Packed } else { Form::Plain };
             match (word & !PACKED) as usize {
                 // An honest side sends one a second, so the pause only slows a flood of them.
                 0 => tokio::time::sleep(Duration::from_millis(1)).await,
@@ -102,15 +139,35 @@ impl Reader {
 
     /// The message whose `length` was just read.
     pub async fn body(&mut self, length: usize) -> Result<Vec<u8>, Error> {
-        if !self.is_packed {
-            return self.read(length).await;
+        match std::mem::replace(&mut self.form, Form::Plain) {
+            Form::Plain => return self.read(length).await,
+            Form::Joined(message) => return Ok(message),
+            Form::Packed => {}
         }
+
         let packed = within(DEAD_AFTER, self.half.read_u32_le()).await? as usize;
         if !may_pack(length, packed) {
             return Err(Error::Packing);
         }
         let bytes = lz4_flex::block::decompress(&self.read(packed).await?, length).ok();
         bytes.filter(|bytes| bytes.len() == length).ok_or(Error::Packing)
+    }
+
+    /// Reads the piece that `word` announces. Returns its message, if that is now whole.
+    async fn read_piece(&mut self, word: u32) -> Result<Option<Vec<u8>>, Error> {
+        let length = (word & !(PIECE | LAST_PIECE)) as usize;
+        let is_last = word & LAST_PIECE != 0;
+        if length != Frame::PIECE && !(is_last && (1..Frame::PIECE).contains(&length)) {
+            return Err(Error::Packing);
+        }
+
+        let piece = self.read(length).await?;
+        let pieces = self.pieces.get_or_insert_default();
+        if pieces.len() + length > MAX_FRAME {
+            return Err(Error::Oversized(pieces.len() + length));
+        }
+        pieces.extend(piece);
+        Ok(is_last.then(|| std::mem::take(pieces)))
     }
 
     async fn read(&mut self, length: usize) -> Result<Vec<u8>, Error> {

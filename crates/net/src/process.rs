@@ -39,3 +39,12 @@ pub fn widen(socket: &TcpSocket) -> io::Result<bool> {
     }
     Ok(is_granted)
 }
+
+/// Has the kernel take little more from us than it can send at once, so that what waits does so in our own queue,
+/// where an urgent frame can overtake it. Where the kernel has no such option, nothing changes.
+pub fn keep_send_queue_short(socket: &tokio::net::TcpStream) {
+    #[cfg(target_os = "linux")]
+    socket2::SockRef::from(socket).set_tcp_notsent_lowat(2 * crate::Frame::PIECE as u32).ok();
+    #[cfg(not(target_os = "linux"))]
+    let _ = socket;
+}

@@ -106,3 +106,30 @@ async fn a_full_outbox_keeps_the_newest_frames() {
     tokio::spawn(async move { client.unwrap().writer.drain(&outbox).await });
     assert_eq!(server.unwrap().reader.next().await.unwrap()[0], 97);
 }
+
+#[tokio::test]
+async fn a_frame_between_the_pieces_of_a_long_answer_arrives_first() {
+    let (listener, dialer) = pair(1).await;
+    let (server, client) = tokio::join!(accept(&listener), dialer.connect());
+    let (mut server, mut client) = (server.unwrap(), client.unwrap());
+
+    for size in [2 * Frame::PIECE - 4, Frame::PIECE + 7] {
+        let message: Vec<u8> = (0..size).map(|_| rand::random()).collect();
+        let long = Frame::new(&message);
+        let (last, is_last) = long.piece(1);
+        assert!(is_last);
+
+        let frames = [long.piece(0).0, Frame::new(&7_u8), last];
+        let receive = async { [client.reader.next().await.unwrap(), client.reader.next().await.unwrap()] };
+        let (sent, [first, second]) = tokio::join!(server.writer.write(&frames), receive);
+        sent.unwrap();
+        assert_eq!(first, [7]);
+        assert!(decode(&second) == Ok(message));
+    }
+}
+
+#[tokio::test]
+async fn a_server_takes_no_pieces() {
+    let (piece, _) = Frame::new(&7_u8).piece(0);
+    assert!(matches!(received(piece).await, Err(Error::Oversized(_))));
+}

@@ -59,7 +59,7 @@ async fn status(State(hub): Shared) -> Result<Json<Status>, Unavailable> {
 
 async fn metrics(State(hub): Shared) -> impl IntoResponse {
     let status = hub.status().map(|status| Status { clock: hub.now().wall, ..status });
-    let page = hub.metrics.render(&hub.callers, status.as_ref());
+    let page = hub.metrics.render(&hub.callers, &hub.budgets, status.as_ref());
     ([(CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], page)
 }
 

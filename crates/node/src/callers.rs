@@ -1,89 +1,127 @@
-//! Who is connected, and who must make room.
-//!
-//! Room is always made at the expense of whoever holds the most. So a flood of connections pushes out
-//! its own, and a newcomer always gets in.
+//! Who is connected, and who pays for what each connection asks.
 
-use crate::fair::{Class, Lane};
-use lantern_net::Outbox;
+use crate::{
+    answers::{Answers, Priority, Room},
+    budgets::Payer,
+    fair::{Class, Lane},
+    hub::Hub,
+    jobs::Lookup,
+};
+use lantern_core::validator::{Caller, Connection, Source};
+use lantern_net::{Frame, Identity};
+use lantern_protocol::{
+    ValidatorId,
+    wire::{Answer, Reply},
+};
 use parking_lot::Mutex;
-use std::{collections::HashMap, sync::Arc, time::Instant};
-use tokio::sync::Notify;
+use std::{collections::HashMap, sync::Arc};
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
-/// How many connections one known key may hold: enough for a new one to overlap with a dead one.
-const CONNECTIONS_PER_KEY: usize = 4;
+/// Marks the lane of a connection's letters, where those are not charged to their authors.
+const LETTERS: u64 = 1 << 63;
 
-/// How many bytes of answers all strangers together may leave unread.
-const STRANGERS_UNREAD_BYTES: usize = 128 << 20;
-
-/// One incoming connection. It is a stranger's until its handshake shows otherwise.
+/// One incoming connection whose handshake has ended.
 pub(crate) struct Connected {
+    pub caller: Caller,
     pub lane: Lane,
-    pub outbox: Outbox,
-    pub hang_up: Arc<Notify>,
-    /// When it last asked for anything.
-    pub heard: Option<Instant>,
+    pub payer: Payer,
+    pub answers: Answers,
+    /// To the connection's task, so that waiting lookups end with it. Each holds room, which bounds this.
+    pub lookups: UnboundedSender<Lookup>,
 }
 
-pub(crate) struct Callers {
-    max_strangers: usize,
-    connected: Mutex<HashMap<u64, Connected>>,
+impl Connected {
+    /// It is open for as long as the receiver of its lookups lives.
+    pub fn new(hub: &Hub, caller: Caller, identity: Identity) -> (Arc<Self>, UnboundedReceiver<Lookup>) {
+        let (class, source) = match caller.source {
+            Source::Gateway(gateway) => (Class::Gateway, gateway.into()),
+            Source::Validator(peer) => (Class::Peer, peer.into()),
+            Source::Stranger(address) => (Class::Stranger, address),
+        };
+        let (lookups, receiver) = unbounded_channel();
+        let connected = Self {
+            caller,
+            lane: Lane { class, source, connection: caller.connection },
+            payer: hub.budgets.payer(caller.source, identity),
+            answers: Answers::new(class == Class::Gateway),
+            lookups,
+        };
+        (Arc::new(connected), receiver)
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.lookups.is_closed()
+    }
+
+    /// Whose time and whose room a letter by `author` takes, when this connection carries it.
+    ///
+    /// A listed gateway's letters are charged to their authors, or one Byzantine validator could have every
+    /// gateway's batches wait. Anyone else could be repeating an honest validator's letters to use up its share.
+    /// So those stay on the carrier's bill, in a lane beside its other requests.
+    pub fn bill_for_letter(&self, hub: &Hub, author: ValidatorId) -> (Lane, Payer) {
+        match hub.budgets.author(&hub.network, author) {
+            Some(payer) if self.lane.class == Class::Gateway => {
+                (Lane { class: Class::Peer, source: author.into(), ..self.lane }, payer)
+            }
+            _ => (Lane { connection: self.lane.connection | LETTERS, ..self.lane }, self.payer.clone()),
+        }
+    }
+
+    /// Queues `answer`, in the `room` that was set aside for it if it was looked up.
+    ///
+    /// Otherwise it is charged now, when its memory exists already. An urgent answer is short, and always goes. A
+    /// bulk one can be a thousand times its request, so it is dropped if its payer is deep in debt.
+    pub fn answer(&self, hub: &Hub, answer: &Answer, room: Option<Room>) {
+        let frame = Frame::new(answer);
+        let priority = Priority::of(&answer.reply);
+        if let Some(mut room) = room {
+            room.grant.resize(frame.size());
+            return self.answers.push(priority, frame, room);
+        }
+
+        let Payer { identity, traffic, .. } = match &answer.reply {
+            Reply::Letter(letter) => &self.bill_for_letter(hub, letter.statement.to).1,
+            _ => &self.payer,
+        };
+        let grant = match priority {
+            Priority::Urgent => Some(traffic.charge(*identity, frame.size())),
+            Priority::Bulk => traffic.try_overdraw(*identity, frame.size()),
+        };
+        if let Some(grant) = grant {
+            self.answers.push(priority, frame, Room { grant, _turn: None });
+        }
+    }
 }
+
+/// The open connections.
+#[derive(Default)]
+pub(crate) struct Callers(Mutex<HashMap<Connection, Arc<Connected>>>);
+
+/// Keeps a connection among the [`Callers`], until it is dropped.
+pub(crate) struct Registered<'a>(&'a Callers, Connection);
 
 impl Callers {
-    pub fn new(max_strangers: usize) -> Self {
-        Self { max_strangers, connected: Mutex::default() }
+    pub fn register(&self, connected: Arc<Connected>) -> Registered<'_> {
+        let connection = connected.caller.connection;
+        self.0.lock().insert(connection, connected);
+        Registered(self, connection)
     }
 
-    /// Adds or replaces `caller`, and hangs up on another if there are then too many.
-    pub fn admit(&self, caller: Connected) {
-        let Lane { class, source, connection } = caller.lane;
-        let mut connected = self.connected.lock();
-        connected.remove(&connection);
-        let is_stranger = class == Class::Stranger;
-        let is_rival = |it: &&Connected| it.lane.class == class && (is_stranger || it.lane.source == source);
-        let rivals: Vec<_> = connected.values().filter(is_rival).collect();
-        if rivals.len() >= if is_stranger { self.max_strangers } else { CONNECTIONS_PER_KEY } {
-            let mut held = HashMap::<u64, usize>::new();
-            rivals.iter().for_each(|rival| *held.entry(rival.lane.source).or_default() += 1);
-            let claim = |it: &&Connected| (usize::MAX - held[&it.lane.source], it.heard, it.lane.connection);
-            let idlest = rivals.into_iter().min_by_key(claim).map(|it| it.lane.connection);
-            idlest.and_then(|idlest| connected.remove(&idlest)).inspect(|it| it.hang_up.notify_one());
-        }
-        connected.insert(connection, caller);
-    }
-
-    pub fn remove(&self, connection: u64) {
-        self.connected.lock().remove(&connection);
-    }
-
-    pub fn heard(&self, connection: u64) {
-        self.connected.lock().entry(connection).and_modify(|caller| caller.heard = Some(Instant::now()));
-    }
-
-    pub fn outbox(&self, connection: u64) -> Option<Outbox> {
-        self.connected.lock().get(&connection).map(|caller| caller.outbox.clone())
-    }
-
-    pub fn lane(&self, connection: u64) -> Option<Lane> {
-        self.connected.lock().get(&connection).map(|caller| caller.lane)
+    pub fn get(&self, connection: Connection) -> Option<Arc<Connected>> {
+        self.0.lock().get(&connection).cloned()
     }
 
     pub fn count(&self, class: Class) -> usize {
-        self.connected.lock().values().filter(|caller| caller.lane.class == class).count()
+        self.0.lock().values().filter(|connected| connected.lane.class == class).count()
     }
+}
 
-    /// Hangs up on the strangers with the most unread answers, until the rest fit.
-    pub fn drop_slow_readers(&self) {
-        let connected = self.connected.lock();
-        let strangers = connected.values().filter(|caller| caller.lane.class == Class::Stranger);
-        let mut strangers: Vec<_> = strangers.map(|caller| (caller.outbox.queued(), caller)).collect();
-        strangers.sort_unstable_by_key(|&(unread, _)| unread);
-        let mut total = 0;
-        for (unread, caller) in strangers {
-            total += unread;
-            if total > STRANGERS_UNREAD_BYTES {
-                caller.hang_up.notify_one();
-            }
+impl Drop for Registered<'_> {
+    fn drop(&mut self) {
+        // Its queued messages keep it alive until their turn, and its unsent answers should not wait for that.
+        let connected = self.0.0.lock().remove(&self.1);
+        if let Some(connected) = connected {
+            connected.answers.clear();
         }
     }
 }

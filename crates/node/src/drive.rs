@@ -1,6 +1,7 @@
 //! The thread that runs the rules: one input at a time, and then each of its effects.
 
 use crate::{
+    answers::Room,
     disk::Storage,
     fair::{Closed, Lane},
     hub::{Hub, Work},
@@ -27,6 +28,9 @@ const TICKS_PER_QUEUE: u32 = 4;
 /// A tick also seems long if the process was paused in it.
 const LONGEST_REST: Duration = Duration::from_millis(500);
 
+/// Strangers get an eighth of this thread while listed gateways have work.
+const STRANGERS_SHARE: u32 = 8;
+
 pub(crate) type Links = BTreeMap<ValidatorId, Link>;
 
 /// Why the rules stopped being driven.
@@ -44,6 +48,8 @@ struct Driver<'a> {
     jobs: Jobs,
     pruner: Pruner,
     next_tick: Instant,
+    /// While the rules have the result of a lookup: the room that was set aside for its answer.
+    answers_room: Option<Room>,
 }
 
 /// Drives `machine` until it must end. By then all that it appended is durable, and the disk is at rest.
@@ -56,6 +62,7 @@ pub(crate) fn drive(machine: Box<dyn Machine>, log: Log, storage: &Arc<Storage>,
         jobs: Jobs::start(storage.clone()),
         pruner: Pruner::start(storage.clone(), keep_from(&*machine)),
         next_tick: Instant::now(),
+        answers_room: None,
         machine,
     };
     let mut flow = driver.handle(Lane::OWN, Input::Pruned(storage.log.held().start));
@@ -83,11 +90,13 @@ impl Driver<'_> {
             self.tick()?;
         }
         match self.hub.verified.pop(Some(self.next_tick)) {
-            Ok(Some(Work::Message(lane, input, _shares, _ahead))) => self.handle(lane, input),
+            Ok(Some(Work::Message(lane, input, _grant, _ahead))) => self.handle(lane, input),
             Ok(Some(Work::Disk(load, input))) if load == self.load => self.handle(Lane::OWN, input),
-            Ok(Some(Work::Found(load, lane, done))) if load == self.load => {
-                self.jobs.found(lane.connection);
-                self.handle(lane, Input::Done(done))
+            Ok(Some(Work::Found(load, lane, done, room))) if load == self.load => {
+                self.answers_room = Some(room);
+                let flow = self.handle(lane, Input::Done(done));
+                self.answers_room = None;
+                flow
             }
             Ok(Some(Work::Inspect(question))) => {
                 question(self.machine.validator());
@@ -121,6 +130,7 @@ impl Driver<'_> {
         }
         let took = started.elapsed();
         self.hub.verified.charge(lane, took);
+        self.hub.ration(&self.hub.verified, lane, STRANGERS_SHARE * took);
         self.hub.metrics.worked("rules", lane.class, took);
         self.hub.metrics.step.observe(took.as_secs_f64());
         Continue(())
@@ -131,7 +141,9 @@ impl Driver<'_> {
             Effect::Append(record) => self.writer.append(record),
             Effect::Sync => self.writer.sync(),
             Effect::Answer(connection, answer) => {
-                self.hub.callers.outbox(connection).inspect(|outbox| outbox.send(Frame::new(&answer)));
+                if let Some(connected) = self.hub.callers.get(connection) {
+                    connected.answer(self.hub, &answer, self.answers_room.take());
+                }
             }
             Effect::Ask(Audience::One(peer), ask) => {
                 self.links.get(&peer).inspect(|link| link.send(Frame::new(&ask)));

@@ -4,6 +4,8 @@
 //! source's connections. At each step, those with work waiting share alike, by the time that their work
 //! was measured to take. So nobody gains by opening more connections, no class can starve another, and
 //! whoever is alone gets everything. Time spent idle earns no credit.
+//!
+//! Strangers can also be made to rest, which bounds their share even of a queue that is otherwise idle.
 
 use parking_lot::{Condvar, Mutex};
 use std::{
@@ -13,6 +15,11 @@ use std::{
 
 /// How many idle sources or connections a branch remembers the debts of.
 const REMEMBERED: usize = 4096;
+
+/// Strangers may save up this much rest, so that one who asks seldom never waits.
+const SAVED_REST: Duration = Duration::from_millis(50);
+/// Work also seems long if the process was paused in it, so no rest is longer than this.
+const LONGEST_REST: Duration = Duration::from_secs(1);
 
 /// Whose work it is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -70,6 +77,8 @@ pub(crate) struct FairQueue<T> {
     /// `None` once it is closed.
     root: Mutex<Option<Branch<T>>>,
     filled: Condvar,
+    /// Strangers' work stays in the queue until this time.
+    rest_ends: Mutex<Instant>,
 }
 
 /// The queue was closed, as the validator is stopping.
@@ -77,7 +86,11 @@ pub(crate) struct Closed;
 
 impl<T> FairQueue<T> {
     pub fn new() -> Self {
-        Self { root: Mutex::new(Some(Branch::new())), filled: Condvar::new() }
+        Self {
+            root: Mutex::new(Some(Branch::new())),
+            filled: Condvar::new(),
+            rest_ends: Mutex::new(Instant::now()),
+        }
     }
 
     /// Adds `work`. Its lane is charged `estimate` as it leaves, so that it cannot take every thread at once.
@@ -99,6 +112,14 @@ impl<T> FairQueue<T> {
         }
     }
 
+    /// Keeps all strangers' work in the queue for `time` more.
+    pub fn rest_strangers(&self, time: Duration) {
+        let now = Instant::now();
+        let mut rest_ends = self.rest_ends.lock();
+        let from = now.checked_sub(SAVED_REST).unwrap_or(now).max(*rest_ends);
+        *rest_ends = (from + time).min(now + LONGEST_REST);
+    }
+
     /// Charges `lane` for time beyond the estimate.
     pub fn charge(&self, lane: Lane, time: Duration) {
         if let Some(root) = &mut *self.root.lock() {
@@ -118,12 +139,19 @@ impl<T> FairQueue<T> {
     pub fn pop(&self, deadline: Option<Instant>) -> Result<Option<T>, Closed> {
         let mut root = self.root.lock();
         loop {
-            if let Some((_, work)) = root.as_mut().ok_or(Closed)?.pop() {
+            let branch = root.as_mut().ok_or(Closed)?;
+            let now = Instant::now();
+            let rest_ends = Some(*self.rest_ends.lock()).filter(|&end| now < end);
+            branch.change(&[Class::Stranger as u64], |strangers| strangers.is_held = rest_ends.is_some());
+
+            if let Some((_, work)) = branch.pop() {
                 return Ok(Some(work));
             }
-            match deadline {
-                Some(deadline) if Instant::now() >= deadline => return Ok(None),
-                Some(deadline) => drop(self.filled.wait_until(&mut root, deadline)),
+            if deadline.is_some_and(|deadline| now >= deadline) {
+                return Ok(None);
+            }
+            match deadline.into_iter().chain(rest_ends).min() {
+                Some(wake) => drop(self.filled.wait_until(&mut root, wake)),
                 None => self.filled.wait(&mut root),
             }
         }

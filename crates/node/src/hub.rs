@@ -2,16 +2,19 @@
 
 use crate::{
     Config,
+    answers::Room,
+    budgets::Budgets,
     callers::Callers,
-    fair::{FairQueue, Lane},
+    fair::{Class, FairQueue, Lane},
     headway::{Ahead, Headway},
     metrics::Metrics,
-    verify::{Shares, Unverified},
+    verify::Unverified,
 };
 use lantern_core::{
     Time,
     validator::{Done, Input, Validator},
 };
+use lantern_net::Grant;
 use lantern_protocol::{
     Network,
     wire::{Rejection, Status},
@@ -21,17 +24,20 @@ use std::{
     fmt::Display,
     panic::{AssertUnwindSafe, catch_unwind},
     sync::Arc,
-    time::{Instant, SystemTime},
+    time::{Duration, Instant, SystemTime},
 };
+
+/// A listed gateway that has sent a batch this lately is taken to have work.
+const BUSY_FOR: Duration = Duration::from_secs(1);
 
 /// Something for the thread that runs the rules.
 pub(crate) enum Work {
     /// An ask or an answer.
-    Message(Lane, Input, Shares, Option<Ahead>),
+    Message(Lane, Input, Grant, Option<Ahead>),
     /// News from the disk, for the load with this number. After a reload it is no longer true.
     Disk(u64, Input),
-    /// A lookup ended, for the load with this number.
-    Found(u64, Lane, Done),
+    /// A lookup ended, for the load with this number. Its answer has room.
+    Found(u64, Lane, Done, Room),
     /// An operator's question.
     Inspect(Box<dyn FnOnce(&Validator) + Send>),
 }
@@ -42,12 +48,15 @@ pub(crate) struct Hub {
     pub unverified: Arc<FairQueue<Unverified>>,
     pub verified: FairQueue<Work>,
     pub headway: Arc<Headway>,
+    pub budgets: Budgets,
     pub callers: Callers,
     pub metrics: Metrics,
     /// What the rules last said of themselves, and when. Nothing while the ledger loads.
     pub status: Mutex<Option<(Status, Instant)>>,
     /// Why the rules would turn down any batch just now.
     pub rejects_batches: Mutex<Option<Rejection>>,
+    /// When a listed gateway last sent a batch.
+    pub last_listed_batch: Mutex<Option<Instant>>,
     started: Instant,
 }
 
@@ -58,7 +67,9 @@ impl Hub {
             headway: Headway::new(unverified.clone(), config.gateways.len()),
             unverified,
             verified: FairQueue::new(),
-            callers: Callers::new(config.max_strangers.get().into()),
+            budgets: Budgets::new(&config, &network),
+            callers: Callers::default(),
+            last_listed_batch: Mutex::default(),
             metrics: Metrics::new(&network),
             status: Mutex::default(),
             rejects_batches: Mutex::default(),
@@ -71,6 +82,18 @@ impl Hub {
     pub fn now(&self) -> Time {
         let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         Time { wall: wall.as_millis() as u64, steady: self.started.elapsed().as_millis() as u64 }
+    }
+
+    /// If `lane` is a stranger's, and listed gateways have work, makes all strangers in `queue` rest for `time`.
+    ///
+    /// Fair queueing alone would give strangers every idle moment. But work is not interrupted, so the next batch
+    /// would wait behind theirs, and what they leave behind, such as locks to finish, is charged to nobody.
+    pub fn ration<T>(&self, queue: &FairQueue<T>, lane: Lane, time: Duration) {
+        let gateways_have_work =
+            || self.last_listed_batch.lock().is_some_and(|sent| sent.elapsed() < BUSY_FOR);
+        if lane.class == Class::Stranger && gateways_have_work() {
+            queue.rest_strangers(time);
+        }
     }
 
     pub fn status(&self) -> Option<Status> {

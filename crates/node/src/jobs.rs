@@ -1,36 +1,64 @@
 //! The threads that run jobs.
 //!
-//! Lookups are for a caller: they run side by side, are charged to that caller, and are dropped when there
-//! are too many. The other jobs make and fetch checkpoints, and run in order on one thread.
+//! Lookups are for a caller, and run side by side. Each waits in its connection's task until there is room for
+//! its answer, so it ends with the connection, and a caller that reads nothing has nothing more read for it.
+//! The other jobs make and fetch checkpoints, and run in order on one thread.
 
 use crate::{
+    answers::Room,
+    budgets::Payer,
+    callers::Connected,
     disk::Storage,
-    fair::{FairQueue, Lane},
+    fair::{Class, FairQueue, Lane},
     hub::{Work, give_way, spawn},
 };
-use lantern_core::validator::{Connection, Done, Input, Job};
+use lantern_core::validator::{Done, Input, Job};
+use lantern_net::Grant;
 use std::{
-    collections::HashMap,
     sync::{Arc, mpsc},
     thread::JoinHandle,
     time::{Duration, Instant},
 };
+use tokio::{
+    sync::{Semaphore, mpsc::UnboundedReceiver},
+    task::JoinSet,
+};
 
-/// A connection may always have this many lookups under way.
-const ASSURED: usize = 4;
-/// It may have this many, while all connections together have fewer than `MAX_LOOKUPS`.
-const MAX_PER_CONNECTION: usize = 512;
-const MAX_LOOKUPS: usize = 2048;
+/// The room that is set aside for a lookup's answer. Pages stop at this size, and a usual chunk is no larger.
+const ANSWER_BYTES: usize = 2 << 20;
+
+/// How many of one connection's lookups may be between the disk and its socket. A stranger has so few that one
+/// connection cannot fill its address's share, and evict itself for reading slowly.
+const TURNS: usize = 8;
+const GATEWAYS_TURNS: usize = 64;
 
 const LOOKUP_ESTIMATE: Duration = Duration::from_micros(100);
+
+/// Strangers' lookups get a quarter of one thread while listed gateways have work.
+const STRANGERS_SHARE: u32 = 4;
+
+/// A lookup, on its way from the rules to a thread.
+pub(crate) struct Lookup {
+    job: Job,
+    lane: Lane,
+    payer: Payer,
+    /// The room that the job itself takes.
+    _grant: Grant,
+    queue: Arc<FairQueue<Ready>>,
+}
+
+/// A lookup that has room for its answer.
+struct Ready {
+    lookup: Lookup,
+    room: Room,
+    connected: Arc<Connected>,
+}
 
 pub(crate) struct Jobs {
     storage: Arc<Storage>,
     /// The rules keep only a few of these under way, which bounds it.
     in_order: mpsc::Sender<Job>,
-    lookups: Arc<FairQueue<(Lane, Job)>>,
-    under_way: HashMap<Connection, usize>,
-    total: usize,
+    lookups: Arc<FairQueue<Ready>>,
     threads: Vec<JoinHandle<()>>,
 }
 
@@ -51,27 +79,23 @@ impl Jobs {
             let (lookups, storage) = (lookups.clone(), storage.clone());
             spawn("lookup", move || look_up(&lookups, &storage))
         }));
-        Self { storage, in_order, lookups, under_way: HashMap::new(), total: 0, threads }
+        Self { storage, in_order, lookups, threads }
     }
 
     pub fn run(&mut self, job: Job) {
         let Some(connection) = job.lookup_for() else {
             return self.in_order.send(job).expect("its thread ends only when this sender is dropped");
         };
-        let Some(lane) = self.storage.hub.callers.lane(connection) else { return };
-        let own = self.under_way.entry(connection).or_default();
-        if *own < ASSURED || (*own < MAX_PER_CONNECTION && self.total < MAX_LOOKUPS) {
-            *own += 1;
-            self.total += 1;
-            self.lookups.push(lane, LOOKUP_ESTIMATE, (lane, job));
-        }
-    }
+        let hub = &self.storage.hub;
+        let Some(connected) = hub.callers.get(connection) else { return };
+        let (lane, payer) = match job.relayed_for() {
+            Some(author) => connected.bill_for_letter(hub, author),
+            None => (connected.lane, connected.payer.clone()),
+        };
 
-    /// Takes note that the rules have had the result of a lookup for `connection`.
-    pub fn found(&mut self, connection: Connection) {
-        self.total -= 1;
-        let own = self.under_way.remove(&connection).expect("the lookup was counted") - 1;
-        self.under_way.extend((own > 0).then_some((connection, own)));
+        // It takes over the room that its request had, which the rules are about to give back.
+        let grant = payer.traffic.charge(payer.identity, job.lookup_bytes());
+        connected.lookups.send(Lookup { job, lane, payer, _grant: grant, queue: self.lookups.clone() }).ok();
     }
 
     /// Drops the lookups that wait, and sees the other jobs through.
@@ -92,14 +116,42 @@ fn yielding(run: impl FnOnce() -> Done + Send + 'static) -> Done {
     thread.join().expect("a panic ends the process")
 }
 
-fn look_up(lookups: &FairQueue<(Lane, Job)>, storage: &Storage) {
+/// Hands each of a connection's `lookups` to the threads, once there is room for its answer.
+pub(crate) async fn start_lookups(connected: &Arc<Connected>, mut lookups: UnboundedReceiver<Lookup>) {
+    let turns = if connected.lane.class == Class::Gateway { GATEWAYS_TURNS } else { TURNS };
+    let turns = Arc::new(Semaphore::new(turns));
+    let mut waiting = JoinSet::new();
+    while let Some(lookup) = lookups.recv().await {
+        waiting.spawn(start_lookup(lookup, connected.clone(), turns.clone()));
+        while waiting.try_join_next().is_some() {}
+    }
+}
+
+async fn start_lookup(lookup: Lookup, connected: Arc<Connected>, turns: Arc<Semaphore>) {
+    // One that is charged to a letter's author takes nothing of the carrier's.
+    let is_carriers = lookup.payer.identity == connected.payer.identity;
+    let turn = if is_carriers { turns.acquire_owned().await.ok() } else { None };
+    let grant = lookup.payer.lookups.take(lookup.payer.identity, ANSWER_BYTES).await;
+
+    let queue = lookup.queue.clone();
+    queue.push(lookup.lane, LOOKUP_ESTIMATE, Ready { lookup, room: Room { grant, _turn: turn }, connected });
+}
+
+fn look_up(lookups: &FairQueue<Ready>, storage: &Storage) {
     let hub = &storage.hub;
-    while let Ok(Some((lane, job))) = lookups.pop(None) {
-        let started = Instant::now();
-        let done = job.run(&hub.network, storage);
+    while let Ok(Some(Ready { lookup, mut room, connected })) = lookups.pop(None) {
+        if connected.is_closed() {
+            continue;
+        }
+
+        let (started, lane) = (Instant::now(), lookup.lane);
+        let done = lookup.job.run(&hub.network, storage);
+        room.grant.resize(done.answer_bytes());
+
         let took = started.elapsed();
         lookups.charge(lane, took.saturating_sub(LOOKUP_ESTIMATE));
+        hub.ration(lookups, lane, STRANGERS_SHARE * took);
         hub.metrics.worked("lookup", lane.class, took);
-        hub.verified.push(lane, Duration::ZERO, Work::Found(storage.load, lane, done));
+        hub.verified.push(lane, Duration::ZERO, Work::Found(storage.load, lane, done, room));
     }
 }

@@ -7,10 +7,12 @@
 //!    └─────────────────────┘       pruner    keeps to the disk budget
 //! ```
 //!
-//! The first two arrows are fair queues, and a message holds a share of its connection's budget until the
-//! rules have taken it. So memory is bounded, and whoever floods waits behind their own flood.
+//! `listen` decides who gets a connection. The first two arrows are fair queues, and whatever is in a queue holds
+//! room in the `budgets` of whoever caused it. So memory is bounded, and whoever floods waits behind their own flood.
 
 mod admin;
+mod answers;
+mod budgets;
 mod callers;
 mod config;
 mod disk;
@@ -19,6 +21,7 @@ mod fair;
 mod headway;
 mod hub;
 mod jobs;
+mod listen;
 mod metrics;
 mod process;
 mod pruner;

@@ -1,6 +1,6 @@
 //! What a validator tells Prometheus. `deploy/alerts.yml` says which values should wake someone.
 
-use crate::{callers::Callers, fair::Class};
+use crate::{budgets::Budgets, callers::Callers, fair::Class};
 use lantern_core::validator::Event;
 use lantern_protocol::{
     Network,
@@ -28,6 +28,7 @@ pub(crate) struct Metrics {
     invalid: Labelled<1, Counter>,
     work: Labelled<2, Counter<f64, AtomicU64>>,
     connections: Labelled<1, Gauge>,
+    held: Labelled<1, Gauge>,
     events: Labelled<1, Counter>,
     pub damaged: Counter,
     pub links: Gauge,
@@ -69,10 +70,15 @@ impl Metrics {
             invalid: add(it, "invalid_messages", "Messages that were malformed or wrongly signed"),
             work: add(it, "work_seconds", "Time spent on messages, by stage and by whose they were"),
             connections: add(it, "connections", "Incoming connections"),
+            held: add(
+                it,
+                "held_bytes",
+                "Memory that is charged to callers: requests, lookups and unsent answers",
+            ),
             events: add(it, "events", "Times that the rules took each path"),
             damaged: add(it, "damaged_reads", "Reads of the log that found damage"),
             links: add(it, "links", "Links to peers that are up"),
-            shed: add(it, "shed_batches", "Batches refused as busy, after waiting too long"),
+            shed: add(it, "shed_batches", "Batches from others than listed gateways that waited too long"),
             unvoted: add(
                 it,
                 "unvoted_batches",
@@ -111,7 +117,10 @@ impl Metrics {
     }
 
     /// All of them, as OpenMetrics text. There is no `status` while the ledger loads.
-    pub fn render(&self, callers: &Callers, status: Option<&Status>) -> String {
+    pub fn render(&self, callers: &Callers, budgets: &Budgets, status: Option<&Status>) -> String {
+        for (class, bytes) in budgets.held() {
+            self.held.get_or_create(&[("class", class)]).set(bytes as i64);
+        }
         for class in [Class::Gateway, Class::Peer, Class::Stranger] {
             self.connections.get_or_create(&[("class", class.name())]).set(callers.count(class) as i64);
             // A counter must be seen at zero, or its first rise is missed.

@@ -4,13 +4,15 @@ use crate::{
     Config, admin,
     drive::{Ending, Links, drive},
     hub::{Hub, spawn},
+    listen,
     restore::{self, Loaded},
     serve, verify, writer,
 };
 use lantern_core::validator::{Identity, Machine, PARKED_BYTES, Record, Validator};
-use lantern_net::{Acceptor, FileError, KeyFile, NetworkFolder, bind, stop_signal, widen};
+use lantern_net::{FileError, KeyFile, NetworkFolder, bind, stop_signal, widen};
 use lantern_protocol::{Address, Digest, ValidatorId};
 use lantern_store::{Setup, Store};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::{io, net::SocketAddr, path::PathBuf, sync::Arc};
 use tokio::{
     net::{TcpListener, TcpSocket},
@@ -22,7 +24,6 @@ use tokio::{
 const MEMO: usize = 1 << 20;
 
 const LARGEST_SEGMENT: u64 = 32 << 20;
-const BACKLOG: u32 = 1024;
 
 /// Why a validator could not start.
 #[derive(Debug, thiserror::Error)]
@@ -107,6 +108,7 @@ pub async fn run_wrapped(
     wrap: impl FnMut(Validator, &Identity) -> Box<dyn Machine> + Send + 'static,
 ) -> Result<(), Error> {
     let stop = stop_signal()?;
+    raise_file_limit();
     let files = Files::load(&config)?;
     let store = Store::lock(files.setup.clone())?;
     // It does not listen yet: while the ledger loads, callers are better refused than kept.
@@ -150,7 +152,7 @@ fn live(
     mut wrap: impl FnMut(Validator, &Identity) -> Box<dyn Machine>,
 ) -> Result<(), Error> {
     let mut loaded = restore::load(hub, &store, &files.identity, 0)?;
-    let (_runtime, links) = connect(hub, files, socket)?;
+    let (_runtimes, links) = connect(hub, files, socket)?;
     loop {
         let Loaded { validator, log, storage } = loaded;
         let Ending::Reload { resumes } = drive(wrap(validator, &files.identity), log, &storage, &links)
@@ -164,14 +166,25 @@ fn live(
     }
 }
 
-fn connect(hub: &Arc<Hub>, files: &Files, socket: TcpSocket) -> Result<(Runtime, Links), Error> {
+fn connect(hub: &Arc<Hub>, files: &Files, socket: TcpSocket) -> Result<(Vec<Runtime>, Links), Error> {
     let Identity { network, me, key, .. } = &files.identity;
     let mut builder = runtime::Builder::new_multi_thread();
     let runtime = builder.worker_threads(hub.config.threads().io).thread_name("io").enable_all().build()?;
-    let _entered = runtime.enter();
-    let listener = socket.listen(BACKLOG).map_err(|error| Error::Listen(hub.config.listen, error))?;
-    tokio::spawn(serve::listen(hub.clone(), listener, Acceptor::new(key)));
-    tokio::spawn(serve::drop_slow_readers(hub.clone()));
-    let dial = |peer| (peer, serve::dial(hub.clone(), peer, files.folder.dialer(peer, Some(key))));
-    Ok((runtime, network.validators().filter(|peer| peer != me).map(dial).collect()))
+    let listening = listen::start(hub, socket, key, runtime.handle().clone());
+    let listening = listening.map_err(|error| Error::Listen(hub.config.listen, error))?;
+
+    let dial = |peer| {
+        let _entered = runtime.enter();
+        (peer, serve::dial(hub.clone(), peer, files.folder.dialer(peer, Some(key))))
+    };
+    let links = network.validators().filter(|peer| peer != me).map(dial).collect();
+    Ok((listening.into_iter().chain([runtime]).collect(), links))
+}
+
+/// Strangers may hold over 2,000 sockets, and a usual limit on open files is 1,024. The log must still open its own.
+fn raise_file_limit() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::warn!(%error, "cannot raise the limit on open files");
+    }
 }

@@ -4,13 +4,16 @@
 //! certificate never overtakes its batch. Only a *shortcut* jumps the queue, to join its batch if that is still
 //! waiting. A vouch spares the batch its signatures. The gateway's last certificate spares it the vote too.
 //! So a validator that keeps up does everything itself, and one that falls behind as much as it has time for.
+//!
+//! A letter is not its carrier's message, so it keeps no order with those, and waits in a lane of its own.
 
 use crate::{
+    callers::Connected,
     fair::{Class, FairQueue, Lane},
     hub::{Hub, Work, give_way},
 };
-use lantern_core::validator::{Caller, Input};
-use lantern_net::{Frame, Grant, Outbox};
+use lantern_core::validator::Input;
+use lantern_net::Grant;
 use lantern_protocol::{
     Entry, Invalid, Network, ValidatorId, Verified, Verify, decode,
     wire::{Answer, Ask, Rejection, Reply, Request},
@@ -30,18 +33,25 @@ const TIME_PER_BYTE: Duration = Duration::from_nanos(10);
 const FINE: u32 = 100;
 const LEAST_FINE: Duration = Duration::from_millis(50);
 
-/// A batch that has waited this long with no shortcut is refused unread: the whole network is overloaded.
+/// Strangers get a quarter of one thread while listed gateways have work. That is about 4,000 lone transfers a
+/// second, or 35,000 in batches.
+const STRANGERS_SHARE: u32 = 4;
+
+/// A batch that has waited this long is refused unread, unless it is a listed gateway's. That gateway's window
+/// bounds its queue, and it would only send the same transfers again.
 const SHED_AFTER: Duration = Duration::from_secs(1);
 
 /// The byte after an ask's id, by which these are known without the cost of decoding them.
 const BATCH: u8 = 0;
 const CERTIFICATE: u8 = 1;
+const DELIVERY: u8 = 2;
+const LETTER: u8 = 14;
 const VOUCH: u8 = 22;
 
 /// Which way a connection was dialled, and so what comes in on it.
 pub(crate) enum Origin {
-    /// Someone called, and asks. If it is a validator, this is which.
-    Caller(Option<ValidatorId>, Outbox),
+    /// Someone called, and asks.
+    Caller(Arc<Connected>),
     /// This validator was called, and answers.
     Callee(ValidatorId),
 }
@@ -63,18 +73,17 @@ struct Order {
     messages: VecDeque<Option<Option<Work>>>,
 }
 
-/// The room that a message takes, in its connection's budget and perhaps in a shared one.
-pub(crate) type Shares = [Option<Grant>; 2];
-
-type Shortcut = (Vec<u8>, Shares);
+type Shortcut = (Vec<u8>, Grant);
 
 /// A message that waits to be verified.
 pub(crate) struct Unverified {
     inlet: Arc<Inlet>,
-    number: u64,
+    lane: Lane,
+    /// Its place in its connection's order, unless it is a letter.
+    number: Option<u64>,
     arrived: Instant,
     bytes: Vec<u8>,
-    shares: Shares,
+    grant: Grant,
 }
 
 impl Inlet {
@@ -88,15 +97,22 @@ impl Inlet {
         })
     }
 
-    pub fn receive(self: &Arc<Self>, hub: &Hub, bytes: Vec<u8>, shares: Shares) {
+    pub fn receive(self: &Arc<Self>, hub: &Hub, bytes: Vec<u8>, grant: Grant) {
         hub.metrics.received(self.lane.class, bytes.len());
+        if let (Origin::Caller(carrier), Some(author)) = (&self.origin, author_of_letter(&bytes)) {
+            return self.receive_letter(hub, carrier, author, bytes, grant);
+        }
+
         // Only listed gateways may vouch. If more than f validators ever lie, they still cannot forge a
         // sender's signature without one.
         match peek(&bytes).filter(|_| self.lane.class == Class::Gateway) {
-            Some((id, BATCH)) => drop(self.waiting.lock().entry(id).or_default()),
+            Some((id, BATCH)) => {
+                *hub.last_listed_batch.lock() = Some(Instant::now());
+                self.waiting.lock().entry(id).or_default();
+            }
             Some((id, request @ (VOUCH | CERTIFICATE))) => match self.waiting.lock().get_mut(&id) {
                 Some(shortcut) if shortcut.is_none() || request == CERTIFICATE => {
-                    return *shortcut = Some((bytes, shares));
+                    return *shortcut = Some((bytes, grant));
                 }
                 _ if request == VOUCH => return,
                 _ => {}
@@ -107,8 +123,40 @@ impl Inlet {
         let number = order.first + order.messages.len() as u64;
         order.messages.push_back(None);
         drop(order);
-        let message = Unverified { inlet: self.clone(), number, arrived: Instant::now(), bytes, shares };
-        hub.unverified.push(self.lane, estimate(&message.bytes), message);
+        self.queue(hub, self.lane, Some(number), bytes, grant);
+    }
+
+    /// Moves a letter to the bill of whoever pays for it. To wait for that room would hold up the carrier's own
+    /// requests, so a letter that has none is dropped.
+    fn receive_letter(
+        self: &Arc<Self>,
+        hub: &Hub,
+        carrier: &Connected,
+        author: ValidatorId,
+        bytes: Vec<u8>,
+        carriers: Grant,
+    ) {
+        let (lane, payer) = carrier.bill_for_letter(hub, author);
+        let is_carriers = payer.identity == carrier.payer.identity;
+        let grant =
+            if is_carriers { Some(carriers) } else { payer.traffic.try_take(payer.identity, bytes.len()) };
+        if let Some(grant) = grant {
+            self.queue(hub, lane, None, bytes, grant);
+        }
+    }
+
+    fn queue(self: &Arc<Self>, hub: &Hub, lane: Lane, number: Option<u64>, bytes: Vec<u8>, grant: Grant) {
+        let message = Unverified { inlet: self.clone(), lane, number, arrived: Instant::now(), bytes, grant };
+        hub.unverified.push(lane, estimate(&message.bytes), message);
+    }
+
+    /// Whether `message` is of no use any more, because its caller has hung up. A certificate settles payments
+    /// whoever hears the answer, and a listed gateway's needs the batch before it.
+    fn has_abandoned(&self, message: &[u8]) -> bool {
+        let is_closed = matches!(&self.origin, Origin::Caller(connected) if connected.is_closed());
+        is_closed
+            && self.lane.class != Class::Gateway
+            && !matches!(peek(message), Some((_, CERTIFICATE | DELIVERY)))
     }
 
     /// How long the connection must now go unread, for the invalid messages that it has sent.
@@ -127,10 +175,13 @@ impl Inlet {
         }
     }
 
-    fn reject(&self, ask: &[u8], rejection: Rejection) {
-        if let (Origin::Caller(_, outbox), Some(id)) = (&self.origin, ask.first_chunk()) {
-            outbox
-                .send(Frame::new(&Answer { id: u64::from_le_bytes(*id), reply: Reply::Rejected(rejection) }));
+    fn reject(&self, hub: &Hub, ask: &[u8], rejection: Rejection) {
+        if let (Origin::Caller(connected), Some(id)) = (&self.origin, ask.first_chunk()) {
+            connected.answer(
+                hub,
+                &Answer { id: u64::from_le_bytes(*id), reply: Reply::Rejected(rejection) },
+                None,
+            );
         }
     }
 }
@@ -139,6 +190,12 @@ impl Inlet {
 fn peek(ask: &[u8]) -> Option<(u64, u8)> {
     let (id, request) = ask.split_first_chunk()?;
     Some((u64::from_le_bytes(*id), *request.first()?))
+}
+
+/// If `ask` is a letter, the validator that it claims to be from. The signer is the first field.
+fn author_of_letter(ask: &[u8]) -> Option<ValidatorId> {
+    let [_, _, _, _, _, _, _, _, LETTER, low, high, ..] = *ask else { return None };
+    Some(ValidatorId::from_le_bytes([low, high]))
 }
 
 /// Whether an invalid message is a letter that a validator did sign. Its carrier need not have read it, and
@@ -178,55 +235,75 @@ pub(crate) fn run(hub: &Hub) {
     // When cores are short the queue must form here, where vouches shorten it, and not before the rules.
     give_way(5);
     while let Ok(Some(message)) = hub.unverified.pop(None) {
-        let (inlet, number) = (message.inlet.clone(), message.number);
-        inlet.finish(number, verify(hub, message), &hub.verified);
+        let (inlet, lane, number) = (message.inlet.clone(), message.lane, message.number);
+        match (number, verify(hub, message)) {
+            (Some(number), outcome) => inlet.finish(number, outcome, &hub.verified),
+            (None, Some(work)) => hub.verified.push(lane, Duration::ZERO, work),
+            (None, None) => {}
+        }
     }
 }
 
-fn verify(hub: &Hub, Unverified { inlet, arrived, bytes, shares, .. }: Unverified) -> Option<Work> {
-    let (started, lane) = (Instant::now(), inlet.lane);
+fn verify(hub: &Hub, Unverified { inlet, lane, arrived, bytes, grant, .. }: Unverified) -> Option<Work> {
+    if inlet.has_abandoned(&bytes) {
+        return None;
+    }
+
+    let started = Instant::now();
     hub.metrics.verify_wait.observe((started - arrived).as_secs_f64());
     let batch = peek(&bytes).filter(|&(_, request)| request == BATCH);
     let shortcut = batch.and_then(|(id, _)| inlet.waiting.lock().remove(&id)?);
     // A validator that is catching up needs its cores for that.
     let rejection = batch.and_then(|_| *hub.rejects_batches.lock());
     if let (Origin::Caller(..), Some(rejection)) = (&inlet.origin, rejection) {
-        inlet.reject(&bytes, rejection);
+        inlet.reject(hub, &bytes, rejection);
         return None;
     }
-    let asked = |peer, ask| Input::Ask(Caller { connection: lane.connection, peer }, ask);
+
+    // Part of the rest begins now, or strangers' large batches could take every thread at once.
+    hub.ration(&hub.unverified, lane, STRANGERS_SHARE * estimate(&bytes));
+    let is_shed = batch.is_some() && lane.class != Class::Gateway && started - arrived > SHED_AFTER;
     let input = match (&inlet.origin, shortcut) {
-        (&Origin::Caller(peer, _), Some((shortcut, _shares))) => {
-            take_shortcut(hub, &bytes, &shortcut).map(|ask| asked(peer, ask))
+        (Origin::Caller(connected), Some((shortcut, _grant))) => {
+            take_shortcut(hub, &bytes, &shortcut).map(|ask| Input::Ask(connected.caller, ask))
         }
-        (Origin::Caller(..), None) if started - arrived > SHED_AFTER && batch.is_some() => {
+        (Origin::Caller(_), None) if is_shed => {
             hub.metrics.shed.inc();
-            inlet.reject(&bytes, Rejection::Busy);
+            inlet.reject(hub, &bytes, Rejection::Busy);
             return None;
         }
-        (&Origin::Caller(peer, _), None) => check(&bytes, &hub.network).map(|ask| asked(peer, ask)),
+        (Origin::Caller(connected), None) => {
+            check(&bytes, &hub.network).map(|ask| Input::Ask(connected.caller, ask))
+        }
         (&Origin::Callee(peer), _) => check(&bytes, &hub.network).map(|answer| Input::Answer(peer, answer)),
     };
     let took = started.elapsed();
-    hub.unverified.charge(lane, took.saturating_sub(estimate(&bytes)));
+    let unforeseen = took.saturating_sub(estimate(&bytes));
+    hub.unverified.charge(lane, unforeseen);
+    hub.ration(&hub.unverified, lane, STRANGERS_SHARE * unforeseen);
     hub.metrics.worked("verify", lane.class, took);
     match input {
         Ok(input) => {
             let ahead = (lane.class == Class::Gateway)
                 .then(|| hub.headway.add(lane.source as usize, bytes.len(), arrived));
-            Some(Work::Message(lane, input, shares, ahead))
+            Some(Work::Message(lane, input, grant, ahead))
         }
         Err(invalid) => {
+            let fine = LEAST_FINE.max(FINE * took);
+            let is_writers_fault = is_writers_fault(&bytes, &hub.network);
+            let culprit = if is_writers_fault { lane } else { inlet.lane };
             // Ever more rarely, so that a liar cannot fill the journal.
-            if hub.metrics.invalid(lane.class).is_power_of_two() && lane.class == Class::Peer {
-                tracing::warn!(peer = lane.source, %invalid, "a peer sent an invalid message");
+            if hub.metrics.invalid(culprit.class).is_power_of_two() && culprit.class == Class::Peer {
+                tracing::warn!(peer = culprit.source, %invalid, "a peer sent an invalid message");
             }
-            if !is_writers_fault(&bytes, &hub.network) {
-                let fine = LEAST_FINE.max(FINE * took);
+
+            if !is_writers_fault {
                 *inlet.fine.lock() += fine;
+                hub.unverified.fine(inlet.lane, fine);
+                inlet.reject(hub, &bytes, Rejection::Invalid(invalid));
+            } else if lane.class != inlet.lane.class {
                 hub.unverified.fine(lane, fine);
             }
-            inlet.reject(&bytes, Rejection::Invalid(invalid));
             None
         }
     }

@@ -15,7 +15,7 @@ pub use parts::{
 use crate::{
     Address, Certificate, Checkpoint, Counters, Cut, Digest, Entry, EntryId, Equivocation, Header, Mark,
     Millis, Position, Query, Read, Readout, Receipt, Signed, SignedBatch, Slot, StateClaim, UndecidedPage,
-    Vote,
+    ValidatorId, Vote,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -96,8 +96,9 @@ pub enum Request {
     Checkpoint,
     /// Send a manifest or a chunk. Gets [`Reply::Blob`].
     Blob(Digest),
-    /// Offers, for a few seconds, to carry letters. Gets any number of [`Reply::Letter`].
-    Relay,
+    /// Offers, for a few seconds, to carry letters to these validators, which are in rising order. Gets any number
+    /// of [`Reply::Letter`].
+    Relay(Vec<ValidatorId>),
     /// A letter from another validator. One that asks gets a [`Reply::Letter`] to carry back.
     Letter(Signed<Letter>),
     /// Validators only: list the feed. Gets [`Reply::Page`].

@@ -112,7 +112,7 @@ impl Attack {
     }
 
     fn await_request_for_report(&mut self) -> Option<u64> {
-        let offer = self.cluster.tell(self.cluster.client(), [VICTIM], Request::Relay);
+        let offer = self.cluster.tell(self.cluster.client(), [VICTIM], self.cluster.offer_to_relay());
         let end = self.cluster.now() + 4_000;
         while let (_, Reply::Letter(letter)) = self.cluster.await_reply(offer, end)? {
             let mail = decode(&letter.statement.mail);

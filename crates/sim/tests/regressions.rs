@@ -41,8 +41,8 @@ fn a_carrier_that_drops_letters_makes_no_peer_look_as_if_it_stalls() {
     while cluster.account(3, 2).balance < 40 {
         assert!(cluster.now() < 30_000);
         if cluster.now().is_multiple_of(100) {
-            cluster.tell(censor, [3], Request::Relay);
-            ids.push(cluster.tell(carrier, [3], Request::Relay));
+            cluster.tell(censor, [3], cluster.offer_to_relay());
+            ids.push(cluster.tell(carrier, [3], cluster.offer_to_relay()));
         }
         for id in ids.clone() {
             while let Some((_, Reply::Letter(letter))) = cluster.await_reply(id, cluster.now()) {

@@ -72,7 +72,7 @@ fn it_sends_a_gateway_signatures_to_check_and_requests_to_relay() {
     let mut cluster = cluster();
     let (gateway, signed) = (cluster.client(), batch(&cluster, 1));
     let certificate = cluster.collect(&signed, &HONEST, &[]);
-    let offer = cluster.tell(gateway, [LIAR], Request::Relay);
+    let offer = cluster.tell(gateway, [LIAR], cluster.offer_to_relay());
     for _ in 0..3 {
         cluster.tell(gateway, [LIAR], Request::Vote(signed.clone()));
         cluster.tell(gateway, [LIAR], Request::Certify(certificate.clone()));

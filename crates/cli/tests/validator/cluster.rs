@@ -157,6 +157,13 @@ impl Cluster {
         kill_process(Pid::from_child(&self.running[&id]), signal).unwrap();
     }
 
+    /// The most memory that it has had.
+    pub fn peak_memory_mib(&self, id: ValidatorId) -> u64 {
+        let status = fs::read_to_string(format!("/proc/{}/status", self.running[&id].id())).unwrap();
+        let kib = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB"));
+        kib.unwrap().trim().parse::<u64>().unwrap() >> 10
+    }
+
     /// How it exited, if it has.
     pub fn exit(&mut self, id: ValidatorId) -> Option<ExitStatus> {
         self.running.get_mut(&id).unwrap().try_wait().unwrap()

@@ -6,4 +6,5 @@ mod cluster;
 mod crashes;
 mod disks;
 mod operating;
+mod strangers;
 mod wire;

@@ -23,7 +23,14 @@ pub fn offer(context: &mut Context, mut behind: Vec<ValidatorId>) {
         let due = context.peers.relayed(validator).filter(|last| last.is_none_or(|at| now >= at + every));
         due.map(|last| *last = Some(now)).is_some()
     });
-    context.ask(behind, Request::Relay);
+    if behind.is_empty() {
+        return;
+    }
+
+    // A validator writes to every peer that is silent, and some are down for everyone. Letters to those would
+    // only be dropped here, after taking the link that its votes come back on.
+    let reachable = context.peers.up().filter(|&validator| context.peers.is_heard(validator, now)).collect();
+    context.ask(behind, Request::Relay(reachable));
 }
 
 pub fn carry(context: &mut Context, from: ValidatorId, letter: Signed<Letter>) {

@@ -24,8 +24,26 @@ pub type Connection = u64;
 pub struct Caller {
     /// Where answers go.
     pub connection: Connection,
-    /// The validator whose key the caller proved that it holds, if any.
-    pub peer: Option<ValidatorId>,
+    /// Whose connection that is.
+    pub source: Source,
+}
+
+/// Whom a caller's requests are charged to. Connections are free, so no limit that protects others is for one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Source {
+    /// A gateway whose key the operator listed, by its place in that list.
+    Gateway(u16),
+    /// A validator, which proved that it holds its key.
+    Validator(ValidatorId),
+    /// Anyone else, by a number that the driver derives from its network address.
+    Stranger(u64),
+}
+
+impl Source {
+    /// Which validator it is, if it is one.
+    pub fn validator(self) -> Option<ValidatorId> {
+        if let Self::Validator(id) = self { Some(id) } else { None }
+    }
 }
 
 /// Something that happened.

@@ -47,6 +47,14 @@ pub(super) enum Stored {
     Manifest { chunks: usize, missing: Vec<Digest> },
 }
 
+impl Done {
+    /// If it is a lookup's: about how long the answer is.
+    pub fn answer_bytes(&self) -> usize {
+        let Outcome::Reply(_, reply) = &self.0 else { return 0 };
+        borsh::object_length(reply).expect("counting cannot fail")
+    }
+}
+
 impl Job {
     pub(super) fn lookup(to: Return, lookup: Lookup) -> Self {
         Self(Work::Lookup(to, lookup))
@@ -87,6 +95,22 @@ impl Job {
     /// Every other job must run, one at a time and in order.
     pub fn lookup_for(&self) -> Option<super::Connection> {
         if let Work::Lookup(to, _) = &self.0 { Some(to.connection) } else { None }
+    }
+
+    /// If it is a lookup that a letter asked for: the validator that wrote the letter.
+    pub fn relayed_for(&self) -> Option<ValidatorId> {
+        let Work::Lookup(to, _) = &self.0 else { return None };
+        to.letter.map(|(author, _)| author)
+    }
+
+    /// If it is a lookup: the memory that it holds while it waits, beyond its own size.
+    pub fn lookup_bytes(&self) -> usize {
+        match &self.0 {
+            Work::Lookup(_, Lookup::Payments(accounts, ..)) => size_of_val(&accounts[..]),
+            Work::Lookup(_, Lookup::Notices(accounts, ..)) => size_of_val(&accounts[..]),
+            Work::Lookup(_, Lookup::Entries(records)) => size_of_val(&records[..]),
+            _ => 0,
+        }
     }
 
     /// Whether it should have a low priority. A job that always had one could starve, and the disk would fill.

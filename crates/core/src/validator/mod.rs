@@ -41,6 +41,7 @@ mod read;
 mod recent;
 mod record;
 mod rejoin;
+mod relays;
 mod restore;
 mod settle;
 mod sift;
@@ -49,7 +50,7 @@ mod turns;
 mod vote;
 mod waits;
 
-pub use driver::{Audience, Caller, Connection, Disk, Effect, Event, Input, Machine, Room, TICK};
+pub use driver::{Audience, Caller, Connection, Disk, Effect, Event, Input, Machine, Room, Source, TICK};
 pub use follow::poll_interval;
 pub use job::{Done, Job};
 pub use locks::Lock;
@@ -129,10 +130,10 @@ impl Machine for Validator {
         assert!(now.steady >= self.now.steady, "the steady clock never goes back");
         self.now = now;
         match input {
-            Input::Ask(..) if self.outbox.is_full() => {}
-            Input::Ask(Caller { connection, peer }, ask) => {
+            Input::Ask(caller, _) if self.outbox.is_full_for(caller.source) => {}
+            Input::Ask(Caller { connection, source }, ask) => {
                 let Ask { id, request } = ask.into_inner();
-                self.on_ask(Return { connection, id, letter: None }, peer, request);
+                self.on_ask(Return { connection, source, id, letter: None }, source.validator(), request);
             }
             Input::Answer(peer, answer) => {
                 self.post.hear(peer, now.steady);
@@ -181,7 +182,7 @@ impl Validator {
                 | R::Endorse(_)
         );
         let is_ready = match request {
-            R::Status | R::Relay | R::Letter(_) | R::Padding(_) | R::Vouch(_) => true,
+            R::Status | R::Relay(_) | R::Letter(_) | R::Padding(_) | R::Vouch(_) => true,
             // What these carry proves itself.
             R::Certify(_) | R::Checkpoint | R::Blob(_) => true,
             // If joining validators did not answer these, a whole cluster that restarts would deadlock.
@@ -229,7 +230,7 @@ impl Validator {
                 );
             }
             Request::Blob(name) => self.outbox.at_once(Effect::Job(Job::lookup(to, Lookup::Blob(name)))),
-            Request::Relay => self.post.offer(to, self.now.steady),
+            Request::Relay(reaches) => self.post.relays.offer(to, reaches, self.now.steady),
             Request::Letter(letter) => self.on_letter(to, letter),
             Request::Follow { from, checkpoint } => self.on_follow(to, from, checkpoint),
             Request::Fetch(ids) => self.on_fetch(to, &ids),

@@ -3,11 +3,12 @@
 //! The rule is blunt on purpose. A message waits for *every* record appended before it was made, so no
 //! handler has to work out which ones it relies on.
 
-use super::{Effect, Event, Record};
+use super::{Effect, Event, Record, Source};
 use std::collections::VecDeque;
 
-/// With more than this waiting for the disk, asks are dropped.
+/// With more messages than this waiting for the disk, or more bytes of answers, all asks are dropped.
 const MAX_HELD: usize = 16_384;
+const MAX_HELD_BYTES: usize = 64 << 20;
 
 #[derive(Debug, Default)]
 pub(super) struct Outbox {
@@ -20,7 +21,16 @@ pub(super) struct Outbox {
     /// The weight of all records since the base at start.
     written: u64,
     ready: VecDeque<Effect>,
-    held: VecDeque<(u64, Effect)>,
+    held: VecDeque<Held>,
+    held_bytes: usize,
+}
+
+#[derive(Debug)]
+struct Held {
+    /// It leaves once the records before this index are durable.
+    needs: u64,
+    bytes: usize,
+    effect: Effect,
 }
 
 impl Outbox {
@@ -46,8 +56,15 @@ impl Outbox {
         self.written
     }
 
-    pub fn is_full(&self) -> bool {
-        self.held.len() >= MAX_HELD
+    /// Whether so much waits for the disk that asks from `source` must be dropped. Strangers' go first, and then
+    /// validators', so neither can use a slow sync to shut out listed gateways.
+    pub fn is_full_for(&self, source: Source) -> bool {
+        let fraction = match source {
+            Source::Gateway(_) => 1,
+            Source::Validator(_) => 2,
+            Source::Stranger(_) => 4,
+        };
+        self.held.len() >= MAX_HELD / fraction || self.held_bytes >= MAX_HELD_BYTES / fraction
     }
 
     /// Appends `record`, and returns its index.
@@ -63,7 +80,13 @@ impl Outbox {
         if self.synced == self.end {
             self.ready.push_back(effect);
         } else {
-            self.held.push_back((self.end, effect));
+            let bytes = match &effect {
+                Effect::Answer(_, answer) => borsh::object_length(answer).expect("counting cannot fail"),
+                Effect::Job(job) => job.lookup_bytes(),
+                _ => 0,
+            };
+            self.held_bytes += bytes;
+            self.held.push_back(Held { needs: self.end, bytes, effect });
             self.sync();
         }
     }
@@ -87,8 +110,9 @@ impl Outbox {
     pub fn on_synced(&mut self, synced: u64) {
         assert!(synced <= self.end, "only what was appended can be synced");
         self.synced = self.synced.max(synced);
-        while let Some((_, effect)) = self.held.pop_front_if(|(needs, _)| *needs <= synced) {
-            self.ready.push_back(effect);
+        while let Some(held) = self.held.pop_front_if(|held| held.needs <= synced) {
+            self.held_bytes -= held.bytes;
+            self.ready.push_back(held.effect);
         }
     }
 

@@ -2,28 +2,27 @@
 //! the direct link is silent.
 //!
 //! P5 must hold for a sender that reaches a quorum whose members cannot reach each other. Letters are
-//! signed in both directions, so their carrier can drop or repeat them, and nothing else.
+//! signed in both directions, so their carrier can drop or repeat them, and nothing else. `relays` says who
+//! carries them, and who pays.
 
-use super::{Audience, Connection, Effect, Event, Validator};
-use crate::postage::Postage;
+use super::{Audience, Connection, Effect, Event, Source, Validator, relays::Relays};
 use lantern_protocol::{
     Millis, Signed, ValidatorId, decode, encode,
     wire::{Answer, Ask, Letter, Mail, Reply, Request},
 };
-use std::{cell::LazyCell, collections::VecDeque};
+use std::cell::LazyCell;
 
 /// A peer that has not answered for this long is taken to be out of reach.
 const SILENCE: Millis = 1_500;
 /// Batches go by letter only after this long. Signing them for every peer that is busy would feed an overload.
 const CUT_OFF: Millis = 4_000;
-/// How long an offer to carry letters stands.
-const OFFER: Millis = 5_000;
-const MAX_CARRIERS: usize = 16;
 
 /// The way back to whoever asked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Return {
     pub connection: Connection,
+    /// Whose connection that is.
+    pub source: Source,
     pub id: u64,
     /// If the ask came in a letter: who wrote it, and the id that it had inside.
     pub letter: Option<(ValidatorId, u64)>,
@@ -35,29 +34,18 @@ impl Return {
     }
 }
 
-/// Whoever has offered to carry letters.
-#[derive(Debug)]
-struct Carrier {
-    way: Return,
-    until: Millis,
-    postage: Postage,
-}
-
 #[derive(Debug)]
 pub(super) struct Post {
     last_id: u64,
     /// When each peer last answered on its own link.
     heard: Vec<Millis>,
-    /// They take turns, so that one liar cannot block all.
-    carriers: VecDeque<Carrier>,
-    /// The carrier that last brought an answer.
-    proven: Option<Connection>,
+    pub relays: Relays,
 }
 
 impl Post {
     /// `first_id` is unpredictable, so no answer from an earlier life can be replayed into this one.
     pub fn new(peers: usize, first_id: u64) -> Self {
-        Self { last_id: first_id, heard: vec![0; peers], carriers: VecDeque::new(), proven: None }
+        Self { last_id: first_id, heard: vec![0; peers], relays: Relays::default() }
     }
 
     pub fn new_id(&mut self) -> u64 {
@@ -77,47 +65,32 @@ impl Post {
     pub fn reaches(&self, peer: ValidatorId, now: Millis) -> bool {
         now < self.heard[usize::from(peer)] + SILENCE
     }
-
-    pub fn offer(&mut self, way: Return, now: Millis) {
-        let known = self.carriers.iter().position(|it| it.way.connection == way.connection);
-        let postage = known.and_then(|at| self.carriers.remove(at)).map(|it| it.postage).unwrap_or_default();
-        self.carriers.truncate(MAX_CARRIERS - 1);
-        self.carriers.push_front(Carrier { way, until: now + OFFER, postage });
-    }
-
-    /// The proven carrier, and the next of the others, if they can be paid. A letter that is lost counts against its
-    /// addressee, so turns alone would let one censor make every peer look as if it stalls.
-    fn carriers(&mut self, now: Millis, mut pay: impl FnMut(&mut Postage) -> bool) -> Vec<Return> {
-        self.carriers.retain(|it| now < it.until);
-        let is_proven = |it: &Carrier| Some(it.way.connection) == self.proven;
-        let next = self.carriers.iter().position(|it| !is_proven(it)).and_then(|at| self.carriers.remove(at));
-        let chosen = [self.proven, next.as_ref().map(|it| it.way.connection)];
-        self.carriers.extend(next);
-        let chosen = self.carriers.iter_mut().filter(|it| chosen.contains(&Some(it.way.connection)));
-        chosen.filter_map(|it| pay(&mut it.postage).then_some(it.way)).collect()
-    }
 }
 
 impl Validator {
     /// Answers, once the log is durable.
     pub(super) fn reply(&mut self, to: Return, reply: Reply) {
-        let effect = self.addressed(to, reply);
-        self.outbox.after_sync(effect);
+        if let Some(effect) = self.addressed(to, reply) {
+            self.outbox.after_sync(effect);
+        }
     }
 
     /// Answers with something drawn only from what is already durable.
     pub(super) fn reply_at_once(&mut self, to: Return, reply: Reply) {
-        let effect = self.addressed(to, reply);
-        self.outbox.at_once(effect);
+        if let Some(effect) = self.addressed(to, reply) {
+            self.outbox.at_once(effect);
+        }
     }
 
-    fn addressed(&self, to: Return, reply: Reply) -> Effect {
-        match to.letter {
-            None => Effect::Answer(to.connection, Answer { id: to.id, reply }),
-            Some((peer, id)) => {
-                to.carrying(self.sign(Letter { to: peer, mail: encode(&Mail::Answer(Answer { id, reply })) }))
-            }
-        }
+    /// The effect that sends `reply`, unless it answers a letter whose author cannot pay for it.
+    fn addressed(&mut self, to: Return, reply: Reply) -> Option<Effect> {
+        let Some((author, id)) = to.letter else {
+            return Some(Effect::Answer(to.connection, Answer { id: to.id, reply }));
+        };
+
+        let mail = encode(&Mail::Answer(Answer { id, reply }));
+        let is_paid = self.post.relays.pay_for_answer(&self.network, to, author, &mail, self.now.steady);
+        is_paid.then(|| to.carrying(self.sign(Letter { to: author, mail })))
     }
 
     /// Asks peers. Asking for their data reveals none of ours, so only the other requests wait for a sync.
@@ -137,9 +110,9 @@ impl Validator {
         // The postage may not last, and must not always go on the same dead peers.
         for peer in self.in_secret_order(peers.filter(is_silent)) {
             let mut letter = None;
-            for carrier in self
-                .post
-                .carriers(self.now.steady, |postage| postage.pay(&self.network, &mail, self.now.steady))
+            let now = self.now.steady;
+            for carrier in
+                self.post.relays.choose(peer, now, |postage| postage.pay(&self.network, &mail, now))
             {
                 let letter = letter.get_or_insert_with(|| self.sign(Letter { to: peer, mail: mail.clone() }));
                 effects.push(carrier.carrying(letter.clone()));
@@ -164,11 +137,13 @@ impl Validator {
             return;
         }
         match decode(&mail).expect("a verified letter decodes") {
+            Mail::Ask(Ask { request: Request::Fetch(_) | Request::Blob(_), .. })
+                if !self.post.relays.may_answer(carrier, signer, self.now.steady) => {}
             Mail::Ask(Ask { id, request }) => {
                 self.on_ask(Return { letter: Some((signer, id)), ..carrier }, Some(signer), request)
             }
             Mail::Answer(answer) => {
-                self.post.proven = Some(carrier.connection);
+                self.post.relays.prove(carrier.connection);
                 self.on_answer(signer, answer);
             }
         }

@@ -202,7 +202,8 @@ fn letters_are_carried_only_for_a_validator_that_keeps_saying_not_yet() {
         world.submit(0, 1, vec![world.transfer(1, sequence, 2, 1)]);
         world.run(1_000);
     }
-    let offers: Vec<_> = world.requests().filter(|(_, request)| **request == Request::Relay).collect();
+    let offers: Vec<_> =
+        world.requests().filter(|(_, request)| matches!(request, Request::Relay(_))).collect();
     assert!(!offers.is_empty() && offers.iter().all(|(to, _)| *to == [1]));
     assert!(hand_over(&mut world));
 

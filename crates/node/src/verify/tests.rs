@@ -1,5 +1,7 @@
 use super::*;
 use crate::Config;
+use lantern_core::validator::{Caller, Source};
+use lantern_net::Identity;
 use lantern_protocol::{
     Certificate, Digest, Genesis, Member, SecretKey, Signature, Signed, SignedBatch, SignedTransfer, State,
     Transfer, Vote, encode, wire::Letter,
@@ -25,11 +27,25 @@ fn hub() -> Hub {
     Hub::new(Config { gateways, ..Config::default() }, Network::new(genesis).unwrap().into())
 }
 
-fn dial(source: u64, connection: u64) -> Arc<Inlet> {
-    Inlet::new(
-        Lane { class: Class::Stranger, source, connection },
-        Origin::Caller(None, Outbox::new(1 << 20)),
-    )
+/// A connection that stays open.
+fn connect(hub: &Hub, source: Source, connection: u64) -> Arc<Inlet> {
+    let (connected, open) = Connected::new(hub, Caller { connection, source }, anyone());
+    std::mem::forget(open);
+    Inlet::new(connected.lane, Origin::Caller(connected))
+}
+
+fn anyone() -> Identity {
+    Identity::address([127, 0, 0, 1].into())
+}
+
+fn dial(hub: &Hub, source: u64, connection: u64) -> Arc<Inlet> {
+    connect(hub, Source::Stranger(source), connection)
+}
+
+fn send(hub: &Hub, inlet: &Arc<Inlet>, bytes: Vec<u8>) {
+    let Origin::Caller(connected) = &inlet.origin else { unreachable!() };
+    let grant = connected.payer.traffic.charge(anyone(), bytes.len());
+    inlet.receive(hub, bytes, grant);
 }
 
 fn next(hub: &Hub) -> Unverified {
@@ -38,14 +54,15 @@ fn next(hub: &Hub) -> Unverified {
 
 /// The fine for an invalid message.
 fn fine_for(hub: &Hub, inlet: &Arc<Inlet>, bytes: Vec<u8>) -> Duration {
-    inlet.receive(hub, bytes, [None, None]);
+    send(hub, inlet, bytes);
     assert!(verify(hub, next(hub)).is_none());
     inlet.take_fine()
 }
 
 #[test]
 fn a_carrier_is_not_fined_for_what_a_letters_writer_put_in_it() {
-    let (hub, carrier) = (hub(), dial(0, 0));
+    let hub = hub();
+    let carrier = dial(&hub, 0, 0);
     let letter = Signed::new(&hub.network, 3, &key(3), Letter { to: 0, mail: vec![0xff] });
     let forged = Signed { signer: 2, ..letter.clone() };
     let ask = |letter| encode(&Ask { id: 0, request: Request::Letter(letter) });
@@ -56,11 +73,11 @@ fn a_carrier_is_not_fined_for_what_a_letters_writer_put_in_it() {
 #[test]
 fn a_forger_that_dials_again_still_goes_last() {
     let (hub, forger, other) = (hub(), 0, 1);
-    fine_for(&hub, &dial(forger, 0), vec![0xff]);
-    dial(forger, 1).receive(&hub, vec![0xff], [None, None]);
+    fine_for(&hub, &dial(&hub, forger, 0), vec![0xff]);
+    send(&hub, &dial(&hub, forger, 1), vec![0xff]);
     // Together these are charged far more than the forgery took, and less than its fine.
-    let inlet = dial(other, 2);
-    (0..100).for_each(|_| inlet.receive(&hub, vec![0; 40_000], [None, None]));
+    let inlet = dial(&hub, other, 2);
+    (0..100).for_each(|_| send(&hub, &inlet, vec![0; 40_000]));
     assert!((0..100).all(|_| next(&hub).inlet.lane.source == other));
 }
 
@@ -77,21 +94,22 @@ fn forgery(hub: &Hub, id: u64, voters: u8) -> [Vec<u8>; 2] {
     [Request::Vote(signed), vouch].map(|request| encode(&Ask { id, request }))
 }
 
-fn dial_listed() -> Arc<Inlet> {
-    let lane = Lane { class: Class::Gateway, source: 0, connection: 0 };
-    Inlet::new(lane, Origin::Caller(None, Outbox::new(1 << 20)))
+fn listed() -> (Hub, Arc<Inlet>) {
+    let hub = hub();
+    let gateway = connect(&hub, Source::Gateway(0), 0);
+    (hub, gateway)
 }
 
 /// Whether the first of `messages` reaches the rules, if all arrive before any is begun.
 fn passes(hub: &Hub, inlet: &Arc<Inlet>, messages: impl IntoIterator<Item = Vec<u8>>) -> bool {
-    messages.into_iter().for_each(|bytes| inlet.receive(hub, bytes, [None, None]));
+    messages.into_iter().for_each(|bytes| send(hub, inlet, bytes));
     verify(hub, next(hub)).is_some()
 }
 
 #[test]
 fn a_vouch_spares_a_waiting_batch_its_signatures_however_long_it_waited() {
-    let (hub, gateway) = (hub(), dial_listed());
-    forgery(&hub, 7, 2).into_iter().for_each(|bytes| gateway.receive(&hub, bytes, [None, None]));
+    let (hub, gateway) = listed();
+    forgery(&hub, 7, 2).into_iter().for_each(|bytes| send(&hub, &gateway, bytes));
     let stale = Unverified { arrived: Instant::now() - 2 * SHED_AFTER, ..next(&hub) };
     assert!(verify(&hub, stale).is_some());
     assert!(gateway.waiting.lock().is_empty());
@@ -99,7 +117,7 @@ fn a_vouch_spares_a_waiting_batch_its_signatures_however_long_it_waited() {
 
 #[test]
 fn a_short_vouch_is_refused_and_fined() {
-    let (hub, gateway) = (hub(), dial_listed());
+    let (hub, gateway) = listed();
     assert!(!passes(&hub, &gateway, forgery(&hub, 7, 1)));
     assert!(gateway.take_fine() >= LEAST_FINE);
 }
@@ -107,12 +125,12 @@ fn a_short_vouch_is_refused_and_fined() {
 #[test]
 fn a_strangers_vouch_is_not_used() {
     let hub = hub();
-    assert!(!passes(&hub, &dial(0, 0), forgery(&hub, 7, 2)));
+    assert!(!passes(&hub, &dial(&hub, 0, 0), forgery(&hub, 7, 2)));
 }
 
 #[test]
 fn a_vouch_for_no_waiting_batch_is_not_kept() {
-    let (hub, gateway) = (hub(), dial_listed());
+    let (hub, gateway) = listed();
     let [batch, vouch] = forgery(&hub, 7, 2);
     let [_, for_another] = forgery(&hub, 8, 2);
     assert!(!passes(&hub, &gateway, [vouch, batch, for_another]));
@@ -141,15 +159,15 @@ fn next_request(hub: &Hub) -> Option<Request> {
 
 #[test]
 fn a_waiting_batch_and_its_last_certificate_are_settled_with_no_vote() {
-    let (hub, gateway) = (hub(), dial_listed());
-    certified(&hub, 7, 3).into_iter().for_each(|bytes| gateway.receive(&hub, bytes, [None, None]));
+    let (hub, gateway) = listed();
+    certified(&hub, 7, 3).into_iter().for_each(|bytes| send(&hub, &gateway, bytes));
     assert!(matches!(next_request(&hub), Some(Request::Deliver(Entry::Batch(..)))));
     assert!(matches!(hub.unverified.pop(Some(Instant::now())), Ok(None)));
 }
 
 #[test]
 fn that_certificate_is_checked() {
-    let (hub, gateway) = (hub(), dial_listed());
+    let (hub, gateway) = listed();
     assert!(!passes(&hub, &gateway, certified(&hub, 7, 2)));
     assert!(gateway.take_fine() >= LEAST_FINE);
 }
@@ -157,11 +175,11 @@ fn that_certificate_is_checked() {
 #[test]
 fn a_certificate_that_is_not_the_last_or_that_comes_late_keeps_its_place() {
     for id in [7, 8] {
-        let (hub, gateway) = (hub(), dial_listed());
+        let (hub, gateway) = listed();
         let [batch, certificate] = certified(&hub, id, 3);
-        gateway.receive(&hub, batch, [None, None]);
+        send(&hub, &gateway, batch);
         let begun = (id == 7).then(|| next_request(&hub));
-        gateway.receive(&hub, certificate, [None, None]);
+        send(&hub, &gateway, certificate);
         assert_eq!(begun.unwrap_or_else(|| next_request(&hub)), None, "the forgery is found");
         assert!(matches!(next_request(&hub), Some(Request::Certify(_))));
     }
@@ -170,22 +188,110 @@ fn a_certificate_that_is_not_the_last_or_that_comes_late_keeps_its_place() {
 #[test]
 fn a_gateway_that_the_rules_are_behind_on_holds_up_only_itself() {
     let hub = hub();
-    let caller = |class, source| {
-        Inlet::new(Lane { class, source, connection: 0 }, Origin::Caller(None, Outbox::new(1 << 20)))
-    };
-    let [liar, honest] = [0, 1].map(|source| caller(Class::Gateway, source));
-    let send =
-        |inlet: &Arc<Inlet>, request| inlet.receive(&hub, encode(&Ask { id: 0, request }), [None, None]);
+    let [liar, honest] = [0, 1].map(|gateway| connect(&hub, Source::Gateway(gateway), 0));
+    let send = |inlet: &Arc<Inlet>, request| send(&hub, inlet, encode(&Ask { id: 0, request }));
     let waiting = || hub.unverified.pop(Some(Instant::now())).ok().flatten().map(|it| it.inlet.lane);
 
     // Behind asks that are slow to answer, this can wait for the rules as long as its sender likes.
     send(&liar, Request::Padding(vec![0; 2 << 20]));
     let ahead = verify(&hub, next(&hub));
     send(&liar, Request::Status);
-    for other in [honest, caller(Class::Peer, 0)] {
+    for other in [honest, connect(&hub, Source::Validator(0), 0)] {
         send(&other, Request::Status);
         assert_eq!((waiting(), waiting()), (Some(other.lane), None));
     }
     drop(ahead);
     assert_eq!(waiting(), Some(liar.lane));
+}
+
+fn status() -> Vec<u8> {
+    encode(&Ask { id: 0, request: Request::Status })
+}
+
+fn letter_by(hub: &Hub, author: u8, mail: Vec<u8>) -> Vec<u8> {
+    let letter = Signed::new(&hub.network, author.into(), &key(author), Letter { to: 0, mail });
+    encode(&Ask { id: 0, request: Request::Letter(letter) })
+}
+
+fn try_next(hub: &Hub) -> Option<Unverified> {
+    hub.unverified.pop(Some(Instant::now())).ok().flatten()
+}
+
+#[test]
+fn letters_take_their_authors_time_and_room_and_not_a_listed_gateways() {
+    let (hub, gateway) = listed();
+    let letter = letter_by(&hub, 3, vec![0; 100_000]);
+    for _ in 0..1_000 {
+        send(&hub, &gateway, letter.clone());
+    }
+    let [(_, gateways), _, (_, relayed), _] = hub.budgets.held();
+    assert!(gateways == 0 && relayed <= 4 << 20, "{gateways} and {relayed}");
+
+    send(&hub, &gateway, letter_by(&hub, 2, Vec::new()));
+    send(&hub, &gateway, status());
+    let first = [(); 3].map(|()| next(&hub).lane).map(|lane| (lane.class, lane.source));
+    assert!(first.contains(&(Class::Gateway, 0)) && first.contains(&(Class::Peer, 2)), "{first:?}");
+}
+
+#[test]
+fn a_stranger_that_repeats_a_validators_letter_pays_for_it() {
+    let hub = hub();
+    send(&hub, &dial(&hub, 0, 0), letter_by(&hub, 3, Vec::new()));
+
+    let [.., (_, relayed), (_, strangers)] = hub.budgets.held();
+    assert!(relayed == 0 && strangers > 0);
+    assert_eq!(next(&hub).lane.class, Class::Stranger);
+}
+
+#[test]
+fn a_batch_that_has_waited_long_is_shed_unless_it_is_a_listed_gateways() {
+    for (source, shed) in [(Source::Gateway(0), 0), (Source::Stranger(0), 1)] {
+        let hub = hub();
+        let [batch, _] = forgery(&hub, 7, 0);
+        send(&hub, &connect(&hub, source, 0), batch);
+
+        verify(&hub, Unverified { arrived: Instant::now() - 2 * SHED_AFTER, ..next(&hub) });
+        assert_eq!(hub.metrics.shed.get(), shed);
+    }
+}
+
+#[test]
+fn the_requests_of_a_caller_that_has_hung_up_are_dropped_but_for_its_certificates() {
+    let hub = hub();
+    let (connected, open) =
+        Connected::new(&hub, Caller { connection: 0, source: Source::Stranger(0) }, anyone());
+    let inlet = Inlet::new(connected.lane, Origin::Caller(connected));
+    let [_, certificate] = certified(&hub, 7, 3);
+    send(&hub, &inlet, status());
+    send(&hub, &inlet, certificate);
+
+    drop(open);
+    assert_eq!(next_request(&hub), None);
+    assert!(matches!(next_request(&hub), Some(Request::Certify(_))));
+}
+
+#[test]
+fn strangers_rest_only_while_a_listed_gateway_has_work_and_never_for_good() {
+    let (hub, gateway) = listed();
+    let stranger = dial(&hub, 0, 1);
+    // This is charged enough for the longest rest.
+    let costly = encode(&Ask { id: 0, request: Request::Padding(vec![0; 32 << 20]) });
+    let work = || {
+        send(&hub, &stranger, costly.clone());
+        send(&hub, &stranger, status());
+        let message = next(&hub);
+        let began = Instant::now();
+        verify(&hub, message);
+        began
+    };
+
+    work();
+    assert!(try_next(&hub).is_some());
+
+    *hub.last_listed_batch.lock() = Some(Instant::now() + Duration::from_secs(3600));
+    let began = work();
+    send(&hub, &gateway, status());
+    let lanes = [(); 2].map(|()| next(&hub).lane);
+    assert!(lanes.contains(&gateway.lane) && lanes.contains(&stranger.lane));
+    assert!(began.elapsed() >= Duration::from_secs(1));
 }

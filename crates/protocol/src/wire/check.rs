@@ -23,6 +23,10 @@ impl Verify for Ask {
             Request::Notices { recipients, .. } => require(recipients.len() <= MAX_NOTICED, Invalid::Size),
             Request::Payments { accounts, .. } => require(accounts.len() <= MAX_WATCHED, Invalid::Size),
             Request::Letter(letter) => verify_letter(letter, network),
+            Request::Relay(reaches) => {
+                require(reaches.len() <= network.size(), Invalid::Size)?;
+                require(reaches.is_sorted(), Invalid::Order)
+            }
             Request::Fetch(ids) => require(ids.len() <= MAX_PAGE, Invalid::Size),
             Request::Proofs(proofs) => {
                 require(proofs.len() <= MAX_BATCH, Invalid::Size)?;
@@ -39,7 +43,6 @@ impl Verify for Ask {
             | Request::Status
             | Request::Checkpoint
             | Request::Blob(_)
-            | Request::Relay
             | Request::Padding(_)
             | Request::Follow { .. }
             | Request::Report { .. } => Ok(()),
@@ -103,11 +106,38 @@ fn conflict(refusal: &Refusal) -> Option<&SignedTransfer> {
 fn verify_letter(letter: &Signed<Letter>, network: &Network) -> Result<(), Invalid> {
     letter.verify(network)?;
     match decode(&letter.statement.mail)? {
-        Mail::Ask(Ask { request: Request::Letter(_), .. })
-        | Mail::Answer(Answer { reply: Reply::Letter(_), .. }) => Err(Invalid::Encoding),
-        Mail::Ask(ask) => ask.verify(network),
-        Mail::Answer(answer) => answer.verify(network),
+        Mail::Ask(ask) if may_be_relayed(&ask.request) => ask.verify(network),
+        Mail::Answer(answer) if may_be_relayed_back(&answer.reply) => answer.verify(network),
+        Mail::Ask(_) | Mail::Answer(_) => Err(Invalid::Encoding),
     }
+}
+
+/// Whether validators ask this of each other. A client's request in a letter would take the places, such as open
+/// reads, of the gateway that carried it.
+fn may_be_relayed(request: &Request) -> bool {
+    use Request as R;
+    match request {
+        R::Vote(_) | R::Certify(_) | R::Deliver(_) | R::Finish(_) | R::Proofs(_) => true,
+        R::Follow { .. } | R::Fetch(_) | R::Report { .. } => true,
+        R::Propose(_) | R::Endorse(_) | R::Blob(_) => true,
+        R::Receipt(_) | R::Look(_) | R::Read(_) | R::Meet(_) | R::Undecided(..) => false,
+        R::Payments { .. } | R::Notices { .. } | R::Export(_) | R::Status | R::Checkpoint => false,
+        R::Relay(_) | R::Letter(_) | R::Padding(_) | R::Vouch(_) => false,
+    }
+}
+
+fn may_be_relayed_back(reply: &Reply) -> bool {
+    use Reply as R;
+    matches!(
+        reply,
+        R::Vote { .. }
+            | R::Delivered(_)
+            | R::Page(_)
+            | R::Entries(_)
+            | R::Report(_)
+            | R::Blob(_)
+            | R::Rejected(_)
+    )
 }
 
 impl Verify for Report {

@@ -272,8 +272,8 @@ impl Statement for Letter {
 /// What a letter holds.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Mail {
-    /// A request, other than a letter.
+    /// A request, of a kind that validators make of each other.
     Ask(Ask),
-    /// A reply, other than a letter.
+    /// A reply to one.
     Answer(Answer),
 }

@@ -141,7 +141,7 @@ const REQUESTS: &[Sample<Request>] = &[
     |_| Request::Status,
     |_| Request::Checkpoint,
     |_| Request::Blob(Digest::default()),
-    |_| Request::Relay,
+    |_| Request::Relay(vec![0, 1]),
     |forger| {
         let request = Request::Finish(forger.batch());
         Request::Letter(forger.letter(&Mail::Ask(Ask { id: 1, request })))
@@ -192,7 +192,7 @@ const REPLIES: &[Sample<Reply>] = &[
     |_| Reply::Status(status()),
     |forger| Reply::Checkpoint(Some(forger.checkpoint())),
     |_| Reply::Blob(vec![1]),
-    |forger| Reply::Letter(forger.letter(&Mail::Ask(Ask { id: 1, request: Request::Relay }))),
+    |forger| Reply::Letter(forger.letter(&Mail::Ask(Ask { id: 1, request: Request::Fetch(Vec::new()) }))),
     |forger| {
         let checkpoint = Some(forger.checkpoint());
         Reply::Page(Box::new(Page { entries: vec![], until: START, needs: 0, checkpoint, end: None }))
@@ -235,7 +235,7 @@ fn signatures_in_request(request: &Request) -> usize {
         | Request::Status
         | Request::Checkpoint
         | Request::Blob(_)
-        | Request::Relay
+        | Request::Relay(_)
         | Request::Follow { .. }
         | Request::Fetch(_)
         | Request::Report { .. }

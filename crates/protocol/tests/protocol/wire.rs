@@ -37,6 +37,8 @@ fn oversized_and_forged_requests_are_refused() {
         ("too long a fetch", ask(Request::Fetch(vec![Digest::default(); MAX_PAGE + 1])), Size),
         ("too few votes", ask(Request::Certify(spoilt(&receipts::uneven(), |it| it.votes.clear()))), Quorum),
         ("a forgery in a letter", ask(letter(&Mail::Ask(forged))), Root),
+        ("a client's request in a letter", ask(letter(&Mail::Ask(read(1)))), Encoding),
+        ("an offer to reach more validators than there are", ask(Request::Relay(vec![0; 2_000])), Size),
         ("a letter in a letter", ask(letter(&nested)), Encoding),
     ]);
 }

@@ -21,6 +21,11 @@ impl Cluster {
         self.validators().end
     }
 
+    /// An offer to carry letters to every validator.
+    pub fn offer_to_relay(&self) -> Request {
+        Request::Relay(self.validators().collect())
+    }
+
     /// A batch of `transfers`, issued now.
     pub fn batch(&self, transfers: &[SignedTransfer]) -> SignedBatch {
         SignedBatch::new(self.time(self.client()).wall, transfers.to_vec()).expect("the transfers form runs")

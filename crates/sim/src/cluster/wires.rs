@@ -2,7 +2,7 @@
 
 use super::{Cluster, Happening, Party};
 use borsh::{BorshDeserialize, BorshSerialize};
-use lantern_core::validator::{Caller, Connection};
+use lantern_core::validator::{Caller, Connection, Source};
 use lantern_protocol::{
     Millis, ValidatorId, Verified, Verify, decode,
     wire::{Answer, Ask, MAX_FRAME, Reply},
@@ -21,6 +21,8 @@ pub(super) struct Wires {
     pub cuts: BTreeSet<(Party, Party)>,
     /// Who reaches a validator's twin when it dials the validator.
     pub diverted: BTreeMap<(Party, ValidatorId), Party>,
+    /// The clients that validators know as listed gateways.
+    listed: BTreeSet<Party>,
     /// When the last message arrives, by sender and then by receiver. Only stragglers are out of order.
     arrivals: Vec<Vec<Millis>>,
     reported_locks: usize,
@@ -39,13 +41,24 @@ impl Cluster {
         self.wires.reported_locks
     }
 
+    /// Has every validator treat `client` as a gateway that its operator listed.
+    pub fn list(&mut self, client: Party) {
+        self.wires.listed.insert(client);
+    }
+
     /// Sends a request under an id that the caller chose.
     pub fn send(&mut self, from: Party, to: impl IntoIterator<Item = ValidatorId>, ask: &Ask) {
         self.watch_ask(from, ask);
         let Some(ask) = self.frame(from, ask).map(Rc::new) else { return };
+        let is_listed = self.wires.listed.contains(&from);
         let station = self.station(from);
         let connection = Connection::from(station.life) << Party::BITS | Connection::from(from);
-        let caller = Caller { connection, peer: station.host.as_ref().map(|host| host.id) };
+        let source = match &station.host {
+            Some(host) => Source::Validator(host.id),
+            None if is_listed => Source::Gateway(from),
+            None => Source::Stranger(from.into()),
+        };
+        let caller = Caller { connection, source };
         for validator in to {
             let to = self.wires.diverted.get(&(from, validator)).copied().unwrap_or(validator);
             for at in self.arrivals(from, to).into_iter().flatten() {

@@ -89,7 +89,8 @@ fn letters_written_among(validators: ValidatorId) -> (usize, usize) {
     let mut costs = Vec::new();
     // An offer that is renewed must not renew the allowance.
     for _ in 0..span / 500 {
-        let (offer, end) = (cluster.tell(cluster.client(), [0], Request::Relay), cluster.now() + 500);
+        let (offer, end) =
+            (cluster.tell(cluster.client(), [0], cluster.offer_to_relay()), cluster.now() + 500);
         while let Some((_, Reply::Letter(letter))) = cluster.await_reply(offer, end) {
             costs.push(128 + letter.statement.mail.len());
         }

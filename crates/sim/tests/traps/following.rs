@@ -50,7 +50,7 @@ fn carry(cluster: &mut Cluster, letter: Signed<Letter>) {
 #[test]
 fn a_missed_credit_reaches_a_validator_that_can_reach_no_other() {
     let (mut cluster, debit) = a_missed_credit();
-    let (offer, end) = (cluster.tell(cluster.client(), [2], Request::Relay), cluster.now() + 5_000);
+    let (offer, end) = (cluster.tell(cluster.client(), [2], cluster.offer_to_relay()), cluster.now() + 5_000);
     while let Some((_, Reply::Letter(letter))) = cluster.await_reply(offer, end) {
         carry(&mut cluster, letter);
     }
@@ -62,7 +62,7 @@ fn a_missed_credit_arrives_even_if_only_the_first_letter_of_each_offer_is_carrie
     let (mut cluster, debit) = a_missed_credit();
     let end = cluster.now() + 10_000;
     while cluster.now() < end && cluster.account(2, SHOP).balance == 0 {
-        if let Some(Reply::Letter(letter)) = cluster.ask(2, Request::Relay) {
+        if let Some(Reply::Letter(letter)) = cluster.ask(2, cluster.offer_to_relay()) {
             carry(&mut cluster, letter);
         }
     }

@@ -14,6 +14,7 @@ mod outlines;
 mod paying;
 mod reading;
 mod recovery;
+mod relaying;
 mod repeats;
 mod review;
 mod slow_reads;

@@ -16,7 +16,7 @@ pub fn answer_as_liar(
     validator: ValidatorId,
     answer: impl Fn(Request) -> Option<Reply>,
 ) {
-    let offer = cluster.tell(cluster.client(), [validator], Request::Relay);
+    let offer = cluster.tell(cluster.client(), [validator], cluster.offer_to_relay());
     let answer = loop {
         let Some((_, Reply::Letter(letter))) = cluster.await_reply(offer, cluster.now() + 4_000) else {
             panic!("the liar is dark, so it is asked by letter");
@@ -111,7 +111,7 @@ fn replaying_its_letters_does_not_keep_a_validator_from_joining() {
     cluster.isolate(0);
     cluster.crash(0);
     cluster.start(0);
-    let (offer, end) = (cluster.tell(cluster.client(), [0], Request::Relay), cluster.now() + 3_000);
+    let (offer, end) = (cluster.tell(cluster.client(), [0], cluster.offer_to_relay()), cluster.now() + 3_000);
     let mut letters = std::collections::BTreeMap::new();
     while let Some((_, Reply::Letter(letter))) = cluster.await_reply(offer, end) {
         if let Ok(Mail::Ask(Ask { request: Request::Report { .. }, .. })) = decode(&letter.statement.mail) {

@@ -97,17 +97,17 @@ impl Worst {
         let (mouth, to) = (&mut self.mouth, (caller.connection, ask.id));
         match &ask.request {
             // The floods keep time with the batches of gateways, since an idle network cannot be slowed.
-            Request::Vote(signed) if caller.peer.is_none() => {
+            Request::Vote(signed) if caller.source.validator().is_none() => {
                 voting::vote(mouth, to, signed);
                 self.overheard.add(signed);
                 self.peer_flood.top_up(mouth, &self.overheard);
                 self.gateway_flood.send_letters(mouth, &self.peer_flood.victims(), self.drip.listed());
             }
             // Gateways are told from other clients by this: only they send certificates.
-            Request::Certify(_) if caller.peer.is_none() => {
+            Request::Certify(_) if caller.source.validator().is_none() => {
                 self.gateway_flood.send_signatures(mouth, caller.connection, &self.overheard);
             }
-            Request::Relay => self.gateway_flood.offered(mouth, to),
+            Request::Relay(_) => self.gateway_flood.offered(mouth, to),
             Request::Read(read) => give_unreachable_mark(mouth, to, read),
             request => self.spoiler.hear(mouth, to, request),
         }

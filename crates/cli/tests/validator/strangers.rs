@@ -1,0 +1,129 @@
+//! Strangers cannot grow a validator's memory, or take the room of those that it knows. Every caller here has
+//! the same address, so none is told apart by that.
+
+use crate::cluster::{ALL, Cluster, eventually, wallet};
+use lantern_net::{Connection, Frame};
+use lantern_protocol::{
+    Address, Position,
+    wire::{Ask, MAX_FRAME, MAX_WATCHED, Request},
+};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use std::{num::NonZeroU16, time::Duration};
+use tokio::{
+    io::{AsyncWriteExt as _, copy, copy_bidirectional},
+    net::{TcpListener, TcpStream},
+    time::{sleep, timeout},
+};
+
+fn frame(request: Request) -> Frame {
+    Frame::new(&Ask { id: 0, request })
+}
+
+#[tokio::test]
+async fn work_ends_with_its_connection_so_dialling_again_grows_no_memory() {
+    let cluster = Cluster::new().await;
+    // With this much in the feed, each request below takes far longer to serve than to send.
+    for sender in 1..5 {
+        cluster.pay(&ALL, &cluster.run(sender, 0..4_000, 1)).await;
+    }
+    let calm = cluster.peak_memory_mib(0);
+
+    // 500 MB in all.
+    let accounts = vec![wallet(0).address(); MAX_WATCHED];
+    let requests = vec![frame(Request::Payments { accounts, from: Position::default() }); 4];
+    for _ in 0..20 {
+        let mut connections = Vec::new();
+        for _ in 0..50 {
+            let mut connection = cluster.connect(0).await.unwrap();
+            timeout(Duration::from_millis(20), connection.writer.write(&requests)).await.ok();
+            connections.push(connection);
+        }
+        sleep(Duration::from_millis(50)).await;
+    }
+
+    cluster.pay(&ALL, &cluster.run(9, 0..1, 1)).await;
+    let grown = cluster.peak_memory_mib(0) - calm;
+    assert!(grown < 256, "it grew by {grown} MiB");
+    let is_released = async || cluster.metric(0, "held_bytes{class=\"stranger\"}").await == 0.0;
+    eventually("all room coming back", async || is_released().await.then_some(())).await;
+}
+
+#[tokio::test]
+async fn frames_that_never_finish_lose_their_room_to_a_payment_from_the_same_address() {
+    let cluster = Cluster::new().await;
+    let mut stalled = Vec::new();
+    for _ in 0..3 {
+        // Three of these fill one address's share exactly. Each then sends a byte now and again, to seem alive.
+        let length = (MAX_FRAME - 4096) as u32;
+        let Connection { reader, mut writer, .. } = cluster.connect(0).await.unwrap();
+        writer.write(&[Frame::raw(length.to_le_bytes().into())]).await.unwrap();
+        stalled.push(tokio::spawn(async move {
+            let _open = reader;
+            while writer.write(&[Frame::raw(vec![0])]).await.is_ok() {
+                sleep(Duration::from_millis(100)).await;
+            }
+        }));
+    }
+    let is_full =
+        async || cluster.metric(0, "held_bytes{class=\"stranger\"}").await == (3 * MAX_FRAME) as f64;
+    eventually("the share filling", async || is_full().await.then_some(())).await;
+
+    cluster.pay(&ALL, &cluster.run(1, 0..1, 1)).await;
+    assert!(cluster.metric(0, "evicted_connections_total").await > 0.0, "it waited for their deadline");
+}
+
+#[tokio::test]
+async fn a_crowd_cannot_interrupt_a_listed_gateways_handshake() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
+    let gateway = wallet(100);
+    let listed: Address = gateway.address();
+    let cluster = Cluster::with(u64::MAX, |config| {
+        config.gateways = vec![listed];
+        config.max_strangers = NonZeroU16::new(8).unwrap();
+    })
+    .await;
+
+    let dialer = cluster.folder.dialer(0, Some(&gateway));
+    let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let call = async {
+        let socket = TcpStream::connect(proxy.local_addr().unwrap()).await.unwrap();
+        let mut connection = dialer.shake_hands(socket).await?;
+        connection.writer.write(&[frame(Request::Status)]).await?;
+        connection.reader.next().await
+    };
+    tokio::select! {
+        answer = call => drop(answer.expect("the gateway gets its link")),
+        () = crowd_in_mid_handshake(&cluster, &proxy) => panic!("the validator hung up"),
+    }
+}
+
+/// Forwards one connection to validator 0. It holds back the validator's first reply until more strangers have
+/// come, at each stage of connecting, than that stage has places for.
+async fn crowd_in_mid_handshake(cluster: &Cluster, proxy: &TcpListener) {
+    const TLS_HANDSHAKE: u8 = 22;
+    let endpoint = &cluster.folder.peers.validators[0];
+    let (mut near, _) = proxy.accept().await.unwrap();
+    let mut far = TcpStream::connect(endpoint).await.unwrap();
+    let (mut from_far, mut to_far) = far.split();
+    let mut first = [0];
+    tokio::select! {
+        _ = copy(&mut near, &mut to_far) => return,
+        _ = from_far.peek(&mut first) => {}
+    }
+
+    let mut sockets = Vec::new();
+    for first_bytes in [&[TLS_HANDSHAKE][..], &[]] {
+        for _ in 0..1_100 {
+            let mut socket = TcpStream::connect(endpoint).await.unwrap();
+            socket.write_all(first_bytes).await.unwrap();
+            sockets.push(socket);
+        }
+    }
+    let mut connections = Vec::new();
+    for _ in 0..10 {
+        connections.push(cluster.connect(0).await);
+    }
+
+    copy_bidirectional(&mut near, &mut far).await.ok();
+}

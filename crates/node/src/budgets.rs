@@ -1,0 +1,106 @@
+//! What each class of caller may make a validator hold.
+//!
+//! A caller has a share of two budgets:
+//!
+//! - **Traffic** covers a request from before its frame is read until the rules have had it, a lookup while it
+//!   waits, and an answer that the rules made until it is sent. So a caller that sends too much, or reads too
+//!   little, is no longer read.
+//! - **Lookups** covers an answer from the disk, from before it is read until it is sent. It is apart because a
+//!   waiting lookup holds traffic, and waiting for more of the same budget could deadlock.
+//!
+//! Keys that the validator knows each have room of their own. Only strangers compete, by address.
+
+use crate::Config;
+use lantern_core::validator::Source;
+use lantern_net::{Budget, Identity};
+use lantern_protocol::{Network, ValidatorId, wire::MAX_FRAME};
+
+const MIB: usize = 1 << 20;
+
+/// Listed gateways' traffic, which they divide equally: 1.5 s of a full network's batches. That is two of each
+/// gateway's windows, so an honest one never fills it, and one that ignores its window waits in its own socket.
+const GATEWAYS_TRAFFIC: usize = 48 * MIB;
+/// Three of the largest batches, to keep as many threads busy.
+const LEAST_TRAFFIC: usize = 4 * MIB;
+const MOST_TRAFFIC: usize = 24 * MIB;
+
+/// A gateway polls feeds for all of its merchants, and needs enough to keep every lookup thread busy.
+const GATEWAY_LOOKUPS: usize = 16 * MIB;
+/// Three answers at once. Byzantine validators can each keep this full, so it is no more.
+const PEER_LOOKUPS: usize = 8 * MIB;
+
+/// What all strangers may hold of each budget, and what one address may.
+const STRANGERS: usize = 64 * MIB;
+const ONE_STRANGER: usize = 24 * MIB;
+
+/// Whose room something takes.
+#[derive(Clone)]
+pub(crate) struct Payer {
+    pub identity: Identity,
+    pub traffic: Budget,
+    pub lookups: Budget,
+}
+
+struct Class {
+    traffic: Budget,
+    lookups: Budget,
+}
+
+pub(crate) struct Budgets {
+    gateways: Class,
+    peers: Class,
+    /// Validators' letters that listed gateways carry, and the answers to them. This is not their authors' usual
+    /// room, since a gateway can repeat a letter.
+    relayed: Class,
+    strangers: Class,
+}
+
+impl Class {
+    /// For `members` who can never take each other's room, even with a frame that is larger than a share.
+    fn reserved(members: usize, traffic: usize, lookups: usize) -> Self {
+        let budget = |share| Budget::new(members.max(1) * 2 * (share + MAX_FRAME), share);
+        Self { traffic: budget(traffic), lookups: budget(lookups) }
+    }
+
+    fn payer(&self, identity: Identity) -> Payer {
+        Payer { identity, traffic: self.traffic.clone(), lookups: self.lookups.clone() }
+    }
+}
+
+impl Budgets {
+    pub fn new(config: &Config, network: &Network) -> Self {
+        let gateways = config.gateways.len();
+        let gateway_traffic = (GATEWAYS_TRAFFIC / gateways.max(1)).clamp(LEAST_TRAFFIC, MOST_TRAFFIC);
+        let strangers = || Budget::new(STRANGERS, ONE_STRANGER);
+        Self {
+            gateways: Class::reserved(gateways, gateway_traffic, GATEWAY_LOOKUPS),
+            peers: Class::reserved(network.size(), LEAST_TRAFFIC, PEER_LOOKUPS),
+            relayed: Class::reserved(network.size(), LEAST_TRAFFIC, LEAST_TRAFFIC),
+            strangers: Class { traffic: strangers(), lookups: strangers() },
+        }
+    }
+
+    pub fn payer(&self, source: Source, identity: Identity) -> Payer {
+        match source {
+            Source::Gateway(_) => self.gateways.payer(identity),
+            Source::Validator(_) => self.peers.payer(identity),
+            Source::Stranger(_) => self.strangers.payer(identity),
+        }
+    }
+
+    /// Who pays for a relayed letter by `author`, if there is such a validator.
+    pub fn author(&self, network: &Network, author: ValidatorId) -> Option<Payer> {
+        Some(self.relayed.payer(Identity::key(*network.key(author)?)))
+    }
+
+    /// The bytes that each class holds.
+    pub fn held(&self) -> [(&'static str, usize); 4] {
+        let classes = [
+            ("gateway", &self.gateways),
+            ("peer", &self.peers),
+            ("relayed", &self.relayed),
+            ("stranger", &self.strangers),
+        ];
+        classes.map(|(name, class)| (name, class.traffic.held() + class.lookups.held()))
+    }
+}

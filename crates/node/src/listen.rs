@@ -1,0 +1,245 @@
+//! From an accepted socket to an open connection. Strangers cannot take a known key's place at any step.
+//!
+//! ```text
+//! accepted ──▶ first bytes ─┬─ a known key's knock ──▶ that key's places, on the sockets' threads
+//!  (silent)                 └─ anything else ──▶ handshakes ──▶ strangers' places, on the strangers' thread
+//! ```
+//!
+//! A caller sends its first bytes without waiting for ours, so an honest one is silent only for an instant. Each
+//! later stage has [`Places`] of its own, so silent sockets cannot evict handshakes, nor handshakes connections.
+//!
+//! Accepting has a thread, and so do strangers. A flood of sockets or of handshakes then delays no vote.
+
+use crate::{
+    hub::{Hub, give_way},
+    serve::serve,
+};
+use lantern_core::validator::{Caller, Connection, Source};
+use lantern_net::{Acceptor, Error, Identity, Knock, Place, Places, keep_send_queue_short};
+use lantern_protocol::{Address, SecretKey};
+use std::{
+    collections::HashMap,
+    convert::Infallible,
+    hash::{BuildHasher as _, RandomState},
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+use tokio::{
+    net::{TcpListener, TcpSocket, TcpStream},
+    runtime::{Builder, Handle, Runtime},
+    sync::Mutex,
+    time::{Instant, sleep, sleep_until, timeout},
+};
+
+const BACKLOG: u32 = 4096;
+
+/// How many sockets may have said nothing yet, and how many strangers may be in a handshake. To evict an honest
+/// caller from its own address, an attacker must open this many within one of its round trips.
+const SILENT: usize = 1024;
+const HANDSHAKES: usize = 1024;
+const FIRST_BYTES_WITHIN: Duration = Duration::from_secs(5);
+
+/// How many connections one known key may hold: enough for a new one to overlap with a dead one.
+const CONNECTIONS_PER_KEY: usize = 4;
+/// A known key's handshakes run beside everyone's votes, and the key may be a Byzantine validator's.
+const HANDSHAKE_EVERY: Duration = Duration::from_millis(50);
+
+/// The same as the verifying threads': below the rules, the log and the known keys' sockets.
+const STRANGERS_NICENESS: i32 = 5;
+
+/// A committee member, or a listed gateway.
+struct Known {
+    source: Source,
+    places: Places,
+    latest_knock: AtomicU64,
+    next_handshake: Mutex<Instant>,
+}
+
+struct Listener {
+    hub: Arc<Hub>,
+    key: Address,
+    acceptor: Acceptor,
+    known: HashMap<Address, Known>,
+    silent: Places,
+    handshakes: Places,
+    strangers: Places,
+    hasher: RandomState,
+    known_threads: Handle,
+    strangers_thread: Handle,
+}
+
+/// Listens on `socket`, until the runtimes that it returns are dropped. Known keys are served on `known_threads`.
+pub(crate) fn start(
+    hub: &Arc<Hub>,
+    socket: TcpSocket,
+    key: &SecretKey,
+    known_threads: Handle,
+) -> io::Result<[Runtime; 2]> {
+    let one_thread = |name, niceness| {
+        let mut builder = Builder::new_multi_thread();
+        builder.worker_threads(1).thread_name(name).on_thread_start(move || give_way(niceness));
+        builder.enable_all().build()
+    };
+    let accepting = one_thread("accept", 0)?;
+    let strangers = one_thread("strangers", STRANGERS_NICENESS)?;
+
+    let listener = Listener {
+        hub: hub.clone(),
+        key: key.address(),
+        acceptor: Acceptor::new(key),
+        known: known_keys(hub),
+        silent: Places::new(SILENT),
+        handshakes: Places::new(HANDSHAKES),
+        strangers: Places::new(hub.config.max_strangers.get().into()),
+        hasher: RandomState::new(),
+        known_threads,
+        strangers_thread: strangers.handle().clone(),
+    };
+    let socket = {
+        let _entered = accepting.enter();
+        socket.listen(BACKLOG)?
+    };
+    accepting.spawn(Arc::new(listener).accept(socket));
+    Ok([accepting, strangers])
+}
+
+fn known_keys(hub: &Hub) -> HashMap<Address, Known> {
+    let gateways = hub.config.gateways.iter().zip(0..).map(|(key, index)| (*key, Source::Gateway(index)));
+    let members = hub.network.genesis().validators.iter().zip(0..);
+    let validators = members.map(|(member, id)| (member.key, Source::Validator(id)));
+
+    let known = |source| Known {
+        source,
+        places: Places::new(CONNECTIONS_PER_KEY),
+        latest_knock: AtomicU64::new(0),
+        next_handshake: Mutex::new(Instant::now()),
+    };
+    gateways.chain(validators).map(|(key, source)| (key, known(source))).collect()
+}
+
+impl Listener {
+    async fn accept(self: Arc<Self>, socket: TcpListener) {
+        for connection in 0.. {
+            match socket.accept().await {
+                Ok((socket, address)) => {
+                    let identity = Identity::address(address.ip());
+                    let place = self.silent.admit(identity);
+                    let listener = self.clone();
+                    tokio::spawn(async move {
+                        listener.holding(&place, listener.sort(socket, connection, identity)).await.ok();
+                    });
+                    // Otherwise a flood could evict sockets whose first bytes are here, before we had looked.
+                    tokio::task::yield_now().await;
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a connection");
+                    sleep(Duration::from_millis(100)).await;
+                }
+            }
+        }
+    }
+
+    /// Waits for a caller's first bytes, and hands it to the threads that will serve it.
+    async fn sort(
+        self: &Arc<Self>,
+        mut socket: TcpStream,
+        connection: Connection,
+        address: Identity,
+    ) -> Result<(), Error> {
+        let knock =
+            timeout(FIRST_BYTES_WITHIN, Knock::read(&mut socket)).await.map_err(|_| Error::Silent)??;
+        let socket = socket.into_std()?;
+        let listener = self.clone();
+        let ended = move |Err(error): Result<Infallible, Error>| tracing::debug!(%error, connection, "a connection ended");
+
+        if let Some(knock) = knock.filter(|knock| self.honours(knock)) {
+            let place = self.known[&knock.key].places.admit(Identity::key(knock.key));
+            self.known_threads.spawn(async move {
+                ended(
+                    listener
+                        .holding(&place, listener.serve_known(socket, connection, knock.key, &place))
+                        .await,
+                );
+            });
+        } else {
+            let place = self.handshakes.admit(address);
+            self.strangers_thread.spawn(async move {
+                ended(listener.serve_stranger(socket, connection, address, place).await);
+            });
+        }
+        Ok(())
+    }
+
+    fn honours(&self, knock: &Knock) -> bool {
+        let Some(Known { latest_knock, .. }) = self.known.get(&knock.key) else { return false };
+        let is_honoured = knock.time > latest_knock.load(Relaxed) && knock.is_signed_for(self.key);
+        if is_honoured {
+            latest_knock.fetch_max(knock.time, Relaxed);
+        }
+        is_honoured
+    }
+
+    async fn serve_known(
+        &self,
+        socket: std::net::TcpStream,
+        connection: Connection,
+        key: Address,
+        place: &Place,
+    ) -> Result<Infallible, Error> {
+        let known = &self.known[&key];
+        let mut next_handshake = known.next_handshake.lock().await;
+        sleep_until(*next_handshake).await;
+        *next_handshake = Instant::now() + HANDSHAKE_EVERY;
+        drop(next_handshake);
+
+        let socket = TcpStream::from_std(socket)?;
+        if let Source::Gateway(_) = known.source {
+            keep_send_queue_short(&socket);
+        }
+        let opened = self.acceptor.accept(socket).await?;
+        if opened.key != key {
+            return Err(Error::WrongKey);
+        }
+        serve(&self.hub, opened, Caller { connection, source: known.source }, Identity::key(key), place).await
+    }
+
+    async fn serve_stranger(
+        &self,
+        socket: std::net::TcpStream,
+        connection: Connection,
+        address: Identity,
+        handshake: Place,
+    ) -> Result<Infallible, Error> {
+        let opened = self.holding(&handshake, self.acceptor.accept(TcpStream::from_std(socket)?)).await?;
+        drop(handshake);
+
+        // A known key comes this way if it did not knock, or if its clock has gone back since it last did.
+        let (source, identity, places) = match self.known.get(&opened.key) {
+            Some(known) => (known.source, Identity::key(opened.key), &known.places),
+            None => (Source::Stranger(self.hasher.hash_one(address)), address, &self.strangers),
+        };
+        let place = places.admit(identity);
+        self.holding(&place, serve(&self.hub, opened, Caller { connection, source }, identity, &place)).await
+    }
+
+    /// Runs `step`, unless `place` is given to someone else first.
+    async fn holding<T>(
+        &self,
+        place: &Place,
+        step: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
+        let outcome = tokio::select! {
+            biased;
+            () = place.evicted() => Err(Error::Evicted),
+            outcome = step => outcome,
+        };
+        if let Err(Error::Evicted) = outcome {
+            self.hub.metrics.evicted.inc();
+        }
+        outcome
+    }
+}
