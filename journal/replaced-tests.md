@@ -257,3 +257,29 @@ which is what let one liar fill its disk.
 | The simulator's tests that sent a bare `Request::Relay`, in `regressions.rs` and in `traps/` (`backlog`, `following`, `review`) | The same tests, with `cluster.offer_to_relay()` | That offer names every validator, which is what the bare one meant. Nothing else in them changed. |
 | `letters_are_carried_only_for_a_validator_that_keeps_saying_not_yet`, in `core/tests/gateway/paying.rs` | The same name | It matches an offer with any list. |
 | `crates/node/src/verify/tests.rs` | The same names | Only the way in which a test makes a connection changed. |
+
+## The fault scripts became scenarios
+By the change's own writer. None had failed. `scripts/relay.py` is now `crates/lab/src/testnet/relay.rs`.
+
+| Old | New | The same |
+|---|---|---|
+| `scripts/check-on-one-machine` | `scenarios/twenty-validators.toml` | Seed 20270201, the network, sites and round trips, each validator's settings, six loads and the examiner with their rates, and every fault's time and victims. |
+| The same, with `FAULTS=split RATE=70000 SPAN=100 SEED=11` | `scenarios/split.toml` | Likewise. It adds a limit: no payment over 20 s. |
+| `scripts/committee-of-four absence`, and `withheld`, with the documented `--disk-budget-mib 10240` | `scenarios/absence.toml`, `withheld.toml` | The network, loads, faults and times. Neither had a fixed seed. |
+
+All four set `retry = "impatient"` and `reserve = 0`, which give the old wallets and the old rows. As before, the checker is told of no fault, a payment
+may take 30 s, a fault that cannot be injected fails the run, and so does a store that lost data and whose incarnation is still zero. What differs:
+
+- The loads, the examiner and the faults run in one process, and not one each. The load starts 3 s after it has signed ahead, and not at a fixed 20 or 45 s.
+- A link with no delay, which no fault breaks, is direct. It used to pass through a relay with no delay.
+- In `absence`, the loads' own links to the absent validator are cut too.
+- Busy loops are threads of the lab, and not shells.
+- The script stopped, with no verdict, if it passed 60 GiB of memory, and wrote `statuses.jsonl`. The lab does neither.
+- `FAULTS=late` and `none`, which the script called experiments, have no file.
+
+## The lab's defaults changed, and its fault tests keep the old ones
+Wallets now retry as the SDKs do, and the reserve is above zero. `every_promise_holds_in_chaos`, both tests in `pressure.rs`, `it_fetches_what_it_missed_...`
+and `the_examining_clients_...` name the old values where those apply, so their loads are unchanged. `all_five_acts_...` and `machines_that_share_nothing_...` keep the
+impatient wallets, and now run under the reserve, as do the other tests with a trace: the rows of a trace are the same, and generated payments that open a wallet carry the reserve.
+`--copies` and its unit test are gone with `?copy`. A cut now goes through the new relay, which holds 2 MiB where the old proxy held 64 KiB. A backup is copied in the
+background, and the validator starts again when that is done. Every run now also fails if a validator that lost data never recovered.

@@ -9,6 +9,7 @@ pub mod plot;
 pub mod prepare;
 pub mod ready;
 pub mod requests;
+pub mod scenario;
 pub mod sim;
 pub mod solo;
 pub mod state;

@@ -21,11 +21,13 @@ use anyhow::{Result, ensure};
 use futures_util::future::{join_all, join5};
 use lantern_checker::{Act, Checker, Event, Setup};
 use lantern_client::Client;
+use lantern_net::NetworkFolder;
 use lantern_protocol::{
     Address, Balance, Reference, SignedBatch, SignedTransfer, Transfer, ValidatorId, Vote, encode,
     wire::{Reply, Request},
 };
 use serde::Serialize;
+use serde_json::Value;
 use std::{
     collections::{BTreeMap, BTreeSet},
     path::PathBuf,
@@ -92,45 +94,82 @@ struct Check {
     examples: Vec<String>,
 }
 
+/// An examination that is yet to begin.
+pub struct Examiner {
+    /// The network's making.
+    pub spec: Spec,
+    /// The network, at the addresses that these clients must use.
+    pub folder: NetworkFolder,
+    /// Which senders are its own.
+    pub shard: Shard,
+    /// The run's clock.
+    pub clock: Clock,
+    /// How long the load lasts.
+    pub span: Micros,
+}
+
 /// Runs the clients, prints how each check fared, and writes the shard's summary.
 pub async fn run(args: Args) -> Result<ExitCode> {
     ensure!(args.shard < args.shards, "--shard counts from zero, and must be below --shards");
-    let exam = Arc::new(Exam::new(&args)?);
-    let folder = Files::open(&args.dir)?.folder()?;
-    exam.clock.reach(0).await;
-    let payers = join_all((0..PAYERS).map(|index| payer::pay(&exam, index)));
-    let voters = exam.spec.with(Conduct::Honest).into_iter().map(|id| voter::press(&exam, id));
-    let subscribers = join_all((0..SUBSCRIBERS).map(|payer| subscriber::follow(&exam, payer)));
-    join5(payers, join_all(voters), pocket::fill(&exam), subscribers, forger::forge(&exam, &folder)).await;
-    pocket::empty(&exam).await;
-
-    let Exam { spec, shard, clock, span, checker, checks, .. } =
-        Arc::into_inner(exam).expect("every client has ended");
-    let checks = checks.into_inner()?;
-    println!("{}", serde_json::to_string(&checks)?);
-    let told = |(name, check): (&str, Check)| {
-        check.examples.into_iter().map(|it| format!("{name}: {it}")).collect::<Vec<_>>()
+    let files = Files::open(&args.dir)?;
+    let examiner = Examiner {
+        folder: files.client_folder(args.shard as u16)?,
+        spec: files.spec,
+        shard: Shard { index: args.shard, count: args.shards },
+        clock: Clock::starting_at_second(args.start_at)?,
+        span: args.seconds * SECOND,
     };
-    let summary = LoadSummary {
-        comparison: spec.fingerprint(),
-        spec,
-        shard,
-        start_ms: clock.start_ms,
-        span,
-        timeline: Timeline::default(),
-        cpu_ms: 0,
-        checked: checker.into_inner()?.finish(),
-        violations: checks.into_iter().flat_map(told).collect(),
-    };
+    let (summary, checks) = examiner.examine().await?;
+    println!("{checks}");
     Summary::Load(Box::new(summary)).save(&args.out)?;
     Ok(ExitCode::SUCCESS)
 }
 
+impl Examiner {
+    /// Examines on a thread of its own, beside a load in the same process.
+    pub fn spawn(self) -> impl Future<Output = Result<(LoadSummary, Value)>> {
+        let runtime = tokio::runtime::Handle::current();
+        let examining = tokio::task::spawn_blocking(move || runtime.block_on(self.examine()));
+        async { examining.await? }
+    }
+
+    /// Returns the shard's summary, and how each check fared.
+    async fn examine(self) -> Result<(LoadSummary, Value)> {
+        let folder = self.folder.clone();
+        let exam = Arc::new(Exam::new(self)?);
+        exam.clock.reach(0).await;
+        let payers = join_all((0..PAYERS).map(|index| payer::pay(&exam, index)));
+        let voters = exam.spec.with(Conduct::Honest).into_iter().map(|id| voter::press(&exam, id));
+        let subscribers = join_all((0..SUBSCRIBERS).map(|payer| subscriber::follow(&exam, payer)));
+        join5(payers, join_all(voters), pocket::fill(&exam), subscribers, forger::forge(&exam, &folder))
+            .await;
+        pocket::empty(&exam).await;
+
+        let Exam { spec, shard, clock, span, checker, checks, .. } =
+            Arc::into_inner(exam).expect("every client has ended");
+        let checks = checks.into_inner()?;
+        let fared = serde_json::to_value(&checks)?;
+        let told = |(name, check): (&str, Check)| {
+            check.examples.into_iter().map(|it| format!("{name}: {it}")).collect::<Vec<_>>()
+        };
+        let summary = LoadSummary {
+            comparison: spec.fingerprint(),
+            spec,
+            shard,
+            start_ms: clock.start_ms,
+            span,
+            timeline: Timeline::default(),
+            cpu_ms: 0,
+            checked: checker.into_inner()?.finish(),
+            violations: checks.into_iter().flat_map(told).collect(),
+        };
+        Ok((summary, fared))
+    }
+}
+
 impl Exam {
-    fn new(args: &Args) -> Result<Self> {
-        let (files, shard) = (Files::open(&args.dir)?, Shard { index: args.shard, count: args.shards });
-        let (folder, spec) = (files.folder()?, files.spec);
-        let needed = (PAYERS + args.seconds * pocket::PER_SECOND) * shard.count;
+    fn new(Examiner { spec, folder, shard, clock, span }: Examiner) -> Result<Self> {
+        let needed = (PAYERS + span / SECOND * pocket::PER_SECOND) * shard.count;
         ensure!(spec.funds.wallets >= needed, "so long a run needs {needed} wallets");
         // The other shards' reads of their merchants are bounded only if this one vouches for them too.
         let idle = Mix { rate: 0, seconds: 0, crash_rate: 0.0, hot_sender_rate: 0, cheats: 0 };
@@ -146,8 +185,8 @@ impl Exam {
         };
         let client = |gateways| Client::new(folder.network.clone(), gateways);
         Ok(Self {
-            clock: Clock::starting_at_second(args.start_at)?,
-            span: args.seconds * SECOND,
+            clock,
+            span,
             client: client(&folder.peers.gateways)?,
             singles: folder.peers.gateways.chunks(1).map(client).collect::<Result<_, _>>()?,
             lines: folder.network.validators().map(|id| Line::open(&folder, id)).collect(),

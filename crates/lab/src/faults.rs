@@ -24,6 +24,8 @@ use serde::{Deserialize, Serialize};
     Debug,
     PartialEq,
     Eq,
+    PartialOrd,
+    Ord,
     clap::ValueEnum,
     Serialize,
     Deserialize,
@@ -46,7 +48,20 @@ pub enum Fault {
     Backup,
     /// It is killed, and its store is replaced by that copy, which is declared.
     Rollback,
+    /// It is killed, and its store is replaced by that copy, which it must notice by itself.
+    SilentRollback,
+    /// It is frozen, and its store is copied.
+    Snapshot,
+    /// It is killed, and a little of its log is overwritten.
+    Damage,
+    /// It shares one core with busy loops, and with whichever nodes starve at the same time.
+    Starve,
+    /// It reaches only the nodes that are partitioned at the same time. What it sends to the rest arrives afterwards.
+    Partition,
 }
+
+/// How long after the load a fault ends that lasts for the rest of it. The last payments then do without the node too.
+pub const AFTER_LOAD: Micros = 2 * SECOND;
 
 /// One fault, from when it is injected until it is undone.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,6 +74,8 @@ pub struct Episode {
     pub from: Micros,
     /// Until when.
     pub until: Micros,
+    /// If it starves the node: how many busy loops it starts.
+    pub busy_loops: u8,
 }
 
 /// A fault that was injected or undone.
@@ -128,13 +145,12 @@ impl Options {
         let mut add = |node, fault, from: u64, until: Option<Micros>| {
             let from = from.saturating_mul(SECOND);
             ensure!(from < span || fault == Fault::Outage, "a fault is due after the load has ended");
-            plan.push(Episode { node, fault, from, until: until.unwrap_or(from) });
+            plan.push(Episode::new(node, fault, from, until.unwrap_or(from)));
             Ok(())
         };
         let mut victim =
             || honest.pop().ok_or(anyhow::anyhow!("there are too few honest validators for these faults"));
-        // Late enough that the last payments do without them too.
-        let end = Some(span + 2 * SECOND);
+        let end = Some(span + AFTER_LOAD);
         if let Some(seconds) = self.outage {
             add(victim()?, Fault::Outage, 10, Some(seconds.saturating_add(10).saturating_mul(SECOND)))?;
         }
@@ -153,20 +169,17 @@ impl Options {
         }
         if let Some((count, at)) = self.kill_validators {
             ensure!(count <= honest.len(), "there are too few honest validators to kill {count}");
-            // Spread evenly over the ids, and so over the hosts.
-            (0..count).try_for_each(|nth| add(honest[nth * honest.len() / count], Fault::Kill, at, end))?;
+            spread(&honest, count).try_for_each(|node| add(node, Fault::Kill, at, end))?;
         }
         if let Some((count, at, seconds)) = self.freeze {
             ensure!(count <= honest.len(), "there are too few honest validators to freeze {count}");
             let until = Some(at.saturating_add(seconds).saturating_mul(SECOND));
-            (0..count)
-                .try_for_each(|nth| add(honest[nth * honest.len() / count], Fault::Pause, at, until))?;
+            spread(&honest, count).try_for_each(|node| add(node, Fault::Pause, at, until))?;
         }
         if self.rolling_restart {
             let nodes: Vec<_> = honest.iter().copied().chain(spec.gateways()).collect();
             let step = span / (nodes.len() as u64 + 1);
-            let restart =
-                |(node, nth)| Episode { node, fault: Fault::Kill, from: nth * step, until: nth * step };
+            let restart = |(node, nth)| Episode::new(node, Fault::Kill, nth * step, nth * step);
             plan.extend(nodes.into_iter().zip(1..).map(restart));
         }
         if let Some(seed) = self.chaos {
@@ -176,9 +189,41 @@ impl Options {
     }
 }
 
+/// `count` of `nodes`, spread evenly over their ids, and so over the hosts.
+pub fn spread<T: Copy>(nodes: &[T], count: usize) -> impl Iterator<Item = T> {
+    (0..count).map(move |nth| nodes[nth * nodes.len() / count])
+}
+
 impl Episode {
-    /// Whether it needs the node's links to go through a proxy.
-    pub fn cuts(&self) -> bool {
-        matches!(self.fault, Fault::Cut | Fault::Outage)
+    /// `fault` strikes `node` between two times.
+    pub fn new(node: Node, fault: Fault, from: Micros, until: Micros) -> Self {
+        Self { node, fault, from, until, busy_loops: 1 }
+    }
+}
+
+impl Fault {
+    /// Whether it is done to the node's links, and not to the node.
+    pub fn breaks_links(self) -> bool {
+        matches!(self, Self::Cut | Self::Outage | Self::Partition)
+    }
+
+    /// Whether the node is killed first, and started again in the end.
+    pub fn kills(self) -> bool {
+        matches!(self, Self::Kill | Self::Backup) || self.loses_data()
+    }
+
+    /// Whether a validator loses something that it had synced, and so must recover.
+    pub fn loses_data(self) -> bool {
+        matches!(self, Self::Wipe | Self::Damage) || self.uses_copy()
+    }
+
+    /// Whether it copies the store.
+    pub fn makes_copy(self) -> bool {
+        matches!(self, Self::Backup | Self::Snapshot)
+    }
+
+    /// Whether it puts that copy back.
+    pub fn uses_copy(self) -> bool {
+        matches!(self, Self::Rollback | Self::SilentRollback)
     }
 }

@@ -145,9 +145,14 @@ impl Load {
 }
 
 impl Armed {
-    /// Waits until no more can be signed ahead. Returns a clock that leaves time to dial the gateways.
-    pub async fn soonest(&self) -> Result<Clock> {
+    /// Waits until no more can be signed ahead.
+    pub async fn filled(&self) {
         self.schedule.filled().await;
+    }
+
+    /// Waits for that. Returns a clock that leaves time to dial the gateways.
+    pub async fn soonest(&self) -> Result<Clock> {
+        self.filled().await;
         Clock::starting_at(unix_ms() + 500)
     }
 

@@ -13,6 +13,7 @@ mod load;
 mod measure;
 mod pressure;
 mod report;
+mod scenario;
 mod solo;
 mod summary;
 mod testnet;
@@ -43,6 +44,8 @@ struct Cli {
 enum Command {
     /// Start a network on this machine, drive it, and check the record.
     Bench(Box<bench::Args>),
+    /// Play a file of load, wide-area delays and faults, and hold the run to its limits.
+    Scenario(Box<commands::scenario::Args>),
     /// Give one real validator a whole network's load, with the lab playing the rest.
     Solo(Box<commands::solo::Args>),
     /// Open and pay invoices at one merchant service, kill it, and check that each was paid once.
@@ -54,7 +57,7 @@ enum Command {
     /// Draw runs as an SVG picture: over time, or one figure against another.
     Plot(commands::plot::Args),
     /// Many machines, step 1: make this machine's share of a network.
-    Prepare(prepare::Args),
+    Prepare(Box<prepare::Args>),
     /// Many machines, step 2: run this machine's nodes until stopped.
     Up(up::Args),
     /// Many machines, step 3: wait until this machine's nodes are ready.
@@ -77,12 +80,13 @@ fn main() -> Result<ExitCode> {
     let Cli { json, command } = Cli::parse();
     match command {
         Command::Bench(args) => until_stopped(bench::run(*args, json)),
+        Command::Scenario(args) => until_stopped(commands::scenario::run(*args, json)),
         Command::Solo(args) => until_stopped(commands::solo::run(*args, json)),
         Command::Merchant(args) => until_stopped(args.run()),
         Command::Sim(args) => commands::sim::run(args, json),
         Command::Requests(args) => until_stopped(args.run()),
         Command::Plot(args) => commands::plot::run(args),
-        Command::Prepare(args) => prepare::run(args, json),
+        Command::Prepare(args) => prepare::run(*args, json),
         Command::Up(args) => until_stopped(up::run(args)),
         Command::Ready(args) => until_stopped(ready::run(args)),
         Command::Load(args) => until_stopped(commands::load::run(args, json)),

@@ -9,6 +9,7 @@ mod output;
 use crate::{
     faults::{Fault, Mark},
     measure::{Micros, SECOND, Spread, Timeline, median},
+    scenario::Limits,
     summary::{LoadSummary, StateSummary},
     testnet::{Conduct, Node, Note, Spec, opening_ledger},
     wallets::Opening,
@@ -18,7 +19,7 @@ use history::Histories;
 use lantern_checker::Verdict;
 use lantern_protocol::{Millis, ValidatorId};
 use serde::Serialize;
-use serde_json::{Map, Value};
+use serde_json::{Map, Value, json};
 use std::collections::BTreeMap;
 
 /// The figures of a run. `docs/lab.md` defines each. One that is infinite or absent is `null`.
@@ -63,6 +64,9 @@ pub struct Figures {
     load_cpu_us: f64,
     #[serde(skip_serializing_if = "Option::is_none")]
     promises: Option<Verdict>,
+    /// For a scenario.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    limits_missed: Option<Vec<String>>,
     /// What only some kinds of run measure.
     #[serde(flatten)]
     more: Map<String, Value>,
@@ -136,6 +140,35 @@ impl Report {
         Self { figures: run.figures(None, violations), run }
     }
 
+    /// Holds the run to `limits`. If the set-up's `capacity` is known, some of them may be shares of it.
+    pub fn judged(mut self, limits: &Limits, capacity: Option<f64>) -> Result<Self> {
+        if let Some(capacity) = capacity {
+            // Rounded down, so that a share just short of its limit does not pass.
+            let share = |rate: f64| (rate / capacity * 1e3).floor() / 1e3;
+            let shares = json!({
+                "capacity_per_s": capacity,
+                "offered_of_capacity": share(self.figures.offered_per_s),
+                "drained_of_capacity": self.figures.drained_per_s.map(share),
+            });
+            self = self.with(shares);
+        }
+        self.figures.limits_missed = Some(limits.missed(&serde_json::to_value(&self.figures)?));
+        Ok(self)
+    }
+
+    /// The promises that were broken.
+    pub fn violations(&self) -> &[String] {
+        &self.figures.violations
+    }
+
+    /// The mean of the receipts in each second, `from` then until the load ended.
+    pub fn receipts_per_second(&self, from: Micros) -> Option<f64> {
+        let seconds =
+            self.run.timeline.seconds.get((from / SECOND) as usize..(self.run.span / SECOND) as usize)?;
+        let receipts: u64 = seconds.iter().map(|second| second.receipts).sum();
+        (!seconds.is_empty()).then(|| receipts as f64 / seconds.len() as f64)
+    }
+
     /// Adds the keys of the object `more` to the figures.
     pub fn with(mut self, more: Value) -> Self {
         self.figures.more.extend(more.as_object().cloned().unwrap_or_default());
@@ -180,13 +213,11 @@ impl Merged {
         shards.sort_unstable();
         let count = first.shard.count;
         ensure!(shards.iter().copied().eq(0..count), "each of {count} shards is needed once, not {shards:?}");
-        let mut timeline = Timeline::default();
-        loads.iter().for_each(|load| timeline.merge(&load.timeline));
         Ok(Self::new(Measured {
             spec: first.spec.clone(),
             start_ms: first.start_ms,
             span: first.span,
-            timeline,
+            timeline: LoadSummary::timeline_of(loads),
             load_cpu_ms: loads.iter().map(|load| load.cpu_ms).sum(),
         }))
     }
@@ -249,6 +280,7 @@ impl Merged {
             gateway_rss_mib: history::peak_mib(&gateways, |sample| sample.peak_rss_kib),
             load_cpu_us: per_transfer(self.load_cpu_ms as f64),
             promises,
+            limits_missed: None,
             more: Map::new(),
         }
     }

@@ -59,6 +59,15 @@ pub enum Summary {
     State(StateSummary),
 }
 
+impl LoadSummary {
+    /// What all of `loads` measured.
+    pub fn timeline_of(loads: &[Self]) -> Timeline {
+        let mut timeline = Timeline::default();
+        loads.iter().for_each(|load| timeline.merge(&load.timeline));
+        timeline
+    }
+}
+
 impl Summary {
     /// Writes it to `path`, compressed.
     pub fn save(&self, path: &Path) -> Result<()> {

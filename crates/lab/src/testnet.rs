@@ -4,21 +4,23 @@
 //! genesis, keys and addresses by itself, so machines need share no files.
 
 mod cores;
+mod disks;
 mod files;
 mod host;
 mod ledgers;
+mod links;
 mod local;
 mod monitor;
 mod process;
-mod proxy;
+mod relay;
 mod spec;
 
 pub use cores::Cores;
 pub use files::Files;
 pub use host::Host;
 pub use ledgers::{add_chunk, final_state, opening_ledger};
+pub use links::{Dialer, Links, WideArea};
 pub use local::{HOST, Scratch, free_ports};
 pub use monitor::{Monitor, Note, Sample};
 pub use process::{Process, Tether, Usage, lantern, raise_file_limit};
-pub use proxy::Cuts;
 pub use spec::{Conduct, Node, Shape, Spec};

@@ -68,6 +68,11 @@ impl Shard {
         wallet % self.count == self.index
     }
 
+    /// The gateways, of `count`, that its wallets use first. They are dealt out to the shards in turn.
+    pub fn gateways(&self, count: usize) -> Vec<usize> {
+        (self.index as usize % count..count).step_by(self.count as usize).collect()
+    }
+
     /// How many of the numbers below `total` it owns: its share of a rate, or of the wallets.
     pub fn share(&self, total: u64) -> u64 {
         total / self.count + u64::from(self.index < total % self.count)
@@ -82,7 +87,7 @@ pub struct Traffic {
     pub rate: Option<u64>,
     /// How long the load lasts.
     #[arg(long, requires = "rate")]
-    seconds: Option<u64>,
+    pub seconds: Option<u64>,
     /// A CSV of `at_us,from,to,amount,act` to play instead.
     #[arg(long, conflicts_with_all = ["rate", "seconds", "hot_sender_rate", "cheats"])]
     trace: Option<PathBuf>,

@@ -1,19 +1,29 @@
 //! `lantern-lab bench`: a whole run on this machine, made of the same parts as one on many.
 
 use crate::{
+    examine::Examiner,
     faults::{self, Episode, inject},
-    load::{self, Load},
-    pressure,
+    load::{self, Armed, Load},
+    measure::{Clock, Micros, SECOND, unix_ms},
+    pressure::{self, Pressure},
     report::Report,
-    testnet::{Cores, Cuts, Host, Node, Scratch, Shape, final_state},
-    traffic::{Shard, Traffic},
+    scenario::Scenario,
+    summary::LoadSummary,
+    testnet::{Cores, Dialer, Host, Links, Scratch, Shape, Spec, final_state},
+    traffic::{Rows, Shard, Traffic},
 };
-use anyhow::Result;
+use anyhow::{Result, ensure};
+use futures_util::future::{OptionFuture, join_all, try_join_all};
 use lantern_checker::Comparison;
+use lantern_protocol::Millis;
+use serde_json::json;
 use std::{path::PathBuf, process::ExitCode};
 
 /// Up to this many wallets and transfers, ledgers are compared account by account.
 const EXACT: u64 = 300_000;
+/// The time that clients have to dial before the load begins: on loopback, and across a wide area.
+const DIAL_MS: Millis = 500;
+const FAR_DIAL_MS: Millis = 3_000;
 
 /// The arguments of `bench`.
 #[derive(Debug, clap::Args)]
@@ -45,61 +55,141 @@ pub struct Args {
     out: PathBuf,
 }
 
-/// Starts a network, drives it, lets it settle, and checks the record.
-pub async fn run(mut args: Args, json: bool) -> Result<ExitCode> {
-    let seed = args.seed.unwrap_or_else(|| rand::random::<u32>().into());
-    let chaos = args.faults.chaos.is_some();
-    if chaos {
-        args.shape.hasten_checkpoints();
-    }
-    let spec = args.shape.here(args.gateways, seed)?;
-    let hostile = chaos || spec.has_liars();
-    let mut pressure = args.pressure.plan(&spec, args.traffic.rate.unwrap_or_default())?;
-    let rows = |shard| pressure.beside(|funds| args.traffic.rows(funds, shard, seed, hostile));
-    let grants = args.traffic.grants(spec.funds, 1, rows)?;
-    let spec = spec.granting(grants);
-    let rows = rows(Shard::WHOLE)?;
-    let plan = args.faults.plan(&spec, rows.span)?;
-    let comparison =
-        if spec.funds.wallets + rows.count <= EXACT { Comparison::Exact } else { spec.fingerprint() };
+/// All that is decided before anything starts.
+struct Design {
+    spec: Spec,
+    pressure: Pressure,
+    /// The rows of each shard that plays traffic.
+    shards: Vec<(Shard, Rows)>,
+    span: Micros,
+    plan: Vec<Episode>,
+    comparison: Comparison,
+}
 
-    eprintln!("seed {seed}: starting {} validators with {} wallets", spec.validators, spec.funds.wallets);
+/// Runs the benchmark, and prints its report.
+pub async fn run(args: Args, json: bool) -> Result<ExitCode> {
+    let out = args.out.clone();
+    play(args, &Scenario::default()).await?.publish(&out, json)
+}
+
+/// Starts a network, drives it, lets it settle, and checks the record. `scenario` adds what options cannot say.
+pub async fn play(args: Args, scenario: &Scenario) -> Result<Report> {
+    let Design { spec, mut pressure, shards, span, plan, comparison } = args.design(scenario)?;
+    eprintln!(
+        "seed {}: starting {} validators with {} wallets",
+        spec.seed, spec.validators, spec.funds.wallets
+    );
+
+    let relay_cores = Cores::take_last(scenario.wide_area.as_ref().map_or(0, |area| area.relay_cores))?;
     let scratch = Scratch::create(&args.out)?;
     let (files, opening) = scratch.found(&spec, args.cache.as_deref())?;
-    let cuts = Cuts::new(plan.iter().filter(|episode| episode.cuts()).map(|episode| episode.node));
-    files.route(&cuts)?;
-    let folder = cuts.route(&files.folder()?, None)?;
-    let cores = args.cores.map(|count| Cores::share(Some(count))).transpose()?;
+    let validator_cores = args.cores.map(|count| Cores::take_first(Some(count))).transpose()?;
+    let mut links = Links::new(scenario.wide_area.clone(), &plan, relay_cores)?;
+    scenario.configure(&files)?;
+    files.route(&mut links)?;
+
+    let folder = files.folder()?;
     let mut host = Host::start(files, &args.out.join("logs"))?;
     host.files.clone().ready(|| host.check()).await?;
-    cores.map_or(Ok(()), |cores| cores.deal(host.validators()))?;
+    validator_cores.iter().try_for_each(|cores| host.deal(cores))?;
 
-    pressure.arm(&folder, rows.span).await?;
-    let (span, route) = (rows.span, folder.clone());
-    let (near, away) = ((0..args.gateways.into()).collect(), away(&plan));
-    let load = Load { options: args.load, spec, folder, shard: Shard::WHOLE, near, away, comparison };
-    let armed = load.arm(rows)?;
-    let clock = armed.soonest().await?;
-    let (record, load) = armed.start(clock)?;
-    // On a task of its own, since injecting a fault may block this one.
-    let load = tokio::spawn(load);
-    let pressed = pressure.start(route, clock, record.clone(), span);
-    inject(&mut host, &cuts, &plan, clock, Some(&record)).await?;
-    let (load, pressed) = (load.await??, pressed.await?);
+    let pressure_route = links.route(&folder, Dialer::Clients(0))?;
+    pressure.arm(&pressure_route, span).await?;
+    let mut armed = Vec::new();
+    for (shard, rows) in shards {
+        let load = Load {
+            options: args.load.clone(),
+            spec: spec.clone(),
+            folder: links.route(&folder, Dialer::Clients(shard.index as u16))?,
+            shard,
+            near: shard.gateways(args.gateways.into()),
+            away: scenario.clients.away(&plan),
+            comparison,
+        };
+        armed.push(load.arm(rows)?);
+    }
+    join_all(armed.iter().map(Armed::filled)).await;
+
+    let dial_ms = if scenario.wide_area.is_some() { FAR_DIAL_MS } else { DIAL_MS };
+    let clock = Clock::starting_at(unix_ms() + dial_ms)?;
+    let examine = |beside| -> Result<_> {
+        let shard = Shard { index: scenario.clients.loads.into(), count: scenario.clients.shards() };
+        let folder = links.route(&folder, Dialer::Clients(beside))?;
+        Ok(Examiner { spec: spec.clone(), folder, shard, clock, span }.spawn())
+    };
+    let examining = scenario.clients.examiner.map(examine).transpose()?;
+    let started = armed.into_iter().map(|armed| armed.start(clock)).collect::<Result<Vec<_>>>()?;
+    // On tasks of their own, since injecting a fault may block this one.
+    let (records, loads): (Vec<_>, Vec<_>) =
+        started.into_iter().map(|(record, load)| (record, tokio::spawn(load))).unzip();
+    let pressed = pressure.start(pressure_route, clock, records[0].clone(), span);
+
+    // The checker excuses what happens during an outage that it is told of. A scenario's are not excused.
+    let told = Some(&records[0]).filter(|_| !scenario.has_timetable() && records.len() == 1);
+    links.take_lag_ms();
+    inject(&mut host, &mut links, &plan, clock, told).await?;
+    let ended = try_join_all(loads).await?.into_iter().collect::<Result<Vec<_>>>()?;
+    let pressed = pressed.await?;
+    let examined = OptionFuture::from(examining).await.transpose()?;
+    let relay_lag_ms = links.take_lag_ms();
 
     eprintln!("letting the network settle");
     host.note_deaths();
     let state = final_state(&host.files, comparison).await?;
     drop(host);
-    let load = load.summary().await?;
-    let more = pressed.figures(&load.timeline);
-    Report::new(vec![load], vec![state], &opening)?.with(more).publish(&args.out, json)
+
+    let mut summaries = try_join_all(ended.into_iter().map(load::Ended::summary)).await?;
+    let mut more = pressed.figures(&LoadSummary::timeline_of(&summaries));
+    // Each shard measured the whole of this process.
+    summaries[1..].iter_mut().for_each(|summary| summary.cpu_ms = 0);
+    if let Some((summary, checks)) = examined {
+        summaries.push(summary);
+        more["examined"] = checks;
+    }
+    if let Some(lag_ms) = relay_lag_ms {
+        more["relay_lag_ms"] = json!(lag_ms);
+    }
+    Ok(Report::new(summaries, vec![state], &opening)?.with(more))
 }
 
-/// The validators that are taken away for a long time, and then need a while to catch up.
-fn away(plan: &[Episode]) -> Vec<u16> {
-    let outages = plan.iter().filter(|episode| episode.fault == faults::Fault::Outage);
-    outages
-        .filter_map(|episode| if let Node::Validator(id) = episode.node { Some(id) } else { None })
-        .collect()
+impl Args {
+    /// The faults of `scenario`, if they make sense on this network.
+    pub fn timetable(&self, scenario: &Scenario) -> Result<Vec<Episode>> {
+        let spec = self.shape.clone().here(self.gateways, 0)?;
+        let span = match self.traffic.seconds {
+            Some(seconds) => seconds * SECOND,
+            None => self.traffic.rows(spec.funds, Shard::WHOLE, 0, false)?.span,
+        };
+        scenario.plan(&spec, span)
+    }
+
+    fn design(&self, scenario: &Scenario) -> Result<Design> {
+        let seed = self.seed.unwrap_or_else(|| rand::random::<u32>().into());
+        let mut shape = self.shape.clone();
+        if self.faults.chaos.is_some() {
+            shape.hasten_checkpoints();
+        }
+        let spec = shape.here(self.gateways, seed)?;
+
+        let hostile = self.faults.chaos.is_some() || spec.has_liars();
+        let pressure = self.pressure.clone().plan(&spec, self.traffic.rate.unwrap_or_default())?;
+        let rows = |shard| pressure.beside(|funds| self.traffic.rows(funds, shard, seed, hostile));
+        let count = scenario.clients.shards();
+        let grants = self.traffic.grants(spec.funds, count, rows)?;
+        let spec = spec.granting(grants);
+        let shards = (0..scenario.clients.loads).map(|index| Shard { index: index.into(), count });
+        let shards = shards.map(|shard| Ok((shard, rows(shard)?))).collect::<Result<Vec<_>>>()?;
+
+        let span = shards[0].1.span;
+        let mut plan = self.faults.plan(&spec, span)?;
+        ensure!(
+            plan.is_empty() || !scenario.has_timetable(),
+            "give faults in the timetable or as options, not both"
+        );
+        plan.extend(scenario.plan(&spec, span)?);
+
+        let is_small = count == 1 && spec.funds.wallets + shards[0].1.count <= EXACT;
+        let comparison = if is_small { Comparison::Exact } else { spec.fingerprint() };
+        Ok(Design { spec, pressure, shards, span, plan, comparison })
+    }
 }

@@ -46,10 +46,9 @@ pub async fn run(mut args: Args, json: bool) -> Result<ExitCode> {
     ensure!(args.shard < args.shards, "--shard counts from zero, and must be below --shards");
     ensure!(args.shards == 1 || args.start_at.is_some(), "several shards need a common --start-at");
     let (files, shard) = (Files::open(&args.dir)?, Shard { index: args.shard, count: args.shards });
-    let (folder, spec) = (files.folder()?, files.spec);
-    let gateways = folder.peers.gateways.len();
+    let (folder, spec) = (files.client_folder(shard.index as u16)?, files.spec);
     if args.near.is_empty() {
-        args.near = (shard.index as usize % gateways..gateways).step_by(shard.count as usize).collect();
+        args.near = shard.gateways(folder.peers.gateways.len());
     }
     let rows = args.traffic.rows(spec.funds, shard, spec.seed, spec.has_liars())?;
     let clock = args.start_at.map(Clock::starting_at_second).transpose()?;

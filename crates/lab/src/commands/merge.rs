@@ -3,6 +3,7 @@
 use crate::{
     faults::{Fault, Mark},
     report::Report,
+    scenario::{Changes, Scenario},
     summary::{StateSummary, Summary},
     testnet::{Node, Note, Scratch},
 };
@@ -22,6 +23,11 @@ pub struct Args {
     /// A fault that was injected from outside, in seconds from the start: `outage:validator-7@10..610`.
     #[arg(long, value_name = "FAULT:NODE@FROM..TO", value_parser = marks)]
     fault: Vec<[Mark; 2]>,
+    /// Hold the run to the limits of this scenario.
+    #[arg(long, value_name = "FILE")]
+    scenario: Option<PathBuf>,
+    #[command(flatten)]
+    changes: Changes,
     /// Where to write the results.
     #[arg(long)]
     out: PathBuf,
@@ -42,7 +48,11 @@ pub fn run(args: Args, json: bool) -> Result<ExitCode> {
     states.push(StateSummary { spec: first.spec.id(), notes, ledgers: Vec::new() });
     let scratch = Scratch::create(&args.out)?;
     let opening = first.spec.opening(&args.cache, scratch.path())?;
-    Report::new(loads, states, &opening)?.publish(&args.out, json)
+    let mut report = Report::new(loads, states, &opening)?;
+    if let Some(file) = &args.scenario {
+        report = report.judged(&Scenario::read(file, &args.changes)?.limits, args.changes.capacity)?;
+    }
+    report.publish(&args.out, json)
 }
 
 /// A fault's beginning and end, timed from the start of the run.

@@ -95,15 +95,14 @@ pub async fn run(args: Args, json: bool) -> Result<ExitCode> {
     let scratch = Scratch::create(&args.out)?;
     let (files, opening) = scratch.found(&spec, args.cache.as_deref())?;
     args.configure(&files)?;
-    let (folder, cores) = (files.folder()?, Cores::share(args.cores)?);
-    let bare_us = cores.as_validator(|| {
-        bare_verify_us(&folder.network.clone().with_backend(args.signatures.unwrap_or_default()))
-    })?;
+    let (folder, cores) = (files.folder()?, Cores::take_first(args.cores)?);
+    let bare_us = cores
+        .run(|| bare_verify_us(&folder.network.clone().with_backend(args.signatures.unwrap_or_default())))?;
 
     let (stage, audit) = Stage::new(spec.clone(), folder.clone())?;
     let (stage, line) = (Arc::new(stage), Line::open(&folder, REAL));
     let peers = Peers::start(&stage).await?;
-    let mut host = cores.as_validator(|| Host::start(files, &args.out.join("logs")))?;
+    let mut host = cores.run(|| Host::start(files, &args.out.join("logs")))?;
     host.files.clone().ready(|| host.check()).await?;
     let gateways = args.arm(&stage, &spec, &folder.network).await?;
     let played = args.play(gateways, &stage, &mut host, &cores).await?;
@@ -265,7 +264,7 @@ fn restart(stage: &Stage, host: &mut Host, cores: &Cores) -> Result<Millis> {
     stage.killed(killed_ms);
     host.monitor.note(&mark(killed_ms, false));
     host.kill(NODE);
-    cores.as_validator(|| host.revive(NODE))?;
+    cores.run(|| host.revive(NODE))?;
     host.monitor.note(&mark(unix_ms(), true));
     Ok(killed_ms)
 }

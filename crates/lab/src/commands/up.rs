@@ -3,7 +3,8 @@
 use crate::{
     faults::{self, inject},
     measure::{Clock, SECOND},
-    testnet::{Cuts, Files, Host},
+    scenario::{Changes, Scenario},
+    testnet::{Files, Host, Links},
 };
 use anyhow::{Context, Result, ensure};
 use std::{path::PathBuf, process::ExitCode, time::Duration};
@@ -25,25 +26,44 @@ pub struct Args {
     seconds: Option<u32>,
     #[command(flatten)]
     faults: faults::Options,
+    /// Take the faults, the delays and the validators' settings from this scenario.
+    #[arg(long, value_name = "FILE", requires = "start_at")]
+    scenario: Option<PathBuf>,
+    #[command(flatten)]
+    changes: Changes,
 }
 
 /// Runs the nodes until it is stopped. A second `up` resumes from the same stores.
 pub async fn run(args: Args) -> Result<ExitCode> {
     let files = Files::open(&args.dir)?;
-    let plan = args.faults.plan(&files.spec, args.seconds.map_or(0, u64::from) * SECOND)?;
-    // Counting the validators that are recovering takes one process, and cutting a link at both ends one host.
+    let scenario = args.scenario.as_ref().map(|file| Scenario::read(file, &args.changes)).transpose()?;
+    let span = args.seconds.map_or(0, u64::from) * SECOND;
+    let mut plan = args.faults.plan(&files.spec, span)?;
+    // Counting the validators that are recovering takes one process.
     ensure!(args.faults.chaos.is_none(), "--chaos needs `bench`");
-    let cut: Vec<_> = plan.iter().filter(|episode| episode.cuts()).map(|episode| episode.node).collect();
-    ensure!(cut.is_empty() || files.spec.has_one_host(), "--outage needs every node on this machine");
+    if let Some(scenario) = &scenario {
+        ensure!(plan.is_empty(), "give faults in the scenario or as options, not both");
+        plan = scenario.plan(&files.spec, span)?;
+        scenario.configure(&files)?;
+    }
     ensure!(plan.is_empty() || args.start_at.is_some(), "faults need --start-at and --seconds");
     let clock = args.start_at.map(Clock::starting_at_second).transpose()?;
-    let cuts = Cuts::new(cut);
-    if files.spec.has_one_host() {
-        files.route(&cuts)?;
+
+    let mut links =
+        Links::new(scenario.as_ref().and_then(|scenario| scenario.wide_area.clone()), &plan, None)?;
+    // Many machines may have been given addresses by hand, which are kept unless relays are needed.
+    if files.spec.has_one_host()
+        || scenario.is_some()
+        || plan.iter().any(|episode| episode.fault.breaks_links())
+    {
+        files.route(&mut links)?;
     }
+    // Without a scenario the loads keep the real addresses, which outlive this process.
+    files.route_clients(scenario.is_some().then_some(&mut links))?;
+
     let mut host = Host::start(files, &args.logs.unwrap_or(args.dir.join("logs")))?;
     if let Some(clock) = clock {
-        inject(&mut host, &cuts, &plan, clock, None).await.context("injecting faults")?;
+        inject(&mut host, &mut links, &plan, clock, None).await.context("injecting faults")?;
     }
     loop {
         tokio::time::sleep(Duration::from_millis(250)).await;

@@ -60,12 +60,12 @@ pub fn plan(seed: u64, validators: &[Node], gateways: &[Node], span: Micros) -> 
         for node in nodes.into_iter().take(count) {
             let mut from = now;
             if fault == Fault::Rollback {
-                plan.push(Episode { node, fault: Fault::Backup, from, until: from });
+                plan.push(Episode::new(node, Fault::Backup, from, from));
                 from += rng.random_range(gap..2 * gap);
             }
             let longest = if matches!(target, Target::Everything) { gap / 2 } else { 3 * gap / 2 };
             let until = from + rng.random_range(0..longest);
-            plan.push(Episode { node, fault, from, until });
+            plan.push(Episode::new(node, fault, from, until));
             free_at.insert(node, until + RESPITE);
         }
         now += rng.random_range(gap / 2..3 * gap / 2);

@@ -1,13 +1,12 @@
 //! Carries out a machine's part of a plan of faults, and notes each one before it happens.
 //!
-//! A validator that lost its disk counts among the `f` until it votes again. A wipe or a rollback that
-//! would make one too many is done as a plain kill, and noted as one.
+//! A machine's part is the faults of its own nodes, and every fault that breaks a link which it dials.
 
 use super::{Episode, Fault, Mark};
 use crate::{
     load::Record,
     measure::{Clock, unix_ms},
-    testnet::{Cuts, Host, Node, Note},
+    testnet::{Host, Links, Node, Note},
 };
 use anyhow::Result;
 use lantern_checker::Event;
@@ -15,72 +14,99 @@ use std::collections::{BTreeMap, BTreeSet};
 
 struct Injector<'a> {
     host: &'a mut Host,
-    cuts: &'a Cuts,
     record: Option<&'a Record>,
     /// The faults that are in force.
     down: BTreeMap<Node, Fault>,
     recovering: BTreeSet<Node>,
 }
 
-/// Injects and undoes the faults of `plan` that fall on `host`. Tells the checker too, if there is a `record`.
+/// Injects and undoes the faults of `plan` that fall on `host` and its `links`.
+///
+/// With a `record` it tells the checker too, and keeps within what is promised. A validator that lost its disk
+/// counts among the `f` until it votes again, so a loss that would make one too many is done, and noted, as a plain kill.
 pub async fn inject(
     host: &mut Host,
-    cuts: &Cuts,
+    links: &mut Links,
     plan: &[Episode],
     clock: Clock,
     record: Option<&Record>,
 ) -> Result<()> {
     let local = host.files.nodes();
-    let episodes = plan.iter().filter(|episode| local.contains(&episode.node));
-    let mut steps: Vec<_> = episodes.flat_map(|it| [(it.from, false, it), (it.until, true, it)]).collect();
+    let episodes =
+        plan.iter().filter(|episode| local.contains(&episode.node) || episode.fault.breaks_links());
+    let mut steps: Vec<_> = episodes
+        .flat_map(|episode| [(episode.from, false, episode), (episode.until, true, episode)])
+        .collect();
     steps.sort_by_key(|&(at, undo, _)| (at, undo));
 
-    let mut injector = Injector { host, cuts, record, down: BTreeMap::new(), recovering: BTreeSet::new() };
+    let mut injector = Injector { host, record, down: BTreeMap::new(), recovering: BTreeSet::new() };
     for (at, undo, episode) in steps {
         clock.reach(at).await;
         injector.host.note_deaths();
-        if undo { injector.undo(episode.node)? } else { injector.strike(episode.node, episode.fault)? }
+        let node = episode.node;
+        let done = match (local.contains(&node), undo) {
+            (false, _) => Ok(()),
+            (true, false) => injector.strike(episode),
+            (true, true) => injector.undo(node),
+        };
+        if episode.fault.breaks_links() {
+            links.set(node, (!undo).then_some(episode.fault));
+        }
+        // That fails the run, but the rest of it is still worth judging.
+        if let Err(error) = done {
+            injector
+                .host
+                .monitor
+                .note(&Note::Failure(format!("{:?} of {node} failed: {error:#}", episode.fault)));
+        }
     }
     Ok(())
 }
 
 impl Injector<'_> {
-    fn strike(&mut self, node: Node, fault: Fault) -> Result<()> {
-        let forgets = matches!(fault, Fault::Wipe | Fault::Rollback);
-        let fault = if forgets && !self.may_forget(node) { Fault::Kill } else { fault };
+    fn strike(&mut self, episode: &Episode) -> Result<()> {
+        let node = episode.node;
+        let is_one_too_many = episode.fault.loses_data() && self.record.is_some() && !self.may_forget(node);
+        let fault = if is_one_too_many { Fault::Kill } else { episode.fault };
         self.set(node, Some(fault));
         self.mark(node, fault, false);
         if let (Some(record), Node::Validator(id)) = (self.record, node) {
             let kind = match fault {
-                Fault::Pause | Fault::Cut | Fault::Outage => lantern_checker::Fault::Lag,
-                Fault::Kill | Fault::Backup => lantern_checker::Fault::Crash,
-                Fault::Wipe | Fault::Rollback => lantern_checker::Fault::Amnesia,
+                _ if fault.loses_data() => lantern_checker::Fault::Amnesia,
+                _ if fault.kills() => lantern_checker::Fault::Crash,
+                _ => lantern_checker::Fault::Lag,
             };
             record.add(Event::Fault(id, kind));
         }
-        match fault {
-            Fault::Pause => self.host.pause(node, true)?,
-            Fault::Cut | Fault::Outage => self.cuts.set(node, true),
-            Fault::Kill | Fault::Backup | Fault::Wipe | Fault::Rollback => self.host.kill(node),
+
+        if fault.kills() {
+            self.host.kill(node);
         }
         match fault {
-            Fault::Backup => self.host.back_up(node),
-            Fault::Wipe => self.host.wipe(node),
-            Fault::Rollback => self.host.roll_back(node),
-            _ => Ok(()),
+            Fault::Kill | Fault::Cut | Fault::Outage | Fault::Partition => Ok(()),
+            Fault::Pause => self.host.pause(node, true),
+            Fault::Starve => self.host.starve(node, episode.busy_loops),
+            Fault::Backup => self.host.disks.begin_copy(node),
+            Fault::Snapshot => self.host.pause(node, true).and_then(|()| self.host.disks.begin_copy(node)),
+            Fault::Wipe => self.host.disks.wipe(node),
+            Fault::Rollback => self.host.disks.restore(node).and_then(|()| self.host.declare_old_disk(node)),
+            Fault::SilentRollback => self.host.disks.restore(node),
+            Fault::Damage => self.host.disks.damage(node),
         }
     }
 
     fn undo(&mut self, node: Node) -> Result<()> {
         let fault = self.down[&node];
-        match fault {
-            Fault::Pause => self.host.pause(node, false)?,
-            Fault::Cut | Fault::Outage => self.cuts.set(node, false),
-            Fault::Kill | Fault::Backup | Fault::Wipe | Fault::Rollback => self.host.revive(node)?,
-        }
+        let copied = self.host.disks.finish_copy(node);
+        let undone = match fault {
+            Fault::Pause | Fault::Snapshot => self.host.pause(node, false),
+            Fault::Starve => self.host.feed(node),
+            _ if fault.kills() => self.host.revive(node),
+            _ => Ok(()),
+        };
         self.mark(node, fault, true);
         self.set(node, None);
-        Ok(())
+        copied.and(undone)
     }
 
     fn may_forget(&mut self, node: Node) -> bool {

@@ -14,7 +14,7 @@ use anyhow::Result;
 use lantern_checker::Event;
 use lantern_protocol::{
     MAX_BATCH, SignedTransfer, Transfer,
-    api::{Code, Submit},
+    api::{Code, StreamRequest},
 };
 use std::{mem::take, sync::Arc, time::Duration};
 use tokio::{
@@ -48,7 +48,7 @@ pub struct Driver {
     /// When the payments were due that have been begun since the last flush.
     begun: Vec<Micros>,
     /// One to each gateway.
-    streams: Vec<mpsc::Sender<Submit>>,
+    streams: Vec<mpsc::Sender<StreamRequest>>,
     news: mpsc::Receiver<(usize, News)>,
     /// Crashing senders that wait to share a batch.
     crashing: Vec<Due>,
@@ -154,7 +154,7 @@ impl Driver {
     }
 
     fn submit_once(&self, signed: SignedTransfer) {
-        _ = self.streams[self.plan.near[0]].try_send(vec![signed]);
+        _ = self.streams[self.plan.near[0]].try_send(stream::submit(&[signed]));
     }
 
     /// Crashes share batches, as they would if their gateway had died. More shards wait longer, so that
@@ -191,9 +191,13 @@ impl Driver {
         self.senders.wake(now);
         for (gateway, stream) in self.streams.iter().enumerate() {
             let outgoing = self.senders.outgoing(gateway);
+            // Withdrawals go first, or they would cancel a transfer that has since been sent to this gateway again.
+            for slots in outgoing.withdrawn.chunks(MAX_BATCH) {
+                _ = stream.try_send(StreamRequest { transfers: Vec::new(), withdrawn: slots.to_vec() });
+            }
             for submit in outgoing.transfers.chunks(MAX_BATCH) {
                 // If the queue is full, their senders will time out and try elsewhere.
-                _ = stream.try_send(submit.to_vec());
+                _ = stream.try_send(stream::submit(submit));
             }
         }
 

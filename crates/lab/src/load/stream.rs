@@ -6,8 +6,8 @@
 use super::Setback;
 use futures_util::{Sink, SinkExt, Stream, StreamExt};
 use lantern_protocol::{
-    Network, Slot, Transfer, Verify,
-    api::{Outcome, Submit},
+    Network, SignedTransfer, Slot, Transfer, Verify,
+    api::{Outcome, StreamRequest},
     decode, encode,
 };
 use std::{sync::Arc, time::Duration};
@@ -57,13 +57,18 @@ pub fn url(gateway: &str) -> String {
     format!("{}/v1/stream", gateway.trim_end_matches('/').replacen("http", "ws", 1))
 }
 
+/// The message that submits `transfers`, of which there are no more than fit in a batch.
+pub fn submit(transfers: &[SignedTransfer]) -> StreamRequest {
+    StreamRequest { transfers: transfers.to_vec(), withdrawn: Vec::new() }
+}
+
 /// Keeps stream `index` open to `url`, until `news` is closed. Returns where to submit.
 pub fn open(
     index: usize,
     url: String,
     network: Arc<Network>,
     news: mpsc::Sender<(usize, News)>,
-) -> mpsc::Sender<Submit> {
+) -> mpsc::Sender<StreamRequest> {
     open_with(index, url, network, news, OnStall::Wait)
 }
 
@@ -74,7 +79,7 @@ pub fn open_with(
     network: Arc<Network>,
     news: mpsc::Sender<(usize, News)>,
     on_stall: OnStall,
-) -> mpsc::Sender<Submit> {
+) -> mpsc::Sender<StreamRequest> {
     let (submits, mut queue) = mpsc::channel(4096);
     let connection = Connection { on_stall, index, network, news };
     tokio::spawn(async move {
@@ -98,12 +103,15 @@ pub fn open_with(
     submits
 }
 
-async fn write<S: Sink<Message> + Unpin>(mut sink: S, queue: &mut mpsc::Receiver<Submit>) -> Option<()> {
+async fn write<S: Sink<Message> + Unpin>(
+    mut sink: S,
+    queue: &mut mpsc::Receiver<StreamRequest>,
+) -> Option<()> {
     let mut pings = interval(PING);
     pings.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
         let message = tokio::select! {
-            submit = queue.recv() => Message::binary(encode(&submit?)),
+            request = queue.recv() => Message::binary(encode(&request?)),
             _ = pings.tick() => Message::Ping(Default::default()),
         };
         sink.send(message).await.ok()?;

@@ -19,7 +19,7 @@ use anyhow::{Result, bail, ensure};
 use lantern_checker::Event;
 use lantern_protocol::{
     Address, MAX_BATCH, Network, SignedTransfer,
-    api::{Code, Submit},
+    api::{Code, StreamRequest},
 };
 use serde_json::{Value, json};
 use std::{
@@ -149,7 +149,7 @@ impl Surging {
         Ok(self.tally)
     }
 
-    fn send(&mut self, now: Micros, stream: &mpsc::Sender<Submit>) {
+    fn send(&mut self, now: Micros, stream: &mpsc::Sender<StreamRequest>) {
         let mut submit = Vec::new();
         while let Some((_, sender)) = self.timers.pop_front_if(|(at, _)| *at <= now) {
             if let Some(waiting) = self.waiting.get_mut(&sender) {
@@ -163,7 +163,7 @@ impl Surging {
         }
         self.timers.extend(submit.iter().map(|signed| (now + AGAIN, signed.transfer.sender)));
         // If the queue is full, the timers send them again.
-        submit.chunks(MAX_BATCH).for_each(|chunk| _ = stream.try_send(chunk.to_vec()));
+        submit.chunks(MAX_BATCH).for_each(|chunk| _ = stream.try_send(stream::submit(chunk)));
     }
 
     fn hear(&mut self, scene: &Scene, news: News) -> Result<()> {

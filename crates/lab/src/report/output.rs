@@ -7,21 +7,29 @@ use serde_json::{Value, json};
 use std::{fmt, fs, path::Path, process::ExitCode};
 
 impl Report {
-    /// Writes the files under `out`, prints the figures, and says whether every promise held.
-    pub fn publish(&self, out: &Path, json: bool) -> Result<ExitCode> {
+    /// Writes the files under `out`.
+    pub fn save(&self, out: &Path) -> Result<()> {
         let line = serde_json::to_string(&self.figures)?;
         let histograms = json!({ "total": self.run.timeline.total(), "seconds": self.run.timeline.seconds });
         fs::create_dir_all(out).with_context(|| format!("creating {}", out.display()))?;
         fs::write(out.join("result.json"), format!("{line}\n"))?;
         fs::write(out.join("timeline.json"), format!("{}\n", self.timeline()))?;
         fs::write(out.join("histograms.json"), format!("{histograms}\n"))?;
+        Ok(())
+    }
+
+    /// Writes the files, prints the figures, and says whether every promise and every limit held.
+    pub fn publish(&self, out: &Path, json: bool) -> Result<ExitCode> {
+        self.save(out)?;
         if json {
             eprint!("{}", self.figures);
-            println!("{line}");
+            println!("{}", serde_json::to_string(&self.figures)?);
         } else {
             print!("{}", self.figures);
         }
-        Ok(if self.figures.violations.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+        let held = self.figures.violations.is_empty()
+            && self.figures.limits_missed.as_ref().is_none_or(Vec::is_empty);
+        Ok(if held { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     }
 
     fn timeline(&self) -> Value {
@@ -81,6 +89,7 @@ impl fmt::Display for Figures {
         writeln!(f, "faults     {faults}; caught up in {catch_up} s, rebuilt in {rebuild} s; seed {seed}")?;
         self.more.iter().try_for_each(|(key, figure)| writeln!(f, "{key:<10} {figure}"))?;
         self.promises.iter().try_for_each(|promises| write!(f, "{promises}"))?;
+        self.limits_missed.iter().flatten().try_for_each(|limit| writeln!(f, "MISSED     {limit}"))?;
         self.violations.iter().try_for_each(|violation| writeln!(f, "VIOLATION  {violation}"))
     }
 }

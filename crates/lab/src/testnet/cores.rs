@@ -1,67 +1,135 @@
-//! Shares the machine's cores out between the validators and the lab. A core here is what the kernel
-//! calls a CPU, which may be one of a physical core's two threads.
+//! Shares out the cores that the lab may use: those in its affinity mask, which need not be the machine's first.
+//! A core here is what the kernel calls a CPU, which may be one of a physical core's two threads.
 
 use anyhow::{Result, ensure};
 use rustix::{
     process::Pid,
     thread::{CpuSet, sched_getaffinity, sched_setaffinity},
 };
-use std::fs;
+use std::{
+    fs,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
 
-/// Who runs where.
-pub struct Cores {
-    validator: CpuSet,
-    lab: CpuSet,
-}
+/// Some cores, in order. Never none.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Cores(Vec<usize>);
+
+/// Threads that do nothing but use processor time, until this is dropped.
+pub struct BusyLoops(Arc<AtomicBool>);
 
 impl Cores {
-    /// Keeps the first `count` cores for the validators, and moves the lab to the rest. With no count, both
-    /// may use all.
-    pub fn share(count: Option<usize>) -> Result<Self> {
-        let all = sched_getaffinity(None)?;
-        let Some(count) = count else { return Ok(Self { validator: all, lab: all }) };
-        ensure!(
-            (1..all.count() as usize).contains(&count),
-            "--cores must leave the lab one of {}",
-            all.count()
-        );
-        let (mut validator, mut lab) = (CpuSet::new(), all);
-        for core in (0..CpuSet::MAX_CPU).filter(|&core| all.is_set(core)).take(count) {
-            validator.set(core);
-            lab.unset(core);
+    /// Those that this thread may use.
+    pub fn allowed() -> Result<Self> {
+        let mask = sched_getaffinity(None)?;
+        Ok(Self((0..CpuSet::MAX_CPU).filter(|&core| mask.is_set(core)).collect()))
+    }
+
+    /// Takes the first `count` of the lab's cores, and moves the lab to the rest. With no count, all are shared.
+    pub fn take_first(count: Option<usize>) -> Result<Self> {
+        let all = Self::allowed()?;
+        let Some(count) = count else { return Ok(all) };
+        let (taken, rest) = all.split(count)?;
+        rest.confine(std::process::id())?;
+        Ok(taken)
+    }
+
+    /// Takes the last `count` in the same way, unless that would leave the lab no more than it takes.
+    pub fn take_last(count: usize) -> Result<Option<Self>> {
+        let all = Self::allowed()?;
+        if count == 0 || all.count() <= 2 * count {
+            return Ok(None);
         }
-        confine(std::process::id(), &lab)?;
-        Ok(Self { validator, lab })
+        let (rest, taken) = all.split(all.count() - count)?;
+        rest.confine(std::process::id())?;
+        Ok(Some(taken))
     }
 
-    /// Confines each of the running `validators` to one of their cores, in turn.
-    pub fn deal(&self, validators: impl Iterator<Item = u32>) -> Result<()> {
-        let cores = (0..CpuSet::MAX_CPU).filter(|&core| self.validator.is_set(core));
-        validators.zip(cores.cycle()).try_for_each(|(process, core)| {
-            let mut one = CpuSet::new();
-            one.set(core);
-            confine(process, &one)
-        })
+    /// How many there are.
+    pub fn count(&self) -> usize {
+        self.0.len()
     }
 
-    /// How many the validator may use.
-    pub fn count(&self) -> u32 {
-        self.validator.count()
+    /// The one that comes `nth` when they are dealt out in turn.
+    pub fn dealt(&self, nth: usize) -> Self {
+        Self(vec![self.0[nth % self.count()]])
     }
 
-    /// Runs `start` on the validator's cores. A process that it starts stays there.
-    pub fn as_validator<T>(&self, start: impl FnOnce() -> Result<T>) -> Result<T> {
-        sched_setaffinity(None, &self.validator)?;
+    /// Moves every thread of `process` to them.
+    pub fn confine(&self, process: u32) -> Result<()> {
+        for thread in fs::read_dir(format!("/proc/{process}/task"))? {
+            // This fails only for a thread that has just ended.
+            _ = sched_setaffinity(
+                Pid::from_raw(thread?.file_name().to_string_lossy().parse()?),
+                &self.mask(),
+            );
+        }
+        Ok(())
+    }
+
+    /// Moves this thread to them.
+    pub fn enter(&self) {
+        sched_setaffinity(None, &self.mask()).expect("the lab was allowed these cores");
+    }
+
+    /// Runs `start` on them. A process that it starts stays there.
+    pub fn run<T>(&self, start: impl FnOnce() -> Result<T>) -> Result<T> {
+        let before = Self::allowed()?;
+        self.enter();
         let started = start();
-        sched_setaffinity(None, &self.lab)?;
+        before.enter();
         started
+    }
+
+    /// Starts `count` busy loops on them.
+    pub fn keep_busy(&self, count: u8) -> BusyLoops {
+        let is_over = Arc::<AtomicBool>::default();
+        for _ in 0..count {
+            let (cores, is_over) = (self.clone(), is_over.clone());
+            std::thread::spawn(move || {
+                cores.enter();
+                while !is_over.load(Relaxed) {
+                    std::hint::spin_loop();
+                }
+            });
+        }
+        BusyLoops(is_over)
+    }
+
+    fn split(&self, count: usize) -> Result<(Self, Self)> {
+        ensure!((1..self.count()).contains(&count), "--cores must leave the lab one of {}", self.count());
+        let (first, rest) = self.0.split_at(count);
+        Ok((Self(first.to_vec()), Self(rest.to_vec())))
+    }
+
+    fn mask(&self) -> CpuSet {
+        let mut mask = CpuSet::new();
+        self.0.iter().for_each(|&core| mask.set(core));
+        mask
     }
 }
 
-fn confine(process: u32, cores: &CpuSet) -> Result<()> {
-    for thread in fs::read_dir(format!("/proc/{process}/task"))? {
-        // This fails only for a thread that has just ended.
-        _ = sched_setaffinity(Pid::from_raw(thread?.file_name().to_string_lossy().parse()?), cores);
+impl Drop for BusyLoops {
+    fn drop(&mut self) {
+        self.0.store(true, Relaxed);
     }
-    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_cores_in_the_affinity_mask_are_dealt_out() {
+        let all = Cores::allowed().unwrap();
+        let last = all.dealt(all.count() - 1);
+        assert_eq!(last.run(Cores::allowed).unwrap(), last);
+
+        let (validators, lab) = Cores(vec![20, 21, 30]).split(2).unwrap();
+        assert_eq!([0, 1, 2].map(|nth| validators.dealt(nth).0), [[20], [21], [20]]);
+        assert_eq!(lab.0, [30]);
+    }
 }

@@ -7,11 +7,12 @@
 //! validator-3/      config.toml, key, store/, and a network folder of its own
 //! ```
 //!
-//! Each node has its own network folder, so that its links can be routed through a proxy.
+//! Each node has its own network folder, so that its links can be routed through relays.
 
-use super::{Conduct, Cuts, Node, Spec, process};
+use super::{Conduct, Dialer, Links, Node, Spec, process};
 use crate::wallets::Opening;
 use anyhow::{Context, Result, ensure};
+use lantern_gateway::Sibling;
 use lantern_net::NetworkFolder;
 use lantern_protocol::State;
 use rayon::prelude::*;
@@ -26,6 +27,8 @@ use std::{
 };
 
 const MARKER: &str = "lab.json";
+/// In a gateway's folder: the network folder of the loads beside it, if their links go through relays.
+const CLIENTS: &str = "clients";
 /// How long nodes may take to load the largest state and find each other.
 const STARTUP: Duration = Duration::from_secs(300);
 
@@ -135,13 +138,63 @@ impl Files {
         Ok(())
     }
 
-    /// Sends every link that `cuts` can cut through a proxy.
-    pub fn route(&self, cuts: &Cuts) -> Result<()> {
+    /// Sends every link that this machine's nodes dial through `links`.
+    pub fn route(&self, links: &mut Links) -> Result<()> {
         let folder = self.folder()?;
         for node in self.nodes() {
-            cuts.route(&folder, Some(node))?.save(&self.home(node).join("network"))?;
+            links.route(&folder, Dialer::Node(node))?.save(&self.home(node).join("network"))?;
+            if let Node::Gateway(index) = node {
+                let siblings =
+                    self.siblings(index, |sibling, real| links.endpoint(Dialer::Node(node), sibling, &real))?;
+                self.reconfigure(
+                    node,
+                    [("siblings".to_owned(), toml::Value::try_from(siblings)?)].into_iter().collect(),
+                )?;
+            }
         }
         Ok(())
+    }
+
+    /// Does the same for the loads beside its gateways, which run as other processes. Or, with no `links`, undoes it.
+    pub fn route_clients(&self, mut links: Option<&mut Links>) -> Result<()> {
+        let folder = self.folder()?;
+        for node in self.nodes() {
+            let (Node::Gateway(index), path) = (node, self.home(node).join(CLIENTS)) else { continue };
+            match &mut links {
+                Some(links) => links.route(&folder, Dialer::Clients(index))?.save(&path)?,
+                None if path.exists() => fs::remove_dir_all(path)?,
+                None => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// The network as a load here must see it: from beside `gateway` if that is here, or else beside any that is.
+    pub fn client_folder(&self, gateway: u16) -> Result<NetworkFolder> {
+        let gateways = [Node::Gateway(gateway)].into_iter().chain(self.nodes());
+        let routed = gateways.map(|node| self.home(node).join(CLIENTS)).find(|path| path.exists());
+        routed.map_or_else(|| self.folder(), |path| Ok(NetworkFolder::load(&path)?))
+    }
+
+    /// Replaces some of the settings of `node`.
+    pub fn reconfigure(&self, node: Node, values: toml::Table) -> Result<()> {
+        let mut settings: toml::Table = fs::read_to_string(self.config(node))?.parse()?;
+        settings.extend(values);
+        Ok(fs::write(self.config(node), toml::to_string(&settings)?)?)
+    }
+
+    /// The siblings of gateway `index`, each at the address that `route` gives for its real one.
+    fn siblings(
+        &self,
+        index: u16,
+        mut route: impl FnMut(Node, String) -> Result<String>,
+    ) -> Result<Vec<Sibling>> {
+        let sibling = |other: u16| {
+            let node = Node::Gateway(other);
+            let real = format!("{}:{}", self.spec.host(node), self.spec.sibling_port(other));
+            Ok(Sibling { address: route(node, real)?, key: self.spec.key(node).key().address() })
+        };
+        self.spec.siblings(index).map(sibling).collect()
     }
 
     fn configure(&self, node: Node) -> Result<()> {
@@ -149,10 +202,16 @@ impl Files {
         spec.key(node).create(&home.join("key"))?;
         let loopback = self.host.parse().ok().filter(IpAddr::is_loopback);
         let listen = SocketAddr::new(loopback.unwrap_or(Ipv4Addr::UNSPECIFIED.into()), spec.port(node));
-        if let Node::Gateway(_) = node {
-            let (key, admin) = (Some("key".into()), Some(self.admin(node)));
-            let config =
-                lantern_gateway::Config { key, admin, ..lantern_gateway::Config::new("network", listen) };
+        if let Node::Gateway(index) = node {
+            let siblings = self.siblings(index, |_, address| Ok(address))?;
+            let config = lantern_gateway::Config {
+                key: Some("key".into()),
+                admin: Some(self.admin(node)),
+                sibling_listen: (!siblings.is_empty())
+                    .then(|| SocketAddr::new(listen.ip(), spec.sibling_port(index))),
+                siblings,
+                ..lantern_gateway::Config::new("network", listen)
+            };
             return Ok(config.save(&self.config(node))?);
         }
         let usual = lantern_node::Config::default();

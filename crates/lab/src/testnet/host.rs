@@ -1,10 +1,12 @@
 //! The processes of one machine, and what can be done to them. Dropping the host stops them all.
 
 use super::{
-    Files, Monitor, Node, Note,
+    Cores, Files, Monitor, Node, Note,
+    cores::BusyLoops,
+    disks::Disks,
     process::{self, Process, Usage},
 };
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail};
 use lantern_protocol::wire::Phase;
 use std::{
     collections::BTreeMap,
@@ -19,6 +21,11 @@ pub struct Host {
     pub files: Files,
     /// What they use, and what is done to them.
     pub monitor: Monitor,
+    /// Their stores.
+    pub disks: Disks,
+    /// The cores of the nodes that may not use all of the lab's.
+    cores: BTreeMap<Node, Cores>,
+    starving: BTreeMap<Node, BusyLoops>,
     logs: PathBuf,
     processes: BTreeMap<Node, Process>,
 }
@@ -28,7 +35,15 @@ impl Host {
     pub fn start(files: Files, logs: &Path) -> Result<Self> {
         fs::create_dir_all(logs)?;
         let monitor = Monitor::start(&files)?;
-        let mut host = Self { files, monitor, logs: logs.to_owned(), processes: BTreeMap::new() };
+        let mut host = Self {
+            disks: Disks::new(files.clone()),
+            files,
+            monitor,
+            cores: BTreeMap::new(),
+            starving: BTreeMap::new(),
+            logs: logs.to_owned(),
+            processes: BTreeMap::new(),
+        };
         host.files.nodes().into_iter().try_for_each(|node| host.revive(node))?;
         Ok(host)
     }
@@ -48,17 +63,20 @@ impl Host {
         Usage::of(self.processes.get(&node)?.id())
     }
 
-    /// The process ids of the validators that run and share the validators' cores. The worst liars do not: they would
-    /// do harm merely by taking an honest validator's core, which a real one cannot.
-    pub fn validators(&self) -> impl Iterator<Item = u32> {
+    /// Confines each validator to one of `cores`, in turn. It keeps that core if it is started again. The worst
+    /// liars are left out: they would do harm merely by taking an honest validator's core, which a real one cannot.
+    pub fn deal(&mut self, cores: &Cores) -> Result<()> {
         let shares = |node: &Node| matches!(node, Node::Validator(id) if !self.files.spec.is_worst(*id));
-        self.processes.iter().filter(move |(node, _)| shares(node)).map(|(_, process)| process.id())
+        let validators = self.files.nodes().into_iter().filter(shares);
+        self.cores = validators.enumerate().map(|(nth, node)| (node, cores.dealt(nth))).collect();
+        self.cores.iter().try_for_each(|(&node, core)| self.confine(node, core))
     }
 
     /// Starts `node`, unless it runs.
     pub fn revive(&mut self, node: Node) -> Result<()> {
         if !self.processes.contains_key(&node) {
-            let process = Process::start(&self.command(node)?, &self.log(node))?;
+            let start = || Process::start(&self.command(node)?, &self.log(node));
+            let process = self.cores.get(&node).map_or_else(start, |cores| cores.run(start))?;
             self.monitor.watch(node, Some(process.id()));
             self.processes.insert(node, process);
         }
@@ -76,29 +94,26 @@ impl Host {
         self.processes.get(&node).map_or(Ok(()), |process| process.pause(paused))
     }
 
-    /// Deletes the store of `node`, which is dead.
-    pub fn wipe(&self, node: Node) -> Result<()> {
-        let store = self.files.store(node);
-        if store.exists() {
-            fs::remove_dir_all(store)?;
-        }
-        Ok(())
-    }
-
-    /// Copies the store of `node`, which is dead, in place of any earlier copy.
-    pub fn back_up(&self, node: Node) -> Result<()> {
-        let backup = self.backup(node);
-        if backup.exists() {
-            fs::remove_dir_all(&backup)?;
-        }
-        copy(&self.files.store(node), &backup).context("backing up a store")
-    }
-
-    /// Puts that copy back, and declares it, as an operator must.
-    pub fn roll_back(&self, node: Node) -> Result<()> {
-        self.wipe(node)?;
-        copy(&self.backup(node), &self.files.store(node)).context("restoring a store")?;
+    /// Declares that the store of `node`, which is dead, is an old one, as an operator must.
+    pub fn declare_old_disk(&self, node: Node) -> Result<()> {
         process::lantern_once("recover", &self.files.config(node))
+    }
+
+    /// Confines `node` to the lab's first core, and starts `busy_loops` there.
+    pub fn starve(&mut self, node: Node, busy_loops: u8) -> Result<()> {
+        let core = Cores::allowed()?.dealt(0);
+        self.starving.insert(node, core.keep_busy(busy_loops));
+        self.confine(node, &core)
+    }
+
+    /// Ends that.
+    pub fn feed(&mut self, node: Node) -> Result<()> {
+        self.starving.remove(&node);
+        self.confine(node, self.cores.get(&node).unwrap_or(&Cores::allowed()?))
+    }
+
+    fn confine(&self, node: Node, cores: &Cores) -> Result<()> {
+        self.processes.get(&node).map_or(Ok(()), |process| cores.confine(process.id()))
     }
 
     /// Notes the nodes that have ended by themselves. Each voids the run.
@@ -143,19 +158,4 @@ impl Host {
     fn log(&self, node: Node) -> PathBuf {
         self.logs.join(format!("{node}.log"))
     }
-
-    fn backup(&self, node: Node) -> PathBuf {
-        self.files.home(node).join("backup")
-    }
-}
-
-/// Copies a folder. One that is missing makes an empty copy.
-fn copy(from: &Path, to: &Path) -> std::io::Result<()> {
-    fs::create_dir_all(to)?;
-    for entry in fs::read_dir(from).into_iter().flatten() {
-        let entry = entry?;
-        let to = to.join(entry.file_name());
-        if entry.file_type()?.is_dir() { copy(&entry.path(), &to)? } else { _ = fs::copy(entry.path(), to)? }
-    }
-    Ok(())
 }

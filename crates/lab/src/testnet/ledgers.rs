@@ -67,6 +67,15 @@ pub async fn final_state(files: &Files, comparison: Comparison) -> Result<StateS
         }
     };
     let (mut notes, mut ledgers) = (Monitor::read(files)?, Vec::new());
+    for (&id, line) in honest.iter().zip(&lines) {
+        // A store's incarnation is zero until it has recovered.
+        let lost_data = |note: &Note| matches!(note, Note::Mark(mark) if mark.node == Node::Validator(id) && mark.fault.loses_data());
+        if notes.iter().any(lost_data)
+            && line.status().await.is_none_or(|status| status.position.incarnation == 0)
+        {
+            notes.push(Note::Failure(format!("validator-{id} lost data, and never recovered")));
+        }
+    }
     for (id, dump) in honest.into_iter().zip(dumps) {
         match dump? {
             Ok(ledger) => ledgers.push((id, ledger)),

@@ -20,7 +20,7 @@ pub fn free_ports(count: u16) -> Result<u16> {
 impl Shape {
     /// This shape, on free ports of this machine.
     pub fn here(self, gateways: u16, seed: u64) -> Result<Spec> {
-        let port = free_ports(2 * (self.validators + gateways))?;
+        let port = free_ports(2 * self.validators + 3 * gateways)?;
         self.on(vec![HOST.into()], vec![HOST.into(); gateways.into()], port, seed)
     }
 }

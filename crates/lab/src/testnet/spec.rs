@@ -96,6 +96,9 @@ pub struct Shape {
     /// Makes K validators, spread evenly over the ids, dark, slow, lying, worst, or one named liar.
     #[arg(long, value_name = "K:CONDUCT")]
     faulty: Option<Faulty>,
+    /// Deals the gateways out in turn among this many operators, who share nothing.
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
+    operators: u16,
     /// The most disk that each validator may use. Checkpoints are made often enough to keep to it.
     #[arg(long)]
     disk_budget_mib: Option<u32>,
@@ -126,7 +129,9 @@ pub struct Spec {
     validator_hosts: Vec<String>,
     /// The host of each gateway.
     gateway_hosts: Vec<String>,
-    /// The first port. Each node has the next two: its own, and its admin port.
+    /// The gateways are dealt out to so many operators in turn.
+    operators: u16,
+    /// The first port. Each node has the next two: its own, and its admin port. Then each gateway has one for its siblings.
     pub port: u16,
 }
 
@@ -145,9 +150,10 @@ impl Shape {
         port: u16,
         seed: u64,
     ) -> Result<Spec> {
-        let Self { validators, funds, faulty, disk_budget_mib, .. } = self;
+        let Self { validators, funds, faulty, operators, disk_budget_mib, .. } = self;
         ensure!(faulty.is_none_or(|faulty| faulty.count < validators), "some validator must be honest");
-        let ports = 2 * (usize::from(validators) + gateway_hosts.len());
+        ensure!(usize::from(operators) <= gateway_hosts.len(), "each operator needs a gateway");
+        let ports = 2 * usize::from(validators) + 3 * gateway_hosts.len();
         ensure!(usize::from(port) + ports <= 1 << 16, "there are too few ports above {port}");
         funds.supply()?;
         ensure!(funds.reserve() <= funds.balance, "the balance must cover the reserve");
@@ -165,6 +171,7 @@ impl Shape {
             parameters,
             validator_hosts,
             gateway_hosts,
+            operators,
             port,
         })
     }
@@ -285,6 +292,17 @@ impl Spec {
             Node::Validator(id) => self.port + 2 * id,
             Node::Gateway(index) => self.port + 2 * (self.validators + index),
         }
+    }
+
+    /// The port on which gateway `index` listens for its siblings.
+    pub fn sibling_port(&self, index: u16) -> u16 {
+        self.port + 2 * (self.validators + self.gateway_hosts.len() as u16) + index
+    }
+
+    /// The other gateways of the operator who runs gateway `index`.
+    pub fn siblings(&self, index: u16) -> impl Iterator<Item = u16> {
+        let all = 0..self.gateway_hosts.len() as u16;
+        all.filter(move |&other| other != index && other % self.operators == index % self.operators)
     }
 
     /// The key of `node`.

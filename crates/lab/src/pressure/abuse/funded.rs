@@ -119,7 +119,7 @@ impl Payer {
                     .to_gateways
                     .fetch_add(if now < scene.span { list.len() as u64 } else { 0 }, Relaxed);
                 if !list.is_empty() {
-                    _ = stream.try_send(list);
+                    _ = stream.try_send(stream::submit(&list));
                 }
             }
             scene.clock.reach(now + TICK).await;
