@@ -56,7 +56,7 @@ groups:
         expr: lantern_validator_disk_needed_bytes / (lantern_validator_disk_budget_bytes > 0) > 0.8
         labels: { severity: page }
         annotations:
-          summary: What cannot be pruned nears the budget, and the validator stops there. Raise disk_budget_mib.
+          summary: What cannot be pruned nears the budget, and the validator stops voting there. Raise disk_budget_mib.
 
       - alert: DiskTooSmall
         expr: >-

@@ -283,3 +283,8 @@ and `the_examining_clients_...` name the old values where those apply, so their 
 impatient wallets, and now run under the reserve, as do the other tests with a trace: the rows of a trace are the same, and generated payments that open a wallet carry the reserve.
 `--copies` and its unit test are gone with `?copy`. A cut now goes through the new relay, which holds 2 MiB where the old proxy held 64 KiB. A backup is copied in the
 background, and the validator starts again when that is done. Every run now also fails if a validator that lost data never recovered.
+
+## A spent disk budget no longer ends the process
+| Old test | New test | Why it is as strict |
+|---|---|---|
+| `without_checkpoints_it_warns_and_then_stops_with_nothing_lost`, in `cli/tests/validator/budget.rs` | `with_no_checkpoint_due_it_warns_and_then_makes_one_with_nothing_lost` | It asserted the exit, which is now a bug. The load, the budget and the warning are the same. The same transfers must settle everywhere and survive a restart, but now with no exit and with the budget left as it was |

@@ -2,14 +2,16 @@
 //!
 //! Old log serves receipts and lagging peers, so as much is kept as fits beside two states: the base's and
 //! the next. Nothing is pruned that the rules still need. If that alone nears the budget, the validator stops
-//! voting, and nearer still it stops settling, and so waits for a checkpoint without writing more. If the log grows all
-//! the same, or no checkpoint comes though an honest proposer must have had a turn, it stops rather than fill its
-//! operator's disk.
+//! voting, and nearer still it stops settling, and so waits for a checkpoint without writing more.
+//!
+//! But the next checkpoint may need this validator's signature, which it cannot give until it has caught up. So if none
+//! comes, it settles again, beyond its budget, for as long as the file system has room. That excess is bounded, since the
+//! other validators stop voting at their own budgets. No budget ever ends the process.
 
 use crate::{
     disk::{Storage, or_halt},
     fair::Lane,
-    hub::{Work, halt, spawn},
+    hub::{Work, spawn},
 };
 use lantern_core::validator::{Input, Room};
 use std::{
@@ -26,8 +28,9 @@ use std::{
 const PERIOD_MS: u64 = 100;
 const WARN_EVERY: Duration = Duration::from_secs(30);
 
-/// How long a validator that has stopped voting waits for a checkpoint, beyond the turns that liars can waste.
-const GRACE: Duration = Duration::from_secs(300);
+/// For how many checkpoint turns a validator stops settling, before it takes itself to be needed. If it is not, that is
+/// time for the others to make a checkpoint, despite a wasted turn, and for it to fetch that.
+const PATIENT_TURNS: u64 = 4;
 
 /// What an account takes in a state, once its counters have grown.
 const ACCOUNT_BYTES: u64 = 44;
@@ -45,28 +48,50 @@ pub(crate) struct Pruner {
 struct Watch {
     warned_at: Option<Instant>,
     room: Room,
-    cramped_since: Option<Instant>,
+    /// Since when the budget has been spent.
+    spent_since: Option<Instant>,
+}
+
+/// How much room is left of `limit`. The margins are for what is written between two looks, and by a checkpoint.
+fn room_within(limit: u64, needed: u64) -> Room {
+    match limit.saturating_sub(needed) {
+        left if left < limit / 32 => Room::Full,
+        left if left < limit / 16 => Room::Cramped,
+        _ => Room::Enough,
+    }
 }
 
 impl Watch {
-    /// Tells the rules and the operator how much room `needed` leaves, if that has changed.
-    fn note_room(&mut self, storage: &Storage, needed: u64, budget: u64) {
-        let (room, news) = match budget.saturating_sub(needed) {
-            left if left < budget / 32 => {
-                (Room::Full, "no more votes, and no settling, until a checkpoint frees the disk")
+    /// Tells the rules and the operator how much room `needed` leaves, if that has changed. `available` is all that the
+    /// file system could give the store.
+    fn note_room(&mut self, storage: &Storage, needed: u64, budget: u64, available: u64) {
+        let mut in_budget = room_within(budget, needed);
+        self.spent_since = (in_budget == Room::Full).then(|| self.spent_since.unwrap_or_else(Instant::now));
+
+        let patience =
+            Duration::from_millis(PATIENT_TURNS * storage.hub.network.parameters().checkpoint_turn_ms);
+        let is_overdrawing = self.spent_since.is_some_and(|since| since.elapsed() > patience);
+        if is_overdrawing {
+            in_budget = Room::Cramped;
+        }
+
+        let room = in_budget.max(room_within(available, needed));
+        let news = match room {
+            Room::Full => "no more votes, and no settling, until a checkpoint frees the disk",
+            Room::Cramped if is_overdrawing => {
+                "no checkpoint has come; settling beyond the budget, to help make one"
             }
-            left if left < budget / 16 => (Room::Cramped, "no more votes until a checkpoint frees the disk"),
-            _ => (Room::Enough, "there is room to vote again"),
+            Room::Cramped => "no more votes until a checkpoint frees the disk",
+            Room::Enough => "there is room to vote again",
         };
         if std::mem::replace(&mut self.room, room) == room {
             return;
         }
-        self.cramped_since = (room != Room::Enough).then(|| self.cramped_since.unwrap_or_else(Instant::now));
         storage.hub.verified.push(Lane::OWN, Duration::ZERO, Work::Disk(storage.load, Input::Room(room)));
-        let (needed_mib, budget_mib) = (needed >> 20, budget >> 20);
+        let (needed_mib, budget_mib, available_mib) = (needed >> 20, budget >> 20, available >> 20);
         match room {
             Room::Enough => tracing::info!(needed_mib, budget_mib, "{news}"),
-            Room::Cramped | Room::Full => tracing::error!(needed_mib, budget_mib, "{news}"),
+            Room::Cramped | Room::Full => tracing::error!(needed_mib, budget_mib, available_mib, "{news}"),
         }
     }
 }
@@ -119,18 +144,7 @@ fn keep_to_budget(storage: &Storage, keep_from: u64, watch: &mut Watch) {
         hub.verified.push(Lane::OWN, Duration::ZERO, Work::Disk(storage.load, Input::Pruned(start)));
     }
     let (budget_mib, needed_mib) = (budget >> 20, needed >> 20);
-    watch.note_room(storage, needed, budget);
-    // Liars can have `2f` turns in a row. One more may have begun already, and the next must end.
-    let turns = 2 * hub.network.faults() as u64 + 2;
-    let patience = Duration::from_millis(turns * hub.network.parameters().checkpoint_turn_ms) + GRACE;
-    if store.blobs().bytes() + log.bytes_from(keep_from) > budget - budget / 64
-        || watch.cramped_since.is_some_and(|since| since.elapsed() > patience)
-    {
-        halt(format_args!(
-            "the disk budget of {budget_mib} MiB is spent, and nothing can be pruned before the next \
-             checkpoint; raise disk_budget_mib and start again: nothing was lost"
-        ));
-    }
+    watch.note_room(storage, needed, budget, used + free);
     if needed > budget / 5 * 4 && watch.warned_at.is_none_or(|at| at.elapsed() > WARN_EVERY) {
         watch.warned_at = Some(Instant::now());
         tracing::warn!(needed_mib, budget_mib, "the disk budget is nearly spent; raise disk_budget_mib");

@@ -90,17 +90,17 @@ fn nor_when_one_signer_is_handed_a_receipt_that_liars_list_and_never_send() {
     only_liars_turns_fail(&play(cluster(), hand_over));
 }
 
-/// A proposer stays silent if most of its peers are ahead of it. Here they always are: every 800 ms a receipt is handed
+/// A proposer stays silent if most of its peers are ahead of it. Here they always are: every 500 ms a receipt is handed
 /// to all but the next proposer, and the liars, who list it too, stall whoever asks them for it.
 #[test]
 fn a_stream_of_receipts_that_liars_never_send_silences_no_proposer() {
-    const PLAYED: u64 = 14;
-    const RECEIPTS_PER_TURN: u64 = 13;
+    const PLAYED: u64 = 5;
+    const RECEIPTS_PER_TURN: u64 = 20;
     let parameters = Parameters { checkpoint_bytes: 1_000, ..Parameters::default() };
     let balances = [100; 1 + (PLAYED * RECEIPTS_PER_TURN) as usize];
-    let mut cluster = Cluster::new(Founding::new(31, &balances, parameters));
+    let mut cluster = Cluster::new(Founding::new(61, &balances, parameters));
     cluster.conditions.tick = 50;
-    let (honest, liars): (Vec<_>, Vec<_>) = cluster.validators().partition(|validator| *validator < 21);
+    let (honest, liars): (Vec<_>, Vec<_>) = cluster.validators().partition(|validator| *validator < 41);
     liars.iter().for_each(|&liar| cluster.corrupt(liar, Some(Kind::SpoilsCheckpoints)));
 
     let mut senders = 1..;
@@ -121,16 +121,17 @@ fn a_stream_of_receipts_that_liars_never_send_silences_no_proposer() {
             // The slot is contested, so that nobody can finish it, and only the feeds can spread it.
             let [paid, rival] =
                 [1, 2].map(|amount| cluster.batch(&[cluster.founding.transfer(sender, 0, 0, amount)]));
-            let next = cluster.now() + 800;
+            let next = cluster.now() + 500;
             cluster.tell(
                 cluster.client(),
-                others[11..].iter().copied().chain([proposer]),
+                others[21..].iter().copied().chain([proposer]),
                 Request::Vote(rival),
             );
-            let receipt = Cluster::receipt(&paid, 0, &cluster.collect(&paid, &others[..11], &liars));
+            let receipt = Cluster::receipt(&paid, 0, &cluster.collect(&paid, &others[..21], &liars));
             cluster.tell(cluster.client(), liars.iter().copied(), Request::Deliver(receipt.clone().into()));
-            cluster.run(next - cluster.now());
+            cluster.run(100);
             cluster.tell(cluster.client(), others.iter().copied(), Request::Deliver(receipt.into()));
+            cluster.run(next - cluster.now());
         }
         cluster.run(TURN / 3);
         marks.push(if cluster.count(proposer, Event::Proposed) > before { '.' } else { '!' });

@@ -9,7 +9,7 @@ use lantern_protocol::{
     Certificate, Entry, Slot, ValidatorId, Vote,
     wire::{Rejection, Reply, Request},
 };
-use std::{fs, num::NonZeroU32};
+use std::{fs, num::NonZeroU32, ops::Range};
 
 const BUDGET: u64 = 2 << 20;
 const RUN: u64 = 1_000;
@@ -55,7 +55,7 @@ async fn the_log_is_pruned_to_the_budget_and_a_wiped_validator_installs_a_checkp
 }
 
 #[tokio::test]
-async fn without_checkpoints_it_warns_and_then_stops_with_nothing_lost() {
+async fn with_no_checkpoint_due_it_warns_and_then_makes_one_with_nothing_lost() {
     let mut cluster = Cluster::with(u64::MAX, small).await;
     let mut next = 0;
     while !cluster.log(0).contains("nearly spent") {
@@ -68,16 +68,52 @@ async fn without_checkpoints_it_warns_and_then_stops_with_nothing_lost() {
     }
     assert_eq!(cluster.exit(0), None);
     cluster.vote(0, &batch(&cluster.run(2, 0..4_000, 1))).await;
-    assert_eq!(eventually("an exit", async || cluster.exit(0)).await.code(), Some(1));
-    assert!(cluster.log(0).contains("raise disk_budget_mib and start again"));
+    eventually("a full disk", async || cluster.log(0).contains("no settling").then_some(())).await;
 
-    cluster.kill(&ALL);
-    for id in ALL {
-        let config = Config { disk_budget_mib: NonZeroU32::MAX, ..cluster.config(id) };
-        config.save(&cluster.path(id, "validator.toml")).unwrap();
-    }
+    // Nobody helps. The validators free their disks, and then finish the transfers that filled one.
+    cluster.assert_settled(&ALL, next + 4_000).await;
+    assert!(ALL.into_iter().all(|id| cluster.exit(id).is_none()));
+
     cluster.restart(&ALL).await;
     cluster.assert_settled(&ALL, next + 4_000).await;
+}
+
+#[tokio::test]
+async fn one_whose_disk_is_full_catches_up_all_the_same_if_the_next_checkpoint_needs_it() {
+    let mut cluster = Cluster::with(200_000, |_| {}).await;
+    cluster.kill(&ALL);
+    let mut config = cluster.config(0);
+    small(&mut config);
+    config.save(&cluster.path(0, "validator.toml")).unwrap();
+    cluster.restart(&ALL).await;
+
+    // Two validators can make no checkpoint. Validator 1 settles more than validator 0 has room for.
+    cluster.kill(&[2, 3]);
+    let mut next = 0;
+    let mut is_full = false;
+    while !is_full {
+        is_full = cluster.log(0).contains("no settling");
+        let entry = certified(&cluster, next..next + 4_000);
+        cluster.deliver(1, &entry).await;
+        next += 4_000;
+        let has_followed =
+            async || cluster.status(0).await.settled == next || cluster.log(0).contains("no settling");
+        eventually("a fetch", async || has_followed().await.then_some(())).await;
+    }
+
+    // Validator 3 stays away, so a checkpoint needs validator 0, with all that validator 1 holds.
+    cluster.restart(&[2]).await;
+    cluster.pay(&[0, 1, 2], &cluster.run(2, 0..1, 1)).await;
+    cluster.assert_settled(&[0, 1, 2], next + 1).await;
+    eventually("pruning", async || (disk_used(&cluster, 0) <= BUDGET).then_some(())).await;
+}
+
+/// A run of wallet 1, with a certificate that the test signs itself.
+fn certified(cluster: &Cluster, sequences: Range<u64>) -> Entry {
+    let batch = batch(&cluster.run(1, sequences, 1)).batch;
+    let (network, header) = (&cluster.folder.network, batch.header());
+    let votes = [1, 2, 3].map(|id| Vote::new(network, id, &key_file(id).key(), &header, vec![])).into();
+    Entry::Batch(batch, Certificate { header, votes })
 }
 
 #[tokio::test]

@@ -6,7 +6,7 @@
 //!
 //! A turn has three moments to propose, and a signer takes up at most one cut for each. That bounds its work.
 
-use super::{Audience, Event, Validator};
+use super::{Audience, Event, Room, Validator};
 use lantern_protocol::{Cut, Millis, Signed, Slot, ValidatorId, wire::Request};
 use std::cmp::Reverse;
 
@@ -56,8 +56,9 @@ impl Validator {
         Some((proposer, (time / length, Reverse(from % length))))
     }
 
+    /// Without room we do not vote, so the log might never grow to the usual size.
     fn is_checkpoint_due(&self) -> bool {
-        self.growth() >= self.network.parameters().checkpoint_bytes
+        self.growth() >= self.network.parameters().checkpoint_bytes || self.room >= Room::Cramped
     }
 
     fn can_take_cut(&self, rank: Rank) -> bool {
@@ -110,7 +111,8 @@ impl Validator {
         let (parameters, time) = (self.network.parameters(), cut.statement.time);
         let is_timely =
             self.check_time(time).is_ok() && self.now.wall < time + self.cut_margin() + parameters.skew_ms;
-        if !is_timely || self.growth() < parameters.checkpoint_bytes / 4 {
+        let is_worth_the_work = self.growth() >= parameters.checkpoint_bytes / 4 || self.is_checkpoint_due();
+        if !is_timely || !is_worth_the_work {
             return;
         }
         let is_wanted = |&(proposer, rank): &_| proposer == cut.signer && self.can_take_cut(rank);
