@@ -35,6 +35,7 @@ the day that it was written. [The design](../docs/design.md) describes the syste
 - [Reads that outlast their callers](slow-reads.md): a read that began again for ever, and a list that left a transfer out.
 - [Lists of undecided transfers that never ended](undecided-lists.md): and the report that nobody had explained.
 - [What senders leave behind](what-senders-leave-behind.md): reads go first, frozen accounts last, and proofs in bulk.
+- [A spent disk budget](spent-budget.md): a validator waits, or overdraws, and never exits.
 - [Attacks that we had only reasoned about](attacks-played-out.md): most of them worked.
 - [Appeals](appeals.md): a refused run, when a silent validator may be dark or only stalled.
 - [What a gateway admits](gateway-admission.md): overload, floods, and what a transfer costs it.

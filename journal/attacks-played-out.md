@@ -19,3 +19,10 @@ We rejected dropping only the certificates that would park, since the attacker c
 ## Old entries against a cut
 It worked (`half_a_gigabyte_of_old_entries_spoils_no_cut`). A validator kept every entry that held no news, in case a cut named it, up to 400 MB. A stranger could fill
 that, which pushed out the one that mattered. A delivered entry without news is now neither kept nor marked as known. If a cut names it, it is in the proposer's feed, and is fetched.
+
+## The silent proposer
+It worked, in one honest turn of seven, with 61 validators (`a_stream_of_entries_that_liars_never_send_silences_no_proposer`). A proposer stays silent while most peers
+are ahead of it. Just before its turn it asks everyone for what is overdue, but it did so only if it was fit to propose. With a new entry every 500 ms, each stalled by a
+different liar, it never was. We deleted that condition. The price is that a real laggard fetches duplicates for the six seconds before its turn.
+
+Our first three plays failed to do any harm, and we nearly called the attack impractical. They used receipts, which some honest validators listed under another id.

@@ -1,7 +1,7 @@
 //! Liars that put off checkpoints, with the usual turns and margins. They can waste their own turns, and no others.
 
 use lantern_core::validator::Event;
-use lantern_protocol::{Millis, Parameters, ValidatorId, wire::Request};
+use lantern_protocol::{Entry, Millis, Parameters, ValidatorId, wire::Request};
 use lantern_sim::{Cluster, Founding, liars::Kind};
 
 const TURN: Millis = 30_000;
@@ -90,14 +90,14 @@ fn nor_when_one_signer_is_handed_a_receipt_that_liars_list_and_never_send() {
     only_liars_turns_fail(&play(cluster(), hand_over));
 }
 
-/// A proposer stays silent if most of its peers are ahead of it. Here they always are: every 500 ms a receipt is handed
+/// A proposer stays silent if most of its peers are ahead of it. Here they always are: every 500 ms an entry is handed
 /// to all but the next proposer, and the liars, who list it too, stall whoever asks them for it.
 #[test]
-fn a_stream_of_receipts_that_liars_never_send_silences_no_proposer() {
-    const PLAYED: u64 = 5;
-    const RECEIPTS_PER_TURN: u64 = 20;
+fn a_stream_of_entries_that_liars_never_send_silences_no_proposer() {
+    const PLAYED: u64 = 12;
+    const ENTRIES_PER_TURN: u64 = 20;
     let parameters = Parameters { checkpoint_bytes: 1_000, ..Parameters::default() };
-    let balances = [100; 1 + (PLAYED * RECEIPTS_PER_TURN) as usize];
+    let balances = [100; 1 + (PLAYED * ENTRIES_PER_TURN) as usize];
     let mut cluster = Cluster::new(Founding::new(61, &balances, parameters));
     cluster.conditions.tick = 50;
     let (honest, liars): (Vec<_>, Vec<_>) = cluster.validators().partition(|validator| *validator < 41);
@@ -117,7 +117,7 @@ fn a_stream_of_receipts_that_liars_never_send_silences_no_proposer() {
 
         let before = cluster.count(proposer, Event::Proposed);
         let others: Vec<_> = honest.iter().copied().filter(|validator| *validator != proposer).collect();
-        for sender in senders.by_ref().take(RECEIPTS_PER_TURN as usize) {
+        for sender in senders.by_ref().take(ENTRIES_PER_TURN as usize) {
             // The slot is contested, so that nobody can finish it, and only the feeds can spread it.
             let [paid, rival] =
                 [1, 2].map(|amount| cluster.batch(&[cluster.founding.transfer(sender, 0, 0, amount)]));
@@ -127,10 +127,10 @@ fn a_stream_of_receipts_that_liars_never_send_silences_no_proposer() {
                 others[21..].iter().copied().chain([proposer]),
                 Request::Vote(rival),
             );
-            let receipt = Cluster::receipt(&paid, 0, &cluster.collect(&paid, &others[..21], &liars));
-            cluster.tell(cluster.client(), liars.iter().copied(), Request::Deliver(receipt.clone().into()));
+            let entry = Entry::Batch(paid.batch.clone(), cluster.collect(&paid, &others[..21], &liars));
+            cluster.tell(cluster.client(), liars.iter().copied(), Request::Deliver(entry.clone()));
             cluster.run(100);
-            cluster.tell(cluster.client(), others.iter().copied(), Request::Deliver(receipt.into()));
+            cluster.tell(cluster.client(), others.iter().copied(), Request::Deliver(entry));
             cluster.run(next - cluster.now());
         }
         cluster.run(TURN / 3);

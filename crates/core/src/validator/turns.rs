@@ -75,13 +75,13 @@ impl Validator {
     }
 
     /// The peers whose entries a cut depends on just now, so that no liar's claim may hold them up. A signer
-    /// needs its proposer's. A proposer needs all that any signer will have held for too long to undo.
+    /// needs its proposer's. A proposer needs all that any signer will have held for too long to undo. It asks even
+    /// while it is unfit to propose, since stalling its fetches is how liars would keep it so.
     pub(super) fn awaited_for_a_cut(&self) -> Vec<ValidatorId> {
         let (wall, length) = (self.now.wall, self.turn_length());
         let is_ours = |(proposer, _)| proposer == self.me;
         if length - wall % length <= 2 * self.cut_margin()
             && self.is_checkpoint_due()
-            && self.is_fit_to_propose()
             && self.rank(wall.next_multiple_of(length)).is_some_and(is_ours)
         {
             return self.others().collect();
