@@ -47,6 +47,7 @@ the day that it was written. [The design](../docs/design.md) describes the syste
 - [Saying what a wallet does not know](what-a-wallet-does-not-know.md): short histories, repeated payouts, and partial answers.
 - [Offering a stake](offering-a-stake.md): how much depth a payout is offered, and how a script consents.
 - [A client that trusts no gateway](trusting-no-gateway.md): racing gateways, and believing only proof.
+- [One retry policy](one-retry-policy.md): staying with one gateway, and what counts as its failure.
 - [The TypeScript outbox has no lock](typescript-outbox.md): write-once names, and a test that could not fail.
 - [Verifying in JavaScript](verifying-in-javascript.md): what a second client showed about the first.
 - [Two thousand invoices a second](merchant-batched-writes.md): one writer, and one transaction for all that waits.

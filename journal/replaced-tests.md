@@ -210,6 +210,8 @@ None has another limit, timing, load or fault.
 | `wallet.rs`, `a_payout_that_is_killed_again_and_again_pays_each_row_once` | Its ten recipients are keys, not hashes, half of which wallets now refuse. | The rows, the kills and the assertions are the same. |
 | `wallet.rs`, `a_link_is_paid_once_and_the_shop_sees_it` | It takes the payment from the first line of `history`, since the last is now a summary, and ignores the exit code of attempts. | It waits for the same row. |
 | `browser.test.ts`, "tabs that pay at once…" | It waits for the heading "Check this payment", not for the link's label. | It is the same screen. |
+| Every test of lying gateways in `crates/client/tests/sdk`, and "past a dead gateway…" in `client.test.ts` | Transfers now go to gateways in the order of a hash, so the fakes' URLs are chosen to give the order that each test lists. In Rust, the wait before a copy is set to the test's old hedge. | The liars are still asked first, and for as long. |
+| The CLI's harness and `test/support/localnet.ts` | They pass `--reserve 0`, which was the default. | The networks are as they were. With the new default, "the browser wallet pays a link with one validator down" failed, since its faucet gives away all that it holds. |
 
 ## A cut that never healed
 A run with `--outage 150 --reads 300` and a liar, among four validators, gave no verdict. With two of four faulty, reads piled up, and the lab ran out of files. Its proxy

@@ -8,10 +8,13 @@ mod gateway;
 mod payments;
 mod race;
 mod read;
+mod retry;
+mod silence;
 mod stream;
 
 pub use payments::{Paid, Payments};
 pub use read::UndecidedList;
+pub use retry::gateway_rank;
 
 use crate::Error;
 use gateway::{Gateway, Miss};
@@ -38,19 +41,22 @@ pub struct Client {
     /// The gateway that last won a race. The next one starts there.
     favourite: Arc<AtomicUsize>,
     hedge: Duration,
+    copy_after: Duration,
     patience: Duration,
     /// The client's own gateway, if it has one. It stops with the last clone.
     _own: Option<Arc<JoinSet<()>>>,
 }
 
 impl Client {
-    /// A client of `network`, which asks `gateways` in the order given. It connects when first used.
+    /// A client of `network`, which connects when first used. Reads ask `gateways` in the order given, and
+    /// transfers in their sender's own [order](gateway_rank).
     pub fn new(network: impl Into<Arc<Network>>, gateways: &[impl AsRef<str>]) -> Result<Self, Error> {
         Ok(Self {
             network: network.into(),
             gateways: Gateway::all(gateways)?.into(),
             favourite: Arc::default(),
             hedge: Duration::from_millis(400),
+            copy_after: retry::COPY_AFTER,
             patience: Duration::from_secs(30),
             _own: None,
         })
@@ -69,9 +75,15 @@ impl Client {
         Ok(Self { _own: Some(own.into()), ..client })
     }
 
-    /// Sets how long a gateway may take before the next is asked as well. The default is 400 ms.
+    /// Sets how long a gateway may take over a read before the next is asked as well. The default is 400 ms.
     pub fn with_hedge(self, hedge: Duration) -> Self {
         Self { hedge, ..self }
+    }
+
+    /// Sets how long a transfer waits for its receipt before the next gateway is asked as well. The default is 5 s.
+    /// Less than that adds to the load of a network that is slow already.
+    pub fn with_copy_after(self, copy_after: Duration) -> Self {
+        Self { copy_after, ..self }
     }
 
     /// Sets how long a request is tried before it is reported as pending or unanswered. The default is 30 s.
@@ -94,7 +106,7 @@ impl Client {
     pub async fn pay(&self, signed: &SignedTransfer) -> Result<Verified<Receipt>, Error> {
         signed.verify(&self.network)?;
         let attempt = |gateway: Gateway| async move {
-            let receipt = match gateway.post(&gateway.sending("/v1/transfers"), signed).await {
+            let receipt = match gateway.post("/v1/transfers", signed).await {
                 Err(miss) if miss.hint.code == Some(Code::Conflict) => {
                     // One of the two may have won already, and then its receipt says which.
                     match (self.receipt_at(&gateway, signed.transfer.slot()).await, &miss.proof) {
@@ -102,7 +114,13 @@ impl Client {
                         (_, Some(proof)) if self.contests(proof, &signed.transfer) => {
                             return Ok(Err(Error::Contested(proof.clone())));
                         }
-                        _ => return Err(gateway.lied("it claims a conflict, and shows no proof")),
+                        _ => {
+                            return Err(gateway.refused(
+                                Code::Invalid,
+                                "there is a conflict, with no proof",
+                                None,
+                            ));
+                        }
                     }
                 }
                 answer => self.check_receipt(&gateway, answer?, signed.transfer.slot())?,
@@ -110,7 +128,7 @@ impl Client {
             let ours = *receipt.transfer() == signed.transfer;
             Ok(if ours { Ok(receipt) } else { Err(Error::Beaten(Box::new(receipt.into_inner()))) })
         };
-        self.race(self.hedge, attempt).await.map_err(Error::Pending)?
+        self.send_with_retries(signed.transfer.sender, || None, attempt).await.map_err(Error::Pending)?
     }
 
     /// Fetches the receipt for `slot`. That none is found does not prove that none exists.

@@ -8,6 +8,7 @@ import type { Network, Stake } from "./network.ts";
 import { newQuery, verifyRead, verifyUndecided } from "./read.ts";
 import type { Balance, ReadProof, SignedPage, Undecided } from "./read.ts";
 import { verifyReceipt, type Receipt } from "./receipt.ts";
+import { sendWithRetries } from "./retry.ts";
 import { within } from "./time.ts";
 import { compareSlots, verifyEquivocation, verifyTransfer } from "./transfer.ts";
 import type { SignedTransfer, Slot, Transfer } from "./transfer.ts";
@@ -78,14 +79,19 @@ export class Client {
   async submit(signed: SignedTransfer): Promise<Receipt> {
     const slot = verifyTransfer(this.network, signed);
     try {
-      return await this.#first(async (gateway, signal, isCopy) => {
-        const url = `${gateway}/v1/transfers${isCopy ? "?copy=true" : ""}`;
-        const receipt = await request<Receipt>(url, signal, signed).catch((problem) => {
-          if (!(problem instanceof Problem && problem.code === "conflict")) throw problem;
-          return request<Receipt>(receiptUrl(gateway, slot), signal).catch(() => Promise.reject(problem));
-        });
-        return this.#receiptFor(slot, receipt);
-      });
+      return await sendWithRetries(
+        slot.sender,
+        this.#gateways.urls,
+        this.#timeoutMs,
+        async (gateway, signal) => {
+          const url = `${gateway}/v1/transfers`;
+          const receipt = await request<Receipt>(url, signal, signed).catch((problem) => {
+            if (!(problem instanceof Problem && problem.code === "conflict")) throw problem;
+            return request<Receipt>(receiptUrl(gateway, slot), signal).catch(() => Promise.reject(problem));
+          });
+          return this.#receiptFor(slot, receipt);
+        },
+      );
     } catch (cause) {
       // No refusal is proof of failure: the transfer is signed, and someone may still finish it.
       const contested = problemsIn(cause).some((problem) => this.#contests(problem, slot));

@@ -2,6 +2,7 @@
 //
 // An answer counts only once the caller has verified it. A gateway that is dead, slow, refusing or lying
 // is all one case: ask the next. Every request is safe to repeat, so several may be in flight at once.
+// Transfers, which gateways queue, follow retry.ts instead.
 
 import { demand, LanternError } from "./errors.ts";
 import { backoff, sleep, within } from "./time.ts";
@@ -9,8 +10,8 @@ import type { Equivocation } from "./transfer.ts";
 
 /** How long a gateway has to itself, before the next is asked as well. */
 const HEAD_START_MS = 1500;
-/** After this long nothing is called a copy, or a liar could sit on a transfer while the network is busy. */
-const INSIST_AFTER_MS = 5000;
+/** A liar could name any delay, so its word counts for this long at most. */
+export const MAX_PAUSE_MS = 2000;
 const ATTEMPT_MS = 15_000;
 /** The longest answer or event, in characters. */
 export const MAX_ANSWER = 32 << 20;
@@ -56,6 +57,8 @@ export async function request<T>(url: string, signal: AbortSignal, body?: unknow
     text += chunk;
     demand(text.length <= MAX_ANSWER, "the answer is too long");
   }
+  if (response.status >= 500)
+    throw new Problem({ code: "unavailable", detail: text.slice(0, 300), retry: true });
   if (response.status !== 200) throw new Problem(JSON.parse(text));
   return JSON.parse(text);
 }
@@ -68,8 +71,12 @@ export async function* chunks(response: Response): AsyncGenerator<string> {
   }
 }
 
-/** An attempt is a copy while another gateway is still trying the same. */
-export type Attempt<T> = (gateway: string, signal: AbortSignal, isCopy: boolean) => Promise<T>;
+export type Attempt<T> = (gateway: string, signal: AbortSignal) => Promise<T>;
+
+/** The one spelling of a gateway's URL. */
+export function normalUrl(url: string): string {
+  return new URL(url).href.replace(/\/+$/, "");
+}
 
 export class Gateways {
   /** The one that answered last comes first. */
@@ -77,7 +84,7 @@ export class Gateways {
 
   constructor(urls: string[]) {
     if (urls.length === 0) throw new RangeError("A client needs at least one gateway.");
-    this.#urls = [...new Set(urls.map((url) => new URL(url).href.replace(/\/$/, "")))];
+    this.#urls = [...new Set(urls.map(normalUrl))];
   }
 
   get urls(): readonly string[] {
@@ -87,15 +94,9 @@ export class Gateways {
   /** The first success of `attempt`. Tries until `signal` aborts, or every gateway says that it is no use. */
   async first<T>(signal: AbortSignal, attempt: Attempt<T>): Promise<T> {
     const failures = new Map<string, unknown>();
-    const began = performance.now();
-    let underWay = 0;
-    const counted = (gateway: string, inner: AbortSignal) => {
-      const isCopy = underWay++ > 0 && performance.now() < began + INSIST_AFTER_MS;
-      return attempt(gateway, inner, isCopy).finally(() => underWay--);
-    };
     for (let round = 0; !signal.aborted; round++) {
       const won = await within(ATTEMPT_MS + HEAD_START_MS * this.#urls.length, signal, (inner) =>
-        this.#round(inner, counted, failures),
+        this.#round(inner, attempt, failures),
       );
       if (won) {
         this.#urls = [won.url, ...this.#urls.filter((url) => url !== won.url)];
@@ -103,18 +104,13 @@ export class Gateways {
       }
       const problems = [...failures.values()].filter((failure) => failure instanceof Problem);
       if (problems.filter(({ retry }) => !retry).length === this.#urls.length) break;
-      // A liar could name any delay, so its word counts for two seconds at most.
-      const asked = Math.min(2000, Math.max(0, ...problems.map(({ retryAfterMs }) => retryAfterMs)));
+      const asked = Math.min(MAX_PAUSE_MS, Math.max(0, ...problems.map(({ retryAfterMs }) => retryAfterMs)));
       await sleep(Math.max(asked, backoff(round)), signal);
     }
     throw new LanternError("unreachable", { cause: new AggregateError(failures.values()) });
   }
 
-  async #round<T>(
-    signal: AbortSignal,
-    attempt: (gateway: string, signal: AbortSignal) => Promise<T>,
-    failures: Map<string, unknown>,
-  ) {
+  async #round<T>(signal: AbortSignal, attempt: Attempt<T>, failures: Map<string, unknown>) {
     let turn: Promise<unknown> = Promise.resolve();
     const attempts = this.#urls.map((url) => {
       const mine = turn;

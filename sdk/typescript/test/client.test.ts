@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Client, NO_REFERENCE, signTransfer, type Receipt } from "../src/index.ts";
-import { gateway, Ledger, OPENING, type Twist } from "./support/fake.ts";
+import { gateway, inOrderFor, Ledger, OPENING, type Twist } from "./support/fake.ts";
 import { DEAD, serve } from "./support/harness.ts";
 import { alice, bob, carol, network, vectors } from "./support/vectors.ts";
 
@@ -35,7 +35,7 @@ const FAULTS: Record<string, Twist> = {
 for (const [name, twist] of Object.entries(FAULTS)) {
   test(`past a dead gateway, and one that ${name}`, async (t) => {
     const ledger = new Ledger();
-    const urls = [DEAD, await gateway(t, ledger, twist), await gateway(t, ledger)];
+    const urls = inOrderFor(alice.address, [DEAD, await gateway(t, ledger, twist), await gateway(t, ledger)]);
     assert.deepEqual(
       (await new Client(network, urls, PATIENT).submit(signed(0))).inclusion.transfer,
       signed(0).transfer,

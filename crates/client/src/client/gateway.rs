@@ -12,9 +12,8 @@ use std::{fmt::Display, sync::Arc, time::Duration};
 /// The most that a gateway may send as one answer, message or event.
 pub const MAX_ANSWER: usize = 64 << 20;
 
-/// How long a connection may be silent before it counts as dead. An idle feed speaks twice as often. A gateway
-/// holds a transfer for longer only while validators are stalled, and then the same bytes are sent again.
-pub const SILENCE: Duration = Duration::from_secs(12);
+/// How long any connection may be silent before it counts as dead. A gateway holds a request for up to 30 s.
+const LONGEST_HOLD: Duration = Duration::from_secs(35);
 
 /// How long to leave a gateway alone after a miss, unless it asks for longer.
 pub const PAUSE: Duration = Duration::from_millis(200);
@@ -29,12 +28,31 @@ pub struct Miss {
     pub proof: Option<Box<Equivocation>>,
 }
 
+impl Miss {
+    /// [`Self::retry`], within bounds: a liar could name any delay.
+    pub fn pause(&self) -> Option<Duration> {
+        self.retry.map(|asked| asked.clamp(PAUSE, 10 * PAUSE))
+    }
+}
+
+/// Keeps the hint that is more worth reporting. Callers look into a conflict or an expired receipt, so a liar's
+/// other excuses must not drown those out. And any reason says more than silence.
+pub fn keep_weightier(kept: &mut Hint, new: Hint) {
+    let weight = |hint: &Hint| match hint.code {
+        Some(Code::Conflict) => 3,
+        Some(Code::ReceiptExpired) => 2,
+        Some(_) => 1,
+        None => 0,
+    };
+    if weight(&new) >= weight(kept) {
+        *kept = new;
+    }
+}
+
 #[derive(Clone, Debug)]
 pub struct Gateway {
     pub url: Arc<str>,
     http: reqwest::Client,
-    /// Whether another gateway is still trying what this one is about to be asked.
-    pub is_copy: bool,
 }
 
 impl Gateway {
@@ -45,7 +63,8 @@ impl Gateway {
         if let Some(url) = urls.iter().find(|url| !valid(url)) {
             return Err(Error::Url(url.to_string()));
         }
-        let mut http = reqwest::Client::builder().redirect(Policy::none()).read_timeout(SILENCE).http1_only();
+        let mut http =
+            reqwest::Client::builder().redirect(Policy::none()).read_timeout(LONGEST_HOLD).http1_only();
         if urls.iter().all(|url| url.starts_with("http:")) {
             // Loading the system's roots is slow, and fails where there are none.
             http = http.tls_certs_only([]);
@@ -55,12 +74,7 @@ impl Gateway {
             http = http.no_proxy();
         }
         let http = http.build().map_err(|error| Error::Url(format!("{first} ({error})")))?;
-        Ok(urls.iter().map(|&url| Self { url: url.into(), http: http.clone(), is_copy: false }).collect())
-    }
-
-    /// The `path` to send transfers to.
-    pub fn sending(&self, path: &str) -> String {
-        format!("{path}{}", if self.is_copy { "?copy=true" } else { "" })
+        Ok(urls.iter().map(|&url| Self { url: url.into(), http: http.clone() }).collect())
     }
 
     pub async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Miss> {
@@ -86,7 +100,8 @@ impl Gateway {
         let status = response.status();
         let problem: Problem = self.body(response).await.map_err(|_| self.miss(format!("HTTP {status}")))?;
         let retry = problem.retry.then(|| problem.retry_after_ms.unwrap_or(0));
-        Err(Miss { proof: problem.proof, ..self.refused(problem.code, &problem.detail, retry) })
+        let code = if status.is_server_error() { Code::Unavailable } else { problem.code };
+        Err(Miss { proof: problem.proof, ..self.refused(code, &problem.detail, retry) })
     }
 
     async fn body<T: DeserializeOwned>(&self, mut response: Response) -> Result<T, Miss> {
@@ -111,7 +126,7 @@ impl Gateway {
         error.source().map_or_else(|| self.miss(error), |cause| self.broke(cause))
     }
 
-    /// Its answer does not verify, so it is not asked this again.
+    /// Its answer does not verify, so it is not asked this again, unless this is a transfer.
     pub fn lied(&self, why: impl Display) -> Miss {
         Miss { retry: None, ..self.miss(format!("its answer was rejected: {why}")) }
     }
@@ -122,7 +137,7 @@ impl Gateway {
         let detail: String = detail.chars().filter(|letter| !letter.is_control()).take(300).collect();
         let hint =
             Hint { gateway: self.url.to_string(), code: Some(code), detail: format!("it says {detail:?}") };
-        let retry = retry_after_ms.map(|ms| Duration::from_millis(ms.into()).clamp(PAUSE, 10 * PAUSE));
+        let retry = retry_after_ms.map(|ms| Duration::from_millis(ms.into()));
         Miss { hint, retry, proof: None }
     }
 }

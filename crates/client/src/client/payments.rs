@@ -10,7 +10,11 @@ use super::{
 use crate::Hint;
 use lantern_protocol::{Address, Bundle, Transfer, Verified, Verify as _, api::PaymentEvent};
 use reqwest::{Response, StatusCode};
-use std::sync::atomic::Ordering::Relaxed;
+use std::{sync::atomic::Ordering::Relaxed, time::Duration};
+use tokio::time::timeout;
+
+/// How long a feed may be silent before it counts as dead. An idle one speaks twice as often.
+const SILENCE: Duration = Duration::from_secs(12);
 
 /// The cursor before all that is kept.
 const OLDEST: &str = "oldest";
@@ -94,7 +98,11 @@ impl Payments {
         let (gateway, network) = (&self.client.gateways[self.gateway], &self.client.network);
         let events = match &mut self.events {
             Some(events) => events,
-            none => none.insert(Events::open(gateway, self.account, self.cursor.as_deref()).await?),
+            none => {
+                let opened =
+                    timeout(SILENCE, Events::open(gateway, self.account, self.cursor.as_deref())).await;
+                none.insert(opened.map_err(|_| gateway.miss("it went silent"))??)
+            }
         };
         let event: PaymentEvent = events.next(gateway).await?;
         let bundles: Result<_, _> =
@@ -143,7 +151,9 @@ impl Events {
             if self.searched > MAX_ANSWER {
                 return Err(gateway.lied("it is too long"));
             }
-            let chunk = self.response.chunk().await.map_err(|error| gateway.broke(&error))?;
+            let chunk =
+                timeout(SILENCE, self.response.chunk()).await.map_err(|_| gateway.miss("it went silent"))?;
+            let chunk = chunk.map_err(|error| gateway.broke(&error))?;
             self.buffer.extend_from_slice(&chunk.ok_or_else(|| gateway.miss("it closed the feed"))?);
         }
     }

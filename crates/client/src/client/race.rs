@@ -1,24 +1,16 @@
-//! Hedging. One gateway is asked first. Another joins whenever one misses, or when the hedge passes with
-//! no answer. None is cancelled until one wins, so a slow gateway costs the hedge and no more.
+//! Hedging, for requests that no gateway queues, such as reads. Transfers follow `retry.rs` instead.
 //!
-//! When the validators are slow, every wallet hedges at once, and would multiply their load. So an attempt
-//! beside another says that it is a *copy*, which a gateway takes only if it expects to do better.
+//! One gateway is asked first. Another joins whenever one misses, or when the hedge passes with no answer. None
+//! is cancelled until one wins, so a slow gateway costs the hedge and no more.
 
 use super::{
     Client,
-    gateway::{Gateway, Miss},
+    gateway::{Gateway, Miss, keep_weightier},
 };
 use crate::Hint;
 use futures_util::{StreamExt as _, stream::FuturesUnordered};
-use lantern_protocol::api::Code;
-use std::{
-    sync::atomic::{AtomicUsize, Ordering::Relaxed},
-    time::Duration,
-};
-use tokio::time::{Instant, sleep, timeout};
-
-/// After this long nothing is called a copy, or a liar could sit on a transfer while the network is busy.
-const INSIST_AFTER: Duration = Duration::from_secs(5);
+use std::{sync::atomic::Ordering::Relaxed, time::Duration};
+use tokio::time::{sleep, timeout};
 
 impl Client {
     /// The first success of `attempt` at any gateway. Fails once the patience is spent, or once no gateway
@@ -29,16 +21,12 @@ impl Client {
         attempt: impl Fn(Gateway) -> F,
     ) -> Result<T, Hint> {
         let (count, first) = (self.gateways.len(), self.favourite.load(Relaxed));
-        let (began, attempt, under_way) = (Instant::now(), &attempt, &AtomicUsize::new(0));
+        let attempt = &attempt;
         let start = |index: usize, pause: Duration| async move {
             if !pause.is_zero() {
                 sleep(pause).await;
             }
-            let mut gateway = self.gateways[index].clone();
-            gateway.is_copy = under_way.fetch_add(1, Relaxed) > 0 && began.elapsed() < INSIST_AFTER;
-            let result = attempt(gateway).await;
-            under_way.fetch_sub(1, Relaxed);
-            (index, result)
+            (index, attempt(self.gateways[index].clone()).await)
         };
         let mut waiting = (0..count).map(|turn| (first + turn) % count);
         let mut running = FuturesUnordered::new();
@@ -53,25 +41,12 @@ impl Client {
                         return Some(answer);
                     }
                     (index, Err(miss)) => {
-                        running.extend(miss.retry.map(|pause| start(index, pause)));
-                        if weight(&miss.hint) >= weight(&hint) {
-                            hint = miss.hint;
-                        }
+                        running.extend(miss.pause().map(|pause| start(index, pause)));
+                        keep_weightier(&mut hint, miss.hint);
                     }
                 }
             }
         };
         timeout(self.patience, race).await.ok().flatten().ok_or(hint)
-    }
-}
-
-/// Callers look into a conflict or an expired receipt, so a liar's other excuses must not drown those out.
-/// And any reason says more than silence.
-fn weight(hint: &Hint) -> u8 {
-    match hint.code {
-        Some(Code::Conflict) => 3,
-        Some(Code::ReceiptExpired) => 2,
-        Some(_) => 1,
-        None => 0,
     }
 }

@@ -4,31 +4,51 @@
 
 use super::{
     Client,
-    gateway::{Gateway, MAX_ANSWER, Miss, SILENCE},
+    gateway::{Gateway, MAX_ANSWER, Miss},
+    silence::SilenceLimited,
 };
 use crate::Error;
-use futures_util::{SinkExt as _, StreamExt as _};
+use futures_util::{
+    SinkExt as _, StreamExt as _,
+    stream::{SplitSink, SplitStream},
+};
 use lantern_protocol::{
-    Bundle, Invalid, MAX_RUN, SignedTransfer, Slot, Verified, Verify as _,
-    api::{Code, Outcome, Submit},
+    Address, Bundle, Invalid, MAX_RUN, SignedTransfer, Slot, Verified, Verify as _,
+    api::{Code, Outcome, StreamRequest},
     decode, encode,
 };
 use reqwest::{StatusCode, Upgraded};
-use std::{collections::BTreeMap, sync::Mutex};
-use tokio::time::timeout;
+use std::{collections::BTreeMap, sync::Mutex, time::Duration};
+use tokio::{
+    runtime::Handle,
+    time::{Instant, timeout},
+};
 use tokio_tungstenite::{
     WebSocketStream,
     tungstenite::{
-        Message,
+        self, Message,
         handshake::client::generate_key,
         protocol::{Role, WebSocketConfig},
     },
 };
 
+/// How long a withdrawal may take to send. It only spares a gateway some work, so it is not worth waiting for.
+const WITHDRAWAL: Duration = Duration::from_millis(400);
+
+type Socket = WebSocketStream<SilenceLimited<Upgraded>>;
+
 /// The transfers that still lack a receipt, and the receipts of the rest. Racing attempts share it.
 struct Run {
     open: BTreeMap<Slot, SignedTransfer>,
     bundles: Vec<Verified<Bundle>>,
+    last_receipt: Option<Instant>,
+}
+
+/// One gateway's copy of a run. Dropping it withdraws whatever that gateway still holds.
+struct RunCopy {
+    /// It is taken only on dropping.
+    sink: Option<SplitSink<Socket, Message>>,
+    awaited: BTreeMap<Slot, SignedTransfer>,
 }
 
 impl Client {
@@ -46,19 +66,18 @@ impl Client {
             if open.len() < transfers.len() {
                 return Err(Invalid::Order.into());
             }
-            let run = Mutex::new(Run { open, bundles: Vec::new() });
-            let outcome = self.pay_run(&run).await;
+            let run = Mutex::new(Run { open, bundles: Vec::new(), last_receipt: None });
+            let outcome = self.pay_run(transfers[0].transfer.sender, &run).await;
             run.into_inner().expect("no holder panics").bundles.into_iter().for_each(&mut confirmed);
             outcome?;
         }
         Ok(())
     }
 
-    async fn pay_run(&self, run: &Mutex<Run>) -> Result<(), Error> {
-        // A second copy of a whole run is real load, so it waits longer than a single transfer would.
-        let race = || self.race(4 * self.hedge, |gateway| async move { self.stream(&gateway, run).await });
+    async fn pay_run(&self, sender: Address, run: &Mutex<Run>) -> Result<(), Error> {
+        let attempt = |gateway| async move { self.stream(&gateway, run).await };
         loop {
-            let hint = match race().await {
+            let hint = match self.send_with_retries(sender, || lock(run).last_receipt, attempt).await {
                 Ok(()) => return Ok(()),
                 Err(hint) if hint.code == Some(Code::Conflict) => hint,
                 Err(hint) => return Err(Error::Pending(hint)),
@@ -73,23 +92,37 @@ impl Client {
 
     /// Sends what is open, and takes outcomes until the gateway has let go of it all.
     async fn stream(&self, gateway: &Gateway, run: &Mutex<Run>) -> Result<(), Miss> {
-        let mut awaited = lock(run).open.clone();
-        let mut socket = gateway.stream().await?;
-        let submit: Submit = awaited.values().copied().collect();
-        socket.send(Message::binary(encode(&submit))).await.map_err(|error| gateway.broke(&error))?;
+        let (sink, mut source) = gateway.stream().await?.split();
+        let mut copy = RunCopy { sink: Some(sink), awaited: lock(run).open.clone() };
+        let transfers = copy.awaited.values().copied().collect();
+
+        // A write to a dead gateway can block for ever, and only reading notices its silence.
+        tokio::select! {
+            biased;
+            sent = copy.send(StreamRequest { transfers, withdrawn: Vec::new() }) => {
+                sent.map_err(|error| gateway.broke(&error))?;
+            }
+            miss = until_broken(gateway, &mut source) => return Err(miss),
+        }
+
         let mut refusal: Option<(Option<Slot>, Miss)> = None;
-        while !awaited.is_empty() && !lock(run).open.is_empty() {
-            let message = timeout(SILENCE, socket.next()).await.ok().flatten();
-            let message = message.ok_or_else(|| gateway.miss("it went silent"))?;
-            let Message::Binary(bytes) = message.map_err(|error| gateway.broke(&error))? else { continue };
+        while !copy.awaited.is_empty() && !lock(run).open.is_empty() {
+            let Message::Binary(bytes) = receive(gateway, &mut source).await? else {
+                copy.withdraw_confirmed(run).await;
+                continue;
+            };
+            let awaited = &mut copy.awaited;
             match decode(&bytes).map_err(|invalid| gateway.lied(invalid))? {
                 Outcome::Confirmed(mut bundle) => {
                     bundle.inclusions.retain(|inclusion| {
                         let sent = awaited.remove(&inclusion.transfer.slot());
                         sent.is_some_and(|sent| sent.transfer == inclusion.transfer)
                     });
-                    lock(run)
-                        .accept(bundle.verified(&self.network).map_err(|invalid| gateway.lied(invalid))?);
+                    if !bundle.inclusions.is_empty() {
+                        let bundle =
+                            bundle.verified(&self.network).map_err(|invalid| gateway.lied(invalid))?;
+                        lock(run).accept(bundle);
+                    }
                 }
                 Outcome::Unconfirmed { slots, code, retry_after_ms } => {
                     // The earliest refusal is the cause, and the others follow from it.
@@ -114,6 +147,57 @@ impl Run {
         bundle.inclusions.iter().for_each(|inclusion| _ = self.open.remove(&inclusion.transfer.slot()));
         if self.open.len() < before {
             self.bundles.push(bundle);
+            self.last_receipt = Some(Instant::now());
+        }
+    }
+}
+
+impl RunCopy {
+    async fn send(&mut self, request: StreamRequest) -> Result<(), tungstenite::Error> {
+        let sink = self.sink.as_mut().expect("it has not been dropped");
+        sink.send(Message::binary(encode(&request))).await
+    }
+
+    /// Withdraws the transfers that another gateway has confirmed.
+    async fn withdraw_confirmed(&mut self, run: &Mutex<Run>) {
+        let withdrawn: Vec<_> = {
+            let run = lock(run);
+            self.awaited
+                .extract_if(.., |slot, _| !run.open.contains_key(slot))
+                .map(|(slot, _)| slot)
+                .collect()
+        };
+        if !withdrawn.is_empty() {
+            // If the connection has failed, the next read says so.
+            _ = timeout(WITHDRAWAL, self.send(StreamRequest { transfers: Vec::new(), withdrawn })).await;
+        }
+    }
+}
+
+impl Drop for RunCopy {
+    fn drop(&mut self) {
+        let (Some(mut sink), Ok(runtime)) = (self.sink.take(), Handle::try_current()) else { return };
+        if self.awaited.is_empty() {
+            return;
+        }
+        let request =
+            StreamRequest { transfers: Vec::new(), withdrawn: self.awaited.keys().copied().collect() };
+        runtime.spawn(async move { timeout(WITHDRAWAL, sink.send(Message::binary(encode(&request)))).await });
+    }
+}
+
+async fn receive(gateway: &Gateway, source: &mut SplitStream<Socket>) -> Result<Message, Miss> {
+    let message = source.next().await.ok_or_else(|| gateway.miss("it closed the stream"))?;
+    message.map_err(|error| gateway.broke(&error))
+}
+
+/// Reads heartbeats while the transfers are still being sent. No outcome can come before they have arrived.
+async fn until_broken(gateway: &Gateway, source: &mut SplitStream<Socket>) -> Miss {
+    loop {
+        match receive(gateway, source).await {
+            Ok(Message::Binary(_)) => return gateway.lied("it answered before it was asked"),
+            Ok(_) => {}
+            Err(miss) => return miss,
         }
     }
 }
@@ -124,9 +208,9 @@ fn lock(run: &Mutex<Run>) -> std::sync::MutexGuard<'_, Run> {
 
 impl Gateway {
     /// Opens the WebSocket through the HTTP client, so that both share their TLS and proxy settings.
-    async fn stream(&self) -> Result<WebSocketStream<Upgraded>, Miss> {
+    async fn stream(&self) -> Result<Socket, Miss> {
         let request = self
-            .request(&self.sending("/v1/stream"))
+            .request("/v1/stream")
             .header("connection", "upgrade")
             .header("upgrade", "websocket")
             .header("sec-websocket-version", "13")
@@ -134,6 +218,6 @@ impl Gateway {
         let response = self.send(request, StatusCode::SWITCHING_PROTOCOLS).await?;
         let socket = response.upgrade().await.map_err(|error| self.broke(&error))?;
         let config = WebSocketConfig::default().max_message_size(Some(MAX_ANSWER));
-        Ok(WebSocketStream::from_raw_socket(socket, Role::Client, Some(config)).await)
+        Ok(WebSocketStream::from_raw_socket(SilenceLimited::new(socket), Role::Client, Some(config)).await)
     }
 }

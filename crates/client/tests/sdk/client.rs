@@ -81,3 +81,27 @@ async fn a_read_keeps_its_nonce_while_it_retries() {
     let queries = fake.ledger().queries.clone();
     assert!(queries.len() == 2 && queries[0] == queries[1], "{queries:?}");
 }
+
+#[tokio::test]
+async fn a_stream_with_no_heartbeat_is_left_without_waiting_for_a_copy_to_be_due() {
+    let fake = Fake::new();
+    let client = fake.client(&[Holds { heartbeats: false }, Honest]).await;
+    let client = client.with_copy_after(Duration::from_secs(3_600));
+    client.pay_all(&[signed(&fake, 0, 10)], drop).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_receipt_withdraws_the_copy_that_another_stream_holds() {
+    let fake = Fake::new();
+    let run = [signed(&fake, 0, 10), signed(&fake, 1, 10)];
+    let client = fake.client(&[Holds { heartbeats: true }, Honest]).await;
+    client.with_copy_after(Duration::from_secs(1)).pay_all(&run, drop).await.unwrap();
+
+    let both_withdrawn = async {
+        while fake.ledger().withdrawn.len() < 2 {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), both_withdrawn).await.unwrap();
+    assert_eq!(fake.ledger().withdrawn, run.map(|signed| signed.transfer.slot()));
+}

@@ -2,12 +2,15 @@
 
 use axum::{
     Json, Router,
-    extract::{Path, State, WebSocketUpgrade, ws::Message},
+    extract::{
+        Path, State, WebSocketUpgrade,
+        ws::{Message, WebSocket},
+    },
     http::StatusCode,
     response::{IntoResponse as _, Response},
     routing::{get, post},
 };
-use lantern_client::Client;
+use lantern_client::{Client, gateway_rank};
 use lantern_protocol::{api::*, *};
 use std::{
     collections::BTreeMap,
@@ -46,6 +49,10 @@ pub enum Manner {
     Honest,
     /// Never answers.
     Silent,
+    /// Takes transfers on a stream and says nothing of them. It may send heartbeats.
+    Holds {
+        heartbeats: bool,
+    },
     /// Answers with too few signatures.
     Forges,
     /// Answers with valid proofs of something else: another slot, another nonce, another recipient.
@@ -65,18 +72,27 @@ pub struct Ledger {
     pub seen: Vec<Transfer>,
     /// Every query that any gateway was ever sent.
     pub queries: Vec<Query>,
+    /// Every slot that was withdrawn from a gateway that held it.
+    pub withdrawn: Vec<Slot>,
 }
 
 #[derive(Clone)]
 pub struct Fake {
     pub network: Network,
+    /// The account whose order of gateways is that of the manners given.
+    pub sender: Address,
     ledger: Arc<Mutex<Ledger>>,
     manner: Manner,
 }
 
 impl Fake {
     pub fn new() -> Self {
-        Self { network: Network::new(genesis()).unwrap(), ledger: Arc::default(), manner: Manner::Honest }
+        Self {
+            network: Network::new(genesis()).unwrap(),
+            sender: key(7).address(),
+            ledger: Arc::default(),
+            manner: Manner::Honest,
+        }
     }
 
     pub fn ledger(&self) -> MutexGuard<'_, Ledger> {
@@ -85,17 +101,24 @@ impl Fake {
 
     /// A client with one new gateway for each of `manners`.
     pub async fn client(&self, manners: &[Manner]) -> Client {
-        let mut urls = Vec::new();
-        for &manner in manners {
+        let mut listeners = Vec::new();
+        for _ in manners {
             let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-            urls.push(format!("http://{}", listener.local_addr().unwrap()));
+            listeners.push((format!("http://{}", listener.local_addr().unwrap()), listener));
+        }
+        listeners.sort_by_key(|(url, _)| gateway_rank(self.sender, url));
+
+        let mut urls = Vec::new();
+        for (&manner, (url, listener)) in manners.iter().zip(listeners) {
+            urls.push(url);
             let router = match manner {
                 Manner::Silent => Router::new().fallback(std::future::pending::<()>),
                 _ => router().with_state(Self { manner, ..self.clone() }),
             };
             tokio::spawn(axum::serve(listener, router).into_future());
         }
-        Client::new(self.network.clone(), &urls).unwrap().with_hedge(Duration::from_millis(50))
+        let hedge = Duration::from_millis(50);
+        Client::new(self.network.clone(), &urls).unwrap().with_hedge(hedge).with_copy_after(hedge)
     }
 
     fn signers(&self) -> std::ops::Range<ValidatorId> {
@@ -170,13 +193,34 @@ async fn receipt(State(fake): State<Fake>, Path((sender, sequence)): Path<(Addre
 async fn stream(State(fake): State<Fake>, upgrade: WebSocketUpgrade) -> Response {
     upgrade.on_upgrade(async move |mut socket| {
         let Some(Ok(message)) = socket.recv().await else { return };
-        for SignedTransfer { transfer, .. } in decode::<Submit>(&message.into_data()).unwrap() {
+        if let Manner::Holds { heartbeats } = fake.manner {
+            return hold(&fake, socket, heartbeats).await;
+        }
+        for SignedTransfer { transfer, .. } in StreamRequest::decode(&message.into_data()).unwrap().transfers
+        {
             let refused =
                 |code| Outcome::Unconfirmed { slots: vec![transfer.slot()], code, retry_after_ms: None };
             let outcome = fake.submit(transfer).map_or_else(refused, Outcome::Confirmed);
             _ = socket.send(Message::binary(encode(&outcome))).await;
         }
     })
+}
+
+async fn hold(fake: &Fake, mut socket: WebSocket, heartbeats: bool) {
+    let mut beat = tokio::time::interval(Duration::from_millis(100));
+    loop {
+        tokio::select! {
+            biased;
+            message = socket.recv() => match message {
+                Some(Ok(Message::Binary(bytes))) => {
+                    fake.ledger().withdrawn.extend(StreamRequest::decode(&bytes).unwrap().withdrawn);
+                }
+                Some(Ok(_)) => {}
+                _ => return,
+            },
+            _ = beat.tick(), if heartbeats => drop(socket.send(Message::Ping(Default::default())).await),
+        }
+    }
 }
 
 async fn read(State(fake): State<Fake>, Json(mut query): Json<Query>) -> Json<ReadProof> {

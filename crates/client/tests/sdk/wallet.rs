@@ -15,7 +15,9 @@ impl Scene {
     fn new() -> Self {
         let (phrase, folder) = (Phrase::generate(), tempfile::tempdir().unwrap());
         KeyFile::create(folder.path(), &phrase, 0, None).unwrap();
-        Self { fake: Fake::new(), phrase, folder }
+        let mut fake = Fake::new();
+        fake.sender = phrase.key(0).address();
+        Self { fake, phrase, folder }
     }
 
     /// Opens the folder afresh, as another process would.
@@ -106,7 +108,7 @@ async fn a_restored_wallet_finishes_what_any_gateway_shows_before_it_signs() {
 
     // The first gateway hides the locks. The hedge is long, so that the second has time to show them.
     let client = scene.fake.client(&[Refuses(Code::Pending), Honest]).await;
-    let client = client.with_hedge(Duration::from_secs(5));
+    let client = client.with_hedge(Duration::from_secs(5)).with_copy_after(Duration::from_secs(5));
     let wallet = Wallet::open(scene.folder.path(), client).unwrap();
     assert!(matches!(wallet.pay(payment(91, "a")).await, Err(Error::InsufficientFunds { .. })));
     assert_eq!(scene.fake.ledger().settled.len(), 3);
@@ -145,7 +147,7 @@ async fn a_liar_cannot_keep_a_wallet_waiting_for_a_receipt_that_has_expired() {
         scene.fake.ledger().pruned = true;
         // The liar speaks last.
         let client = scene.fake.client(&[Refuses(Code::ReceiptExpired), Refuses(lie)]).await;
-        let client = client.with_hedge(Duration::from_secs(60));
+        let client = client.with_hedge(Duration::from_secs(60)).with_copy_after(Duration::from_secs(60));
         assert_eq!(Wallet::open(scene.folder.path(), client).unwrap().finish().await.unwrap(), 1);
     }
 }

@@ -11,6 +11,7 @@ import { bool, decimal, hex, join, u32, u64 } from "../../src/bytes.ts";
 import { hash } from "../../src/crypto.ts";
 import { transferId, type Receipt, type SignedTransfer, type Transfer } from "../../src/index.ts";
 import type { Query, ReadProof } from "../../src/read.ts";
+import { gatewayRank } from "../../src/retry.ts";
 import { serve } from "./harness.ts";
 import { alice, bob, key, network } from "./vectors.ts";
 
@@ -112,7 +113,7 @@ export type Twist = (answer: any, path: string) => unknown;
 export function gateway(t: TestContext, ledger: Ledger, twist: Twist = (answer) => answer): Promise<string> {
   return serve(t, async (request, response) => {
     response.setHeader("access-control-allow-origin", "*").setHeader("access-control-allow-headers", "*");
-    const url = new URL(request.url!, "http://gateway");
+    const url = new URL(request.url!.replace(/^\/salt\d+/, ""), "http://gateway");
     if (request.method === "OPTIONS") return response.end();
     if (url.pathname.endsWith("/payments")) return feed(ledger, url, response, twist);
     const answer = await twist(await route(ledger, url.pathname, request), url.pathname);
@@ -120,6 +121,15 @@ export function gateway(t: TestContext, ledger: Ledger, twist: Twist = (answer) 
     const retry = !["conflict", "invalid", "not_found"].includes(answer);
     return response.writeHead(retry ? 202 : 400).end(JSON.stringify({ code: answer, detail: answer, retry }));
   });
+}
+
+/** These gateways, each with a path that it ignores, chosen so that `sender` asks them in the order given. */
+export function inOrderFor(sender: string, urls: string[]): string[] {
+  for (let salt = 0; ; salt++) {
+    const salted = urls.map((url) => `${url}/salt${salt}`);
+    const ranks = salted.map((url) => gatewayRank(sender, url));
+    if (ranks.join() === [...ranks].sort().join()) return salted;
+  }
 }
 
 async function route(ledger: Ledger, path: string, request: IncomingMessage) {
