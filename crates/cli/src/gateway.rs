@@ -1,10 +1,11 @@
-//! `lantern gateway`: serves the public API, or makes a token for one of its clients.
+//! `lantern gateway`: serves the public API, or makes its key, or a token for one of its clients.
 
 use crate::output::Output;
 use anyhow::Result;
 use lantern_gateway::{Config, KnownClient};
+use lantern_net::KeyFile;
 use serde_json::json;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 #[derive(clap::Args)]
 #[command(args_conflicts_with_subcommands = true)]
@@ -18,6 +19,15 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Command {
+    /// Print the address of the gateway's key, for validators to list
+    Key {
+        /// The key file, which is made if it is missing, and never replaced
+        #[arg(default_value = "gateway.key")]
+        file: PathBuf,
+        /// If a key is made, make one that only a test network takes
+        #[arg(long)]
+        test: bool,
+    },
     /// Make a bearer token for a client, and print the lines that list it in gateway.toml
     Token {
         /// What the operator calls the client
@@ -29,10 +39,23 @@ enum Command {
 }
 
 pub async fn run(args: Args, out: Output) -> Result<()> {
-    let Some(Command::Token { name, weight }) = args.command else {
-        return Ok(lantern_gateway::run(Config::load(&args.config)?).await?);
-    };
+    match args.command {
+        None => Ok(lantern_gateway::run(Config::load(&args.config)?).await?),
+        Some(Command::Key { file, test }) => show_key(&file, test, out),
+        Some(Command::Token { name, weight }) => make_token(name, weight, out),
+    }
+}
 
+fn show_key(file: &Path, test: bool, out: Output) -> Result<()> {
+    if !file.exists() {
+        KeyFile::generate(test).create(file)?;
+    }
+    let address = KeyFile::load(file)?.key().address();
+    out.print(&json!({ "address": address }), address);
+    Ok(())
+}
+
+fn make_token(name: String, weight: u32, out: Output) -> Result<()> {
     let (client, token) = KnownClient::generate(name, weight);
     out.print(
         &json!({ "token": token, "client": client }),

@@ -128,3 +128,13 @@ fn an_operator_catches_a_dishonest_assembler() {
     ceremony.write(&format!("network/state/{}", made["genesis"]["state"]["manifest"].as_str().unwrap()), "x");
     ceremony.run("genesis verify").fails("does not match its hash");
 }
+
+#[test]
+fn a_gateways_key_is_made_once_and_its_address_printed() {
+    let folder = tempfile::tempdir().unwrap();
+    let printed = || Outcome::of(&mut lantern(folder.path(), "gateway key")).ok();
+    let made = printed();
+    let key = lantern_net::KeyFile::load(&folder.path().join("gateway.key")).unwrap().key();
+    assert_eq!(made["address"], key.address().to_string());
+    assert_eq!(printed(), made);
+}

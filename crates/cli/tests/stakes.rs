@@ -2,7 +2,8 @@
 
 mod harness;
 
-use harness::{Net, Outcome};
+use harness::{Net, Outcome, PATIENCE, Process, Server};
+use lantern_client::gateway_rank;
 use std::fs;
 
 /// Enough that a payout is offered a depth of 48, which costs two reserves.
@@ -68,4 +69,23 @@ fn a_payout_stakes_only_what_its_rows_leave_over() {
 
     assert_eq!(net.run("payout wages.csv --id january --stake-up-to 1000").ok()["receipts"], ROWS);
     assert_eq!(staked(&net), 30_000);
+}
+
+#[tokio::test]
+async fn an_unstaked_payout_carries_on_at_the_next_gateway_when_its_first_is_killed() {
+    let mut net = Net::start("--reserve 1 --gateways 2");
+    let (alice, bob) = (net.address("alice"), net.address("bob"));
+    fs::write(net.path("wages.csv"), format!("{bob},0.10\n").repeat(4_000)).unwrap();
+    let gateways = &net.folder.peers.gateways;
+    let first = (0..gateways.len()).min_by_key(|&index| gateway_rank(alice, &gateways[index])).unwrap();
+
+    let mut payout =
+        Process::spawn(&mut net.command("payout wages.csv --id january --no-stake --timeout 120"));
+    let client = net.client();
+    let begun = async { while client.read(alice).await.unwrap().counters.next == 0 {} };
+    tokio::time::timeout(PATIENCE, begun).await.unwrap();
+    net.kill(Server::Gateway(first));
+
+    assert!(payout.wait().unwrap().success());
+    assert_eq!(net.balance(bob), 140_000);
 }
