@@ -23,6 +23,8 @@ use tokio::{
 };
 
 const TICK: Duration = Duration::from_millis(1);
+/// The longest that one turn of the loop takes in news. A flood of refusals must not hold up the rows that come due.
+const LISTENING: Micros = SECOND / 200;
 
 /// What the loop does besides sending rows.
 pub struct Plan {
@@ -89,8 +91,10 @@ impl Driver {
         let mut ticks = interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
         loop {
-            for _ in 0..self.news.len() {
-                let (gateway, news) = self.news.try_recv()?;
+            let listen_until = self.run.clock.now() + LISTENING;
+            while self.run.clock.now() < listen_until
+                && let Ok((gateway, news)) = self.news.try_recv()
+            {
                 self.hear(gateway, news);
             }
             let now = self.run.clock.now();
@@ -101,12 +105,15 @@ impl Driver {
             self.begin_reads(now);
             self.flush(now);
 
-            let idle = self.senders.is_empty() && self.crashing.is_empty() && self.run.tasks.is_empty();
-            if schedule.finished() && now >= self.plan.span && (idle || now > self.plan.deadline) {
+            if schedule.finished() && now >= self.plan.span && (self.is_idle() || now > self.plan.deadline) {
                 return Ok(self.violations);
             }
             ticks.tick().await;
         }
+    }
+
+    fn is_idle(&self) -> bool {
+        self.senders.is_empty() && self.crashing.is_empty() && self.run.tasks.is_empty()
     }
 
     fn begin(&mut self, due: Due, now: Micros) {

@@ -4,6 +4,7 @@
 
 mod impatient;
 mod shipped;
+mod tables;
 
 use crate::{
     measure::{Micros, SECOND},

@@ -4,24 +4,24 @@
 //! on when that gateway dies, stalls, gives up, or takes a second. Fault tests are judged under this policy, so
 //! changing it changes their load.
 
-use super::{LEAST_PAUSE as PAUSE, MAX_WOKEN, Outgoing, Senders, Setback};
+use super::{
+    LEAST_PAUSE as PAUSE, MAX_WOKEN, Outgoing, Senders, Setback,
+    tables::{BySender, Timers},
+};
 use crate::{
     measure::{Micros, SECOND},
     traffic::Due,
 };
 use lantern_protocol::{Address, MAX_RUN, SignedTransfer, Slot, Transfer, api::Code};
-use std::{
-    cmp::Reverse,
-    collections::{BinaryHeap, HashMap, VecDeque},
-};
+use std::collections::VecDeque;
 
 /// How long a sender waits for any receipt before it tries elsewhere. This doubles, up to eight times.
 const PATIENCE: Micros = SECOND;
 
 /// The transfers of every sender that still lack a receipt.
 pub struct Outboxes {
-    outboxes: HashMap<Address, Outbox, ahash::RandomState>,
-    timers: BinaryHeap<Reverse<(Micros, Address)>>,
+    outboxes: BySender<Outbox>,
+    timers: Timers,
     gateways: Gateways,
     /// How many transfers have been sent again since this was last cleared.
     resent: u64,
@@ -59,7 +59,7 @@ impl Outboxes {
         let order = near.iter().copied().chain((0..count).filter(|index| !near.contains(index))).collect();
         let (answering, outgoing) = (vec![false; count], vec![Vec::new(); count]);
         let gateways = Gateways { order, near: near.len(), answering, outgoing };
-        Self { outboxes: HashMap::default(), timers: BinaryHeap::new(), gateways, resent: 0 }
+        Self { outboxes: BySender::new(), timers: Timers::default(), gateways, resent: 0 }
     }
 }
 
@@ -70,10 +70,10 @@ impl Senders for Outboxes {
 
     fn pay(&mut self, due: Due, now: Micros) {
         let sender = due.signed.transfer.sender;
-        let outbox = self.outboxes.entry(sender).or_insert_with(|| {
+        let outbox = self.outboxes.get_or_insert_with(sender, || {
             let gateway = self.gateways.choose(&sender, 0);
             let deadline = now + if gateway.is_some() { PATIENCE } else { PAUSE };
-            self.timers.push(Reverse((deadline, sender)));
+            self.timers.push(deadline, sender);
             let pending = VecDeque::with_capacity(1);
             Outbox {
                 pending,
@@ -130,10 +130,7 @@ impl Senders for Outboxes {
 
     fn wake(&mut self, now: Micros) {
         for _ in 0..MAX_WOKEN {
-            let Some(&Reverse((timer, sender))) = self.timers.peek().filter(|next| next.0.0 <= now) else {
-                return;
-            };
-            self.timers.pop();
+            let Some((timer, sender)) = self.timers.pop(now) else { return };
             let Some(outbox) = self.outboxes.get_mut(&sender).filter(|it| it.timer == timer) else {
                 continue;
             };
@@ -141,7 +138,7 @@ impl Senders for Outboxes {
                 self.resent += outbox.retry(&sender, &mut self.gateways, now);
             }
             outbox.timer = outbox.deadline;
-            self.timers.push(Reverse((outbox.timer, sender)));
+            self.timers.push(outbox.timer, sender);
         }
     }
 
@@ -187,9 +184,9 @@ impl Outbox {
         self.send(gateways)
     }
 
-    fn hold(&mut self, sender: Address, until: Micros, timers: &mut BinaryHeap<Reverse<(Micros, Address)>>) {
+    fn hold(&mut self, sender: Address, until: Micros, timers: &mut Timers) {
         (self.held, self.deadline, self.timer) = (true, until, until);
-        timers.push(Reverse((until, sender)));
+        timers.push(until, sender);
     }
 }
 

@@ -4,17 +4,17 @@
 //! as that lives. It leaves at once a gateway that fails. Beside one that is only slow it adds another, after
 //! 5 s, 10 s more and then every 20 s, and withdraws the extra copies on a receipt.
 
-use super::{MAX_WOKEN, Outgoing, Senders, Setback};
+use super::{
+    MAX_WOKEN, Outgoing, Senders, Setback,
+    tables::{BySender, Timers},
+};
 use crate::{
     measure::{Micros, SECOND},
     traffic::Due,
 };
+use lantern_client::gateway_rank;
 use lantern_protocol::{Address, MAX_RUN, Slot, Transfer, api::Code};
-use sha2::{Digest, Sha256};
-use std::{
-    cmp::Reverse,
-    collections::{BinaryHeap, HashMap, VecDeque},
-};
+use std::collections::VecDeque;
 
 /// How long a sender waits for a receipt before it asks a second gateway too. This doubles, up to the longest.
 const FIRST_HEDGE: Micros = 5 * SECOND;
@@ -25,13 +25,11 @@ const LONGEST_BACKOFF: Micros = 5 * SECOND;
 
 /// The senders that still lack a receipt.
 pub struct Shipped {
-    senders: HashMap<Address, Sender, ahash::RandomState>,
+    senders: BySender<Sender>,
+    /// When each sender must next be looked at. An entry that is not its sender's `timer` is stale.
     timers: Timers,
     gateways: Gateways,
 }
-
-/// When each sender must next be looked at. An entry that is not its sender's `timer` is stale.
-type Timers = BinaryHeap<Reverse<(Micros, Address)>>;
 
 struct Sender {
     /// Its transfers without a receipt, in order. Never empty.
@@ -76,14 +74,14 @@ impl Shipped {
     pub fn new(urls: &[String], near: &[usize]) -> Self {
         let (near, far) = (0..urls.len()).partition(|gateway| near.contains(gateway));
         let gateways = Gateways {
-            urls: urls.iter().map(|url| url.trim_end_matches('/').to_owned()).collect(),
+            urls: urls.to_vec(),
             near,
             far,
             answering: vec![false; urls.len()],
             outgoing: vec![Outgoing::default(); urls.len()],
             resent: 0,
         };
-        Self { senders: HashMap::default(), timers: Timers::new(), gateways }
+        Self { senders: BySender::new(), timers: Timers::default(), gateways }
     }
 }
 
@@ -94,7 +92,7 @@ impl Senders for Shipped {
 
     fn pay(&mut self, due: Due, now: Micros) {
         let address = due.signed.transfer.sender;
-        let sender = self.senders.entry(address).or_insert_with(|| Sender::new(now));
+        let sender = self.senders.get_or_insert_with(address, || Sender::new(now));
         sender.pending.push_back(due);
         sender.act(address, &mut self.gateways, now);
         sender.schedule(address, &mut self.timers);
@@ -116,8 +114,7 @@ impl Senders for Shipped {
 
         if sender.pending.is_empty() {
             self.senders.remove(&transfer.sender);
-        } else if index == 0 {
-            // Only the oldest counts as progress, or a busy sender would never notice one left behind.
+        } else {
             sender.stay_with(gateway, &mut self.gateways, now);
             sender.act(transfer.sender, &mut self.gateways, now);
             sender.schedule(transfer.sender, &mut self.timers);
@@ -151,7 +148,7 @@ impl Senders for Shipped {
         if answering || !was_answering {
             return;
         }
-        for (&address, sender) in &mut self.senders {
+        for (&address, sender) in self.senders.iter_mut() {
             if sender.asks(gateway) {
                 sender.leave(gateway, &mut self.gateways, now);
                 sender.schedule(address, &mut self.timers);
@@ -164,10 +161,8 @@ impl Senders for Shipped {
     fn wake(&mut self, now: Micros) {
         let mut woken = 0;
         while woken < MAX_WOKEN
-            && let Some(&Reverse((timer, address))) = self.timers.peek()
-            && timer <= now
+            && let Some((timer, address)) = self.timers.pop(now)
         {
-            self.timers.pop();
             if let Some(sender) = self.senders.get_mut(&address).filter(|sender| sender.timer == timer) {
                 woken += 1;
                 sender.timer = Micros::MAX;
@@ -295,7 +290,7 @@ impl Sender {
             self.requests.iter().filter_map(|request| request.resume_at).fold(self.ask_at, Micros::min);
         if next < self.timer {
             self.timer = next;
-            timers.push(Reverse((next, address)));
+            timers.push(next, address);
         }
     }
 }
@@ -318,10 +313,7 @@ impl Gateways {
             return only;
         }
 
-        let hash = |gateway: usize| -> [u8; 32] {
-            let hasher = Sha256::new_with_prefix(b"lantern/gateway-order").chain_update(sender.0);
-            hasher.chain_update(&self.urls[gateway]).finalize().into()
-        };
+        let hash = |gateway: usize| gateway_rank(*sender, &self.urls[gateway]);
         let mut hashed: Vec<_> = group.iter().map(|&gateway| (hash(gateway), gateway)).collect();
         hashed.sort_unstable();
         hashed[rank].1
