@@ -79,7 +79,7 @@ groups:
         for: 5m
         labels: { severity: ticket }
         annotations:
-          summary: It refuses batches as busy. Add cores, or list the gateways that should go first.
+          summary: It refuses strangers' batches as busy. Add cores, or list the gateways that should go first.
 
       - alert: PeerSendsInvalidMessages
         expr: increase(lantern_validator_invalid_messages_total{class="peer"}[10m]) > 0

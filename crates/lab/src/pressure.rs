@@ -7,9 +7,10 @@ mod abuse;
 mod surge;
 
 use crate::{
+    faults::Episode,
     load::Record,
     measure::{Clock, Micros, Timeline},
-    testnet::Spec,
+    testnet::{Files, Spec},
     traffic::{Row, Rows},
     wallets::{Funds, Wallet},
 };
@@ -44,6 +45,7 @@ pub struct Pressure {
 /// What the pressure works with.
 struct Scene {
     spec: Spec,
+    files: Files,
     folder: NetworkFolder,
     clock: Clock,
     record: Record,
@@ -62,6 +64,11 @@ pub enum Pressed {
 }
 
 impl Options {
+    /// Whether the attacker plays a validator, which the run must therefore leave dark.
+    pub fn needs_a_dark_validator(&self) -> bool {
+        self.abuse.is_some_and(Abuse::is_a_validator)
+    }
+
     /// Sets wallets aside, for a load of `rate` a second.
     pub fn plan(self, spec: &Spec, rate: u64) -> Result<Pressure> {
         let funds = spec.funds;
@@ -92,6 +99,11 @@ impl Pressure {
         Ok(Rows { rows: Box::new(shifted), ..rows })
     }
 
+    /// The fault that the run must inject for the attacker's sake, in a load that lasts `span`.
+    pub fn fault(&self, span: Micros) -> Option<Episode> {
+        self.options.abuse?.fault(span)
+    }
+
     /// Signs ahead, for a load that lasts `span`.
     pub async fn arm(&mut self, folder: &NetworkFolder, span: Micros) -> Result<()> {
         if let Some(surge) = self.options.surge {
@@ -104,13 +116,14 @@ impl Pressure {
     /// Starts it. Returns its end.
     pub fn start(
         self,
+        files: Files,
         folder: NetworkFolder,
         clock: Clock,
         record: Record,
         span: Micros,
     ) -> impl Future<Output = Result<Pressed>> {
         let (scene, (tell, told)) =
-            (Arc::new(Scene { spec: self.spec, folder, clock, record, span }), oneshot::channel());
+            (Arc::new(Scene { spec: self.spec, files, folder, clock, record, span }), oneshot::channel());
         let press = async move {
             Ok(match (self.options.abuse, self.surging) {
                 (Some(abuse), _) => Pressed::Flood(abuse.flood(scene, self.wallets).await?),

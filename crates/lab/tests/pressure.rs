@@ -60,3 +60,20 @@ fn senders_withhold_crash_and_equivocate_at_validators() {
     let abuse = &bench("--abuse direct")["abuse"];
     assert_above_zero(abuse, &["withheld", "crashed", "equivocated", "never_settled"]);
 }
+
+#[test]
+fn honest_payments_outlast_letters_and_redialling() {
+    for kind in ["letters", "redial"] {
+        assert_above_zero(&bench(&format!("--abuse {kind}"))["abuse"], &["to_validators_per_s"]);
+    }
+}
+
+#[test]
+fn a_gateway_that_restarts_in_a_crowd_gets_its_links_back() {
+    let (_machine, folder) = (alone(), tempfile::tempdir().unwrap());
+    let line = "bench --validators 4 --wallets 8000 --rate 200 --seconds 3 --abuse crowd --out run";
+    let result = succeed(folder.path(), line);
+
+    assert_clean(&result, 600);
+    assert_eq!(result["abuse"]["links_back"], 4);
+}

@@ -66,6 +66,11 @@ impl Link {
         self.outbox.send(frame);
     }
 
+    /// As [`Self::send`], for a frame that must not delay or displace the others. See [`Outbox::send_last`].
+    pub fn send_last(&self, frame: Frame) {
+        self.outbox.send_last(frame);
+    }
+
     /// The frames that wait.
     pub fn outbox(&self) -> &Outbox {
         &self.outbox

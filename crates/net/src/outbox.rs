@@ -1,5 +1,7 @@
 //! Sending. A full queue drops its oldest frames: the sender never waits, and a peer that comes back
 //! hears what is fresh.
+//!
+//! What is sent on someone else's behalf has a second queue, so that it cannot push out or delay the sender's own.
 
 use crate::{Error, Frame, connection::Stream, frame::HEARTBEAT_AFTER};
 use parking_lot::Mutex;
@@ -29,8 +31,9 @@ pub struct Outbox(Arc<Shared>);
 struct Shared {
     limit: usize,
     queue: Mutex<Queue>,
+    /// The frames that go last.
+    last: Mutex<Queue>,
     filled: Notify,
-    drained: Notify,
 }
 
 #[derive(Default)]
@@ -51,14 +54,27 @@ impl Queue {
 impl Outbox {
     /// A queue of at most `limit` bytes, or one frame of any size.
     pub fn new(limit: usize) -> Self {
-        let (filled, drained) = (Notify::new(), Notify::new());
-        Self(Arc::new(Shared { limit, queue: Mutex::default(), filled, drained }))
+        Self(Arc::new(Shared {
+            limit,
+            queue: Mutex::default(),
+            last: Mutex::default(),
+            filled: Notify::new(),
+        }))
     }
 
     /// Queues `frame`, and drops as many of the oldest as it takes to make room.
     pub fn send(&self, frame: Frame) {
+        self.push(&self.0.queue, frame);
+    }
+
+    /// Queues `frame` apart, with a limit of its own. It goes only when no frame from [`Self::send`] waits.
+    pub fn send_last(&self, frame: Frame) {
+        self.push(&self.0.last, frame);
+    }
+
+    fn push(&self, queue: &Mutex<Queue>, frame: Frame) {
         let cost = frame.size() + OVERHEAD;
-        let mut queue = self.0.queue.lock();
+        let mut queue = queue.lock();
         while queue.bytes + cost > self.0.limit && queue.pop().is_some() {
             queue.dropped += 1;
         }
@@ -78,30 +94,22 @@ impl Outbox {
         self.0.queue.lock().dropped
     }
 
-    /// Waits until the queue is at most half full. For one caller at a time.
-    pub async fn room(&self) {
-        while self.queued() > self.0.limit / 2 {
-            self.0.drained.notified().await;
-        }
-    }
-
     pub(crate) fn drop_older_than(&self, age: Duration) {
-        let mut queue = self.0.queue.lock();
-        while queue.frames.front().is_some_and(|(queued, _)| queued.elapsed() > age) {
-            queue.pop();
-            queue.dropped += 1;
+        for mut queue in [&self.0.queue, &self.0.last].into_iter().map(Mutex::lock) {
+            while queue.frames.front().is_some_and(|(queued, _)| queued.elapsed() > age) {
+                queue.pop();
+                queue.dropped += 1;
+            }
         }
     }
 
     async fn gather(&self) -> Vec<Frame> {
-        while self.queued() == 0 {
+        while self.queued() == 0 && self.0.last.lock().bytes == 0 {
             self.0.filled.notified().await;
         }
-        let mut queue = self.0.queue.lock();
+        let mut queue = if self.queued() > 0 { self.0.queue.lock() } else { self.0.last.lock() };
         let floor = queue.bytes.saturating_sub(GATHER_BYTES);
-        let frames = std::iter::from_fn(|| if queue.bytes > floor { queue.pop() } else { None }).collect();
-        self.0.drained.notify_one();
-        frames
+        std::iter::from_fn(|| if queue.bytes > floor { queue.pop() } else { None }).collect()
     }
 }
 

@@ -133,3 +133,19 @@ async fn a_server_takes_no_pieces() {
     let (piece, _) = Frame::new(&7_u8).piece(0);
     assert!(matches!(received(piece).await, Err(Error::Oversized(_))));
 }
+
+#[tokio::test]
+async fn frames_that_go_last_neither_displace_nor_delay_the_others() {
+    let outbox = Outbox::new(10_000);
+    outbox.send(Frame::new(&1_u8));
+    (0..100).for_each(|_| outbox.send_last(Frame::new(&[9_u8; 3_000])));
+    outbox.send(Frame::new(&2_u8));
+
+    let (listener, dialer) = pair(1).await;
+    let (server, client) = tokio::join!(accept(&listener), dialer.connect());
+    tokio::spawn(async move { client.unwrap().writer.drain(&outbox).await });
+    let mut server = server.unwrap();
+    for first_byte in [1, 2, 9] {
+        assert_eq!(server.reader.next().await.unwrap()[0], first_byte);
+    }
+}

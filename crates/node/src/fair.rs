@@ -13,8 +13,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-/// How many idle sources or connections a branch remembers the debts of.
-const REMEMBERED: usize = 4096;
+/// How many idle children a branch remembers the debts of, by its depth: classes, a class's sources, and a source's
+/// connections. The product is what strangers with many addresses can make a queue hold.
+const REMEMBERED: [usize; 3] = [4, 4096, 16];
 
 /// Strangers may save up this much rest, so that one who asks seldom never waits.
 const SAVED_REST: Duration = Duration::from_millis(50);
@@ -87,7 +88,7 @@ pub(crate) struct Closed;
 impl<T> FairQueue<T> {
     pub fn new() -> Self {
         Self {
-            root: Mutex::new(Some(Branch::new())),
+            root: Mutex::new(Some(Branch::new(0))),
             filled: Condvar::new(),
             rest_ends: Mutex::new(Instant::now()),
         }
@@ -166,6 +167,7 @@ impl<T> FairQueue<T> {
 }
 
 struct Branch<T> {
+    depth: usize,
     /// What it has been charged.
     cost: u128,
     /// What the child that went last had been charged. A child that wakes starts no lower.
@@ -179,9 +181,9 @@ struct Branch<T> {
 }
 
 impl<T> Branch<T> {
-    fn new() -> Self {
+    fn new(depth: usize) -> Self {
         let (children, busy, work) = Default::default();
-        Self { cost: 0, clock: 0, children, busy, work, is_held: false }
+        Self { depth, cost: 0, clock: 0, children, busy, work, is_held: false }
     }
 
     fn is_idle(&self) -> bool {
@@ -191,10 +193,10 @@ impl<T> Branch<T> {
     /// Changes the branch at the end of `path`, and with it who on the way there is busy.
     fn change(&mut self, path: &[u64], change: impl FnOnce(&mut Self)) {
         let Some((&name, rest)) = path.split_first() else { return change(self) };
-        if self.children.len() > self.busy.len() + REMEMBERED {
+        if self.children.len() > self.busy.len() + REMEMBERED[self.depth] {
             self.children.retain(|_, child| child.is_held || !child.is_idle());
         }
-        let child = self.children.entry(name).or_insert_with(Self::new);
+        let child = self.children.entry(name).or_insert_with(|| Self::new(self.depth + 1));
         let was_idle = child.is_idle();
         child.change(rest, change);
         if child.is_idle() {
@@ -255,6 +257,19 @@ mod tests {
     #[test]
     fn more_connections_win_no_more_time() {
         assert_eq!(shares(&[0, 1, 1].map(|source| (Class::Stranger, source, 5))), [50, 25, 25]);
+    }
+
+    #[test]
+    fn connections_that_have_ended_are_forgotten() {
+        let queue = FairQueue::new();
+        for connection in 0..1_000 {
+            queue.push(Lane { class: Class::Stranger, source: 0, connection }, Duration::ZERO, ());
+            assert!(matches!(queue.pop(None), Ok(Some(()))));
+        }
+
+        let root = queue.root.lock();
+        let source = &root.as_ref().unwrap().children[&(Class::Stranger as u64)].children[&0];
+        assert!(source.children.len() < 32);
     }
 
     #[test]

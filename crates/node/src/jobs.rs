@@ -90,6 +90,10 @@ impl Jobs {
         let Some(connected) = hub.callers.get(connection) else { return };
         let (lane, payer) = match job.relayed_for() {
             Some(author) => connected.bill_for_letter(hub, author),
+            // No honest validator asks this, so one that does takes its turn among the strangers.
+            None if connected.lane.class == Class::Peer && job.is_for_a_client() => {
+                (Lane { class: Class::Stranger, ..connected.lane }, connected.payer.clone())
+            }
             None => (connected.lane, connected.payer.clone()),
         };
 
@@ -138,6 +142,9 @@ async fn start_lookup(lookup: Lookup, connected: Arc<Connected>, turns: Arc<Sema
 }
 
 fn look_up(lookups: &FairQueue<Ready>, storage: &Storage) {
+    // No higher than verifying, or a flood of lookups would take the cores that votes need.
+    give_way(5);
+
     let hub = &storage.hub;
     while let Ok(Some(Ready { lookup, mut room, connected })) = lookups.pop(None) {
         if connected.is_closed() {

@@ -197,8 +197,12 @@ impl Driver {
             match effect {
                 Effect::Send { to, ask } => {
                     let frame = Frame::packed(&ask);
+                    let send = match ask.request {
+                        lantern_protocol::wire::Request::Letter(_) => Link::send_last,
+                        _ => Link::send,
+                    };
                     to.into_iter()
-                        .for_each(|validator| self.links[usize::from(validator)].send(frame.clone()));
+                        .for_each(|validator| send(&self.links[usize::from(validator)], frame.clone()));
                 }
                 Effect::Confirmed { ticket, bundle } => self.confirmed(ticket, bundle),
                 Effect::Unconfirmed { ticket, slots, failure } => self.unconfirmed(ticket, slots, failure),

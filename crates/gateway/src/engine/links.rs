@@ -1,20 +1,47 @@
-//! The links to the validators. Each checks its own validator's answers, in order, so one that is slow to
-//! check or that lies holds up no other.
+//! The links to the validators, and the checking of their answers.
+//!
+//! Each link checks its own validator's answers, so one that is slow to check or that lies holds up no other. Votes
+//! and short answers are checked apart from bulk ones, so no vote waits for a page of a feed.
+//!
+//! An answer is checked before the rules can say whether it was wanted, so a Byzantine validator can send good
+//! signatures without end. Each link therefore has a small allowance of time. Links that have used theirs take
+//! turns on one thread, which bounds what all Byzantine validators together can cost.
 
 use super::driver::Message;
 use lantern_net::{Dialer, Link, LinkEvent, LinkLimits, Received};
 use lantern_protocol::{Invalid, Network, SecretKey, ValidatorId, Verified, Verify, decode, wire::Answer};
 use std::{
     sync::{Arc, mpsc::Sender},
-    time::Duration,
+    time::{Duration, Instant},
 };
-use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
+use tokio::sync::{
+    Semaphore,
+    mpsc::{UnboundedReceiver, unbounded_channel},
+};
 
 /// An answer up to this size holds a few signatures at most, and is checked without changing thread.
 const SMALL: usize = 2 << 10;
 
+/// The byte after an answer's id, by which a vote is known without the cost of decoding it.
+const VOTE: u8 = 0;
+
 /// No honest validator sends an invalid answer, so its link rests after each.
 const PENALTY: Duration = Duration::from_millis(200);
+
+/// A link's allowance is this part of one thread, or less in a committee so large that those would add up to over
+/// two threads. An honest validator's votes take under a hundredth.
+const ALLOWANCE_DIVISOR: u32 = 20;
+/// How much unused allowance a link may save up.
+const SAVED: Duration = Duration::from_millis(200);
+
+/// Checks one link's urgent answers, or its bulk ones, in order.
+struct Checker {
+    network: Arc<Network>,
+    /// When its allowance will have paid for all the checking so far.
+    paid_at: Instant,
+    /// The one thread for links that have used their allowance.
+    overtime: Arc<Semaphore>,
+}
 
 pub fn dial(
     network: &Arc<Network>,
@@ -22,20 +49,33 @@ pub fn dial(
     key: Option<&SecretKey>,
     inbox: &Sender<Message>,
 ) -> Vec<Link> {
+    let overtime = Arc::new(Semaphore::new(1));
+    let start_checker = |validator| {
+        // The link's limits bound what this channel holds.
+        let (sink, events) = unbounded_channel();
+        let checker =
+            Checker { network: network.clone(), paid_at: Instant::now(), overtime: overtime.clone() };
+        tokio::spawn(listen(checker, validator, events, inbox.clone()));
+        sink
+    };
+
     let members = network.validators().zip(&network.genesis().validators).zip(endpoints);
     members
         .map(|((validator, member), endpoint)| {
-            // The link's limits bound what this channel holds.
-            let (sink, events) = unbounded_channel();
-            tokio::spawn(listen(network.clone(), validator, events, inbox.clone()));
-            let dialer = Dialer::new(endpoint, member.key, key);
-            Link::spawn(dialer, LinkLimits::default(), move |event| drop(sink.send(event)))
+            let urgent = start_checker(validator);
+            let bulk = start_checker(validator);
+            let sort = move |event| drop(if is_bulk(&event) { bulk.send(event) } else { urgent.send(event) });
+            Link::spawn(Dialer::new(endpoint, member.key, key), LinkLimits::default(), sort)
         })
         .collect()
 }
 
+fn is_bulk(event: &LinkEvent) -> bool {
+    matches!(event, LinkEvent::Received(Received { bytes, .. }) if bytes.len() > SMALL && bytes[size_of::<u64>()] != VOTE)
+}
+
 async fn listen(
-    network: Arc<Network>,
+    mut checker: Checker,
     validator: ValidatorId,
     mut events: UnboundedReceiver<LinkEvent>,
     inbox: Sender<Message>,
@@ -54,7 +94,7 @@ async fn listen(
                 was_up = Some(false);
                 Message::Link(validator, false)
             }
-            LinkEvent::Received(Received { bytes, share }) => match check(&network, bytes).await {
+            LinkEvent::Received(Received { bytes, share }) => match checker.check(bytes).await {
                 Ok(answer) => Message::Answer(validator, answer, share),
                 Err(error) => {
                     tracing::debug!(validator, %error, "dropped an invalid answer");
@@ -69,8 +109,65 @@ async fn listen(
     }
 }
 
-async fn check(network: &Arc<Network>, bytes: Vec<u8>) -> Result<Verified<Answer>, Invalid> {
-    let (small, network) = (bytes.len() <= SMALL, network.clone());
-    let check = move || decode::<Answer>(&bytes)?.verified(&network);
-    if small { check() } else { tokio::task::spawn_blocking(check).await.unwrap_or(Err(Invalid::Encoding)) }
+impl Checker {
+    async fn check(&mut self, bytes: Vec<u8>) -> Result<Verified<Answer>, Invalid> {
+        let is_small = bytes.len() <= SMALL;
+        let network = self.network.clone();
+        let check = move || decode::<Answer>(&bytes)?.verified(&network);
+        self.run(is_small, check).await.unwrap_or(Err(Invalid::Encoding))
+    }
+
+    /// Runs `work` within the allowance, or else in its turn. There is no outcome if the process is stopping.
+    async fn run<T: Send + 'static>(
+        &mut self,
+        is_small: bool,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Option<T> {
+        let divisor = ALLOWANCE_DIVISOR.max(self.network.size() as u32 / 2);
+        if self.paid_at > Instant::now() + SAVED * divisor {
+            let _turn = self.overtime.acquire().await;
+            return tokio::task::spawn_blocking(work).await.ok();
+        }
+
+        let timed = || {
+            let began = Instant::now();
+            (work(), began.elapsed())
+        };
+        let (outcome, took) =
+            if is_small { timed() } else { tokio::task::spawn_blocking(timed).await.ok()? };
+
+        // Work also seems long if the process was paused in it, so no more than all savings are charged.
+        self.paid_at = self.paid_at.max(Instant::now()) + took.min(SAVED) * divisor;
+        Some(outcome)
+    }
+}
+
+#[cfg(test)]
+#[tokio::test]
+async fn a_link_that_has_used_its_allowance_waits_its_turn_and_holds_up_no_other() {
+    use lantern_protocol::{Digest, Genesis, Member, State};
+    let member = |id: u8| Member { name: id.to_string(), key: SecretKey::from_seed(&[id; 32]).address() };
+    let genesis = Genesis {
+        version: Genesis::VERSION,
+        name: "test".into(),
+        test: true,
+        decimals: 0,
+        epoch: 0,
+        validators: (0..4).map(member).collect(),
+        parameters: <_>::default(),
+        supply: 1,
+        state: State { transfers: 0, accounts: 1, manifest: Digest::default() },
+    };
+    let network = Arc::new(Network::new(genesis).unwrap());
+    let overtime = Arc::new(Semaphore::new(1));
+    let checker =
+        || Checker { network: network.clone(), paid_at: Instant::now(), overtime: overtime.clone() };
+    let [mut liar, mut honest] = [checker(), checker()];
+
+    for _ in 0..2 {
+        liar.run(false, || std::thread::sleep(SAVED)).await;
+    }
+    let _another_liars_turn = overtime.acquire().await;
+    assert!(futures_util::FutureExt::now_or_never(liar.run(true, || ())).is_none());
+    assert_eq!(honest.run(true, || ()).await, Some(()));
 }

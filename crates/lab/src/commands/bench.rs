@@ -122,7 +122,7 @@ pub async fn play(args: Args, scenario: &Scenario) -> Result<Report> {
     // On tasks of their own, since injecting a fault may block this one.
     let (records, loads): (Vec<_>, Vec<_>) =
         started.into_iter().map(|(record, load)| (record, tokio::spawn(load))).unzip();
-    let pressed = pressure.start(pressure_route, clock, records[0].clone(), span);
+    let pressed = pressure.start(host.files.clone(), pressure_route, clock, records[0].clone(), span);
 
     // The checker excuses what happens during an outage that it is told of. A scenario's are not excused.
     let told = Some(&records[0]).filter(|_| !scenario.has_timetable() && records.len() == 1);
@@ -169,6 +169,9 @@ impl Args {
         if self.faults.chaos.is_some() {
             shape.hasten_checkpoints();
         }
+        if self.pressure.needs_a_dark_validator() {
+            shape.darken_one();
+        }
         let spec = shape.here(self.gateways, seed)?;
 
         let hostile = self.faults.chaos.is_some() || spec.has_liars();
@@ -187,6 +190,7 @@ impl Args {
             "give faults in the timetable or as options, not both"
         );
         plan.extend(scenario.plan(&spec, span)?);
+        plan.extend(pressure.fault(span));
 
         let is_small = count == 1 && spec.funds.wallets + shards[0].1.count <= EXACT;
         let comparison = if is_small { Comparison::Exact } else { spec.fingerprint() };

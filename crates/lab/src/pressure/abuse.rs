@@ -5,19 +5,22 @@
 
 mod ballot;
 mod bodies;
+mod crowd;
 mod direct;
 mod flood;
 mod forged;
 mod funded;
 mod hoard;
 mod idle;
+mod letters;
 mod reads;
+mod redial;
 mod subscriptions;
 mod tiny_batches;
 mod unfunded;
 
 use super::Scene;
-use crate::wallets::Wallet;
+use crate::{faults::Episode, measure::Micros, wallets::Wallet};
 use anyhow::Result;
 use clap::builder::PossibleValue;
 use flood::Flood;
@@ -29,12 +32,15 @@ use std::{ops::Range, sync::Arc};
 #[rustfmt::skip]
 const KINDS: &[Abuse] = &[
     bodies::KIND,
+    crowd::KIND,
     direct::KIND,
     forged::KIND,
     funded::KIND,
     hoard::KIND,
     idle::KIND,
+    letters::KIND,
     reads::KIND,
+    redial::KIND,
     subscriptions::KIND,
     tiny_batches::KIND,
     unfunded::KIND,
@@ -64,6 +70,16 @@ impl clap::ValueEnum for Abuse {
 }
 
 impl Abuse {
+    /// Whether it plays a validator, which the run must therefore leave dark.
+    pub(super) fn is_a_validator(self) -> bool {
+        self.name == letters::KIND.name
+    }
+
+    /// The fault that the run must inject for it, in a load that lasts `span`.
+    pub(super) fn fault(self, span: Micros) -> Option<Episode> {
+        (self.name == crowd::KIND.name).then(|| crowd::restart(span))
+    }
+
     /// Attacks until the honest load ends, paying from `wallets` if it pays at all. Returns its figures.
     pub(super) async fn flood(self, scene: Arc<Scene>, wallets: Range<Wallet>) -> Result<Value> {
         let flood = Arc::new(Flood::new(scene, wallets));

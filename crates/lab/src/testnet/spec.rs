@@ -142,6 +142,11 @@ impl Shape {
         self.checkpoint_turn_ms.get_or_insert(4_000);
     }
 
+    /// Makes one validator dark, unless told which are faulty.
+    pub fn darken_one(&mut self) {
+        self.faulty.get_or_insert(Faulty { count: 1, conduct: Conduct::Dark, lie: None });
+    }
+
     /// This network, on these hosts.
     pub fn on(
         self,
