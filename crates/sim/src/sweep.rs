@@ -68,7 +68,8 @@ pub fn sweep(seeds: Range<u64>, threads: usize, options: Options) -> Sweep {
     thread::scope(|scope| (0..threads).for_each(|_| drop(scope.spawn(work))));
     let mut sweep = sweep.into_inner().expect("nothing panics with the lock");
     sweep.failures.sort_by_key(|failure| failure.seed);
-    if sweep.seeds >= THOROUGH {
+    // Some rare paths need faults that the worst liars take the place of.
+    if sweep.seeds >= THOROUGH && !options.worst {
         // Only hoarders sign transfers so far beyond their depth that a liar's report of them is refused.
         let is_expected = |event: &&Event| options.hoarders || **event != Event::ReportRefused;
         let rare = Event::ALL.iter().filter(is_expected).map(|event| event.name()).chain(PATHS);
