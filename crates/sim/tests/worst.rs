@@ -31,6 +31,9 @@ fn it_refuses_a_few_or_all_or_falls_silent_and_fakes_its_queue() {
     let mut cluster = cluster();
     let (mut refused, mut queues) = (BTreeSet::new(), BTreeSet::new());
     for _ in 0..20 {
+        // It keeps a batch back every half second, so this one is not answered.
+        cluster.tell(cluster.client(), [LIAR], Request::Vote(batch(&cluster, 1)));
+        cluster.run(50);
         refused.insert(match cluster.ask(LIAR, Request::Vote(batch(&cluster, 1))) {
             Some(Reply::Vote { vote, .. }) => Some(vote.shortfalls.len()),
             _ => None,
@@ -43,6 +46,16 @@ fn it_refuses_a_few_or_all_or_falls_silent_and_fakes_its_queue() {
 
     assert!(matches!(Vec::from_iter(refused)[..], [None, Some(10..40), Some(SENDERS)]));
     assert_eq!(Vec::from_iter(queues), [0, 3_000]);
+}
+
+#[test]
+fn it_votes_late_before_a_status() {
+    let mut cluster = cluster();
+    let kept = cluster.tell(cluster.client(), [LIAR], Request::Vote(batch(&cluster, 1)));
+    assert!(cluster.await_reply(kept, cluster.now() + 5_500).is_none());
+
+    cluster.ask(LIAR, Request::Status);
+    assert!(matches!(cluster.await_reply(kept, cluster.now() + 100), Some((LIAR, Reply::Vote { .. }))));
 }
 
 #[test]

@@ -6,6 +6,7 @@
 //! | Module | What it does |
 //! |---|---|
 //! | `voting` | Votes at once, refuses just enough, falls silent, and fakes its queue. |
+//! | `late_votes` | Makes gateways overestimate the network's delay. |
 //! | `peer_flood` | Keeps each honest peer verifying, scanning its log, and finishing what is not stuck. Fences. |
 //! | `gateway_flood` | Keeps each gateway verifying, and has it relay requests whose answers fill its links. |
 //! | `drip` | Lists its feed truly, so that peers fetch from it, and then keeps them waiting. |
@@ -16,6 +17,7 @@
 
 mod drip;
 mod gateway_flood;
+mod late_votes;
 mod overheard;
 mod peer_flood;
 mod voting;
@@ -31,12 +33,14 @@ use lantern_protocol::{
     Mark, Position, Read,
     wire::{Answer, Ask, Reply, Request},
 };
+use late_votes::LateVotes;
 use overheard::Overheard;
 use peer_flood::PeerFlood;
 
 pub struct Worst {
     validator: Validator,
     mouth: Mouth,
+    late_votes: LateVotes,
     overheard: Overheard,
     peer_flood: PeerFlood,
     gateway_flood: GatewayFlood,
@@ -86,6 +90,7 @@ impl Worst {
             validator,
             peer_flood: PeerFlood::new(&mouth.identity),
             mouth,
+            late_votes: LateVotes::default(),
             overheard: Overheard::default(),
             gateway_flood: GatewayFlood::default(),
             drip: Drip::default(),
@@ -98,7 +103,9 @@ impl Worst {
         match &ask.request {
             // The floods keep time with the batches of gateways, since an idle network cannot be slowed.
             Request::Vote(signed) if caller.source.validator().is_none() => {
-                voting::vote(mouth, to, signed);
+                if !self.late_votes.keep(mouth.now.steady, to, signed) {
+                    voting::vote(mouth, to, signed);
+                }
                 self.overheard.add(signed);
                 self.peer_flood.top_up(mouth, &self.overheard);
                 self.gateway_flood.send_letters(mouth, &self.peer_flood.victims(), self.drip.listed());
@@ -118,6 +125,7 @@ impl Worst {
         match reply {
             Reply::Status(mut status) => {
                 status.queue_ms = voting::claimed_queue(&self.mouth);
+                self.late_votes.cast(&mut self.mouth, to.0, status.queue_ms);
                 self.mouth.reply(to, Reply::Status(status));
             }
             Reply::Page(page) => {
