@@ -66,11 +66,11 @@ impl Client {
     /// The first success of `attempt` at one of `sender`'s gateways. The other attempts are then dropped, which
     /// withdraws their copies. Fails once the patience is spent, or once every gateway has refused for good.
     ///
-    /// A long run is confirmed a part at a time, so every wait is counted from `last_receipt`.
+    /// A long run is confirmed a part at a time, so every wait is counted from `last_progress`.
     pub(super) async fn send_with_retries<T, F: Future<Output = Result<T, Miss>>>(
         &self,
         sender: Address,
-        last_receipt: impl Fn() -> Option<Instant>,
+        last_progress: impl Fn() -> Option<Instant>,
         attempt: impl Fn(Gateway) -> F,
     ) -> Result<T, Hint> {
         let line = Mutex::new(Line::new(sender, &self.gateways));
@@ -91,8 +91,8 @@ impl Client {
                 () = sleep_until(next_copy.min(since + self.patience)) => {}
             }
 
-            if let Some(receipt) = last_receipt().filter(|&receipt| receipt > since) {
-                since = receipt;
+            if let Some(progress) = last_progress().filter(|&progress| progress > since) {
+                since = progress;
                 wait = self.copy_after;
                 next_copy = since + wait;
             } else if since.elapsed() >= self.patience {

@@ -13,7 +13,7 @@ use futures_util::{
     stream::{SplitSink, SplitStream},
 };
 use lantern_protocol::{
-    Address, Bundle, Invalid, MAX_RUN, SignedTransfer, Slot, Verified, Verify as _,
+    Address, BASE_DEPTH, Bundle, Invalid, MAX_RUN, SignedTransfer, Slot, Verified, Verify as _,
     api::{Code, Outcome, StreamRequest},
     decode, encode,
 };
@@ -41,7 +41,7 @@ type Socket = WebSocketStream<SilenceLimited<Upgraded>>;
 struct Run {
     open: BTreeMap<Slot, SignedTransfer>,
     bundles: Vec<Verified<Bundle>>,
-    last_receipt: Option<Instant>,
+    last_progress: Option<Instant>,
 }
 
 /// One gateway's copy of a run. Dropping it withdraws whatever that gateway still holds.
@@ -66,7 +66,7 @@ impl Client {
             if open.len() < transfers.len() {
                 return Err(Invalid::Order.into());
             }
-            let run = Mutex::new(Run { open, bundles: Vec::new(), last_receipt: None });
+            let run = Mutex::new(Run { open, bundles: Vec::new(), last_progress: None });
             let outcome = self.pay_run(transfers[0].transfer.sender, &run).await;
             run.into_inner().expect("no holder panics").bundles.into_iter().for_each(&mut confirmed);
             outcome?;
@@ -77,7 +77,7 @@ impl Client {
     async fn pay_run(&self, sender: Address, run: &Mutex<Run>) -> Result<(), Error> {
         let attempt = |gateway| async move { self.stream(&gateway, run).await };
         loop {
-            let hint = match self.send_with_retries(sender, || lock(run).last_receipt, attempt).await {
+            let hint = match self.send_with_retries(sender, || lock(run).last_progress, attempt).await {
                 Ok(()) => return Ok(()),
                 Err(hint) if hint.code == Some(Code::Conflict) => hint,
                 Err(hint) => return Err(Error::Pending(hint)),
@@ -147,7 +147,13 @@ impl Run {
         bundle.inclusions.iter().for_each(|inclusion| _ = self.open.remove(&inclusion.transfer.slot()));
         if self.open.len() < before {
             self.bundles.push(bundle);
-            self.last_receipt = Some(Instant::now());
+        }
+
+        // An honest gateway confirms at least the base depth in each round trip. If one receipt counted as
+        // progress, a liar could keep the whole run by confirming one transfer every few seconds.
+        let round_trips = |open: usize| open.div_ceil(BASE_DEPTH.into());
+        if round_trips(self.open.len()) < round_trips(before) {
+            self.last_progress = Some(Instant::now());
         }
     }
 }

@@ -105,3 +105,12 @@ async fn a_receipt_withdraws_the_copy_that_another_stream_holds() {
     tokio::time::timeout(Duration::from_secs(60), both_withdrawn).await.unwrap();
     assert_eq!(fake.ledger().withdrawn, run.map(|signed| signed.transfer.slot()));
 }
+
+#[tokio::test]
+async fn a_gateway_cannot_keep_a_run_to_itself_by_dripping_receipts() {
+    let fake = Fake::new();
+    let run: Vec<_> = (0..99).map(|sequence| signed(&fake, sequence, 1)).collect();
+    let client = fake.client(&[Drips, Honest]).await.with_copy_after(Duration::from_secs(1));
+    client.pay_all(&run, drop).await.unwrap();
+    assert!(fake.ledger().dripped < run.len(), "the honest gateway was never asked");
+}

@@ -53,6 +53,8 @@ pub enum Manner {
     Holds {
         heartbeats: bool,
     },
+    /// Confirms a stream's transfers, but only one every 100 ms.
+    Drips,
     /// Answers with too few signatures.
     Forges,
     /// Answers with valid proofs of something else: another slot, another nonce, another recipient.
@@ -74,6 +76,8 @@ pub struct Ledger {
     pub queries: Vec<Query>,
     /// Every slot that was withdrawn from a gateway that held it.
     pub withdrawn: Vec<Slot>,
+    /// How many transfers a dripping gateway has confirmed.
+    pub dripped: usize,
 }
 
 #[derive(Clone)]
@@ -198,6 +202,10 @@ async fn stream(State(fake): State<Fake>, upgrade: WebSocketUpgrade) -> Response
         }
         for SignedTransfer { transfer, .. } in StreamRequest::decode(&message.into_data()).unwrap().transfers
         {
+            if fake.manner == Manner::Drips {
+                tokio::time::sleep(Duration::from_millis(100)).await;
+                fake.ledger().dripped += 1;
+            }
             let refused =
                 |code| Outcome::Unconfirmed { slots: vec![transfer.slot()], code, retry_after_ms: None };
             let outcome = fake.submit(transfer).map_or_else(refused, Outcome::Confirmed);

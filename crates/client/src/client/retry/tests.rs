@@ -42,7 +42,7 @@ type Request = (usize, u128);
 
 /// Sends for Alice, with gateways that answer as `answer` says for their place in her order.
 async fn requests(
-    last_receipt: impl Fn() -> Option<Instant>,
+    last_progress: impl Fn() -> Option<Instant>,
     answer: impl AsyncFn(usize, &Gateway) -> Result<(), Miss>,
 ) -> (bool, Vec<Request>) {
     let began = Instant::now();
@@ -53,7 +53,7 @@ async fn requests(
         log_ref.borrow_mut().push((place, began.elapsed().as_millis()));
         answer(place, &gateway).await
     };
-    let outcome = client().send_with_retries(alice(), last_receipt, attempt).await;
+    let outcome = client().send_with_retries(alice(), last_progress, attempt).await;
     (outcome.is_ok(), log.into_inner())
 }
 
