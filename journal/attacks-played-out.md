@@ -26,3 +26,12 @@ are ahead of it. Just before its turn it asks everyone for what is overdue, but 
 different liar, it never was. We deleted that condition. The price is that a real laggard fetches duplicates for the six seconds before its turn.
 
 Our first three plays failed to do any harm, and we nearly called the attack impractical. They used receipts, which some honest validators listed under another id.
+
+## Sources that list first, and then stall
+A source's claim on an entry lasted 2 s, and one that answered just before then was not even rested. With three of ten validators doing so, an entry that a
+validator had missed took 1,979 ms in 18 trials of 20, and every read waits for such entries. A shorter claim for all would duplicate the large fetches of a real laggard.
+So the claim lapses after 500 ms only towards peers that list at most 16 entries which we lack. The median is now under a second.
+
+## Strangers' reads
+Room for reads was 2,048 requests of up to 1,024 queries, and the connection with the most lost its oldest. With 256 connections of ten reads each, that was the honest
+gateway. Room is now counted in queries, listed gateways have their own, and the rest is shared by address.

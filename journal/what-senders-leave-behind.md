@@ -28,6 +28,17 @@ the read first waits for twice the usual time from vote to certificate, and at l
 | Many proofs to a feed entry | An entry is fetched once because everyone gives it the same id. Up to `n` validators find a contest at the same moment, and each would bundle it differently, so each follower would fetch it up to `n` times |
 | Proofs in no feed | Chosen. Only a lock's holder needs the proof, and a holder without one keeps handing its lock over. The validator on duty sends what it finds to everyone, and what it knew already to the holder |
 
+## Byzantine holders
+A Byzantine validator can hand over any transfer that it overhears, to any peer. That peer batched it for everyone, and kept the holder's batch in memory too.
+
+| Option | Verdict |
+|---|---|
+| Take hand-overs only when on duty | Holders pass over peers that they think dark, and clocks differ by up to eight turns, so in a small committee nearly everyone can be said to be on duty |
+| Hold every transfer for the settling time before issuing it | That delays each lock that only others hold, by a round trip or two |
+| When issuing, skip any account that was in a real batch within the settling time | Chosen. The old check was made on arrival, so a liar that beat the gateway passed it, and a liar could waive it by claiming a turn for all |
+
+A turn for all now waives the check only for a lock that is overdue at the validator on duty too. In the test, 22 needless batches became none.
+
 ## What we got wrong
 We first capped the *average* time to a certificate by the time since the last prompt one. Once honest traffic paused, the cap rose twice as fast as any lock aged.
 Each sample is now capped as it is taken.

@@ -139,6 +139,34 @@ fn a_stream_of_entries_that_liars_never_send_silences_no_proposer() {
     assert!(!marks.is_empty() && !marks.contains('!'), "an honest proposer's turn was lost: {marks}");
 }
 
+/// Every read waits for such entries, since it must follow a quorum's feeds.
+#[test]
+fn liars_that_list_an_entry_first_and_then_stall_hardly_delay_it() {
+    const TRIALS: usize = 20;
+    let mut cluster = Cluster::new(Founding::new(10, &[100; TRIALS], Parameters::default()));
+    let liars = [7, 8, 9];
+    liars.into_iter().for_each(|liar| cluster.corrupt(liar, Some(Kind::Worst)));
+    cluster.run(2_000);
+
+    let mut times = Vec::new();
+    for sender in 0..TRIALS {
+        let [paid, rival] =
+            [1, 2].map(|amount| cluster.batch(&[cluster.founding.transfer(sender, 0, 0, amount)]));
+        cluster.collect(&rival, &[0, 1, 2], &[]);
+        let entry = Entry::Batch(paid.batch.clone(), cluster.collect(&paid, &[3, 4, 5, 6], &liars));
+        cluster.tell(cluster.client(), liars, Request::Deliver(entry.clone()));
+        cluster.run(250);
+
+        cluster.tell(cluster.client(), 1..7, Request::Deliver(entry));
+        let began = cluster.now();
+        assert!(cluster.run_until(20_000, |cluster| cluster.account(0, sender).next == 1));
+        times.push(cluster.now() - began);
+        cluster.run(3_000);
+    }
+    times.sort_unstable();
+    assert!(times[TRIALS / 2] < 1_000, "validator 0 got the entries after {times:?} ms");
+}
+
 #[test]
 fn every_validator_gets_a_turn_before_any_gets_another() {
     let network = Founding::new(100, &[100], Parameters::default()).network;

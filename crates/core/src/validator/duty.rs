@@ -9,7 +9,7 @@
 use super::{Audience, Event, Validator, finish::FROZEN_PER_TURN};
 use lantern_protocol::{
     Address, Certificate, Equivocation, Header, MAX_BATCH, Millis, Shortfall, SignedBatch, SignedTransfer,
-    Slot, ValidatorId, Vote,
+    Slot, Transfer, ValidatorId, Vote,
     wire::{Refusal, Request},
 };
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,6 +21,14 @@ const LINGER: Millis = 200;
 /// The most senders in one batch. In a backlog every holder has others to hand over, nearly all of them still with
 /// their gateways, and whatever is issued costs the slowest validator as much as a new payment.
 const MAX_SENDERS: usize = 1_024;
+
+/// An account that a holder has handed over.
+#[derive(Clone, Copy, Debug)]
+struct Handed {
+    sender: Address,
+    /// Whether to try it even if it is in a recent batch: it came in a turn for all, and is overdue here too.
+    is_insistent: bool,
+}
 
 /// A batch that this validator issued. Unlike a gateway, it answers nobody, so it need not count leaf by leaf.
 #[derive(Debug, Default)]
@@ -36,7 +44,7 @@ struct Flight {
 #[derive(Debug, Default)]
 pub(super) struct Duty {
     /// Whose transfers each holder has sent since the last batch.
-    senders: BTreeMap<ValidatorId, Vec<Address>>,
+    senders: BTreeMap<ValidatorId, Vec<Handed>>,
     issue_at: Millis,
     flights: BTreeMap<Header, Flight>,
     /// The contests that it has found since the last tick.
@@ -52,22 +60,55 @@ impl Validator {
             self.tell(Audience::One(holder), Request::Proofs(known));
         }
 
-        let worth_trying = self.worth_trying(signed);
         let proofs_before = self.unlogged_proofs.len();
-        if self.accept(signed).is_ok() {
-            self.finisher.duty.found.extend(&self.unlogged_proofs[proofs_before..]);
-            self.gather(holder, worth_trying);
+        self.lock_what_is_new(signed);
+        self.finisher.duty.found.extend(&self.unlogged_proofs[proofs_before..]);
+        self.gather(holder, signed);
+    }
+
+    /// Accepts the runs of `signed` that hold a transfer which we have neither settled nor locked. Most holders send
+    /// the same ones, and a Byzantine holder can send any that it overhears, so the others must cost us no memory.
+    fn lock_what_is_new(&mut self, signed: &SignedBatch) {
+        let transfers = signed.batch.transfers();
+        let mut new = Vec::new();
+        let mut tried_at = Vec::new();
+        for run in signed.batch.runs() {
+            let sender = transfers[run.start].sender;
+            let next = self.ledger.next(&sender);
+            let locked = self.locks.of(&sender);
+            let is_known = |transfer: &Transfer| {
+                let lock = locked.and_then(|locked| locked.get(transfer.sequence));
+                transfer.sequence < next || lock.is_some_and(|lock| lock.signed.transfer == *transfer)
+            };
+            if !transfers[run.clone()].iter().all(is_known) {
+                new.extend(run.map(|leaf| signed.get(leaf)));
+                tried_at.push((sender, locked.map_or(0, |locked| locked.tried_at)));
+            }
+        }
+
+        let Ok(new) = SignedBatch::new(signed.batch.header().issued, new) else { return };
+        if self.accept(&new).is_ok() {
+            // Nobody collects votes on a holder's batch, so it does not count as a try.
+            tried_at.into_iter().for_each(|(sender, at)| self.locks.set_tried_at(&sender, at));
         }
     }
 
-    pub(super) fn gather(&mut self, holder: ValidatorId, mut senders: Vec<Address>) {
-        senders.retain(|sender| self.locks.of(sender).is_some());
+    pub(super) fn gather(&mut self, holder: ValidatorId, signed: &SignedBatch) {
+        let is_turn_for_all = Self::is_turn_for_all(signed);
+        let senders = signed.batch.runs().map(|run| signed.batch.transfers()[run.start].sender);
+        let handed = senders.filter(|sender| self.locks.of(sender).is_some()).map(|sender| {
+            let overdue = self.finisher.overdue.through(&sender);
+            let is_overdue = overdue.is_some_and(|sequence| self.locks.has(Slot { sender, sequence }));
+            Handed { sender, is_insistent: is_turn_for_all && is_overdue }
+        });
+        let handed: Vec<_> = handed.collect();
+
         let duty = &mut self.finisher.duty;
         if duty.senders.values().all(Vec::is_empty) {
             duty.issue_at = self.now.steady + GATHER;
         }
         let theirs = duty.senders.entry(holder).or_default();
-        theirs.extend(senders);
+        theirs.extend(handed);
         theirs.truncate(MAX_BATCH);
     }
 
@@ -106,7 +147,11 @@ impl Validator {
         let nth_of_each =
             |at: usize| holders.iter().map(|holder| &lists[holder]).filter_map(move |list| list.get(at));
         let mut seen = BTreeSet::new();
-        let in_turn = (0..longest).flat_map(nth_of_each).filter(|sender| seen.insert(*sender));
+        let in_turn = (0..longest)
+            .flat_map(nth_of_each)
+            .filter(|handed| handed.is_insistent || self.is_rested(&handed.sender))
+            .map(|handed| &handed.sender)
+            .filter(|sender| seen.insert(*sender));
 
         let most = self.ration(MAX_SENDERS);
         let (mut uncontested, mut frozen) = (Vec::new(), Vec::new());

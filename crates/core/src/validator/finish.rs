@@ -229,24 +229,25 @@ impl Validator {
         self.outbox.count(Event::Overdue);
         for validator in self.on_duty(turn) {
             if validator == self.me {
-                self.gather(self.me, self.worth_trying(&batch));
+                self.gather(self.me, &batch);
             } else {
                 self.tell(Audience::One(validator), Request::Finish(batch.clone()));
             }
         }
     }
 
-    /// The senders of `signed` whose locks are not in a batch that may yet be certified. Each holder backs
-    /// off by itself, but a hundred of them together would still fill every turn.
-    pub(super) fn worth_trying(&self, signed: &SignedBatch) -> Vec<Address> {
-        // By the holder's clock, which aimed at that turn.
-        let is_turn_for_all = (signed.batch.header().issued / TURN).is_multiple_of(TURNS_FOR_ALL);
-        let is_rested = |sender: &Address| {
-            let rest = self.finisher.wait(self.finisher.overdue.tries(sender)).min(MAX_RETRY) / 2;
-            self.locks.of(sender).is_none_or(|locked| self.now.steady >= locked.tried_at + rest)
-        };
-        let senders = signed.batch.runs().map(|run| signed.batch.transfers()[run.start].sender);
-        senders.filter(|sender| is_turn_for_all || is_rested(sender)).collect()
+    /// Whether a holder handed `signed` over in a turn for all. That is by its own clock, which aimed at that turn.
+    pub(super) fn is_turn_for_all(signed: &SignedBatch) -> bool {
+        (signed.batch.header().issued / TURN).is_multiple_of(TURNS_FOR_ALL)
+    }
+
+    /// Whether the account has locks, and they are in no batch that may yet be certified. No holder is believed about
+    /// that. A Byzantine one could have every live transfer batched twice, and honest ones back off each by itself,
+    /// so that a hundred of them would still fill every turn.
+    pub(super) fn is_rested(&self, sender: &Address) -> bool {
+        let backoff = self.finisher.wait(self.finisher.overdue.tries(sender)).min(MAX_RETRY);
+        let rest = self.finisher.settling_time.max(backoff / 2);
+        self.locks.of(sender).is_some_and(|locked| self.now.steady >= locked.tried_at + rest)
     }
 
     /// Draws what follows from locks that were adopted, or that have since come to the front.

@@ -30,6 +30,8 @@ const CROWDING_PAUSE: Millis = 2_000;
 /// A feed's outlines are judged this often, until so many are found that must be fetched.
 const JUDGE_EVERY: Millis = 50;
 const MAX_WANTED: usize = 64;
+/// A peer that lists no more than this many entries that we lack is nearly caught up with.
+const FEW_LACKING: usize = 16;
 /// How often a full list is rid of the entries that have come since. Until then only those at its front go.
 const SWEEP_EVERY: Millis = 200;
 const SAVE_CURSORS: Millis = 5_000;
@@ -272,9 +274,19 @@ impl Validator {
         if room == 0 || !peers.iter().any(is_due) {
             return;
         }
+
+        // A Byzantine source can sit on an entry for as long as its claim lasts, and reads wait meanwhile. So when little
+        // is lacking, only a prompt fetch keeps us from asking another peer. When much is, answers are large and slow.
         let mut claimed: BTreeSet<_> = peers.iter().flat_map(Peer::claimed).copied().collect();
+        let prompt = peers.iter().filter(|peer| peer.source.is_prompt(heard));
+        let mut claimed_promptly: BTreeSet<_> = prompt.flat_map(Peer::claimed).copied().collect();
         for peer in self.sources_in_line() {
-            if is_due(self.follower.peer(peer)) && self.fetch_from(peer, &mut claimed) {
+            let feed = self.follower.peer(peer);
+            let binding = if feed.lacking.len() <= FEW_LACKING { &claimed_promptly } else { &claimed };
+            if is_due(feed) && self.fetch_from(peer, binding) {
+                let feed = self.follower.peer(peer);
+                claimed.extend(feed.claimed());
+                claimed_promptly.extend(feed.claimed());
                 room -= 1;
                 if room == 0 {
                     break;
@@ -291,13 +303,13 @@ impl Validator {
         if self.follower.peers.iter().any(is_overdue) {
             for peer in self.awaited_for_a_cut() {
                 if is_overdue(self.follower.peer(peer)) {
-                    self.fetch_from(peer, &mut BTreeSet::new());
+                    self.fetch_from(peer, &BTreeSet::new());
                 }
             }
         }
     }
 
-    fn fetch_from(&mut self, peer: ValidatorId, claimed: &mut BTreeSet<Digest>) -> bool {
+    fn fetch_from(&mut self, peer: ValidatorId, claimed: &BTreeSet<Digest>) -> bool {
         let (now, is_crowding) = (self.now.steady, self.parked.is_crowded_by(peer));
         let (heard, feed) = (self.heard_until(), self.follower.peer(peer));
         let window = if is_crowding { 1 } else { feed.source.window() };
@@ -306,7 +318,7 @@ impl Validator {
             if ids.len() == window {
                 break;
             }
-            if self.feed.knows(&it.id) || claimed.contains(&it.id) {
+            if self.feed.knows(&it.id) || claimed.contains(&it.id) || ids.contains(&it.id) {
                 continue;
             }
             // One peer at a time for each batch, and one entry until we have the batch to judge the others by.
@@ -322,7 +334,6 @@ impl Validator {
                 roots.insert(root);
                 unseen.extend((!can_judge).then(|| (outline.header, (ids.len(), outline.left_out.count()))));
             }
-            claimed.insert(it.id);
             ids.push(it.id);
         }
         if ids.is_empty() {
@@ -338,7 +349,6 @@ impl Validator {
                 (ids[*at], *fewest) = (*id, left_out.count());
             }
         }
-        claimed.extend(&roots);
         feed.fetching = roots;
         let id = self.post.new_id();
         feed.source.begin(id, ids.clone(), now);

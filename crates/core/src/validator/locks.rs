@@ -185,6 +185,14 @@ impl Locks {
         self.accounts.find(self.hasher.hash_one(sender), |it| it.0 == *sender).map(|it| &it.1)
     }
 
+    pub fn set_tried_at(&mut self, sender: &Address, at: Millis) {
+        if let Some(account) =
+            self.accounts.find_mut(self.hasher.hash_one(sender), |account| account.0 == *sender)
+        {
+            account.1.tried_at = at;
+        }
+    }
+
     /// Whether `slot` is locked. Of one that ever was, this says whether it has yet to settle, and unlike the
     /// ledger it is seldom a cache miss.
     pub fn has(&self, slot: Slot) -> bool {

@@ -205,7 +205,7 @@ impl Validator {
             }
             Request::Certify(certificate) => self.on_certificate(certificate),
             Request::Deliver(entry) => {
-                let delivery = self.deliver(entry)?;
+                let delivery = self.deliver(to.source, entry)?;
                 self.reply(to, Reply::Delivered(delivery));
             }
             Request::Receipt(slot) => self.look_up(to, Lookup::Receipt(slot, self.record_of(slot)?)),

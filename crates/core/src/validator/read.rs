@@ -14,7 +14,7 @@
 //! tell whom the certified one pays, so it tells every reader that something may be undecided, and missing from its list.
 
 use super::{
-    Connection, Event, Map, Validator,
+    Event, Source, Validator,
     overdue::Contest,
     post::Return,
     waits::{Pass, Waited},
@@ -26,7 +26,10 @@ use lantern_protocol::{
 };
 use std::collections::{BTreeMap, BTreeSet};
 
-const MAX_READS: usize = 2048;
+/// The room for reads, counted in queries. Listed gateways have this much together, and so has everyone else.
+const ROOM: usize = 1 << 18;
+/// What a read takes beyond its queries, mostly for marks. So there is room for about 2,000 small ones.
+const OVERHEAD: usize = 128;
 /// A gateway passes on any client's list by itself, so lists are counted apart from its reads.
 const MAX_READS_PER_CONNECTION: usize = 128;
 
@@ -68,9 +71,16 @@ pub(super) struct Reading {
 }
 
 impl Reading {
-    /// Whose share of the room it takes.
-    fn holder(&self) -> (Connection, bool) {
-        (self.to.connection, self.wanted == Wanted::Mark)
+    fn is_list(&self) -> bool {
+        self.wanted != Wanted::Mark
+    }
+
+    fn is_a_gateways(&self) -> bool {
+        matches!(self.to.source, Source::Gateway(_))
+    }
+
+    fn size(&self) -> usize {
+        OVERHEAD + self.read.queries.len()
     }
 
     /// It is asked again. Whatever was sent may have been lost, but no lock that has come since need be waited for.
@@ -83,6 +93,23 @@ impl Reading {
     }
 }
 
+/// Keeps the listed gateways' reads, or everyone else's, within their room. It drops the oldest of whoever holds most,
+/// so that a flood pushes out its own.
+fn make_room(reads: &mut Vec<Reading>, for_gateways: bool) {
+    let shares_the_room = |reading: &&Reading| reading.is_a_gateways() == for_gateways;
+    let holder = |reading: &Reading| (reading.to.source, reading.is_list());
+    while reads.iter().filter(shares_the_room).map(Reading::size).sum::<usize>() > ROOM {
+        let mut held = BTreeMap::<_, usize>::new();
+        for reading in reads.iter().filter(shares_the_room) {
+            *held.entry(holder(reading)).or_default() += reading.size();
+        }
+
+        let most = held.values().max();
+        let oldest = reads.iter().position(|reading| held.get(&holder(reading)) == most);
+        reads.remove(oldest.expect("someone holds the most"));
+    }
+}
+
 impl Validator {
     pub(super) fn on_read(&mut self, to: Return, read: Read, wanted: Wanted) {
         let id = read.id();
@@ -90,14 +117,16 @@ impl Validator {
         {
             return reading.repeat(self.now.steady);
         }
-        let holder = (to.connection, wanted == Wanted::Mark);
-        let theirs = self.reads.iter().filter(|reading| reading.holder() == holder).count();
-        if theirs >= MAX_READS_PER_CONNECTION {
+
+        let is_list = wanted != Wanted::Mark;
+        let theirs = self
+            .reads
+            .iter()
+            .filter(|other| other.to.connection == to.connection && other.is_list() == is_list);
+        if theirs.count() >= MAX_READS_PER_CONNECTION {
             return self.reply_at_once(to, Reply::Rejected(Rejection::Busy));
         }
-        if self.reads.len() >= MAX_READS {
-            self.make_room();
-        }
+
         self.reads.push(Reading {
             to,
             id,
@@ -109,17 +138,9 @@ impl Validator {
             skipped: BTreeSet::new(),
             marks: BTreeMap::new(),
             // A list has no round two.
-            is_answered: matches!(wanted, Wanted::List(_)),
+            is_answered: is_list,
         });
-    }
-
-    /// Drops the oldest read of the connection that has the most, so that a flood pushes out its own.
-    fn make_room(&mut self) {
-        let mut held = Map::<_, usize>::with_hasher(self.hasher.clone());
-        self.reads.iter().for_each(|reading| *held.entry(reading.holder()).or_default() += 1);
-        let most = held.values().max();
-        let oldest = self.reads.iter().position(|reading| held.get(&reading.holder()) == most);
-        self.reads.remove(oldest.expect("someone has the most"));
+        make_room(&mut self.reads, matches!(to.source, Source::Gateway(_)));
     }
 
     pub(super) fn on_meet(&mut self, from: Return, marks: Vec<Signed<Mark>>) {

@@ -5,7 +5,7 @@
 //! however late, often or out of order (P7). An entry goes in the feed only if it adds to that set.
 
 use super::{
-    Event, Record, Room, Validator,
+    Event, Record, Room, Source, Validator,
     ledger::{Applied, Ledger, WARM},
 };
 use lantern_protocol::{
@@ -37,7 +37,7 @@ impl Validator {
         }
     }
 
-    pub(super) fn deliver(&mut self, entry: Entry) -> Result<Delivery, Rejection> {
+    pub(super) fn deliver(&mut self, from: Source, entry: Entry) -> Result<Delivery, Rejection> {
         let runs = entry.certified(&self.network);
         let lasts: Vec<_> = runs.iter().map(|run| entry.transfers()[run.end - 1].slot()).collect();
         let is_settled = |ledger: &Ledger| lasts.iter().all(|last| last.sequence < ledger.next(&last.sender));
@@ -45,7 +45,9 @@ impl Validator {
         // An entry without news leaves no trace. Anyone can send any number, and they would push out those that a cut
         // may name. If a cut does name this one, it is in the proposer's feed, and we will fetch it from there.
         if !is_settled(&self.ledger) {
-            if self.has_no_room() || self.parked.is_half_full() {
+            // A gateway passes on anyone's receipts, but the batches that it delivers are its own.
+            let is_gateways_own = matches!((from, &entry), (Source::Gateway(_), Entry::Batch(..)));
+            if self.has_no_room() || (self.parked.is_half_full() && !is_gateways_own) {
                 return Err(Rejection::Busy);
             }
             self.learn(entry, None);

@@ -1,8 +1,12 @@
 //! Certified batches that wait for a predecessor take memory. Whoever sends them unasked must not thereby keep a
-//! validator from settling its gateways' certificates, for it would soon stop voting.
+//! validator from settling its gateways' certificates, for it would soon stop voting. Nor may strangers take the room
+//! for its gateways' reads.
 
 use super::*;
-use lantern_protocol::{Entry, wire::Request};
+use lantern_protocol::{
+    Entry, MAX_QUERIES, Nonce, Query, Read,
+    wire::{Reply, Request},
+};
 
 /// The room for parked entries. A padded batch takes a tenth of it.
 const ROOM: usize = 1 << 20;
@@ -63,4 +67,66 @@ fn nor_can_a_byzantine_validators_feed() {
     entries.into_iter().for_each(|entry| _ = cluster.deliver(LIAR, entry).unwrap());
     cluster.run(3_000);
     the_victim_settles_a_gateways_certificate(&mut cluster);
+}
+
+#[test]
+fn a_laggard_whose_room_strangers_have_half_filled_still_parks_its_gateways_batches() {
+    let (mut cluster, mut entries) = a_victim_and_entries_that_it_must_park();
+    let last = entries.pop().unwrap();
+    entries.into_iter().for_each(|entry| _ = cluster.deliver(2, entry));
+    assert!(cluster.deliver(2, last.clone()).is_err());
+
+    // A validator with a queue takes a batch and its certificate together, as a delivery.
+    cluster.list(cluster.client());
+    assert!(cluster.deliver(2, last).is_ok());
+}
+
+fn read_of(cluster: &Cluster, queries: usize) -> Request {
+    let query = Query { nonce: Nonce::default(), account: cluster.founding.address(ALICE) };
+    Request::Read(Read { queries: vec![query; queries] })
+}
+
+/// Sends validator 0 a read, then `flood`, and then the marks. Returns whether it still answered.
+fn a_read_outlasts(cluster: &mut Cluster, flood: impl Fn(&mut Cluster)) -> bool {
+    let client = cluster.client();
+    let id = cluster.tell(client, HONEST.iter().copied(), read_of(cluster, 1));
+    let mut marks = Vec::new();
+    while let Some((_, Reply::Mark(mark))) = cluster.await_reply(id, cluster.now() + 100) {
+        marks.push(mark);
+    }
+
+    flood(cluster);
+    cluster.run(100);
+    marks.into_iter().for_each(|mark| _ = cluster.tell(client, [0], Request::Meet(vec![mark])));
+    matches!(cluster.await_reply(id, cluster.now() + 2_000), Some((0, Reply::Readout(..))))
+}
+
+#[test]
+fn strangers_with_many_addresses_push_out_none_of_a_listed_gateways_reads() {
+    let mut cluster = cluster();
+    cluster.list(cluster.client());
+    assert!(a_read_outlasts(&mut cluster, |cluster| {
+        // The gateway has more reads open than any one stranger.
+        (0..20).for_each(|_| _ = cluster.tell(cluster.client(), [0], read_of(cluster, 1)));
+        cluster.run(5);
+        for _ in 0..256 {
+            let stranger = cluster.add_client();
+            (0..10).for_each(|_| _ = cluster.tell(stranger, [0], read_of(cluster, 1)));
+        }
+    }));
+}
+
+#[test]
+fn the_room_for_reads_is_counted_in_queries() {
+    let mut cluster = cluster();
+    let strangers = [(); 4].map(|()| cluster.add_client());
+    let mut ids = Vec::new();
+    for stranger in strangers {
+        ids.extend((0..128).map(|_| cluster.tell(stranger, [0], read_of(&cluster, MAX_QUERIES))));
+    }
+
+    // They all arrive in one millisecond, so those that are pushed out are never marked.
+    cluster.run(100);
+    let marked = ids.into_iter().filter(|&id| cluster.await_reply(id, cluster.now()).is_some()).count();
+    assert!((100..300).contains(&marked), "it held {marked} of 512 largest reads");
 }

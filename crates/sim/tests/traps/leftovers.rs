@@ -166,3 +166,29 @@ fn finishing_piles_up_no_batches_for_validators_that_are_frozen() {
     assert!(waiting <= 6, "{waiting} batches were waiting for it");
     assert!(cluster.run_until(15_000, |cluster| cluster.validator(2).status().settled == LOCKED as u64));
 }
+
+#[test]
+fn a_byzantine_holder_cannot_have_transfers_that_are_under_way_batched_again() {
+    const STEPS: usize = 60;
+    let mut cluster = cluster_of(4, STEPS);
+    cluster.crash(LIAR);
+    let mut under_way = VecDeque::new();
+    for sender in CROWD..CROWD + STEPS {
+        // The liar claims that each transfer is stuck: to validator 0 even before the gateway's batch arrives.
+        let batch = cluster.batch(&[cluster.founding.transfer(sender, 0, SHOP, 1)]);
+        cluster.tell(LIAR, [0], Request::Finish(batch.clone()));
+        cluster.run(1);
+        under_way.push_back(cluster.collect(&batch, HONEST, &[]));
+        cluster.tell(LIAR, [1, 2], Request::Finish(batch));
+
+        // The gateway is far away, so its certificates take 200 ms.
+        cluster.run(45);
+        if under_way.len() == 4 {
+            let certificate = under_way.pop_front().unwrap();
+            cluster.tell(cluster.client(), HONEST.iter().copied(), Request::Certify(certificate));
+        }
+    }
+
+    let batches: u64 = HONEST.iter().map(|&validator| cluster.count(validator, Event::Finished)).sum();
+    assert_eq!(batches, 0);
+}
