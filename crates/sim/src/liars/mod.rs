@@ -7,6 +7,7 @@ mod bad_signatures;
 mod checkpoints;
 mod feeds;
 mod fickle;
+mod forges;
 mod reads;
 mod recovery;
 mod refuses;
@@ -60,6 +61,8 @@ pub enum Kind {
     SpoilsCheckpoints,
     /// Lies in its feed and its blobs, and in nothing else.
     LiesAsSource,
+    /// Forges entries, checkpoints, locks and marks that would do harm if believed.
+    Forges,
     /// Is each of the others in turn.
     Fickle,
     /// Does all that it can, in league with its fellows, to slow the network.
@@ -107,6 +110,7 @@ impl Kind {
             Self::Slow => Box::<slow::Slow>::default(),
             Self::SpoilsCheckpoints => Box::<spoils_checkpoints::SpoilsCheckpoints>::default(),
             Self::LiesAsSource => Box::new(source::LiesAsSource),
+            Self::Forges => Box::<forges::Forges>::default(),
             Self::Fickle => Box::<fickle::Fickle>::default(),
             Self::Worst => unreachable!("it is a machine of its own, and no other liar imitates it"),
         }
