@@ -59,6 +59,7 @@ the day that it was written. [The design](../docs/design.md) describes the syste
 - [Tests that were changed after they failed](replaced-tests.md): each checked by someone else, and two undone.
 - [Bugs that the simulator found](bugs-found.md): each with its seed, and the wrong guesses.
 - [The simulator](simulator.md): making a seed cheap, and planting bugs to show that it can fail.
+- [Tests that can see](tests-that-can-see.md): forgeries that would hurt, and a disk that keeps only what was synced.
 - [Checking every state at n = 4](model-check.md): what made the model small enough, and what it leaves out.
 - [A history checker for 90 million transfers](history-checker.md): comparing ledgers that nobody can hold.
 - [Checking one record at the full rate](checking-at-the-full-rate.md): threads that bound a read as one would.

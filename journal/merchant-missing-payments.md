@@ -60,6 +60,17 @@ cancellation for the whole of a network outage, so both take one lock instead, a
 Looking for siblings, we deleted the wallet's outbox while a refund was in flight, as a restore from the phrase would.
 The refund was paid twice. The books now note its slot before it is sent.
 
+## Who can grow what
+
+| What | Who | Bound |
+|---|---|---|
+| Connections, bodies, answers and checkout streams | anyone | The gateway's HTTP server, which evicts. Before, silent connections used up the open files for good. |
+| The table of watched invoices | anyone with a checkout link | One entry for each request under way. Its own first-come limit is gone. |
+| Waiting for the database | anyone | Half of the connections that read. Reasoned, not measured. |
+| Receipts and webhooks | anyone who pays | Dust gets neither. A receipt can hold a whole run, of 229 KB, for one unit. |
+| Rows of payments | anyone who pays | **None.** A row costs its sender one unit. Without it, a payment could count twice. |
+| Invoices, refunds and the queue of orders | the shop | Its key. The queue holds 8,192. |
+
 ## Bugs between correct parts
 
 After a part payment, the checkout page shows a link for the rest. `lantern pay` keyed each link by its

@@ -290,3 +290,11 @@ background, and the validator starts again when that is done. Every run now also
 | Old test | New test | Why it is as strict |
 |---|---|---|
 | `without_checkpoints_it_warns_and_then_stops_with_nothing_lost`, in `cli/tests/validator/budget.rs` | `with_no_checkpoint_due_it_warns_and_then_makes_one_with_nothing_lost` | It asserted the exit, which is now a bug. The load, the budget and the warning are the same. The same transfers must settle everywhere and survive a restart, but now with no exit and with the budget left as it was |
+
+## A liar that forges, and a stream that breaks off
+
+| Old test | New test | Why it is as strict |
+|---|---|---|
+| The simulator's seeds, and the lab's `lying` validators | The same, with `forges` among the kinds of liar | No seed, limit or check changed. But a seed draws its liars, and `fickle` its next lie, from a list that is one longer, so some runs differ. Every old kind is still drawn, a thirteenth less often. |
+| `http/tests/serving.rs`, `a_new_stream_evicts_the_idlest`: the evicted answer ends | The same name: it ends with an error | The load and the limit are the same. A clean end let part of a merchant's statement pass for the whole. |
+| The merchant's `an_expired_invoice_never_becomes_paid` (not a fault test): a late payment expired the invoice | The same name: the invoice is expired first | Late money no longer closes an invoice, which was a bug. The test covers three cases in place of one. |

@@ -1,9 +1,15 @@
-//! `lantern merchant init`, on a real network.
+//! `lantern merchant`, as a real process.
 
 mod harness;
 
-use harness::Net;
+use harness::{Net, PATIENCE, Process, eventually};
 use lantern_merchant::Config;
+use serde_json::Value;
+use std::{
+    io::{self, Write as _},
+    net::{SocketAddr, TcpListener, TcpStream},
+    process::{Command, Stdio},
+};
 
 #[test]
 fn init_opens_the_books_with_what_the_account_was_already_credited() {
@@ -22,4 +28,56 @@ fn init_opens_the_books_with_what_the_account_was_already_credited() {
     assert!(!net.path("guess.toml").exists());
     net.run(&format!("{init} --config offline.toml --opening-balance 7")).ok();
     assert_eq!(opening_balance(&net, "offline.toml"), 7);
+}
+
+/// The most files that the service may open, and more connections than that.
+const FILES: usize = 600;
+const CROWD: usize = 700;
+
+/// Opens a connection, and sends `text` on it.
+fn send(address: SocketAddr, text: &str) -> io::Result<TcpStream> {
+    let mut socket = TcpStream::connect_timeout(&address, PATIENCE)?;
+    socket.set_read_timeout(Some(PATIENCE))?;
+    socket.write_all(text.as_bytes())?;
+    Ok(socket)
+}
+
+fn open_invoice(config: &Config) -> io::Result<Value> {
+    let body = r#"{"amount": "5"}"#;
+    let request = format!(
+        "POST /v1/invoices HTTP/1.0\r\nAuthorization: Bearer {}\r\nContent-Type: application/json\r\n\
+         Content-Length: {}\r\n\r\n{body}",
+        config.api_key,
+        body.len()
+    );
+    let answer = io::read_to_string(send(config.listen, &request)?)?;
+    Ok(serde_json::from_str(answer.split_once("\r\n\r\n").unwrap_or_default().1)?)
+}
+
+#[test]
+fn strangers_who_hold_connections_shut_out_neither_the_shop_nor_a_payer() {
+    let net = Net::prepare("");
+    let listen = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let account = net.address("bob");
+    net.run(&format!("merchant init --name Shop --account {account} --opening-balance 0 --listen {listen}"))
+        .ok();
+    let config = Config::load(&net.path("merchant.toml")).unwrap();
+
+    let script = format!("ulimit -n {FILES} && exec \"$0\" merchant");
+    let mut command = Command::new("sh");
+    command.args(["-c", &script, env!("CARGO_BIN_EXE_lantern")]).current_dir(net.path(""));
+    let _service = Process::spawn(command.stdout(Stdio::null()).stderr(Stdio::null()));
+    eventually("the service answers", || open_invoice(&config).is_ok());
+    let page = format!("/pay/{}", open_invoice(&config).unwrap()["id"].as_str().unwrap());
+
+    // No deadline ends a checkout page's stream, so only eviction can make room among those.
+    let silence = String::new();
+    let stream = format!("GET {page}/events HTTP/1.1\r\nHost: shop\r\n\r\n");
+    for opening in [silence, stream] {
+        let _crowd: Vec<_> = (0..CROWD).map(|_| send(listen, &opening).unwrap()).collect();
+
+        assert_eq!(open_invoice(&config).expect("the shop is answered")["status"], "open");
+        let payer = send(listen, &format!("GET {page} HTTP/1.0\r\n\r\n")).and_then(io::read_to_string);
+        assert!(payer.expect("the payer is answered").contains("Waiting for your payment"));
+    }
 }

@@ -140,21 +140,19 @@ async fn read(body: Incoming, limit: usize) -> Result<Bytes, Refusal> {
     Ok(bytes.into())
 }
 
-/// An answer of unknown length holds a place for as long as it goes on, and ends if that is evicted.
+/// An answer of unknown length holds a place for as long as it goes on, and breaks off if that is evicted. It must
+/// not end cleanly then, or the client would take part of a download for the whole.
 fn endless(caller: Caller, body: Body) -> Body {
     let place = caller.payer.class.streams.admit(caller.payer.identity);
     let parts =
         stream::unfold((body.into_data_stream(), caller, place), async |(mut parts, caller, place)| {
             let part = tokio::select! {
                 biased;
-                () = place.evicted() => return None,
+                () = place.evicted() => Err(axum::Error::new("evicted")),
                 part = parts.next() => part?,
             };
             place.touch();
-            let part = match part {
-                Ok(bytes) => Ok(caller.hold(bytes)?),
-                Err(error) => Err(error),
-            };
+            let part = part.and_then(|bytes| caller.hold(bytes).ok_or_else(|| axum::Error::new("unread")));
             Some((part, (parts, caller, place)))
         });
     Body::from_stream(parts)

@@ -124,7 +124,7 @@ async fn a_new_stream_evicts_the_idlest() {
         assert_eq!(response.chunk().await.unwrap().unwrap(), "hello");
         streams.push(response);
     }
-    assert_eq!(timeout(PATIENCE, streams[0].chunk()).await.unwrap().unwrap(), None);
+    timeout(PATIENCE, streams[0].chunk()).await.unwrap().expect_err("a clean end would pass for the whole");
 }
 
 #[tokio::test]

@@ -30,6 +30,9 @@ use tokio::sync::{Mutex, MutexGuard, Notify};
 /// The version of `schema.sql`. Books of any other are refused.
 const VERSION: u64 = 2;
 
+/// How many connections to the database serve reads.
+pub const READERS: u32 = 6;
+
 /// The most records in one page of a list.
 pub const PAGE: usize = 1000;
 
@@ -83,7 +86,7 @@ impl Books {
         db.commit().await?;
 
         Ok(Self {
-            readers: connect(url, 4).await?,
+            readers: connect(url, READERS).await?,
             writer: Mutex::new(writer),
             dust_below: config.dust_below.unwrap_or(network.parameters().reserve),
             watchers: Watchers::default(),

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use std::{
     fs::{self, File, Permissions},
     io::ErrorKind,
-    net::SocketAddr,
+    net::{IpAddr, SocketAddr},
     os::unix::fs::{OpenOptionsExt, PermissionsExt},
     path::{Path, PathBuf},
 };
@@ -35,6 +35,9 @@ pub struct Config {
     pub listen: SocketAddr,
     /// Where payers reach that.
     pub public_url: String,
+    /// Proxies whose `X-Forwarded-For` is believed.
+    #[serde(default)]
+    pub proxies: Vec<IpAddr>,
     /// A browser wallet for the checkout page to offer.
     pub browser_wallet_url: Option<String>,
     /// The secret that the shop's requests carry.
@@ -57,6 +60,7 @@ impl Config {
             wallet: None,
             listen,
             public_url: format!("http://{listen}"),
+            proxies: Vec::new(),
             browser_wallet_url: None,
             api_key: format!("key_{}", hex::encode(rand::random::<[u8; 24]>())),
             database: "merchant.db".into(),

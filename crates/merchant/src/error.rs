@@ -6,6 +6,7 @@ use axum::{
     http::{StatusCode, header::CONTENT_TYPE},
     response::{IntoResponse, Response},
 };
+use lantern_http::Refusal;
 use serde_json::json;
 
 /// What went wrong.
@@ -35,6 +36,9 @@ pub enum Error {
     /// The route exists, with another method.
     #[error("This route does not take that method.")]
     WrongMethod,
+    /// The body did not arrive.
+    #[error("The body broke off, or took too long to arrive.")]
+    Unfinished,
     /// A queue is full.
     #[error("The service has too much to do, and has not taken the request.")]
     Overloaded,
@@ -57,6 +61,7 @@ impl Error {
             Self::NotFound(_) => (404, "not_found", "Check the id."),
             Self::WrongMethod => (405, "wrong_method", "Use a method that the `Allow` header names."),
             Self::NotCancellable(_) => (409, "not_cancellable", "Look the refund up, and wait for it."),
+            Self::Unfinished => (408, "unfinished", "Send the same request again."),
             Self::KeyReused => (409, "key_reused", "Repeat the first request exactly, or use a new key."),
             Self::NotRefundable(_) => (409, "not_refundable", "Nothing was sent. Look the payment up first."),
             Self::BadReceipt(_) => (422, "bad_receipt", "Hand nothing over. Ask the payer for it again."),
@@ -78,13 +83,24 @@ impl IntoResponse for Error {
             tracing::error!("{self}");
             "The service cannot use its database.".into()
         };
-        let retry = status >= 429;
+        let retry = status == 408 || status >= 429;
         let http = StatusCode::from_u16(status).expect("each status above is valid");
         let title = http.canonical_reason();
         let problem = json!({
             "code": code, "status": status, "title": title, "detail": detail, "next": next, "retry": retry
         });
         (http, [(CONTENT_TYPE, "application/problem+json")], Json(problem)).into_response()
+    }
+}
+
+impl From<Refusal> for Error {
+    fn from(refusal: Refusal) -> Self {
+        match refusal {
+            Refusal::TooLarge(limit) => Self::Invalid(format!("The body may have at most {limit} bytes.")),
+            Refusal::Unfinished => Self::Unfinished,
+            Refusal::Overloaded => Self::Overloaded,
+            Refusal::UnknownToken => Self::Unauthorized,
+        }
     }
 }
 

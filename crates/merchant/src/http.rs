@@ -1,27 +1,49 @@
 //! The routes. Those under `/v1` are the shop's, and need its key. The rest are the payer's: an
 //! invoice's id cannot be guessed, and shows only what the checkout page does.
+//!
+//! The key is also the shop's token at the server, so its connections and bytes are apart from the public's.
 
 mod api;
 mod checkout;
 mod statement;
 
-use crate::{Error, Merchant};
+use crate::{Config, Error, Merchant};
 use axum::{
     Router,
     extract::{Request, State},
     http::{HeaderValue, header},
     middleware::{Next, from_fn_with_state, map_response},
-    response::Response,
+    response::{IntoResponse, Response},
     routing::{get, post},
 };
+use lantern_http::{Access, Limits, Server, Token};
 use lantern_protocol::Digest;
 use std::sync::Arc;
 use subtle::ConstantTimeEq;
+use tokio::net::TcpListener;
 
 type Service = State<Arc<Merchant>>;
 
 /// The browser itself refuses any outside request, any inline script, and any frame around the page.
 const POLICY: &str = "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
+
+/// Room for a receipt with the longest run before its transfer. It is also the most that axum would parse.
+const RECEIPT_BYTES: usize = 2 << 20;
+
+/// Room for an invoice's three texts, even if every character is escaped.
+const BODY_BYTES: usize = 16 << 10;
+
+/// The shop gets as many bytes as the whole public, in which one address has a quarter.
+const SHOP_WEIGHT: u32 = 4;
+
+/// The server for the routes, or for a site that includes them.
+pub fn server(listener: TcpListener, config: &Config) -> Server {
+    let body_bytes = |path: &str| if path == "/v1/receipts" { RECEIPT_BYTES } else { BODY_BYTES };
+    let shop = Token { hash: Digest::of(&[config.api_key.as_bytes()]), weight: SHOP_WEIGHT };
+    Server::new(listener, Limits { body_bytes, ..Limits::default() })
+        .with_access(Access { tokens: vec![shop], proxies: config.proxies.clone() })
+        .with_refusals(|refusal| Error::from(refusal).into_response())
+}
 
 pub fn router(merchant: Arc<Merchant>) -> Router {
     let shop = Router::new()

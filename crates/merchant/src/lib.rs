@@ -28,7 +28,6 @@ pub use error::Error;
 pub use invoice::{Exception, Hold, Invoice, Status, Terms};
 pub use webhooks::Endpoint;
 
-use axum::serve::ListenerExt;
 use books::Books;
 use desk::Desk;
 use lantern_client::{Client, PaymentLink, Wallet, format_amount};
@@ -38,7 +37,11 @@ use std::{
     sync::Arc,
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
-use tokio::{net::TcpListener, sync::watch, task::JoinSet};
+use tokio::{
+    net::TcpListener,
+    sync::{Semaphore, watch},
+    task::JoinSet,
+};
 use webhooks::Courier;
 
 /// One shop's service.
@@ -49,6 +52,8 @@ pub struct Merchant {
     courier: Option<Courier>,
     books: Books,
     desk: Desk,
+    /// Held by whoever reads the books for a caller without the key.
+    public_reads: Semaphore,
     /// The index of the gateway that the feed starts at.
     gateway: watch::Sender<usize>,
 }
@@ -71,6 +76,7 @@ impl Merchant {
             courier,
             books,
             desk: Desk::new(),
+            public_reads: Semaphore::new(books::READERS as usize / 2),
             gateway: watch::Sender::new(0),
         }))
     }
@@ -87,9 +93,9 @@ impl Merchant {
         tasks.spawn(keep("feed", self.clone(), feed::follow));
         tasks.spawn(keep("reconcile", self.clone(), reconcile::run));
         tasks.spawn(keep("refunds", self.clone(), refunds::send));
-        tasks.spawn(keep("webhooks", self, webhooks::deliver));
-        // "Paid" is one small write, which must not wait for an acknowledgement.
-        axum::serve(listener.tap_io(|socket| _ = socket.set_nodelay(true)), site).await
+        tasks.spawn(keep("webhooks", self.clone(), webhooks::deliver));
+        http::server(listener, &self.config).serve(site, std::future::pending()).await;
+        Ok(())
     }
 
     /// How it is set up.
@@ -100,6 +106,13 @@ impl Merchant {
     /// The invoice with `id`.
     pub async fn invoice(&self, id: &str) -> Result<Invoice, Error> {
         self.books.get(id).await
+    }
+
+    /// Runs `reading` for a caller without the key. Such callers together get half of the connections to the
+    /// database, so however many wait, the shop and the service's own work do not wait behind them.
+    async fn for_the_public<T>(&self, reading: impl Future<Output = T>) -> T {
+        let _turn = self.public_reads.acquire().await.expect("the semaphore is never closed");
+        reading.await
     }
 
     /// Where the payer sees `invoice`.

@@ -1,6 +1,9 @@
 //! Wakes whoever waits on an invoice: a checkout page, or a shop's long poll.
+//!
+//! It has no limit of its own, which strangers could fill. Each waiter is a request under way, and the
+//! server bounds those, and evicts among them.
 
-use crate::{Error, Invoice};
+use crate::Invoice;
 use lantern_protocol::Reference;
 use std::{
     collections::HashMap,
@@ -8,24 +11,21 @@ use std::{
 };
 use tokio::sync::watch;
 
-const MAX_WATCHED: usize = 65_536;
-
 /// The invoices that someone waits on.
 #[derive(Default)]
 pub struct Watchers(Mutex<HashMap<Reference, watch::Sender<()>>>);
 
 impl Watchers {
     /// Rings at each later change to the invoice. Call it before reading, so that none is missed.
-    pub fn watch(&self, id: Reference) -> Result<watch::Receiver<()>, Error> {
+    pub fn watch(&self, id: Reference) -> watch::Receiver<()> {
         let mut watched = self.lock();
-        // Sweeping only when the table would grow keeps the cost constant on average.
-        if watched.len() >= watched.capacity().min(MAX_WATCHED) {
+        // Sweeping only when the table is full, and then leaving it half empty, keeps the average cost constant.
+        if watched.len() == watched.capacity() {
             watched.retain(|_, sender| !sender.is_closed());
+            let waiting = watched.len();
+            watched.reserve(waiting);
         }
-        if watched.len() >= MAX_WATCHED {
-            return Err(Error::Overloaded);
-        }
-        Ok(watched.entry(id).or_default().subscribe())
+        watched.entry(id).or_default().subscribe()
     }
 
     /// Rings for each of `changed`.

@@ -3,7 +3,7 @@
 use super::Service;
 use crate::{
     Error, Invoice, Merchant, Status, Terms,
-    books::{HELD, PENDING},
+    books::{Books, HELD, PENDING},
     now,
     records::{Event, Payment, Refund, Totals},
 };
@@ -78,7 +78,7 @@ pub async fn invoice(
     options: Options<Patience>,
 ) -> Answer<Payable> {
     let deadline = Instant::now() + Duration::from_secs(options?.wait.min(MAX_WAIT_SECONDS));
-    let mut changes = merchant.books.watchers.watch(invoice_id(&id)?)?;
+    let mut changes = merchant.books.watchers.watch(invoice_id(&id)?);
     loop {
         let invoice = merchant.invoice(&id).await?;
         if invoice.status != Status::Open || timeout_at(deadline, changes.changed()).await.is_err() {
@@ -238,7 +238,15 @@ pub async fn account(State(merchant): Service) -> Answer<Totals> {
 /// Whether the database and a quorum both answer and agree, and nothing waits for a person. Anyone may
 /// ask, so it gives no sums and no ids.
 pub async fn health(State(merchant): Service) -> Result<(StatusCode, String), Error> {
-    let books = &merchant.books;
+    let troubles = merchant.for_the_public(troubles(&merchant.books)).await?;
+    if troubles.is_empty() {
+        return Ok((StatusCode::OK, "ok\n".into()));
+    }
+    Ok((StatusCode::SERVICE_UNAVAILABLE, troubles))
+}
+
+/// A line for each thing that is wrong.
+async fn troubles(books: &Books) -> Result<String, Error> {
     let stale = now().saturating_sub(STALE_MS);
     let totals = books.totals().await?;
     let held: Vec<Invoice> = books.select(&format!("WHERE {HELD} LIMIT 1"), &[]).await?;
@@ -251,9 +259,5 @@ pub async fn health(State(merchant): Service) -> Result<(StatusCode, String), Er
         (!held.is_empty(), "An invoice is held open past its deadline. See /v1/invoices?held=true.\n"),
         (!stuck.is_empty(), "A refund is stuck. See /v1/refunds?pending=true.\n"),
     ];
-    let troubles: String = checks.iter().filter(|(fails, _)| *fails).map(|(_, words)| *words).collect();
-    if troubles.is_empty() {
-        return Ok((StatusCode::OK, "ok\n".into()));
-    }
-    Ok((StatusCode::SERVICE_UNAVAILABLE, troubles))
+    Ok(checks.iter().filter(|(fails, _)| *fails).map(|(_, words)| *words).collect())
 }

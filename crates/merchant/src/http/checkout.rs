@@ -92,8 +92,12 @@ impl<'a> Card<'a> {
     }
 }
 
+async fn look_up(merchant: &Merchant, id: &str) -> Result<Invoice, Error> {
+    merchant.for_the_public(merchant.invoice(id)).await
+}
+
 pub async fn page(State(merchant): Service, Path(id): Path<String>) -> Result<Response, Error> {
-    match merchant.invoice(&id).await {
+    match look_up(&merchant, &id).await {
         Ok(invoice) => Ok(Html(Page { card: Card::new(&merchant, invoice) }.to_string()).into_response()),
         Err(Error::NotFound(_)) => Ok((StatusCode::NOT_FOUND, Html(Missing.to_string())).into_response()),
         Err(error) => Err(error),
@@ -102,11 +106,11 @@ pub async fn page(State(merchant): Service, Path(id): Path<String>) -> Result<Re
 
 /// The card now, and again at each change and at the deadline.
 pub async fn events(State(merchant): Service, Path(id): Path<String>) -> Result<impl IntoResponse, Error> {
-    let changes = merchant.books.watchers.watch(merchant.invoice(&id).await?.id)?;
+    let changes = merchant.books.watchers.watch(look_up(&merchant, &id).await?.id);
     let cards =
         stream::try_unfold((merchant, id, changes, 0), |(merchant, id, mut changes, pause_ms)| async move {
             timeout(Duration::from_millis(pause_ms), changes.changed()).await.ok();
-            let card = Card::new(&merchant, merchant.invoice(&id).await?);
+            let card = Card::new(&merchant, look_up(&merchant, &id).await?);
             let pause_ms = if card.state == "open" { card.left_ms.min(REFRESH_MS) } else { REFRESH_MS };
             let event = Event::default().data(card.to_string());
             Ok::<_, Error>(Some((event, (merchant, id, changes, pause_ms))))
