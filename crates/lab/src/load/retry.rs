@@ -6,16 +6,9 @@ mod impatient;
 mod shipped;
 mod tables;
 
-use crate::{
-    measure::{Micros, SECOND},
-    traffic::Due,
-};
+use crate::{measure::Micros, traffic::Due};
 use lantern_protocol::{SignedTransfer, Slot, Transfer, api::Code};
 
-/// How long a sender waits after a refusal that does not say.
-const USUAL_PAUSE: Micros = SECOND;
-/// The least that it waits after a refusal.
-const LEAST_PAUSE: Micros = SECOND / 20;
 /// The most senders that act in one call. A crowd of retries must not hold up the rows that come due.
 const MAX_WOKEN: usize = 1024;
 
@@ -80,12 +73,6 @@ impl Retry {
             Self::Shipped => Box::new(shipped::Shipped::new(urls, near)),
             Self::Impatient => Box::new(impatient::Outboxes::new(urls.len(), near)),
         }
-    }
-}
-
-impl Setback {
-    fn pause(self) -> Micros {
-        self.retry_after_ms.map_or(USUAL_PAUSE, |ms| (Micros::from(ms) * 1_000).max(LEAST_PAUSE))
     }
 }
 

@@ -5,7 +5,7 @@
 //! changing it changes their load.
 
 use super::{
-    LEAST_PAUSE as PAUSE, MAX_WOKEN, Outgoing, Senders, Setback,
+    MAX_WOKEN, Outgoing, Senders, Setback,
     tables::{BySender, Timers},
 };
 use crate::{
@@ -17,6 +17,8 @@ use std::collections::VecDeque;
 
 /// How long a sender waits for any receipt before it tries elsewhere. This doubles, up to eight times.
 const PATIENCE: Micros = SECOND;
+/// How long it waits when no gateway answers, and at least after a refusal.
+const PAUSE: Micros = SECOND / 20;
 
 /// The transfers of every sender that still lack a receipt.
 pub struct Outboxes {
@@ -113,7 +115,11 @@ impl Senders for Outboxes {
             // Another gateway would say the same about the ledger.
             outbox.moves +=
                 usize::from(!matches!(why.code, Code::InsufficientFunds | Code::MissingPredecessor));
-            outbox.hold(slot.sender, now + why.pause(), &mut self.timers);
+            outbox.hold(
+                slot.sender,
+                now + why.retry_after_ms.map_or(PATIENCE, |ms| (Micros::from(ms) * 1_000).max(PAUSE)),
+                &mut self.timers,
+            );
         }
         Some(transfer)
     }

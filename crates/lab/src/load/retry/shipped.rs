@@ -1,4 +1,4 @@
-//! The SDKs' retry policy, for a great many senders that share one stream to each gateway.
+//! The SDKs' retry policy, as `docs/protocol.md` specifies it, for a great many senders that share one stream to each gateway.
 //!
 //! A gateway queues a transfer until it is confirmed, so a sender stays with its first gateway for as long
 //! as that lives. It leaves at once a gateway that fails. Beside one that is only slow it adds another, after
@@ -14,14 +14,18 @@ use crate::{
 };
 use lantern_client::gateway_rank;
 use lantern_protocol::{Address, MAX_RUN, Slot, Transfer, api::Code};
-use std::collections::VecDeque;
+use std::{collections::VecDeque, ops::RangeInclusive};
 
 /// How long a sender waits for a receipt before it asks a second gateway too. This doubles, up to the longest.
 const FIRST_HEDGE: Micros = 5 * SECOND;
 const LONGEST_HEDGE: Micros = 20 * SECOND;
-/// How long it waits once every gateway has failed. This doubles, up to the longest.
+/// How long it leaves alone a gateway that has failed. This doubles, up to the longest.
 const FIRST_BACKOFF: Micros = SECOND / 10;
 const LONGEST_BACKOFF: Micros = 5 * SECOND;
+/// The least time between two requests to a gateway that says to ask again.
+const LEAST_INTERVAL: Micros = SECOND / 10;
+/// How long it leaves alone a gateway that refuses for another reason: as long as that asks, within these bounds.
+const REFUSED: RangeInclusive<Micros> = SECOND / 5..=2 * SECOND;
 
 /// The senders that still lack a receipt.
 pub struct Shipped {
@@ -34,30 +38,30 @@ pub struct Shipped {
 struct Sender {
     /// Its transfers without a receipt, in order. Never empty.
     pending: VecDeque<Due>,
-    /// Its open requests, at most one to each gateway.
+    /// The gateways that it is asking, or waiting to ask. Never empty.
     requests: Vec<Request>,
-    /// The place, in its order of the gateways, of the one that it will ask next.
-    next_rank: usize,
-    /// How many gateways have failed it since its last receipt or backoff.
-    failures: usize,
-    /// How long its next backoff lasts, before jitter.
-    backoff: Micros,
-    /// When it will ask another gateway.
-    ask_at: Micros,
-    /// How long it will then wait before it asks yet another.
+    /// The other gateways, in the order in which it will turn to them. Most senders never need this.
+    line: Option<VecDeque<Request>>,
+    /// When it will ask one more gateway.
+    hedge_at: Micros,
+    /// How long it waited for that.
     hedge: Micros,
     /// The first sequence that has gone to no gateway, so that resends can be counted.
     unsent: u64,
     timer: Micros,
 }
 
-/// What a sender has asked of one gateway.
+/// One sender's dealings with one gateway.
 struct Request {
     gateway: usize,
     /// The gateway has been given the transfers below this sequence.
     sent: u64,
-    /// It is given nothing more until this time, because it said to wait.
+    /// When it was last given any.
+    sent_at: Micros,
+    /// It is given nothing more until this time.
     resume_at: Option<Micros>,
+    /// How long it will be left alone if it fails, before jitter.
+    backoff: Micros,
 }
 
 struct Gateways {
@@ -92,7 +96,8 @@ impl Senders for Shipped {
 
     fn pay(&mut self, due: Due, now: Micros) {
         let address = due.signed.transfer.sender;
-        let sender = self.senders.get_or_insert_with(address, || Sender::new(now));
+        let sender =
+            self.senders.get_or_insert_with(address, || Sender::new(self.gateways.first(address), now));
         sender.pending.push_back(due);
         sender.act(address, &mut self.gateways, now);
         sender.schedule(address, &mut self.timers);
@@ -125,19 +130,24 @@ impl Senders for Shipped {
     fn release(&mut self, gateway: usize, slot: Slot, why: Setback, now: Micros) -> Option<Transfer> {
         let sender = self.senders.get_mut(&slot.sender)?;
         let transfer = sender.pending[sender.find(slot.sequence)?].signed.transfer;
-        let request = sender.requests.iter_mut().find(|request| request.gateway == gateway)?;
-        request.sent = request.sent.min(slot.sequence);
+        let index = sender.request_to(gateway)?;
+        let request = &mut sender.requests[index];
+        // A run's transfers are refused one by one. The first refusal decides for all.
+        if slot.sequence >= request.sent {
+            return Some(transfer);
+        }
 
+        let asked = why.retry_after_ms.map_or(0, |ms| Micros::from(ms) * 1_000);
         match why.code {
-            Code::Pending => request.wait_until(now),
-            Code::Overloaded => request.wait_until(now + jittered(why.pause())),
-            // Another gateway would say the same about the ledger.
-            Code::InsufficientFunds | Code::MissingPredecessor | Code::RecipientUnopened => {
-                request.wait_until(now + why.pause());
+            Code::Pending => request.repeat(slot, request.sent_at + LEAST_INTERVAL),
+            Code::Overloaded => request.repeat(slot, now + jittered(asked.max(LEAST_INTERVAL))),
+            Code::Unavailable => sender.fail(index, slot.sender, &mut self.gateways, now),
+            // It may be a lie. The SDKs never come back after a final refusal, but the load's payments are all
+            // valid, and one that gave up would hide how long the network took.
+            _ => {
+                let come_back = now + asked.clamp(*REFUSED.start(), *REFUSED.end());
+                sender.move_on(index, slot.sender, &mut self.gateways, come_back);
             }
-            Code::Unavailable => sender.leave(gateway, &mut self.gateways, now),
-            // A real wallet would tell its user. The load's payments are all valid, so it asks elsewhere.
-            _ => sender.leave(gateway, &mut self.gateways, now + why.pause()),
         }
         sender.schedule(slot.sender, &mut self.timers);
         Some(transfer)
@@ -149,8 +159,8 @@ impl Senders for Shipped {
             return;
         }
         for (&address, sender) in self.senders.iter_mut() {
-            if sender.asks(gateway) {
-                sender.leave(gateway, &mut self.gateways, now);
+            if let Some(index) = sender.request_to(gateway).filter(|&index| sender.requests[index].sent > 0) {
+                sender.fail(index, address, &mut self.gateways, now);
                 sender.schedule(address, &mut self.timers);
             }
         }
@@ -182,14 +192,12 @@ impl Senders for Shipped {
 }
 
 impl Sender {
-    fn new(now: Micros) -> Self {
+    fn new(gateway: usize, now: Micros) -> Self {
         Self {
             pending: VecDeque::with_capacity(1),
-            requests: Vec::with_capacity(1),
-            next_rank: 0,
-            failures: 0,
-            backoff: FIRST_BACKOFF,
-            ask_at: now,
+            requests: vec![Request::new(gateway)],
+            line: None,
+            hedge_at: now + FIRST_HEDGE,
             hedge: FIRST_HEDGE,
             unsent: 0,
             timer: Micros::MAX,
@@ -200,94 +208,93 @@ impl Sender {
         self.pending.binary_search_by_key(&sequence, |due| due.signed.transfer.sequence).ok()
     }
 
-    fn asks(&self, gateway: usize) -> bool {
-        self.requests.iter().any(|request| request.gateway == gateway)
+    fn request_to(&self, gateway: usize) -> Option<usize> {
+        self.requests.iter().position(|request| request.gateway == gateway)
     }
 
-    /// Does all that is due: opens another request, and gives each gateway what it lacks, up to one longest run.
+    /// Does all that is due: asks one more gateway, leaves those that are down, and sends to the rest.
     fn act(&mut self, address: Address, gateways: &mut Gateways, now: Micros) {
-        if self.ask_at <= now {
-            self.ask_another(&address, gateways, now);
+        if self.hedge_at <= now {
+            let next = self.line(address, gateways).pop_front();
+            self.requests.extend(next);
+            self.hedge = (2 * self.hedge).min(LONGEST_HEDGE);
+            self.hedge_at = now + self.hedge;
         }
 
+        for index in 0..self.requests.len() {
+            // This ends, because a gateway that has failed is not ready again until later.
+            while self.requests[index].is_ready(now) {
+                if gateways.answering[self.requests[index].gateway] {
+                    self.send(index, gateways, now);
+                    break;
+                }
+                self.fail(index, address, gateways, now);
+            }
+        }
+    }
+
+    /// Gives the gateway of a request what it lacks, up to one longest run.
+    fn send(&mut self, index: usize, gateways: &mut Gateways, now: Micros) {
+        let request = &mut self.requests[index];
+        request.resume_at = None;
         let end = self.pending.len().min(MAX_RUN);
-        for request in &mut self.requests {
-            request.resume_at.take_if(|resume_at| *resume_at <= now);
-            if request.resume_at.is_some() {
-                continue;
-            }
-            let start = self.pending.partition_point(|due| due.signed.transfer.sequence < request.sent);
-            for due in self.pending.range(start.min(end)..end) {
-                gateways.outgoing[request.gateway].transfers.push(due.signed);
-                request.sent = due.signed.transfer.sequence + 1;
-                gateways.resent += u64::from(request.sent <= self.unsent);
-                self.unsent = self.unsent.max(request.sent);
-            }
+        let start = self.pending.partition_point(|due| due.signed.transfer.sequence < request.sent);
+        for due in self.pending.range(start.min(end)..end) {
+            gateways.outgoing[request.gateway].transfers.push(due.signed);
+            request.sent = due.signed.transfer.sequence + 1;
+            request.sent_at = now;
+            gateways.resent += u64::from(request.sent <= self.unsent);
+            self.unsent = self.unsent.max(request.sent);
         }
     }
 
-    /// Opens a request to the next gateway that answers, or backs off if every one has failed.
-    fn ask_another(&mut self, address: &Address, gateways: &Gateways, now: Micros) {
-        let count = gateways.urls.len();
-        while self.failures + self.requests.len() < count {
-            let gateway = gateways.ranked(address, self.next_rank);
-            self.next_rank = (self.next_rank + 1) % count;
-            if self.asks(gateway) {
-                continue;
-            }
-            if !gateways.answering[gateway] {
-                self.failures += 1;
-                continue;
-            }
-
-            if !self.requests.is_empty() {
-                self.hedge = (2 * self.hedge).min(LONGEST_HEDGE);
-            }
-            self.requests.push(Request { gateway, sent: 0, resume_at: None });
-            self.ask_at = now + self.hedge;
-            return;
-        }
-
-        self.failures = 0;
-        if self.requests.is_empty() {
-            self.ask_at = now + jittered(self.backoff);
-            self.backoff = (2 * self.backoff).min(LONGEST_BACKOFF);
-        } else {
-            self.ask_at = now + self.hedge;
-        }
+    /// Moves on from a gateway that cannot serve, and backs off from it.
+    fn fail(&mut self, index: usize, address: Address, gateways: &mut Gateways, now: Micros) {
+        let backoff = self.requests[index].backoff;
+        self.requests[index].backoff = (2 * backoff).min(LONGEST_BACKOFF);
+        self.move_on(index, address, gateways, now + jittered(backoff));
     }
 
-    /// Gives up on `gateway`, and asks another at `then`.
-    fn leave(&mut self, gateway: usize, gateways: &mut Gateways, then: Micros) {
-        self.close(gateways, |request| request.gateway == gateway);
-        self.failures += 1;
-        self.ask_at = self.ask_at.min(then);
+    /// Sends the gateway of a request to the back of the line, until `come_back`, and takes the one at the front.
+    fn move_on(&mut self, index: usize, address: Address, gateways: &mut Gateways, come_back: Micros) {
+        self.line(address, gateways);
+        let left = self.requests.remove(index);
+        self.close(left, gateways, come_back);
+        let next = self.line(address, gateways).pop_front().expect("a gateway has just joined the line");
+        self.requests.insert(index, next);
     }
 
     /// After a receipt from `gateway`, the sender's later transfers go there alone.
     fn stay_with(&mut self, gateway: usize, gateways: &mut Gateways, now: Micros) {
-        if self.asks(gateway) {
-            self.close(gateways, |request| request.gateway != gateway);
-            self.failures = 0;
-            self.backoff = FIRST_BACKOFF;
-            self.hedge = FIRST_HEDGE;
-            self.ask_at = now + FIRST_HEDGE;
+        self.hedge = FIRST_HEDGE;
+        self.hedge_at = now + FIRST_HEDGE;
+        if let Some(index) = self.request_to(gateway) {
+            self.requests.swap(0, index);
+            for extra in self.requests.split_off(1) {
+                self.close(extra, gateways, now);
+            }
         }
     }
 
-    /// Ends some requests, and withdraws what their gateways still hold.
-    fn close(&mut self, gateways: &mut Gateways, which: impl Fn(&Request) -> bool) {
-        for request in self.requests.extract_if(.., |request| which(request)) {
-            let slots = self.pending.iter().map(|due| due.signed.transfer.slot());
-            let held = slots.take_while(|slot| slot.sequence < request.sent);
-            gateways.outgoing[request.gateway].withdrawn.extend(held);
-        }
+    /// Withdraws what the gateway of `request` still holds, and puts it at the back of the line.
+    fn close(&mut self, request: Request, gateways: &mut Gateways, come_back: Micros) {
+        let slots = self.pending.iter().map(|due| due.signed.transfer.slot());
+        let held = slots.take_while(|slot| slot.sequence < request.sent);
+        gateways.outgoing[request.gateway].withdrawn.extend(held);
+
+        let line = self.line.as_mut().expect("the line is made before a request is added or replaced");
+        line.push_back(Request { sent: 0, resume_at: Some(come_back), ..request });
+    }
+
+    fn line(&mut self, address: Address, gateways: &Gateways) -> &mut VecDeque<Request> {
+        let others = || gateways.order(address).into_iter().skip(1).map(Request::new).collect();
+        self.line.get_or_insert_with(others)
     }
 
     /// Makes sure that it is looked at when it next has something to do, or sooner.
     fn schedule(&mut self, address: Address, timers: &mut Timers) {
         let next =
-            self.requests.iter().filter_map(|request| request.resume_at).fold(self.ask_at, Micros::min);
+            self.requests.iter().filter_map(|request| request.resume_at).fold(self.hedge_at, Micros::min);
         if next < self.timer {
             self.timer = next;
             timers.push(next, address);
@@ -296,27 +303,39 @@ impl Sender {
 }
 
 impl Request {
-    /// A run's transfers are refused one by one, and the first refusal sets the wait for all.
-    fn wait_until(&mut self, time: Micros) {
+    fn new(gateway: usize) -> Self {
+        Self { gateway, sent: 0, sent_at: 0, resume_at: Some(0), backoff: FIRST_BACKOFF }
+    }
+
+    fn is_ready(&self, now: Micros) -> bool {
+        self.resume_at.is_none_or(|resume_at| resume_at <= now)
+    }
+
+    /// Sends everything from `slot` on again, at `time`.
+    fn repeat(&mut self, slot: Slot, time: Micros) {
+        self.sent = slot.sequence;
         self.resume_at.get_or_insert(time);
     }
 }
 
 impl Gateways {
-    /// The gateway at `rank` in the order of `sender`: the near ones by their hashes, and then the rest by theirs.
-    fn ranked(&self, sender: &Address, rank: usize) -> usize {
-        let (group, rank) = match rank.checked_sub(self.near.len()) {
-            None => (&self.near, rank),
-            Some(rank) => (&self.far, rank),
-        };
-        if let [only] = group[..] {
+    /// The order of `sender`: the near gateways by their ranks, and then the rest by theirs.
+    fn order(&self, sender: Address) -> Vec<usize> {
+        let mut order = [&self.near[..], &self.far].concat();
+        let (near, far) = order.split_at_mut(self.near.len());
+        for group in [near, far] {
+            group.sort_by_cached_key(|&gateway| gateway_rank(sender, &self.urls[gateway]));
+        }
+        order
+    }
+
+    /// The first in that order. It ranks no more gateways than it must, since every payment needs it.
+    fn first(&self, sender: Address) -> usize {
+        if let [only] = self.near[..] {
             return only;
         }
-
-        let hash = |gateway: usize| gateway_rank(*sender, &self.urls[gateway]);
-        let mut hashed: Vec<_> = group.iter().map(|&gateway| (hash(gateway), gateway)).collect();
-        hashed.sort_unstable();
-        hashed[rank].1
+        let rank = |&gateway: &usize| gateway_rank(sender, &self.urls[gateway]);
+        self.near.iter().copied().min_by_key(rank).expect("some gateway is near")
     }
 }
 

@@ -8,7 +8,7 @@ fn waiting() -> (Shipped, [usize; GATEWAYS]) {
     let urls = ["http://a/", "http://b", "http://c"].map(String::from);
     let mut senders = Shipped::new(&urls, &[0, 1, 2]);
     (0..GATEWAYS).for_each(|gateway| senders.set_answering(gateway, true, 0));
-    let order = [0, 1, 2].map(|rank| senders.gateways.ranked(&due(0).signed.transfer.sender, rank));
+    let order: [usize; GATEWAYS] = senders.gateways.order(due(0).signed.transfer.sender).try_into().unwrap();
     senders.pay(due(0), 0);
     assert_eq!(asked(&mut senders, 0), [order[0]]);
     (senders, order)
@@ -29,8 +29,7 @@ fn refuse(senders: &mut Shipped, gateway: usize, code: Code, now: Micros) {
 fn gateways_are_ordered_by_hash_with_the_near_ones_first() {
     let sender = Address([0; 32]);
     let urls = ["http://a/", "http://b", "http://c"].map(String::from);
-    let order =
-        |near: &[usize]| [0, 1, 2].map(|rank| Shipped::new(&urls, near).gateways.ranked(&sender, rank));
+    let order = |near: &[usize]| Shipped::new(&urls, near).gateways.order(sender);
     assert_eq!(order(&[0, 1, 2]), [2, 0, 1]);
     assert_eq!(order(&[1]), [1, 2, 0]);
 }
@@ -61,7 +60,8 @@ fn a_failed_gateway_is_left_at_once_and_the_sender_backs_off_when_all_have_faile
     refuse(&mut senders, third, Code::Unavailable, 3);
     assert!(asked(&mut senders, 3).is_empty());
     assert!(asked(&mut senders, FIRST_BACKOFF).is_empty());
-    assert_eq!(asked(&mut senders, 2 * FIRST_BACKOFF), [second]);
+    senders.set_answering(first, true, FIRST_BACKOFF);
+    assert_eq!(asked(&mut senders, 2 * FIRST_BACKOFF), [first]);
 }
 
 #[test]
@@ -72,6 +72,13 @@ fn overloaded_and_pending_are_retried_at_the_same_gateway() {
     assert_eq!(asked(&mut senders, 3 * SECOND / 2), [first]);
     refuse(&mut senders, first, Code::Pending, 2 * SECOND);
     assert_eq!(asked(&mut senders, 2 * SECOND), [first]);
+}
+
+#[test]
+fn any_other_refusal_may_be_a_lie() {
+    let (mut senders, [first, second, _]) = waiting();
+    refuse(&mut senders, first, Code::InsufficientFunds, 1);
+    assert_eq!(asked(&mut senders, 1), [second]);
 }
 
 #[test]
