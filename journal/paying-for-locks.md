@@ -65,4 +65,5 @@ nothing. A Byzantine validator could always cause the same. We considered two wa
 
 ## Checked
 
-The model holds in every scenario, with two new ones.
+The model holds in every scenario, with two new ones. The simulator found nothing in 4,000 ordinary seeds, or in 5,000 with hoarders. In those, a list admitted 418 times that it
+had forgotten a pocketed transfer, and 164 reports were refused.
