@@ -67,3 +67,12 @@ nothing. A Byzantine validator could always cause the same. We considered two wa
 
 The model holds in every scenario, with two new ones. The simulator found nothing in 4,000 ordinary seeds, or in 5,000 with hoarders. In those, a list admitted 418 times that it
 had forgotten a pocketed transfer, and 164 reports were refused.
+
+On real processes, with four validators, a debug build and a busy machine, one run each. Neither broke a promise:
+
+| Run | Result |
+|---|---|
+| `--rate 5500 --hot-sender-rate 5000 --seconds 15 --wipe-at 4`, the sender staked | All 82,500 confirmed, with p99 62 ms. There was no wide-area delay, so this needs little of its depth |
+| `--rate 1000 --seconds 40 --abuse hoard --disk-budget-mib 256 --wipe-at 20` | All 40,000 confirmed, with p99 57 ms. The hoarder spent its 999 reserves in 5 s, and left at most 14,768 locks at a validator, whose disk peaked at 18 MiB |
+
+No test fills a real disk budget with locks, so the room that the pruner keeps for rewriting them is checked only by reading.
