@@ -46,6 +46,9 @@ test("the demo, with one validator down", { timeout: 600_000 }, async (t) => {
       await wallet.getByRole("button", { name }).click();
     }
     await wallet.getByRole("heading", { name: "Paid" }).waitFor();
+    // "Done" closes the wallet's tab, which leaves the payer at the shop.
+    await wallet.getByRole("button", { name: "Done" }).focus();
+    await Promise.all([wallet.waitForEvent("close"), wallet.keyboard.down("Enter").catch(() => {})]);
 
     await page.getByRole("heading", { name: "Paid", exact: true }).waitFor();
     assert.equal(await page.evaluate(() => document.activeElement.textContent), "Paid");

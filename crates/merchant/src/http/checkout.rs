@@ -43,6 +43,7 @@ struct Card<'a> {
 struct Qr {
     width: usize,
     path: String,
+    caption: &'static str,
 }
 
 impl<'a> Card<'a> {
@@ -82,13 +83,28 @@ impl<'a> Card<'a> {
         Some(url)
     }
 
+    /// The browser wallet's address with the payment link, if a phone could use it. A wallet needs HTTPS for its
+    /// cryptography, on any machine but the one that serves it.
+    fn wallet_for_phones(&self) -> Option<Url> {
+        let checkout: Url = self.merchant.checkout_url(&self.invoice).parse().ok()?;
+        let mut wallet = checkout.join(self.merchant.config.browser_wallet_url.as_ref()?).ok()?;
+        wallet.set_fragment(Some(&self.link));
+        (wallet.scheme() == "https").then_some(wallet)
+    }
+
     fn qr(&self) -> Option<Qr> {
+        // Any phone's camera opens a web address. Only a wallet that is installed would know a `lantern:` link.
+        let (text, caption) = match self.wallet_for_phones() {
+            Some(wallet) => (wallet.into(), "Scan with your phone's camera"),
+            None => (self.link.clone(), "This code holds the payment link"),
+        };
+
         // A screen is not scuffed as paper is, so larger modules help more than error correction does.
-        let code = QrCode::with_error_correction_level(&self.link, EcLevel::L).ok()?;
+        let code = QrCode::with_error_correction_level(&text, EcLevel::L).ok()?;
         let width = code.width();
         let dark = code.into_colors().into_iter().enumerate().filter(|&(_, color)| color == Color::Dark);
         let path = dark.map(|(index, _)| format!("M{} {}h1v1h-1z", index % width, index / width)).collect();
-        Some(Qr { width, path })
+        Some(Qr { width, path, caption })
     }
 }
 

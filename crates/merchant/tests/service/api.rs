@@ -124,6 +124,18 @@ async fn a_webhook_is_retried_across_a_restart_until_it_is_taken() {
 }
 
 #[tokio::test]
+async fn the_checkout_page_offers_a_phone_only_a_code_that_it_can_open() {
+    let mut shop = Shop::open().await;
+    let page = format!("/pay/{}", shop.invoice(900).await);
+    for (wallet, is_offered) in [("/wallet/", false), ("https://wallet.example/", true)] {
+        shop.stop().await;
+        shop.config.browser_wallet_url = Some(wallet.into());
+        shop.start().await;
+        assert_eq!(shop.text(&page).await.contains("Scan with"), is_offered, "{wallet}");
+    }
+}
+
+#[tokio::test]
 async fn the_checkout_page_escapes_what_it_shows_and_turns_to_paid() {
     let shop = Shop::open().await;
     let terms = json!({"amount": "1000", "description": "<b>tea", "order_id": "private"});

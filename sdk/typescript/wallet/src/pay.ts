@@ -161,10 +161,18 @@ function paysFor(link: Link, { recipient, amount, reference }: Transfer) {
   );
 }
 
+/** A checkout page opens the wallet in a tab of its own, so closing that returns the payer to the shop. */
+function leave(account: Account): void {
+  if (new URLSearchParams(location.search).get("from") === "checkout") close();
+  // A browser may refuse to close a tab.
+  showHome(account);
+}
+
 async function pay(account: Account, payment: Payment): Promise<void> {
   try {
     const receipt = await account.wallet.pay(payment);
-    showActivity(account, { state: "confirmed", transfer: receipt.inclusion.transfer, receipt });
+    const { transfer } = receipt.inclusion;
+    showActivity(account, { state: "confirmed", transfer, receipt }, () => leave(account));
   } catch (error) {
     if (!hasCode(error, "pending", "contested")) throw error;
     // The payment may still go through, so the button that would make a second one has to go.

@@ -27,7 +27,7 @@ export const STATES = {
   },
 };
 
-export function showActivity(account: Account, activity: Activity): void {
+export function showActivity(account: Account, activity: Activity, done = () => showHome(account)): void {
   const { network } = account;
   const { sender, recipient, amount, reference } = activity.transfer;
   const [receipt, when] = ["receipt" in activity && activity.receipt, issued(activity)];
@@ -42,7 +42,7 @@ export function showActivity(account: Account, activity: Activity): void {
       "Signed by":
         receipt && `${receipt.certificate.votes.length} of ${network.genesis.validators.length} validators`,
     }),
-    button("Done", "primary", () => showHome(account)),
+    button("Done", "primary", done),
     receipt && button("Save receipt", "quiet", () => save(receipt)),
   );
   if (receipt) screen.prepend(h("div", { className: "tick", ariaHidden: "true" }, "✓"));
