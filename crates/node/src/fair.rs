@@ -121,6 +121,12 @@ impl<T> FairQueue<T> {
         *rest_ends = (from + time).min(now + LONGEST_REST);
     }
 
+    /// Takes back `time` of the strangers' rest, for work that cost less than was foreseen.
+    pub fn shorten_rest(&self, time: Duration) {
+        let mut rest_ends = self.rest_ends.lock();
+        *rest_ends = rest_ends.checked_sub(time).unwrap_or(*rest_ends);
+    }
+
     /// Charges `lane` for time beyond the estimate.
     pub fn charge(&self, lane: Lane, time: Duration) {
         if let Some(root) = &mut *self.root.lock() {
@@ -132,7 +138,7 @@ impl<T> FairQueue<T> {
     pub fn fine(&self, lane: Lane, time: Duration) {
         let [class, source, _] = lane.path();
         if let Some(class) = self.root.lock().as_mut().and_then(|root| root.children.get_mut(&class)) {
-            class.charge(&[source], time.as_nanos() * lane.class.price());
+            class.raise_cost(source, time.as_nanos() * lane.class.price());
         }
     }
 
@@ -170,7 +176,7 @@ struct Branch<T> {
     depth: usize,
     /// What it has been charged.
     cost: u128,
-    /// What the child that went last had been charged. A child that wakes starts no lower.
+    /// Virtual time: at least what the child that went last had been charged. A child that wakes starts no lower.
     clock: u128,
     children: HashMap<u64, Branch<T>>,
     /// The children that have work, by cost.
@@ -209,24 +215,44 @@ impl<T> Branch<T> {
 
     fn pop(&mut self) -> Option<(u128, T)> {
         let Some((cost, name)) = self.busy.pop_first() else { return self.work.pop_front() };
-        self.clock = cost;
+        self.clock = self.clock.max(cost);
         let child = self.children.get_mut(&name).expect("a busy child is never forgotten");
         let (estimate, work) = child.pop().expect("a busy child has work");
         child.cost += estimate;
         if !child.is_idle() {
             self.busy.insert((child.cost, name));
         }
+        self.advance_clock(estimate);
         Some((estimate, work))
     }
 
+    /// Moves the clock on by about what each busy child would have had, if they had shared work that took `cost`.
+    ///
+    /// Otherwise it would stand still for as long as new children keep coming, and each would start ahead of any
+    /// child that had ever been charged. Nobody can make new classes, so the root's is left alone, and the
+    /// validator's own work, which costs nothing, stays first.
+    fn advance_clock(&mut self, cost: u128) {
+        if self.depth > 0 {
+            self.clock += cost / (self.busy.len() as u128 + 2);
+        }
+    }
+
+    /// Charges each branch on `path` for work that took `cost`.
     fn charge(&mut self, path: &[u64], cost: u128) {
         let Some((&name, rest)) = path.split_first() else { return };
-        let Some(child) = self.children.get_mut(&name) else { return };
+        self.advance_clock(cost);
+        if let Some(child) = self.raise_cost(name, cost) {
+            child.charge(rest, cost);
+        }
+    }
+
+    fn raise_cost(&mut self, name: u64, cost: u128) -> Option<&mut Self> {
+        let child = self.children.get_mut(&name)?;
         if self.busy.remove(&(child.cost, name)) {
             self.busy.insert((child.cost + cost, name));
         }
         child.cost += cost;
-        child.charge(rest, cost);
+        Some(child)
     }
 }
 
@@ -270,6 +296,23 @@ mod tests {
         let root = queue.root.lock();
         let source = &root.as_ref().unwrap().children[&(Class::Stranger as u64)].children[&0];
         assert!(source.children.len() < 32);
+    }
+
+    #[test]
+    fn an_endless_supply_of_new_connections_starves_no_old_one() {
+        let queue = FairQueue::new();
+        let lane = |connection| Lane { class: Class::Stranger, source: 0, connection };
+        let cost = Duration::from_millis(1);
+        for connection in [0, 0, 0, 1, 2, 3] {
+            queue.push(lane(connection), cost, connection);
+        }
+
+        let mut old_served = 0;
+        for newcomer in 4..100 {
+            queue.push(lane(newcomer), cost, newcomer);
+            old_served += usize::from(matches!(queue.pop(None), Ok(Some(0))));
+        }
+        assert_eq!(old_served, 3);
     }
 
     #[test]

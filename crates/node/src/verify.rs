@@ -281,6 +281,9 @@ fn verify(hub: &Hub, Unverified { inlet, lane, arrived, bytes, grant, .. }: Unve
     let unforeseen = took.saturating_sub(estimate(&bytes));
     hub.unverified.charge(lane, unforeseen);
     hub.ration(&hub.unverified, lane, STRANGERS_SHARE * unforeseen);
+    if lane.class == Class::Stranger {
+        hub.unverified.shorten_rest(STRANGERS_SHARE * estimate(&bytes).saturating_sub(took));
+    }
     hub.metrics.worked("verify", lane.class, took);
     match input {
         Ok(input) => {

@@ -274,24 +274,47 @@ fn the_requests_of_a_caller_that_has_hung_up_are_dropped_but_for_its_certificate
 fn strangers_rest_only_while_a_listed_gateway_has_work_and_never_for_good() {
     let (hub, gateway) = listed();
     let stranger = dial(&hub, 0, 1);
-    // This is charged enough for the longest rest.
-    let costly = encode(&Ask { id: 0, request: Request::Padding(vec![0; 32 << 20]) });
-    let work = || {
-        send(&hub, &stranger, costly.clone());
-        send(&hub, &stranger, status());
-        let message = next(&hub);
-        let began = Instant::now();
-        verify(&hub, message);
-        began
-    };
+    let [hour, rest] = [Duration::from_secs(3600), Duration::from_millis(500)];
 
-    work();
+    hub.ration(&hub.unverified, stranger.lane, hour);
+    send(&hub, &stranger, status());
     assert!(try_next(&hub).is_some());
 
-    *hub.last_listed_batch.lock() = Some(Instant::now() + Duration::from_secs(3600));
-    let began = work();
-    send(&hub, &gateway, status());
+    let [batch, _] = forgery(&hub, 7, 0);
+    send(&hub, &gateway, batch);
+    // The batch keeps the gateway busy for as long as this test may take.
+    *hub.last_listed_batch.lock().as_mut().unwrap() += hour;
+    let began = Instant::now();
+    hub.ration(&hub.unverified, stranger.lane, rest);
+    send(&hub, &stranger, status());
+
     let lanes = [(); 2].map(|()| next(&hub).lane);
     assert!(lanes.contains(&gateway.lane) && lanes.contains(&stranger.lane));
-    assert!(began.elapsed() >= Duration::from_secs(1));
+    assert!(began.elapsed() >= rest / 2);
+}
+
+#[test]
+fn strangers_get_a_bounded_share_of_verifying_while_a_listed_gateway_has_work() {
+    let hub = hub();
+    *hub.last_listed_batch.lock() = Some(Instant::now() + Duration::from_secs(3600));
+    let stranger = dial(&hub, 0, 0);
+    let transfer = |sequence| {
+        let sender = key(9).address();
+        Transfer { sender, sequence, recipient: sender, amount: 1, reference: <_>::default() }
+    };
+    let transfers = (0..500).map(|sequence| transfer(sequence).sign(&hub.network, &key(9)));
+    let batch = SignedBatch::new(0, transfers.collect()).unwrap();
+    let batch = encode(&Ask { id: 0, request: Request::Vote(batch) });
+
+    let began = Instant::now();
+    let mut worked = Duration::ZERO;
+    while worked < Duration::from_millis(200) {
+        send(&hub, &stranger, batch.clone());
+        let message = Unverified { arrived: Instant::now(), ..next(&hub) };
+        let started = Instant::now();
+        verify(&hub, message);
+        // If the test is descheduled in a batch, that is not the stranger's work.
+        worked += started.elapsed().min(Duration::from_millis(10));
+    }
+    assert!(began.elapsed() > 2 * worked);
 }

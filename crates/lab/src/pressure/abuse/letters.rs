@@ -114,7 +114,8 @@ impl Liar {
         let Ok(Connection { key, reader, writer }) = Acceptor::new(&self.key).accept(socket).await else {
             return;
         };
-        if self.flood.scene.folder.network.validator(&key).is_some() {
+        let spec = &self.flood.scene.spec;
+        if !spec.gateways().any(|gateway| spec.key(gateway).key().address() == key) {
             return;
         }
 
