@@ -8,7 +8,8 @@
 //! left them no time. Only a quorum can say that a receipt has expired, so all are asked once a few others say so too.
 
 use super::{
-    Effect, Failure, Response, Ticket,
+    Client, Effect, Failure, Response, Ticket,
+    calls::Calls,
     context::{AskId, Context},
 };
 use lantern_protocol::{
@@ -62,16 +63,51 @@ pub struct Found {
     askers: Vec<Asker>,
 }
 
-#[derive(Default)]
 pub struct Lookups {
+    /// Clients' calls wait here, so that a flood of them cannot hold up the lookups that payments need.
+    calls: Calls<(Ticket, Slot)>,
+    /// How many calls have gone on from there, and are not yet answered.
+    callers: usize,
     wanted: BTreeMap<Slot, Wanted>,
     waiting: VecDeque<Slot>,
     open: BTreeMap<AskId, Lookup>,
 }
 
+impl Default for Lookups {
+    fn default() -> Self {
+        Self {
+            calls: Calls::new(MAX_WAITING),
+            callers: 0,
+            wanted: BTreeMap::new(),
+            waiting: VecDeque::new(),
+            open: BTreeMap::new(),
+        }
+    }
+}
+
 impl Lookups {
     pub fn is_busy(&self) -> bool {
-        !self.wanted.is_empty()
+        !self.wanted.is_empty() || !self.calls.is_empty()
+    }
+
+    /// A client wants the receipt for `slot`.
+    pub fn call(&mut self, context: &mut Context, client: Client, ticket: Ticket, slot: Slot) {
+        if let Some((pushed_out, _)) = self.calls.push(client, (ticket, slot)) {
+            context.answer(pushed_out, Err(Code::Overloaded.into()));
+        }
+    }
+
+    fn take_calls(&mut self, context: &mut Context) {
+        while self.callers < MAX_OPEN
+            && let Some((ticket, slot)) = self.calls.pop()
+        {
+            let asker = Asker::Caller(ticket);
+            let is_repeat = self.wanted.get(&slot).is_some_and(|wanted| wanted.askers.contains(&asker));
+            match self.ask(slot, asker, &[]) {
+                Ok(()) => self.callers += usize::from(!is_repeat),
+                Err(failure) => context.answer(ticket, Err(failure)),
+            }
+        }
     }
 
     pub fn ask(&mut self, slot: Slot, asker: Asker, hints: &[ValidatorId]) -> Result<(), Failure> {
@@ -112,9 +148,12 @@ impl Lookups {
                 return true;
             };
             let askers = self.wanted.remove(&lookup.slot).unwrap_or_default().askers;
+            self.callers -= askers.iter().filter(|asker| matches!(asker, Asker::Caller(_))).count();
             found.push(Found { slot: lookup.slot, result, askers });
             false
         });
+
+        self.take_calls(context);
         while self.open.len() < MAX_OPEN
             && let Some(slot) = self.waiting.pop_front()
         {

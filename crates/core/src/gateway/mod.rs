@@ -12,6 +12,7 @@
 //! and at [`Gateway::deadline`], and carries out the effects from [`Gateway::poll`] in order.
 
 mod appeal;
+mod calls;
 mod clients;
 mod context;
 mod cursor;
@@ -45,7 +46,6 @@ use lantern_protocol::{
     api::ValidatorView,
     wire::{Answer, Reply},
 };
-use lookups::Asker;
 use paying::Paying;
 use reads::Reads;
 use std::sync::Arc;
@@ -168,12 +168,13 @@ impl Gateway {
         let context = &mut self.context;
         context.clients.charge(context.now, client, call.cost())?;
         match call {
-            Call::Deliver(receipt) => self.surveys.deliver(context, ticket, receipt.into_inner()),
-            Call::Receipt(slot) => self.paying.lookups.ask(slot, Asker::Caller(ticket), &[]),
-            Call::Look(address) => self.surveys.look(context, ticket, address),
-            Call::Read(query) => self.reads.call(context, query, ticket),
-            Call::Undecided(query) => self.surveys.undecided(context, ticket, query),
+            Call::Deliver(receipt) => self.surveys.deliver(context, client, ticket, receipt.into_inner()),
+            Call::Receipt(slot) => self.paying.lookups.call(context, client, ticket, slot),
+            Call::Look(address) => self.surveys.look(context, client, ticket, address),
+            Call::Read(query) => self.reads.call(context, client, query, ticket),
+            Call::Undecided(query) => self.surveys.undecided(context, client, ticket, query),
         }
+        Ok(())
     }
 
     fn hear(&mut self, from: ValidatorId, Answer { id, reply }: Answer) {

@@ -10,7 +10,8 @@
 //! are as fresh as any, since each is signed over its reader's nonce.
 
 use super::{
-    Failure, Response, Ticket,
+    Client, Response, Ticket,
+    calls::Calls,
     context::{AskId, Context},
     pace::Pace,
     relay,
@@ -22,7 +23,10 @@ use lantern_protocol::{
     merkle::Tree,
     wire::{Reply, Request},
 };
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    iter,
+};
 
 /// The queries a second at which reads are furthest apart. A read costs more than a batch, so it is low.
 const FULL_RATE: u64 = 100;
@@ -68,7 +72,7 @@ struct Round {
 }
 
 pub struct Reads {
-    waiting: VecDeque<(Query, Reader)>,
+    waiting: Calls<(Query, Reader)>,
     rounds: BTreeMap<AskId, Round>,
     /// Who is owed an answer. The first round to prove the query gives it.
     callers: BTreeSet<(Query, Ticket)>,
@@ -80,8 +84,8 @@ pub struct Reads {
 impl Reads {
     pub fn new(context: &Context) -> Self {
         let pace = Pace::new(context.batch_interval().max(25), FULL_RATE);
-        let (waiting, rounds, callers, late) = Default::default();
-        Self { waiting, rounds, callers, late, pace }
+        let (rounds, callers, late) = Default::default();
+        Self { waiting: Calls::new(MAX_WAITING), rounds, callers, late, pace }
     }
 
     pub fn is_busy(&self) -> bool {
@@ -93,22 +97,22 @@ impl Reads {
     }
 
     /// A caller's query, which it may have asked before.
-    pub fn call(&mut self, context: &mut Context, query: Query, ticket: Ticket) -> Result<(), Failure> {
+    pub fn call(&mut self, context: &mut Context, client: Client, query: Query, ticket: Ticket) {
         if let Some(&(id, leaf)) = self.late.get(&query) {
             context.answer(ticket, Ok(Response::Read(self.rounds[&id].proof(leaf))));
         } else {
-            self.ask(query, Reader::Caller(ticket))?;
             self.callers.insert((query, ticket));
+            self.ask(context, client, query, Reader::Caller(ticket));
         }
-        Ok(())
     }
 
-    pub fn ask(&mut self, query: Query, reader: Reader) -> Result<(), Failure> {
-        if self.waiting.len() >= MAX_WAITING {
-            return Err(Code::Overloaded.into());
+    /// A subscriber whose query is pushed out is not told. It asks again in time.
+    pub fn ask(&mut self, context: &mut Context, client: Client, query: Query, reader: Reader) {
+        if let Some((query, Reader::Caller(ticket))) = self.waiting.push(client, (query, reader))
+            && self.callers.remove(&(query, ticket))
+        {
+            context.answer(ticket, Err(Code::Overloaded.into()));
         }
-        self.waiting.push_back((query, reader));
-        Ok(())
     }
 
     /// Returns the subscribers whose read `from` has now answered.
@@ -172,7 +176,7 @@ impl Reads {
         }
         over.into_iter().for_each(|id| self.close(id));
         if context.peers.is_outage(context.now) {
-            let_go.extend(self.waiting.drain(..));
+            let_go.extend(iter::from_fn(|| self.waiting.pop()));
         }
         for (query, reader) in let_go {
             if let Reader::Caller(ticket) = reader
@@ -184,7 +188,7 @@ impl Reads {
         let due = context.now >= self.due(context) && context.peers.has_quorum();
         if due && !self.waiting.is_empty() && self.make_room() {
             let (queries, readers): (Vec<_>, _) =
-                self.waiting.drain(..self.waiting.len().min(MAX_QUERIES)).unzip();
+                iter::from_fn(|| self.waiting.pop()).take(MAX_QUERIES).unzip();
             self.pace.sent(context.now, queries.len());
             let read = Read { queries };
             let id = context.ask_all(Request::Read(read.clone()));

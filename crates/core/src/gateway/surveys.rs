@@ -1,13 +1,14 @@
 //! Questions that take one round: deliveries, looks, and pages of undecided transfers.
 //!
 //! Each keeps one fitting reply from each validator, asks the silent ones again, and ends with enough.
+//! A request or a reply can be hundreds of kilobytes long, so both are charged to the client who asked.
 //!
 //! A list of undecided transfers is as slow as a read, and in a backlog that is longer than a caller can be kept
 //! waiting. One that began again each time would never end. So it goes on without its caller, and answers whoever asks
 //! again with the same nonce.
 
 use super::{
-    Failure, Response, Ticket,
+    Client, Response, Ticket,
     context::{AskId, Context},
 };
 use lantern_protocol::{
@@ -15,9 +16,12 @@ use lantern_protocol::{
     api::{AccountView, Code, Delivered, UndecidedQuery},
     wire::{Delivery, Look, Reply, Request},
 };
-use std::collections::BTreeMap;
+use std::{cmp::Reverse, collections::BTreeMap};
 
-const MAX_OPEN: usize = 4_096;
+/// What all surveys may hold. Each counts for `SURVEY_BYTES` beyond its messages, so 4,096 are open at most.
+const MAX_BYTES: usize = 64 << 20;
+const SURVEY_BYTES: usize = 16 << 10;
+
 const ASK_AGAIN_AFTER: Millis = 500;
 /// The wait doubles this often. It must stay well under the ten seconds for which a validator keeps a list going.
 const MAX_DOUBLINGS: u32 = 3;
@@ -32,6 +36,7 @@ const MAX_UNATTENDED: usize = 64;
 const LOOK: (usize, usize) = (7, 5);
 
 struct Survey {
+    client: Client,
     /// Who waits for the answer, and since when.
     caller: Option<(Ticket, Millis)>,
     request: Request,
@@ -40,11 +45,14 @@ struct Survey {
     /// How often it has been asked again.
     repeats: u32,
     replies: BTreeMap<ValidatorId, Reply>,
+    /// What it is charged for its request and its replies.
+    bytes: usize,
 }
 
 #[derive(Default)]
 pub struct Surveys {
     open: BTreeMap<AskId, Survey>,
+    bytes: usize,
 }
 
 impl Surveys {
@@ -56,71 +64,72 @@ impl Surveys {
         self.open.contains_key(&id)
     }
 
-    pub fn deliver(
-        &mut self,
-        context: &mut Context,
-        ticket: Ticket,
-        receipt: Receipt,
-    ) -> Result<(), Failure> {
-        self.start(context, ticket, context.peers.up().collect(), Request::Deliver(receipt.into()))
+    pub fn deliver(&mut self, context: &mut Context, client: Client, ticket: Ticket, receipt: Receipt) {
+        self.start(context, client, ticket, context.peers.up().collect(), Request::Deliver(receipt.into()));
     }
 
-    pub fn look(&mut self, context: &mut Context, ticket: Ticket, address: Address) -> Result<(), Failure> {
+    pub fn look(&mut self, context: &mut Context, client: Client, ticket: Ticket, address: Address) {
         let mut nearest = context.peers.prompt(context.now);
         if nearest.len() < LOOK.1 {
             nearest = context.peers.up().collect();
         }
         nearest.truncate(LOOK.0);
-        self.start(context, ticket, nearest, Request::Look(address))
+        self.start(context, client, ticket, nearest, Request::Look(address));
     }
 
     pub fn undecided(
         &mut self,
         context: &mut Context,
+        client: Client,
         ticket: Ticket,
         query: UndecidedQuery,
-    ) -> Result<(), Failure> {
+    ) {
         let request = Request::Undecided(query.query, query.after);
         let mut unattended = self.open.iter_mut().filter(|(_, survey)| survey.caller.is_none());
         let Some((&id, survey)) = unattended.find(|(_, survey)| survey.request == request) else {
-            return self.start(context, ticket, context.peers.up().collect(), request);
+            return self.start(context, client, ticket, context.peers.up().collect(), request);
         };
         survey.caller = Some((ticket, context.now));
         if survey.answer_if_ready(context) {
-            self.open.remove(&id);
+            self.close(id);
         }
-        Ok(())
     }
 
     fn start(
         &mut self,
         context: &mut Context,
+        client: Client,
         ticket: Ticket,
         to: Vec<ValidatorId>,
         request: Request,
-    ) -> Result<(), Failure> {
-        if self.open.len() >= MAX_OPEN {
-            return Err(Code::Overloaded.into());
-        }
+    ) {
         let id = context.ask(to, request.clone());
         let survey = Survey {
+            client,
             caller: Some((ticket, context.now)),
+            bytes: SURVEY_BYTES + size(&request),
             request,
             started: context.now,
             asked_at: context.now,
             repeats: 0,
             replies: BTreeMap::new(),
         };
+        self.bytes += survey.bytes;
         self.open.insert(id, survey);
-        Ok(())
+        self.make_room(context);
     }
 
     pub fn hear(&mut self, context: &mut Context, from: ValidatorId, id: AskId, reply: Reply) {
         let Some(survey) = self.open.get_mut(&id).filter(|survey| survey.fits(from, &reply)) else { return };
-        survey.replies.insert(from, reply);
+        let added = size(&reply);
+        let replaced = survey.replies.insert(from, reply).map_or(0, |replaced| size(&replaced));
+        survey.bytes = survey.bytes + added - replaced;
+        self.bytes = self.bytes + added - replaced;
+
         if survey.answer_if_ready(context) {
-            self.open.remove(&id);
+            self.close(id);
         }
+        self.make_room(context);
     }
 
     pub fn tick(&mut self, context: &mut Context) {
@@ -148,7 +157,44 @@ impl Surveys {
             }
             survey.caller.is_some() || now < survey.started + LIST_LIFETIME
         });
+        self.bytes = self.open.values().map(|survey| survey.bytes).sum();
     }
+
+    fn close(&mut self, id: AskId) -> Survey {
+        let survey = self.open.remove(&id).expect("only an open survey is closed");
+        self.bytes -= survey.bytes;
+        survey
+    }
+
+    /// Once too much is held, ends the surveys of the clients that hold most, the oldest first. It frees an eighth
+    /// at a time, so that a flood does not cause a sort for each call.
+    fn make_room(&mut self, context: &mut Context) {
+        if self.bytes <= MAX_BYTES {
+            return;
+        }
+
+        // Each survey is ranked by what its client would hold if it had only this one and its newer ones.
+        let mut held: BTreeMap<Client, usize> = BTreeMap::new();
+        let mut ranked = Vec::new();
+        for (&id, survey) in self.open.iter().rev() {
+            let held = held.entry(survey.client).or_default();
+            *held += survey.bytes;
+            ranked.push((*held, Reverse(id)));
+        }
+        ranked.sort_unstable();
+
+        while self.bytes > MAX_BYTES - MAX_BYTES / 8
+            && let Some((_, Reverse(id))) = ranked.pop()
+        {
+            if let Some((ticket, _)) = self.close(id).caller {
+                context.answer(ticket, Err(Code::Overloaded.into()));
+            }
+        }
+    }
+}
+
+fn size(message: &impl borsh::BorshSerialize) -> usize {
+    borsh::object_length(message).expect("a message's length fits in memory")
 }
 
 impl Survey {

@@ -4,11 +4,14 @@ use crate::{
     scripted::{OPENING_BALANCE, Role},
     world::{World, wallet},
 };
-use lantern_core::gateway::{Call, Effect, Input, Response};
+use lantern_core::{
+    Time,
+    gateway::{Call, Effect, Input, Response},
+};
 use lantern_protocol::{
     Nonce, Query, Slot, Verify,
     api::{Code, Delivered},
-    wire::{Delivery, Request},
+    wire::{Answer, Delivery, Look, Reply, Request},
 };
 use std::collections::BTreeSet;
 
@@ -140,4 +143,54 @@ fn a_read_that_nobody_waits_for_is_asked_again_less_often() {
     world.run(60_000);
     let asked = world.requests().filter(|(_, request)| matches!(request, Request::Read(_))).count();
     assert!(asked <= 10, "{asked} times, where every 1.5 s would be 20");
+}
+
+#[test]
+fn calls_from_many_clients_that_fill_a_queue_do_not_shut_out_another() {
+    let account = wallet(1).address();
+    let calls: [&dyn Fn(u64) -> Call; 3] = [
+        &|_| Call::Look(account),
+        &|nth| Call::Read(Query { nonce: Nonce(u128::from(nth).to_le_bytes()), account }),
+        &|nth| Call::Receipt(Slot { sender: account, sequence: nth }),
+    ];
+    for call in calls {
+        let mut world = paid();
+        let now = Time { wall: 0, steady: world.now };
+        for nth in 1..=9_000 {
+            world.gateways[0].handle(now, Input::Call { client: 1 + nth % 9, ticket: nth, call: call(nth) });
+        }
+        world.gateways[0].handle(now, Input::Call { client: 0, ticket: 0, call: call(0) });
+
+        world.run(200);
+        let is_answered = |effect: &Effect| matches!(effect, Effect::Answered { ticket: 0, result: Ok(_) });
+        assert!(world.effects.iter().any(is_answered), "{:?}", call(0));
+    }
+}
+
+#[test]
+fn long_replies_are_charged_to_the_client_who_asked_for_them() {
+    let mut world = World::new(4, 40);
+    let lock = world.transfer(1, 0, 2, 1);
+    let look = Look { account: None, locks: vec![lock; 64], proof: None, depth: 64 };
+    let answer =
+        |id| Answer { id, reply: Reply::Look(Box::new(look.clone())) }.verified(&world.network).unwrap();
+
+    // These fit until one validator answers each, at length. The others say nothing.
+    let now = Time { wall: 0, steady: world.now };
+    let gateway = &mut world.gateways[0];
+    gateway.handle(now, Input::Call { client: 0, ticket: 0, call: Call::Look(wallet(2).address()) });
+    for ticket in 1..4_000 {
+        gateway.handle(now, Input::Call { client: 1, ticket, call: Call::Look(lock.transfer.sender) });
+    }
+    let effects: Vec<_> = std::iter::from_fn(|| gateway.poll()).collect();
+    for effect in effects.into_iter().take(200) {
+        let Effect::Send { ask, .. } = effect else { panic!("{effect:?}") };
+        gateway.handle(now, Input::Answer(0, answer(ask.id)));
+    }
+
+    let ended = std::iter::from_fn(|| gateway.poll()).map(|effect| match effect {
+        Effect::Answered { ticket, result: Err(_) } => ticket,
+        other => panic!("{other:?}"),
+    });
+    assert!(ended.min() > Some(0), "some of the flood was ended, and nothing else");
 }

@@ -269,10 +269,9 @@ impl Feed {
 
         let nonce = Nonce(*context.draw().0.first_chunk().expect("a digest is longer than a nonce"));
         let query = Query { nonce, account: subscriber.account };
-        if reads.ask(query, Reader::Subscriber(ticket, context.now)).is_ok() {
-            subscriber.audit = Some(Audit { started: context.now, answered: BTreeMap::new() });
-            subscriber.audited = Some(context.now);
-        }
+        reads.ask(context, subscriber.client, query, Reader::Subscriber(ticket, context.now));
+        subscriber.audit = Some(Audit { started: context.now, answered: BTreeMap::new() });
+        subscriber.audited = Some(context.now);
     }
 
     /// Sends a subscriber its cursor, and plans the next visit.

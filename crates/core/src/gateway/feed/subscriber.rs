@@ -40,7 +40,7 @@ pub struct Subscriber {
     pub audit: Option<Audit>,
     /// When its latest audit began.
     pub audited: Option<Millis>,
-    client: Client,
+    pub client: Client,
     /// The names of the payments that it has been given, in two generations.
     seen: Names,
     seen_earlier: Names,
