@@ -1,7 +1,7 @@
 //! `lantern merchant`: the service that a shop runs to take payments.
 
 use crate::{
-    options::{FolderOptions, cannot_write, passphrase},
+    options::{FolderOptions, cannot_write, passphrase, with_tokens},
     output::Output,
 };
 use anyhow::{Context as _, Result};
@@ -74,7 +74,7 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
     }
     let config = Config::load(&args.config)?;
     let NetworkFolder { network, peers } = NetworkFolder::load(&config.network)?;
-    let client = Client::new(network, &peers.gateways)?;
+    let client = with_tokens(Client::new(network, &peers.gateways)?, &config.gateway_tokens)?;
     let wallet =
         match config.wallet.as_ref().map(|folder| Wallet::open(folder, client.clone())).transpose()? {
             Some(wallet) if wallet.is_locked() => {

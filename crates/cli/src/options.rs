@@ -3,12 +3,13 @@
 //! A secret comes from the terminal, from standard input or from a file. It is never an argument, which
 //! other users of the machine could read.
 
-use anyhow::{Context as _, Result};
+use anyhow::{Context as _, Result, anyhow};
 use lantern_client::{Client, KeyFile, Review, Wallet};
 use lantern_net::NetworkFolder;
 use lantern_protocol::{Address, Network};
 use serde::{Serialize, de::DeserializeOwned};
 use std::{
+    collections::BTreeMap,
     fs,
     io::{self, Write as _},
     os::unix::fs::PermissionsExt as _,
@@ -48,6 +49,9 @@ pub struct ClientOptions {
     /// Speak to the validators, with no gateway
     #[arg(long, conflicts_with = "gateway")]
     direct: bool,
+    /// A file of bearer tokens, with a line "URL" = "TOKEN" for each gateway that gave you one
+    #[arg(long, env = "LANTERN_GATEWAY_TOKENS", value_name = "FILE")]
+    gateway_tokens: Option<PathBuf>,
     /// How long to keep trying
     #[arg(long, env = "LANTERN_TIMEOUT", default_value_t = 15, value_name = "SECONDS")]
     timeout: u32,
@@ -59,7 +63,7 @@ impl ClientOptions {
     }
 
     pub fn connect(&self) -> Result<Client> {
-        let client = if self.direct {
+        let mut client = if self.direct {
             Client::direct(&self.folder.network)?
         } else if self.gateway.is_empty() {
             let NetworkFolder { network, peers } = self.folder.load()?;
@@ -67,8 +71,21 @@ impl ClientOptions {
         } else {
             Client::new(self.folder.genesis()?, &self.gateway)?
         };
+
+        if let Some(path) = self.gateway_tokens.as_deref().filter(|_| !self.direct) {
+            let text = Zeroizing::new(fs::read_to_string(path).with_context(|| cannot_read(path))?);
+            // The whole error would quote a line, which is a secret.
+            let tokens: BTreeMap<String, String> = toml::from_str(&text)
+                .map_err(|error| anyhow!("{}: {}", cannot_read(path), error.message()))?;
+            client = with_tokens(client, &tokens)?;
+        }
         Ok(client.with_patience(Duration::from_secs(self.timeout.into())))
     }
+}
+
+/// `tokens` holds a token for each of some gateways, by its URL.
+pub fn with_tokens(client: Client, tokens: &BTreeMap<String, String>) -> Result<Client> {
+    Ok(tokens.iter().try_fold(client, |client, (url, token)| client.with_token(url, token))?)
 }
 
 #[derive(clap::Args)]

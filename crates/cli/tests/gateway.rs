@@ -281,6 +281,14 @@ async fn a_token_that_the_command_makes_is_taken_and_another_is_refused() {
     let pay = |token| Client::new().post(url(&net, 0, "/v1/transfers")).bearer_auth(token).json(&signed);
     assert_eq!(problem(pay("stale")).await, (401, Code::Invalid));
     assert_eq!(settled(pay(made["token"].as_str().unwrap())).await.status(), 200);
+
+    // The command line sends its token, or the stale one would not be refused.
+    let balance = |token: &str| {
+        fs::write(net.path("tokens.toml"), format!("{:?} = {token:?}", url(&net, 0, "/"))).unwrap();
+        net.run(&format!("balance {} --gateway-tokens tokens.toml", net.address("bob")))
+    };
+    balance("stale").fails("bearer token");
+    balance(made["token"].as_str().unwrap()).ok();
 }
 
 async fn next_but_pings(socket: &mut WebSocketStream<MaybeTlsStream<tokio::net::TcpStream>>) -> Message {

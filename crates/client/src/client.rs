@@ -91,6 +91,17 @@ impl Client {
         Self { patience, ..self }
     }
 
+    /// Sends `token` to the gateway at `url`, and to no other. Its operator makes one with `lantern gateway token`,
+    /// so that this client gets more than one address's share.
+    pub fn with_token(self, url: &str, token: &str) -> Result<Self, Error> {
+        let mut gateways = self.gateways.to_vec();
+        let named = gateways.iter_mut().find(|gateway| *gateway.url == *url.trim_end_matches('/'));
+        named
+            .ok_or_else(|| Error::Token(url.into(), "that is not one of the gateways in use"))?
+            .set_token(token)?;
+        Ok(Self { gateways: gateways.into(), ..self })
+    }
+
     /// What everything is verified against.
     pub fn network(&self) -> &Arc<Network> {
         &self.network

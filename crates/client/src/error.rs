@@ -69,6 +69,8 @@ pub enum Error {
     KeyReused(String),
     #[error("`{0}` is not a gateway's URL, such as https://gateway.example")]
     Url(String),
+    #[error("cannot use the token for {0}: {1}")]
+    Token(String, &'static str),
     #[error("no gateway is known; name at least one, or speak to the validators directly")]
     NoGateway,
     #[error("cannot speak to the validators directly: {0}")]
@@ -107,9 +109,12 @@ impl Error {
             Self::ReceiptExpired => "receipt_expired",
             Self::Beaten(_) => "beaten",
             Self::Unanswered(_) => "unanswered",
-            Self::Invalid(_) | Self::Url(_) | Self::NoGateway | Self::Direct(_) | Self::Phrase(_) => {
-                "invalid"
-            }
+            Self::Invalid(_)
+            | Self::Url(_)
+            | Self::Token(..)
+            | Self::NoGateway
+            | Self::Direct(_)
+            | Self::Phrase(_) => "invalid",
             Self::InsufficientFunds { .. } => "insufficient_funds",
             Self::RecipientUnopened { .. } => "recipient_unopened",
             Self::Unspendable(_) => "unspendable",

@@ -4,6 +4,7 @@ use crate::{Endpoint, Error};
 use lantern_protocol::{Address, decimal};
 use serde::{Deserialize, Serialize};
 use std::{
+    collections::BTreeMap,
     fs::{self, File, Permissions},
     io::ErrorKind,
     net::{IpAddr, SocketAddr},
@@ -46,6 +47,9 @@ pub struct Config {
     pub database: String,
     /// Where to send events.
     pub webhook: Option<Endpoint>,
+    /// The bearer token for each gateway that gave this shop one, by its URL.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub gateway_tokens: BTreeMap<String, String>,
 }
 
 impl Config {
@@ -65,6 +69,7 @@ impl Config {
             api_key: format!("key_{}", hex::encode(rand::random::<[u8; 24]>())),
             database: "merchant.db".into(),
             webhook: None,
+            gateway_tokens: BTreeMap::new(),
         }
     }
 

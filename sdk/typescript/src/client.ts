@@ -3,7 +3,7 @@
 import { parseAddress, stakeAddress, type Address } from "./address.ts";
 import { demand, LanternError } from "./errors.ts";
 import { follow, type FeedOptions, type PaymentEvent } from "./feed.ts";
-import { Gateways, Problem, problemsIn, request, type Attempt } from "./gateways.ts";
+import { Gateways, Problem, problemsIn, type Attempt } from "./gateways.ts";
 import type { Network, Stake } from "./network.ts";
 import { newQuery, verifyRead, verifyUndecided } from "./read.ts";
 import type { Balance, ReadProof, SignedPage, Undecided } from "./read.ts";
@@ -19,6 +19,8 @@ const LOOK_MS = 5000;
 export interface ClientOptions {
   /** How long each call keeps trying. The default is 20 seconds. */
   timeoutMs?: number;
+  /** The bearer token for each gateway that gave you one, by its URL. Keep tokens out of web pages. */
+  tokens?: Record<string, string>;
 }
 
 export class Client {
@@ -26,9 +28,9 @@ export class Client {
   readonly #gateways: Gateways;
   readonly #timeoutMs: number;
 
-  constructor(network: Network, gateways: string[], { timeoutMs = 20_000 }: ClientOptions = {}) {
+  constructor(network: Network, gateways: string[], { timeoutMs = 20_000, tokens }: ClientOptions = {}) {
     this.network = network;
-    this.#gateways = new Gateways(gateways);
+    this.#gateways = new Gateways(gateways, tokens);
     this.#timeoutMs = timeoutMs;
   }
 
@@ -36,7 +38,11 @@ export class Client {
   async balance(account: Address): Promise<Balance> {
     const query = newQuery(parseAddress(account));
     return this.#first(async (gateway, signal) =>
-      verifyRead(this.network, query, await request<ReadProof>(`${gateway}/v1/reads`, signal, query)),
+      verifyRead(
+        this.network,
+        query,
+        await this.#gateways.request<ReadProof>(`${gateway}/v1/reads`, signal, query),
+      ),
     );
   }
 
@@ -57,7 +63,10 @@ export class Client {
     const query = newQuery(parseAddress(account));
     const page = (after: Slot | null) =>
       this.#first(async (gateway, signal) => {
-        const pages = await request<SignedPage[]>(`${gateway}/v1/reads/undecided`, signal, { query, after });
+        const pages = await this.#gateways.request<SignedPage[]>(`${gateway}/v1/reads/undecided`, signal, {
+          query,
+          after,
+        });
         return verifyUndecided(this.network, query, after, pages);
       });
     let after: Slot | null = null;
@@ -85,9 +94,11 @@ export class Client {
         this.#timeoutMs,
         async (gateway, signal) => {
           const url = `${gateway}/v1/transfers`;
-          const receipt = await request<Receipt>(url, signal, signed).catch((problem) => {
+          const receipt = await this.#gateways.request<Receipt>(url, signal, signed).catch((problem) => {
             if (!(problem instanceof Problem && problem.code === "conflict")) throw problem;
-            return request<Receipt>(receiptUrl(gateway, slot), signal).catch(() => Promise.reject(problem));
+            return this.#gateways
+              .request<Receipt>(receiptUrl(gateway, slot), signal)
+              .catch(() => Promise.reject(problem));
           });
           return this.#receiptFor(slot, receipt);
         },
@@ -103,7 +114,7 @@ export class Client {
   async receipt(slot: Slot): Promise<Receipt> {
     const wanted = { sender: parseAddress(slot.sender), sequence: slot.sequence };
     const receipts = this.#each(async (gateway, signal) =>
-      this.#receiptFor(wanted, await request(receiptUrl(gateway, wanted), signal)),
+      this.#receiptFor(wanted, await this.#gateways.request(receiptUrl(gateway, wanted), signal)),
     );
     return Promise.any(receipts).catch((cause: AggregateError) => {
       const absent = (it: unknown) =>
@@ -115,14 +126,17 @@ export class Client {
   /** Hands `receipt` to the validators, so that they settle it. A balance read shows that they have. */
   async deliver(receipt: Receipt): Promise<void> {
     verifyReceipt(this.network, receipt);
-    await this.#first((gateway, signal) => request(`${gateway}/v1/receipts`, signal, receipt));
+    await this.#first((gateway, signal) => this.#gateways.request(`${gateway}/v1/receipts`, signal, receipt));
   }
 
   /** Every unsettled transfer that any gateway can show `account` to have signed. */
   async locks(account: Address): Promise<Transfer[]> {
     const sender = parseAddress(account);
     const look = async (gateway: string, signal: AbortSignal) => {
-      const view = await request<{ pending: SignedTransfer[] }>(`${gateway}/v1/accounts/${sender}`, signal);
+      const view = await this.#gateways.request<{ pending: SignedTransfer[] }>(
+        `${gateway}/v1/accounts/${sender}`,
+        signal,
+      );
       demand(view.pending.length <= 4096, "an account has too many locks");
       return view.pending.map((signed) => verifyTransfer(this.network, signed));
     };
@@ -134,7 +148,7 @@ export class Client {
 
   /** The payments to `account`, without end. It moves to another gateway and resumes by itself. */
   subscribe(account: Address, options: FeedOptions = {}): AsyncGenerator<PaymentEvent> {
-    return follow(this.network, this.#gateways.urls, parseAddress(account), options);
+    return follow(this.network, this.#gateways, parseAddress(account), options);
   }
 
   #first<T>(attempt: Attempt<T>): Promise<T> {

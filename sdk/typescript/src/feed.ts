@@ -5,7 +5,7 @@
 
 import type { Address } from "./address.ts";
 import { demand } from "./errors.ts";
-import { chunks, MAX_ANSWER } from "./gateways.ts";
+import { chunks, MAX_ANSWER, type Gateways } from "./gateways.ts";
 import type { Network } from "./network.ts";
 import { verifyBundle, type Bundle, type Receipt } from "./receipt.ts";
 import { backoff, sleep } from "./time.ts";
@@ -33,15 +33,16 @@ export interface FeedOptions {
 
 export async function* follow(
   network: Network,
-  gateways: readonly string[],
+  gateways: Gateways,
   account: Address,
   { cursor, signal, onFailure }: FeedOptions,
 ): AsyncGenerator<PaymentEvent> {
+  const { urls } = gateways;
   for (let turn = 0, failures = 0; !signal?.aborted; turn++) {
     const query = cursor === undefined ? "" : `?cursor=${encodeURIComponent(cursor)}`;
-    const url = `${gateways[turn % gateways.length]}/v1/accounts/${account}/payments${query}`;
+    const url = `${urls[turn % urls.length]}/v1/accounts/${account}/payments${query}`;
     try {
-      for await (const data of serverEvents(url, signal)) {
+      for await (const data of serverEvents(url, gateways.headers(url), signal)) {
         const event = verifyEvent(network, account, JSON.parse(data));
         [cursor, failures] = [event.cursor, 0];
         yield event;
@@ -68,7 +69,11 @@ function verifyEvent(
 }
 
 /** The data of each event at `url`. Node 20 has no EventSource, and a browser's cannot change gateway. */
-async function* serverEvents(url: string, signal?: AbortSignal): AsyncGenerator<string> {
+async function* serverEvents(
+  url: string,
+  headers: Record<string, string>,
+  signal?: AbortSignal,
+): AsyncGenerator<string> {
   const connection = new AbortController();
   const close = () => connection.abort();
   signal?.addEventListener("abort", close);
@@ -76,7 +81,7 @@ async function* serverEvents(url: string, signal?: AbortSignal): AsyncGenerator<
   try {
     const response = await fetch(url, {
       signal: connection.signal,
-      headers: { accept: "text/event-stream" },
+      headers: { ...headers, accept: "text/event-stream" },
     });
     if (response.status !== 200) throw new Error(`${url} answered with status ${response.status}`);
     let [rest, data] = ["", ""];

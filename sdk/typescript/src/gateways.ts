@@ -44,14 +44,23 @@ export function problemsIn(error: unknown): Problem[] {
   return cause instanceof AggregateError ? cause.errors.filter((it) => it instanceof Problem) : [];
 }
 
-/** Gets `url`, or posts `body` to it. The caller must verify what comes back. */
-export async function request<T>(url: string, signal: AbortSignal, body?: unknown): Promise<T> {
+async function request<T>(
+  url: string,
+  headers: Record<string, string>,
+  signal: AbortSignal,
+  body?: unknown,
+): Promise<T> {
   const post = {
     method: "POST",
-    headers: { "content-type": "application/json" },
+    headers: { ...headers, "content-type": "application/json" },
     body: JSON.stringify(body),
   };
-  const response = await fetch(url, { signal, cache: "no-store", ...(body === undefined ? {} : post) });
+  const response = await fetch(url, {
+    signal,
+    headers,
+    cache: "no-store",
+    ...(body === undefined ? {} : post),
+  });
   let text = "";
   for await (const chunk of chunks(response)) {
     text += chunk;
@@ -82,9 +91,28 @@ export class Gateways {
   /** The one that answered last comes first. */
   #urls: string[];
 
-  constructor(urls: string[]) {
+  readonly #tokens: [gateway: string, token: string][];
+
+  constructor(urls: string[], tokens: Record<string, string> = {}) {
     if (urls.length === 0) throw new RangeError("A client needs at least one gateway.");
     this.#urls = [...new Set(urls.map(normalUrl))];
+
+    this.#tokens = Object.entries(tokens).map(([url, token]) => [normalUrl(url), token]);
+    for (const [url] of this.#tokens) {
+      if (!this.#urls.includes(url))
+        throw new RangeError(`There is a token for ${url}, which is not in use.`);
+    }
+  }
+
+  /** The headers for a request to `url`. A token goes only to the gateway that it is for. */
+  headers(url: string): Record<string, string> {
+    const found = this.#tokens.find(([gateway]) => url.startsWith(`${gateway}/v1/`));
+    return found ? { authorization: `Bearer ${found[1]}` } : {};
+  }
+
+  /** Gets `url`, or posts `body` to it. The caller must verify what comes back. */
+  request<T>(url: string, signal: AbortSignal, body?: unknown): Promise<T> {
+    return request(url, this.headers(url), signal, body);
   }
 
   get urls(): readonly string[] {

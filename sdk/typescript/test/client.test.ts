@@ -94,3 +94,27 @@ test("a feed drops a gateway that forges or misdirects, and resumes at the next"
   assert.deepEqual(seen, receipts);
   assert.equal(failures.length, 3);
 });
+
+test("a token goes with each request to its own gateway, and to no other", async (t) => {
+  const seen = new Set<string>();
+  const refusing = (name: string) =>
+    serve(t, async (request, response) => {
+      seen.add(`${name} ${request.url!.split("/").pop()} ${request.headers.authorization}`);
+      response.writeHead(400).end(JSON.stringify({ code: "invalid", detail: "no", retry: false }));
+    });
+  const [ours, theirs] = [await refusing("ours"), await refusing("theirs")];
+  const client = new Client(network, [ours, theirs], { ...PATIENT, tokens: { [`${ours}/`]: "secret" } });
+
+  await assert.rejects(client.balance(alice.address));
+  const stop = new AbortController();
+  const onFailure = () => seen.size === 4 && stop.abort();
+  await client.subscribe(alice.address, { signal: stop.signal, onFailure }).next();
+
+  assert.deepEqual([...seen].sort(), [
+    "ours payments Bearer secret",
+    "ours reads Bearer secret",
+    "theirs payments undefined",
+    "theirs reads undefined",
+  ]);
+  assert.throws(() => new Client(network, [ours], { tokens: { [theirs]: "secret" } }), RangeError);
+});

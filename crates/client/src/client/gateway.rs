@@ -5,7 +5,11 @@ use lantern_protocol::{
     Equivocation,
     api::{Code, Problem},
 };
-use reqwest::{RequestBuilder, Response, StatusCode, Url, redirect::Policy};
+use reqwest::{
+    RequestBuilder, Response, StatusCode, Url,
+    header::{AUTHORIZATION, HeaderValue},
+    redirect::Policy,
+};
 use serde::{Serialize, de::DeserializeOwned};
 use std::{fmt::Display, sync::Arc, time::Duration};
 
@@ -53,6 +57,8 @@ pub fn keep_weightier(kept: &mut Hint, new: Hint) {
 pub struct Gateway {
     pub url: Arc<str>,
     http: reqwest::Client,
+    /// Marked as sensitive, so that `Debug` does not show it.
+    authorization: Option<HeaderValue>,
 }
 
 impl Gateway {
@@ -74,7 +80,19 @@ impl Gateway {
             http = http.no_proxy();
         }
         let http = http.build().map_err(|error| Error::Url(format!("{first} ({error})")))?;
-        Ok(urls.iter().map(|&url| Self { url: url.into(), http: http.clone() }).collect())
+        Ok(urls
+            .iter()
+            .map(|&url| Self { url: url.into(), http: http.clone(), authorization: None })
+            .collect())
+    }
+
+    /// From now on, sends `token` with each request.
+    pub fn set_token(&mut self, token: &str) -> Result<(), Error> {
+        let header = HeaderValue::try_from(format!("Bearer {token}"));
+        let header =
+            header.map_err(|_| Error::Token(self.url.to_string(), "it has characters that no token has"))?;
+        self.authorization.insert(header).set_sensitive(true);
+        Ok(())
     }
 
     pub async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Miss> {
@@ -92,7 +110,10 @@ impl Gateway {
     }
 
     /// Sends `request`. Any status but the `expected` one is a miss.
-    pub async fn send(&self, request: RequestBuilder, expected: StatusCode) -> Result<Response, Miss> {
+    pub async fn send(&self, mut request: RequestBuilder, expected: StatusCode) -> Result<Response, Miss> {
+        if let Some(header) = &self.authorization {
+            request = request.header(AUTHORIZATION, header.clone());
+        }
         let response = request.send().await.map_err(|error| self.broke(&error))?;
         if response.status() == expected {
             return Ok(response);

@@ -147,14 +147,17 @@ fn a_read_that_nobody_waits_for_is_asked_again_less_often() {
 
 #[test]
 fn calls_from_many_clients_that_fill_a_queue_do_not_shut_out_another() {
-    let account = wallet(1).address();
+    let [account, payee] = [1, 2].map(|number| wallet(number).address());
     let calls: [&dyn Fn(u64) -> Call; 3] = [
-        &|_| Call::Look(account),
+        &|_| Call::Look(payee),
         &|nth| Call::Read(Query { nonce: Nonce(u128::from(nth).to_le_bytes()), account }),
         &|nth| Call::Receipt(Slot { sender: account, sequence: nth }),
     ];
     for call in calls {
-        let mut world = paid();
+        let mut world = World::new(4, 40);
+        world.submit(0, 1, vec![world.transfer(1, 0, 2, 7)]);
+        world.run(200);
+
         let now = Time { wall: 0, steady: world.now };
         for nth in 1..=9_000 {
             world.gateways[0].handle(now, Input::Call { client: 1 + nth % 9, ticket: nth, call: call(nth) });
