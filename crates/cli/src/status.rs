@@ -65,6 +65,7 @@ async fn watch(NetworkFolder { network, peers }: &NetworkFolder) -> Result<Netwo
         Arc::new(network.clone()),
         &peers.validators,
         None,
+        &[],
         Settings { padding_kib: 0, ..Settings::default() },
     )?;
     tokio::time::sleep(WATCH).await;

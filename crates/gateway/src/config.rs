@@ -118,16 +118,27 @@ impl Config {
     /// Reads the file at `path`.
     pub fn load(path: &Path) -> Result<Self, FileError> {
         let mut config: Self = read_toml(path)?;
-        let Settings { batch_interval_ms, target_ms, refused_hold_ms, pending_hold_ms, max_window, .. } =
-            config.tuning;
-        let spans = [batch_interval_ms.unwrap_or(0), target_ms, refused_hold_ms, pending_hold_ms];
+        let tuning = &config.tuning;
+        let interval = tuning.batch_interval_ms.unwrap_or(0);
+        let spans = [
+            interval,
+            tuning.queueing_ms,
+            tuning.max_hold_ms,
+            tuning.refused_hold_ms,
+            tuning.pending_hold_ms,
+        ];
         if spans.iter().any(|&span| span > 50_000) {
             return Err(FileError::new(path, "no time under [tuning] may exceed 50000 ms"));
         }
-        if [max_window, config.max_connections].iter().any(|count| !(1..=1 << 22).contains(count)) {
-            return Err(FileError::new(path, "max_window and max_connections must be from 1 to 4194304"));
+        if [tuning.max_queue, config.max_connections].iter().any(|count| !(1..=1 << 22).contains(count)) {
+            return Err(FileError::new(path, "max_queue and max_connections must be from 1 to 4194304"));
         }
         config.check_clients().map_err(|problem| FileError::new(path, problem))?;
+
+        if !config.siblings.is_empty() && (config.key.is_none() || config.sibling_listen.is_none()) {
+            return Err(FileError::new(path, "a gateway with siblings needs key and sibling_listen"));
+        }
+
         let tls = config.tls.iter_mut().flat_map(|tls| [&mut tls.certificate, &mut tls.key]);
         for relative in tls.chain(&mut config.key).chain(&mut config.evidence).chain([&mut config.network]) {
             *relative = path.with_file_name("").join(&relative);

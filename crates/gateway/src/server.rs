@@ -43,10 +43,13 @@ impl Server {
         // The HTTP server numbers a client with a token by its place in the list.
         let weights = (0..).zip(config.clients.iter().map(|client| client.weight)).collect();
         let settings = Settings { weights, ..config.tuning.clone() };
-        let engine = Engine::start(network, &peers.validators, key.as_ref(), settings)?;
+        let engine = Engine::start(network, &peers.validators, key.as_ref(), &config.siblings, settings)?;
         let mut background = JoinSet::new();
         if let Some(folder) = &config.evidence {
             background.spawn(evidence::keep(folder.clone(), &engine)?);
+        }
+        if let Some((address, key)) = config.sibling_listen.zip(key) {
+            background.spawn(engine.hear_siblings(listen(address)?, &config.siblings, key));
         }
         if let Some(address) = config.admin {
             background.spawn(admin::serve(listen(address)?, engine.clone()));

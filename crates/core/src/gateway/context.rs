@@ -1,6 +1,8 @@
 //! What every part of the gateway shares: the time, the peers, the clients and the queue of effects.
 
-use super::{Effect, Failure, Meter, Response, Settings, Ticket, clients::Clients, peers::Peers};
+use super::{
+    Effect, Failure, Meter, Response, Settings, Ticket, clients::Clients, peers::Peers, siblings::Siblings,
+};
 use crate::Time;
 use lantern_protocol::{
     Digest, Millis, Network, Slot, ValidatorId,
@@ -20,6 +22,7 @@ pub struct Context {
     pub wall: Millis,
     pub peers: Peers,
     pub clients: Clients,
+    pub siblings: Siblings,
     pub effects: VecDeque<Effect>,
     pub meter: Meter,
     seed: u64,
@@ -29,7 +32,9 @@ pub struct Context {
 impl Context {
     pub fn new(network: Arc<Network>, settings: Settings, seed: u64) -> Self {
         let (peers, clients, effects) = (Peers::new(&network), Clients::default(), VecDeque::new());
+        let salt = ahash::RandomState::with_seeds(seed, 4, 5, 6).hash_one("homes");
         Self {
+            siblings: Siblings::new(settings.siblings, salt),
             network,
             settings,
             now: 0,
@@ -69,11 +74,16 @@ impl Context {
         self.settings.batch_interval_ms.unwrap_or(10 + self.network.size() as Millis * 7 / 10)
     }
 
+    pub fn next_id(&mut self) -> AskId {
+        self.last_id += 1;
+        self.last_id
+    }
+
     /// Sends a new request to `to`.
     pub fn ask(&mut self, to: Vec<ValidatorId>, request: Request) -> AskId {
-        self.last_id += 1;
-        self.ask_again(self.last_id, to, request);
-        self.last_id
+        let id = self.next_id();
+        self.ask_again(id, to, request);
+        id
     }
 
     /// Sends a new request to every validator whose link is up.
@@ -112,8 +122,7 @@ impl Context {
     pub fn poll_status(&mut self) {
         if self.now >= self.peers.next_poll() {
             let id = self.ask_all(Request::Status);
-            self.peers.polled(self.now, id);
-            self.clients.forget_idle(self.now);
+            self.peers.polled(self.now, id, self.siblings.is_backlog(self.now));
         }
     }
 }

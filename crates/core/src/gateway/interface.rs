@@ -1,6 +1,7 @@
 //! What goes into a gateway, and what comes out.
 
-use super::Cursor;
+use super::{Cursor, SiblingId, SiblingMessage};
+use borsh::{BorshDeserialize, BorshSerialize};
 use lantern_protocol::{
     Address, Bundle, DoubleVote, Equivocation, Millis, Query, ReadProof, Receipt, Signed, SignedTransfer,
     Slot, UndecidedPage, ValidatorId, Verified,
@@ -14,6 +15,7 @@ use std::collections::BTreeMap;
 pub type Client = u64;
 
 /// Where the results of a request go. Submissions may share a ticket, and then share their bundles.
+/// The highest numbers are kept for siblings.
 pub type Ticket = u64;
 
 /// What an operator may tune.
@@ -23,13 +25,16 @@ pub struct Settings {
     /// The time between batches under full load. Unset, it is 10 ms and 0.7 ms for each
     /// validator, since a certificate costs more in a larger committee.
     pub batch_interval_ms: Option<Millis>,
-    /// Once batches take longer than this to certify, the gateway admits only what finishes within it.
-    pub target_ms: Millis,
-    /// The most transfers that are ever admitted at once.
-    pub max_window: usize,
-    /// How long a transfer is tried again while validators say "not yet".
+    /// In a backlog, how long batches wait in validators' queues. Less keeps light clients and reads quicker,
+    /// and more keeps uneven validators busier.
+    pub queueing_ms: Millis,
+    /// The most transfers that the gateway holds. One client of the usual weight can have half of them.
+    pub max_queue: usize,
+    /// How long a sender's transfers are held without a receipt, whatever the reason.
+    pub max_hold_ms: Millis,
+    /// How long a transfer is tried again while validators say "not yet", once there is no backlog.
     pub refused_hold_ms: Millis,
-    /// How long a transfer is tried again while its outcome is unknown.
+    /// How long a transfer is tried again while votes fall short for no agreed reason, likewise.
     pub pending_hold_ms: Millis,
     /// How many validators the payment feed polls ten times a second, up to `f + 1`. If all of those hide a
     /// payment, it comes from the others about three seconds later.
@@ -40,19 +45,24 @@ pub struct Settings {
     /// How many shares of the window and of the queue each client gets. Any other client gets one.
     #[serde(skip)]
     pub weights: BTreeMap<Client, u32>,
+    /// How many siblings it has.
+    #[serde(skip)]
+    pub siblings: usize,
 }
 
 impl Default for Settings {
     fn default() -> Self {
         Self {
             batch_interval_ms: None,
-            target_ms: 750,
-            max_window: 65_536,
+            queueing_ms: 300,
+            max_queue: 1 << 19,
+            max_hold_ms: 30_000,
             refused_hold_ms: 3_000,
             pending_hold_ms: 8_000,
             feed_sources: 4,
             padding_kib: 2048,
             weights: BTreeMap::new(),
+            siblings: 0,
         }
     }
 }
@@ -63,6 +73,8 @@ impl Default for Settings {
 pub enum Input {
     /// A client wants receipts. Each transfer ends in [`Effect::Confirmed`] or [`Effect::Unconfirmed`].
     Submit { client: Client, ticket: Ticket, transfers: Verified<Vec<SignedTransfer>> },
+    /// A client no longer waits for these transfers. They get no outcome.
+    Withdraw { ticket: Ticket, slots: Vec<Slot> },
     /// A client asks a question. It ends in [`Effect::Answered`].
     Call { client: Client, ticket: Ticket, call: Call },
     /// A client wants [`Effect::Payments`], from the cursor or from now. A refusal is an
@@ -74,6 +86,10 @@ pub enum Input {
     Answer(ValidatorId, Verified<Answer>),
     /// A link opened or broke.
     Link { validator: ValidatorId, up: bool },
+    /// A sibling spoke, on the link that proves its key. It is the same operator's, so it is believed.
+    Sibling(SiblingId, SiblingMessage),
+    /// The link on which we speak to a sibling opened or broke. Each starts broken.
+    SiblingLink { sibling: SiblingId, up: bool },
 }
 
 /// A question with one answer.
@@ -115,7 +131,7 @@ pub enum Response {
 }
 
 /// Why there is no receipt, or no answer.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Failure {
     /// The reason.
     pub code: Code,
@@ -135,6 +151,8 @@ impl From<Code> for Failure {
 pub enum Effect {
     /// Send this to each of these validators. A link may lose asks, but keeps their order.
     Send { to: Vec<ValidatorId>, ask: Ask },
+    /// Send this to a sibling. A link loses messages only when it breaks.
+    Tell { to: SiblingId, message: SiblingMessage },
     /// These transfers are confirmed.
     Confirmed { ticket: Ticket, bundle: Bundle },
     /// The gateway has let go of these transfers, without a receipt.

@@ -13,7 +13,7 @@ use super::{
     context::{AskId, Context},
 };
 use lantern_protocol::{
-    Bundle, Equivocation, Millis, Receipt, SignedTransfer, Slot, ValidatorId,
+    Bundle, Millis, Receipt, SignedTransfer, Slot, ValidatorId,
     api::Code,
     wire::{Rejection, Reply, Request},
 };
@@ -33,8 +33,8 @@ pub enum Asker {
         insists: bool,
     },
     Caller(Ticket),
-    /// The second of these transfers was submitted while the first was pooled.
-    Rival(Ticket, Box<Equivocation>),
+    /// A transfer that could not be pooled, and what to tell its submitter unless the slot turns out to be its.
+    Unpooled(Ticket, Box<SignedTransfer>, Failure),
 }
 
 #[derive(Default)]
@@ -219,13 +219,7 @@ impl Lookup {
 
 impl Found {
     /// Tells whoever submitted `signed` what became of its slot.
-    pub fn tell(
-        &self,
-        context: &mut Context,
-        ticket: Ticket,
-        signed: &SignedTransfer,
-        proof: Option<Box<Equivocation>>,
-    ) {
+    pub fn tell(&self, context: &mut Context, ticket: Ticket, signed: &SignedTransfer, otherwise: &Failure) {
         match &self.result {
             Ok(receipt) if *receipt.transfer() == signed.transfer => {
                 let Receipt { inclusion, certificate } = Receipt::clone(receipt);
@@ -233,7 +227,10 @@ impl Found {
                 context.effects.push_back(Effect::Confirmed { ticket, bundle });
             }
             Err(Code::ReceiptExpired) => context.unconfirm(ticket, self.slot, &Code::ReceiptExpired.into()),
-            _ => context.unconfirm(ticket, self.slot, &Failure { code: Code::Conflict, proof }),
+            Ok(_) => {
+                context.unconfirm(ticket, self.slot, &Failure { code: Code::Conflict, ..otherwise.clone() })
+            }
+            Err(_) => context.unconfirm(ticket, self.slot, otherwise),
         }
     }
 
@@ -245,9 +242,7 @@ impl Found {
                     context
                         .answer(*ticket, self.result.clone().map(Response::Receipt).map_err(Failure::from));
                 }
-                Asker::Rival(ticket, proof) => {
-                    self.tell(context, *ticket, &proof.second, Some(proof.clone()))
-                }
+                Asker::Unpooled(ticket, signed, otherwise) => self.tell(context, *ticket, signed, otherwise),
             }
         }
     }

@@ -4,41 +4,42 @@
 //! delay. Its own rule is to believe what proves itself, or what `f + 1` validators say, and never to
 //! wait for more than a quorum.
 //!
-//! A transfer waits in the `pool`, leaves in a batch at the `pace` that the load sets, and is counted in
-//! a `flight`'s `tally`; `paying` joins those. `lookups`, `surveys`, `reads` and `feed` ask the other
-//! questions.
+//! `submit` takes a transfer to its receipt. `lookups`, `surveys`, `reads` and `feed` ask the other questions.
 //!
 //! The driver gives each [`Input`] to [`Gateway::handle`], calls [`Gateway::tick`] after a burst of inputs
 //! and at [`Gateway::deadline`], and carries out the effects from [`Gateway::poll`] in order.
 
-mod appeal;
 mod calls;
 mod clients;
 mod context;
 mod cursor;
 mod evidence;
 mod feed;
-mod flight;
-mod hindrance;
 mod interface;
 mod lookups;
 mod meter;
 mod pace;
-mod paying;
 mod peers;
 mod pool;
+mod queue;
 mod reads;
 mod relay;
-mod seniority;
+mod round;
+mod siblings;
+mod submit;
 mod surveys;
 mod tally;
 mod verdict;
+mod window;
 
+pub use clients::Checking;
 pub use cursor::Cursor;
 pub use interface::{Call, Client, Effect, Failure, Input, Response, Settings, Ticket};
 pub use meter::Meter;
+pub use siblings::{SiblingId, SiblingMessage};
 
 use crate::Time;
+use clients::Owner;
 use context::Context;
 use feed::Feed;
 use lantern_protocol::{
@@ -46,9 +47,10 @@ use lantern_protocol::{
     api::ValidatorView,
     wire::{Answer, Reply},
 };
-use paying::Paying;
+use pool::Submitter;
 use reads::Reads;
 use std::sync::Arc;
+use submit::Submit;
 use surveys::Surveys;
 
 /// How often timers are checked while anything is under way.
@@ -57,7 +59,7 @@ const TICK: Millis = 5;
 /// One gateway.
 pub struct Gateway {
     context: Context,
-    paying: Paying,
+    submit: Submit,
     surveys: Surveys,
     reads: Reads,
     feed: Feed,
@@ -68,7 +70,7 @@ impl Gateway {
     pub fn new(network: Arc<Network>, settings: Settings, seed: u64) -> Self {
         let context = Context::new(network, settings, seed);
         Self {
-            paying: Paying::new(&context),
+            submit: Submit::new(&context),
             surveys: Surveys::default(),
             reads: Reads::new(&context),
             feed: Feed::default(),
@@ -82,8 +84,9 @@ impl Gateway {
         context.advance(now);
         match input {
             Input::Submit { client, ticket, transfers } => {
-                self.paying.submit(context, client, ticket, &transfers);
+                self.submit.submit(context, submitter(context, client, ticket), &transfers);
             }
+            Input::Withdraw { ticket, slots } => self.submit.withdraw(context, ticket, &slots),
             Input::Call { client, ticket, call } => {
                 if let Err(failure) = self.call(client, ticket, call) {
                     self.context.answer(ticket, Err(failure));
@@ -94,11 +97,9 @@ impl Gateway {
             }
             Input::Unsubscribe(ticket) => self.feed.unsubscribe(ticket),
             Input::Answer(from, answer) => self.hear(from, answer.into_inner()),
-            Input::Link { validator, up } => {
-                if context.peers.set_link(context.now, validator, up) {
-                    self.paying.recount();
-                }
-            }
+            Input::Link { validator, up } => context.peers.set_link(context.now, validator, up),
+            Input::Sibling(from, message) => self.submit.hear_sibling(context, from, message),
+            Input::SiblingLink { sibling, up } => self.submit.set_sibling_link(context, sibling, up),
         }
     }
 
@@ -107,7 +108,7 @@ impl Gateway {
         let context = &mut self.context;
         context.advance(now);
         context.poll_status();
-        self.paying.tick(context);
+        self.submit.tick(context);
         self.surveys.tick(context);
         self.feed.tick(context, &mut self.reads);
         self.reads.tick(context);
@@ -115,38 +116,62 @@ impl Gateway {
 
     /// The steady time by which [`Self::tick`] must be called again.
     pub fn deadline(&self) -> Millis {
-        let Context { now, peers, .. } = &self.context;
-        let busy = self.paying.is_busy() || self.surveys.is_busy() || self.reads.is_busy();
-        let due = [busy.then_some(now + TICK), self.paying.next_batch(&self.context), self.feed.deadline()];
+        let Context { now, peers, siblings, .. } = &self.context;
+        let busy = self.submit.is_busy() || self.surveys.is_busy() || self.reads.is_busy();
+        let due = [
+            busy.then_some(now + TICK),
+            self.submit.next_batch(&self.context),
+            siblings.deadline(),
+            self.feed.deadline(),
+        ];
         due.into_iter().flatten().fold(peers.next_poll(), Millis::min).max(now + 1)
     }
 
     /// The next effect to carry out.
     pub fn poll(&mut self) -> Option<Effect> {
-        self.context.effects.pop_front()
+        let effect = self.context.effects.pop_front()?;
+
+        // A sibling waits for what it passed as any client would, but hears of it on its own link.
+        let sibling = match &effect {
+            Effect::Confirmed { ticket, .. } | Effect::Unconfirmed { ticket, .. } => {
+                self.context.siblings.holder(*ticket)
+            }
+            _ => None,
+        };
+        Some(match (sibling, effect) {
+            (Some(to), Effect::Confirmed { bundle, .. }) => {
+                Effect::Tell { to, message: SiblingMessage::Confirmed(bundle) }
+            }
+            (Some(to), Effect::Unconfirmed { slots, failure, .. }) => {
+                Effect::Tell { to, message: SiblingMessage::Unconfirmed(slots, failure) }
+            }
+            (_, effect) => effect,
+        })
     }
 
-    /// Leaves in `transfers` those that `client` has room for, and returns the slots of the rest, so that the driver
-    /// can refuse them before it checks a signature. `checking` counts those that it is checking: everyone's, and
-    /// the client's.
+    /// Leaves in `transfers` only those whose signatures are worth checking. One that is in the pool already is
+    /// as good as submitted. Returns the slots of those that `client` has no room for, which the driver refuses.
     pub fn admit(
         &mut self,
+        now: Time,
         client: Client,
-        checking: (usize, usize),
+        ticket: Ticket,
+        checking: Checking,
         transfers: &mut Vec<SignedTransfer>,
     ) -> Vec<Slot> {
-        self.paying.admit(&self.context, client, checking, transfers)
+        let context = &mut self.context;
+        context.advance(now);
+        self.submit.admit(context, submitter(context, client, ticket), checking, transfers)
     }
 
-    /// Whether to take a *copy*: a transfer that another gateway is still trying. If batches are slow here
-    /// too, the delay is the validators', and a copy would only add to it.
-    pub fn takes_copies(&self) -> bool {
-        self.paying.is_calm()
+    /// Whether transfers are waiting for the window, here or at a sibling.
+    pub fn has_backlog(&self) -> bool {
+        self.context.siblings.is_backlog(self.context.now)
     }
 
-    /// How many transfers are in the pool, and how many the window admits.
+    /// How many transfers are in the pool, and how many may be out for votes.
     pub fn load(&self) -> (usize, usize) {
-        (self.context.clients.held(), self.paying.window())
+        (self.context.clients.held(), self.submit.window())
     }
 
     /// What it has done so far.
@@ -169,7 +194,7 @@ impl Gateway {
         context.clients.charge(context.now, client, call.cost())?;
         match call {
             Call::Deliver(receipt) => self.surveys.deliver(context, client, ticket, receipt.into_inner()),
-            Call::Receipt(slot) => self.paying.lookups.call(context, client, ticket, slot),
+            Call::Receipt(slot) => self.submit.lookups.call(context, client, ticket, slot),
             Call::Look(address) => self.surveys.look(context, client, ticket, address),
             Call::Read(query) => self.reads.call(context, client, query, ticket),
             Call::Undecided(query) => self.surveys.undecided(context, client, ticket, query),
@@ -191,7 +216,12 @@ impl Gateway {
                     self.feed.met(context, subscriber, from);
                 }
             }
-            reply => self.paying.hear(context, from, id, reply),
+            reply => self.submit.hear(context, from, id, reply),
         }
     }
+}
+
+fn submitter(context: &Context, client: Client, ticket: Ticket) -> Submitter {
+    let weight = context.settings.weights.get(&client).copied().unwrap_or(1);
+    Submitter { owner: Owner { client, weight }, ticket, since: context.now }
 }

@@ -1,7 +1,7 @@
 //! What the gateway knows of each validator. It is their own word, so it only ever steers whom to ask
-//! first, how much to admit, and what the status page shows.
+//! first, how long a batch may take, and what the status page shows.
 
-use super::context::AskId;
+use super::{context::AskId, round::LIFETIME};
 use crate::postage::Postage;
 use lantern_protocol::{
     Millis, Network, Position, ValidatorId,
@@ -13,6 +13,10 @@ use std::collections::VecDeque;
 const POLL_EVERY: Millis = 1_000;
 const PROMPT: Millis = 1_000;
 
+/// A validator's delay is the least of this many samples. A vote and a status meet queues of different lengths, and
+/// one sample that is too long would widen the window, which lengthens the queue.
+const DELAY_SAMPLES: usize = 8;
+
 /// A validator that has said nothing for this long is unreachable, whatever its link claims.
 const SILENT_AFTER: Millis = 4_000;
 
@@ -22,12 +26,20 @@ const OUTAGE_AFTER: Millis = 2_000;
 #[derive(Clone, Default)]
 struct Peer {
     down: bool,
+    /// When its link last opened.
+    connected: Millis,
     heard: Option<Millis>,
     round_trip: Option<Millis>,
     /// When the latest poll that it answered was sent.
     polled: Millis,
     vote_time: Option<Millis>,
     voted: Option<Millis>,
+    /// How long its latest vote took, until its next status says how much of that was its queue.
+    last_vote_time: Option<Millis>,
+    /// How long its votes took apart from its queue, at each of the last few polls.
+    delays: VecDeque<Millis>,
+    /// The time of issue of the newest batch that it was sent twice.
+    resent: Millis,
     status: Option<Status>,
     /// How far its clock was ahead of ours.
     clock_offset: i64,
@@ -53,17 +65,16 @@ impl Peers {
         Self { peers, quorum: network.quorum(), short_since: None, polls: VecDeque::new(), next_poll: 0 }
     }
 
-    /// Returns whether that was news.
-    pub fn set_link(&mut self, now: Millis, validator: ValidatorId, up: bool) -> bool {
+    pub fn set_link(&mut self, now: Millis, validator: ValidatorId, up: bool) {
         let Some(peer) = self.peers.get_mut(usize::from(validator)).filter(|peer| peer.down == up) else {
-            return false;
+            return;
         };
         peer.down = !up;
         if up {
+            peer.connected = now;
             self.next_poll = self.next_poll.min(now + 20);
         }
         self.short_since = (self.up().count() < self.quorum).then(|| self.short_since.unwrap_or(now));
-        true
     }
 
     pub fn is_up(&self, validator: ValidatorId) -> bool {
@@ -74,31 +85,36 @@ impl Peers {
         (0..).zip(&self.peers).filter(|(_, peer)| !peer.down).map(|(validator, _)| validator)
     }
 
-    /// Whether its vote can be expected within a second.
-    pub fn votes_soon(&self, validator: ValidatorId, now: Millis) -> bool {
+    /// Whether it has been silent for longer than a round lasts. A validator that was heard since may only be
+    /// stalled, or briefly cut off.
+    pub fn is_gone(&self, validator: ValidatorId, now: Millis) -> bool {
         let peer = self.peer(validator);
-        let heard = peer.heard.is_none_or(|heard| now < heard + POLL_EVERY + PROMPT);
-        !peer.down && heard && peer.vote_time < Some(PROMPT)
-    }
-
-    /// Whether it has voted lately. If it is silent now, it may only have stalled.
-    pub fn was_voting(&self, validator: ValidatorId, now: Millis) -> bool {
-        self.peer(validator).voted.is_some_and(|voted| now < voted + SILENT_AFTER)
-    }
-
-    /// How long it says that its queue is.
-    pub fn queue(&self, validator: ValidatorId) -> Millis {
-        self.peer(validator).status.as_ref().map_or(0, |status| status.queue_ms)
+        peer.heard.map_or(peer.down, |heard| now >= heard + LIFETIME)
     }
 
     pub fn is_heard(&self, validator: ValidatorId, now: Millis) -> bool {
         self.peer(validator).is_reachable(now)
     }
 
-    /// Whether it has answered a poll that was sent well after `time`. A vote also waits for the disk, but
-    /// whatever was asked of it then and is still unanswered was probably lost.
-    pub fn has_passed(&self, validator: ValidatorId, time: Millis) -> bool {
-        self.peer(validator).polled >= time + PROMPT
+    /// How long the slowest validator takes to vote, less the time that it says was spent in its queue.
+    pub fn network_delay(&self, now: Millis) -> Millis {
+        let voters =
+            self.peers.iter().filter(|peer| peer.voted.is_some_and(|voted| now < voted + SILENT_AFTER));
+        voters.filter_map(|peer| peer.delays.iter().copied().min()).max().unwrap_or(0)
+    }
+
+    /// Notes that it is being sent the batch that was `issued` then once more. As in Karn's algorithm, its vote
+    /// on that batch then says nothing of the network's delay.
+    pub fn resent(&mut self, validator: ValidatorId, issued: Millis) {
+        let peer = &mut self.peers[usize::from(validator)];
+        peer.resent = peer.resent.max(issued);
+    }
+
+    /// Whether a request that it was `sent`, and has not answered, was probably lost: its link has been dialled
+    /// again since, or it has answered a poll that was sent well after. A vote also waits for the disk.
+    pub fn has_lost(&self, validator: ValidatorId, sent: Millis) -> bool {
+        let peer = self.peer(validator);
+        peer.connected > sent || peer.polled >= sent + PROMPT
     }
 
     pub fn has_quorum(&self) -> bool {
@@ -113,11 +129,12 @@ impl Peers {
         self.next_poll
     }
 
-    pub fn polled(&mut self, now: Millis, id: AskId) {
+    pub fn polled(&mut self, now: Millis, id: AskId, is_backlog: bool) {
         self.polls.push_front((id, now));
-        self.polls.truncate(8);
-        // While too few vote, whoever waits for the network to be ready should learn of it soon.
-        let ready = self.voting(now).len() >= self.quorum;
+        self.polls.truncate(32);
+        // While too few vote, whoever waits for the network to be ready should learn of it soon. In a
+        // backlog, the window needs to know how long validators' queues are now.
+        let ready = self.voting(now).len() >= self.quorum && !is_backlog;
         self.next_poll = now + if ready { POLL_EVERY } else { POLL_EVERY / 4 };
     }
 
@@ -130,6 +147,10 @@ impl Peers {
                 (peer.voted, peer.mistimed) = (Some(now), None);
                 let sample = wall.saturating_sub(header.issued).min(60_000);
                 peer.vote_time = Some(peer.vote_time.map_or(sample, |old| (3 * old + sample + 2) / 4));
+                if header.issued > peer.resent {
+                    peer.last_vote_time = Some(sample);
+                    peer.delays.extend(peer.delays.is_empty().then_some(sample));
+                }
             }
             Reply::Rejected(Rejection::Early | Rejection::Fenced) => peer.mistimed = Some(now),
             Reply::Status(status) => {
@@ -138,6 +159,10 @@ impl Peers {
                     peer.clock_offset = status.clock.checked_signed_diff(then).unwrap_or(i64::MAX);
                     (peer.round_trip, peer.status) = (Some(now - sent), Some(status.clone()));
                     peer.polled = *sent;
+                    if let Some(vote_time) = peer.last_vote_time.take() {
+                        peer.delays.push_front(vote_time.saturating_sub(status.queue_ms));
+                        peer.delays.truncate(DELAY_SAMPLES);
+                    }
                 }
             }
             _ => {}

@@ -1,359 +1,363 @@
-//! The transfers that wait for a receipt, by sender.
+//! The pool: every transfer that waits for a receipt, by sender.
 //!
-//! A run starts at the sender's lowest transfer here, since a validator accepts no run that starts beyond
-//! the account's next sequence. So while one run is in flight, the next must either wait for its
-//! certificate or repeat it. Repeating saves a round trip and costs every validator the signatures again,
-//! so each batch has only so much room for it.
+//! A transfer stays here until it is confirmed, through an outage if need be. Refusing it would shed no load,
+//! because its wallet would send it again, having lost its turn.
+//!
+//! A run starts at the sender's lowest transfer here, since a validator accepts no run that starts beyond the
+//! account's next sequence. So while one run is out for votes, the next must either wait for its certificate or
+//! repeat it. Repeating saves a round trip and costs every validator the signatures again, so each batch has
+//! only so much room for it.
+
+mod sender;
+
+pub use sender::Pooled;
 
 use super::{
-    Client, Failure, Ticket,
+    Failure, Ticket,
+    clients::Owner,
     context::{AskId, Context},
-    flight::Short,
-    verdict::Verdict,
+    queue::{Places, Queue},
+    round::Shortfall,
+    siblings::SiblingId,
 };
 use hashbrown::HashMap;
-use lantern_protocol::{Address, MAX_BATCH, MAX_RUN, Millis, SignedTransfer, Slot, api::Code};
-use std::collections::{BTreeSet, VecDeque};
+use lantern_protocol::{Address, MAX_RUN, Millis, SignedTransfer, Slot, api::Code};
+use sender::{Schedule, Sender, SentRun, State};
 
-/// The most tickets that can wait for one transfer, beyond the first.
-const MAX_ECHOES: usize = 32;
+/// A wallet with much to send waits for one lot's receipts before it sends the next. If each lot joined the
+/// back of the queue, a backlog would delay the wallet many times over. So a sender whose last run was at
+/// least this long keeps its turn until the second sweep after its last receipt.
+const LONG_RUN: usize = 64;
+const SWEEP_EVERY: Millis = 1_000;
 
-/// A transfer, and who waits for it.
-pub struct Pooled {
-    pub signed: SignedTransfer,
-    pub since: Millis,
-    client: Client,
-    ticket: Ticket,
-    echoes: Vec<Ticket>,
-    was_held_up: bool,
-}
-
-impl Pooled {
-    pub fn tickets(&self) -> impl Iterator<Item = Ticket> {
-        std::iter::once(self.ticket).chain(self.echoes.iter().copied())
-    }
-
-    fn sequence(&self) -> u64 {
-        self.signed.transfer.sequence
-    }
-}
-
-/// A sender's latest run that is out for votes.
-#[derive(Clone, Copy)]
-struct Flying {
-    flight: AskId,
-    /// The sequence after its last.
-    end: u64,
-    since: Millis,
-}
-
-/// A sender whose lowest transfer has fallen short.
-struct Stall {
-    since: Millis,
-    verdicts: u32,
-    failure: Failure,
-    /// Whose stalled transfers these count among, and how many.
-    charged: Option<(Client, usize)>,
-}
-
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-enum Turn {
-    /// It waits for a flight.
-    #[default]
-    None,
-    Ready,
-    At(Millis),
-}
-
-#[derive(Default)]
-struct Sender {
-    /// In order of sequence, and never empty.
-    transfers: VecDeque<Pooled>,
-    flying: Option<Flying>,
-    stall: Option<Box<Stall>>,
-    turn: Turn,
-    /// How often its run has begun with a slot that was said to be settled.
-    settled_runs: u32,
-}
-
-/// Who goes in a batch, and when. An entry counts only while its sender's [`Turn`] agrees.
-#[derive(Default)]
-struct Turns {
-    ready: VecDeque<Address>,
-    later: BTreeSet<(Millis, Address)>,
-}
-
-pub struct Pool {
-    senders: HashMap<Address, Sender, ahash::RandomState>,
-    turns: Turns,
-}
+/// The most transfers of one sender.
+const MAX_FOR_A_SENDER: usize = 4 * MAX_RUN;
 
 /// Why a transfer was not pooled.
 pub enum Unpooled {
     /// This other transfer has its slot.
     Rival(Box<SignedTransfer>),
+    /// Its slot is said to be settled, and a later transfer of the sender is waiting.
+    Replayed,
     Crowded,
+}
+
+/// Who submits a transfer.
+#[derive(Clone, Copy)]
+pub struct Submitter {
+    pub owner: Owner,
+    pub ticket: Ticket,
+    /// Since when it has waited, here or at a sibling.
+    pub since: Millis,
+}
+
+/// What may go in one batch.
+pub struct Allowance {
+    pub window: usize,
+    /// No run is added once it has this many transfers.
+    pub transfers: usize,
+    /// How many of them may be out for votes already, and how long ago they must have left.
+    pub repeats: usize,
+    pub repeat_after: Millis,
+}
+
+pub struct Pool {
+    senders: HashMap<Address, Sender, ahash::RandomState>,
+    schedule: Schedule,
+    /// The turns that senders keep, and until when.
+    kept_turns: HashMap<Address, (Millis, Millis), ahash::RandomState>,
+    next_sweep: Millis,
 }
 
 impl Pool {
     pub fn new(context: &Context) -> Self {
-        Self { senders: HashMap::with_hasher(context.hasher()), turns: Turns::default() }
+        Self {
+            senders: HashMap::with_hasher(context.hasher()),
+            schedule: Schedule::new(context.hasher()),
+            kept_turns: HashMap::with_hasher(context.hasher()),
+            next_sweep: 0,
+        }
     }
 
     pub fn is_empty(&self) -> bool {
         self.senders.is_empty()
     }
 
-    pub fn ready(&self) -> usize {
-        self.turns.ready.len()
+    pub fn queue(&self) -> &Queue {
+        &self.schedule.queue
     }
 
-    /// Tells the client that its transfer at `slot` is held up, but once only, since a liar can have it sent
-    /// again and again. Returns whether it still waits.
-    pub fn hold_up(&mut self, context: &mut Context, slot: Slot) -> bool {
-        let Some(sender) = self.senders.get_mut(&slot.sender) else { return false };
-        let Ok(at) = sender.find(slot.sequence) else { return false };
-        let pooled = &mut sender.transfers[at];
-        if !std::mem::replace(&mut pooled.was_held_up, true) {
-            context.clients.hold_up(pooled.client);
+    /// Has `by` wait for `signed` too, if it is here already. Returns `None` if nothing has its slot.
+    pub fn join(
+        &mut self,
+        context: &mut Context,
+        by: Submitter,
+        signed: &SignedTransfer,
+    ) -> Option<Result<(), Unpooled>> {
+        let sender = self.senders.get_mut(&signed.transfer.sender)?;
+        let index = sender.find(signed.transfer.sequence).ok()?;
+        let pooled = &mut sender.transfers[index];
+        if pooled.signed.transfer != signed.transfer {
+            return Some(Err(Unpooled::Rival(Box::new(pooled.signed))));
         }
-        true
+        if !pooled.add_ticket(by.ticket) {
+            return Some(Err(Unpooled::Crowded));
+        }
+
+        self.schedule.take_better_turn(context, sender, by);
+        Some(Ok(()))
     }
 
+    /// Adds a transfer whose signature has been checked.
     pub fn insert(
         &mut self,
         context: &mut Context,
-        client: Client,
-        ticket: Ticket,
+        by: Submitter,
         signed: SignedTransfer,
     ) -> Result<(), Unpooled> {
-        let address = signed.transfer.sender;
-        let sender = self.senders.entry(address).or_default();
-        let at = match sender.find(signed.transfer.sequence) {
-            Ok(at) => return sender.transfers[at].echo(ticket, &signed),
-            Err(at) => at,
-        };
-        if sender.transfers.len() >= 4 * MAX_RUN && at > 0 {
+        if let Some(joined) = self.join(context, by, &signed) {
+            return joined;
+        }
+
+        let Slot { sender: address, sequence } = signed.transfer.slot();
+        let sender = self.senders.entry(address).or_insert_with(|| {
+            let turn = self.kept_turns.remove(&address).map_or(by.since, |(turn, _)| turn.min(by.since));
+            Sender::new(address, by.owner, turn, context.now)
+        });
+        let index = sender.find(sequence).expect_err("nothing has its slot");
+        if sequence < sender.floor {
+            return Err(Unpooled::Replayed);
+        }
+        if sender.transfers.len() >= MAX_FOR_A_SENDER && index > 0 {
             return Err(Unpooled::Crowded);
         }
-        // Most senders have one transfer, and a deque would make room for four.
-        sender.transfers.reserve_exact(sender.transfers.is_empty().into());
-        let (since, echoes) = (context.now, Vec::new());
-        sender.transfers.insert(at, Pooled { signed, since, client, ticket, echoes, was_held_up: false });
-        context.clients.hold(client);
-        if at == 0 || sender.flying.is_some_and(|flying| signed.transfer.sequence < flying.end) {
-            // Whatever is in flight lacks this transfer.
-            sender.flying = None;
-            self.turns.now(address, sender);
-        } else if sender.turn == Turn::None && sender.stall.is_none() {
-            self.turns.now(address, sender);
+
+        sender.transfers.insert(index, Pooled::new(signed, by, context.now));
+        context.clients.hold(by.owner.client);
+
+        let was_left_out = index == 0 || sender.sent.is_some_and(|run| sequence < run.end);
+        match sender.state {
+            State::Away { .. } => sender.pass_on(context, index),
+            _ if was_left_out => self.schedule.start_afresh(context, sender),
+            State::Waiting if sender.stall.is_none() => self.schedule.set_state(sender, State::Queued),
+            _ => {}
         }
+        self.schedule.take_better_turn(context, sender, by);
         Ok(())
     }
 
-    /// Takes out the transfer at `slot`, if `wanted` says so, and lets its successors go on.
+    /// Takes out the transfer at `slot`, if `is_wanted`, and lets its successors go on.
     pub fn take(
         &mut self,
         context: &mut Context,
         slot: Slot,
-        wanted: impl FnOnce(&SignedTransfer) -> bool,
+        is_confirmed: bool,
+        is_wanted: impl FnOnce(&Pooled) -> bool,
     ) -> Option<Pooled> {
         let sender = self.senders.get_mut(&slot.sender)?;
-        let at = sender.find(slot.sequence).ok().filter(|&at| wanted(&sender.transfers[at].signed))?;
-        let pooled = sender.transfers.remove(at)?;
-        context.clients.release(pooled.client, true);
-        if at == 0 {
-            sender.unstall(context);
+        let index = sender.find(slot.sequence).ok().filter(|index| is_wanted(&sender.transfers[*index]))?;
+        let pooled = sender.transfers.remove(index)?;
+        context.clients.release(pooled.client, is_confirmed);
+        if index > 0 {
+            return Some(pooled);
         }
+
+        sender.unstall(context);
+        if is_confirmed {
+            sender.progressed = context.now;
+        }
+
         match sender.transfers.front() {
-            None => drop(self.senders.remove(&slot.sender)),
-            Some(head) if sender.flying.is_none_or(|flying| flying.end <= head.sequence()) => {
-                sender.flying = None;
-                self.turns.now(slot.sender, sender);
+            Some(first) if sender.is_under_way(first.sequence()) => {}
+            Some(_) => self.schedule.start_afresh(context, sender),
+            None => {
+                if sender.sent.is_some_and(|run| run.length >= LONG_RUN) {
+                    self.kept_turns.insert(slot.sender, (sender.turn, context.now + SWEEP_EVERY));
+                }
+                self.schedule.forget(context, sender);
+                self.senders.remove(&slot.sender);
             }
-            Some(_) => {}
         }
         Some(pooled)
     }
 
-    /// Money has reached `address`, so a run that lacked it need rest no longer.
-    pub fn credit(&mut self, address: Address) {
-        if let Some(sender) = self.senders.get_mut(&address)
-            && sender.flying.is_none()
-            && sender.stall.as_ref().is_some_and(|stall| stall.verdicts < 4)
-        {
-            self.turns.now(address, sender);
+    /// Stops `ticket` waiting for `slot`. A transfer that nobody waits for is dropped, unless it is out for votes.
+    pub fn withdraw(&mut self, context: &mut Context, ticket: Ticket, slot: Slot) {
+        let Some(sender) = self.senders.get_mut(&slot.sender) else { return };
+        let Ok(index) = sender.find(slot.sequence) else { return };
+        let is_wanted = sender.transfers[index].remove_ticket(ticket);
+        if is_wanted || sender.sent.is_some_and(|run| slot.sequence < run.end) {
+            return;
+        }
+
+        if let State::Away { home, .. } = sender.state {
+            context.siblings.withdraw(home, [slot].into_iter());
+        }
+        self.take(context, slot, false, |_| true);
+    }
+
+    /// The sibling that has the sender's transfers, if one has.
+    pub fn home(&self, sender: &Address) -> Option<SiblingId> {
+        match self.senders.get(sender)?.state {
+            State::Away { home, .. } => Some(home),
+            _ => None,
         }
     }
 
-    pub fn wake(&mut self, now: Millis) {
-        while let Some(&(due, address)) = self.turns.later.first().filter(|(due, _)| *due <= now) {
-            self.turns.later.pop_first();
-            if let Some(sender) = self.senders.get_mut(&address).filter(|it| it.turn == Turn::At(due)) {
-                self.turns.now(address, sender);
-            }
-        }
-    }
-
-    /// The runs for the next batch. At most `repeats` of their transfers are in flight already, and a
-    /// sender repeats only after `spacing`. Follow with [`Self::launched`].
-    pub fn next_runs(&mut self, now: Millis, mut repeats: usize, spacing: Millis) -> Vec<SignedTransfer> {
-        let mut transfers = Vec::with_capacity(self.turns.ready.len().min(MAX_BATCH));
-        while let Some(address) = self.turns.ready.pop_front() {
-            let Some(sender) = self.senders.get_mut(&address).filter(|it| it.turn == Turn::Ready) else {
-                continue;
+    /// Sends each queued sender to its home, and takes back those whose home has gone, or has `lost` them.
+    pub fn reroute(&mut self, context: &mut Context, lost: Option<SiblingId>) {
+        for sender in self.senders.values_mut() {
+            let should_move = match sender.state {
+                State::Away { home, .. } => Some(home) == lost || !context.siblings.can_be_home(home),
+                State::Queued => sender.sent.is_none() && context.siblings.home(&sender.address).is_some(),
+                State::Waiting | State::BackingOff { .. } => false,
             };
-            let length = sender.run_length();
-            if transfers.len() + length > MAX_BATCH {
-                self.turns.ready.push_front(address);
-                break;
+            if should_move {
+                self.schedule.start_afresh(context, sender);
             }
-            sender.turn = Turn::None;
-            if let Some(flying) = sender.flying {
-                let repeated = flying.end.saturating_sub(sender.transfers[0].sequence()) as usize;
-                if repeated >= length {
-                    continue;
-                }
-                if repeated > repeats || now < flying.since + spacing {
-                    self.turns.at(address, sender, (flying.since + spacing).max(now + spacing / 2 + 1));
-                    continue;
-                }
-                repeats -= repeated;
-            }
-            transfers.extend(sender.transfers.iter().take(length).map(|pooled| pooled.signed));
         }
-        transfers
     }
 
-    /// The run that ends at `last` has left in `flight`.
-    pub fn launched(&mut self, now: Millis, flight: AskId, last: Slot) {
-        let sender = self.senders.get_mut(&last.sender).expect("the run was just taken from it");
-        sender.flying = Some(Flying { flight, end: last.sequence + 1, since: now });
-    }
-
-    /// Rests a sender whose run fell short, or lets it go. Returns how long it has been stalled, unless the
-    /// news is stale or it is gone.
-    pub fn fell_short(&mut self, context: &mut Context, short: &Short) -> Option<Millis> {
-        let (address, now) = (short.slot.sender, context.now);
-        let sender = self.senders.get_mut(&address)?;
-        let latest = sender.flying.take_if(|flying| flying.flight == short.flight).is_some();
-        if sender.transfers[0].sequence() != short.slot.sequence {
-            if latest {
-                self.turns.now(address, sender);
+    /// Queues the senders whose backoff has ended, and lets go of those that have waited too long.
+    pub fn tick(&mut self, context: &mut Context) {
+        let now = context.now;
+        while let Some(address) = self.schedule.next_awake(now) {
+            let sender = self.senders.get_mut(&address).expect("a sender that backs off is in the pool");
+            match sender.sent {
+                Some(_) => self.schedule.set_state(sender, State::Queued),
+                None => self.schedule.start_afresh(context, sender),
             }
+        }
+
+        if now >= self.next_sweep {
+            self.next_sweep = now + SWEEP_EVERY;
+            let code = if context.peers.has_quorum() { Code::Pending } else { Code::Unavailable };
+            let hold = context.settings.max_hold_ms;
+            let expired = self.senders.values().filter(|sender| now >= sender.progressed + hold);
+            for address in expired.map(|sender| sender.address).collect::<Vec<_>>() {
+                self.let_go(context, address, &code.into());
+            }
+
+            context.clients.forget_idle(now);
+            self.kept_turns.retain(|_, (_, until)| now < *until);
+            self.senders.shrink_to(4 * self.senders.len() + MAX_RUN);
+        }
+    }
+
+    /// Takes the runs for a batch, which the caller must send as `round`.
+    pub fn next_batch(
+        &mut self,
+        context: &mut Context,
+        round: AskId,
+        mut allowance: Allowance,
+    ) -> Vec<SignedTransfer> {
+        let now = context.now;
+        let mut batch = Vec::with_capacity(self.schedule.queue.len().min(allowance.transfers));
+        while batch.len() < allowance.transfers
+            && let Some(address) = self.schedule.queue.next(allowance.window)
+        {
+            let sender = self.senders.get_mut(&address).expect("a queued sender is in the pool");
+            if sender.stall.is_none() && context.clients.is_in_debt(now, sender.owner.client) {
+                self.let_go(context, address, &Code::Overloaded.into());
+                continue;
+            }
+
+            let first = sender.transfers[0].sequence();
+            let length = sender.run_length();
+            self.schedule.set_state(sender, State::Waiting);
+            if let Some(run) = sender.sent {
+                let repeated = (run.end - first) as usize;
+                let until = run.at + allowance.repeat_after;
+                if repeated >= length || repeated > allowance.repeats {
+                    continue;
+                }
+                if now < until {
+                    self.schedule.set_state(sender, State::BackingOff { until });
+                    continue;
+                }
+                allowance.repeats -= repeated;
+            }
+
+            sender.sent = Some(SentRun { round, end: first + length as u64, length, at: now });
+            self.schedule.set_places(context, sender, Places { count: length, is_stuck: false });
+            batch.extend(sender.transfers.iter().take(length).map(|pooled| pooled.signed));
+        }
+        batch
+    }
+
+    /// The sender's run is a straggler in `round`, and takes so many places in the window if that is its latest.
+    pub fn straggles(&mut self, context: &Context, round: AskId, sender: &Address, count: usize) {
+        let is_latest = |sender: &&mut Sender| sender.sent.is_some_and(|run| run.round == round);
+        if let Some(sender) = self.senders.get_mut(sender).filter(is_latest) {
+            self.schedule.set_places(context, sender, Places { count, is_stuck: true });
+        }
+    }
+
+    /// Has a sender whose run fell short in `round` back off, or lets it go. Returns for how long it has been
+    /// stalled, unless it is gone or this is old news.
+    pub fn fell_short(
+        &mut self,
+        context: &mut Context,
+        round: AskId,
+        shortfall: &Shortfall,
+    ) -> Option<Millis> {
+        let address = shortfall.slot.sender;
+        let sender = self.senders.get_mut(&address)?;
+        let run = sender.sent.take_if(|run| run.round == round)?;
+
+        if shortfall.verdict.is_too_deep && shortfall.covered > 0 {
+            sender.depth = shortfall.covered;
+        }
+        if shortfall.verdict.is_too_deep && shortfall.covered > 0
+            || sender.transfers[0].sequence() != shortfall.slot.sequence
+        {
+            self.schedule.start_afresh(context, sender);
             return None;
         }
-        let fresh = || Stall { since: now, verdicts: 0, failure: Code::Pending.into(), charged: None };
-        let age = now - sender.stall.get_or_insert_with(|| Box::new(fresh())).since;
-        if latest {
-            let least = if short.refused { 10 } else { 100 };
-            let rest = (age / 4).clamp(least, 500).max(context.clients.rest(sender.transfers[0].client));
-            self.turns.at(address, sender, now + rest);
-        }
-        if let Some(failure) = short.verdict.as_ref().and_then(|verdict| sender.judge(context, verdict)) {
+
+        if let Some(failure) = sender.stall(context, shortfall) {
             self.let_go(context, address, &failure);
             return None;
         }
-        Some(age)
+
+        // A run that `f` validators or fewer refused may have failed because of the network. It keeps its
+        // places while it backs off.
+        let count = if shortfall.verdict.is_blamed { 0 } else { shortfall.uncovered };
+        let until = run.at + sender.backoff(context);
+        self.schedule.set_places(context, sender, Places { count, is_stuck: true });
+        self.schedule.set_state(sender, State::BackingOff { until });
+        sender.stall.as_ref().map(|stall| context.now - stall.since)
     }
 
-    /// The slots to ask receipts for, now that the sender's first is said to be settled. Nobody says how
-    /// many more are, so it reaches further each time.
-    pub fn maybe_settled(&mut self, address: Address) -> Vec<Slot> {
+    /// The sender's first slot is said to be settled. Returns the slots to ask receipts for.
+    pub fn maybe_settled(&mut self, context: &mut Context, address: Address) -> Vec<Slot> {
         let Some(sender) = self.senders.get_mut(&address) else { return Vec::new() };
-        let reach = 1 << (2 * sender.settled_runs).min(10);
-        sender.settled_runs += 1;
-        sender.transfers.iter().take(reach).map(|pooled| pooled.signed.transfer.slot()).collect()
-    }
-
-    /// Lets go of every sender that is ready to go and cannot.
-    pub fn let_go_ready(&mut self, context: &mut Context, failure: &Failure) {
-        while let Some(address) = self.turns.ready.pop_front() {
-            self.let_go(context, address, failure);
+        let replays = sender.find_replays();
+        if replays.is_empty() {
+            return sender.slots_to_look_up();
         }
+
+        for slot in replays {
+            let pooled = self.take(context, slot, false, |_| true).expect("it was just found");
+            pooled.tickets().for_each(|ticket| context.unconfirm(ticket, slot, &Code::Pending.into()));
+        }
+        Vec::new()
     }
 
     fn let_go(&mut self, context: &mut Context, address: Address, failure: &Failure) {
-        let Some(mut sender) = self.senders.remove(&address) else { return };
+        let mut sender = self.senders.remove(&address).expect("only a sender in the pool is let go");
+        sender.take_back(context);
         sender.unstall(context);
-        let unknown = matches!(failure.code, Code::Pending | Code::Unavailable);
-        let rest = Failure::from(if unknown { failure.code } else { Code::MissingPredecessor });
-        for (at, pooled) in sender.transfers.iter().enumerate() {
+        self.schedule.forget(context, &mut sender);
+
+        let applies_to_all = matches!(failure.code, Code::Pending | Code::Unavailable | Code::Overloaded);
+        let of_the_rest = Failure::from(if applies_to_all { failure.code } else { Code::MissingPredecessor });
+        for (index, pooled) in sender.transfers.iter().enumerate() {
             context.clients.release(pooled.client, false);
-            let failure = if at == 0 { failure } else { &rest };
-            pooled.tickets().for_each(|it| context.unconfirm(it, pooled.signed.transfer.slot(), failure));
+            let failure = if index == 0 { failure } else { &of_the_rest };
+            pooled
+                .tickets()
+                .for_each(|ticket| context.unconfirm(ticket, pooled.signed.transfer.slot(), failure));
         }
-    }
-}
-
-impl Pooled {
-    /// The slot has been submitted again.
-    fn echo(&mut self, ticket: Ticket, signed: &SignedTransfer) -> Result<(), Unpooled> {
-        if self.signed.transfer != signed.transfer {
-            return Err(Unpooled::Rival(Box::new(self.signed)));
-        }
-        if self.tickets().all(|known| known != ticket) {
-            if self.echoes.len() == MAX_ECHOES {
-                return Err(Unpooled::Crowded);
-            }
-            self.echoes.push(ticket);
-        }
-        Ok(())
-    }
-}
-
-impl Sender {
-    fn find(&self, sequence: u64) -> Result<usize, usize> {
-        self.transfers.binary_search_by_key(&sequence, Pooled::sequence)
-    }
-
-    /// How many consecutive transfers its next run takes. One that keeps failing only probes.
-    fn run_length(&self) -> usize {
-        let limit = MAX_RUN >> self.stall.as_ref().map_or(0, |stall| (2 * stall.verdicts).min(8));
-        let sequences = self.transfers[0].sequence()..;
-        self.transfers.iter().zip(sequences).take(limit).take_while(|(it, at)| it.sequence() == *at).count()
-    }
-
-    /// Notes a verdict on its first transfer. Returns the reason to let it go, if the time has come.
-    fn judge(&mut self, context: &mut Context, verdict: &Verdict) -> Option<Failure> {
-        let stall = self.stall.as_mut()?;
-        stall.verdicts += 1;
-        if verdict.failure.code != Code::Pending {
-            stall.failure = verdict.failure.clone();
-        }
-        if verdict.blamed {
-            if let Some((client, count)) = stall.charged.take() {
-                context.clients.unstall(client, count);
-            }
-            let (client, count) = (self.transfers[0].client, self.transfers.len());
-            stall.charged = context.clients.stall(context.now, client, count).then_some((client, count));
-        }
-        let until = match stall.failure.code {
-            _ if verdict.blamed && stall.charged.is_none() => 0,
-            // More than `f` locks on another transfer leave this one no quorum, unless it has one already.
-            Code::Conflict if verdict.agreed && verdict.settled.is_empty() => 0,
-            Code::Pending => self.transfers[0].since + context.settings.pending_hold_ms,
-            _ => stall.since + context.settings.refused_hold_ms,
-        };
-        (context.now >= until).then(|| stall.failure.clone())
-    }
-
-    fn unstall(&mut self, context: &mut Context) {
-        if let Some((client, count)) = self.stall.take().and_then(|stall| stall.charged) {
-            context.clients.unstall(client, count);
-        }
-    }
-}
-
-impl Turns {
-    fn now(&mut self, address: Address, sender: &mut Sender) {
-        if std::mem::replace(&mut sender.turn, Turn::Ready) != Turn::Ready {
-            self.ready.push_back(address);
-        }
-    }
-
-    fn at(&mut self, address: Address, sender: &mut Sender, due: Millis) {
-        sender.turn = Turn::At(due);
-        self.later.insert((due, address));
     }
 }

@@ -32,18 +32,9 @@ impl Tally {
         self.votes.len()
     }
 
-    /// Counts a verified vote, unless a shortfall in it does not cut a run short. It replaces its voter's
-    /// last only if it covers all that that did, so a leaf that is covered stays covered.
+    /// Counts a voter's one verified vote, unless a shortfall in it does not cut a run short.
     pub fn add(&mut self, vote: Vote, refusals: Vec<Refusal>) {
         let Some(refused) = self.cut_off(&vote) else { return };
-        if let Some(at) = self.votes.iter().position(|(last, _)| last.voter == vote.voter) {
-            let last = &self.votes[at].0;
-            if vote.shortfalls.iter().any(|it| last.covers(it.run, it.accepted)) {
-                return;
-            }
-            self.cut_off(last).into_iter().flatten().flatten().for_each(|leaf| self.refused[leaf] -= 1);
-            self.votes.remove(at);
-        }
         refused.into_iter().flatten().for_each(|leaf| self.refused[leaf] += 1);
         self.votes.push((vote, refusals));
     }
@@ -54,7 +45,12 @@ impl Tally {
     }
 
     pub fn is_covered(&self, leaf: usize) -> bool {
-        self.votes.len() - self.refused(leaf) >= self.quorum
+        self.can_cover(leaf, self.votes.len())
+    }
+
+    /// Whether `leaf` would be covered if there were so many `votes`, and none of the new ones refused it.
+    pub fn can_cover(&self, leaf: usize, votes: usize) -> bool {
+        votes - self.refused(leaf) >= self.quorum
     }
 
     /// Who stopped exactly at `leaf`, and why.
@@ -64,21 +60,6 @@ impl Tally {
             let at = vote.shortfalls.binary_search_by_key(&run, |shortfall| shortfall.run).ok()?;
             (vote.shortfalls[at].accepted == offset).then(|| (vote.voter, &refusals[at]))
         })
-    }
-
-    /// Whose votes do not cover all of `leaves`.
-    pub fn refusers(&self, leaves: impl Iterator<Item = usize>) -> Vec<ValidatorId> {
-        let places: Vec<_> = leaves.map(|leaf| self.place(leaf)).collect();
-        let refuses = |vote: &&Vote| places.iter().any(|&(run, offset)| !vote.covers(run, offset));
-        self.votes.iter().map(|(vote, _)| vote).filter(refuses).map(|vote| vote.voter).collect()
-    }
-
-    /// For each leaf, whether it is refused by a vote that cuts fewer than `many` runs short.
-    pub fn refused_among_few(&self, many: usize) -> Vec<bool> {
-        let mut refused = vec![false; self.refused.len()];
-        let votes = self.votes.iter().map(|(vote, _)| vote).filter(|vote| vote.shortfalls.len() < many);
-        votes.filter_map(|vote| self.cut_off(vote)).flatten().for_each(|leaves| refused[leaves].fill(true));
-        refused
     }
 
     /// The votes that cover `leaf`, however few.

@@ -8,28 +8,24 @@ pub struct Verdict {
     /// The reason that `f + 1` validators gave, or a proved conflict, or else `Pending`.
     pub failure: Failure,
     /// Whether `f + 1` gave that reason.
-    pub agreed: bool,
+    pub is_agreed: bool,
     /// Whether `f + 1` refused, for any reasons but depth.
-    pub blamed: bool,
+    pub is_blamed: bool,
+    /// Whether any said that the run was longer than its sender's depth.
+    pub is_too_deep: bool,
     /// Who says that the slot is settled.
     pub settled: Vec<ValidatorId>,
-    /// Who says "not yet" although another accepted, or is not ready.
+    /// Who says "not yet" although another accepted.
     pub behind: Vec<ValidatorId>,
 }
 
 impl Verdict {
-    /// Judges `ours`, which is at `leaf`. Those that are `not_ready` gave no vote.
-    pub fn new(
-        network: &Network,
-        tally: &Tally,
-        leaf: usize,
-        ours: SignedTransfer,
-        not_ready: &[ValidatorId],
-    ) -> Self {
+    /// Judges `ours`, which is at `leaf`.
+    pub fn new(network: &Network, tally: &Tally, leaf: usize, ours: SignedTransfer) -> Self {
         let faults = network.faults();
         let accepted_somewhere = tally.votes() > tally.refused(leaf);
         let (mut codes, mut proof) = (Vec::new(), None);
-        let (mut settled, mut behind) = (Vec::new(), not_ready.to_vec());
+        let (mut settled, mut behind) = (Vec::new(), Vec::new());
         let mut too_deep = 0;
         for (voter, refusal) in tally.refusals(leaf) {
             let not_yet = match refusal {
@@ -64,8 +60,9 @@ impl Verdict {
         let failure = Failure { code, proof: proof.filter(|_| code == Code::Conflict) };
         Self {
             failure,
-            agreed: agreed.is_some(),
-            blamed: tally.refused(leaf) - too_deep > faults,
+            is_agreed: agreed.is_some(),
+            is_too_deep: too_deep > 0,
+            is_blamed: tally.refused(leaf) - too_deep > faults,
             settled,
             behind,
         }

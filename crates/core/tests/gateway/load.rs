@@ -4,6 +4,7 @@ use crate::{
     scripted::{Role, Scripted},
     world::{World, wallet},
 };
+use lantern_core::gateway::Settings;
 use lantern_protocol::{
     Millis, Reference, SignedBatch, SignedTransfer, Transfer,
     api::Code,
@@ -33,7 +34,14 @@ fn offer(world: &mut World, rate: u64, span: Millis) -> (u64, Millis) {
 
 /// The same, from so many `clients` between them.
 pub fn share(world: &mut World, clients: u64, rate: u64, span: Millis) -> (u64, Millis) {
-    let (before, each) = (world.confirmed.len(), rate / 100 / clients);
+    let before = world.confirmed.len();
+    offer_unmeasured(world, clients, rate, span);
+    let waits: Vec<_> = world.confirmed[before..].iter().map(|(_, wait)| *wait).collect();
+    (waits.len() as u64, p99(waits))
+}
+
+fn offer_unmeasured(world: &mut World, clients: u64, rate: u64, span: Millis) {
+    let each = rate / 100 / clients;
     for _ in 0..span / 10 {
         for turn in 0..clients {
             let first = world.now * 1_000 + turn * each;
@@ -41,15 +49,55 @@ pub fn share(world: &mut World, clients: u64, rate: u64, span: Millis) -> (u64, 
         }
         world.run(10);
     }
-    let mut waits: Vec<_> = world.confirmed[before..].iter().map(|(_, wait)| *wait).collect();
+}
+
+fn p99(mut waits: Vec<Millis>) -> Millis {
     waits.sort_unstable();
-    (waits.len() as u64, waits[waits.len() * 99 / 100])
+    waits[waits.len() * 99 / 100]
+}
+
+/// What came of an overload.
+#[derive(Debug)]
+pub struct Overload {
+    pub confirmed: u64,
+    /// From a batch's issue to each receipt, which is as long as validators' queues are.
+    pub voting_p99: Millis,
+    /// The longest wait of a wallet that came meanwhile to pay once.
+    pub slowest_wallet: Millis,
+}
+
+/// As [`share`], for a rate that cannot be carried. Its clients wait in the queue, and others must not.
+pub fn overload(world: &mut World, clients: u64, rate: u64, span: Millis) -> Overload {
+    const WALLETS_PAY: u64 = 7;
+    let before = world.confirmed.len();
+    let mut wallets = BTreeMap::new();
+    for _ in 0..span / 200 {
+        let payment = pay(world, world.now * 1_000 + 999..world.now * 1_000 + 1_000, WALLETS_PAY);
+        wallets.insert(payment[0].transfer.sender, world.now);
+        world.submit(0, 1_000 + world.now, payment);
+        offer_unmeasured(world, clients, rate, 200);
+    }
+
+    let mut slowest_wallet = 0;
+    for (transfer, wait) in &world.confirmed[before..] {
+        if wallets.remove(&transfer.sender).is_some() {
+            slowest_wallet = slowest_wallet.max(*wait);
+        }
+    }
+    slowest_wallet = wallets.values().map(|since| world.now - since).fold(slowest_wallet, Millis::max);
+
+    let own = world.confirmed[before..].iter().filter(|(transfer, _)| transfer.amount != WALLETS_PAY);
+    Overload {
+        confirmed: own.count() as u64,
+        voting_p99: p99(world.voting_times[before..].to_vec()),
+        slowest_wallet,
+    }
 }
 
 #[test]
 fn at_full_load_a_large_committee_gets_a_batch_every_eighty_milliseconds() {
     let mut world = World::new(100, 200);
-    world.cast(0..67, Role::Dark);
+    world.cast(0..33, Role::Dark);
     for _ in 0..150 {
         let first = world.now * 1_000;
         world.submit(0, 1, pay(&world, first..first + 125, 1));
@@ -99,14 +147,16 @@ fn slow_and_dark_validators_are_not_overload() {
     let mut world = World::new(7, 250);
     world.cast(0..1, Role::Dark);
     world.round_trips[1] = 2_000;
+    let window = world.gateways[0].load().1;
     let (_, p99) = offer(&mut world, 5_000, 3_000);
     assert!(p99 < 300 && world.codes().is_empty());
-    assert_eq!(world.gateways[0].load().1, 65_536);
+    assert!(world.gateways[0].load().1 >= window && !world.gateways[0].has_backlog());
 }
 
 #[test]
 fn at_three_times_capacity_it_refuses_the_excess_keeps_its_goodput_and_recovers() {
-    let mut world = World::new(4, 100);
+    // One client may hold half of the queue, which is then under a second's worth.
+    let mut world = World::with_settings(4, 100, Settings { max_queue: 4_400, ..Settings::default() });
     world.cost_us = 400;
     let onset = offer(&mut world, 7_500, 4_000);
     let steady = offer(&mut world, 7_500, 4_000);
@@ -118,6 +168,22 @@ fn at_three_times_capacity_it_refuses_the_excess_keeps_its_goodput_and_recovers(
     assert!(onset.0 >= 8_000 && steady.0 >= 8_000, "80% of 2,500 a second");
     assert!(steady.1 <= 1_000);
     assert!(after.1 <= 150 && world.codes().is_empty());
+}
+
+#[test]
+fn at_three_times_capacity_the_excess_waits_in_the_queue_and_others_do_not() {
+    let mut world = World::new(4, 100);
+    world.cost_us = 400;
+    let onset = overload(&mut world, 1, 7_500, 4_000);
+    let steady = overload(&mut world, 1, 7_500, 4_000);
+    world.give_up(1..2);
+    offer(&mut world, 1_500, 4_000);
+    let (_, p99) = offer(&mut world, 1_500, 1_000);
+
+    println!("capacity 2500/s: onset {onset:?}, steady {steady:?}, then p99 {p99}");
+    assert!(onset.confirmed >= 9_000 && steady.confirmed >= 9_000, "90% of 2,500 a second");
+    assert!(steady.voting_p99 <= 1_000 && steady.slowest_wallet <= 1_000);
+    assert!(p99 <= 150 && world.codes().is_empty());
 }
 
 #[test]
@@ -173,10 +239,10 @@ fn stall_beside(faulty: Role) -> World {
     world.cast(0..1, faulty);
     world.cost_us = 400;
     offer(&mut world, 1_700, 3_000);
-    assert!(world.gateways[0].takes_copies());
+    let window = world.gateways[0].load().1;
     world.stall(1, 2_000);
     offer(&mut world, 1_700, 2_500);
-    assert!(!world.gateways[0].takes_copies());
+    assert!(world.gateways[0].load().1 < window, "late votes narrow the window");
     // The backlog is 3,400, and 800 a second are spare.
     offer(&mut world, 1_700, 4_000);
     let (_, p99) = offer(&mut world, 1_700, 1_000);
@@ -187,7 +253,7 @@ fn stall_beside(faulty: Role) -> World {
         world.gateways[0].meter().batched
     );
     assert_eq!(world.confirmed.len(), 17_850);
-    assert!(p99 <= 300 && world.gateways[0].takes_copies());
+    assert!(p99 <= 300 && !world.gateways[0].has_backlog());
     world
 }
 
@@ -282,9 +348,10 @@ fn overload_beside(faulty: Role) {
     world.cast(0..1, faulty);
     world.laggard = (1, 400);
     offer(&mut world, 5_000, 10_000);
-    let (confirmed, p99) = offer(&mut world, 5_000, 4_000);
-    println!("laggard: {confirmed} in 4 s, p99 {p99}, {} batched", world.gateways[0].meter().batched);
-    assert!(confirmed >= 9_000 && p99 <= 1_000, "90% of 2,500 a second, before wallets try elsewhere");
+    let steady = overload(&mut world, 1, 5_000, 4_000);
+    println!("laggard: {steady:?}, {} batched", world.gateways[0].meter().batched);
+    assert!(steady.confirmed >= 9_000, "90% of 2,500 a second");
+    assert!(steady.voting_p99 <= 1_000 && steady.slowest_wallet <= 1_000);
 }
 
 #[test]
@@ -309,7 +376,7 @@ fn a_flood_of_unfunded_transfers_is_turned_away_and_others_do_not_notice() {
     world.cost_us = 20;
     for step in 0..400 {
         let mut flood = pay(&world, 1_000 * (step + 1)..1_000 * (step + 1) + 500, u64::MAX / 2);
-        world.gateways[0].admit(2, (0, 0), &mut flood);
+        world.admit(0, 2, &mut flood);
         world.submit(0, 2, flood);
         world.submit(0, 1, pay(&world, step..step + 1, 1));
         world.run(10);

@@ -1,12 +1,13 @@
 //! The gateway's rules against scripted validators, in virtual time. The simulator runs them against real
 //! ones; here each test can say exactly who lies, and how.
 
-mod appeals;
 mod asking;
+mod backlog;
 mod feed;
-mod hindrance;
+mod hidden_overload;
 mod load;
 mod overload;
 mod paying;
 mod scripted;
+mod stragglers;
 mod world;

@@ -22,7 +22,7 @@ fn no_payment_takes_twenty_seconds(mut upset: impl FnMut(&mut World, Millis)) {
             transfers.push(signed);
         }
         transfers.sort_by_key(|signed| Digest::of(&[&signed.signature.0, &step.to_le_bytes()]));
-        let refused = world.gateways[0].admit(1, (0, 0), &mut transfers);
+        let refused = world.admit(0, 1, &mut transfers);
         world.submit(0, 1, transfers);
         world.run(10);
         for Slot { sender, .. } in refused.into_iter().chain(world.unconfirmed.drain(..).map(|it| it.0)) {

@@ -94,23 +94,33 @@ fn refusals_by_f_validators_are_never_given_as_the_reason() {
 }
 
 #[test]
-fn a_batch_that_is_lost_is_issued_again() {
+fn a_batch_that_is_lost_is_sent_again() {
     let mut world = World::new(4, 20);
     world.cast(0..4, Role::Dark);
     world.submit(0, 1, many(&world, 5));
     world.run(100);
     world.cast(0..4, Role::Honest);
     world.run(3_000);
-    assert_eq!((world.confirmed.len(), world.gateways[0].meter().batches), (5, 2));
+    assert_eq!((world.confirmed.len(), world.gateways[0].meter().batches), (5, 1));
+    assert_eq!(world.requests().filter(|(_, request)| matches!(request, Request::Vote(_))).count(), 2);
 }
 
 #[test]
-fn without_a_quorum_of_links_it_says_so() {
-    let mut world = World::new(4, 20);
-    (0..2).for_each(|validator| world.input(0, Input::Link { validator, up: false }));
-    world.submit(0, 1, many(&world, 1));
-    world.run(2_100);
-    assert_eq!(world.codes(), [Code::Unavailable]);
+fn without_a_quorum_of_links_it_says_so_and_holds_the_transfer_for_their_return() {
+    for outage in [8_000, 31_000] {
+        let mut world = World::new(4, 20);
+        (0..2).for_each(|validator| world.input(0, Input::Link { validator, up: false }));
+        world.submit(0, 1, many(&world, 1));
+        world.run(2_100);
+        assert_eq!(world.gateways[0].validators().iter().filter(|view| view.reachable).count(), 2);
+        assert_eq!(world.gateways[0].meter().batches, 0, "nothing is locked at a minority");
+
+        world.run(outage - 2_100);
+        (0..2).for_each(|validator| world.input(0, Input::Link { validator, up: true }));
+        world.run(20);
+        let expected = if outage < 30_000 { (1, vec![]) } else { (0, vec![Code::Unavailable]) };
+        assert_eq!((world.confirmed.len(), world.codes()), expected);
+    }
 }
 
 #[test]

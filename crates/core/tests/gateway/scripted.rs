@@ -36,6 +36,8 @@ pub struct Scripted {
     pub keeps: bool,
     /// Whether it ever finishes a read.
     pub reads_out: bool,
+    /// The longest run that it accepts.
+    pub depth: u16,
     /// How long it says that its queue is.
     pub queue_ms: Millis,
     /// Receipts that it adds to every page of payments.
@@ -64,6 +66,7 @@ impl Scripted {
             remembers: true,
             keeps: true,
             reads_out: true,
+            depth: MAX_DEPTH,
             queue_ms: 0,
             stuffing: Vec::new(),
             incarnation: 0,
@@ -192,6 +195,7 @@ impl Scripted {
             let Account { next, balance, .. } = *self.account(sender);
             let lock = self.signed.get(&signed.transfer.slot()).copied();
             let refusal = match lock {
+                _ if offset == self.depth => Refusal::TooDeep { depth: self.depth },
                 Some(lock) if sequence < next && self.remembers && lock.transfer == signed.transfer => {
                     continue;
                 }
@@ -208,6 +212,10 @@ impl Scripted {
             return Some((offset, refusal));
         }
         None
+    }
+
+    pub fn locks(&self) -> usize {
+        self.signed.len()
     }
 
     pub fn lock(&mut self, signed: SignedTransfer) {

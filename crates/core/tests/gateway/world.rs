@@ -8,7 +8,12 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc};
 enum Packet {
     Ask(usize, ValidatorId, Ask),
     Answer(usize, ValidatorId, Answer),
+    /// For this gateway, from the other.
+    Sibling(usize, SiblingMessage),
 }
+
+const EPOCH: Millis = 1_800_000_000_000;
+const BETWEEN_GATEWAYS: Millis = 38;
 
 pub struct World {
     pub network: Arc<Network>,
@@ -27,12 +32,16 @@ pub struct World {
     pub sheds: bool,
     /// An honest one that keeps up, with a queue of this length. Its round trip includes that.
     pub standing: (usize, Millis),
+    /// Whether all that the gateways tell each other is lost.
+    pub are_siblings_cut: bool,
     busy_until_us: Vec<u64>,
     packets: BTreeMap<(Millis, usize), Packet>,
     sent: usize,
     submitted: BTreeMap<Slot, Millis>,
     /// Each verified receipt, and how long it took.
     pub confirmed: Vec<(Transfer, Millis)>,
+    /// For each of those, how long its batch took.
+    pub voting_times: Vec<Millis>,
     pub unconfirmed: Vec<(Slot, Failure)>,
     /// Every effect but those two.
     pub effects: Vec<Effect>,
@@ -46,6 +55,10 @@ pub fn wallet(number: u64) -> SecretKey {
 
 impl World {
     pub fn new(size: ValidatorId, round_trip: Millis) -> Self {
+        Self::with_settings(size, round_trip, Settings::default())
+    }
+
+    pub fn with_settings(size: ValidatorId, round_trip: Millis, settings: Settings) -> Self {
         let member = |id| Member { name: format!("v{id}"), key: validator_key(id).address() };
         let genesis = Genesis {
             version: Genesis::VERSION,
@@ -60,7 +73,7 @@ impl World {
         };
         let network = Arc::new(Network::new(genesis).unwrap());
         let mut world = Self {
-            gateways: [1, 2].map(|seed| Gateway::new(network.clone(), Settings::default(), seed)),
+            gateways: [1, 2].map(|seed| Gateway::new(network.clone(), settings.clone(), seed)),
             validators: (0..size).map(|id| Scripted::new(network.clone(), id)).collect(),
             round_trips: vec![round_trip; size.into()],
             cost_us: 0,
@@ -75,10 +88,15 @@ impl World {
             sent: 0,
             submitted: BTreeMap::new(),
             confirmed: Vec::new(),
+            voting_times: Vec::new(),
+            are_siblings_cut: false,
             unconfirmed: Vec::new(),
             effects: Vec::new(),
             last: None,
         };
+        if settings.siblings > 0 {
+            (0..2).for_each(|gateway| world.input(gateway, Input::SiblingLink { sibling: 0, up: true }));
+        }
         world.run(1_500);
         world.effects.clear();
         world
@@ -104,11 +122,30 @@ impl World {
         Transfer { sender: key.address(), sequence, recipient, amount, reference }.sign(&self.network, &key)
     }
 
+    /// What a driver does before it checks signatures. Returns the slots that were refused.
+    pub fn admit(
+        &mut self,
+        gateway: usize,
+        client: Client,
+        transfers: &mut Vec<SignedTransfer>,
+    ) -> Vec<Slot> {
+        let time = self.time();
+        self.gateways[gateway].admit(time, client, client, Checking::default(), transfers)
+    }
+
     /// Submits as `client`, whose number is also its ticket.
     pub fn submit(&mut self, gateway: usize, client: Client, transfers: Vec<SignedTransfer>) {
         self.submitted.extend(transfers.iter().map(|signed| (signed.transfer.slot(), self.now)));
         let transfers = transfers.verified(&self.network).unwrap();
         self.input(gateway, Input::Submit { client, ticket: client, transfers });
+    }
+
+    /// The first gateway's `clients` stop waiting for all that they have submitted.
+    pub fn give_up(&mut self, clients: Range<Client>) {
+        let slots: Vec<_> = self.submitted.keys().copied().collect();
+        for ticket in clients {
+            self.gateways[0].handle(self.time(), Input::Withdraw { ticket, slots: slots.clone() });
+        }
     }
 
     pub fn call(&mut self, call: Call) -> Result<Response, Failure> {
@@ -136,6 +173,7 @@ impl World {
             while let Some(entry) = self.packets.first_entry().filter(|entry| entry.key().0 <= self.now) {
                 match entry.remove() {
                     Packet::Ask(gateway, to, ask) => self.serve(gateway, to, ask),
+                    Packet::Sibling(gateway, message) => self.input(gateway, Input::Sibling(0, message)),
                     Packet::Answer(gateway, from, answer) => {
                         self.input(gateway, Input::Answer(from, answer.verified(&self.network).unwrap()));
                     }
@@ -165,7 +203,7 @@ impl World {
     }
 
     fn time(&self) -> Time {
-        Time { wall: 1_800_000_000_000 + self.now, steady: self.now }
+        Time { wall: EPOCH + self.now, steady: self.now }
     }
 
     fn serve(&mut self, gateway: usize, validator: ValidatorId, ask: Ask) {
@@ -196,7 +234,13 @@ impl World {
                     let timed =
                         |it: &Inclusion| (it.transfer, self.now - self.submitted[&it.transfer.slot()]);
                     self.confirmed.extend(bundle.inclusions.iter().map(timed));
+                    let voting_time = EPOCH + self.now - bundle.certificate.header.issued;
+                    self.voting_times.extend(bundle.inclusions.iter().map(|_| voting_time));
                     self.last = Some(bundle);
+                }
+                Effect::Tell { .. } if self.are_siblings_cut => {}
+                Effect::Tell { message, .. } => {
+                    self.post(self.now + BETWEEN_GATEWAYS, Packet::Sibling(1 - gateway, message));
                 }
                 Effect::Unconfirmed { slots, failure, .. } => {
                     self.unconfirmed.extend(slots.into_iter().map(|slot| (slot, failure.clone())));

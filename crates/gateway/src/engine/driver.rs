@@ -8,7 +8,9 @@ use super::{
 use crate::{Settings, problem::retry_after_ms};
 use lantern_core::{
     Time,
-    gateway::{Call, Client, Cursor, Effect, Failure, Gateway, Input, Response, Ticket},
+    gateway::{
+        Call, Client, Cursor, Effect, Failure, Gateway, Input, Response, SiblingId, SiblingMessage, Ticket,
+    },
 };
 use lantern_net::{Frame, Grant, Link};
 use lantern_protocol::{
@@ -38,10 +40,10 @@ pub enum Message {
         client: Client,
         ticket: Ticket,
         transfers: Vec<SignedTransfer>,
-        is_copy: bool,
         sink: Option<Sink>,
         room: Room,
     },
+    Withdraw(Ticket, Vec<Slot>, Option<Room>),
     Call {
         client: Client,
         ticket: Ticket,
@@ -62,6 +64,8 @@ pub enum Message {
     Checked(Findings),
     Answer(ValidatorId, Verified<Answer>, Grant),
     Link(ValidatorId, bool),
+    Sibling(SiblingId, SiblingMessage, Grant),
+    SiblingLink(SiblingId, bool),
     Snapshot(oneshot::Sender<Snapshot>, Room),
     Caught(Box<DoubleVote>),
     Stop,
@@ -78,6 +82,7 @@ pub enum Sink {
 pub struct Driver {
     gateway: Gateway,
     links: Vec<Link>,
+    siblings: Vec<Link>,
     padding: Padding,
     intake: Intake,
     watch: Watch,
@@ -87,12 +92,19 @@ pub struct Driver {
 }
 
 impl Driver {
-    pub fn new(network: Arc<Network>, settings: Settings, links: Vec<Link>, inbox: Sender<Message>) -> Self {
+    pub fn new(
+        network: Arc<Network>,
+        settings: Settings,
+        links: Vec<Link>,
+        siblings: Vec<Link>,
+        inbox: Sender<Message>,
+    ) -> Self {
         let started = Instant::now();
         let mut driver = Self {
             padding: Padding::new(settings.padding_kib),
             gateway: Gateway::new(network.clone(), settings, rand::random()),
             links,
+            siblings,
             intake: Intake::new(network.clone(), inbox),
             watch: Watch::new(network.clone()),
             sinks: HashMap::with_hasher(ahash::RandomState::with_seed(rand::random::<u64>() as usize)),
@@ -130,10 +142,11 @@ impl Driver {
         match message {
             Message::Open(ticket, sink) => drop(self.sinks.insert(ticket, sink)),
             Message::Close(ticket) => drop(self.sinks.remove(&ticket)),
-            Message::Submit { client, ticket, transfers, is_copy, sink, room: _room } => {
+            Message::Submit { client, ticket, transfers, sink, room: _room } => {
                 self.sinks.extend(sink.map(|sink| (ticket, sink)));
-                self.admit(Submission { client, ticket, transfers }, is_copy);
+                self.admit(Submission { client, ticket, transfers });
             }
+            Message::Withdraw(ticket, slots, _room) => self.input(Input::Withdraw { ticket, slots }),
             Message::Call { client, ticket, call, sink, room: _room } => {
                 self.sinks.insert(ticket, Sink::Once(sink));
                 self.input(Input::Call { client, ticket, call });
@@ -152,12 +165,14 @@ impl Driver {
                 self.input(Input::Unsubscribe(ticket));
             }
             Message::Checked(findings) => {
-                for Checked { client, ticket, valid, forged, .. } in self.intake.finish(self.now.0, findings)
+                for Checked { client, ticket, valid, forged, refused, .. } in
+                    self.intake.finish(self.now.0, findings)
                 {
                     valid
                         .into_iter()
                         .for_each(|transfers| self.input(Input::Submit { client, ticket, transfers }));
                     self.unconfirmed(ticket, forged, Code::Invalid.into());
+                    self.unconfirmed(ticket, refused, Code::Overloaded.into());
                 }
             }
             Message::Answer(from, answer, _share) => self.input(Input::Answer(from, answer)),
@@ -165,6 +180,8 @@ impl Driver {
                 self.input(Input::Link { validator, up });
                 self.padding.set_link(validator, up);
             }
+            Message::Sibling(from, message, _grant) => self.input(Input::Sibling(from, message)),
+            Message::SiblingLink(sibling, up) => self.input(Input::SiblingLink { sibling, up }),
             Message::Snapshot(sink, _room) => drop(sink.send(self.watch.snapshot(self.now.0, &self.gateway))),
             Message::Caught(proof) => self.watch.catch(*proof),
             Message::Stop => {}
@@ -172,16 +189,17 @@ impl Driver {
     }
 
     /// Refuses what there is no room for before any signature is checked, so that refusing is cheap.
-    fn admit(&mut self, mut submission: Submission, is_copy: bool) {
+    fn admit(&mut self, mut submission: Submission) {
         let Submission { client, ticket, ref mut transfers } = submission;
         let slot = |signed: SignedTransfer| signed.transfer.slot();
         let malformed =
             transfers.extract_if(.., |it| it.transfer.check_fields().is_err()).map(slot).collect();
         self.unconfirmed(ticket, malformed, Code::Invalid.into());
-        let room =
-            if is_copy && !self.gateway.takes_copies() { 0 } else { self.intake.room(self.now.0, client) };
-        let mut refused: Vec<_> = transfers.drain(room.min(transfers.len())..).map(slot).collect();
-        refused.extend(self.gateway.admit(client, self.intake.checking(client), transfers));
+
+        let mut refused =
+            self.gateway.admit(self.now.1, client, ticket, self.intake.checking(client), transfers);
+        let room = self.intake.room(self.now.0, client).min(transfers.len());
+        refused.extend(transfers.drain(room..).map(slot));
         self.unconfirmed(ticket, refused, Code::Overloaded.into());
         if !transfers.is_empty() {
             self.intake.push(self.now.0, submission);
@@ -204,6 +222,7 @@ impl Driver {
                     to.into_iter()
                         .for_each(|validator| send(&self.links[usize::from(validator)], frame.clone()));
                 }
+                Effect::Tell { to, message } => self.siblings[to].send(Frame::new(&message)),
                 Effect::Confirmed { ticket, bundle } => self.confirmed(ticket, bundle),
                 Effect::Unconfirmed { ticket, slots, failure } => self.unconfirmed(ticket, slots, failure),
                 Effect::Answered { ticket, result } => match (self.sinks.remove(&ticket), result) {

@@ -1,12 +1,13 @@
 //! Checking senders' signatures, many clients' at once.
 //!
-//! Whatever arrives while the checkers are busy is checked together, which is four times cheaper. When a
+//! Whatever arrives while the checkers are busy is checked together, which is four times cheaper. Clients take
+//! turns to fill a group, so one that sends more than the gateway's cores can check delays only itself. When a
 //! group fails, halving it finds the submissions at fault, and their clients become *suspects*. For a while
 //! all that a suspect sends is checked alone, in a lane that gets a tenth of one core. So a forger spoils
 //! one group, and after that delays only itself and other forgers.
 
 use super::driver::Message;
-use lantern_core::gateway::{Client, Ticket};
+use lantern_core::gateway::{Checking, Client, Ticket};
 use lantern_protocol::{MAX_BATCH, Network, SignedTransfer, Slot, Verified, Verify};
 use std::{
     collections::{HashMap, VecDeque},
@@ -21,8 +22,10 @@ const GROUP: usize = 1_024;
 /// Another checker starts only for this many, or groups would stay small.
 const WORTH_A_THREAD: usize = 256;
 
-/// Past this wait the gateway's own cores are the limit, and only light clients are admitted.
-const BACKLOG: Duration = Duration::from_millis(150);
+/// The most transfers that one client adds to a group in one turn.
+const TURN: usize = 256;
+
+/// The most transfers that one suspect may have waiting, and that are checked alone at a time.
 const LIGHT: usize = 64;
 
 const SUSPECT_FOR: Duration = Duration::from_secs(10);
@@ -35,6 +38,7 @@ pub struct Submission {
 }
 
 /// What became of a submission.
+#[derive(Default)]
 pub struct Checked {
     pub client: Client,
     pub ticket: Ticket,
@@ -42,6 +46,8 @@ pub struct Checked {
     pub count: usize,
     pub valid: Vec<Verified<Vec<SignedTransfer>>>,
     pub forged: Vec<Slot>,
+    /// Those that were not checked, because their client turned out to be a forger.
+    pub refused: Vec<Slot>,
 }
 
 /// What a checker found.
@@ -60,7 +66,9 @@ pub struct Intake {
     inbox: Sender<Message>,
     threads: usize,
     running: usize,
-    queue: VecDeque<(Instant, Submission)>,
+    /// Each client's pieces of submissions that wait, and the order in which those clients take turns.
+    lines: HashMap<Client, VecDeque<Submission>>,
+    turns: VecDeque<Client>,
     queued: usize,
     /// How many transfers each client has here, and their sum.
     held: (HashMap<Client, usize>, usize),
@@ -80,7 +88,8 @@ impl Intake {
             inbox,
             threads: (cores / 2).clamp(1, 8),
             running: 0,
-            queue: VecDeque::new(),
+            lines: HashMap::new(),
+            turns: VecDeque::new(),
             queued: 0,
             held: Default::default(),
             suspects: HashMap::new(),
@@ -90,51 +99,70 @@ impl Intake {
         }
     }
 
-    /// How many transfers are being checked: everyone's, and `client`'s.
-    pub fn checking(&self, client: Client) -> (usize, usize) {
-        (self.held.1.saturating_sub(self.in_lane), self.held.0.get(&client).copied().unwrap_or(0))
+    /// How many transfers are being checked.
+    pub fn checking(&self, client: Client) -> Checking {
+        Checking { all: self.held.1 - self.in_lane, own: self.held.0.get(&client).copied().unwrap_or(0) }
     }
 
-    /// How many more of `client`'s transfers can be checked soon.
+    /// How many more of `client`'s transfers may wait here. For all but suspects, the pool's room is the limit.
     pub fn room(&self, now: Instant, client: Client) -> usize {
-        let light = LIGHT.saturating_sub(self.checking(client).1);
-        if self.is_suspect(now, client) {
-            light.min(MAX_BATCH.saturating_sub(self.in_lane))
-        } else if self.queue.front().is_some_and(|(since, _)| now > *since + BACKLOG) {
-            light
-        } else {
-            usize::MAX
+        if !self.is_suspect(now, client) {
+            return usize::MAX;
         }
+        LIGHT.saturating_sub(self.checking(client).own).min(MAX_BATCH.saturating_sub(self.in_lane))
     }
 
     pub fn push(&mut self, now: Instant, submission: Submission) {
-        let count = submission.transfers.len();
-        *self.held.0.entry(submission.client).or_default() += count;
-        self.held.1 += count;
-        if self.is_suspect(now, submission.client) {
-            self.sideline(submission);
-        } else {
-            self.queued += count;
-            self.queue.push_back((now, submission));
+        let Submission { client, ticket, ref transfers } = submission;
+        *self.held.0.entry(client).or_default() += transfers.len();
+        self.held.1 += transfers.len();
+        if self.is_suspect(now, client) {
+            return self.sideline(submission);
         }
+
+        self.queued += transfers.len();
+        let line = self.lines.entry(client).or_insert_with(|| {
+            self.turns.push_back(client);
+            VecDeque::new()
+        });
+        line.extend(transfers.chunks(TURN).map(|piece| Submission {
+            client,
+            ticket,
+            transfers: piece.to_vec(),
+        }));
+    }
+
+    /// Takes a group's worth of transfers, from each client in turn.
+    fn next_group(&mut self) -> Vec<Submission> {
+        let mut group = Vec::new();
+        let mut count = 0;
+        while count < GROUP
+            && let Some(client) = self.turns.pop_front()
+        {
+            let line = self.lines.get_mut(&client).expect("a client with a turn has a line");
+            let end_of_turn = count + TURN;
+            while count < end_of_turn
+                && let Some(piece) = line.pop_front()
+            {
+                count += piece.transfers.len();
+                group.push(piece);
+            }
+
+            if line.is_empty() {
+                self.lines.remove(&client);
+            } else {
+                self.turns.push_back(client);
+            }
+        }
+        self.queued -= count;
+        group
     }
 
     /// Starts whatever checks can start. Returns when to call again, if no message will prompt that.
     pub fn dispatch(&mut self, now: Instant) -> Option<Instant> {
         while self.running < self.threads && self.queued >= if self.running == 0 { 1 } else { WORTH_A_THREAD }
         {
-            let (mut group, mut count) = (Vec::new(), 0);
-            while count < GROUP
-                && let Some((_, submission)) = self.queue.pop_front()
-            {
-                self.queued -= submission.transfers.len();
-                if self.is_suspect(now, submission.client) {
-                    self.sideline(submission);
-                } else {
-                    count += submission.transfers.len();
-                    group.push(submission);
-                }
-            }
+            let group = self.next_group();
             self.running += 1;
             self.spawn(|network, findings| check_together(network, group, findings));
         }
@@ -153,19 +181,24 @@ impl Intake {
         self.lane_free.filter(|_| !self.lane.is_empty())
     }
 
-    pub fn finish(&mut self, now: Instant, findings: Findings) -> Vec<Checked> {
+    pub fn finish(&mut self, now: Instant, mut findings: Findings) -> Vec<Checked> {
         match findings.alone {
             Some(took) => self.lane_free = Some(now + 9 * took),
             None => self.running -= 1,
         }
+
+        let forged = findings.checked.iter().filter(|checked| !checked.forged.is_empty());
+        let mut forgers: Vec<_> = forged.map(|checked| checked.client).collect();
         for submission in findings.spoiled {
-            self.suspect(now, submission.client);
+            forgers.push(submission.client);
             self.sideline(submission);
         }
-        for Checked { client, count, forged, .. } in &findings.checked {
-            if !forged.is_empty() {
-                self.suspect(now, *client);
-            }
+        for client in forgers {
+            self.suspect(now, client);
+            findings.checked.extend(self.refuse_line(client));
+        }
+
+        for Checked { client, count, .. } in &findings.checked {
             self.held.1 -= count;
             let own = self.held.0.get_mut(client).expect("it was counted when it came");
             *own -= count;
@@ -174,6 +207,19 @@ impl Intake {
             }
         }
         findings.checked
+    }
+
+    /// Turns away what a new suspect still has waiting, which would take the suspects' lane minutes to check.
+    fn refuse_line(&mut self, client: Client) -> Vec<Checked> {
+        let Some(line) = self.lines.remove(&client) else { return Vec::new() };
+        self.turns.retain(|other| *other != client);
+
+        let refuse = |Submission { ticket, transfers, .. }| {
+            self.queued -= transfers.len();
+            let refused = transfers.iter().map(|signed| signed.transfer.slot()).collect();
+            Checked { client, ticket, count: transfers.len(), refused, ..Checked::default() }
+        };
+        line.into_iter().map(refuse).collect()
     }
 
     fn is_suspect(&self, now: Instant, client: Client) -> bool {
@@ -214,7 +260,7 @@ fn check_together(network: &Network, mut group: Vec<Submission>, findings: &mut 
                     ticket,
                     count: transfers.len(),
                     valid,
-                    forged: Vec::new(),
+                    ..Checked::default()
                 });
             }
             findings.checked[first..].reverse();
@@ -226,8 +272,8 @@ fn check_together(network: &Network, mut group: Vec<Submission>, findings: &mut 
                     client: *client,
                     ticket: *ticket,
                     count: 1,
-                    valid: Vec::new(),
                     forged,
+                    ..Checked::default()
                 });
             }
             [_] => findings.spoiled.append(&mut group),
@@ -258,6 +304,7 @@ fn check_alone(
         count: transfers.len(),
         valid,
         forged,
+        refused: Vec::new(),
     });
     findings.alone = Some(started.elapsed());
 }

@@ -7,12 +7,13 @@ mod driver;
 mod intake;
 mod links;
 mod padding;
+mod siblings;
 mod watch;
 
 pub(crate) use watch::Snapshot;
 
 use crate::{
-    Settings,
+    Settings, Sibling,
     problem::{explain, problem},
 };
 use driver::{Driver, Message, Sink};
@@ -45,7 +46,6 @@ const UNREAD: (usize, usize) = (1 << 16, 256);
 pub struct Engine {
     shared: Arc<Shared>,
     client: Client,
-    is_copy: bool,
 }
 
 struct Shared {
@@ -66,11 +66,12 @@ impl Drop for Shared {
 
 impl Engine {
     /// Dials `validators` (each `host:port`, in order of id) on the current tokio runtime, as the holder
-    /// of `key` or as a stranger.
+    /// of `key` or as a stranger. It dials its `siblings` too.
     pub fn start(
         network: Arc<Network>,
         validators: &[String],
         key: Option<&SecretKey>,
+        siblings: &[Sibling],
         settings: Settings,
     ) -> io::Result<Self> {
         if validators.len() != network.size() {
@@ -78,12 +79,14 @@ impl Engine {
         }
         let (inbox, messages) = std::sync::mpsc::channel();
         let links = links::dial(&network, validators, key, &inbox);
-        let driver = Driver::new(network.clone(), settings, links, inbox.clone());
+        let settings = Settings { siblings: siblings.len(), ..settings };
+        let siblings = siblings::dial(siblings, key, &inbox);
+        let driver = Driver::new(network.clone(), settings, links, siblings, inbox.clone());
         let caught = driver.caught();
         std::thread::Builder::new().name("gateway".into()).spawn(move || driver.run(&messages))?;
         let (room, checking) = (Arc::new(Semaphore::new(INBOX)), Arc::new(Semaphore::new(1)));
         let shared = Shared { network, inbox, room, checking, tickets: AtomicU64::new(0), caught };
-        Ok(Self { shared: Arc::new(shared), client: 0, is_copy: false })
+        Ok(Self { shared: Arc::new(shared), client: 0 })
     }
 
     /// A handle whose requests are charged to `client`.
@@ -91,9 +94,14 @@ impl Engine {
         Self { client, ..self.clone() }
     }
 
-    /// A handle whose transfers are, or are not, copies of what another gateway is still trying.
-    pub fn for_copies(self, is_copy: bool) -> Self {
-        Self { is_copy, ..self }
+    /// Hears `siblings` on `listener`, as the holder of `key`, until the future is dropped.
+    pub(crate) fn hear_siblings(
+        &self,
+        listener: tokio::net::TcpListener,
+        siblings: &[Sibling],
+        key: SecretKey,
+    ) -> impl Future<Output = ()> + use<> {
+        siblings::listen(listener, siblings.into(), key, self.shared.inbox.clone())
     }
 
     /// The network.
@@ -101,7 +109,8 @@ impl Engine {
         &self.shared.network
     }
 
-    /// Gets a receipt for `signed`. Sending it again never pays twice.
+    /// Gets a receipt for `signed`. Sending it again never pays twice. Dropping the future withdraws it
+    /// from the queue, though it may be confirmed all the same.
     pub async fn pay(&self, signed: SignedTransfer) -> Result<Receipt, Problem> {
         signed.transfer.check_fields().map_err(invalid)?;
         let (sink, result) = oneshot::channel();
@@ -110,11 +119,15 @@ impl Engine {
             client,
             ticket,
             transfers: vec![signed],
-            is_copy: self.is_copy,
             sink: Some(Sink::Once(sink)),
             room,
         });
-        match wait(result).await? {
+
+        let mut waiting = Waiting { engine: self, ticket, slot: Some(signed.transfer.slot()) };
+        let outcome = wait(result).await;
+        waiting.slot = None;
+
+        match outcome? {
             Response::Receipt(receipt) => Ok(*receipt),
             other => unreachable!("a payment ended in {other:?}"),
         }
@@ -240,6 +253,24 @@ impl Engine {
     }
 }
 
+/// Withdraws a lone payment whose caller has stopped waiting.
+struct Waiting<'a> {
+    engine: &'a Engine,
+    ticket: Ticket,
+    /// `None` once it has an outcome.
+    slot: Option<Slot>,
+}
+
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        if let Some(slot) = self.slot {
+            // These need no room in the inbox, since each follows a submission that had some.
+            self.engine.send(Message::Withdraw(self.ticket, vec![slot], None));
+            self.engine.send(Message::Close(self.ticket));
+        }
+    }
+}
+
 async fn wait<T>(result: oneshot::Receiver<Result<T, Failure>>) -> Result<T, Problem> {
     result.await.map_err(|_| stopped())?.map_err(explain)
 }
@@ -280,11 +311,18 @@ pub struct Submitter {
 }
 
 impl Submitter {
-    /// Submits transfers. Each ends in an outcome; one that is sent again before that shares it.
-    pub async fn submit(&self, StreamRequest { transfers, .. }: StreamRequest) {
-        let (client, ticket, is_copy) = (self.engine.client, self.ticket, self.engine.is_copy);
-        let room = self.engine.room(transfers.len().clamp(1, INBOX)).await;
-        self.engine.send(Message::Submit { client, ticket, transfers, is_copy, sink: None, room });
+    /// Submits and withdraws transfers. Each that is not withdrawn ends in an outcome, and one that is sent
+    /// again before that shares it.
+    pub async fn submit(&self, StreamRequest { transfers, withdrawn }: StreamRequest) {
+        let Self { ref engine, ticket } = *self;
+        if !transfers.is_empty() {
+            let room = engine.room(transfers.len().min(INBOX)).await;
+            engine.send(Message::Submit { client: engine.client, ticket, transfers, sink: None, room });
+        }
+        if !withdrawn.is_empty() {
+            let room = engine.room(withdrawn.len().min(INBOX)).await;
+            engine.send(Message::Withdraw(ticket, withdrawn, Some(room)));
+        }
     }
 }
 

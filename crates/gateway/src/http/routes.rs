@@ -5,17 +5,13 @@ use super::{
     openapi::{NoReceipt, Problems, Unconfirmed},
 };
 use crate::problem::problem;
-use axum::{
-    Json,
-    body::Bytes,
-    extract::{self, Path},
-};
+use axum::{Json, body::Bytes, extract::Path};
 use lantern_protocol::{
     Address, Genesis, Query, ReadProof, Receipt, Signed, SignedTransfer, Slot, Transfer, UndecidedPage,
     api::{AccountView, Code, Delivered, NetworkStatus, UndecidedQuery},
 };
-use serde::{Deserialize, Serialize};
-use utoipa::{IntoParams, ToSchema};
+use serde::Serialize;
+use utoipa::ToSchema;
 
 /// Room for a receipt in which a third of the committee cut every run short.
 pub const RECEIPT_LIMIT: usize = 2 << 20;
@@ -43,30 +39,16 @@ pub async fn status(Charged(engine): Charged) -> Reply<NetworkStatus> {
     Ok(Json(engine.status().await?))
 }
 
-/// How transfers are sent.
-#[derive(Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
-pub struct Sending {
-    /// Another gateway is still trying the same. If the validators are slow from here too, a copy would only
-    /// add to their work, and is refused as `overloaded`.
-    #[serde(default)]
-    pub copy: bool,
-}
-
 /// Pay
 ///
-/// Waits for the receipt. Sending the same transfer again, to any gateway, returns a receipt and never pays
-/// twice. Status 202 means that the outcome is still open: send the same transfer again.
+/// Waits for the receipt, which in a backlog may take up to 30 s. Sending the same transfer again, to any gateway,
+/// returns a receipt and never pays twice. Status 202 means that the outcome is still open: send it again.
 #[utoipa::path(
-    post, path = "/v1/transfers", params(Sending), request_body = SignedTransfer,
+    post, path = "/v1/transfers", request_body = SignedTransfer,
     responses((status = 200, description = "The transfer is final", body = Receipt), Unconfirmed, Problems),
 )]
-pub async fn pay(
-    Charged(engine): Charged,
-    Valid(extract::Query(Sending { copy })): Valid<extract::Query<Sending>>,
-    Body(signed): Body<SignedTransfer>,
-) -> Reply<Receipt> {
-    Ok(Json(engine.for_copies(copy).pay(signed).await?))
+pub async fn pay(Charged(engine): Charged, Body(signed): Body<SignedTransfer>) -> Reply<Receipt> {
+    Ok(Json(engine.pay(signed).await?))
 }
 
 /// Deliver a receipt

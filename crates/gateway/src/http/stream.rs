@@ -4,15 +4,11 @@
 //! the client by the byte until it is written, so a client that stops reading is cut off.
 
 use super::{
-    extract::{Charged, Fault, Valid},
+    extract::{Charged, Fault},
     openapi::Problems,
-    routes::Sending,
 };
 use crate::{Engine, Outcomes, Submitter};
-use axum::{
-    extract::{Query, Request},
-    response::Response,
-};
+use axum::{extract::Request, response::Response};
 use lantern_http::websocket::{self, Close, Receiver, Sender};
 use lantern_protocol::{MAX_BATCH, Transfer, api::StreamRequest, encode};
 
@@ -28,15 +24,11 @@ const ENDED: Close = Close { code: 1013, reason: "the gateway has ended this str
 /// gateway sends outcomes, in any order: a bundle of receipts, or the slots that it has let go of and why.
 /// `docs/protocol.md` gives the bytes.
 #[utoipa::path(
-    get, path = "/v1/stream", operation_id = "stream", params(Sending),
+    get, path = "/v1/stream", operation_id = "stream",
     responses((status = 101, description = "It is open"), Problems),
 )]
-pub async fn open(
-    Charged(engine): Charged,
-    Valid(Query(Sending { copy })): Valid<Query<Sending>>,
-    request: Request,
-) -> Result<Response, Fault> {
-    let session = move |receiver, sender| serve(engine.for_copies(copy), receiver, sender);
+pub async fn open(Charged(engine): Charged, request: Request) -> Result<Response, Fault> {
+    let session = move |receiver, sender| serve(engine, receiver, sender);
     websocket::accept(request, MAX_MESSAGE, session).map_err(Fault::invalid)
 }
 

@@ -116,6 +116,7 @@ impl World {
                 Effect::Payments { ticket, event } => readers.hear_payments(scene, ticket, event),
                 Effect::Caught(_) => scene.cluster.reach("caught_double_vote"),
                 Effect::Send { .. } => unreachable!("gateways send their own asks"),
+                Effect::Tell { .. } => unreachable!("these gateways have no siblings"),
             }
         }
     }

@@ -1,11 +1,10 @@
 //! Liars that hide an overload, and clients that feign one. `load` has the plainest cases.
 
 use crate::{
-    load::{pay, share},
+    load::{overload, pay, share},
     scripted::Role,
     world::World,
 };
-use lantern_protocol::api::Code;
 use std::ops::Range;
 
 #[test]
@@ -16,9 +15,10 @@ fn a_hidden_overload_is_found_after_a_calm_spell_and_among_several_clients_and_t
         world.laggard = (1, 400);
         share(&mut world, clients, 1_500, 4_000);
         share(&mut world, clients, 5_000, 10_000);
-        let (confirmed, p99) = share(&mut world, clients, 5_000, 4_000);
-        println!("{liar:?}, {clients} clients: {confirmed} in 4 s, p99 {p99}");
-        assert!(confirmed >= 9_000 && p99 <= 1_000);
+        let steady = overload(&mut world, clients, 5_000, 4_000);
+        println!("{liar:?}, {clients} clients: {steady:?}");
+        assert!(steady.confirmed >= 9_000 && steady.voting_p99 <= 1_000 && steady.slowest_wallet <= 1_000);
+        world.give_up(1..1 + clients);
         share(&mut world, clients, 1_500, 4_000);
         world.unconfirmed.clear();
         let (_, p99) = share(&mut world, clients, 1_500, 1_000);
@@ -50,7 +50,8 @@ fn a_client_that_feigns_one_with_half_of_all_runs_throttles_only_itself() {
     (world.round_trips[0], world.boaster) = (1_500, (0, 3_000));
     none_is_turned_away(&mut world, 2, 20, 1..2);
     assert!(world.confirmed.iter().all(|(transfer, wait)| transfer.amount == 2 || *wait <= 300));
-    assert!(world.codes().contains(&Code::Overloaded));
+    let spoilt = world.confirmed.iter().filter(|(transfer, _)| transfer.amount == 2);
+    assert!(spoilt.map(|(_, wait)| *wait).max() > Some(2_000), "a vote takes 1.5 s, so they queue too");
 }
 
 #[test]

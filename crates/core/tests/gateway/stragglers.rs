@@ -4,7 +4,11 @@ use crate::{
     scripted::{OPENING_BALANCE, Role},
     world::{World, wallet},
 };
-use lantern_protocol::{Millis, ValidatorId, wire::Request};
+use lantern_core::gateway::{Effect, Input};
+use lantern_protocol::{
+    Millis, ValidatorId, Verify,
+    wire::{Answer, Request},
+};
 use std::ops::Range;
 
 const JUST_NOW: Millis = 0;
@@ -54,18 +58,18 @@ fn not_yet(mut world: World, size: u64, lag: Millis) -> World {
 }
 
 #[test]
-fn an_honest_refuser_is_asked_again_alone_and_as_soon_as_a_retry_would_be() {
+fn a_run_that_an_honest_validator_refused_is_tried_again_alone_and_soon() {
     for round_trip in [20, 220] {
-        let [appealed, retried] =
-            [JUST_NOW, LONG_AGO].map(|silence| not_yet(dark_since(silence, round_trip), 10, round_trip));
-        assert_eq!(asked(&appealed), [(&[0, 1, 2, 3][..], 10), (&[1], 10)]);
-        assert!(appealed.slowest() <= 20 + 5 * round_trip / 2 + 5, "{}", appealed.slowest());
-        assert_eq!(asked(&retried), [(&[0, 1, 2, 3][..], 10), (&[0, 1, 2, 3], 1)]);
+        for silence in [JUST_NOW, LONG_AGO] {
+            let world = not_yet(dark_since(silence, round_trip), 10, round_trip);
+            assert_eq!(asked(&world), [(&[0, 1, 2, 3][..], 10), (&[0, 1, 2, 3], 1)]);
+            assert!(world.slowest() <= 20 + 5 * round_trip / 2 + 5, "{}", world.slowest());
+        }
     }
 }
 
 #[test]
-fn a_small_part_of_a_batch_is_retried_and_not_appealed() {
+fn a_small_part_of_a_batch_is_retried() {
     let world = not_yet(dark_since(JUST_NOW, 100), 32, 100);
     assert_eq!(asked(&world), [(&[0, 1, 2, 3][..], 32), (&[0, 1, 2, 3], 1)]);
 }
@@ -103,16 +107,15 @@ fn a_liar_that_refuses_much_does_not_make_one_that_refused_little_check_the_batc
     believe(&mut world, fourth, OPENING_BALANCE);
     world.run(3_000);
     assert_eq!((world.confirmed.len(), world.codes()), (69, vec![]));
-    let (asked, whole) = (asked(&world), |it: &&(&[ValidatorId], usize)| it.1 == 68);
-    let again: Vec<_> = asked.iter().filter(whole).skip(1).map(|(to, _)| *to).collect();
-    assert!(!again.is_empty() && again.iter().all(|to| *to == [6]), "{again:?}");
+    let sizes: Vec<_> = asked(&world).iter().map(|(_, size)| *size).collect();
+    assert_eq!(sizes, [68, 1]);
 }
 
 #[test]
-fn a_refuser_that_insists_is_asked_ever_less_often_until_the_silent_one_counts_as_dark() {
+fn a_refuser_that_insists_is_asked_again_only_for_what_it_refused() {
     let world = not_yet(dark_since(JUST_NOW, 100), 10, 1_600);
-    let (all, refuser) = (&[0, 1, 2, 3][..], &[1][..]);
-    assert_eq!(asked(&world), [&[(all, 10)][..], &[(refuser, 10); 4], &[(all, 1)]].concat());
+    let sizes: Vec<_> = asked(&world).iter().map(|(_, size)| *size).collect();
+    assert_eq!(sizes, [&[10][..], &[1; 8]].concat());
     assert!(world.slowest() <= 2_300, "{}", world.slowest());
 }
 
@@ -125,8 +128,14 @@ fn a_second_vote_takes_back_nothing_that_the_first_covered() {
     // It now accepts the one that it refused, and refuses the nine that have their receipts.
     believe(&mut world, 0..1, OPENING_BALANCE);
     world.validators[1].remembers = false;
-    world.run(1_000);
-    assert_eq!((world.confirmed.len(), asked(&world)[1]), (9, (&[1][..], 10)));
-    world.run(2_000);
+    let first_ask = world.effects.iter().find_map(|effect| match effect {
+        Effect::Send { ask, .. } if matches!(ask.request, Request::Vote(_)) => Some(ask.clone()),
+        _ => None,
+    });
+    let ask = first_ask.unwrap();
+    let answer = Answer { id: ask.id, reply: world.validators[1].answer(ask).unwrap() };
+    world.input(0, Input::Answer(1, answer.verified(&world.network).unwrap()));
+    assert_eq!(world.confirmed.len(), 9, "a certificate with that vote would not cover the nine");
+    world.run(3_000);
     assert_eq!((world.confirmed.len(), world.codes()), (10, vec![]));
 }

@@ -1,0 +1,355 @@
+//! One sender's transfers in the pool, and where that sender stands.
+
+use super::Submitter;
+use crate::gateway::{
+    Client, Failure, Ticket,
+    clients::Owner,
+    context::{AskId, Context},
+    queue::{Places, Queue},
+    round::Shortfall,
+    siblings::{Passed, SiblingId},
+};
+use lantern_protocol::{Address, MAX_RUN, Millis, SignedTransfer, Slot, api::Code};
+use smallvec::{SmallVec, smallvec};
+use std::collections::{BTreeSet, VecDeque};
+
+/// The most requests that can wait for one transfer.
+const MAX_TICKETS: usize = 32;
+
+/// A stalled sender is tried again after a quarter of the time that it has been stalled, within these bounds.
+const SHORTEST_BACKOFF: Millis = 10;
+const LONGEST_BACKOFF: Millis = 1_000;
+
+/// A transfer, and who waits for it.
+pub struct Pooled {
+    pub signed: SignedTransfer,
+    pub arrived: Millis,
+    /// Whose room in the pool it takes.
+    pub(super) client: Client,
+    tickets: SmallVec<[Ticket; 2]>,
+}
+
+impl Pooled {
+    pub(super) fn new(signed: SignedTransfer, by: Submitter, now: Millis) -> Self {
+        Self { signed, arrived: now, client: by.owner.client, tickets: smallvec![by.ticket] }
+    }
+
+    pub fn tickets(&self) -> impl Iterator<Item = Ticket> {
+        self.tickets.iter().copied()
+    }
+
+    /// Returns false if there is no room for it.
+    pub(super) fn add_ticket(&mut self, ticket: Ticket) -> bool {
+        if !self.tickets.contains(&ticket) && self.tickets.len() < MAX_TICKETS {
+            self.tickets.push(ticket);
+        }
+        self.tickets.contains(&ticket)
+    }
+
+    /// Returns whether anyone still waits.
+    pub(super) fn remove_ticket(&mut self, ticket: Ticket) -> bool {
+        self.tickets.retain(|other| *other != ticket);
+        !self.tickets.is_empty()
+    }
+
+    pub(super) fn sequence(&self) -> u64 {
+        self.signed.transfer.sequence
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum State {
+    /// It waits for the votes on its latest run.
+    Waiting,
+    Queued,
+    BackingOff {
+        until: Millis,
+    },
+    /// Its transfers before the sequence `end` were passed to a sibling.
+    Away {
+        home: SiblingId,
+        end: u64,
+    },
+}
+
+/// A sender's latest run that is out for votes.
+#[derive(Clone, Copy)]
+pub struct SentRun {
+    pub round: AskId,
+    /// The sequence after its last.
+    pub end: u64,
+    pub length: usize,
+    pub at: Millis,
+}
+
+/// What is known of a sender whose lowest transfer has fallen short.
+pub struct Stall {
+    pub since: Millis,
+    shortfalls: u32,
+    failure: Failure,
+    /// Whose stalled transfers these count among, and how many.
+    charged: Option<(Client, usize)>,
+}
+
+pub struct Sender {
+    pub address: Address,
+    /// In order of sequence, and never empty.
+    pub transfers: VecDeque<Pooled>,
+    /// In whose line it queues, and from what time.
+    pub owner: Owner,
+    pub turn: Millis,
+    /// When it came, or last had a receipt.
+    pub progressed: Millis,
+    pub state: State,
+    pub sent: Option<SentRun>,
+    places: Places,
+    /// The longest run that validators are thought to accept from it.
+    pub depth: usize,
+    pub stall: Option<Box<Stall>>,
+    /// Transfers below this sequence are taken for replays, and are not pooled.
+    pub floor: u64,
+    /// How often its run has begun with a slot that was said to be settled.
+    settled_runs: u32,
+}
+
+impl Sender {
+    pub fn new(address: Address, owner: Owner, turn: Millis, now: Millis) -> Self {
+        Self {
+            address,
+            // Most senders have one transfer, and a deque would make room for four.
+            transfers: VecDeque::with_capacity(1),
+            owner,
+            turn,
+            progressed: now,
+            state: State::Waiting,
+            sent: None,
+            places: Places::default(),
+            depth: MAX_RUN,
+            stall: None,
+            floor: 0,
+            settled_runs: 0,
+        }
+    }
+
+    pub fn find(&self, sequence: u64) -> Result<usize, usize> {
+        self.transfers.binary_search_by_key(&sequence, Pooled::sequence)
+    }
+
+    /// Whether the transfer at `sequence` is out for votes, or with a sibling.
+    pub fn is_under_way(&self, sequence: u64) -> bool {
+        match self.state {
+            State::Away { end, .. } => sequence < end,
+            _ => self.sent.is_some_and(|run| sequence < run.end),
+        }
+    }
+
+    /// How many consecutive transfers its next run takes. One that keeps falling short only probes.
+    pub fn run_length(&self) -> usize {
+        let shortfalls = self.stall.as_ref().map_or(0, |stall| stall.shortfalls);
+        let limit = self.depth.min(MAX_RUN >> (2 * shortfalls).min(8));
+        let numbered = self.transfers.iter().zip(self.transfers[0].sequence()..).take(limit);
+        numbered.take_while(|(pooled, sequence)| pooled.sequence() == *sequence).count()
+    }
+
+    pub fn backoff(&self, context: &Context) -> Millis {
+        let stalled_for = self.stall.as_ref().map_or(0, |stall| context.now - stall.since);
+        let backoff = (stalled_for / 4).clamp(SHORTEST_BACKOFF, LONGEST_BACKOFF);
+        backoff.max(context.clients.least_backoff(self.transfers[0].client))
+    }
+
+    /// Notes that its first transfer fell short. Returns the reason to let it go, if the time has come.
+    pub fn stall(&mut self, context: &mut Context, shortfall: &Shortfall) -> Option<Failure> {
+        let now = context.now;
+        let verdict = &shortfall.verdict;
+        let stall = self.stall.get_or_insert_with(|| {
+            Box::new(Stall { since: now, shortfalls: 0, failure: Code::Pending.into(), charged: None })
+        });
+        stall.shortfalls += 1;
+        if verdict.failure.code != Code::Pending {
+            stall.failure = verdict.failure.clone();
+        }
+        if verdict.failure.code == Code::MissingPredecessor {
+            // So not everything below it is settled after all.
+            self.floor = 0;
+        }
+
+        if verdict.is_blamed && stall.charged.is_none() {
+            let client = self.transfers[0].client;
+            if !context.clients.stall(now, client, shortfall.uncovered) {
+                return Some(stall.failure.clone());
+            }
+            stall.charged = Some((client, shortfall.uncovered));
+        }
+
+        // More than `f` locks on another transfer leave this one no quorum, unless it has one already.
+        if stall.failure.code == Code::Conflict && verdict.is_agreed && verdict.settled.is_empty() {
+            return Some(stall.failure.clone());
+        }
+
+        // In a backlog, the payment that this one waits for may still be in some queue. So time counts only
+        // from the backlog's end.
+        let hold = match stall.failure.code {
+            Code::Pending => context.settings.pending_hold_ms,
+            _ => context.settings.refused_hold_ms,
+        };
+        let calm_since = stall.since.max(context.siblings.backlog_at().unwrap_or(0));
+        (now >= calm_since + hold).then(|| stall.failure.clone())
+    }
+
+    pub fn unstall(&mut self, context: &mut Context) {
+        if let Some((client, count)) = self.stall.take().and_then(|stall| stall.charged) {
+            context.clients.unstall(client, count);
+        }
+    }
+
+    /// Its first slots. Nobody says how many are settled, so each call reaches four times further.
+    pub fn slots_to_look_up(&mut self) -> Vec<Slot> {
+        let reach = 1 << (2 * self.settled_runs).min(10);
+        self.settled_runs += 1;
+        self.transfers.iter().take(reach).map(|pooled| pooled.signed.transfer.slot()).collect()
+    }
+
+    /// Anyone can replay a sender's old transfers, and each would go ahead of its new one. So once its first
+    /// slot is said to be settled, this finds what other clients put ahead of the transfer that has waited
+    /// longest, and keeps them from doing so again.
+    pub fn find_replays(&mut self) -> Vec<Slot> {
+        let oldest = self.transfers.iter().min_by_key(|pooled| pooled.arrived).expect("it is never empty");
+        let ahead = self.transfers.iter().take_while(|pooled| pooled.sequence() < oldest.sequence());
+        let replays = ahead.filter(|pooled| pooled.client != oldest.client);
+        let replays: Vec<_> = replays.map(|pooled| pooled.signed.transfer.slot()).collect();
+
+        if !replays.is_empty() {
+            self.floor = oldest.sequence();
+        }
+        replays
+    }
+
+    /// Sends the transfer at `index` after those that are with a sibling. Once the backlog is over, a later
+    /// transfer waits for those here, or a busy sender would never come back from its home.
+    pub fn pass_on(&mut self, context: &mut Context, index: usize) {
+        let State::Away { home, end } = self.state else { return };
+        if self.transfers[index].sequence() < end {
+            context.siblings.pass(home, [self.passed(context.now, &self.transfers[index])].into_iter());
+        } else if context.siblings.is_passing() {
+            let (Ok(first) | Err(first)) = self.find(end);
+            self.state = self.pass(context, home, first);
+        }
+    }
+
+    /// Passes its transfers from `first` on, and returns the state that this puts it in.
+    fn pass(&self, context: &mut Context, home: SiblingId, first: usize) -> State {
+        let now = context.now;
+        context.siblings.pass(home, self.transfers.range(first..).map(|pooled| self.passed(now, pooled)));
+        let last = self.transfers.back().expect("it is never empty");
+        State::Away { home, end: last.sequence() + 1 }
+    }
+
+    fn passed(&self, now: Millis, pooled: &Pooled) -> Passed {
+        Passed { signed: pooled.signed, owner: self.owner, age: now - self.turn }
+    }
+
+    /// Tells the sibling that has its transfers, if one has, that we no longer wait for them.
+    pub fn take_back(&self, context: &mut Context) {
+        if let State::Away { home, end } = self.state {
+            let passed = self.transfers.iter().take_while(|pooled| pooled.sequence() < end);
+            context.siblings.withdraw(home, passed.map(|pooled| pooled.signed.transfer.slot()));
+        }
+    }
+}
+
+/// Keeps the queue and the timers in step with each sender's state.
+pub struct Schedule {
+    pub queue: Queue,
+    backing_off: BTreeSet<(Millis, Address)>,
+}
+
+impl Schedule {
+    pub fn new(hasher: ahash::RandomState) -> Self {
+        Self { queue: Queue::new(hasher), backing_off: BTreeSet::new() }
+    }
+
+    /// A sender whose backoff has ended.
+    pub fn next_awake(&self, now: Millis) -> Option<Address> {
+        self.backing_off.first().filter(|(until, _)| *until <= now).map(|(_, address)| *address)
+    }
+
+    pub fn set_state(&mut self, sender: &mut Sender, state: State) {
+        match std::mem::replace(&mut sender.state, state) {
+            State::Queued => self.queue.remove(sender.owner, sender.turn, sender.address),
+            State::BackingOff { until } => drop(self.backing_off.remove(&(until, sender.address))),
+            State::Waiting | State::Away { .. } => {}
+        }
+        match state {
+            State::Queued => self.queue.push(sender.owner, sender.turn, sender.address),
+            State::BackingOff { until } => drop(self.backing_off.insert((until, sender.address))),
+            State::Waiting | State::Away { .. } => {}
+        }
+    }
+
+    pub fn set_places(&mut self, context: &Context, sender: &mut Sender, places: Places) {
+        if sender.places != places {
+            self.queue.set_places(
+                sender.owner,
+                sender.places,
+                places,
+                context.clients.receipts(sender.owner.client),
+            );
+            sender.places = places;
+        }
+    }
+
+    /// Stops waiting for whatever the sender has under way, and queues it here or at its home.
+    pub fn start_afresh(&mut self, context: &mut Context, sender: &mut Sender) {
+        // A run as deep as we thought possible has gone through, and the sender may have bought more depth.
+        if sender.sent.take().is_some_and(|run| run.length == sender.depth) {
+            sender.depth += sender.depth / 8;
+        }
+        sender.take_back(context);
+        self.set_places(context, sender, Places::default());
+
+        // What a sibling passed to us is never passed on, or two that disagreed would pass it back and forth.
+        let is_guest = sender.transfers[0].tickets().any(|ticket| context.siblings.holder(ticket).is_some());
+        let state = match context.siblings.home(&sender.address).filter(|_| !is_guest) {
+            Some(home) => {
+                sender.unstall(context);
+                sender.pass(context, home, 0)
+            }
+            None => State::Queued,
+        };
+        self.set_state(sender, state);
+    }
+
+    /// Gives the sender the turn that `by` would get, if that is better than its own. Otherwise a client with
+    /// a long line could delay anyone's transfer, by being the first to submit it.
+    pub fn take_better_turn(&mut self, context: &mut Context, sender: &mut Sender, by: Submitter) {
+        let is_lighter = by.owner != sender.owner
+            && context.clients.held_by_weight(by.owner) < context.clients.held_by_weight(sender.owner) / 2;
+        let is_away = matches!(sender.state, State::Away { .. });
+        let is_from_sibling = context.siblings.holder(by.ticket).is_some();
+        if !is_lighter && by.since >= sender.turn && !(is_away && is_from_sibling) {
+            return;
+        }
+
+        let (state, places) = (sender.state, sender.places);
+        self.forget(context, sender);
+        sender.turn = sender.turn.min(by.since);
+        if is_lighter {
+            sender.owner = by.owner;
+        }
+        self.set_state(sender, state);
+        self.set_places(context, sender, places);
+
+        if is_away && is_from_sibling {
+            // That sibling takes us for the home, and may be the very one that we passed this sender to.
+            sender.take_back(context);
+            self.set_state(sender, State::Queued);
+        } else if is_away {
+            self.start_afresh(context, sender);
+        }
+    }
+
+    pub fn forget(&mut self, context: &Context, sender: &mut Sender) {
+        self.set_state(sender, State::Waiting);
+        self.set_places(context, sender, Places::default());
+    }
+}

@@ -1,0 +1,309 @@
+//! A vote round: one batch, from its issue to its last receipt.
+//!
+//! A batch that is only slow is waited for. Links keep their order, so a new batch would queue behind this
+//! one, and cost every validator the work again. A validator that lost the batch, or could not take it yet,
+//! gets the same batch again, and nobody else does.
+//!
+//! Once a quorum has replied, each run that is not covered either *cannot* be, and goes back to the pool, or is
+//! a *straggler*: some validator refused it, and only a silent one could make up for that. Either the refuser
+//! is honest and the silent one is Byzantine, so the run should be tried again soon, or it is the other way
+//! round, and trying again would add to an honest validator's backlog. We cannot tell which. But honest refusals
+//! are rare, so the caller has stragglers retried soon only while they are few. Otherwise they wait out the
+//! network's delay bound. Votes that come after a run has gone back still count.
+
+use super::{
+    context::{AskId, Context},
+    relay,
+    tally::Tally,
+    verdict::Verdict,
+};
+use lantern_protocol::{
+    Millis, SignedBatch, Slot, ValidatorId,
+    wire::{Rejection, Reply, Request},
+};
+use std::ops::Range;
+
+/// Votes count for this long. Validators keep a batch a little longer, for its certificate.
+pub const LIFETIME: Millis = 10_000;
+
+/// A batch goes again to a validator no sooner than this, and then ever more rarely.
+const RESEND_AFTER: Millis = 500;
+const RESEND_CHECK_EVERY: Millis = 50;
+
+/// Stragglers wait half as long again as the quorum took, and this for jitter.
+const STRAGGLER_GRACE: Millis = 20;
+
+/// The most places in the window that a straggler's transfer takes. A silent validator must check the whole
+/// batch to cover it, so stragglers keep the batch's places, or Byzantine validators that covered the rest could
+/// bury a slow honest one. Without a limit, one spoilt run could hold the places of thousands.
+const STRAGGLER_PLACES: usize = 4;
+
+/// A batch is vouched for only if it has this many signatures for each vote that would replace them.
+const WORTH_VOUCHING: usize = 4;
+
+/// A run that goes back to the pool.
+pub struct Shortfall {
+    /// Its first transfer that is not covered, and where that is in the batch.
+    pub slot: Slot,
+    pub leaf: usize,
+    /// How many of its transfers are covered, and how many are not.
+    pub covered: usize,
+    pub uncovered: usize,
+    pub verdict: Verdict,
+}
+
+/// What is left of a run.
+struct OpenRun {
+    first_leaf: usize,
+    uncovered: Range<usize>,
+    /// False once it has gone back to the pool.
+    is_waiting: bool,
+}
+
+/// A validator that has not replied, or only to say that it cannot take the batch yet.
+struct Awaited {
+    validator: ValidatorId,
+    sent: Millis,
+    rejection: Option<Rejection>,
+}
+
+pub struct Round {
+    pub id: AskId,
+    pub batch: SignedBatch,
+    pub tally: Tally,
+    pub issued: Millis,
+    open: Vec<OpenRun>,
+    /// How many of the open runs are waiting.
+    waiting: usize,
+    awaited: Vec<Awaited>,
+    /// When a quorum had replied.
+    quorum_at: Option<Millis>,
+    /// When it last gave receipts.
+    pub receipts_at: Option<Millis>,
+    /// Whether a reply has come since the votes were last counted.
+    has_news: bool,
+    next_resend_check: Millis,
+    is_vouched: bool,
+}
+
+impl Round {
+    pub fn start(context: &mut Context, id: AskId, batch: SignedBatch) -> Self {
+        context.ask_again(id, context.peers.up().collect(), Request::Vote(batch.clone()));
+        context.meter.batches += 1;
+        context.meter.batched += batch.signatures.len() as u64;
+
+        let now = context.now;
+        let tally = Tally::new(&batch.batch, context.network.quorum());
+        let open =
+            |run: &Range<usize>| OpenRun { first_leaf: run.start, uncovered: run.clone(), is_waiting: true };
+        let awaited = |validator| Awaited { validator, sent: now, rejection: None };
+        Self {
+            id,
+            batch,
+            issued: now,
+            open: tally.runs().iter().map(open).collect(),
+            waiting: tally.runs().len(),
+            tally,
+            awaited: context.network.validators().map(awaited).collect(),
+            quorum_at: None,
+            receipts_at: None,
+            has_news: false,
+            next_resend_check: now + RESEND_AFTER,
+            is_vouched: false,
+        }
+    }
+
+    /// Takes a validator's reply. Only its first counts, and anything but its own vote on this batch is no vote.
+    pub fn hear(&mut self, context: &mut Context, from: ValidatorId, reply: Reply) {
+        let Ok(index) = self.awaited.binary_search_by_key(&from, |awaited| awaited.validator) else { return };
+        if let Reply::Rejected(rejection @ (Rejection::Busy | Rejection::NotReady)) = reply {
+            self.awaited[index].rejection = Some(rejection);
+            return;
+        }
+
+        self.awaited.remove(index);
+        if self.awaited.len() <= context.network.size() - context.network.quorum() {
+            self.quorum_at.get_or_insert(context.now);
+            self.has_news = true;
+        }
+
+        if let Reply::Vote { header, vote, refusals } = reply
+            && header == self.batch.batch.header()
+            && vote.voter == from
+        {
+            self.tally.add(vote, refusals);
+            if !self.is_vouched {
+                let awaited = self.awaited.iter().map(|awaited| awaited.validator);
+                let reachable = awaited.filter(|validator| context.peers.is_up(*validator)).collect();
+                self.is_vouched = self.vouch(context, reachable);
+            }
+        }
+    }
+
+    /// Counts the votes, if that is due, and returns the leaves that are newly covered.
+    ///
+    /// Each lot of receipts needs a certificate, which every validator must check, and Byzantine validators
+    /// can make every vote cover a little more. So a later lot waits until it is most of what can still come,
+    /// or until the round is half as old again.
+    pub fn count(&mut self, context: &Context) -> Option<Vec<usize>> {
+        if !self.has_news {
+            return None;
+        }
+
+        let possible_votes = self.possible_votes(context);
+        let mut gained = Vec::new();
+        let mut still_possible = 0;
+        for run in &self.open {
+            let before = gained.len();
+            gained.extend(run.uncovered.clone().take_while(|leaf| self.tally.is_covered(*leaf)));
+            let rest = run.uncovered.start + gained.len() - before..run.uncovered.end;
+            if !rest.is_empty() && self.tally.can_cover(rest.start, possible_votes) {
+                still_possible += rest.len();
+            }
+        }
+
+        let is_too_soon = self.receipts_at.is_some_and(|last| context.now <= last + (last - self.issued) / 2);
+        if is_too_soon && (1..3 * still_possible).contains(&gained.len()) {
+            return None;
+        }
+
+        self.has_news = false;
+        if !gained.is_empty() {
+            self.receipts_at = Some(context.now);
+            self.open.retain_mut(|run| {
+                let first_uncovered = run.uncovered.clone().find(|leaf| !self.tally.is_covered(*leaf));
+                run.uncovered.start = first_uncovered.unwrap_or(run.uncovered.end);
+                first_uncovered.is_some()
+            });
+            self.waiting = self.open.iter().filter(|run| run.is_waiting).count();
+        }
+        Some(gained)
+    }
+
+    /// How many of its runs are stragglers, as of the last count.
+    pub fn stragglers(&self) -> usize {
+        if self.quorum_at.is_some() && !self.has_news { self.waiting } else { 0 }
+    }
+
+    /// Whether the runs that still wait have waited long enough.
+    pub fn is_overdue(&self, context: &Context, stragglers_are_few: bool) -> bool {
+        let delay_bound = context.network.parameters().delay_ms;
+        let timeout = match self.quorum_at.map(|time| time - self.issued) {
+            // Honest validators have yet to reply, and would come to this batch before any other.
+            None => LIFETIME,
+            Some(took) if stragglers_are_few => (took + took / 2 + STRAGGLER_GRACE).min(delay_bound),
+            Some(_) => delay_bound,
+        };
+        self.waiting > 0 && !self.has_news && context.now >= self.issued + timeout.min(LIFETIME)
+    }
+
+    /// Sends back the waiting runs that can no longer be covered, or `all` of them.
+    pub fn give_up(&mut self, context: &Context, all: bool) -> Vec<Shortfall> {
+        let possible_votes = self.possible_votes(context);
+        let mut shortfalls = Vec::new();
+        for run in self.open.iter_mut().filter(|run| run.is_waiting) {
+            let leaf = run.uncovered.start;
+            if all || !self.tally.can_cover(leaf, possible_votes) {
+                run.is_waiting = false;
+                let signed = self.batch.get(leaf);
+                shortfalls.push(Shortfall {
+                    slot: signed.transfer.slot(),
+                    leaf,
+                    covered: leaf - run.first_leaf,
+                    uncovered: run.uncovered.len(),
+                    verdict: Verdict::new(&context.network, &self.tally, leaf, signed),
+                });
+            }
+        }
+        self.waiting -= shortfalls.len();
+        shortfalls
+    }
+
+    /// The first open slot of each waiting run, and how many places in the window that run takes now.
+    pub fn places(&self) -> impl Iterator<Item = (Slot, usize)> {
+        let waiting = || self.open.iter().filter(|run| run.is_waiting).map(|run| &run.uncovered);
+        let transfers: usize = waiting().map(Range::len).sum();
+        let each = ((self.batch.signatures.len() + transfers / 2) / transfers.max(1)).min(STRAGGLER_PLACES);
+        waiting().map(move |leaves| (self.batch.batch.transfers()[leaves.start].slot(), each * leaves.len()))
+    }
+
+    /// Sends the validators a certificate for all that is covered.
+    pub fn certify(&self, context: &mut Context) {
+        let last_covered = |run: &Range<usize>| run.clone().rfind(|leaf| self.tally.is_covered(*leaf));
+        let certificate = self.tally.certificate(self.tally.runs().iter().filter_map(last_covered));
+        context.meter.certificates += 1;
+
+        if self.is_decided(context) {
+            // Under the batch's id, it tells whoever has not begun on the batch that no vote is wanted.
+            context.ask_again(self.id, context.peers.up().collect(), Request::Certify(certificate));
+        } else {
+            context.ask_all(Request::Certify(certificate));
+        }
+    }
+
+    /// While runs wait, sends the batch again to each validator that lost it or could not take it.
+    pub fn resend(&mut self, context: &mut Context) {
+        let now = context.now;
+        if self.waiting == 0 || now < self.next_resend_check {
+            return;
+        }
+        self.next_resend_check = now + RESEND_CHECK_EVERY;
+
+        let mut lacking = Vec::new();
+        let mut not_ready = Vec::new();
+        for Awaited { validator, sent, rejection } in &mut self.awaited {
+            let is_due = now >= *sent + RESEND_AFTER.max((*sent - self.issued) / 2);
+            let lacks_it = rejection.is_some() || context.peers.has_lost(*validator, *sent);
+            if is_due && lacks_it && context.peers.is_up(*validator) {
+                *sent = now;
+                lacking.push(*validator);
+                context.peers.resent(*validator, self.batch.batch.header().issued);
+                if rejection.take() == Some(Rejection::NotReady) {
+                    not_ready.push(*validator);
+                }
+            }
+        }
+
+        if !lacking.is_empty() {
+            context.ask_again(self.id, lacking.clone(), Request::Vote(self.batch.clone()));
+            self.vouch(context, lacking);
+            relay::offer(context, not_ready);
+        }
+    }
+
+    pub fn is_waiting(&self) -> bool {
+        self.waiting > 0
+    }
+
+    /// How many of its transfers are covered, as of the last count.
+    pub fn covered(&self) -> usize {
+        self.batch.signatures.len() - self.open.iter().map(|run| run.uncovered.len()).sum::<usize>()
+    }
+
+    /// Whether nothing more can come of it.
+    pub fn is_over(&self, context: &Context) -> bool {
+        let has_expired = context.now >= self.issued + LIFETIME;
+        self.waiting == 0 && !self.has_news && (has_expired || self.is_decided(context))
+    }
+
+    /// Shows `f + 1` votes, if it can, `to` some who have yet to reply. Any that has not begun on the batch is
+    /// spared its signatures, so the slowest validator that a quorum needs does not set the network's rate.
+    fn vouch(&self, context: &mut Context, to: Vec<ValidatorId>) -> bool {
+        let count = context.network.faults() + 1;
+        let is_worth_it = self.batch.signatures.len() >= WORTH_VOUCHING * count;
+        let Some(votes) = is_worth_it.then(|| self.tally.vouch(count)).flatten() else { return false };
+        context.ask_again(self.id, to, Request::Vouch(votes));
+        true
+    }
+
+    fn is_decided(&self, context: &Context) -> bool {
+        let possible_votes = self.possible_votes(context);
+        self.open.iter().all(|run| !self.tally.can_cover(run.uncovered.start, possible_votes))
+    }
+
+    /// The votes that it has, and those that may yet come.
+    fn possible_votes(&self, context: &Context) -> usize {
+        let may_vote = |awaited: &&Awaited| !context.peers.is_gone(awaited.validator, context.now);
+        self.tally.votes() + self.awaited.iter().filter(may_vote).count()
+    }
+}

@@ -1,0 +1,210 @@
+//! Siblings: the other gateways of the same operator, which trust each other.
+//!
+//! In a backlog, a wallet that tires of waiting sends its transfer to a second gateway, and then a third.
+//! If each queued its own copy, validators would do the work several times, just when they have least to spare.
+//! So while any sibling has a backlog, every sender has one *home* among them, and all pass its transfers
+//! there. The copies meet in one queue, and the receipt goes back to each. Without a backlog nothing is passed,
+//! since the extra hop would only add latency.
+//!
+//! A gateway keeps what it has passed, and takes it back if the home falls silent or is cut off. Siblings that
+//! disagree about a home merely batch a transfer twice, which is safe.
+
+use super::{Effect, Failure, Ticket, clients::Owner};
+use borsh::{BorshDeserialize, BorshSerialize};
+use lantern_protocol::{Address, Bundle, MAX_BATCH, Millis, SignedTransfer, Slot};
+use siphasher::sip::SipHasher13;
+use std::collections::VecDeque;
+
+const STATUS_EVERY: Millis = 100;
+const SILENT_AFTER: Millis = 1_000;
+
+/// A backlog counts for this long after it was last seen, so that routes do not flap as a queue empties.
+const BACKLOG_LINGERS: Millis = 1_000;
+
+/// After an outage, links return up to half a second apart. The first gateway to regain a quorum must not be
+/// handed everyone's backlog, so we are cut off only once a sibling has had a quorum for this long.
+const CUT_OFF_AFTER: Millis = 1_500;
+
+/// A sibling's position in this gateway's settings.
+pub type SiblingId = usize;
+
+/// What one gateway tells a sibling.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum SiblingMessage {
+    /// How the speaker stands.
+    Status(SiblingStatus),
+    /// The speaker has dialled again. Outcomes may have been lost, so it wants everything passed again.
+    Reconnected,
+    /// Transfers whose home is the listener. The speaker has checked their signatures.
+    Pass(Vec<Passed>),
+    /// The speaker no longer waits for these.
+    Withdraw(Vec<Slot>),
+    /// Receipts for transfers that the listener passed.
+    Confirmed(Bundle),
+    /// The speaker has let go of transfers that the listener passed.
+    Unconfirmed(Vec<Slot>, Failure),
+}
+
+/// How a gateway stands.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SiblingStatus {
+    /// Keys its part of the hash that picks homes. Only siblings know it, so nobody can aim at one home.
+    salt: u64,
+    has_backlog: bool,
+    has_quorum: bool,
+    is_cut_off: bool,
+}
+
+/// A transfer on its way home.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Passed {
+    pub(super) signed: SignedTransfer,
+    pub(super) owner: Owner,
+    /// How long its sender has waited, so that it keeps its turn.
+    pub(super) age: Millis,
+}
+
+#[derive(Clone, Default)]
+struct Sibling {
+    is_linked: bool,
+    heard: Option<Millis>,
+    status: SiblingStatus,
+    quorum_since: Option<Millis>,
+    to_pass: Vec<Passed>,
+    to_withdraw: Vec<Slot>,
+}
+
+/// The gateways that can be homes, each with its salt. `None` is this one.
+type Homes = Vec<(Option<SiblingId>, u64)>;
+
+pub struct Siblings {
+    all: Vec<Sibling>,
+    own: SiblingStatus,
+    next_status: Millis,
+    /// When a backlog was last seen, here or at a sibling.
+    backlog_at: Option<Millis>,
+    homes: Homes,
+    is_passing: bool,
+}
+
+impl Siblings {
+    pub fn new(count: usize, salt: u64) -> Self {
+        Self {
+            all: vec![Sibling::default(); count],
+            own: SiblingStatus { salt, ..SiblingStatus::default() },
+            next_status: 0,
+            backlog_at: None,
+            homes: vec![(None, salt)],
+            is_passing: false,
+        }
+    }
+
+    /// The ticket under which a sibling waits for the transfers that it passed.
+    pub fn ticket(sibling: SiblingId) -> Ticket {
+        Ticket::MAX - sibling as Ticket
+    }
+
+    /// The sibling that has this ticket, if it is not a client's.
+    pub fn holder(&self, ticket: Ticket) -> Option<SiblingId> {
+        usize::try_from(Ticket::MAX - ticket).ok().filter(|sibling| *sibling < self.all.len())
+    }
+
+    pub fn backlog_at(&self) -> Option<Millis> {
+        self.backlog_at
+    }
+
+    pub fn is_backlog(&self, now: Millis) -> bool {
+        self.backlog_at.is_some_and(|time| now < time + BACKLOG_LINGERS)
+    }
+
+    pub fn is_passing(&self) -> bool {
+        self.is_passing
+    }
+
+    pub fn can_be_home(&self, sibling: SiblingId) -> bool {
+        self.homes.iter().any(|(home, _)| *home == Some(sibling))
+    }
+
+    /// The sibling to pass the sender's transfers to, if any. This is rendezvous hashing, so a gateway that
+    /// comes or goes moves only its own senders.
+    pub fn home(&self, sender: &Address) -> Option<SiblingId> {
+        if !self.is_passing {
+            return None;
+        }
+        let score = |salt| SipHasher13::new_with_keys(salt, 0).hash(&sender.0);
+        self.homes.iter().max_by_key(|(_, salt)| score(*salt))?.0
+    }
+
+    pub fn pass(&mut self, sibling: SiblingId, passed: impl Iterator<Item = Passed>) {
+        self.all[sibling].to_pass.extend(passed);
+    }
+
+    pub fn withdraw(&mut self, sibling: SiblingId, slots: impl Iterator<Item = Slot>) {
+        self.all[sibling].to_withdraw.extend(slots);
+    }
+
+    pub fn set_link(&mut self, sibling: SiblingId, is_up: bool) {
+        self.all[sibling].is_linked = is_up;
+    }
+
+    pub fn hear(&mut self, now: Millis, from: SiblingId, status: SiblingStatus) {
+        let sibling = &mut self.all[from];
+        sibling.heard = Some(now);
+        sibling.status = status;
+        sibling.quorum_since = status.has_quorum.then(|| sibling.quorum_since.unwrap_or(now));
+        if status.has_backlog {
+            self.backlog_at = Some(now);
+        }
+    }
+
+    /// Takes this gateway's own state, and works out the homes. Returns whether any route may have changed.
+    pub fn update(&mut self, now: Millis, has_backlog: bool, has_quorum: bool) -> bool {
+        if has_backlog {
+            self.backlog_at = Some(now);
+        }
+
+        let is_live = |sibling: &Sibling| {
+            sibling.is_linked && sibling.heard.is_some_and(|heard| now < heard + SILENT_AFTER)
+        };
+        let live = || self.all.iter().enumerate().filter(|(_, sibling)| is_live(sibling));
+        let has_long_had_quorum =
+            |sibling: &Sibling| sibling.quorum_since.is_some_and(|since| now >= since + CUT_OFF_AFTER);
+        let is_cut_off = !has_quorum && live().any(|(_, sibling)| has_long_had_quorum(sibling));
+        self.own = SiblingStatus { salt: self.own.salt, has_backlog, has_quorum, is_cut_off };
+
+        let others = live().map(|(id, sibling)| (Some(id), sibling.status));
+        let able = others.chain([(None, self.own)]).filter(|(_, status)| !status.is_cut_off);
+        let homes: Homes = able.map(|(home, status)| (home, status.salt)).collect();
+        let is_passing = !self.all.is_empty() && (is_cut_off || self.is_backlog(now));
+
+        let has_changed = homes != self.homes || (is_passing && !self.is_passing);
+        self.homes = homes;
+        self.is_passing = is_passing;
+        has_changed
+    }
+
+    /// When [`Self::flush`] next has a status to send.
+    pub fn deadline(&self) -> Option<Millis> {
+        (!self.all.is_empty()).then_some(self.next_status)
+    }
+
+    /// Sends what has gathered for each sibling. Withdrawals go first, since a transfer that was taken back
+    /// may have been passed again since.
+    pub fn flush(&mut self, now: Millis, effects: &mut VecDeque<Effect>) {
+        let is_status_due = now >= self.next_status;
+        if is_status_due {
+            self.next_status = now + STATUS_EVERY;
+        }
+
+        for (to, sibling) in self.all.iter_mut().enumerate() {
+            let withdrawn = std::mem::take(&mut sibling.to_withdraw);
+            let passed = std::mem::take(&mut sibling.to_pass);
+            let messages = (is_status_due.then_some(SiblingMessage::Status(self.own)).into_iter())
+                .chain(withdrawn.chunks(MAX_BATCH).map(|slots| SiblingMessage::Withdraw(slots.to_vec())))
+                .chain(passed.chunks(MAX_BATCH).map(|passed| SiblingMessage::Pass(passed.to_vec())));
+            if sibling.is_linked {
+                effects.extend(messages.map(|message| Effect::Tell { to, message }));
+            }
+        }
+    }
+}

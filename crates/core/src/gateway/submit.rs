@@ -1,0 +1,399 @@
+//! From a transfer to its receipt.
+//!
+//! A transfer waits in the `pool`. The `queue` says whose turn it is, the `window` how many may be out for
+//! votes, and the `pace` when a batch leaves. Its `round` gathers the votes. Receipts leave the moment that a
+//! quorum covers them, just behind their certificate. Links keep their order, so a validator has settled a run
+//! by the time that the sender's next arrives.
+
+use super::{
+    Effect, Failure, Ticket,
+    clients::Checking,
+    context::{AskId, Context},
+    evidence::Evidence,
+    lookups::{Asker, Found, Lookups},
+    pace::Pace,
+    pool::{Allowance, Pool, Submitter, Unpooled},
+    relay,
+    round::{Round, Shortfall},
+    siblings::{SiblingId, SiblingMessage, Siblings},
+    window::Window,
+};
+use lantern_protocol::{
+    Bundle, Equivocation, Inclusion, Millis, Prover, Receipt, SignedBatch, SignedTransfer, Slot, Transfer,
+    ValidatorId, api::Code, wire::Reply,
+};
+use std::{cell::LazyCell, collections::BTreeMap};
+
+/// The transfers a second at which batches are furthest apart.
+const FULL_RATE: u64 = 8_000;
+
+/// A batch this large leaves at once: waiting would make its signatures no cheaper to check.
+const FULL_BATCH: usize = 2_048;
+
+/// A validator votes only once it has checked a whole batch, so the window must hold several for it to stay busy.
+const BATCHES_IN_A_WINDOW: usize = 8;
+
+/// The most rounds at once. Beyond half of this, those that only listen for late votes are dropped.
+const MAX_ROUNDS: usize = 4_096;
+
+/// Without a backlog every batch empties the queue, so a queue that has not been empty for this long is one.
+const BACKLOG_AFTER: Millis = 250;
+
+/// Stragglers are few if there are no more than this, or than one in so many of their batches' runs. Retrying
+/// them then adds an eighth to validators' work at most.
+const FEW_STRAGGLERS: usize = 3;
+const RUNS_FOR_EACH_STRAGGLER: usize = 8;
+
+/// A validator usually catches up by itself within this. After it, the gateway offers to relay.
+const RELAY_AFTER: Millis = 500;
+
+/// What a client is charged for a receipt that must be looked up, as if it had asked for one.
+const LOOKUP_COST: u64 = 5;
+
+pub struct Submit {
+    pool: Pool,
+    rounds: BTreeMap<AskId, Round>,
+    pub lookups: Lookups,
+    evidence: Evidence,
+    pace: Pace,
+    window: Window,
+    /// How many transfers have arrived since the last batch.
+    arrived: usize,
+    /// When the queue was last seen empty.
+    emptied: Millis,
+}
+
+impl Submit {
+    pub fn new(context: &Context) -> Self {
+        Self {
+            pool: Pool::new(context),
+            rounds: BTreeMap::new(),
+            lookups: Lookups::default(),
+            evidence: Evidence::default(),
+            pace: Pace::new(context.batch_interval(), FULL_RATE),
+            window: Window::new(context.settings.queueing_ms),
+            arrived: 0,
+            emptied: 0,
+        }
+    }
+
+    pub fn is_busy(&self) -> bool {
+        !self.pool.is_empty() || !self.rounds.is_empty() || self.lookups.is_busy()
+    }
+
+    pub fn window(&self) -> usize {
+        self.window.size()
+    }
+
+    /// Takes out of `transfers` those that need no signature check: the ones that are in the pool already,
+    /// and the ones that there is no room for. Returns the slots of the latter.
+    pub fn admit(
+        &mut self,
+        context: &mut Context,
+        by: Submitter,
+        checking: Checking,
+        transfers: &mut Vec<SignedTransfer>,
+    ) -> Vec<Slot> {
+        transfers.retain(|signed| !matches!(self.pool.join(context, by, signed), Some(Ok(()))));
+
+        let room = context.clients.room(context.now, by.owner, context.settings.max_queue, checking);
+        transfers.drain(room.min(transfers.len())..).map(|signed| signed.transfer.slot()).collect()
+    }
+
+    /// Takes transfers whose signatures have been checked.
+    pub fn submit(&mut self, context: &mut Context, by: Submitter, transfers: &[SignedTransfer]) {
+        if self.pool.queue().len() == 0 {
+            self.emptied = context.now;
+        }
+
+        let room =
+            context.clients.room(context.now, by.owner, context.settings.max_queue, Checking::default());
+        self.arrived += transfers.len().min(room);
+        for (index, signed) in transfers.iter().enumerate() {
+            let pooled = if index < room {
+                self.pool.insert(context, by, *signed)
+            } else {
+                self.pool.join(context, by, signed).unwrap_or(Err(Unpooled::Crowded))
+            };
+            if let Err(why) = pooled {
+                self.refuse(context, by, *signed, why);
+            }
+        }
+    }
+
+    pub fn withdraw(&mut self, context: &mut Context, ticket: Ticket, slots: &[Slot]) {
+        slots.iter().for_each(|slot| self.pool.withdraw(context, ticket, *slot));
+    }
+
+    pub fn hear(&mut self, context: &mut Context, from: ValidatorId, id: AskId, reply: Reply) {
+        match self.rounds.get_mut(&id) {
+            Some(round) => round.hear(context, from, reply),
+            None => self.lookups.hear(from, id, reply),
+        }
+    }
+
+    pub fn hear_sibling(&mut self, context: &mut Context, from: SiblingId, message: SiblingMessage) {
+        let ticket = Siblings::ticket(from);
+        match message {
+            SiblingMessage::Status(status) => context.siblings.hear(context.now, from, status),
+            SiblingMessage::Reconnected => self.pool.reroute(context, Some(from)),
+            SiblingMessage::Pass(all) => {
+                for passed in all {
+                    let since = context.now.saturating_sub(passed.age);
+                    self.submit(context, Submitter { owner: passed.owner, ticket, since }, &[passed.signed]);
+                }
+            }
+            SiblingMessage::Withdraw(slots) => self.withdraw(context, ticket, &slots),
+            SiblingMessage::Confirmed(Bundle { inclusions, certificate }) => {
+                let confirmed =
+                    inclusions.iter().map(|inclusion| (&inclusion.transfer, || inclusion.clone()));
+                for (ticket, inclusions) in self.take_confirmed(context, confirmed) {
+                    let bundle = Bundle { inclusions, certificate: certificate.clone() };
+                    context.effects.push_back(Effect::Confirmed { ticket, bundle });
+                }
+            }
+            SiblingMessage::Unconfirmed(mut slots, failure) => {
+                // From the back, so that a sender's later transfers do not start afresh before they go too.
+                slots.retain(|slot| self.pool.home(&slot.sender) == Some(from));
+                let taken =
+                    slots.iter().rev().filter_map(|slot| self.pool.take(context, *slot, false, |_| true));
+                for pooled in taken.collect::<Vec<_>>().iter().rev() {
+                    let slot = pooled.signed.transfer.slot();
+                    pooled.tickets().for_each(|ticket| context.unconfirm(ticket, slot, &failure));
+                }
+            }
+        }
+    }
+
+    /// The link to a sibling has opened or broken. Either way, messages to it may have been lost.
+    pub fn set_sibling_link(&mut self, context: &mut Context, sibling: SiblingId, is_up: bool) {
+        context.siblings.set_link(sibling, is_up);
+        if is_up {
+            context.effects.push_back(Effect::Tell { to: sibling, message: SiblingMessage::Reconnected });
+            self.pool.reroute(context, Some(sibling));
+        }
+    }
+
+    /// When the next batch may leave, if anything may go in it.
+    pub fn next_batch(&self, context: &Context) -> Option<Millis> {
+        let queue = self.pool.queue();
+        queue.next(self.window())?;
+        if !context.peers.has_quorum() || self.rounds.len() >= MAX_ROUNDS {
+            return None;
+        }
+        if queue.len().min(queue.free(self.window())) >= self.full_batch() {
+            return Some(0);
+        }
+
+        // The pace follows the rate, which is low in a backlog on a slow network. Batches would then get
+        // smaller just when their fixed costs can least be borne.
+        let least = if self.has_backlog(context) { context.batch_interval() } else { 0 };
+        Some(self.pace.due_after(least))
+    }
+
+    pub fn tick(&mut self, context: &mut Context) {
+        if self.pool.queue().len() == 0 {
+            self.emptied = context.now;
+        }
+
+        self.follow_rounds(context);
+        for found in self.lookups.tick(context, self.window.round_trip()) {
+            self.resolve(context, found);
+        }
+
+        let has_backlog = self.has_backlog(context);
+        if context.siblings.update(context.now, has_backlog, context.peers.has_quorum()) {
+            self.pool.reroute(context, None);
+        }
+        self.pool.tick(context);
+
+        while self.next_batch(context).is_some_and(|due| due <= context.now) {
+            self.issue(context);
+        }
+        context.siblings.flush(context.now, &mut context.effects);
+    }
+
+    fn full_batch(&self) -> usize {
+        FULL_BATCH.min(self.window() / BATCHES_IN_A_WINDOW)
+    }
+
+    fn has_backlog(&self, context: &Context) -> bool {
+        context.now >= self.emptied + BACKLOG_AFTER + context.batch_interval()
+    }
+
+    /// Answers a transfer that could not be pooled. If it may be the one that was certified for its slot,
+    /// its receipt is looked for first.
+    fn refuse(&mut self, context: &mut Context, by: Submitter, signed: SignedTransfer, why: Unpooled) {
+        let slot = signed.transfer.slot();
+        let otherwise = match why {
+            Unpooled::Crowded => return context.unconfirm(by.ticket, slot, &Code::Overloaded.into()),
+            Unpooled::Replayed => Code::Pending.into(),
+            Unpooled::Rival(first) => {
+                let proof = Equivocation { first: *first, second: signed };
+                Failure { code: Code::Conflict, proof: Some(Box::new(proof)) }
+            }
+        };
+
+        let asker = Asker::Unpooled(by.ticket, Box::new(signed), otherwise.clone());
+        let charged = context.clients.charge(context.now, by.owner.client, LOOKUP_COST);
+        if charged.and_then(|()| self.lookups.ask(slot, asker, &[])).is_err() {
+            context.unconfirm(by.ticket, slot, &otherwise);
+        }
+    }
+
+    fn issue(&mut self, context: &mut Context) {
+        let allowance = Allowance {
+            window: self.window(),
+            transfers: self.full_batch(),
+            repeats: if context.siblings.is_backlog(context.now) { 0 } else { 64 + self.arrived / 10 },
+            repeat_after: self.window.round_trip() / 3,
+        };
+        let id = context.next_id();
+        let transfers = self.pool.next_batch(context, id, allowance);
+        if self.pool.queue().len() == 0 {
+            self.emptied = context.now;
+        }
+        if transfers.is_empty() {
+            return;
+        }
+
+        self.pace.sent(context.now, transfers.len());
+        self.arrived = 0;
+        let batch = SignedBatch::new(context.wall, transfers).expect("the pool gives whole, verified runs");
+        self.rounds.insert(id, Round::start(context, id, batch));
+    }
+
+    fn follow_rounds(&mut self, context: &mut Context) {
+        let mut rounds = std::mem::take(&mut self.rounds);
+        for round in rounds.values_mut() {
+            let was_waiting = round.is_waiting();
+            if let Some(gained) = round.count(context) {
+                self.give_receipts(context, round, &gained);
+                let hopeless = round.give_up(context, false);
+                self.send_back(context, round, hopeless);
+                round
+                    .places()
+                    .for_each(|(slot, places)| self.pool.straggles(context, round.id, &slot.sender, places));
+            }
+            if was_waiting && !round.is_waiting() {
+                self.measure(context, round);
+            }
+        }
+
+        let straggling = || rounds.values().filter(|round| round.stragglers() > 0);
+        let stragglers: usize = straggling().map(Round::stragglers).sum();
+        let runs: usize = straggling().map(|round| round.tally.runs().len()).sum();
+        let are_few = stragglers <= FEW_STRAGGLERS.max(runs / RUNS_FOR_EACH_STRAGGLER);
+
+        let is_crowded = rounds.len() > MAX_ROUNDS / 2;
+        rounds.retain(|_, round| {
+            if round.is_overdue(context, are_few) {
+                let overdue = round.give_up(context, true);
+                self.send_back(context, round, overdue);
+                self.measure(context, round);
+            }
+            round.resend(context);
+            !round.is_over(context) && (round.is_waiting() || !is_crowded)
+        });
+        self.rounds = rounds;
+    }
+
+    fn give_receipts(&mut self, context: &mut Context, round: &Round, gained: &[usize]) {
+        let batch = &round.batch.batch;
+        let prover = LazyCell::new(|| Prover::new(batch));
+        for &leaf in gained {
+            if self.evidence.suspects(&batch.transfers()[leaf]) {
+                let votes =
+                    Receipt { inclusion: prover.inclusion(leaf), certificate: round.tally.support(leaf) };
+                self.evidence.compare(context, &votes);
+            }
+        }
+
+        let prover = &prover;
+        let confirmed = gained.iter().map(|&leaf| (&batch.transfers()[leaf], move || prover.inclusion(leaf)));
+        let held = context.clients.held();
+        let owed = self.take_confirmed(context, confirmed);
+        if context.clients.held() == held {
+            // A later round has confirmed them all, and sent its certificate.
+            return;
+        }
+        self.window.time_round_trip(context.now - round.issued);
+
+        // Ahead of the receipts, so that whoever spends on seeing one finds the money there.
+        round.certify(context);
+        let certificate = round.tally.certificate(gained.iter().copied());
+        for (ticket, inclusions) in owed {
+            let bundle = Bundle { inclusions, certificate: certificate.clone() };
+            context.effects.push_back(Effect::Confirmed { ticket, bundle });
+        }
+    }
+
+    /// Takes `confirmed` transfers out of the pool. Returns what each ticket is owed.
+    fn take_confirmed<'a>(
+        &mut self,
+        context: &mut Context,
+        confirmed: impl Iterator<Item = (&'a Transfer, impl Fn() -> Inclusion)>,
+    ) -> BTreeMap<Ticket, Vec<Inclusion>> {
+        let mut owed: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        for (transfer, inclusion) in confirmed {
+            let pooled =
+                self.pool.take(context, transfer.slot(), true, |pooled| pooled.signed.transfer == *transfer);
+            let Some(pooled) = pooled else { continue };
+
+            pooled.tickets().for_each(|ticket| owed.entry(ticket).or_default().push(inclusion()));
+            if pooled.tickets().any(|ticket| context.siblings.holder(ticket).is_none()) {
+                context.meter.confirmed(context.now - pooled.arrived);
+            }
+        }
+        owed
+    }
+
+    fn measure(&mut self, context: &Context, round: &Round) {
+        let now = context.now;
+        let took = round.receipts_at.map_or(0, |last| last - round.issued);
+        self.window.measure(now, round.covered(), took, context.peers.network_delay(now));
+    }
+
+    /// Returns runs that fell short to the pool, and follows up what validators said of them.
+    fn send_back(&mut self, context: &mut Context, round: &Round, shortfalls: Vec<Shortfall>) {
+        let prover = LazyCell::new(|| Prover::new(&round.batch.batch));
+        for shortfall in shortfalls {
+            let stalled_for = self.pool.fell_short(context, round.id, &shortfall);
+            let Shortfall { slot, leaf, verdict, .. } = shortfall;
+
+            if verdict.failure.proof.is_some() || !verdict.settled.is_empty() {
+                let votes =
+                    Receipt { inclusion: prover.inclusion(leaf), certificate: round.tally.support(leaf) };
+                self.evidence.keep(context, votes);
+            }
+
+            let is_explained = verdict.is_agreed && verdict.failure.code != Code::Conflict;
+            if stalled_for.is_some() && !verdict.settled.is_empty() && !is_explained {
+                let insists = verdict.settled.len() > context.network.faults();
+                for slot in self.pool.maybe_settled(context, slot.sender) {
+                    // With no room to ask now, the next shortfall asks again.
+                    let _ = self.lookups.ask(slot, Asker::Pool { insists }, &verdict.settled);
+                }
+            }
+
+            if stalled_for >= Some(RELAY_AFTER) {
+                relay::offer(context, verdict.behind);
+            }
+        }
+    }
+
+    /// A lookup has ended. A receipt, or the lack of one for a settled slot, ends the pooled transfer too.
+    fn resolve(&mut self, context: &mut Context, found: Found) {
+        if let Ok(receipt) = &found.result {
+            self.evidence.compare(context, receipt);
+        }
+
+        if matches!(found.result, Ok(_) | Err(Code::ReceiptExpired))
+            && let Some(pooled) = self.pool.take(context, found.slot, true, |_| true)
+        {
+            let otherwise = Code::Conflict.into();
+            pooled.tickets().for_each(|ticket| found.tell(context, ticket, &pooled.signed, &otherwise));
+        }
+        found.tell_askers(context);
+    }
+}

@@ -1,0 +1,77 @@
+//! The window: how many transfers may be out for votes at once.
+//!
+//! Whatever validators cannot take yet should wait in the gateway's queue, where it holds no locks and keeps
+//! its order. So the window is what the network has shown that it can carry: the receipts of the last
+//! *span*, which is the network's own delay plus the queueing that we accept. By Little's law, a batch then
+//! takes about one span however heavy the load. Nobody has to configure the network's capacity.
+//!
+//! Only receipts widen the window, and they need a quorum, so Byzantine validators cannot open it by replying
+//! quickly. They can overstate the network's delay, but only up to [`LONGEST_SPAN`], and that costs latency
+//! only while there is a backlog. They cannot understate it, since the slowest validator's delay is used.
+
+use lantern_protocol::Millis;
+use std::collections::VecDeque;
+
+/// Enough for a usual gateway's load over the longest wide-area round trips, before anything has been measured.
+const FIRST_SIZE: usize = 8_192;
+
+/// Added to what was measured. It lets the window grow, and evens out the shares of competing gateways.
+const PROBE: usize = 512;
+
+/// With each batch that is not late, the window returns this far towards its first size.
+const REGROWTH: usize = 32;
+
+/// Batches must come back well within the three seconds after which a validator may fence them off.
+const LONGEST_SPAN: Millis = 2_000;
+
+/// A guess at a wide-area round trip, until one has been timed.
+const FIRST_ROUND_TRIP: Millis = 250;
+
+pub struct Window {
+    size: usize,
+    /// How long batches may wait in validators' queues.
+    queueing: Millis,
+    /// When receipts came, and how many, oldest first.
+    receipts: VecDeque<(Millis, usize)>,
+    round_trip: Option<Millis>,
+}
+
+impl Window {
+    pub fn new(queueing: Millis) -> Self {
+        Self { size: FIRST_SIZE, queueing, receipts: VecDeque::new(), round_trip: None }
+    }
+
+    pub fn size(&self) -> usize {
+        self.size
+    }
+
+    /// The smoothed time from issuing a batch to its receipts.
+    pub fn round_trip(&self) -> Millis {
+        self.round_trip.unwrap_or(FIRST_ROUND_TRIP)
+    }
+
+    /// Notes the time from a batch's issue to some of its receipts.
+    pub fn time_round_trip(&mut self, took: Millis) {
+        self.round_trip = Some(self.round_trip.map_or(took, |old| (3 * old + took) / 4));
+    }
+
+    /// Notes that a batch has ended with so many `receipts`, the last of which `took` so long. They count only
+    /// then, or Byzantine validators could open the window by covering most of each batch at once.
+    /// `network_delay` is how long a vote takes when it meets no queue.
+    pub fn measure(&mut self, now: Millis, receipts: usize, took: Millis, network_delay: Millis) {
+        self.receipts.push_back((now, receipts));
+        while self.receipts.pop_front_if(|(time, _)| *time + LONGEST_SPAN < now).is_some() {}
+
+        let span = (network_delay + self.queueing).min(LONGEST_SPAN);
+        let recent = self.receipts.iter().rev().take_while(|(time, _)| time + span >= now);
+        let measured = PROBE + recent.map(|(_, count)| count).sum::<usize>();
+
+        // Only late receipts show that the network was the limit. Otherwise there may have been few because the
+        // load was light, or because the window was full of transfers that failed.
+        self.size = if took > span {
+            measured
+        } else {
+            self.size.max(measured).max((self.size + REGROWTH).min(FIRST_SIZE))
+        };
+    }
+}

@@ -1,0 +1,104 @@
+//! The links between one operator's gateways.
+//!
+//! Each gateway dials every sibling and speaks on that link, and listens on the connections that they dial.
+//! Both ends prove their gateway keys, so nobody else can pass transfers off as checked.
+
+use super::driver::Message;
+use crate::Sibling;
+use lantern_core::gateway::SiblingId;
+use lantern_net::{
+    Acceptor, Budget, Connection, Dialer, Error, Identity, Link, LinkEvent, LinkLimits, Outbox, Places,
+};
+use lantern_protocol::{SecretKey, decode};
+use std::{
+    convert::Infallible,
+    sync::{Arc, mpsc::Sender},
+    time::Duration,
+};
+use tokio::{net::TcpListener, task::JoinSet};
+
+/// When a backlog begins, a whole queue may be passed at once. The default queue is about 90 MB on the wire.
+const SEND_BYTES: usize = 128 << 20;
+
+/// How much of one sibling's messages may wait for the engine's thread.
+const RECEIVE_BYTES: usize = 16 << 20;
+
+/// The most handshakes at once. Beyond this, those of the address that has the most are dropped.
+const HANDSHAKES: usize = 256;
+
+pub fn dial(siblings: &[Sibling], key: Option<&SecretKey>, inbox: &Sender<Message>) -> Vec<Link> {
+    let dial_one = |(id, sibling): (SiblingId, &Sibling)| {
+        let inbox = inbox.clone();
+        let mut was_up = None;
+        let limits = LinkLimits { send_bytes: SEND_BYTES, ..LinkLimits::default() };
+        Link::spawn(Dialer::new(&sibling.address, sibling.key, key), limits, move |event| {
+            if let LinkEvent::Down(error) = &event
+                && was_up != Some(false)
+            {
+                tracing::info!(sibling = id, %error, "cannot reach a sibling; trying again");
+            }
+
+            let is_up = !matches!(event, LinkEvent::Down(_));
+            if was_up.replace(is_up) != Some(is_up) {
+                let _ = inbox.send(Message::SiblingLink(id, is_up));
+            }
+        })
+    };
+    siblings.iter().enumerate().map(dial_one).collect()
+}
+
+/// Hands the engine whatever siblings say, until this future is dropped.
+pub async fn listen(listener: TcpListener, siblings: Arc<[Sibling]>, key: SecretKey, inbox: Sender<Message>) {
+    let acceptor = Acceptor::new(&key);
+    let handshakes = Places::new(HANDSHAKES);
+    let budget = Budget::new(RECEIVE_BYTES * siblings.len().max(1), RECEIVE_BYTES);
+    let mut connections = JoinSet::new();
+
+    loop {
+        while connections.try_join_next().is_some() {}
+        let Ok((socket, address)) = listener.accept().await else {
+            // Most likely the process is out of files, and trying again at once would spin.
+            tokio::time::sleep(Duration::from_millis(50)).await;
+            continue;
+        };
+
+        let place = handshakes.admit(Identity::address(address.ip()));
+        let (acceptor, siblings, budget, inbox) =
+            (acceptor.clone(), siblings.clone(), budget.clone(), inbox.clone());
+        connections.spawn(async move {
+            let connection = tokio::select! {
+                connection = acceptor.accept(socket) => connection.ok()?,
+                () = place.evicted() => return None,
+            };
+            drop(place);
+
+            let from = siblings.iter().position(|sibling| sibling.key == connection.key)?;
+            let Err(error) = hear(connection, from, &budget, &inbox).await;
+            tracing::debug!(sibling = from, %error, "a sibling's connection ended");
+            Some(())
+        });
+    }
+}
+
+async fn hear(
+    Connection { key, mut reader, writer, .. }: Connection,
+    from: SiblingId,
+    budget: &Budget,
+    inbox: &Sender<Message>,
+) -> Result<Infallible, Error> {
+    let read = async {
+        loop {
+            let length = reader.length().await?;
+            let grant = budget.take(Identity::key(key), length).await;
+            let message = decode(&reader.body(length).await?).map_err(|_| Error::Version)?;
+            inbox.send(Message::Sibling(from, message, grant)).map_err(|_| Error::Closed)?;
+        }
+    };
+
+    // Nothing is said this way but heartbeats.
+    let silence = Outbox::new(0);
+    tokio::select! {
+        ended = read => ended,
+        ended = writer.drain(&silence) => ended,
+    }
+}
