@@ -1,5 +1,7 @@
 # Appeals
 
+*The gateway's overload rules on this page were replaced by [one queue](one-queue.md).*
+
 ## The problem
 A quorum has voted, one of them refused some runs, and one validator is silent. If the refuser is honest and the silent one is dark, the runs
 must be tried again soon. If the refuser lies and the silent one has stalled, a new batch only lengthens its queue. The gateway cannot tell which,

@@ -1,5 +1,7 @@
 # Backlogs that feed themselves
 
+*The gateway's overload rules on this page were replaced by [one queue](one-queue.md).*
+
 ## The problem
 At full size with a bare quorum, a validator that stalled for a second or two left a backlog that took tens of seconds to clear, on
 machines that were a third idle. Four real validators showed the same. With one dark and one frozen for 2 s, a network that had carried

@@ -1,5 +1,7 @@
 # What a gateway admits
 
+*The gateway's overload rules on this page were replaced by [one queue](one-queue.md).*
+
 Real figures here come from a 32-core machine that other work held at a load of 70 to 500. Each is one run.
 
 ## Overload

@@ -1,5 +1,7 @@
 # An overload that liars hide
 
+*The gateway's overload rules on this page were replaced by [one queue](one-queue.md).*
+
 ## The problem
 A liar votes at once for most of each batch. The rest needs an honest validator that cannot keep up. The gateway sees most transfers confirmed, and admits more.
 [Our first remedy](after-an-outage.md#liars-that-help) let liars and one client throttle a whole gateway, so we took it out, and two fault tests were left failing.

@@ -1,5 +1,7 @@
 # Overload that did not end
 
+*The gateway's overload rules on this page were replaced by [one queue](one-queue.md).*
+
 ## The problem
 Two tests at full size had collapsed, and stayed so for as long as the load lasted: [the check with reads and liars](reads-at-full-size.md), and
 [33 killed beside a struggling validator](own-queue.md#at-full-size). We had a guess for each, and could make neither happen on one machine.

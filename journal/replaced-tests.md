@@ -298,3 +298,22 @@ background, and the validator starts again when that is done. Every run now also
 | The simulator's seeds, and the lab's `lying` validators | The same, with `forges` among the kinds of liar | No seed, limit or check changed. But a seed draws its liars, and `fickle` its next lie, from a list that is one longer, so some runs differ. Every old kind is still drawn, a thirteenth less often. |
 | `http/tests/serving.rs`, `a_new_stream_evicts_the_idlest`: the evicted answer ends | The same name: it ends with an error | The load and the limit are the same. A clean end let part of a merchant's statement pass for the whole. |
 | The merchant's `an_expired_invoice_never_becomes_paid` (not a fault test): a late payment expired the invoice | The same name: the invoice is expired first | Late money no longer closes an invoice, which was a bug. The test covers three cases in place of one. |
+
+## One queue replaced the overload rules
+
+All are in `crates/core/tests/gateway`. [The reasons](one-queue.md). `appeals.rs` is now `stragglers.rs`, and `hindrance.rs` is `hidden_overload.rs`.
+The old gateway refused what it could not finish within a second. The new one queues it, so a client that overloads the network now waits by design,
+and "p99 within a second" had to be asked of something else: of the time that its batches take, and of other clients.
+
+| Old test | What changed | Why it is as strict |
+|---|---|---|
+| `at_three_times_capacity_it_refuses_the_excess…` | Its gateway's queue holds under a second's worth. | The load and every assertion are the same. `…the_excess_waits_in_the_queue_and_others_do_not` runs that load with the default queue too, and asks for 90% of capacity, not 80%. |
+| The four that call `overload_beside`, and `a_hidden_overload_is_found…` | The limit of 1,000 ms is on the time from a batch's issue to its receipts, and on every wallet that comes meanwhile. When the overload ends, its clients withdraw what is queued. | The old p99 was of admitted transfers, which were batched at once, so it measured the same validators' queues. Refused clients gave up then too. The goodput and the recovery are asserted as before. |
+| The four that call `stall_beside` | "Refuses copies" became "the window narrows". | Both say that the stall was noticed. The repeats, the count and the p99 are asserted as before. |
+| `slow_and_dark_validators_are_not_overload` | The window must not shrink, and there must be no backlog. It used to have to equal 65,536. | That was its first size. |
+| `a_client_that_feigns_one…throttles_only_itself` | That client's runs must queue, and not be refused. | The honest client's limits are the same. |
+| `a_batch_that_is_lost_is_issued_again` | The same batch is sent again, once. | The same five are confirmed in the same time, with no more sent. |
+| `without_a_quorum_of_links_it_says_so` | At 2.1 s the status says so, and the transfer is held. It is confirmed within 20 ms of an 8 s outage's end, or let go as `unavailable` after 30 s. | Letting go at 2 s is the mechanism that lost the backlog's order. What it bought, a way round a gateway that is cut off, is `a_gateway_that_is_cut_off…pays_through_its_sibling`, with the same 2.1 s. A gateway with no sibling now costs its wallets 5 s. |
+| `an_honest_refuser_is_asked_again_alone…`, `a_refuser_that_insists…`, `a_liar_that_refuses_much…` | They assert which runs are batched again, and not who is appealed to. | The limits on time are the same. Validators check 8 transfers again at most, where one used to check 41. |
+| `a_second_vote_takes_back_nothing…` | The test sends the second vote itself, since the gateway no longer asks for one. | It is the same vote, and the nine receipts must still verify. |
+| `at_full_load_a_large_committee_gets_a_batch…` | A quorum votes. Before, 67 of 100 were dark. | It tests the pace, which a full window now stops. The assertions are the same. |

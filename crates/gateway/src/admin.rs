@@ -52,13 +52,18 @@ impl Page {
     }
 }
 
-fn render(Snapshot { status, meter, unconfirmed }: &Snapshot) -> String {
+fn render(Snapshot { status, meter, unconfirmed, has_backlog }: &Snapshot) -> String {
     let mut page = Page::default();
     page.one("batches_total", "Batches issued.", meter.batches);
     page.one("batched_transfers_total", "Transfers put in batches, repeats included.", meter.batched);
     page.one("certificates_total", "Certificates sent to the validators.", meter.certificates);
     page.one("pooled_transfers", "Transfers that wait for a receipt.", status.gateway.pooled);
-    page.one("window_transfers", "Transfers that would be admitted at once.", status.gateway.window);
+    page.one("window_transfers", "Transfers that may be out for votes at once.", status.gateway.window);
+    page.one(
+        "backlog",
+        "Whether transfers wait for the window, here or at a sibling.",
+        u8::from(*has_backlog),
+    );
     page.one("voting_validators", "Validators that are reachable and voting.", status.voting);
     page.one("spare_validators", "How many more can fail before payments stop.", status.spare);
     page.one("double_voters", "Validators caught signing twice for one slot.", status.double_votes.len());

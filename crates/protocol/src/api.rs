@@ -215,7 +215,7 @@ pub struct GatewayView {
     pub p99_ms: Option<Millis>,
     /// How many transfers it holds.
     pub pooled: u64,
-    /// How many it would admit at once.
+    /// How many of those may be out for votes at once.
     pub window: u64,
 }
 

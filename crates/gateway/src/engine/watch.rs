@@ -19,6 +19,7 @@ const SAMPLES: usize = 10;
 pub struct Snapshot {
     pub status: NetworkStatus,
     pub meter: Meter,
+    pub has_backlog: bool,
     /// How many transfers have been let go, by reason.
     pub unconfirmed: HashMap<Code, u64>,
 }
@@ -83,7 +84,7 @@ impl Watch {
             validators,
             double_votes: self.caught.borrow().clone(),
         };
-        Snapshot { status, meter, unconfirmed: self.unconfirmed.clone() }
+        Snapshot { status, meter, unconfirmed: self.unconfirmed.clone(), has_backlog: gateway.has_backlog() }
     }
 
     fn settled_per_s(&self) -> Option<u64> {
