@@ -24,8 +24,9 @@ The simulator's `forges` liar shows the harm. With each check removed in turn:
 | A report's locks, endorsements, or marks | fails | none |
 
 So the seeds alone are still not enough. Forged marks count only on the reader's own connection, and so need a hostile
-gateway. Our first test of endorsements passed with the bug in, because a checkpoint had been made before the forger
-had masked enough signers. Planting the bug showed that.
+gateway. Our first test of endorsements passed with the bug in. We guessed that a checkpoint had come before the forgeries,
+and were wrong: the forger still collected true endorsements itself, and its peers adopted the checkpoint that it
+showed them. It now hides that.
 
 ## Syncs
 
@@ -53,3 +54,6 @@ Not covered: the merchant's database, a validator's whole process, and the TypeS
 The script built its copy of the tree in a target folder of its own. The wallet's test would have meant building most
 dependencies twice. The copy now has its own version number, and shares the real target folder. Twelve bugs with named
 tests took 78 s, on a busy machine.
+
+Planting all of them showed that no seed of the first 5,000 catches `install-drops-what-was-parked`. A parked transfer must settle
+in the middle of an install, and no peer may give it back. A scripted test now tries each such moment.

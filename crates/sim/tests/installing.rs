@@ -148,3 +148,40 @@ fn after_a_long_fetch_it_signs_the_next_cut_and_does_not_fetch_again() {
     }
     assert_eq!(cluster.count(3, Event::Installing), 1);
 }
+
+/// The ledger is compared with the checkpoint before the log is read. A parked transfer that settles between the
+/// two looks like part of the checkpoint, and is no longer parked when parked transfers are logged again.
+#[test]
+fn a_parked_transfer_that_settles_at_any_moment_of_an_install_is_kept() {
+    // Shorter than a job and its report, so that no step of the install is skipped.
+    for delay in (0..).step_by(15) {
+        let mut cluster = cluster(100);
+        // Honest voters would soon supply the predecessor, so these certificates have none of them.
+        let [first, second] = [0, 1].map(|sequence| {
+            let batch = cluster.batch(&[cluster.founding.transfer(1, sequence, 2, 10)]);
+            Cluster::receipt(&batch, 0, &cluster.collect(&batch, &[], &OTHERS))
+        });
+        cluster.deliver(3, second).unwrap();
+        let mut cluster = far_behind(cluster);
+        cluster.conditions.job = 40;
+
+        // Once it has every chunk it needs no peer, and none can give back what it drops.
+        let has_all = |cluster: &Cluster| {
+            cluster.validator(3).status().fetching.is_some_and(|(has, chunks)| has == chunks && has > 0)
+        };
+        assert!(cluster.run_until(10_000, has_all));
+        cluster.isolate(3);
+        cluster.run(delay);
+        if cluster.validator(3).base().is_some() {
+            return assert!(delay > 60, "the install took several steps");
+        }
+        cluster.tell(cluster.client(), [3], Request::Deliver(first.into()));
+        cluster.run(5);
+        let settled = cluster.account(3, 1).next;
+
+        assert!(cluster.run_until(10_000, |cluster| cluster.count(3, Event::Installed) > 0));
+        cluster.run(100);
+        assert!(cluster.account(3, 1).next >= settled, "lost, when it settled after {delay} ms");
+        assert_eq!(cluster.violations(), [""; 0]);
+    }
+}

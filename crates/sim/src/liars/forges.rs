@@ -59,7 +59,11 @@ impl Lie for Forges {
     fn reply(&mut self, mouth: &mut Mouth, to: To, mut reply: Reply) {
         match &mut reply {
             Reply::Page(page) if mouth.dice.percent(50) => page.checkpoint = Some(self.checkpoint(mouth)),
-            Reply::Page(page) => self.list_theft(mouth, page),
+            Reply::Page(page) => {
+                // Its true checkpoint would rescue peers that had believed its forged endorsements.
+                page.checkpoint = None;
+                self.list_theft(mouth, page);
+            }
             // Alone, so that it is in order. A recovering validator would lock the victim's slot to it.
             Reply::Report(report) if report.held.is_empty() => {
                 report.held.extend(self.theft(mouth).map(Held::from));
