@@ -10,11 +10,13 @@ use lantern_protocol::{
 
 /// The ids of its asks. A validator's own ids start at a random number, so they are never these.
 const FINISH: u64 = u64::from_be_bytes(*b"worst:fi");
+const VOTE: u64 = u64::from_be_bytes(*b"worst:vo");
 const SCAN: u64 = u64::from_be_bytes(*b"worst:sc");
 const FENCE: u64 = u64::from_be_bytes(*b"worst:fe");
 
 /// How many of each it keeps open at a peer: enough that its lane there is never empty.
-const OPEN_FINISHES: usize = 2;
+const OPEN_FINISHES: usize = 1;
+const OPEN_VOTES: usize = 2;
 const OPEN_SCANS: usize = 8;
 /// After so long with no answer from a peer, what is open there is taken for lost.
 const LOST_AFTER: Millis = 2_000;
@@ -29,6 +31,7 @@ const FENCE_MARGIN: Millis = 20;
 struct Peer {
     id: ValidatorId,
     open_finishes: usize,
+    open_votes: usize,
     open_scans: usize,
     /// When it last answered, or was last given up on.
     heard_at: Millis,
@@ -45,14 +48,20 @@ pub struct PeerFlood {
 impl PeerFlood {
     pub fn new(identity: &Identity) -> Self {
         let others = identity.network.validators().filter(|&id| id != identity.me);
-        let peers =
-            others.map(|id| Peer { id, open_finishes: 0, open_scans: 0, heard_at: 0, is_victim: false });
+        let peers = others.map(|id| Peer {
+            id,
+            open_finishes: 0,
+            open_votes: 0,
+            open_scans: 0,
+            heard_at: 0,
+            is_victim: false,
+        });
         Self { peers: peers.collect(), next_round: 0, next_fence: 0 }
     }
 
     /// Whether an ask with this `id` is part of the league's flood.
     pub fn is_flood(id: u64) -> bool {
-        matches!(id, FINISH | SCAN | FENCE)
+        matches!(id, FINISH | VOTE | SCAN | FENCE)
     }
 
     /// The peers that are known not to be in the league.
@@ -65,6 +74,7 @@ impl PeerFlood {
         peer.is_victim = true;
         match id {
             FINISH => peer.open_finishes = peer.open_finishes.saturating_sub(1),
+            VOTE => peer.open_votes = peer.open_votes.saturating_sub(1),
             SCAN => peer.open_scans = peer.open_scans.saturating_sub(1),
             _ => return,
         }
@@ -83,18 +93,27 @@ impl PeerFlood {
         for peer in &mut self.peers {
             if now >= peer.heard_at + LOST_AFTER {
                 peer.open_finishes = 0;
+                peer.open_votes = 0;
                 peer.open_scans = 0;
                 peer.heard_at = now;
             }
 
-            // The peer checks every signature. If some of the transfers are still under way, it also batches them
-            // for all the other validators, at its own expense.
+            // The peer checks every signature. If it believes that they are overdue, it also batches them for all
+            // the other validators, at its own expense.
             if peer.open_finishes < OPEN_FINISHES {
                 let batch = batch.get_or_insert_with(|| overheard.batch(mouth.now.wall));
                 ask(mouth, Audience::One(peer.id), FINISH, Request::Finish(batch.clone()));
                 // That gets no reply, but a link keeps its order, so the answer to this shows that it was served.
                 ask(mouth, Audience::One(peer.id), FINISH, Request::Status);
                 peer.open_finishes += 1;
+            }
+
+            // As if it were on duty. The peer checks every signature, and keeps the batch for a certificate that never
+            // comes, beside those of the gateways.
+            if peer.open_votes < OPEN_VOTES {
+                let batch = batch.get_or_insert_with(|| overheard.batch(mouth.now.wall));
+                ask(mouth, Audience::One(peer.id), VOTE, Request::Vote(batch.clone()));
+                peer.open_votes += 1;
             }
 
             // The peer reads megabytes of its log, and finds nothing to send.
