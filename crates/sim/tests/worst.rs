@@ -49,6 +49,19 @@ fn it_refuses_a_few_or_all_or_falls_silent_and_fakes_its_queue() {
 }
 
 #[test]
+fn in_a_backlog_it_rejects_batches_so_as_not_to_vouch_for_them() {
+    let mut cluster = cluster();
+    let (gateway, signed) = (cluster.client(), batch(&cluster, 1));
+    let certificate = cluster.collect(&signed, &HONEST, &[]);
+    cluster.run(1_000);
+    cluster.tell(gateway, [LIAR], Request::Certify(certificate));
+    cluster.tell(gateway, [LIAR], Request::Vote(batch(&cluster, 1)));
+    cluster.run(50);
+
+    assert!(cluster.vote(LIAR, &batch(&cluster, 1)).is_err());
+}
+
+#[test]
 fn it_votes_late_before_a_status() {
     let mut cluster = cluster();
     let kept = cluster.tell(cluster.client(), [LIAR], Request::Vote(batch(&cluster, 1)));

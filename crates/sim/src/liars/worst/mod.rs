@@ -5,7 +5,7 @@
 //!
 //! | Module | What it does |
 //! |---|---|
-//! | `voting` | Votes at once, refuses just enough, falls silent, and fakes its queue. |
+//! | `voting` | Votes at once, refuses just enough, falls silent, and fakes its queue. In a backlog, rejects all. |
 //! | `late_votes` | Makes gateways overestimate the network's delay. |
 //! | `peer_flood` | Keeps each honest peer verifying, scanning its log, and finishing what is not stuck. Fences. |
 //! | `gateway_flood` | Keeps each gateway verifying, and has it relay requests whose answers fill its links. |
@@ -36,10 +36,12 @@ use lantern_protocol::{
 use late_votes::LateVotes;
 use overheard::Overheard;
 use peer_flood::PeerFlood;
+use voting::Voter;
 
 pub struct Worst {
     validator: Validator,
     mouth: Mouth,
+    voter: Voter,
     late_votes: LateVotes,
     overheard: Overheard,
     peer_flood: PeerFlood,
@@ -90,6 +92,7 @@ impl Worst {
             validator,
             peer_flood: PeerFlood::new(&mouth.identity),
             mouth,
+            voter: Voter::default(),
             late_votes: LateVotes::default(),
             overheard: Overheard::default(),
             gateway_flood: GatewayFlood::default(),
@@ -104,14 +107,15 @@ impl Worst {
             // The floods keep time with the batches of gateways, since an idle network cannot be slowed.
             Request::Vote(signed) if caller.source.validator().is_none() => {
                 if !self.late_votes.keep(mouth.now.steady, to, signed) {
-                    voting::vote(mouth, to, signed);
+                    self.voter.vote(mouth, to, signed);
                 }
                 self.overheard.add(signed);
                 self.peer_flood.top_up(mouth, &self.overheard);
                 self.gateway_flood.send_letters(mouth, &self.peer_flood.victims(), self.drip.listed());
             }
             // Gateways are told from other clients by this: only they send certificates.
-            Request::Certify(_) if caller.source.validator().is_none() => {
+            Request::Certify(certificate) if caller.source.validator().is_none() => {
+                self.voter.see_certificate(mouth, &certificate.header);
                 self.gateway_flood.send_signatures(mouth, caller.connection, &self.overheard);
             }
             Request::Relay(_) => self.gateway_flood.offered(mouth, to),

@@ -1,7 +1,14 @@
 //! How the league answers batches.
+//!
+//! In calm it keeps changing its tactic. In a backlog it casts no prompt vote at all, since even one that refuses
+//! everything counts towards the `f + 1` that vouch for a batch's signatures, and so spares honest validators work. It
+//! rejects each batch at once instead, which still counts as a reply.
 
 use super::{Mouth, To};
-use lantern_protocol::{Address, Millis, Shortfall, SignedBatch, Transfer, wire::Refusal};
+use lantern_protocol::{
+    Address, Header, Millis, Shortfall, SignedBatch, Transfer,
+    wire::{Refusal, Rejection, Reply},
+};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Tactic {
@@ -38,8 +45,33 @@ fn tactic(mouth: &Mouth) -> Tactic {
     spell[usize::from(mouth.identity.me % 2)]
 }
 
-/// Answers `signed` at once, or not at all.
-pub fn vote(mouth: &mut Mouth, to: To, signed: &SignedBatch) {
+/// A certificate that comes this long after its batch shows a backlog, which is then taken to last for a while.
+const LATE: Millis = 500;
+const BACKLOG_LASTS: Millis = 3_000;
+
+#[derive(Default)]
+pub struct Voter {
+    backlog_until: Millis,
+}
+
+impl Voter {
+    pub fn see_certificate(&mut self, mouth: &Mouth, header: &Header) {
+        if mouth.now.wall >= header.issued.saturating_add(LATE) {
+            self.backlog_until = mouth.now.steady + BACKLOG_LASTS;
+        }
+    }
+
+    /// Answers `signed` at once, or not at all.
+    pub fn vote(&self, mouth: &mut Mouth, to: To, signed: &SignedBatch) {
+        if mouth.now.steady < self.backlog_until {
+            mouth.reply(to, Reply::Rejected(Rejection::Fenced));
+        } else {
+            vote_in_calm(mouth, to, signed);
+        }
+    }
+}
+
+fn vote_in_calm(mouth: &mut Mouth, to: To, signed: &SignedBatch) {
     let is_refused: fn(&Address) -> bool = match tactic(mouth) {
         Tactic::RefuseJustEnough => |sender| sender.0[1] < VICTIMS_BELOW,
         Tactic::RefuseAll => |_| true,
