@@ -5,7 +5,7 @@ break safety. None flooded its peers, faked a queue, or voted promptly and then 
 So someone who had not written the gateway wrote `--faulty K:worst`, and `--abuse hoard`, `funded` and `direct`.
 
 All figures are single runs on 12 cores of a busy machine, which the attackers and the load shared with the network. "The old rules" are the
-nodes of `0a79fc8`, with no reserve.
+nodes of `0a79fc8`, with no reserve. The rows that use only some tricks came from switches that we did not keep.
 
 ## The worst validator
 
@@ -36,7 +36,23 @@ What hurts is work that is cheap to ask for and dear to do:
 - **A gateway verified any answer,** whether or not it had asked.
 - **A letter's answer** travelled on the link that its addressee's votes needed.
 
-NEWFIGURES
+### After those were bounded, and with the new flow control
+
+In calm, as above, p99 was 233 ms with the worst and 33 ms with the dark. Reads and abandoned transfers took 3 s at p99, against about 1 s. Each liar
+used half a core. By then it also asked its peers for votes, and feigned a slow network with late votes.
+
+The freeze, on five cores, for 22 s, with the shipped wallets. The liars flood in every row:
+
+| The two | p99 | Slowest | Batched for each confirmed |
+|---|---|---|---|
+| Are dark | 8.5 s | 10.4 s | 1.10 |
+| Change their way of voting every 1.5 s | 14.2 s | 17.0 s | 1.14 |
+| Never answer a batch | 18.6 s | 23.4 s | 1.36 |
+| Reject every batch at once | 26.5 s | 29.1 s | 1.73 |
+
+So our first liars had been helping. Even a vote that refuses everything counts towards the `f + 1` that [vouch](vouching.md) for a batch's signatures.
+Under a funded flood, three liars that only voted let ten validators settle 55,000 a second, against 38,000 with three dark. They now reject every batch
+while certificates come late. The figures for the old rules are from before that change.
 
 ### Choices
 
@@ -44,7 +60,7 @@ NEWFIGURES
   collect certificates in private. Ours does not.
 - **Closed loops.** It keeps only a few requests open at each peer. An open loop would fill its own queues, and its votes would not be prompt.
 - **It stays off the validators' cores** under `--cores`. Seven processes on three cores would be slower than five even if the liars did nothing.
-  Without `--cores` their processor time does count against the network, so the first table overstates what a remote liar can do to an idle machine.
+  Without `--cores` their processor time does count against the network, so the first table somewhat overstates their harm.
 - **No seed draws it.** Adding it to the simulator's mixture would have changed what every existing seed does. `lantern-lab sim --worst` ran
   400 seeds with no violation.
 - **It is only a validator.** It does not also dial in as a stranger, or pay. Add an `--abuse` for that.
@@ -55,7 +71,7 @@ NEWFIGURES
 |---|---|---|---|
 | `hoard` | 4 validators, 256 MiB budgets, 1,000/s | Validators exited after about 30 s. 472 accounts had left 1.46 million locks at one validator, and 62% of payments were never confirmed. | Its whole million bought 985 accounts, and 14,896 locks at the fullest validator. Disks reached 7 MiB. |
 | `hoard` | 10 validators, 15,000/s, 40 s | 926,000 locks at one validator, and 794 MiB of memory. p99 was 238 ms. The default budget was far from spent. | Not run. |
-| `funded` | 10 validators, 15,000/s, 15 s | It took 79% of the receipts, and honest p99 was 2.8 s. With the validators on five cores, 3.6 s. | FUNDED |
+| `funded` | 10 validators, 15,000/s, 15 s | It took 79% of the receipts, and honest p99 was 2.8 s. With the validators on five cores, 3.6 s. | Not run alone. With the new flow control, three dark, and the other seven on four cores, honest p99 was 2.1 s. |
 | `direct` | 10 validators, 15,000/s, 20 s, 6,000 senders a second | Honest p99 was only 215 ms. But validators were still settling abandoned transfers 129 s after the load, and 11 were left when the lab stopped waiting. | p99 252 ms, and all had settled 6 s after the load. |
 
 `direct` did not slow honest payments past a second here, though a similar load helped to sink a run with 100 validators.
