@@ -6,7 +6,7 @@
 //! It issues one batch at a time. While a quorum has not answered the last, the validators that it needs are slow or
 //! away, and more batches would only wait in front of the payments that they have yet to see.
 
-use super::{Audience, Event, Validator, finish::FROZEN_PER_TURN};
+use super::{Audience, Event, Validator};
 use lantern_protocol::{
     Address, Certificate, Equivocation, Header, MAX_BATCH, Millis, Shortfall, SignedBatch, SignedTransfer,
     Slot, Transfer, ValidatorId, Vote,
@@ -161,7 +161,7 @@ impl Validator {
                 break;
             }
         }
-        frozen.truncate(FROZEN_PER_TURN);
+        frozen.truncate(self.frozen_per_turn());
 
         let senders = uncontested.into_iter().chain(frozen).take(most);
         senders.flat_map(|sender| self.finishable_locks(sender)).take(MAX_BATCH).collect()

@@ -21,8 +21,8 @@ const TURN: Millis = 250;
 const ON_DUTY: u8 = 2;
 /// The most transfers that one holder hands over in a turn.
 const PER_TURN: usize = 1024;
-/// The most frozen accounts that are tried in a turn. Each draws a refusal from many voters, with a signature to check.
-pub(super) const FROZEN_PER_TURN: usize = 64;
+/// A frozen account's try may draw a refusal from every voter, each with a signature to check. A turn may draw this many.
+const REFUSALS_PER_TURN: usize = 6_400;
 /// Most overdue accounts turn out to have settled, so a turn looks at this many for each transfer that it may hand over.
 const LOOKS_PER_TRANSFER: usize = 16;
 /// How long a lock may stay open before it is overdue.
@@ -102,6 +102,11 @@ impl Validator {
         most * TURN as usize / (TURN + self.queue_ms) as usize
     }
 
+    /// The most frozen accounts that are tried in a turn.
+    pub(super) fn frozen_per_turn(&self) -> usize {
+        REFUSALS_PER_TURN.div_ceil(self.network.size())
+    }
+
     /// An account's locks that could be certified as things stand. The rest are *dormant*: they come after
     /// a gap, or after the settled balance runs out. A credit can change that, so it is never stored.
     pub(super) fn live_locks(&self, sender: &Address) -> impl Iterator<Item = SignedTransfer> {
@@ -156,7 +161,7 @@ impl Validator {
         let mut others = self.try_line(Line::Usual, ration.saturating_sub(awaited.len()));
         awaited.extend(self.try_line(Line::Awaited, ration.saturating_sub(awaited.len() + others.len())));
         let room = ration.saturating_sub(awaited.len() + others.len());
-        others.extend(self.try_line(Line::Hopeless, room.min(FROZEN_PER_TURN)));
+        others.extend(self.try_line(Line::Hopeless, room.min(self.frozen_per_turn())));
 
         // A batch is sorted by sender, so priority needs a message of its own.
         self.hand_over(awaited, turn);
