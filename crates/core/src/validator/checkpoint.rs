@@ -167,6 +167,7 @@ impl Validator {
             self.list(entry);
         }
         self.batches.release_records(covered);
+        self.outlines.release_records(covered);
         let keep_from = self.feed.oldest_body(covered);
         Edge { covered, keep_from, written: self.outbox.written() }
     }

@@ -19,6 +19,8 @@ struct Kept {
     batch: Arc<Batch>,
     /// The leaves that have not been seen to be settled.
     open: Leaves,
+    /// The `Learnt` record that holds it, if one does. Its later certificates are logged without it.
+    record: Option<u64>,
 }
 
 /// An entry that was never fetched. A cut may still name it.
@@ -47,10 +49,31 @@ impl Outlines {
 
     pub fn keep(&mut self, now: Millis, batch: &Arc<Batch>) {
         if let Vacant(place) = self.batches.entry(batch.header()) {
-            place.insert(Kept { batch: batch.clone(), open: Leaves::all(&batch.header()) });
+            place.insert(Kept { batch: batch.clone(), open: Leaves::all(&batch.header()), record: None });
             self.order.push_back((now, batch.header()));
             self.transfers += batch.transfers().len() + OVERHEAD;
             self.forget_before(0);
+        }
+    }
+
+    /// The copy that is kept of `batch`, and the record that holds it.
+    pub fn kept(&self, batch: &Batch) -> Option<(Arc<Batch>, Option<u64>)> {
+        self.batches.get(&batch.header()).map(|kept| (kept.batch.clone(), kept.record))
+    }
+
+    /// Takes note that `entry` was logged whole, at `index`.
+    pub fn logged(&mut self, entry: &Entry, index: u64) {
+        if let Entry::Batch(batch, _) = entry
+            && let Some(kept) = self.batches.get_mut(&batch.header())
+        {
+            kept.record = Some(index);
+        }
+    }
+
+    /// Lets the records before `index` be pruned.
+    pub fn release_records(&mut self, index: u64) {
+        for kept in self.batches.values_mut() {
+            kept.record.take_if(|record| *record < index);
         }
     }
 
@@ -76,7 +99,7 @@ impl Outlines {
 
     /// Whether all that `outline` covers is known to be settled.
     pub fn is_stale(&mut self, ledger: &Ledger, outline: &Outline) -> bool {
-        let Some(Kept { batch, open }) = self.batches.get_mut(&outline.header) else { return false };
+        let Some(Kept { batch, open, .. }) = self.batches.get_mut(&outline.header) else { return false };
         // A leaf is found settled only once, so this costs little however many outlines name the batch.
         outline.covered(open.clone()).all(|leaf| {
             let transfer = &batch.transfers()[leaf];

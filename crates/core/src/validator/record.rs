@@ -16,7 +16,7 @@ use std::sync::Arc;
 pub enum Record {
     /// It locked these transfers, but for the shortfalls.
     Voted(SignedBatch, Vec<Shortfall>),
-    /// An entry of its feed: a certificate for the batch in the `Voted` record at this index.
+    /// An entry of its feed: a certificate for the batch in the `Voted` or `Learnt` record at this index.
     Certified(u64, Certificate),
     /// An entry of its feed, whole.
     Learnt(Arc<Entry>),
@@ -133,10 +133,14 @@ pub(super) fn read_entry(disk: &dyn Disk, index: u64) -> Result<Option<Entry>, G
     })
 }
 
-/// The batch in the `Voted` record at `index`.
+/// The batch in the `Voted` or `Learnt` record at `index`.
 pub(super) fn read_batch(disk: &dyn Disk, index: u64) -> Result<Arc<Batch>, Gone> {
     match decode(&disk.record(index).ok_or(Gone)?) {
         Ok(Record::Voted(signed, _)) => Ok(signed.batch),
+        Ok(Record::Learnt(entry)) => match &*entry {
+            Entry::Batch(batch, _) => Ok(batch.clone()),
+            Entry::Receipt(_) => Err(Gone),
+        },
         _ => Err(Gone),
     }
 }

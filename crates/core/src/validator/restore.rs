@@ -173,7 +173,12 @@ impl Restore {
                     self.body(body, disk).ok_or(Damaged("a certificate's batch is missing from the log"))?;
                 self.entry(index, Arc::new(Entry::Batch(batch, certificate)), Some(body));
             }
-            Record::Learnt(entry) => self.entry(index, entry, None),
+            Record::Learnt(entry) => {
+                if let Entry::Batch(batch, _) = &*entry {
+                    self.keep_body(index, batch.clone());
+                }
+                self.entry(index, entry, None);
+            }
             Record::Locks(locks) => {
                 for lock in locks {
                     if lock.sequence() >= validator.ledger.next(&lock.signed.transfer.sender) {

@@ -74,26 +74,37 @@ impl Validator {
         is_news | self.learn_exactly(entry, source)
     }
 
-    fn learn_exactly(&mut self, entry: Entry, source: Option<ValidatorId>) -> bool {
+    fn learn_exactly(&mut self, mut entry: Entry, source: Option<ValidatorId>) -> bool {
         let certified = entry.certified(&self.network);
         let listing = entry.listing_from(&certified);
         let id = listing.id();
         if self.feed.knows(&id) {
             return false;
         }
-        if let Entry::Batch(batch, _) = &entry {
+
+        // A batch may have many certificates. They share one copy of it, in memory and in the log.
+        let mut logged_at = None;
+        if let Entry::Batch(batch, _) = &mut entry {
+            if let Some((kept, record)) = self.outlines.kept(batch) {
+                *batch = kept;
+                logged_at = record;
+            }
             self.outlines.keep(self.now.steady, batch);
         }
+
         let learnt = Learnt { entry: Arc::new(entry), id, index: self.outbox.end() };
         let is_news = self.absorb(&learnt, certified, source);
-        let body = self.prune_young(&learnt.entry);
+        let body = self.prune_young(&learnt.entry).or(logged_at);
         if !is_news {
             self.feed.pass_over(id);
             return false;
         }
         let record = match (&*learnt.entry, body) {
             (Entry::Batch(_, certificate), Some(body)) => Record::Certified(body, certificate.clone()),
-            _ => Record::Learnt(learnt.entry),
+            _ => {
+                self.outlines.logged(&learnt.entry, learnt.index);
+                Record::Learnt(learnt.entry)
+            }
         };
         assert_eq!(self.outbox.append(record), learnt.index, "absorbing appends nothing");
         self.feed.push(learnt.index, id, listing, body);

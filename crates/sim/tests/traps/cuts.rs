@@ -1,7 +1,7 @@
 //! The holes that a hostile reading of the turns found. `journal/hostile-review.md` tells each.
 
 use super::*;
-use lantern_core::validator::Room;
+use lantern_core::validator::{Disk, Room};
 use lantern_protocol::{Certificate, Entry, MAX_RUN, Millis, Shortfall, SignedBatch, Vote, wire::Request};
 use std::ops::Range;
 
@@ -216,6 +216,29 @@ fn a_batch_certified_by_degrees_blocks_no_read_and_spoils_no_cut() {
     let mut cluster = certified_by_degrees::<2>(200);
     assert!(cluster.read(BOB, HONEST).is_some(), "the read ends");
     the_turn_succeeds(&mut cluster);
+}
+
+#[test]
+fn a_batch_certified_by_degrees_is_logged_once_by_a_validator_that_did_not_vote() {
+    const PARTS: u16 = 100;
+    let (mut cluster, _) = before_a_turn(5_000);
+    scatter(&mut cluster);
+    let batch = cluster.batch(&RICH.map(|wallet| run_of(&cluster, wallet, 0..MAX_RUN as u64)).concat());
+    let whole = cluster.collect(&batch, &[0, 1], &[LIAR]);
+    for part in 1..=PARTS {
+        cluster
+            .deliver(2, Entry::Batch(batch.batch.clone(), cut_short(&cluster, &whole, [part, 0])))
+            .unwrap();
+    }
+
+    let disk = cluster.disk(2);
+    let logged: usize =
+        (disk.first()..).map_while(|index| disk.record(index)).map(|record| record.len()).sum();
+    assert!(logged < 2 * size_of_val(batch.batch.transfers()), "it logged {logged} bytes");
+
+    cluster.crash(2);
+    cluster.start(2);
+    assert_eq!(cluster.account(2, RICH[0]).next, u64::from(PARTS));
 }
 
 #[test]
