@@ -204,7 +204,13 @@ impl Validator {
             flight.votes.retain(|_, vote| vote.shortfalls.is_empty());
             self.certify(header);
         } else if flight.votes.len() >= self.network.quorum() {
-            flight.send_at.get_or_insert(self.now.steady + LINGER);
+            let may_yet_vote =
+                |peer| !flight.votes.contains_key(&peer) && self.post.reaches(peer, self.now.steady);
+            if self.network.validators().any(may_yet_vote) {
+                flight.send_at.get_or_insert(self.now.steady + LINGER);
+            } else {
+                self.certify(header);
+            }
         }
     }
 

@@ -238,7 +238,7 @@ fn a_batch_certified_by_degrees_is_logged_once_by_a_validator_that_did_not_vote(
 
     cluster.crash(2);
     cluster.start(2);
-    assert_eq!(cluster.account(2, RICH[0]).next, u64::from(PARTS));
+    assert_eq!(cluster.validator(2).status().settled, u64::from(PARTS));
 }
 
 #[test]
