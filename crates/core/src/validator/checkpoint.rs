@@ -179,7 +179,8 @@ impl Validator {
     pub(super) fn carry_locks(&mut self, edge: Edge) -> Edge {
         let before = self.outbox.written();
 
-        let mut locks = self.locks.iter().flat_map(|(_, locked)| &locked.locks).cloned().peekable();
+        let mut locks =
+            self.locks.iter().flat_map(|(_, locked)| locked.iter()).map(|lock| lock.into_owned()).peekable();
         while locks.peek().is_some() {
             self.outbox.append(Record::Locks(locks.by_ref().take(LOCKS_PER_RECORD).collect()));
         }

@@ -111,7 +111,7 @@ impl Validator {
     /// a gap, or after the settled balance runs out. A credit can change that, so it is never stored.
     pub(super) fn live_locks(&self, sender: &Address) -> impl Iterator<Item = SignedTransfer> {
         let (next, mut available) = self.means(sender);
-        let locks = self.locks.of(sender).into_iter().flat_map(|locked| &locked.locks).zip(next..);
+        let locks = self.locks.of(sender).into_iter().flat_map(|locked| locked.iter()).zip(next..);
         locks.map_while(move |(lock, sequence)| {
             let is_live =
                 lock.sequence() == sequence && self.spend(&mut available, &lock.signed.transfer).is_ok();
@@ -257,7 +257,7 @@ impl Validator {
 
     /// Draws what follows from locks that were adopted, or that have since come to the front.
     fn revisit(&mut self, sender: &Address) {
-        if let Some(lock) = self.locks.of(sender).and_then(|locked| locked.locks.front())
+        if let Some(lock) = self.locks.of(sender).map(|locked| locked.first())
             && let Some(rival) = &lock.rival
         {
             self.learn_equivocation(Equivocation { first: lock.signed, second: **rival });

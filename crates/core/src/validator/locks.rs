@@ -5,16 +5,31 @@
 //!
 //! So locks can last for ever, and what bounds them is depth. An account's locks lie within its depth of its next
 //! sequence, and each holds at most two transfers. That is at most 32 transfers for each reserve that was given up.
+//!
+//! Usually an account's only locks are those of one vote. They are then kept as a reference into the batch, and copied
+//! out only if they change or last. Nothing outside this module can tell which.
+
+mod account;
+mod pinned;
+
+pub(super) use account::Locked;
 
 use super::Hasher;
+use account::{Account, Copies, Form};
 use borsh::{BorshDeserialize, BorshSerialize};
-use hashbrown::HashTable;
-use lantern_protocol::{Address, Millis, SignedTransfer, Slot, Transfer, wire::Held};
-use std::{collections::VecDeque, hint::black_box};
+use hashbrown::{HashTable, hash_table::Entry};
+use lantern_protocol::{Address, Millis, SignedBatch, SignedTransfer, Slot, Transfer, wire::Held};
+use pinned::{Number, Pinned};
+use std::{collections::VecDeque, hint::black_box, ops::Range};
+
+/// The most transfers in the batches that locks refer into: 42 MB, and well over a second of the full load.
+const MAX_PINNED: usize = 1 << 18;
 
 /// What a signed transfer takes in the log, and what a lock takes beside its transfers.
 const SIGNED_BYTES: usize = Transfer::SIZE + 64;
 const LOCK_BYTES: usize = 10;
+/// What a lock with no rival takes.
+const PLAIN_LOCK_BYTES: usize = LOCK_BYTES + SIGNED_BYTES;
 
 /// What binds this validator's votes in one slot.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -30,6 +45,11 @@ pub struct Lock {
 }
 
 impl Lock {
+    /// The lock that a vote takes on one leaf of a batch.
+    fn voted(signed: &SignedBatch, leaf: usize) -> Self {
+        Self { signed: signed.get(leaf), rival: None, has_more: false, issued: signed.batch.header().issued }
+    }
+
     pub(super) fn sequence(&self) -> u64 {
         self.signed.transfer.sequence
     }
@@ -79,50 +99,8 @@ impl From<Held> for Lock {
     }
 }
 
-/// One account's open locks, in order of sequence.
-#[derive(Debug, Default)]
-pub(super) struct Locked {
-    pub(super) locks: VecDeque<Lock>,
-    /// When they were last in a batch, by the steady clock.
-    pub(super) tried_at: Millis,
-}
-
-impl Locked {
-    pub(super) fn get(&self, sequence: u64) -> Option<&Lock> {
-        self.search(sequence).ok().map(|at| &self.locks[at])
-    }
-
-    /// The lock on the slot of `new`, which becomes that lock if there was none. Also says whether it did.
-    fn get_or_insert(&mut self, new: Lock) -> (&mut Lock, bool) {
-        match self.search(new.sequence()) {
-            Ok(at) => (&mut self.locks[at], false),
-            Err(at) => {
-                if self.locks.len() == self.locks.capacity() {
-                    // Most accounts have one lock, and some keep theirs for ever, so doubling would waste too much.
-                    self.locks.reserve_exact(1 + self.locks.len() / 4);
-                }
-                self.locks.insert(at, new);
-                (&mut self.locks[at], true)
-            }
-        }
-    }
-
-    /// The sequence of the last lock.
-    pub(super) fn last(&self) -> u64 {
-        self.locks.back().map_or(0, Lock::sequence)
-    }
-
-    pub(super) fn candidates(&self) -> impl Iterator<Item = &SignedTransfer> {
-        self.locks.iter().flat_map(Lock::candidates)
-    }
-
-    fn search(&self, sequence: u64) -> Result<usize, usize> {
-        self.locks.binary_search_by_key(&sequence, Lock::sequence)
-    }
-}
-
 /// What locking one run did.
-#[derive(Default)]
+#[derive(Debug, Default, PartialEq, Eq)]
 pub(super) struct Locking {
     /// Whether it changed what must be remembered.
     pub is_changed: bool,
@@ -153,14 +131,15 @@ impl Totals {
 #[derive(Debug)]
 pub(super) struct Locks {
     hasher: Hasher,
-    /// Boxed, so that the table stays in the cache, and a new account takes memory that another has just left.
-    accounts: HashTable<Box<(Address, Locked)>>,
+    accounts: HashTable<Account>,
+    pinned: Pinned,
     totals: Totals,
 }
 
 impl Locks {
     pub fn new(hasher: Hasher) -> Self {
-        Self { hasher, accounts: HashTable::new(), totals: Totals::default() }
+        let pinned = Pinned::new(MAX_PINNED);
+        Self { hasher, accounts: HashTable::new(), pinned, totals: Totals::default() }
     }
 
     pub fn len(&self) -> usize {
@@ -177,74 +156,110 @@ impl Locks {
         self.totals.with_more > 0
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = (&Address, &Locked)> {
-        self.accounts.iter().map(|it| (&it.0, &it.1))
+    pub fn iter(&self) -> impl Iterator<Item = (&Address, Locked<'_>)> {
+        self.accounts.iter().map(|account| (account.sender(&self.pinned), account.locked(&self.pinned)))
     }
 
-    pub fn of(&self, sender: &Address) -> Option<&Locked> {
-        self.accounts.find(self.hasher.hash_one(sender), |it| it.0 == *sender).map(|it| &it.1)
+    pub fn of(&self, sender: &Address) -> Option<Locked<'_>> {
+        let hash = self.hasher.hash_one(sender);
+        let account = self.accounts.find(hash, is_of(sender, hash, &self.pinned))?;
+        Some(account.locked(&self.pinned))
     }
 
     pub fn set_tried_at(&mut self, sender: &Address, at: Millis) {
-        if let Some(account) =
-            self.accounts.find_mut(self.hasher.hash_one(sender), |account| account.0 == *sender)
-        {
-            account.1.tried_at = at;
+        let hash = self.hasher.hash_one(sender);
+        if let Some(account) = self.accounts.find_mut(hash, is_of(sender, hash, &self.pinned)) {
+            account.copies(&mut self.pinned).tried_at = at;
         }
     }
 
     /// Whether `slot` is locked. Of one that ever was, this says whether it has yet to settle, and unlike the
     /// ledger it is seldom a cache miss.
     pub fn has(&self, slot: Slot) -> bool {
-        self.of(&slot.sender).is_some_and(|locked| locked.get(slot.sequence).is_some())
+        self.of(&slot.sender).is_some_and(|locked| locked.has(slot.sequence))
     }
 
     /// Brings the locks of `senders` into the processor's cache, as `Ledger::warm` does their accounts.
     pub fn warm<'a>(&self, senders: impl Iterator<Item = &'a Address>) {
         let mut accounts = Vec::with_capacity(senders.size_hint().0);
         accounts.extend(senders.filter_map(|it| self.accounts.iter_hash(self.hasher.hash_one(it)).next()));
-        black_box(accounts.iter().fold(0, |sum, it| sum ^ u64::from(it.0.0[0]) ^ it.1.tried_at));
-        let locks = accounts.iter().filter_map(|it| it.1.locks.front());
+        black_box(accounts.iter().fold(0, |sum, account| sum ^ account.hash));
+
+        let copied = accounts.iter().filter_map(|account| match &account.form {
+            Form::InBatch { .. } => None,
+            Form::Copied(copies) => copies.locks.front(),
+        });
         // A lock lies across several cache lines.
-        black_box(locks.fold(0, |sum, Lock { signed: SignedTransfer { transfer, .. }, issued, .. }| {
+        black_box(copied.fold(0, |sum, Lock { signed: SignedTransfer { transfer, .. }, issued, .. }| {
             sum ^ u64::from(transfer.sender.0[0]) ^ transfer.amount ^ transfer.sequence ^ issued
         }));
     }
 
     /// The locks of `sender`, for adding at least one, and the totals that must count it.
-    fn open(&mut self, sender: Address) -> (&mut Locked, &mut Totals) {
-        let hash = |address| self.hasher.hash_one::<Address>(address);
-        let account = self.accounts.entry(hash(sender), |kept| kept.0 == sender, |kept| hash(kept.0));
-        let account = account.or_insert_with(|| Box::new((sender, Locked::default()))).into_mut();
-        (&mut account.1, &mut self.totals)
+    fn open(&mut self, sender: Address) -> (&mut Copies, &mut Totals) {
+        let hash = self.hasher.hash_one(sender);
+        let entry = self.accounts.entry(hash, is_of(&sender, hash, &self.pinned), |account| account.hash);
+        let account = entry.or_insert_with(|| {
+            let copies = Copies { sender, locks: VecDeque::new(), tried_at: 0 };
+            Account { hash, form: Form::Copied(Box::new(copies)) }
+        });
+        (account.into_mut().copies(&mut self.pinned), &mut self.totals)
     }
 
-    /// Locks `run`, which is one or more of `sender`'s transfers from a batch issued at `issued`. Each comes with its leaf.
-    pub fn lock(
-        &mut self,
-        sender: Address,
-        run: impl Iterator<Item = (usize, SignedTransfer)>,
-        issued: Millis,
-        now: Millis,
-    ) -> Locking {
-        let (locked, totals) = self.open(sender);
-        locked.tried_at = now;
+    /// Locks the `leaves` of `signed`, which are one or more of one run.
+    pub fn lock(&mut self, signed: &SignedBatch, leaves: Range<usize>, now: Millis) -> Locking {
+        let sender = &signed.batch.transfers()[leaves.start].sender;
+        let hash = self.hasher.hash_one(sender);
+        let place = match self.accounts.entry(hash, is_of(sender, hash, &self.pinned), |account| account.hash)
+        {
+            Entry::Vacant(place) => place,
+            Entry::Occupied(_) => return self.lock_beside_others(signed, leaves, now),
+        };
+
+        let number = self.pinned.pin(signed, now);
+        let form = Form::InBatch { number, leaves: leaves.start as u16..leaves.end as u16 };
+        place.insert(Account { hash, form });
+        self.totals.bytes += leaves.len() * PLAIN_LOCK_BYTES;
+
+        while let Some(oldest) = self.pinned.excess() {
+            self.copy_out_of(oldest);
+        }
+        Locking { is_changed: true, first_new: Some(leaves.start) }
+    }
+
+    /// As [`Self::lock`], for an account that has locks already.
+    fn lock_beside_others(&mut self, signed: &SignedBatch, leaves: Range<usize>, now: Millis) -> Locking {
+        let transfers = signed.batch.transfers();
+        let (copies, totals) = self.open(transfers[leaves.start].sender);
+        copies.tried_at = now;
 
         let mut locking = Locking::default();
-        for (leaf, signed) in run {
-            let (lock, is_new) = locked.get_or_insert(Lock { signed, rival: None, has_more: false, issued });
-            assert!(lock.signed.transfer == signed.transfer, "a vote is only ever for the locked transfer");
+        for leaf in leaves {
+            let (lock, is_new) = copies.get_or_insert(Lock::voted(signed, leaf));
+            assert!(lock.signed.transfer == transfers[leaf], "a vote is only ever for the locked transfer");
             if is_new {
                 totals.add(lock);
                 locking.first_new.get_or_insert(leaf);
                 locking.is_changed = true;
-            } else if issued < lock.issued {
+            } else if signed.batch.header().issued < lock.issued {
                 // Straight to zero, or ever older batches could each cost a record.
                 lock.issued = 0;
                 locking.is_changed = true;
             }
         }
         locking
+    }
+
+    /// Copies the locks that refer into one batch, which unpins it.
+    fn copy_out_of(&mut self, batch_number: Number) {
+        let batch = self.pinned.get(batch_number).signed.batch.clone();
+        for run in batch.runs() {
+            let hash = self.hasher.hash_one(batch.transfers()[run.start].sender);
+            let is_in_batch = |account: &Account| matches!(account.form, Form::InBatch { number, .. } if number == batch_number);
+            for account in self.accounts.iter_hash_mut(hash).filter(|account| is_in_batch(account)) {
+                account.copies(&mut self.pinned);
+            }
+        }
     }
 
     /// Takes on what a peer holds in an unsettled slot. Returns the slot's lock, if that changed.
@@ -273,17 +288,46 @@ impl Locks {
     /// Drops the lock on the slot that `settled` took. Returns whether that lock was on another transfer.
     pub fn release(&mut self, settled: &Transfer) -> bool {
         let hash = self.hasher.hash_one(settled.sender);
-        let Ok(mut account) = self.accounts.find_entry(hash, |it| it.0 == settled.sender) else {
+        let Ok(mut account) = self.accounts.find_entry(hash, is_of(&settled.sender, hash, &self.pinned))
+        else {
             return false;
         };
-        let locked = &mut account.get_mut().1;
-        let lock = locked.locks.pop_front_if(|lock| lock.sequence() == settled.sequence);
-        if locked.locks.is_empty() {
-            account.remove();
-        }
 
-        let Some(lock) = lock else { return false };
-        self.totals.remove(&lock);
-        lock.against(settled).is_some()
+        match &mut account.get_mut().form {
+            Form::InBatch { number, leaves } => {
+                let locked = &self.pinned.get(*number).signed.batch.transfers()[usize::from(leaves.start)];
+                if locked.sequence != settled.sequence {
+                    return false;
+                }
+                let is_beaten = locked != settled;
+
+                self.totals.bytes -= PLAIN_LOCK_BYTES;
+                leaves.start += 1;
+                if leaves.start == leaves.end {
+                    self.pinned.unpin(*number);
+                    account.remove();
+                }
+                is_beaten
+            }
+            Form::Copied(copies) => {
+                let Some(lock) = copies.locks.pop_front_if(|lock| lock.sequence() == settled.sequence) else {
+                    return false;
+                };
+
+                self.totals.remove(&lock);
+                if copies.locks.is_empty() {
+                    account.remove();
+                }
+                lock.against(settled).is_some()
+            }
+        }
     }
 }
+
+/// The test for the account of `sender`, whose address has that `hash`.
+fn is_of(sender: &Address, hash: u64, pinned: &Pinned) -> impl Fn(&Account) -> bool {
+    move |account| account.hash == hash && account.sender(pinned) == sender
+}
+
+#[cfg(test)]
+mod tests;

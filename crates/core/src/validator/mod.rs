@@ -354,7 +354,7 @@ impl Validator {
 
     /// One account, with its locks and its proof.
     pub fn look(&self, address: &Address) -> Look {
-        let locks = self.locks.of(address).into_iter().flat_map(|locked| &locked.locks);
+        let locks = self.locks.of(address).into_iter().flat_map(|locked| locked.iter());
         Look {
             account: self.ledger.get(address).copied(),
             depth: self.depth(address),

@@ -65,7 +65,7 @@ pub(super) struct Overdue {
 
 impl Overdue {
     /// Makes all of an account's present locks overdue.
-    pub fn insert(&mut self, sender: Address, locked: &Locked, is_frozen: bool, now: Millis) {
+    pub fn insert(&mut self, sender: Address, locked: Locked, is_frozen: bool, now: Millis) {
         let mut account = self.remove(&sender).unwrap_or(Account {
             through: 0,
             locks: 0,
@@ -79,7 +79,7 @@ impl Overdue {
         });
 
         account.through = locked.last();
-        account.locks = locked.locks.len();
+        account.locks = locked.len();
         account.recipients = locked.candidates().map(|signed| signed.transfer.recipient).collect();
         if is_frozen {
             account.contest = Contest::Frozen;
@@ -90,10 +90,9 @@ impl Overdue {
 
     /// Whether the account is indexed as frozen, with all of `locked`. A frozen account loses no lock, so it has the
     /// same locks if it has as many.
-    pub fn has_as_frozen(&self, sender: &Address, locked: &Locked) -> bool {
+    pub fn has_as_frozen(&self, sender: &Address, locked: Locked) -> bool {
         let account = self.accounts.get(sender);
-        account
-            .is_some_and(|account| account.contest == Contest::Frozen && account.locks == locked.locks.len())
+        account.is_some_and(|account| account.contest == Contest::Frozen && account.locks == locked.len())
     }
 
     /// The first account in `line` whose time has come, with the sequence through which it is overdue.

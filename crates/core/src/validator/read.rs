@@ -248,7 +248,7 @@ impl Validator {
                     .filter(move |signed| {
                         Some(signed.transfer.slot()) > after && signed.transfer.sequence <= through
                     })
-                    .map(move |&transfer| Undecided { transfer, proof })
+                    .map(move |transfer| Undecided { transfer, proof })
             })
         };
 

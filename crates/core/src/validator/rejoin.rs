@@ -110,7 +110,7 @@ impl Validator {
         let first_sender = after.map(|slot| slot.sender);
         let mut accounts: Vec<_> = (self.locks.iter())
             .filter(|(sender, _)| Some(**sender) >= first_sender)
-            .filter(|(_, locked)| locked.locks.iter().any(|lock| lock.issued <= through))
+            .filter(|(_, locked)| locked.iter().any(|lock| lock.issued <= through))
             .collect();
 
         // Each has a lock, so these fill the page even if the first was wholly on the last page.
@@ -121,7 +121,7 @@ impl Validator {
         }
         accounts.sort_unstable_by_key(|(sender, _)| **sender);
 
-        let locks = accounts.into_iter().flat_map(|(_, locked)| &locked.locks);
+        let locks = accounts.into_iter().flat_map(|(_, locked)| locked.iter());
         let later = locks.filter(|lock| Some(lock.signed.transfer.slot()) > after);
         let held: Vec<_> = later.take(MAX_REPORT).map(|lock| lock.held()).collect();
         let is_full = held.len() == MAX_REPORT;

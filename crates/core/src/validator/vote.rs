@@ -114,7 +114,7 @@ impl Validator {
             } else if transfer.sequence < next {
                 // The running hash vouches for these too, so they must be the very ones that settled.
                 self.history.is_votable(transfer).then_some(()).ok_or(Refusal::Settled)
-            } else if let Some(other) = lock.and_then(|lock| lock.against(transfer)) {
+            } else if let Some(other) = lock.as_ref().and_then(|lock| lock.against(transfer)) {
                 Err(Refusal::Conflict(Box::new(*other)))
             } else {
                 self.spend(&mut available, transfer)
@@ -153,13 +153,10 @@ impl Validator {
     /// Locks the slots of an accepted `prefix`, from `next` on.
     pub(super) fn lock_run(&mut self, signed: &SignedBatch, prefix: Range<usize>, next: u64) -> Locking {
         let transfers = &signed.batch.transfers()[prefix.clone()];
-        let Some(last) = transfers.last().filter(|last| last.sequence >= next) else {
+        let Some(settled) = transfers.iter().position(|transfer| transfer.sequence >= next) else {
             return Locking::default();
         };
-
-        let run = prefix.map(|leaf| (leaf, signed.get(leaf)));
-        let unsettled = run.filter(|(_, signed)| signed.transfer.sequence >= next);
-        self.locks.lock(last.sender, unsettled, signed.batch.header().issued, self.now.steady)
+        self.locks.lock(signed, prefix.start + settled..prefix.end, self.now.steady)
     }
 
     /// Appends what a vote `changed`. Returns the record's index if it holds the whole batch.
