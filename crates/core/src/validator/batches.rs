@@ -4,7 +4,7 @@
 //! a round trip, so they are kept in no other index, and only the few that remain become overdue. In a backlog
 //! most remain, but the index is dear. So they stay young until finishing has room for them.
 
-use super::{Hasher, Map};
+use super::{Hasher, Map, ledger::Rows};
 use lantern_protocol::{Batch, Header, Millis, Slot, Transfer};
 use std::{collections::VecDeque, ops::Range, sync::Arc};
 
@@ -20,6 +20,8 @@ const CROWD: u64 = 2_048;
 #[derive(Debug)]
 pub(super) struct Seen {
     pub batch: Arc<Batch>,
+    /// Where the vote found each leaf's accounts, so that settling need not search again.
+    pub rows: Arc<[Rows]>,
     /// The `Voted` record that holds it, if one does.
     pub record: Option<u64>,
     pub at: Millis,
@@ -59,12 +61,26 @@ impl Batches {
 
     /// Takes note of a vote, and of the leaves that it was the first to lock. If a lock could be listed twice,
     /// anyone could make a backlog out of one transfer.
-    pub fn insert(&mut self, now: Millis, batch: &Arc<Batch>, record: Option<u64>, young: Vec<Range<usize>>) {
+    pub fn insert(
+        &mut self,
+        now: Millis,
+        batch: &Arc<Batch>,
+        rows: Vec<Rows>,
+        record: Option<u64>,
+        young: Vec<Range<usize>>,
+    ) {
         let header = batch.header();
         let seen = self.by_header.entry(header).or_insert_with(|| {
             self.transfers += header.leaves as usize + OVERHEAD;
             self.order.push_back(header);
-            Seen { batch: batch.clone(), record, at: now, young: Vec::new(), is_listed: false }
+            Seen {
+                batch: batch.clone(),
+                rows: rows.into(),
+                record,
+                at: now,
+                young: Vec::new(),
+                is_listed: false,
+            }
         });
         seen.record = seen.record.or(record);
         if !young.is_empty() && !std::mem::replace(&mut seen.is_listed, true) {

@@ -3,6 +3,9 @@
 //!
 //! Accounts are split into shards by their first bits. Growing an index then never stalls a vote, and a
 //! checkpoint can walk the accounts in order of address, a shard at a time.
+//!
+//! The ledger is far larger than any cache, so its cost is the wait for memory: once for the index, and once for the
+//! account. A batch's [`Rows`] are therefore looked up together, and kept from its vote until it settles.
 
 use super::{Hasher, index::Index};
 use lantern_protocol::{Account, Address, Transfer};
@@ -15,6 +18,25 @@ pub(super) const WARM: usize = 64;
 
 pub(super) fn shard_of(address: &Address) -> usize {
     usize::from(u16::from_be_bytes([address.0[0], address.0[1]]) >> 6)
+}
+
+/// Where an account probably is in its shard. The address there is always compared, so a wrong row only costs a search.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Row(u32);
+
+impl Row {
+    pub const UNKNOWN: Self = Self(u32::MAX);
+}
+
+/// The rows of a transfer's two accounts.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Rows {
+    pub sender: Row,
+    pub recipient: Row,
+}
+
+impl Rows {
+    pub const UNKNOWN: Self = Self { sender: Row::UNKNOWN, recipient: Row::UNKNOWN };
 }
 
 /// A dense list and an index into it take two thirds of the memory of one table of accounts.
@@ -34,6 +56,10 @@ impl Pages {
 
     fn get(&self, at: usize) -> &Account {
         &self.0[at / Self::SIZE][at % Self::SIZE]
+    }
+
+    fn at_row(&self, Row(at): Row) -> Option<&Account> {
+        self.0.get(at as usize / Self::SIZE)?.get(at as usize % Self::SIZE)
     }
 
     fn get_mut(&mut self, at: usize) -> &mut Account {
@@ -101,7 +127,12 @@ impl Ledger {
     }
 
     pub fn get(&self, address: &Address) -> Option<&Account> {
-        self.find(address).map(|at| self.shards[shard_of(address)].accounts.get(at))
+        self.get_at(address, Row::UNKNOWN)
+    }
+
+    /// The same as [`Self::get`], and quicker if `row` is right.
+    pub fn get_at(&self, address: &Address, row: Row) -> Option<&Account> {
+        self.find(address, row).map(|at| self.shards[shard_of(address)].accounts.get(at))
     }
 
     /// The account's next sequence.
@@ -109,19 +140,33 @@ impl Ledger {
         self.get(address).map_or(0, |account| account.next)
     }
 
-    /// Brings accounts into the processor's cache. One lookup is two cache misses in a row. In short loops
-    /// that never branch on what they read, the misses of many lookups overlap.
-    pub fn warm<'a>(&self, addresses: impl Iterator<Item = &'a Address>) {
+    /// The rows of about [`WARM`] transfers. It reads only the index, and in a short loop that never branches on what
+    /// it reads, so that the cache misses of many lookups overlap.
+    pub fn locate<'a>(&self, transfers: impl Iterator<Item = &'a Transfer>) -> Vec<Rows> {
+        let hash = |address| (&self.shards[shard_of(address)].index, self.hasher.hash_one(address));
         let hashed: Vec<_> =
-            addresses.map(|it| (&self.shards[shard_of(it)], self.hasher.hash_one(it))).collect();
-        black_box(hashed.iter().fold(0, |sum, (shard, hash)| sum ^ shard.index.first_cell(*hash)));
-        let mut found = Vec::with_capacity(hashed.len());
-        found.extend(
-            hashed.iter().filter_map(|(shard, hash)| Some((shard, shard.index.places(*hash).next()?))),
-        );
-        let accounts: Vec<_> = found.iter().map(|&(shard, at)| shard.accounts.get(at)).collect();
+            transfers.map(|transfer| [hash(&transfer.sender), hash(&transfer.recipient)]).collect();
+        black_box(hashed.as_flattened().iter().fold(0, |sum, (index, hash)| sum ^ index.first_cell(*hash)));
+
+        let row = |(index, hash): (&Index, u64)| {
+            index.places(hash).next().map_or(Row::UNKNOWN, |at| Row(at as u32))
+        };
+        hashed
+            .into_iter()
+            .map(|[sender, recipient]| Rows { sender: row(sender), recipient: row(recipient) })
+            .collect()
+    }
+
+    /// Brings accounts into the processor's cache, with their misses overlapping as in [`Self::locate`].
+    pub fn warm<'a>(&self, wanted: impl Iterator<Item = (&'a Address, Row)>) {
+        let mut accounts: Vec<&Account> = Vec::with_capacity(2 * WARM);
+        wanted
+            .for_each(|(address, row)| accounts.extend(self.shards[shard_of(address)].accounts.at_row(row)));
+
         // An account may lie across two cache lines.
-        black_box(accounts.iter().fold(0, |sum, it| sum ^ it.next ^ u64::from(it.address.0[0])));
+        black_box(
+            accounts.iter().fold(0, |sum, account| sum ^ account.next ^ u64::from(account.address.0[0])),
+        );
     }
 
     /// Adds an account that does not exist yet.
@@ -138,8 +183,8 @@ impl Ledger {
     }
 
     /// Applies a certified transfer, if it is next in its account and the balance covers it.
-    pub fn apply(&mut self, transfer: &Transfer) -> Applied {
-        let Some(sender) = self.get_mut(&transfer.sender) else { return Applied::NotYet };
+    pub fn apply(&mut self, transfer: &Transfer, rows: Rows) -> Applied {
+        let Some(sender) = self.get_mut(&transfer.sender, rows.sender) else { return Applied::NotYet };
         if transfer.sequence < sender.next {
             return Applied::Before;
         }
@@ -150,7 +195,7 @@ impl Ledger {
         sender.balance -= transfer.amount;
         sender.debited += u128::from(transfer.amount);
         self.transfers += 1;
-        match self.get_mut(&transfer.recipient) {
+        match self.get_mut(&transfer.recipient, rows.recipient) {
             // No balance exceeds the supply, which fits.
             Some(recipient) => recipient.balance += transfer.amount,
             None => self.insert(Account {
@@ -163,12 +208,39 @@ impl Ledger {
         Applied::Now
     }
 
-    fn get_mut(&mut self, address: &Address) -> Option<&mut Account> {
-        self.find(address).map(|at| self.shards[shard_of(address)].accounts.get_mut(at))
+    fn get_mut(&mut self, address: &Address, row: Row) -> Option<&mut Account> {
+        self.find(address, row).map(|at| self.shards[shard_of(address)].accounts.get_mut(at))
     }
 
-    fn find(&self, address: &Address) -> Option<usize> {
+    fn find(&self, address: &Address, row: Row) -> Option<usize> {
         let Shard { accounts, index } = &self.shards[shard_of(address)];
+        if accounts.at_row(row).is_some_and(|account| account.address == *address) {
+            return Some(row.0 as usize);
+        }
         index.places(self.hasher.hash_one(address)).find(|&at| accounts.get(at).address == *address)
+    }
+}
+
+#[test]
+fn a_wrong_row_changes_no_outcome() {
+    // These share a shard, so each row but the last two holds someone's account.
+    let address = |number: u8| Address(std::array::from_fn(|at| if at == 31 { number } else { 7 }));
+    let rows = [Row(0), Row(1), Row(2), Row(3), Row::UNKNOWN];
+
+    for (sender, recipient) in rows.into_iter().flat_map(|sender| rows.map(|recipient| (sender, recipient))) {
+        let mut ledger = Ledger::new(Hasher::with_seeds(1, 2, 3, 4), 0);
+        for number in 0..3 {
+            ledger.insert(Account { address: address(number), balance: 10, ..Account::default() });
+        }
+
+        for (sequence, to) in [(0, 1), (1, 3)] {
+            let reference = lantern_protocol::Reference::default();
+            let transfer =
+                Transfer { sender: address(0), sequence, recipient: address(to), amount: 4, reference };
+            assert_eq!(ledger.apply(&transfer, Rows { sender, recipient }), Applied::Now);
+        }
+
+        let balance = |number| ledger.get_at(&address(number), sender).map(|account| account.balance);
+        assert_eq!([0, 1, 2, 3, 4].map(balance), [Some(2), Some(14), Some(10), Some(4), None]);
     }
 }

@@ -161,7 +161,11 @@ impl Restore {
         validator.outbox.replayed(index, record.weight());
         match record {
             Record::Voted(signed, shortfalls) => {
-                validator.ledger.warm(signed.batch.transfers().iter().map(|it| &it.sender));
+                let transfers = signed.batch.transfers();
+                let rows = validator.locate(transfers);
+                validator
+                    .ledger
+                    .warm(transfers.iter().zip(rows).map(|(transfer, rows)| (&transfer.sender, rows.sender)));
                 for prefix in signed.batch.prefixes(&shortfalls).filter(|prefix| !prefix.is_empty()) {
                     let next = validator.ledger.next(&signed.batch.transfers()[prefix.start].sender);
                     validator.lock_run(&signed, prefix, next);

@@ -6,7 +6,7 @@
 
 use super::{
     Event, Record, Room, Source, Validator,
-    ledger::{Applied, Ledger, WARM},
+    ledger::{Applied, Ledger, Rows, WARM},
 };
 use lantern_protocol::{
     Address, Certificate, Entry, EntryId, Transfer, ValidatorId,
@@ -138,12 +138,11 @@ impl Validator {
         }
         let (mut settled, mut repeated, mut stirred, mut parked) =
             (Vec::new(), Vec::new(), Vec::new(), false);
+        let known_rows = self.rows_of(&learnt.entry);
         for leaves in leaves.chunks(WARM) {
-            let ahead = leaves.iter().map(|&leaf| &learnt.entry.transfers()[leaf]);
-            self.locks.warm(ahead.clone().map(|it| &it.sender));
-            self.ledger.warm(ahead.flat_map(|it| [&it.sender, &it.recipient]));
-            for &leaf in leaves {
-                match self.apply(&learnt.entry.transfers()[leaf], learnt.index, &mut stirred) {
+            let rows = self.warm_for_settling(learnt.entry.transfers(), known_rows.as_deref(), leaves);
+            for (&leaf, rows) in leaves.iter().zip(rows) {
+                match self.apply(&learnt.entry.transfers()[leaf], rows, learnt.index, &mut stirred) {
                     Applied::Now => settled.push(leaf as u16),
                     Applied::NotYet => parked |= self.parked.insert(learnt, leaf, source),
                     Applied::Before => repeated.push(leaf as u16),
@@ -168,9 +167,35 @@ impl Validator {
         is_news
     }
 
+    /// The rows that a vote on the batch of `entry` found.
+    fn rows_of(&mut self, entry: &Entry) -> Option<Arc<[Rows]>> {
+        let Entry::Batch(batch, _) = entry else { return None };
+        self.batches.get_mut(&batch.header()).map(|seen| seen.rows.clone())
+    }
+
+    /// Brings all that it takes to apply `leaves` into the processor's cache, and returns their rows.
+    fn warm_for_settling(
+        &self,
+        transfers: &[Transfer],
+        known: Option<&[Rows]>,
+        leaves: &[usize],
+    ) -> Vec<Rows> {
+        let ahead = leaves.iter().map(|&leaf| &transfers[leaf]);
+        let rows = match known {
+            Some(known) => leaves.iter().map(|&leaf| known[leaf]).collect(),
+            None => self.ledger.locate(ahead.clone()),
+        };
+
+        self.locks.warm(ahead.clone().map(|transfer| &transfer.sender));
+        self.ledger.warm(ahead.zip(&rows).flat_map(|(transfer, rows)| {
+            [(&transfer.sender, rows.sender), (&transfer.recipient, rows.recipient)]
+        }));
+        rows
+    }
+
     /// Applies one transfer, and notes in `stirred` the accounts whose parked transfers it may free.
-    fn apply(&mut self, transfer: &Transfer, record: u64, stirred: &mut Vec<Address>) -> Applied {
-        let applied = self.ledger.apply(transfer);
+    fn apply(&mut self, transfer: &Transfer, rows: Rows, record: u64, stirred: &mut Vec<Address>) -> Applied {
+        let applied = self.ledger.apply(transfer, rows);
         if applied == Applied::Now {
             let is_beaten = self.locks.release(transfer);
             if is_beaten {
@@ -194,7 +219,7 @@ impl Validator {
         while let Some(sender) = stirred.pop() {
             let Some((learnt, leaf)) = self.parked.first(&sender) else { continue };
             let learnt = learnt.clone();
-            match self.apply(&learnt.entry.transfers()[leaf], learnt.index, &mut stirred) {
+            match self.apply(&learnt.entry.transfers()[leaf], Rows::UNKNOWN, learnt.index, &mut stirred) {
                 Applied::NotYet => continue,
                 // Another entry brought the same transfer, once it could be applied.
                 Applied::Before => stirred.push(sender),

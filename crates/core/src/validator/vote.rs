@@ -7,9 +7,13 @@
 //! Depth counts from the start of the run, settled transfers included. So it bounds both the locks that an account
 //! can leave here and the length of a receipt, which holds its run from the start.
 
-use super::{Event, Record, Room, Validator, ledger::WARM, locks::Locking};
+use super::{
+    Event, Record, Room, Validator,
+    ledger::{Row, Rows, WARM},
+    locks::Locking,
+};
 use lantern_protocol::{
-    Address, BASE_DEPTH, Equivocation, Millis, Shortfall, SignedBatch, Transfer, Vote,
+    Account, Address, BASE_DEPTH, Equivocation, Millis, Shortfall, SignedBatch, Transfer, Vote,
     wire::{Phase, Refusal, Rejection},
 };
 use std::ops::Range;
@@ -41,17 +45,16 @@ impl Validator {
         let mut verdict = Verdict { shortfalls: Vec::new(), refusals: Vec::new() };
         let (mut young, mut changed) = (Vec::new(), Vec::new());
         let runs: Vec<_> = signed.batch.runs().collect();
+        let rows = self.locate(signed.batch.transfers());
         for (run, leaves) in runs.iter().enumerate() {
             if run.is_multiple_of(WARM) {
-                let ahead =
-                    runs[run..].iter().take(WARM).map(|it| &signed.batch.transfers()[it.start].sender);
-                self.ledger.warm(ahead.clone());
-                self.locks.warm(ahead);
+                self.warm_for_vote(signed.batch.transfers(), &rows, &runs[run..runs.len().min(run + WARM)]);
             }
             let transfers = &signed.batch.transfers()[leaves.clone()];
-            let (next, available) = self.means(&transfers[0].sender);
+            let rows = &rows[leaves.clone()];
+            let (next, available) = self.means_of(self.ledger.get_at(&transfers[0].sender, rows[0].sender));
             let mut prefix = leaves.clone();
-            if let Err((accepted, refusal)) = self.check_run(transfers, next, available) {
+            if let Err((accepted, refusal)) = self.check_run(transfers, rows, next, available) {
                 prefix.end = prefix.start + accepted;
                 if let Refusal::Conflict(first) = &refusal {
                     self.learn_equivocation(Equivocation { first: **first, second: signed.get(prefix.end) });
@@ -68,8 +71,25 @@ impl Validator {
         }
         let record = self.record_vote(signed, &verdict.shortfalls, &changed);
         self.outlines.keep(self.now.steady, &signed.batch);
-        self.batches.insert(self.now.steady, &signed.batch, record, young);
+        self.batches.insert(self.now.steady, &signed.batch, rows, record, young);
         Ok(verdict)
+    }
+
+    /// The rows of each of `transfers`.
+    pub(super) fn locate(&self, transfers: &[Transfer]) -> Vec<Rows> {
+        let mut rows = Vec::with_capacity(transfers.len());
+        transfers.chunks(WARM).for_each(|chunk| rows.extend(self.ledger.locate(chunk.iter())));
+        rows
+    }
+
+    /// Brings all that it takes to check `runs` into the processor's cache.
+    fn warm_for_vote(&self, transfers: &[Transfer], rows: &[Rows], runs: &[Range<usize>]) {
+        let senders = runs.iter().map(|run| (&transfers[run.start].sender, rows[run.start].sender));
+        let small = runs.iter().cloned().flatten().filter(|&leaf| !self.can_open_account(&transfers[leaf]));
+        let recipients = small.map(|leaf| (&transfers[leaf].recipient, rows[leaf].recipient));
+
+        self.ledger.warm(senders.clone().chain(recipients));
+        self.locks.warm(senders.map(|(sender, _)| sender));
     }
 
     fn is_busy(&self) -> bool {
@@ -99,7 +119,13 @@ impl Validator {
     }
 
     /// Accepts all of `run`, or says how much of it, and why no more.
-    fn check_run(&self, run: &[Transfer], next: u64, mut available: u64) -> Result<(), (usize, Refusal)> {
+    fn check_run(
+        &self,
+        run: &[Transfer],
+        rows: &[Rows],
+        next: u64,
+        mut available: u64,
+    ) -> Result<(), (usize, Refusal)> {
         if run[0].sequence > next {
             return Err((0, Refusal::Gap { next }));
         }
@@ -117,7 +143,7 @@ impl Validator {
             } else if let Some(other) = lock.as_ref().and_then(|lock| lock.against(transfer)) {
                 Err(Refusal::Conflict(Box::new(*other)))
             } else {
-                self.spend(&mut available, transfer)
+                self.spend_at(&mut available, transfer, rows[offset].recipient)
             };
             verdict.map_err(|refusal| (offset, refusal))
         })
@@ -131,23 +157,31 @@ impl Validator {
 
     /// An account's next sequence, and what it can spend.
     pub(super) fn means(&self, sender: &Address) -> (u64, u64) {
+        self.means_of(self.ledger.get(sender))
+    }
+
+    fn means_of(&self, account: Option<&Account>) -> (u64, u64) {
         let reserve = self.network.parameters().reserve;
-        self.ledger
-            .get(sender)
-            .map_or((0, 0), |account| (account.next, account.balance.saturating_sub(reserve)))
+        account.map_or((0, 0), |account| (account.next, account.balance.saturating_sub(reserve)))
     }
 
     /// Takes the amount of `transfer` from `available`, if the rules of money allow it.
     pub(super) fn spend(&self, available: &mut u64, transfer: &Transfer) -> Result<(), Refusal> {
+        self.spend_at(available, transfer, Row::UNKNOWN)
+    }
+
+    fn spend_at(&self, available: &mut u64, transfer: &Transfer, recipient: Row) -> Result<(), Refusal> {
         let left =
             available.checked_sub(transfer.amount).ok_or(Refusal::Unfunded { available: *available })?;
-        if transfer.amount < self.network.parameters().reserve
-            && self.ledger.get(&transfer.recipient).is_none()
-        {
+        if !self.can_open_account(transfer) && self.ledger.get_at(&transfer.recipient, recipient).is_none() {
             return Err(Refusal::Unopened);
         }
         *available = left;
         Ok(())
+    }
+
+    fn can_open_account(&self, transfer: &Transfer) -> bool {
+        transfer.amount >= self.network.parameters().reserve
     }
 
     /// Locks the slots of an accepted `prefix`, from `next` on.
