@@ -104,7 +104,7 @@ impl Config {
             key: None,
             evidence: None,
             signatures: Backend::default(),
-            max_connections: 16_384,
+            max_connections: 12_288,
             request_memory_mib: 256,
             proxies: Vec::new(),
             clients: Vec::new(),

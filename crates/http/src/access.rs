@@ -15,7 +15,7 @@ use std::{
 const SHARES: usize = 4;
 
 /// How many requests of one class may wait for room. Each holds its headers meanwhile.
-const MAX_WAITING: usize = 1_024;
+pub(crate) const MAX_WAITING: usize = 1_024;
 
 /// How many WebSockets of one class get frequent pings. If all did, idle ones could keep a few cores busy.
 const MAX_HEARTBEATS: usize = 1_024;

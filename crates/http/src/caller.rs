@@ -5,7 +5,7 @@ use crate::{
     connection::{Busy, Connection},
 };
 use bytes::Bytes;
-use lantern_net::Grant;
+use lantern_net::{Budget, Grant};
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
@@ -79,7 +79,7 @@ impl Caller {
         }
 
         let grant = self.allowance().budget.charge(self.payer.identity, bytes.len());
-        connection.unsent.fetch_add(grant.bytes(), Relaxed);
+        connection.unsent.fetch_add(grant.bytes() + Budget::OVERHEAD, Relaxed);
         let (sender, written) = oneshot::channel();
         tokio::spawn(self.clone().await_reader(grant, written));
         Some(Bytes::from_owner(Watched { bytes, _written: sender }))
@@ -99,7 +99,7 @@ impl Caller {
         };
 
         let connection = self.connection();
-        connection.unsent.fetch_sub(grant.bytes(), Relaxed);
+        connection.unsent.fetch_sub(grant.bytes() + Budget::OVERHEAD, Relaxed);
         if is_written { connection.touch() } else { connection.hang_up() }
     }
 

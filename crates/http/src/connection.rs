@@ -57,8 +57,10 @@ struct Activity {
 pub(crate) struct Connection {
     pub peer: IpAddr,
     pub number: u64,
-    /// The bytes of answers that wait to be written.
+    /// What the answers that wait to be written are charged.
     pub unsent: AtomicUsize,
+    /// How many of its requests wait for room.
+    pub waiting: AtomicUsize,
     seat: watch::Sender<Seat>,
     activity: Mutex<Activity>,
     hung_up: CancellationToken,
@@ -77,6 +79,7 @@ impl Connection {
             peer,
             number: rand::random(),
             unsent: AtomicUsize::new(0),
+            waiting: AtomicUsize::new(0),
             seat: watch::Sender::new(seat),
             activity: Mutex::new(Activity { requests: 0, deadline: Instant::now() + FIRST_REQUEST_WITHIN }),
             hung_up: stop.child_token(),
@@ -107,6 +110,10 @@ impl Connection {
 
     pub fn hang_up(&self) {
         self.hung_up.cancel();
+    }
+
+    pub fn is_hung_up(&self) -> bool {
+        self.hung_up.is_cancelled()
     }
 
     /// Ends when whoever has the socket must drop it.

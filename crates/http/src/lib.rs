@@ -29,8 +29,8 @@ pub use server::Server;
 /// What a [`Server`] may hold.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
-    /// Open connections. Each takes about 12 KB and up to `head_bytes` more. One that is new or speaks HTTP/2 can take
-    /// several times that, so only a quarter may be of those kinds. Half as many may carry an answer without end.
+    /// Open connections. Each takes up to 35 KB, with `head_bytes` at its least. One that is new or speaks HTTP/2 can
+    /// take twice that, so only a quarter may be of those kinds. Half as many may carry an answer without end.
     pub connections: usize,
     /// The bytes of all strangers' requests and answers. One address may hold a quarter of them. A client with a
     /// token has a budget of its own beside this one: such a quarter, times its weight.

@@ -1,6 +1,12 @@
 //! One request: take room for it, read its body, run the router, and charge for the answer.
 
-use crate::{Caller, caller::read_in_time, connection::Connection, server::Site};
+use crate::{
+    Caller,
+    access::{MAX_WAITING, Payer},
+    caller::read_in_time,
+    connection::Connection,
+    server::Site,
+};
 use axum::{
     body::{Body, HttpBody as _},
     http::{Request, StatusCode, Version, request::Parts},
@@ -9,12 +15,22 @@ use axum::{
 use bytes::Bytes;
 use futures_util::{StreamExt as _, stream};
 use hyper::{body::Incoming, service::Service as _};
-use lantern_net::Grant;
-use std::{io, sync::Arc, time::Duration};
+use lantern_net::{Grant, Place};
+use std::{
+    io,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 use tokio::time::sleep;
 
 /// How long a request waits for room before it is refused.
 const WAIT_FOR_ROOM: Duration = Duration::from_secs(2);
+
+/// How many requests of one connection may push others out of a full line.
+const WAITING_IN_A_FULL_LINE: usize = 4;
+
+/// What a request's task and its HTTP/2 stream take, beyond what every grant is charged.
+const REQUEST_OVERHEAD: usize = 2 << 10;
 
 /// What a header takes in memory beyond its name and value.
 const HEADER_OVERHEAD: usize = 128;
@@ -48,27 +64,70 @@ impl IntoResponse for Refusal {
     }
 }
 
-/// Fails only once the connection is closing.
-pub(crate) async fn answer(
+/// What a request holds from the moment that its headers have been read.
+enum Room {
+    Granted(Grant),
+    /// It wants this many bytes.
+    InLine(usize, Waiting),
+}
+
+/// A request that has been charged for, and has yet to be answered.
+pub(crate) struct Admitted {
+    site: Arc<Site>,
+    caller: Caller,
+    room: Room,
+    parts: Parts,
+    /// With the most that it may hold.
+    body: Result<(Incoming, usize), Refusal>,
+}
+
+/// Charges for a request. This does not wait, since an HTTP/2 connection can open a thousand requests before any
+/// other task has run. Returns nothing if the connection has been hung up on instead.
+pub(crate) fn admit(
     site: Arc<Site>,
     connection: Arc<Connection>,
     request: Request<Incoming>,
-) -> io::Result<Response> {
-    let token = site.directory.by_token(request.headers());
+) -> Option<Admitted> {
+    if connection.is_hung_up() {
+        return None;
+    }
+
+    let (parts, body) = request.into_parts();
+    let token = site.directory.by_token(&parts.headers);
     let payer = match &token {
         Ok(Some(payer)) => payer.clone(),
-        _ => site.directory.by_address(connection.peer, connection.number, request.headers()),
+        _ => site.directory.by_address(connection.peer, connection.number, &parts.headers),
     };
     if payer.has_token() {
         connection.mark_known(&site.tables, payer.identity);
-    } else if request.version() < Version::HTTP_2 {
+    } else if parts.version < Version::HTTP_2 {
         connection.mark_cheap();
     }
-    let caller = Caller::new(payer, connection);
 
-    let handled = match token {
-        Ok(_) => handle(&site, &caller, request).await,
-        Err(refusal) => Err(refusal),
+    let limit = (site.limits.body_bytes)(parts.uri.path());
+    let length = body.size_hint().exact().map_or(Ok(limit), usize::try_from).unwrap_or(usize::MAX);
+    let body = token.and(if length <= limit { Ok((body, length)) } else { Err(Refusal::TooLarge(limit)) });
+
+    let bytes = head_bytes(&parts) + body.as_ref().map_or(0, |(_, length)| BODY_COPIES * length);
+    let room = match payer.class.requests.budget.try_take(payer.identity, bytes) {
+        Some(grant) => Room::Granted(grant),
+        None => Room::InLine(bytes, Waiting::join(&payer, &connection)?),
+    };
+    Some(Admitted { site, caller: Caller::new(payer, connection), room, parts, body })
+}
+
+/// Fails only once the connection is closing.
+pub(crate) async fn answer(admitted: Option<Admitted>) -> io::Result<Response> {
+    let Admitted { site, caller, room, parts, body } = admitted.ok_or(io::ErrorKind::ConnectionAborted)?;
+    let grant = match room {
+        Room::Granted(grant) => Ok(grant),
+        // Boxed, so that the many requests which never wait do not carry its state.
+        Room::InLine(bytes, waiting) => Box::pin(waiting.take_room(&caller.payer, bytes)).await?,
+    };
+
+    let handled = match (grant, body) {
+        (Ok(grant), Ok(body)) => handle(&site, &caller, grant, parts, body).await,
+        (Err(refusal), _) | (_, Err(refusal)) => Err(refusal),
     };
     let (parts, body) = handled.unwrap_or_else(site.refuse).into_parts();
 
@@ -83,18 +142,15 @@ pub(crate) async fn answer(
     Ok(Response::from_parts(parts, body))
 }
 
-async fn handle(site: &Site, caller: &Caller, request: Request<Incoming>) -> Result<Response, Refusal> {
-    let (mut parts, body) = request.into_parts();
-    let limit = (site.limits.body_bytes)(parts.uri.path());
-    let length = body.size_hint().exact().map_or(Ok(limit), usize::try_from).unwrap_or(usize::MAX);
-    if length > limit {
-        return Err(Refusal::TooLarge(limit));
-    }
-
-    let head = head_bytes(&parts);
-    let mut grant = take_room(caller, head + BODY_COPIES * length).await?;
+async fn handle(
+    site: &Site,
+    caller: &Caller,
+    mut grant: Grant,
+    mut parts: Parts,
+    (body, length): (Incoming, usize),
+) -> Result<Response, Refusal> {
     let body = read_in_time(&grant, length, read(body, length)).await.ok_or(Refusal::Unfinished)??;
-    grant.resize(head + BODY_COPIES * body.len());
+    grant.resize(head_bytes(&parts) + BODY_COPIES * body.len());
 
     parts.extensions.insert(caller.clone());
     let Ok(response) = site.router.call(Request::from_parts(parts, Body::from(body))).await;
@@ -104,26 +160,45 @@ async fn handle(site: &Site, caller: &Caller, request: Request<Incoming>) -> Res
 fn head_bytes(parts: &Parts) -> usize {
     let headers =
         parts.headers.iter().map(|(name, value)| name.as_str().len() + value.len() + HEADER_OVERHEAD);
-    parts.uri.path_and_query().map_or(0, |target| target.as_str().len()) + headers.sum::<usize>()
+    let target = parts.uri.path_and_query().map_or(0, |target| target.as_str().len());
+    REQUEST_OVERHEAD + target + headers.sum::<usize>()
 }
 
-async fn take_room(caller: &Caller, bytes: usize) -> Result<Grant, Refusal> {
-    let class = &caller.payer.class;
-    let identity = caller.payer.identity;
-    if let Some(grant) = class.requests.budget.try_take(identity, bytes) {
-        return Ok(grant);
+/// A place in the line for room. A request in it holds memory that no budget covers, so whoever overflows the line
+/// is not refused, which would take more, but hung up on.
+struct Waiting {
+    place: Place,
+    connection: Arc<Connection>,
+}
+
+impl Waiting {
+    fn join(payer: &Payer, connection: &Arc<Connection>) -> Option<Self> {
+        let line = &payer.class.waiting;
+        if line.count() >= MAX_WAITING && connection.waiting.load(Relaxed) >= WAITING_IN_A_FULL_LINE {
+            connection.hang_up();
+            return None;
+        }
+        connection.waiting.fetch_add(1, Relaxed);
+        Some(Self { place: line.admit(payer.identity), connection: connection.clone() })
     }
 
-    // Boxed, so that the many requests which never wait do not carry its state.
-    let waiting = Box::pin(async {
-        let place = class.waiting.admit(identity);
+    async fn take_room(self, payer: &Payer, bytes: usize) -> io::Result<Result<Grant, Refusal>> {
         tokio::select! {
-            grant = class.requests.budget.take(identity, bytes) => Ok(grant),
-            () = place.evicted() => Err(Refusal::Overloaded),
-            () = sleep(WAIT_FOR_ROOM) => Err(Refusal::Overloaded),
+            biased;
+            () = self.place.evicted() => {
+                self.connection.hang_up();
+                Err(io::ErrorKind::ConnectionAborted.into())
+            }
+            grant = payer.class.requests.budget.take(payer.identity, bytes) => Ok(Ok(grant)),
+            () = sleep(WAIT_FOR_ROOM) => Ok(Err(Refusal::Overloaded)),
         }
-    });
-    waiting.await
+    }
+}
+
+impl Drop for Waiting {
+    fn drop(&mut self) {
+        self.connection.waiting.fetch_sub(1, Relaxed);
+    }
 }
 
 /// Copies each piece out at once. A client could otherwise send one byte at a time, and have each pin a buffer.

@@ -10,9 +10,9 @@ use axum::{
     Router,
     response::{IntoResponse, Response},
 };
-use hyper::service::service_fn;
+use hyper::{rt::Executor, service::service_fn};
 use hyper_util::{
-    rt::{TokioExecutor, TokioIo},
+    rt::TokioIo,
     server::{
         conn::auto::Builder,
         graceful::{GracefulShutdown, Watcher},
@@ -62,7 +62,6 @@ pub(crate) struct Site {
     pub tables: Tables,
     pub refuse: fn(Refusal) -> Response,
     tls: Option<TlsAcceptor>,
-    protocols: Builder<TokioExecutor>,
 }
 
 impl Server {
@@ -96,7 +95,6 @@ impl Server {
             tables: tables(self.limits.connections, &self.access),
             refuse: self.refuse,
             tls: self.tls,
-            protocols: protocols(&self.limits),
         });
         let stopped = CancellationToken::new();
         let _stop_on_drop = stopped.clone().drop_guard();
@@ -119,6 +117,7 @@ impl Server {
             let conversation = open(site.clone(), connection.clone(), socket, graceful.watcher());
             tokio::spawn(async move {
                 tokio::select! {
+                    biased;
                     () = conversation => {}
                     () = connection.closed() => {}
                 }
@@ -144,8 +143,8 @@ fn tables(connections: usize, access: &Access) -> Tables {
     Tables::new(connections.min(allowed), connections.min(allowed))
 }
 
-fn protocols(limits: &Limits) -> Builder<TokioExecutor> {
-    let mut builder = Builder::new(TokioExecutor::new());
+fn protocols(limits: &Limits, spawner: Spawner) -> Builder<Spawner> {
+    let mut builder = Builder::new(spawner);
     builder.http1().max_buf_size(limits.head_bytes);
     builder
         .http2()
@@ -175,10 +174,23 @@ async fn converse(
     socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     watcher: Watcher,
 ) {
-    let shared = site.clone();
-    let service =
-        service_fn(move |request| Box::pin(request::answer(shared.clone(), connection.clone(), request)));
+    let protocols = protocols(&site.limits, Spawner(connection.clone()));
+    let service = service_fn(move |request| {
+        Box::pin(request::answer(request::admit(site.clone(), connection.clone(), request)))
+    });
 
     // A client that hangs up or talks nonsense is not worth a line in the log.
-    let _ = watcher.watch(site.protocols.serve_connection_with_upgrades(TokioIo::new(socket), service)).await;
+    let _ = watcher.watch(protocols.serve_connection_with_upgrades(TokioIo::new(socket), service)).await;
+}
+
+/// Gives each HTTP/2 request a task, unless its connection is about to be dropped.
+#[derive(Clone)]
+struct Spawner(Arc<Connection>);
+
+impl<F: Future<Output: Send> + Send + 'static> Executor<F> for Spawner {
+    fn execute(&self, request: F) {
+        if !self.0.is_hung_up() {
+            tokio::spawn(request);
+        }
+    }
 }

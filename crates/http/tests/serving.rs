@@ -13,6 +13,7 @@ use std::{net::SocketAddr, time::Duration};
 use tokio::{
     io::{AsyncReadExt as _, AsyncWriteExt as _},
     net::{TcpListener, TcpStream},
+    task::JoinSet,
     time::timeout,
 };
 use tokio_tungstenite::{
@@ -210,4 +211,21 @@ async fn a_silent_socket_is_pinged() {
     for _ in 0..3 {
         assert!(timeout(PATIENCE / 2, socket.next()).await.unwrap().unwrap().unwrap().is_ping());
     }
+}
+
+#[tokio::test]
+async fn connections_that_overflow_the_line_for_room_are_hung_up_on() {
+    let address = start(Access::default()).await;
+    let mut connections = JoinSet::new();
+    let mut held = Vec::new();
+    for _ in 0..3 {
+        let (client, connection) =
+            h2::client::handshake(TcpStream::connect(address).await.unwrap()).await.unwrap();
+        connections.spawn(connection);
+        for _ in 0..1_000 {
+            let request = Request::post(format!("http://{address}/wait")).body(()).unwrap();
+            held.push(client.clone().ready().await.and_then(|mut client| client.send_request(request, true)));
+        }
+    }
+    let _ = timeout(PATIENCE, connections.join_next()).await.expect("one is closed");
 }
