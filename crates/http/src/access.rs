@@ -83,7 +83,7 @@ impl Allowance {
     /// Requests alone never do, so a client who fills a share cannot bring this on others who have its address.
     pub fn is_overdrawn(&self, identity: Identity) -> bool {
         self.budget.held_by(identity) > self.share + self.share / 2
-            || self.budget.held() > self.total + self.total / 2
+            || self.budget.held() > self.total + self.total / 4
     }
 }
 

@@ -22,6 +22,9 @@ const SLOWEST_BYTES_PER_S: usize = 64 << 10;
 /// An answer must be written within this time.
 const WRITE_WITHIN: Duration = Duration::from_secs(30);
 
+/// What an unsent answer's headers, tasks and HTTP/2 stream take, beyond what every grant is charged.
+const ANSWER_OVERHEAD: usize = 4 << 10;
+
 /// While a budget is overdrawn, a connection may have only this much unsent, and only for this long.
 const OVERDRAFT_BYTES: usize = 1 << 20;
 const OVERDRAFT_FOR: Duration = Duration::from_millis(500);
@@ -78,7 +81,8 @@ impl Caller {
             return None;
         }
 
-        let grant = self.allowance().budget.charge(self.payer.identity, bytes.len());
+        let overhead = if self.is_socket { 0 } else { ANSWER_OVERHEAD };
+        let grant = self.allowance().budget.charge(self.payer.identity, bytes.len() + overhead);
         connection.unsent.fetch_add(grant.bytes() + Budget::OVERHEAD, Relaxed);
         let (sender, written) = oneshot::channel();
         tokio::spawn(self.clone().await_reader(grant, written));
