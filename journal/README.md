@@ -41,6 +41,7 @@ the day that it was written. [The design](../docs/design.md) describes the syste
 - [Appeals](appeals.md): a refused run, when a silent validator may be dark or only stalled.
 - [What a gateway admits](gateway-admission.md): overload, floods, and what a transfer costs it.
 - [A payment feed that liars cannot make incomplete](payment-feed.md): names from everyone, receipts from a few.
+- [An HTTP server that strangers cannot fill](http-budgets.md): evicting within one address, and a first version that HTTP/2 got round.
 
 ## Wallets and merchants
 

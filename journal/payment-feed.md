@@ -42,7 +42,13 @@ enough to use. A payment is missed only if every honest validator has lost it, s
   second of grace, every validator would be asked for the receipts.
 - Reporting a gap only with the next periodic cursor was two seconds slower than before, and two existing tests said so.
 
+On seven real validators, we took a cursor, made 100 payments, waited for a checkpoint, and wiped the cursor's first three validators one at a
+time. Resuming from it gave no payments and three gaps before the change. Now it gave all 100, once each, and no gap.
+
 ## What is left
+
+A page says that it skipped something, but not for which account. So a transfer that settled without a receipt of its own counts as a loss
+for others who share that poll.
 
 A cursor is as long as the committee: about 1.4 KB at 100. Resuming from beyond the validators' memory reads each one's log
 from there, until an audit makes the rest needless. That is paced, at 50 pages a second for each gateway. A page is verified before its
