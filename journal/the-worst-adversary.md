@@ -49,10 +49,11 @@ The freeze, on five cores, for 22 s, with the shipped wallets. The liars flood i
 | Change their way of voting every 1.5 s | 14.2 s | 17.0 s | 1.14 |
 | Never answer a batch | 18.6 s | 23.4 s | 1.36 |
 | Reject every batch at once | 26.5 s | 29.1 s | 1.73 |
+| Reject every batch while certificates come late, as they now do | 20.7 s | 25.0 s | 1.54 |
 
 So our first liars had been helping. Even a vote that refuses everything counts towards the `f + 1` that [vouch](vouching.md) for a batch's signatures.
 Under a funded flood, three liars that only voted let ten validators settle 55,000 a second, against 38,000 with three dark. They now reject every batch
-while certificates come late. The figures for the old rules are from before that change.
+while certificates come late, and keep their other tactics for calm, where p99 was then 225 ms. That is a little kinder in the freeze than always rejecting. The figures for the old rules are from before that change.
 
 ### Choices
 
