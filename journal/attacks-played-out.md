@@ -35,3 +35,40 @@ So the claim lapses after 500 ms only towards peers that list at most 16 entries
 ## Strangers' reads
 Room for reads was 2,048 requests of up to 1,024 queries, and the connection with the most lost its oldest. With 256 connections of ten reads each, that was the honest
 gateway. Room is now counted in queries, listed gateways have their own, and the rest is shared by address.
+
+## Feeds made slow to follow
+A follower rested any source whose entries held no news, to bound what Byzantine sources cost it. But an attacker can make an honest source list such entries: it
+gives that source a payment's certificate in a padded batch, and everyone else a plain one. The tests are in `traps/waste.rs`.
+
+| Play | Before | After |
+|---|---|---|
+| 31 validators. Twelve padded batches at an honest source, and at each of ten others | 3,115 ms to follow the honest one | Under 1 s |
+| 100 validators. 2,500 parts of one batch at one source | 8,544 ms | Under 5.5 s, which is paging |
+
+We looked for a way to tell an honest source's waste from a liar's, and each fell to a patient attacker: the batch's time of issue can be backdated, and batches with a
+recently settled transfer can be saved up behind a contested slot. Then we asked what the rest was *for*. The node already charges each peer for its time, and a liar can
+send bytes unasked. What was left is memory: waste is remembered in case a cut names it. But a cut names only its proposer's entries. So the allowance now decides what is
+*remembered*, and no longer how fast a feed is followed.
+
+## A large batch for each transfer
+Reading for the last section showed something worse. An entry that settled one transfer was counted as one, though it pinned its whole batch for 16 s. A batch certified a
+transfer at a time, or a stock of padded batches, could so pin gigabytes. A validator that had not voted on the batch also logged all of it for each part: 79 MB for 100 parts.
+Pinned memory is now counted by the allocation, and a batch's certificates share one copy, in memory and in the log. That also makes a backlog cheaper for a laggard, since
+a batch then has several certificates.
+
+## Who can grow what
+| In a validator | Who grows it | Bound |
+|---|---|---|
+| Locks, overdue accounts and their rows, proofs | Senders | Depth, for a reserve. One proof for each account |
+| Batches sent for a vote, and those kept to judge outlines by | Anyone, within its share of verifying | 2 million transfers each. Mostly the same memory |
+| Accounts handed to the validator on duty | Peers | 8,192 for each |
+| Reads, and the locks that they wait for | Anyone | 262,144 queries for listed gateways, and as many for the rest. Passes find a million locks a second at most, and are kept only while those stay open, for 30 s at most |
+| Parked entries | Gateways, strangers, peers | 128 MiB unasked, of which deliveries get half. Fetching slows beyond 256 MiB more |
+| Entries that lately settled something, and those that did not | Senders; peers | 400 MB each |
+| Outlines remembered for a cut | Peers | An equal part of 32 MB a second, for 16 s |
+| What a peer lists and we lack | That peer | Two pages |
+| Cuts, endorsements, peers' checkpoints | Peers | Two cuts, and one of the others for each peer |
+| The log | Senders; peers, by ten fences a second | The disk budget, by [pausing](spent-budget.md) |
+
+## Not built
+Streaming one peer's log to a validator that is far behind. It would add a second way to catch up and delete nothing, since reads and cuts still need every feed followed.

@@ -2,6 +2,11 @@
 //!
 //! Each entry proves itself, so no peer is trusted (P9). A peer that lists what it cannot deliver only
 //! holds back our cursor in its own feed. What it was asked for is soon asked of another, and it rests.
+//!
+//! An entry may turn out to hold no news, which is *waste*. It is remembered, so that no other feed costs us the same
+//! fetch, and because a cut may name it. That takes memory, so each peer has an allowance. Beyond it, waste is only
+//! stepped over in that one feed. The peer is not slowed, since an honest feed can be made to waste, and reads need it.
+//! A proposer's waste is always remembered, for only a proposer's entries are ever named.
 
 use super::{
     Audience, Event, Record, Room, Validator,
@@ -22,8 +27,8 @@ const POLL_AGAIN: Millis = 1_000;
 const GRACE: std::ops::RangeInclusive<Millis> = 300..=1_000;
 /// So many fetches at once fill far links, and still leave time for votes.
 const MAX_FETCHES: usize = 8;
-/// The bytes a millisecond that peers may waste on entries that hold no news: once in common, and once
-/// again in equal parts.
+/// The bytes a millisecond of fetched waste that are remembered: once in common, and once again in equal parts.
+/// As many bytes of outlines are, in equal parts.
 const WASTE: usize = 32 << 10;
 /// A peer whose entries crowd the parked ones gets one fetch, of one entry, this often.
 const CROWDING_PAUSE: Millis = 2_000;
@@ -63,6 +68,9 @@ pub(super) struct Peer {
     lacking: VecDeque<Lacking>,
     judge_at: Millis,
     sweep_at: Millis,
+    /// When the waste that we remember from it is paid for: its entries, and its outlines.
+    entries_paid_at: Millis,
+    outlines_paid_at: Millis,
     /// The roots of the batches in its latest fetch.
     fetching: BTreeSet<Digest>,
     /// The id of the poll under way. A poll that is sent again keeps it, so a slow answer still counts.
@@ -131,7 +139,7 @@ impl Follower {
         &mut self.peers[usize::from(peer)]
     }
 
-    /// How long a peer must rest for having wasted `bytes`: until all waste so far is paid for, since an
+    /// How long a peer is in debt for having wasted `bytes`: until all waste so far is paid for, since an
     /// honest peer can be made to waste, or its own part if that is sooner, since liars can waste much.
     fn charge_waste(&mut self, bytes: usize, now: Millis) -> Millis {
         let (now, most) = (now * WASTE as u64, (bytes * self.peers.len()) as u64);
@@ -234,25 +242,32 @@ impl Validator {
         if now < feed.judge_at || !feed.is_ahead_since(heard) {
             return;
         }
-        let (mut wanted, mut bytes) = (0, 0);
-        for it in feed.lacking.iter().take_while(|it| it.fetch_at <= heard) {
-            if self.feed.knows(&it.id) {
-                continue;
+        feed.judge_at = now + JUDGE_EVERY;
+        let remembers = now >= feed.outlines_paid_at || self.may_name_entries(peer);
+
+        let feed = self.follower.peer(peer);
+        let (mut wanted, mut remembered) = (0, 0);
+        feed.lacking.retain(|lacking| {
+            if wanted == MAX_WANTED || lacking.fetch_at > heard || self.feed.knows(&lacking.id) {
+                return true;
             }
-            if let Some(outline) = it.outline.as_ref().filter(|it| self.outlines.can_judge(it)) {
-                bytes += outline.weight();
-                if self.outlines.pass_over(now, &self.ledger, it.id, outline) {
-                    self.feed.pass_over(it.id);
-                    self.outbox.count(Event::Unfetched);
-                    continue;
-                }
+            let stale =
+                lacking.outline.as_ref().filter(|outline| self.outlines.is_stale(&self.ledger, outline));
+            let Some(outline) = stale else {
+                wanted += 1;
+                return true;
+            };
+
+            if remembers {
+                remembered += outline.weight();
+                self.outlines.note_unfetched(now, lacking.id, outline);
+                self.feed.pass_over(lacking.id);
             }
-            wanted += 1;
-            if wanted == MAX_WANTED {
-                break;
-            }
-        }
-        feed.judge_at = now + JUDGE_EVERY.max((bytes * self.network.size() / WASTE) as Millis);
+            self.outbox.count(Event::Unfetched);
+            false
+        });
+        feed.outlines_paid_at =
+            feed.outlines_paid_at.max(now + (remembered * self.network.size() / WASTE) as Millis);
     }
 
     fn fetch_lacking(&mut self) {
@@ -361,6 +376,9 @@ impl Validator {
 
     pub(super) fn on_entries(&mut self, peer: ValidatorId, id: u64, entries: Vec<Entry>) {
         let Some(asked) = self.follower.peer(peer).source.answered(id) else { return };
+        let now = self.now.steady;
+        let is_in_debt = now < self.follower.peer(peer).entries_paid_at && !self.may_name_entries(peer);
+
         // An entry is not held against its source if another of its batch has just made it stale.
         let (mut delivered, mut wasted, mut fruitful) = (0, 0, BTreeSet::new());
         for entry in entries {
@@ -369,6 +387,11 @@ impl Validator {
                 break;
             }
             delivered += 1;
+            if is_in_debt && self.has_settled(&entry) {
+                self.follower.peer(peer).lacking.retain(|lacking| lacking.id != id);
+                continue;
+            }
+
             let (weight, was_lacking) = (entry_weight(&entry), !self.feed.knows(&id));
             let batch = if let Entry::Batch(batch, _) = &entry { Some(batch.header()) } else { None };
             if self.learn(entry, Some(peer)) {
@@ -378,11 +401,15 @@ impl Validator {
                 wasted += weight;
             }
         }
-        let now = self.now.steady;
-        let pause = self.follower.charge_waste(wasted, now);
-        let source = &mut self.follower.peer(peer).source;
-        source.rest(now + pause);
-        source.judge(asked.len(), delivered, now);
+
+        let paid_at = now + self.follower.charge_waste(wasted, now);
+        let feed = self.follower.peer(peer);
+        feed.entries_paid_at = feed.entries_paid_at.max(paid_at);
+        if is_in_debt {
+            // What it wasted even so is parked already, and could not be stepped over.
+            feed.source.rest(paid_at);
+        }
+        feed.source.judge(asked.len(), delivered, now);
         if delivered == 0 {
             self.outbox.count(Event::Stalled);
             self.list_again(peer);

@@ -37,7 +37,7 @@ pub(super) struct Outlines {
     /// Oldest first, as is `unfetched`.
     order: VecDeque<(Millis, Header)>,
     transfers: usize,
-    /// Each peer's outlines are judged at a limited rate, which bounds this.
+    /// Each peer's outlines are remembered at a limited rate, which bounds this.
     unfetched: VecDeque<(Millis, Unfetched)>,
 }
 
@@ -87,14 +87,10 @@ impl Outlines {
         self.batches.contains_key(&outline.header)
     }
 
-    /// Whether all that `outline` covers is known to be settled. If so, it is noted as unfetched.
-    pub fn pass_over(&mut self, now: Millis, ledger: &Ledger, id: EntryId, outline: &Outline) -> bool {
-        let is_stale = self.is_stale(ledger, outline);
-        if is_stale {
-            let batch = self.batches[&outline.header].batch.clone();
-            self.unfetched.push_back((now, Unfetched { id, batch, outline: outline.clone() }));
-        }
-        is_stale
+    /// Remembers an entry whose `outline` [is stale](Self::is_stale), in case a cut names it.
+    pub fn note_unfetched(&mut self, now: Millis, id: EntryId, outline: &Outline) {
+        let batch = self.batches[&outline.header].batch.clone();
+        self.unfetched.push_back((now, Unfetched { id, batch, outline: outline.clone() }));
     }
 
     /// Whether all that `outline` covers is known to be settled.

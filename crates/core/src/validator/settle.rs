@@ -6,7 +6,7 @@
 
 use super::{
     Event, Record, Room, Source, Validator,
-    ledger::{Applied, Ledger, Rows, WARM},
+    ledger::{Applied, Rows, WARM},
 };
 use lantern_protocol::{
     Address, Certificate, Entry, EntryId, Transfer, ValidatorId,
@@ -38,21 +38,25 @@ impl Validator {
     }
 
     pub(super) fn deliver(&mut self, from: Source, entry: Entry) -> Result<Delivery, Rejection> {
-        let runs = entry.certified(&self.network);
-        let lasts: Vec<_> = runs.iter().map(|run| entry.transfers()[run.end - 1].slot()).collect();
-        let is_settled = |ledger: &Ledger| lasts.iter().all(|last| last.sequence < ledger.next(&last.sender));
-
         // An entry without news leaves no trace. Anyone can send any number, and they would push out those that a cut
         // may name. If a cut does name this one, it is in the proposer's feed, and we will fetch it from there.
-        if !is_settled(&self.ledger) {
-            // A gateway passes on anyone's receipts, but the batches that it delivers are its own.
-            let is_gateways_own = matches!((from, &entry), (Source::Gateway(_), Entry::Batch(..)));
-            if self.has_no_room() || (self.parked.is_half_full() && !is_gateways_own) {
-                return Err(Rejection::Busy);
-            }
-            self.learn(entry, None);
+        if self.has_settled(&entry) {
+            return Ok(Delivery::Settled);
         }
-        Ok(if is_settled(&self.ledger) { Delivery::Settled } else { Delivery::Parked })
+
+        // A gateway passes on anyone's receipts, but the batches that it delivers are its own.
+        let is_gateways_own = matches!((from, &entry), (Source::Gateway(_), Entry::Batch(..)));
+        if self.has_no_room() || (self.parked.is_half_full() && !is_gateways_own) {
+            return Err(Rejection::Busy);
+        }
+        self.learn(entry.clone(), None);
+        Ok(if self.has_settled(&entry) { Delivery::Settled } else { Delivery::Parked })
+    }
+
+    /// Whether all that `entry` certifies has settled.
+    pub(super) fn has_settled(&self, entry: &Entry) -> bool {
+        let mut lasts = entry.certified(&self.network).into_iter().map(|run| &entry.transfers()[run.end - 1]);
+        lasts.all(|last| last.sequence < self.ledger.next(&last.sender))
     }
 
     /// Whether entries that nobody asked for must be dropped.

@@ -89,6 +89,19 @@ impl Validator {
         self.turns.settling.iter().map(|(cut, _)| cut.signer).collect()
     }
 
+    /// Whether a cut by `peer` may name an entry that we pass over now, for a transfer that we would otherwise undo.
+    ///
+    /// We undo only what settled within a margin before the cut came, and a turn's cuts come within a margin of its
+    /// start, give or take the clocks' skew. Understudies are left out until their cut is taken up, or a Byzantine one
+    /// could crowd out an honest proposer's entries.
+    pub(super) fn may_name_entries(&self, peer: ValidatorId) -> bool {
+        let reach = self.cut_margin() + self.network.parameters().skew_ms;
+        let start = (self.now.wall + reach) / self.turn_length() * self.turn_length();
+        let is_proposer = || self.network.proposer(start).is_some_and(|(proposer, _)| proposer == peer);
+        self.turns.settling.as_ref().is_some_and(|(cut, _)| cut.signer == peer)
+            || (self.now.wall < start + reach && is_proposer())
+    }
+
     fn propose(&mut self, rank: Rank) {
         // A signer undoes what it settled in the last margin, unless that is listed. If it lags, that is older here.
         let ago = |span| self.now.steady.saturating_sub(span);

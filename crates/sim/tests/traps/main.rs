@@ -19,6 +19,7 @@ mod repeats;
 mod review;
 mod slow_reads;
 mod stuck;
+mod waste;
 
 use lantern_core::validator::Event;
 use lantern_protocol::{Parameters, Receipt, SignedTransfer, ValidatorId, Verify};
