@@ -61,7 +61,9 @@ fn a_link_is_paid_once_and_the_shop_sees_it() {
     let fetched = net.run(&format!("receipt 0 --sender {}", net.address("alice"))).ok();
     assert_eq!(fetched["inclusion"]["transfer"], *transfer);
     eventually("the shop's history shows it", || {
-        net.run("history --wallet localnet/wallets/shop").lines[0]["transfer"] == *transfer
+        let history = net.run("history --wallet localnet/wallets/shop");
+        assert!(matches!(history.code, Some(0 | 3)), "it may be incomplete, but must not fail");
+        history.lines[0]["transfer"] == *transfer
     });
 }
 

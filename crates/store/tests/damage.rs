@@ -181,16 +181,18 @@ fn a_wiped_store_is_empty_and_cannot_be_created_again() {
 
 #[test]
 fn a_store_is_refused_when_in_use_or_anothers_or_of_another_version() {
-    let disk = Disk::new(0);
-    let store = disk.store();
-    assert!(matches!(Store::lock(disk.setup()), Err(Error::Locked(_))));
-    store.set_base(&[1]).unwrap();
-    drop(store);
-    let foreign = Store::lock(Setup { owner: Digest([2; 32]), ..disk.setup() }).unwrap().open_log();
-    assert!(matches!(foreign, Err(Error::Foreign(_))));
-    // The base was just given the bytes of a label of version 1.
-    fs::copy(disk.path("store/base"), disk.path("store/label")).unwrap();
-    assert!(matches!(disk.store().open_log(), Err(Error::Version { version: 1, .. })));
+    for other in [1u8, 3] {
+        let disk = Disk::new(0);
+        let store = disk.store();
+        assert!(matches!(Store::lock(disk.setup()), Err(Error::Locked(_))));
+        store.set_base(&[other]).unwrap();
+        drop(store);
+        let foreign = Store::lock(Setup { owner: Digest([2; 32]), ..disk.setup() }).unwrap().open_log();
+        assert!(matches!(foreign, Err(Error::Foreign(_))));
+        // The base was just given the bytes of a label of that version.
+        fs::copy(disk.path("store/base"), disk.path("store/label")).unwrap();
+        assert!(matches!(disk.store().open_log(), Err(Error::Version { version, .. }) if version == other));
+    }
 }
 
 #[test]
