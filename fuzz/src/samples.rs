@@ -107,7 +107,7 @@ fn checkpoint() -> Checkpoint {
 
 fn undecided() -> Signed<UndecidedPage> {
     let transfers = vec![Undecided { transfer: proof().first, proof: proof() }];
-    signed(1, UndecidedPage { query: query(), after: None, transfers, more: false, incomplete: false })
+    signed(1, UndecidedPage { query: query(), after: None, transfers, more: false, unlisted: 0 })
 }
 
 const START: Position = Position { incarnation: 0, index: 0 };

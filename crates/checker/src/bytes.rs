@@ -178,6 +178,8 @@ pub struct Inclusion<'a> {
     earlier: &'a [[u8; 56]],
     leaf: u32,
     path: &'a [Hash],
+    /// The path of the run's first transfer, if that is among `earlier`.
+    first_path: &'a [Hash],
 }
 
 impl<'a> Inclusion<'a> {
@@ -189,7 +191,9 @@ impl<'a> Inclusion<'a> {
         let leaf = reader.u32()?;
         let height = reader.u32()?;
         let path = reader.take(32 * height as usize)?.as_chunks().0;
-        Some(Self { transfer, run, earlier, leaf, path })
+        let height = reader.u32()?;
+        let first_path = reader.take(32 * height as usize)?.as_chunks().0;
+        Some(Self { transfer, run, earlier, leaf, path, first_path })
     }
 
     pub fn sender(&self) -> Address {
@@ -217,7 +221,7 @@ impl<'a> Inclusion<'a> {
 pub struct Shown {
     /// The earlier transfers that it lists, and then its own.
     pub transfers: Vec<Placed>,
-    /// Whether its path leads from them to the root.
+    /// Whether its paths lead from them to the root.
     pub is_included: bool,
 }
 
@@ -234,8 +238,21 @@ pub fn follow_run(inclusions: &[Inclusion], header: &Header) -> Vec<Shown> {
             transfers.push(placed);
             offset = offset.saturating_add(1);
         }
-        let root = climb(leaf, inclusion.leaf.into(), header.leaves().into(), inclusion.path);
-        Shown { transfers, is_included: root == Some(header.root()) }
+
+        let leads_to_root = |leaf, index: u32, path| {
+            climb(leaf, index.into(), header.leaves().into(), path) == Some(header.root())
+        };
+        let has_first_path = match transfers[..] {
+            [first @ Placed { offset: 0, .. }, .., last] => {
+                let index = inclusion.leaf.wrapping_sub(last.offset.into());
+                leads_to_root(first.hashes(&[0; 32]).1, index, inclusion.first_path)
+            }
+            _ => inclusion.first_path.is_empty(),
+        };
+        Shown {
+            transfers,
+            is_included: has_first_path && leads_to_root(leaf, inclusion.leaf, inclusion.path),
+        }
     };
     inclusions.iter().map(follow).collect()
 }

@@ -43,7 +43,7 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
         // A transfer that settled between the read and the list would be in neither.
         balance = client.read(address).await?;
     }
-    let UndecidedList { transfers: undecided, after, incomplete } = list;
+    let UndecidedList { transfers: undecided, after, unlisted } = list;
     let more = after.is_some();
 
     let mut text =
@@ -58,9 +58,12 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
     if more {
         text += "\n  and more";
     }
-    if incomplete {
-        text += "\n\nA payment from a sender that signed several transfers for one slot may be neither counted nor listed. \
-                 If you hold a receipt that is not counted, run `lantern deliver` on it.";
+    if unlisted > 0 {
+        text += &format!(
+            "\n\nA payment of up to {}, from a sender that signed several transfers for one slot, may be neither \
+             counted nor listed. If you hold a receipt that is not counted, run `lantern deliver` on it.",
+            prose::amount(network, unlisted)
+        );
     }
     if let Some(own) = undecided.iter().find(|undecided| undecided.proof.slot().sender == address) {
         text += &format!("\n\nThis account cannot send. {}", prose::equivocation(&own.proof));
@@ -74,7 +77,7 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
         "debited": balance.counters.debited.to_string(),
         "undecided": undecided,
         "more_undecided": more,
-        "undecided_incomplete": incomplete,
+        "unlisted_at_most": unlisted.to_string(),
     });
     out.print(&value, text);
     Ok(())
@@ -86,7 +89,7 @@ async fn list_undecided(client: &Client, address: Address) -> Result<UndecidedLi
         let page = client.undecided(address, all.after).await?;
         all.transfers.extend(page.transfers);
         all.after = page.after;
-        all.incomplete |= page.incomplete;
+        all.unlisted = all.unlisted.max(page.unlisted);
         if all.after.is_none() || all.transfers.len() >= MAX_UNDECIDED {
             return Ok(all);
         }

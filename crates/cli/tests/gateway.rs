@@ -7,7 +7,8 @@ use futures_util::{SinkExt as _, StreamExt as _, future::join_all};
 use harness::{Net, PATIENCE, Server, eventually};
 use lantern_gateway::{Config, Tls};
 use lantern_protocol::{
-    Address, Receipt, Slot, Verify as _,
+    Address, Batch, Certificate, Digest, MAX_BATCH, Prover, Receipt, Shortfall, Slot, Transfer, Verify as _,
+    Vote,
     api::{Code, NetworkStatus, Outcome, PaymentEvent, Problem},
     decode, encode,
 };
@@ -298,4 +299,37 @@ async fn next_but_pings(socket: &mut WebSocketStream<MaybeTlsStream<tokio::net::
             message => return message,
         }
     }
+}
+
+/// A sender needs no help to make its receipt this long: it fills its own batch with senders that have no money.
+#[tokio::test]
+async fn a_receipt_whose_votes_refuse_all_else_in_a_full_batch_is_not_too_large() {
+    let mut net = Net::prepare("--validators 100");
+    net.launch(Server::Gateway(0));
+    let address = url(&net, 0, "").replace("http://", "");
+    eventually("the gateway listens", || TcpStream::connect(&address).is_ok());
+
+    let paid = net.sign("alice", 0, net.address("bob"), 5).transfer;
+    let unfunded =
+        |number: usize| Transfer { sender: Address(Digest::of(&[&number.to_le_bytes()]).0), ..paid };
+    let mut transfers: Vec<_> = (1..MAX_BATCH).map(unfunded).chain([paid]).collect();
+    transfers.sort_by_key(Transfer::slot);
+    let leaf = transfers.iter().position(|transfer| *transfer == paid).unwrap();
+    let batch = Batch::new(1, transfers, Digest::default()).unwrap();
+
+    let others = (0..MAX_BATCH).filter(|run| *run != leaf);
+    let shortfalls: Vec<_> = others.map(|run| Shortfall { run: run as u16, accepted: 0 }).collect();
+    let vote = |voter| {
+        let file =
+            lantern_net::KeyFile::load(&net.path(&format!("localnet/validators/{voter}/validator.key")));
+        Vote::new(net.network(), voter, &file.unwrap().key(), &batch.header(), shortfalls.clone())
+    };
+    let certificate =
+        Certificate { header: batch.header(), votes: net.network().validators().map(vote).collect() };
+    let receipt = Receipt { inclusion: Prover::new(&batch).inclusion(leaf), certificate };
+
+    // Delivery takes the same body, and would need the hundred validators to be running.
+    let response = settled(Client::new().post(url(&net, 0, "/v1/receipts/check")).json(&receipt)).await;
+    assert_eq!(response.status(), 200);
+    assert_eq!(response.json::<Transfer>().await.unwrap(), paid);
 }

@@ -204,12 +204,6 @@ impl Entry {
         }
     }
 
-    /// Whether a receipt can be made from it for that one of [`Self::transfers`], if it is certified. A receipt has the
-    /// Merkle path of its last transfer only.
-    pub fn has_path_to(&self, leaf: usize) -> bool {
-        matches!(self, Self::Batch(..)) || leaf + 1 == self.transfers().len()
-    }
-
     /// Which of [`Self::transfers`] a valid entry certifies: for each sender, one range that is not empty.
     pub fn certified(&self, network: &Network) -> Vec<Range<usize>> {
         match self {

@@ -18,6 +18,14 @@ fn node_bytes(left: &Digest, right: &Digest) -> [u8; 65] {
     join(&[tag::NODE, &left.0, &right.0])
 }
 
+/// The level above `level`. Promoting an unpaired node unchanged gives the same tree as the RFC's recursion.
+fn parents(level: &[Digest]) -> Vec<Digest> {
+    let (pairs, unpaired) = level.as_chunks();
+    let mut parents = Digest::of_each(pairs.iter().map(|[left, right]| node_bytes(left, right)));
+    parents.extend(unpaired);
+    parents
+}
+
 /// A whole tree, level by level from the leaves up.
 #[derive(Clone, Debug)]
 pub struct Tree {
@@ -30,11 +38,7 @@ impl Tree {
         assert!(!leaves.is_empty(), "a tree has a leaf");
         let mut levels = vec![leaves];
         while let Some(level) = levels.last().filter(|level| level.len() > 1) {
-            // Promoting an unpaired node unchanged gives the same tree as the RFC's recursion.
-            let (pairs, unpaired) = level.as_chunks();
-            let mut parents = Digest::of_each(pairs.iter().map(|[left, right]| node_bytes(left, right)));
-            parents.extend(unpaired);
-            levels.push(parents);
+            levels.push(parents(level));
         }
         Self { levels }
     }
@@ -64,4 +68,54 @@ pub fn climb(leaf: Digest, mut index: u32, mut leaves: u32, path: &[Digest]) -> 
         (index, leaves) = (index / 2, leaves.div_ceil(2));
     }
     siblings.next().is_none().then_some(hash)
+}
+
+/// The part of a tree that lies over some consecutive leaves. It has the path of each of them.
+#[derive(Debug)]
+pub(crate) struct Span {
+    /// Each level's nodes over those leaves, with the siblings of the two at the ends, and the index of the first.
+    levels: Vec<(usize, Vec<Digest>)>,
+}
+
+impl Span {
+    /// The span over `nodes`, which are the leaves from index `start` on, in a tree of `width` leaves. All that it
+    /// needs from outside them is in the paths of the first and the last, which must have been checked.
+    pub fn new(
+        mut start: usize,
+        mut nodes: Vec<Digest>,
+        mut width: usize,
+        first_path: &[Digest],
+        last_path: &[Digest],
+    ) -> Self {
+        let mut first_path = first_path.iter().copied();
+        let mut last_path = last_path.iter().copied();
+        let mut levels = Vec::new();
+        while width > 1 {
+            // A path skips the levels at which its node has no sibling.
+            let last = start + nodes.len() - 1;
+            let left = if start ^ 1 < width { first_path.next() } else { None };
+            let right = if last ^ 1 < width { last_path.next() } else { None };
+            if start % 2 == 1 {
+                nodes.splice(..0, left);
+                start -= 1;
+            }
+            if last.is_multiple_of(2) {
+                nodes.extend(right);
+            }
+
+            let above = parents(&nodes);
+            levels.push((start, std::mem::replace(&mut nodes, above)));
+            start /= 2;
+            width = width.div_ceil(2);
+        }
+        Self { levels }
+    }
+
+    /// The siblings on the way to the root from leaf `index` of the whole tree, which is in this span.
+    pub fn path(&self, index: usize) -> Vec<Digest> {
+        let levels = self.levels.iter().enumerate();
+        levels
+            .filter_map(|(height, (start, nodes))| nodes.get(((index >> height) ^ 1) - start).copied())
+            .collect()
+    }
 }

@@ -228,9 +228,11 @@ pub struct UndecidedPage {
     pub transfers: Vec<Undecided>,
     /// Whether more follow.
     pub more: bool,
-    /// Whether the validator may have forgotten one. A sender signed three or more transfers for a slot that is still
-    /// open, and it kept only two when it recovered from the loss of its disk. It no longer knows whom the others pay.
-    pub incomplete: bool,
+    /// The most that a transfer which the validator has forgotten can be for, or zero if its list is complete. It forgets
+    /// one if a sender signed three or more for a slot that is still open, and it then lost its disk, and kept only two.
+    #[serde(with = "decimal")]
+    #[schema(value_type = Amount)]
+    pub unlisted: u64,
 }
 
 impl UndecidedPage {

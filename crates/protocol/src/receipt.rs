@@ -3,6 +3,9 @@
 //! A receipt holds its run from the start, and proves every transfer in it. A transfer settles only after those before
 //! it, and validators that lose their disks may forget which those were. So there is no shorter form: one that named its
 //! predecessors only by a hash could be valid, and yet never settle.
+//!
+//! It also has the Merkle paths of both ends of that stretch, from which the path of every transfer between follows. So
+//! whoever is paid by a receipt can be given one of their own, though the batch itself may be lost.
 
 mod abridged;
 mod earlier;
@@ -12,12 +15,12 @@ pub use earlier::{Earlier, Predecessor};
 use crate::{
     Batch, Certificate, Digest, Header, Invalid, Network, Transfer, Verified, Verify,
     batch::{Leaf, running_hash, tree},
-    merkle::{self, Tree},
+    merkle::{self, Span, Tree},
     verify::require,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use std::{cell::OnceCell, ops::Range};
+use std::{cell::OnceCell, ops::Range, sync::Arc};
 use utoipa::ToSchema;
 
 /// A transfer, those before it in its run, and where it lies in a batch.
@@ -37,6 +40,9 @@ pub struct Inclusion {
     pub leaf: u32,
     /// The Merkle path from that leaf to the header's root.
     pub path: Vec<Digest>,
+    /// The Merkle path of the run's first transfer. It is empty if that is this one.
+    #[schema(value_type = Vec<Digest>)]
+    pub first_path: Arc<[Digest]>,
 }
 
 impl Inclusion {
@@ -84,10 +90,24 @@ impl Inclusion {
             && self.first_sequence() == other.first_sequence()
     }
 
+    /// Checks both paths, given the running hash of all the earlier transfers.
     fn check_path_after(&self, prior: Digest, header: &Header) -> Result<(), Invalid> {
-        let running = running_hash(prior, [self.transfer.id()]);
-        let leaf = Digest::of(&[&Leaf { run: self.run, offset: self.offset(), running }.bytes()]);
-        require(merkle::climb(leaf, self.leaf, header.leaves, &self.path) == Some(header.root), Invalid::Root)
+        let is_at = |transfer: Transfer, prior, offset, index, path| {
+            let leaf = Leaf { run: self.run, offset, running: running_hash(prior, [transfer.id()]) };
+            merkle::climb(Digest::of(&[&leaf.bytes()]), index, header.leaves, path) == Some(header.root)
+        };
+        require(is_at(self.transfer, prior, self.offset(), self.leaf, &self.path), Invalid::Root)?;
+
+        let Some(first) = self.predecessors(0).next() else {
+            return require(self.first_path.is_empty(), Invalid::Root);
+        };
+        let first_leaf = self.leaf.checked_sub(self.offset().into()).ok_or(Invalid::Root)?;
+        require(is_at(first, Digest::default(), 0, first_leaf, &self.first_path), Invalid::Root)
+    }
+
+    /// What the later inclusions of its run have as their `first_path`.
+    fn path_to_start(&self) -> Arc<[Digest]> {
+        if self.earlier.is_empty() { self.path.as_slice().into() } else { self.first_path.clone() }
     }
 }
 
@@ -125,6 +145,35 @@ impl Receipt {
     pub fn transfer(&self) -> &Transfer {
         &self.inclusion.transfer
     }
+
+    /// Receipts for those transfers of its run that are `wanted`, if there are any. It must be valid.
+    pub fn bundle(&self, wanted: impl Fn(&Transfer) -> bool) -> Option<Bundle> {
+        let last = &self.inclusion;
+        if !last.transfers().any(|transfer| wanted(&transfer)) {
+            return None;
+        }
+
+        let mut running = Digest::default();
+        let leaves = last.transfers().zip(0..).map(|(transfer, offset)| {
+            running = running_hash(running, [transfer.id()]);
+            Digest::of(&[&Leaf { run: last.run, offset, running }.bytes()])
+        });
+        let start = last.leaf as usize - last.earlier.len();
+        let width = self.certificate.header.leaves as usize;
+        let first_path = last.path_to_start();
+        let span = Span::new(start, leaves.collect(), width, &first_path, &last.path);
+
+        let chosen = last.transfers().enumerate().filter(|(_, transfer)| wanted(transfer));
+        let inclusions = chosen.map(|(offset, transfer)| Inclusion {
+            transfer,
+            run: last.run,
+            earlier: last.earlier.prefix(offset),
+            leaf: (start + offset) as u32,
+            path: span.path(start + offset),
+            first_path: if offset == 0 { Arc::default() } else { first_path.clone() },
+        });
+        Some(Bundle { inclusions: inclusions.collect(), certificate: self.certificate.clone() })
+    }
 }
 
 impl Verify for Receipt {
@@ -138,7 +187,7 @@ impl Verify for Receipt {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
 pub struct Bundle {
     /// The transfers, best in order of leaf. Once encoded, one that follows another of its run lists as `earlier` only
-    /// the transfers between the two.
+    /// the transfers between the two, and has an empty `first_path`.
     #[borsh(serialize_with = "abridged::write", deserialize_with = "abridged::read")]
     #[serde(with = "abridged")]
     pub inclusions: Vec<Inclusion>,
@@ -199,6 +248,9 @@ impl<'a> Prover<'a> {
             _ => shared.get_or_init(all_but_last).prefix(offset.into()),
         };
 
-        Inclusion { transfer: transfers[leaf], run, earlier, leaf: leaf as u32, path: self.tree.path(leaf) }
+        let path = self.tree.path(leaf);
+        let first_path = if offset == 0 { Arc::default() } else { self.tree.path(leaves.start).into() };
+
+        Inclusion { transfer: transfers[leaf], run, earlier, leaf: leaf as u32, path, first_path }
     }
 }

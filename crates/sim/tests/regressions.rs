@@ -55,7 +55,7 @@ fn a_carrier_that_drops_letters_makes_no_peer_look_as_if_it_stalls() {
 }
 
 #[test]
-fn a_payment_that_settled_without_a_receipt_is_a_gap_in_its_recipients_feed() {
+fn a_payment_that_settled_through_a_later_ones_receipt_is_in_its_recipients_feed() {
     let mut cluster = cluster();
     cluster.isolate(0);
     let run = [cluster.founding.transfer(0, 0, 2, 7), cluster.founding.transfer(0, 1, 1, 1)];
@@ -71,7 +71,7 @@ fn a_payment_that_settled_without_a_receipt_is_a_gap_in_its_recipients_feed() {
             other => panic!("{other:?}"),
         }
     };
-    assert_eq!([feed(2), feed(1)], [(0, true), (1, false)]);
+    assert_eq!([feed(2), feed(1)], [(1, false), (1, false)]);
 }
 
 /// Sixteen validators. Validator 0 has missed `payments`, and the five after it have turned to stalling.

@@ -7,7 +7,7 @@ import { Gateways, Problem, problemsIn, type Attempt } from "./gateways.ts";
 import type { Network, Stake } from "./network.ts";
 import { newQuery, verifyRead, verifyUndecided } from "./read.ts";
 import type { Balance, ReadProof, SignedPage, Undecided } from "./read.ts";
-import { verifyReceipt, type Receipt } from "./receipt.ts";
+import { verifyReceipt, withoutPadding, type Receipt } from "./receipt.ts";
 import { sendWithRetries } from "./retry.ts";
 import { within } from "./time.ts";
 import { compareSlots, verifyEquivocation, verifyTransfer } from "./transfer.ts";
@@ -56,10 +56,10 @@ export class Client {
    * The undecided transfers from or to `account`, in order of slot. Anyone can make this list long. One that
    * settles after a read is in neither that balance nor this list, so read the balance again afterwards.
    *
-   * `onIncomplete` is called, once, if a validator may have forgotten one after losing its disk. A receipt for that
-   * transfer still settles when it is delivered.
+   * `onIncomplete` is called if a validator may have forgotten one after losing its disk, with the most that such a
+   * transfer can be for. It is called again if a later page says more. A receipt for one still settles when it is delivered.
    */
-  async *undecided(account: Address, onIncomplete?: () => void): AsyncGenerator<Undecided> {
+  async *undecided(account: Address, onIncomplete?: (atMost: bigint) => void): AsyncGenerator<Undecided> {
     const query = newQuery(parseAddress(account));
     const page = (after: Slot | null) =>
       this.#first(async (gateway, signal) => {
@@ -70,11 +70,12 @@ export class Client {
         return verifyUndecided(this.network, query, after, pages);
       });
     let after: Slot | null = null;
+    let admitted = 0n;
     do {
-      const { transfers, incomplete, resume } = await page(after);
-      if (incomplete) {
-        onIncomplete?.();
-        onIncomplete = undefined;
+      const { transfers, unlisted, resume } = await page(after);
+      if (unlisted > admitted) {
+        onIncomplete?.(unlisted);
+        admitted = unlisted;
       }
       yield* transfers;
       after = resume;
@@ -126,7 +127,8 @@ export class Client {
   /** Hands `receipt` to the validators, so that they settle it. A balance read shows that they have. */
   async deliver(receipt: Receipt): Promise<void> {
     verifyReceipt(this.network, receipt);
-    await this.#first((gateway, signal) => this.#gateways.request(`${gateway}/v1/receipts`, signal, receipt));
+    const bare = withoutPadding(receipt);
+    await this.#first((gateway, signal) => this.#gateways.request(`${gateway}/v1/receipts`, signal, bare));
   }
 
   /** Every unsettled transfer that any gateway can show `account` to have signed. */

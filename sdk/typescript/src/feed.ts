@@ -16,6 +16,8 @@ const SILENCE_MS = 35_000;
 export interface PaymentEvent {
   /** Verified payments to the account. One may come more than once, so keep the ids already seen. */
   receipts: Receipt[];
+  /** The same payments, in the form to store. The receipts of one run, each on its own, take the square of its length. */
+  bundles: Bundle[];
   /** Where to resume, at any gateway, once the receipts are stored. */
   cursor: string;
   /** Whether earlier payments may have been missed, because they are no longer kept. */
@@ -65,7 +67,7 @@ function verifyEvent(
     "a payment is to another account",
   );
   demand(typeof event.cursor === "string", "an event has no cursor");
-  return { receipts, cursor: event.cursor, gap: event.gap === true };
+  return { receipts, bundles: event.bundles, cursor: event.cursor, gap: event.gap === true };
 }
 
 /** The data of each event at `url`. Node 20 has no EventSource, and a browser's cannot change gateway. */

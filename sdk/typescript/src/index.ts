@@ -10,7 +10,7 @@ export { formatLink, hasExpired, parseLink, type Link } from "./link.ts";
 export { Network, type Genesis, type Stake } from "./network.ts";
 export type { Store } from "./outbox.ts";
 export type { Balance, Undecided } from "./read.ts";
-export { verifyReceipt, type Receipt } from "./receipt.ts";
+export { verifyBundle, verifyReceipt, type Bundle, type Receipt } from "./receipt.ts";
 export { NO_REFERENCE, signTransfer, transferId, verifyTransfer } from "./transfer.ts";
 export type { Equivocation, SignedTransfer, Slot, Transfer } from "./transfer.ts";
 export { Wallet, type Payment, type Sent } from "./wallet.ts";

@@ -49,7 +49,7 @@ export interface Undecided {
 
 export interface SignedPage {
   signer: number;
-  statement: { query: Query; after: Slot | null; transfers: Undecided[]; more: boolean; incomplete: boolean };
+  statement: { query: Query; after: Slot | null; transfers: Undecided[]; more: boolean; unlisted: Decimal };
   signature: Hex;
 }
 
@@ -91,11 +91,12 @@ export function verifyRead(network: Network, query: Query, proof: ReadProof): Ba
 
 /**
  * Checks a quorum of pages, and returns their union as far as every page reaches. The next page starts
- * after `resume`, unless that is null. If `incomplete`, a validator may have forgotten a transfer that belongs here.
+ * after `resume`, unless that is null. Unless `unlisted` is zero, a validator may have forgotten a transfer
+ * that belongs here, of at most that amount.
  */
 export function verifyUndecided(network: Network, query: Query, after: Slot | null, pages: SignedPage[]) {
   return judge(() => {
-    const claims = pages.map(({ signer, statement: { transfers, more, incomplete }, signature }) => {
+    const claims = pages.map(({ signer, statement: { transfers, more, unlisted }, signature }) => {
       demand(transfers.length <= 64, "a page is too long");
       const start = after ? join(u8(1), slotBytes(after)) : u8(0);
       return {
@@ -105,7 +106,7 @@ export function verifyUndecided(network: Network, query: Query, after: Slot | nu
           start,
           list(transfers, undecidedBytes),
           bool(more),
-          bool(incomplete),
+          decimal(unlisted, 8),
         ),
         signature,
       };
@@ -129,8 +130,10 @@ export function verifyUndecided(network: Network, query: Query, after: Slot | nu
     const [end] = ends.sort(compareSlots);
     const transfers = [...union.values()].filter((it) => !end || compareSlots(slot(it), end) <= 0);
     transfers.sort((a, b) => compareSlots(slot(a), slot(b))).forEach((it) => checkUndecided(network, it));
-    const incomplete = pages.some(({ statement }) => statement.incomplete);
-    return { transfers, incomplete, resume: end ? { sender: end.sender, sequence: end.sequence } : null };
+    const unlisted = pages
+      .map(({ statement }) => BigInt(statement.unlisted))
+      .reduce((a, b) => (a > b ? a : b));
+    return { transfers, unlisted, resume: end ? { sender: end.sender, sequence: end.sequence } : null };
   });
 }
 

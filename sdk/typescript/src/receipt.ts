@@ -11,6 +11,8 @@ import type { Network } from "./network.ts";
 import { transferBytes, type Transfer } from "./transfer.ts";
 
 const MAX_RUN = 4096;
+const PREDECESSOR_FIELDS = 3;
+const TRANSFER_FIELDS = 5;
 
 export interface Vote {
   voter: number;
@@ -34,6 +36,8 @@ export interface Inclusion {
   earlier: Predecessor[];
   leaf: number;
   path: Hex[];
+  /** The path of the run's first transfer, unless that is this one. */
+  first_path: Hex[];
 }
 
 /** The proof that one transfer is final. It is plain JSON, so store it and pass it on as it is. */
@@ -60,68 +64,113 @@ export function verifyReceipt(network: Network, receipt: Receipt): Transfer {
 /** Checks `bundle`, and returns each receipt on its own. */
 export function verifyBundle(network: Network, bundle: Bundle): Receipt[] {
   return judge(() => {
-    const { inclusions, certificate } = bundle;
-    checkVotes(network, certificate);
+    checkVotes(network, bundle.certificate);
+    for (const run of byRun(bundle.inclusions)) checkRun(network, run, bundle.certificate);
+    return receiptsOf(bundle);
+  });
+}
 
-    let run = new Run();
-    return inclusions.map((inclusion, at) => {
-      const previous = inclusions[at - 1];
-      if (!(previous?.run === inclusion.run && previous.leaf < inclusion.leaf)) run = new Run();
-      const offset = run.extend(inclusion);
-      checkInclusion(network, inclusion, offset, run.hash, certificate);
-      return { inclusion: run.complete(inclusion, offset), certificate };
+/** Each receipt of a bundle that has already been verified. This checks nothing. */
+export function receiptsOf({ inclusions, certificate }: Bundle): Receipt[] {
+  return byRun(inclusions).flatMap((run) => {
+    const [head] = run;
+    const firstPath = head.earlier.length === 0 ? head.path : head.first_path;
+    const transfers: Predecessor[] = [];
+
+    return run.map((listed) => {
+      const offset = transfers.push(...listed.earlier);
+      transfers.push(predecessor(listed.transfer));
+      if (listed === head) return { inclusion: head, certificate };
+
+      // Copied only when it is read, or the receipts of one long run would take memory for the square of its length.
+      const inclusion = {
+        ...listed,
+        first_path: firstPath,
+        get earlier() {
+          return transfers.slice(0, offset);
+        },
+      };
+      return { inclusion, certificate };
     });
   });
 }
 
-/** A run, as far as a bundle has given it. */
-class Run {
-  hash: Uint8Array = new Uint8Array(32);
-  #transfers: Predecessor[] = [];
-
-  /** Adds the transfers that `inclusion` lists, and then its own. Returns the offset of that. */
-  extend({ transfer, earlier }: Inclusion): number {
-    demand(Array.isArray(earlier), "expected a list");
-    demand(this.#transfers.length + earlier.length < MAX_RUN, "a run is too long");
-
-    const first = transfer.sequence - earlier.length;
-    earlier.forEach((rest, at) => this.#push({ ...rest, sender: transfer.sender, sequence: first + at }));
-    this.#push(transfer);
-    return this.#transfers.length - 1;
-  }
-
-  /** `inclusion`, with all that comes before its `offset`. */
-  complete(inclusion: Inclusion, offset: number): Inclusion {
-    if (inclusion.earlier.length === offset) return inclusion;
-
-    // Copied only when it is read, or the receipts of one long run would take memory for the square of its length.
-    const transfers = this.#transfers;
-    return {
-      ...inclusion,
-      get earlier() {
-        return transfers.slice(0, offset);
-      },
-    };
-  }
-
-  #push(transfer: Transfer): void {
-    const { recipient, amount, reference } = transfer;
-    this.hash = hash("run", this.hash, hash("transfer", transferBytes(transfer)));
-    this.#transfers.push({ recipient, amount, reference });
-  }
+/** A verified receipt without any field that verification ignored. Its payer may have padded it with such. */
+export function withoutPadding({ inclusion, certificate: { header, votes } }: Receipt): Receipt {
+  const { transfer, run, earlier, leaf, path, first_path } = inclusion;
+  const { issued, leaves, root, seal } = header;
+  return {
+    inclusion: { transfer, run, earlier, leaf, path, first_path },
+    certificate: {
+      header: { issued, leaves, root, seal },
+      votes: votes.map(({ voter, shortfalls, signature }) => ({
+        voter,
+        shortfalls: shortfalls.map(({ run, accepted }) => ({ run, accepted })),
+        signature,
+      })),
+    },
+  };
 }
 
-function checkInclusion(
-  network: Network,
-  { run, leaf, path }: Inclusion,
-  offset: number,
-  running: Uint8Array,
-  { header, votes }: Certificate,
-): void {
-  const root = climb(join(u16(run), u16(offset), running), leaf, header.leaves, path);
-  demand(bytesToHex(root) === header.root, "the transfer is not the one that the validators signed");
-  const covers = (vote: Vote) => vote.shortfalls.every((it) => it.run !== run || offset < it.accepted);
-  demand(votes.filter(covers).length >= network.quorum, "fewer than a quorum of validators accepted it");
+/** Inclusions of which each continues the one before. */
+type Run = [Inclusion, ...Inclusion[]];
+
+function byRun(inclusions: Inclusion[]): Run[] {
+  const runs: Run[] = [];
+  inclusions.forEach((inclusion, at) => {
+    const previous = inclusions[at - 1];
+    if (previous && previous.run === inclusion.run && previous.leaf < inclusion.leaf)
+      runs.at(-1)!.push(inclusion);
+    else runs.push([inclusion]);
+  });
+  return runs;
+}
+
+function predecessor({ recipient, amount, reference }: Predecessor): Predecessor {
+  return { recipient, amount, reference };
+}
+
+/** Validators refuse a transfer with any other field, so a receipt that had one could never be delivered. */
+function demandFields(value: object, count: number): void {
+  demand(Object.keys(value).length === count, "a transfer has an unknown field");
+}
+
+function checkRun(network: Network, inclusions: Run, { header, votes }: Certificate): void {
+  const { run } = inclusions[0];
+  const accepted = votes.map((vote) => vote.shortfalls.find((it) => it.run === run)?.accepted ?? MAX_RUN);
+  const checkPath = (data: Uint8Array, leaf: number, path: Hex[]) => {
+    const root = bytesToHex(climb(data, leaf, header.leaves, path));
+    demand(root === header.root, "the transfer is not the one that the validators signed");
+  };
+
+  // What each leaf of the run holds, as far as it has been given.
+  const leaves: Uint8Array[] = [];
+  let running: Uint8Array = new Uint8Array(32);
+  const extend = (transfer: Transfer) => {
+    running = hash("run", running, hash("transfer", transferBytes(transfer)));
+    leaves.push(join(u16(run), u16(leaves.length), running));
+  };
+
+  inclusions.forEach(({ transfer, earlier, leaf, path, first_path }, at) => {
+    demand([earlier, path, first_path].every(Array.isArray), "expected a list");
+    const offset = leaves.length + earlier.length;
+    demand(offset < MAX_RUN, "a run is too long");
+
+    earlier.forEach((rest, place) => {
+      demandFields(rest, PREDECESSOR_FIELDS);
+      const sequence = transfer.sequence - earlier.length + place;
+      extend({ ...predecessor(rest), sender: transfer.sender, sequence });
+    });
+    demandFields(transfer, TRANSFER_FIELDS);
+    extend(transfer);
+
+    checkPath(leaves[offset]!, leaf, path);
+    if (at === 0 && offset > 0) checkPath(leaves[0]!, leaf - offset, first_path);
+    else demand(first_path.length === 0, "a Merkle path is too long");
+
+    const covering = accepted.filter((length) => offset < length).length;
+    demand(covering >= network.quorum, "fewer than a quorum of validators accepted it");
+  });
 }
 
 function checkVotes(network: Network, { header, votes }: Certificate): void {

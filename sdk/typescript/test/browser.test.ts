@@ -6,7 +6,7 @@ import { test, type TestContext } from "node:test";
 import type { Page } from "playwright-core";
 import { Client, formatLink, Key, signTransfer, verifyReceipt, Wallet } from "../src/index.ts";
 import { fileStore } from "../src/node.ts";
-import { gateway, Ledger, type Twist } from "./support/fake.ts";
+import { certifyRun, gateway, Ledger, type Twist } from "./support/fake.ts";
 import { reference, scratch } from "./support/harness.ts";
 import { alerted, balance, create, heading, openWallet, press, unlock } from "./support/page.ts";
 import { alice, carol, network, NOBODY } from "./support/vectors.ts";
@@ -217,6 +217,35 @@ test("a frozen account is told that the freeze may be permanent", async (t) => {
   await look(page, "frozen");
   await press(page, "Go to wallet");
   await alerted(page, /may be permanent/);
+});
+
+test("a long run of payments takes room for its length, and each still has its whole receipt", async (t) => {
+  const LENGTH = 256;
+  const runTo = (recipient: string) =>
+    certifyRun(
+      Array.from({ length: LENGTH }, (_, sequence) => {
+        return { sender: carol.address, sequence, recipient, amount: "1", reference: reference(sequence) };
+      }),
+    );
+  // The run arrives together with the faucet's payment.
+  const { url, page } = await setUp(t, (answer) => {
+    const recipient = answer?.bundles?.[0]?.inclusions[0].transfer.recipient;
+    return recipient ? { ...answer, bundles: [runTo(recipient), ...answer.bundles] } : answer;
+  });
+  await page.addInitScript(`
+    window.storedBytes = 0;
+    const add = IDBObjectStore.prototype.add;
+    IDBObjectStore.prototype.add = function (value, key) {
+      window.storedBytes += JSON.stringify(value).length;
+      return add.call(this, value, key);
+    };`);
+  await createFunded(page, url);
+
+  await page.getByText("+0.01").first().click();
+  const [download] = await Promise.all([page.waitForEvent("download"), press(page, "Save receipt")]);
+  assert.equal(verifyReceipt(network, JSON.parse(await readFile(await download.path(), "utf8"))).amount, "1");
+  const stored: number = await page.evaluate("window.storedBytes");
+  assert.ok(stored > 100 * LENGTH && stored < 2_000 * LENGTH, `${stored} bytes were stored`);
 });
 
 test("a restore warns of signed payments that nothing holds", async (t) => {

@@ -1,9 +1,10 @@
 // A client believes nothing that a gateway cannot prove, and one honest gateway is enough.
 
 import assert from "node:assert/strict";
+import { json } from "node:stream/consumers";
 import { test } from "node:test";
 import { Client, NO_REFERENCE, signTransfer, type Receipt } from "../src/index.ts";
-import { gateway, inOrderFor, Ledger, OPENING, type Twist } from "./support/fake.ts";
+import { certify, gateway, inOrderFor, Ledger, OPENING, type Twist } from "./support/fake.ts";
 import { DEAD, serve } from "./support/harness.ts";
 import { alice, bob, carol, network, vectors } from "./support/vectors.ts";
 
@@ -93,6 +94,20 @@ test("a feed drops a gateway that forges or misdirects, and resumes at the next"
   }
   assert.deepEqual(seen, receipts);
   assert.equal(failures.length, 3);
+});
+
+test("padding that a payer put in a receipt is not delivered with it", async (t) => {
+  const receipt = certify(signed(0).transfer);
+  let delivered;
+  const url = await serve(t, async (request, response) => {
+    delivered = await json(request);
+    response.end(JSON.stringify({ state: "settled" }));
+  });
+
+  // With enough of it, every gateway would refuse the request as too large.
+  const padded = { ...receipt, certificate: { ...receipt.certificate, padding: "x", amount: "x" } };
+  await new Client(network, [url], PATIENT).deliver(padded);
+  assert.deepEqual(delivered, receipt);
 });
 
 test("a token goes with each request to its own gateway, and to no other", async (t) => {

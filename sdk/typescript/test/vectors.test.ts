@@ -11,12 +11,14 @@ import {
   parseAddress,
   signTransfer,
   transferId,
+  type Receipt,
   verifyReceipt,
   verifyTransfer,
 } from "../src/index.ts";
 import { verifyBundle } from "../src/receipt.ts";
 import { verifyRead, verifyUndecided } from "../src/read.ts";
 import { transferBytes, verifyEquivocation } from "../src/transfer.ts";
+import { certify } from "./support/fake.ts";
 import { alice, bob, network, vectors } from "./support/vectors.ts";
 
 const INVALID = { code: "invalid" };
@@ -102,6 +104,31 @@ test("a receipt has one spelling, so it cannot be counted twice", () => {
   for (const receipt of respellings(vectors.receipts.at(-1).json)) {
     assert.throws(() => verifyReceipt(network, receipt), INVALID, JSON.stringify(receipt));
   }
+});
+
+test("a receipt that validators could not parse does not verify", () => {
+  const good = vectors.receipts.find(({ json }: any) => json.inclusion.earlier.length > 0).json;
+  const lone = certify(good.inclusion.transfer);
+  const spoilers: [Receipt, (inclusion: any) => void][] = [
+    [good, (inclusion) => (inclusion.transfer.memo = "paid in full")],
+    [good, (inclusion) => (inclusion.earlier[0].sender = bob.address)],
+    [lone, (inclusion) => (inclusion.path = "")],
+    [lone, (inclusion) => (inclusion.path = { length: 0 })],
+  ];
+  const accepted = spoilers.filter(([sound, spoil]) => {
+    verifyReceipt(network, sound);
+    const receipt = structuredClone(sound);
+    spoil(receipt.inclusion);
+    try {
+      return verifyReceipt(network, receipt);
+    } catch {
+      return false;
+    }
+  });
+  assert.deepEqual(
+    accepted.map(([, spoil]) => `${spoil}`),
+    [],
+  );
 });
 
 test("reads", () => {

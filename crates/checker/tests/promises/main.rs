@@ -51,11 +51,12 @@ fn a_record_is_checked_alone_later_unless_it_was_cut_short() {
 #[test]
 fn p1_fails_on_every_kind_of_false_receipt() {
     type Forgery = fn(&mut lantern_protocol::Receipt);
-    let forgeries: [Forgery; 6] = [
+    let forgeries: [Forgery; 7] = [
         |receipt| receipt.certificate.votes.truncate(2),
         |receipt| receipt.certificate.votes[2] = receipt.certificate.votes[1].clone(),
         |receipt| receipt.certificate.votes[2].signature.0[0] ^= 1,
         |receipt| receipt.certificate.votes[2].voter = 4,
+        |receipt| receipt.inclusion.first_path = [receipt.certificate.header.root].into(),
         |receipt| receipt.inclusion.earlier = vec![receipt.transfer().into()].try_into().unwrap(),
         |receipt| {
             let shortfalls = vec![Shortfall { run: 0, accepted: 0 }];

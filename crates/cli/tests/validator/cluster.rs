@@ -58,7 +58,7 @@ fn reserve_port() -> TcpSocket {
     lantern_net::bind(([127, 0, 0, 1], 0).into()).unwrap()
 }
 
-fn genesis(state: &Path, checkpoint_bytes: u64) -> Genesis {
+fn genesis(state: &Path, checkpoint_bytes: u64, reserve: u64) -> Genesis {
     let addresses: std::collections::BTreeSet<_> = (0..WALLETS).map(|it| wallet(it).address()).collect();
     fs::create_dir_all(state).unwrap();
     let put = &mut |name, bytes: &[u8]| fs::write(state.join(format!("{name}")), bytes).unwrap();
@@ -79,7 +79,7 @@ fn genesis(state: &Path, checkpoint_bytes: u64) -> Genesis {
             checkpoint_turn_ms: 1_500,
             checkpoint_bytes,
             chunk_accounts: 8,
-            reserve: 0,
+            reserve,
         },
         supply: BALANCE * u64::from(WALLETS),
         state: writer.finish(put),
@@ -93,9 +93,13 @@ impl Cluster {
     }
 
     pub async fn with(checkpoint_bytes: u64, adjust: impl Fn(&mut Config)) -> Self {
+        Self::with_reserve(0, checkpoint_bytes, adjust).await
+    }
+
+    pub async fn with_reserve(reserve: u64, checkpoint_bytes: u64, adjust: impl Fn(&mut Config)) -> Self {
         let root = TempDir::new().unwrap();
         let path = root.path().join("network");
-        let network = Network::new(genesis(&NetworkFolder::state(&path), checkpoint_bytes)).unwrap();
+        let network = Network::new(genesis(&NetworkFolder::state(&path), checkpoint_bytes, reserve)).unwrap();
         let folder = NetworkFolder { network, peers: Peers::default() };
         let mut cluster = Self { folder, root, ports: Vec::new(), running: BTreeMap::new() };
         for id in ALL {

@@ -6,5 +6,6 @@ mod cluster;
 mod crashes;
 mod disks;
 mod operating;
+mod pockets;
 mod strangers;
 mod wire;

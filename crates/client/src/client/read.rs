@@ -23,9 +23,9 @@ pub struct UndecidedList {
     pub transfers: Vec<Undecided>,
     /// Where to go on from, if there are more.
     pub after: Option<Slot>,
-    /// Whether one may be missing. Some sender signed three or more transfers for a slot, and a validator that then lost
-    /// its disk kept only two. A receipt for a missing one still settles when it is delivered.
-    pub incomplete: bool,
+    /// The most that a missing transfer can be for, or zero if none is missing. One may be if some sender signed three or
+    /// more for a slot, and a validator that then lost its disk kept only two. Its receipt still settles when it is delivered.
+    pub unlisted: u64,
 }
 
 impl Client {
@@ -82,8 +82,8 @@ impl Client {
         }
         let after = ends.into_iter().min();
         let reached = union.into_iter().filter(|((slot, _), _)| after.is_none_or(|end| *slot <= end));
-        let incomplete = pages.iter().any(|page| page.statement.incomplete);
-        Some(UndecidedList { transfers: reached.map(|(_, item)| item).collect(), after, incomplete })
+        let unlisted = pages.iter().map(|page| page.statement.unlisted).max()?;
+        Some(UndecidedList { transfers: reached.map(|(_, item)| item).collect(), after, unlisted })
     }
 
     /// A cheap look at `account`, on one validator's word. **Its balance and sequence are unverified.**

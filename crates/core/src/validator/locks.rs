@@ -39,7 +39,7 @@ pub struct Lock {
     /// bind us no further.
     pub(super) rival: Option<Box<SignedTransfer>>,
     /// Whether a third was reported and dropped. It may be the certified one, and reads must allow for that (P8).
-    has_more: bool,
+    pub(super) has_more: bool,
     /// No later than the issue of any batch in which it got a vote. A recovering peer needs only old locks.
     pub(super) issued: Millis,
 }
@@ -112,18 +112,15 @@ pub(super) struct Locking {
 #[derive(Debug, Default)]
 struct Totals {
     bytes: usize,
-    with_more: usize,
 }
 
 impl Totals {
     fn add(&mut self, lock: &Lock) {
         self.bytes += lock.bytes();
-        self.with_more += usize::from(lock.has_more);
     }
 
     fn remove(&mut self, lock: &Lock) {
         self.bytes -= lock.bytes();
-        self.with_more -= usize::from(lock.has_more);
     }
 }
 
@@ -149,11 +146,6 @@ impl Locks {
     /// How many bytes it takes to write them all to the log.
     pub fn bytes(&self) -> usize {
         self.totals.bytes
-    }
-
-    /// Whether some open slot had more candidates than were kept. Nothing says whom those pay.
-    pub fn is_incomplete(&self) -> bool {
-        self.totals.with_more > 0
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (&Address, Locked<'_>)> {

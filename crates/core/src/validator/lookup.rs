@@ -66,15 +66,11 @@ impl Lookup {
             }
             Self::Payments(accounts, mut stretch) => {
                 let accounts: BTreeSet<_> = accounts.into_iter().collect();
-                let (wanted, mut is_unproved) = (|it: &Transfer| accounts.contains(&it.recipient), false);
                 let (bundles, until, gap) = stretch.scan(disk, |entry| {
-                    // Only a receipt's last transfer has a Merkle path. The others must not pass in silence.
-                    is_unproved |= matches!(entry, Entry::Receipt(_))
-                        && entry.transfers().iter().rev().skip(1).any(wanted);
-                    let bundle = bundle(network, &entry, wanted)?;
+                    let bundle = bundle(network, &entry, |transfer| accounts.contains(&transfer.recipient))?;
                     Some((bundle.size(), bundle))
                 });
-                Reply::Payments(Payments { bundles, until, end: stretch.end, gap: gap || is_unproved })
+                Reply::Payments(Payments { bundles, until, end: stretch.end, gap })
             }
             Self::Notices(recipients, hasher, mut stretch) => {
                 let mut watched = hashbrown::HashSet::with_hasher(hasher);
@@ -166,17 +162,14 @@ fn notices(network: &Network, entry: &Entry, wanted: impl Fn(&Transfer) -> bool)
 
 /// Receipts for the certified transfers of `entry` that are `wanted`, if there are any.
 fn bundle(network: &Network, entry: &Entry, wanted: impl Fn(&Transfer) -> bool) -> Option<Bundle> {
-    let (inclusions, certificate) = match entry {
+    match entry {
         Entry::Batch(batch, certificate) => {
             let certified = entry.certified(network).into_iter().flatten();
             let leaves: Vec<_> = certified.filter(|&leaf| wanted(&batch.transfers()[leaf])).collect();
             let prover = (!leaves.is_empty()).then(|| Prover::new(batch))?;
-            (leaves.into_iter().map(|leaf| prover.inclusion(leaf)).collect(), certificate)
+            let inclusions = leaves.into_iter().map(|leaf| prover.inclusion(leaf)).collect();
+            Some(Bundle { inclusions, certificate: certificate.clone() })
         }
-        Entry::Receipt(run) if wanted(run.receipt().transfer()) => {
-            (vec![run.receipt().inclusion.clone()], &run.receipt().certificate)
-        }
-        Entry::Receipt(_) => return None,
-    };
-    Some(Bundle { inclusions, certificate: certificate.clone() })
+        Entry::Receipt(run) => run.receipt().bundle(wanted),
+    }
 }

@@ -25,6 +25,7 @@ mod duty;
 mod feed;
 mod finish;
 mod follow;
+mod forgotten;
 mod history;
 mod index;
 mod install;
@@ -93,6 +94,7 @@ pub struct Validator {
 
     ledger: ledger::Ledger,
     locks: locks::Locks,
+    forgotten: forgotten::Forgotten,
     parked: parked::Parked,
     contested: Map<Address, Equivocation>,
     /// The proofs that have been added to `contested` since the last tick.

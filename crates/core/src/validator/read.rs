@@ -12,6 +12,7 @@
 //!
 //! The honest voter may have lost its disk, and kept only two of a slot's many candidates. Until the slot settles it cannot
 //! tell whom the certified one pays, so it tells every reader that something may be undecided, and missing from its list.
+//! It also says how large that can be: see `forgotten`.
 
 use super::{
     Event, Source, Validator,
@@ -267,6 +268,6 @@ impl Validator {
         let whole = transfers.partition_point(|it| first_left_out.is_none_or(|left_out| slot(it) < left_out));
         transfers.truncate(whole);
         let more = first_left_out.is_some();
-        self.sign(UndecidedPage { query, after, transfers, more, incomplete: self.locks.is_incomplete() })
+        self.sign(UndecidedPage { query, after, transfers, more, unlisted: self.forgotten.largest() })
     }
 }

@@ -111,7 +111,9 @@ pub(super) fn entry_weight(entry: &Entry) -> usize {
             Entry::Batch(_, certificate) => certificate_weight(certificate),
             Entry::Receipt(run) => {
                 let receipt = run.receipt();
-                certificate_weight(&receipt.certificate) + size_of_val(&*receipt.inclusion.earlier) + 600
+                let inclusion = &receipt.inclusion;
+                let run = size_of_val(&*inclusion.earlier) + size_of_val(&*inclusion.first_path);
+                certificate_weight(&receipt.certificate) + run + 600
             }
         }
 }

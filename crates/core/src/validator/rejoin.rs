@@ -252,6 +252,8 @@ impl Validator {
                 self.outbox.append(Record::Locks(changed));
                 self.make_overdue(sender);
             }
+            // Even if no lock changed. This peer's feed may have brought the credit that funds what it reported.
+            self.bound_forgotten(sender);
         }
     }
 }

@@ -80,6 +80,7 @@ impl Restore {
             now: Time::default(),
             ledger: Ledger::new(hasher.clone(), state.accounts),
             locks: Locks::new(hasher.clone()),
+            forgotten: Default::default(),
             parked: Parked::new(hasher.clone(), network.size(), parked_bytes),
             contested: Map::with_hasher(hasher.clone()),
             unlogged_proofs: Vec::new(),
@@ -138,8 +139,7 @@ impl Restore {
             Record::Learnt(entry) => entry,
             _ => return,
         };
-        let certified = entry.certified(&self.validator.network).into_iter().flatten();
-        for leaf in certified.filter(|&leaf| entry.has_path_to(leaf)) {
+        for leaf in entry.certified(&self.validator.network).into_iter().flatten() {
             self.validator.history.push(&entry.transfers()[leaf], index, false);
         }
     }
@@ -231,6 +231,7 @@ impl Restore {
         }
         for sender in validator.locks.iter().map(|(sender, _)| *sender).collect::<Vec<_>>() {
             validator.make_overdue(sender);
+            validator.bound_forgotten(sender);
         }
         if let Some(base) = validator.base.as_mut().filter(|base| base.installed.is_pending()) {
             // The log keeps its place until the next base does. A jump that moved would be reported twice.

@@ -158,7 +158,7 @@ impl Validator {
         }
         if self.replaying {
             // The checkpoint holds these already, but their receipts are here.
-            for leaf in repeated.into_iter().map(usize::from).filter(|&leaf| learnt.entry.has_path_to(leaf)) {
+            for leaf in repeated.into_iter().map(usize::from) {
                 self.history.push(&learnt.entry.transfers()[leaf], learnt.index, false);
             }
         }
@@ -204,6 +204,9 @@ impl Validator {
             let is_beaten = self.locks.release(transfer);
             if is_beaten {
                 self.outbox.count(Event::Beaten);
+            }
+            if self.forgotten.has(&transfer.sender) {
+                self.bound_forgotten(transfer.sender);
             }
             // While replaying, a lock that this beat may be in a part of the log that is gone.
             self.history.push(transfer, record, !is_beaten && !self.replaying);

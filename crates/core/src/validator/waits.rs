@@ -103,7 +103,7 @@ impl Validator {
         Wait {
             slots: senders.filter_map(last).collect(),
             // A candidate that recovery dropped may pay any account.
-            has_skipped: paying(Contest::Frozen).next().is_some() || self.locks.is_incomplete(),
+            has_skipped: paying(Contest::Frozen).next().is_some() || self.forgotten.largest() > 0,
         }
     }
 

@@ -13,8 +13,9 @@ use lantern_protocol::{
 use serde::Serialize;
 use utoipa::ToSchema;
 
-/// Room for a receipt in which a third of the committee cut every run short.
-pub const RECEIPT_LIMIT: usize = 2 << 20;
+/// Room for any receipt of 100 validators, as JSON without spaces. A sender can fill its batch with transfers that every
+/// vote refuses, at 26 bytes each, and a receipt that verifies must be deliverable (P7).
+pub const RECEIPT_LIMIT: usize = 24 << 20;
 
 type Reply<T> = Result<Json<T>, Fault>;
 

@@ -1,10 +1,11 @@
 //! How a bundle writes each run once, as bytes and as JSON.
 //!
 //! An inclusion *continues* the one before it if it has the same run and a greater leaf. It then lists only the transfers
-//! between the two. Decoding puts the rest back, so no [`Inclusion`] outside this file ever lacks the start of its run.
+//! between the two, and no `first_path`. Decoding puts the rest back,
+//! so no [`Inclusion`] outside this file ever lacks the start of its run.
 
 use super::{Earlier, Inclusion, Predecessor};
-use crate::{Digest, Invalid, Transfer};
+use crate::{Digest, Invalid, Transfer, verify::require};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error as _};
 use std::io;
@@ -17,6 +18,7 @@ struct Abridged<'a> {
     earlier: &'a [Predecessor],
     leaf: u32,
     path: &'a [Digest],
+    first_path: &'a [Digest],
 }
 
 fn is_continued_by(previous: &Inclusion, next: &Inclusion) -> bool {
@@ -27,10 +29,11 @@ fn abridge(inclusions: &[Inclusion]) -> Vec<Abridged<'_>> {
     let mut abridged = Vec::with_capacity(inclusions.len());
     for same_run in inclusions.chunk_by(is_continued_by) {
         let mut written = 0;
-        for Inclusion { transfer, run, earlier, leaf, path } in same_run {
+        for Inclusion { transfer, run, earlier, leaf, path, first_path } in same_run {
             // Only in an invalid bundle is a later leaf's list not the longer.
             let between = earlier.get(written..).unwrap_or_default();
-            abridged.push(Abridged { transfer, run: *run, earlier: between, leaf: *leaf, path });
+            let first_path = if written == 0 { &first_path[..] } else { &[] };
+            abridged.push(Abridged { transfer, run: *run, earlier: between, leaf: *leaf, path, first_path });
             written = earlier.len() + 1;
         }
     }
@@ -39,6 +42,12 @@ fn abridge(inclusions: &[Inclusion]) -> Vec<Abridged<'_>> {
 
 fn restore(mut inclusions: Vec<Inclusion>) -> Result<Vec<Inclusion>, Invalid> {
     for same_run in inclusions.chunk_by_mut(is_continued_by).filter(|same_run| same_run.len() > 1) {
+        let first_path = same_run[0].path_to_start();
+        for inclusion in &mut same_run[1..] {
+            require(inclusion.first_path.is_empty(), Invalid::Size)?;
+            inclusion.first_path = first_path.clone();
+        }
+
         let mut run = Vec::new();
         let mut offsets = Vec::with_capacity(same_run.len());
         for inclusion in &*same_run {

@@ -72,7 +72,8 @@ fn the_longest_run_is_written_and_held_once() {
     let batch = longest_run();
     let lone = bundle(&batch, [0]);
     let each = encode(&lone.inclusions[0]).len();
-    assert_eq!(bundle(&batch, [MAX_RUN - 1]).size(), lone.size() + (MAX_RUN - 1) * Predecessor::SIZE);
+    let start = (MAX_RUN - 1) * Predecessor::SIZE + size_of_val(&lone.inclusions[0].path[..]);
+    assert_eq!(bundle(&batch, [MAX_RUN - 1]).size(), lone.size() + start);
 
     let made = bundle(&batch, 0..MAX_RUN);
     assert_eq!(made.size(), lone.size() + (MAX_RUN - 1) * each);
@@ -97,4 +98,22 @@ fn no_run_can_be_decoded_that_is_longer_than_a_batch_allows() {
     let beyond = Inclusion { leaf: MAX_RUN as u32, ..last.inclusions[0].clone() };
     let continued = spoilt(&last, |bundle| bundle.inclusions.push(beyond));
     assert_eq!(decode::<Bundle>(&encode(&continued)), Err(Invalid::Encoding));
+}
+
+#[test]
+fn a_receipt_yields_the_very_receipts_that_its_batch_would_wherever_its_run_lies() {
+    let run_of = |sender: u8, length: usize| {
+        let first = Transfer { sender: Address([sender; 32]), ..transfer(ALICE, 0, 1) };
+        (0..length as u64).map(move |sequence| Transfer { sequence, ..first })
+    };
+    for before in 0..10 {
+        for length in 1..12 {
+            for after in 0..10 {
+                let transfers = run_of(1, before).chain(run_of(2, length)).chain(run_of(3, after));
+                let batch = Batch::new(ISSUED, transfers.collect(), Digest::default()).unwrap();
+                let whole = bundle(&batch, before..before + length);
+                assert_eq!(whole.receipts().last().unwrap().bundle(|_| true).as_ref(), Some(&whole));
+            }
+        }
+    }
 }

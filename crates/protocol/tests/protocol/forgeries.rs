@@ -179,8 +179,7 @@ const REPLIES: &[Sample<Reply>] = &[
     |forger| Reply::Readout(vec![], forger.statement(0, Readout { leaves: 1, root: Digest::default() })),
     |forger| {
         let transfers = vec![forger.undecided(0), forger.undecided(1)];
-        let page =
-            UndecidedPage { query: reads::query(), after: None, transfers, more: false, incomplete: false };
+        let page = UndecidedPage { query: reads::query(), after: None, transfers, more: false, unlisted: 0 };
         Reply::Undecided(forger.statement(0, page))
     },
     |forger| {

@@ -73,7 +73,7 @@ pub fn pages() -> Vec<Signed<UndecidedPage>> {
             after: Some(transfer(BOB, 4, 1).slot()),
             transfers,
             more,
-            incomplete: false,
+            unlisted: 0,
         };
         Signed::new(&network(), signer, &validator(signer), page)
     };

@@ -63,6 +63,12 @@ pub fn bad() -> Vec<Bad<Receipt>> {
         ("a predecessor was added", earlier(|list| list.push(list[0])), Root),
         ("a predecessor was changed", earlier(|list| list[0].amount += 1), Root),
         ("the run would start before sequence zero", inclusion(|it| it.transfer.sequence = 0), Root),
+        ("the first transfer's path is missing", inclusion(|it| it.first_path = [].into()), Root),
+        (
+            "the first transfer's path is another's",
+            inclusion(|it| it.first_path = it.path.clone().into()),
+            Root,
+        ),
         ("the leaf is beyond the tree", inclusion(|it| it.leaf = 5), Root),
         ("the path is too short", inclusion(|it| _ = it.path.pop()), Root),
         ("the path is too long", inclusion(|it| it.path.push(Digest::default())), Root),

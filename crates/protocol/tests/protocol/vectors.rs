@@ -61,6 +61,12 @@ fn running_hashes(batch: &Batch) -> Vec<Digest> {
     hashes
 }
 
+fn gateway_order() -> Value {
+    let urls = ["https://d.example/pay", "https://a.example", "https://b.example", "https://c.example:8443"];
+    let rank = |url: &str| Digest::of(&[b"lantern/gateway-order", &address(ALICE).0, url.as_bytes()]);
+    urls.iter().map(|url| json!({ "url": url, "rank": rank(url) })).collect()
+}
+
 fn vectors() -> Value {
     let (network, batch, (ask, answer)) = (network(), batch(), wire::exchange());
     let blobs = write_state(&opening_accounts(), network.parameters().chunk_accounts).1;
@@ -78,6 +84,7 @@ fn vectors() -> Value {
         "receipts": Value::from_iter(receipts::good().iter().map(both)),
         "bad_receipts": refused(receipts::bad()),
         "bundles": Value::from_iter(bundles::good().iter().map(both)),
+        "gateway_order": gateway_order(),
         "query": reads::query(),
         "reads": good_reads(),
         "bad_reads": refused(reads::bad()),

@@ -160,14 +160,15 @@ impl Readers {
 fn judge_list(scene: &mut Scene, pages: &[Signed<UndecidedPage>], pocketed: &[Transfer]) {
     let honest = pages.iter().filter(|page| scene.plan.honest.contains(&page.signer));
     // Only a hoarder signs the three transfers for one slot that can make a validator forget one.
-    let admits_a_loss = scene.plan.hoarders > 0 && honest.clone().any(|page| page.statement.incomplete);
+    let unlisted =
+        honest.clone().map(|page| page.statement.unlisted).max().filter(|_| scene.plan.hoarders > 0);
     let listed: Vec<_> =
         honest.flat_map(|page| &page.statement.transfers).map(|item| item.transfer.transfer).collect();
 
     for transfer in pocketed {
         if listed.contains(transfer) {
             scene.cluster.reach("listed_undecided");
-        } else if admits_a_loss {
+        } else if unlisted >= Some(transfer.amount) {
             scene.cluster.reach("admitted_a_forgotten_transfer");
         } else if scene.cluster.archived(transfer.slot()).is_none() {
             scene.violate(format!("P8 Fresh: {transfer:?} is in a pocket, and was not listed as undecided"));

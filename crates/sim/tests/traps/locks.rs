@@ -60,11 +60,13 @@ fn lie(cluster: &mut Cluster, victim: ValidatorId, held: &[Held]) {
 /// Has `victim` lose its disk and recover, having heard the liar's `held` before any honest report.
 pub fn recover_amid(cluster: &mut Cluster, victim: ValidatorId, held: &[Held]) {
     wipe_and_lie(cluster, victim, held);
+    let deadline = cluster.now() + 60_000;
     if !cluster.run_until(20_000, |cluster| cluster.is_voting(victim)) {
         // It installed a checkpoint, and so asks for every report again.
         lie(cluster, victim, held);
     }
-    joins(cluster, victim);
+    let left = deadline - cluster.now();
+    assert!(cluster.run_until(left, |cluster| cluster.is_voting(victim)), "validator {victim} joins");
 }
 
 #[test]
@@ -242,7 +244,7 @@ fn a_read_says_so_if_its_only_witness_to_a_payment_has_forgotten_it() {
     assert_eq!((read.amount, read.counters.undecided), (0, true));
     let query = Query { nonce: Nonce::default(), account: cluster.founding.address(SHOP) };
     let is_incomplete = |cluster: &mut Cluster| match cluster.ask(0, Request::Undecided(query, None)) {
-        Some(Reply::Undecided(page)) => page.statement.incomplete,
+        Some(Reply::Undecided(page)) => page.statement.unlisted > 0,
         other => panic!("{other:?}"),
     };
     assert!(is_incomplete(&mut cluster));
@@ -252,6 +254,37 @@ fn a_read_says_so_if_its_only_witness_to_a_payment_has_forgotten_it() {
     settles(&mut cluster, ALL, SHOP, 100);
     assert!(!cluster.read(SHOP, &[0, 2, LIAR]).unwrap().counters.undecided);
     assert!(!is_incomplete(&mut cluster));
+}
+
+/// The most that validator 0 says may be missing from a bystander's list.
+fn unlisted(cluster: &mut Cluster) -> u64 {
+    let query = Query { nonce: Nonce::default(), account: cluster.founding.address(BOB) };
+    match cluster.ask(0, Request::Undecided(query, None)) {
+        Some(Reply::Undecided(page)) => page.statement.unlisted,
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn a_sender_casts_doubt_on_no_more_than_it_keeps_in_its_contested_account() {
+    let mut cluster = cluster();
+    let decoys = decoys(&cluster, 0..3);
+    let run =
+        [(0, 99), (1, 1)].map(|(sequence, amount)| cluster.founding.transfer(ALICE, sequence, SHOP, amount));
+    cluster.vote(2, &cluster.batch(&[decoys[0].signed])).unwrap();
+    let last = pocket(&mut cluster, &run, &[0, 1]);
+    let first = last.bundle(|transfer| transfer.sequence == 0).unwrap().receipts().next().unwrap();
+    let for_good = Held { has_more: true, ..decoys[2].clone() };
+    recover_amid(&mut cluster, 0, &[decoys[0].clone(), decoys[1].clone(), for_good]);
+    assert_eq!(unlisted(&mut cluster), 100);
+
+    cluster.deliver(0, first).unwrap();
+    assert_eq!(unlisted(&mut cluster), 1);
+
+    // Slot 2 stays contested, but Alice has nothing left that it could pay.
+    cluster.deliver(0, last).unwrap();
+    assert_eq!(unlisted(&mut cluster), 0);
+    assert!(!cluster.read(BOB, HONEST).unwrap().counters.undecided);
 }
 
 #[test]

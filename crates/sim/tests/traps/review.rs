@@ -150,7 +150,7 @@ fn rivals_never_hide_a_pocketed_payment_in_silence_after_lost_disks() {
             panic!("no list")
         };
         assert_eq!(page.statement.transfers, []);
-        assert!(page.statement.incomplete, "validator {validator} says that its list may lack something");
+        assert_eq!(page.statement.unlisted, 100, "validator {validator} says how much its list may lack");
     };
     // Both honest voters forget it in turn. The second can learn that something is missing only from the first.
     for victim in [0, 1] {

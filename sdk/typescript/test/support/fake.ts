@@ -7,11 +7,12 @@ import type { IncomingMessage, ServerResponse } from "node:http";
 import { json } from "node:stream/consumers";
 import type { TestContext } from "node:test";
 import { addressBytes } from "../../src/address.ts";
-import { bool, decimal, hex, join, u32, u64 } from "../../src/bytes.ts";
+import { bool, decimal, hex, join, u16, u32, u64 } from "../../src/bytes.ts";
 import { hash } from "../../src/crypto.ts";
 import { transferId, type Receipt, type SignedTransfer, type Transfer } from "../../src/index.ts";
 import type { Query, ReadProof } from "../../src/read.ts";
 import { gatewayRank } from "../../src/retry.ts";
+import type { Bundle } from "../../src/receipt.ts";
 import { serve } from "./harness.ts";
 import { alice, bob, key, network } from "./vectors.ts";
 
@@ -91,19 +92,37 @@ export class Ledger extends EventEmitter {
   }
 }
 
-function certify(transfer: Transfer): Receipt {
-  const [prior, issued] = [new Uint8Array(32), Date.now()];
-  const root = hash("leaf", u32(0), hash("run", prior, hex(transferId(transfer), 32)));
-  const seal = new Uint8Array(32);
-  const ballot = network.message(join(u64(network.genesis.epoch), u64(issued), u32(1), root, seal, u32(0)));
+export function certify(transfer: Transfer): Receipt {
+  const { inclusions, certificate } = certifyRun([transfer]);
+  return { inclusion: inclusions[0]!, certificate };
+}
+
+/** A bundle of one whole run, whose length is a power of two. */
+export function certifyRun(run: Transfer[]): Bundle {
+  let running: Uint8Array = new Uint8Array(32);
+  let level = run.map((transfer, offset) => {
+    running = hash("run", running, hex(transferId(transfer), 32));
+    return hash("leaf", u16(0), u16(offset), running);
+  });
+  const paths = run.map((): string[] => []);
+  for (let height = 0; level.length > 1; height++) {
+    const below = level;
+    paths.forEach((path, leaf) => path.push(bytesToHex(below[(leaf >> height) ^ 1]!)));
+    level = below.slice(below.length / 2).map((_, at) => hash("node", below[2 * at]!, below[2 * at + 1]!));
+  }
+
+  const [root, seal, issued, leaves] = [level[0]!, new Uint8Array(32), Date.now(), run.length];
+  const ballot = join(u64(network.genesis.epoch), u64(issued), u32(leaves), root, seal, u32(0));
   const votes = QUORUM.map((key, voter) => ({
     voter,
     shortfalls: [],
-    signature: key.sign("lantern/vote", ballot),
+    signature: key.sign("lantern/vote", network.message(ballot)),
   }));
   return {
-    inclusion: { transfer, run: 0, earlier: [], leaf: 0, path: [] },
-    certificate: { header: { issued, leaves: 1, root: bytesToHex(root), seal: bytesToHex(seal) }, votes },
+    inclusions: run.map((transfer, leaf) => {
+      return { transfer, run: 0, earlier: [], leaf, path: paths[leaf]!, first_path: [] };
+    }),
+    certificate: { header: { issued, leaves, root: bytesToHex(root), seal: bytesToHex(seal) }, votes },
   };
 }
 

@@ -1,8 +1,11 @@
 // An unlocked wallet, and what the screens show of it. All of that has been verified in this browser.
 
+import { sha256 } from "@noble/hashes/sha2.js";
+import { bytesToHex, utf8ToBytes } from "@noble/hashes/utils.js";
 import { browserStore } from "../../src/browser.ts";
 import { hasCode, transferId, Wallet } from "../../src/index.ts";
 import type { Balance, Client, Key, Network, Receipt, Sent, Store, Transfer } from "../../src/index.ts";
+import { receiptsOf, type Bundle } from "../../src/receipt.ts";
 import { sleep } from "../../src/time.ts";
 import type { Config } from "./config.ts";
 import { explain, Plain } from "./dom.ts";
@@ -35,6 +38,8 @@ export class Account {
   readonly #client: Client;
   readonly #store: Store;
   readonly #received: string;
+  /** The names of the stored bundles that have been read into `#receipts`. */
+  readonly #bundles = new Set<string>();
   readonly #receipts = new Map<string, Receipt>();
   #refreshing?: Promise<void>;
   #stale = false;
@@ -45,7 +50,7 @@ export class Account {
     this.faucet = faucet;
     this.#client = client;
     this.#store = store;
-    this.#received = `${client.network.id}/${key.address}/received`;
+    this.#received = `${client.network.id}/${key.address}/bundles`;
   }
 
   static async open(config: Config, key: Key): Promise<Account> {
@@ -99,18 +104,32 @@ export class Account {
   async #follow(): Promise<void> {
     const cursor = localStorage.getItem(this.#received) ?? "oldest";
     for await (const event of this.#client.subscribe(this.wallet.address, { cursor })) {
-      for (const receipt of event.receipts) {
-        await this.#store.create(this.#received, transferId(receipt.inclusion.transfer), receipt);
-      }
+      for (const bundle of event.bundles) await this.#keep(bundle);
       localStorage.setItem(this.#received, event.cursor);
       if (event.receipts.length > 0) void this.refresh();
     }
   }
 
+  /** Stores a bundle whole, if it holds a new payment. It is named by its payments, so that tabs store it once. */
+  async #keep(bundle: Bundle): Promise<void> {
+    const ids = bundle.inclusions.map(({ transfer }) => transferId(transfer));
+    if (ids.every((id) => this.#receipts.has(id))) return;
+
+    const name = bytesToHex(sha256(utf8ToBytes(ids.join())));
+    await this.#store.create(this.#received, name, bundle);
+    this.#index(name, bundle);
+  }
+
+  #index(name: string, bundle: Bundle): void {
+    this.#bundles.add(name);
+    for (const receipt of receiptsOf(bundle))
+      this.#receipts.set(transferId(receipt.inclusion.transfer), receipt);
+  }
+
   async #loadActivity(): Promise<void> {
-    for (const id of await this.#store.list(this.#received)) {
-      if (!this.#receipts.has(id))
-        this.#receipts.set(id, (await this.#store.read(this.#received, id)) as Receipt);
+    for (const name of await this.#store.list(this.#received)) {
+      if (!this.#bundles.has(name))
+        this.#index(name, (await this.#store.read(this.#received, name)) as Bundle);
     }
     const received = [...this.#receipts.values()].map((receipt): Activity => ({
       state: "received",
