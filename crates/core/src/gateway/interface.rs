@@ -11,6 +11,10 @@ use lantern_protocol::{
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
+/// A delivery goes to every validator, so a long receipt is charged by its bytes. This lets one client send 4 MB a second,
+/// which is just more than the longest receipt of 100 validators.
+const DELIVERED_BYTES_PER_COST: u64 = 400;
+
 /// Who is charged for a request. The driver decides what counts as one client.
 pub type Client = u64;
 
@@ -114,7 +118,11 @@ impl Call {
             Self::Read(_) => 1,
             Self::Look(_) => 2,
             Self::Receipt(_) => 5,
-            Self::Deliver(_) | Self::Undecided(_) => 20,
+            Self::Undecided(_) => 20,
+            Self::Deliver(receipt) => {
+                let bytes = borsh::object_length(&**receipt).expect("a receipt's length fits in memory");
+                (bytes as u64 / DELIVERED_BYTES_PER_COST).max(20)
+            }
         }
     }
 }

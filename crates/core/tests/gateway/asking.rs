@@ -1,7 +1,7 @@
 //! Lookups, looks, deliveries and reads.
 
 use crate::{
-    scripted::{OPENING_BALANCE, Role},
+    scripted::{OPENING_BALANCE, Role, validator_key},
     world::{World, wallet},
 };
 use lantern_core::{
@@ -9,7 +9,7 @@ use lantern_core::{
     gateway::{Call, Effect, Input, Response},
 };
 use lantern_protocol::{
-    Nonce, Query, Slot, Verify,
+    Batch, Certificate, Digest, MAX_RUN, Nonce, Prover, Query, Receipt, Slot, Transfer, Verify, Vote, encode,
     api::{Code, Delivered},
     wire::{Answer, Delivery, Look, Reply, Request},
 };
@@ -55,6 +55,26 @@ fn a_delivery_reports_what_a_quorum_has_reached() {
         world.cast(0..deaf, Role::Deaf);
         assert_eq!(world.call(Call::Deliver(receipt.clone())), Ok(Response::Deliver(Delivered { state })));
     }
+}
+
+#[test]
+fn one_client_cannot_flood_every_validator_by_delivering_a_long_receipt_again_and_again() {
+    let mut world = paid();
+    let first = world.transfer(3, 0, 2, 1).transfer;
+    let run = (0..MAX_RUN as u64).map(|sequence| Transfer { sequence, ..first });
+    let batch = Batch::new(1, run.collect(), Digest::default()).unwrap();
+    let vote = |id| Vote::new(&world.network, id, &validator_key(id), &batch.header(), Vec::new());
+    let certificate = Certificate { header: batch.header(), votes: (0..7).map(vote).collect() };
+    let receipt = Receipt { inclusion: Prover::new(&batch).inclusion(MAX_RUN - 1), certificate };
+    let size = encode(&receipt).len();
+    let receipt = receipt.verified(&world.network).unwrap();
+
+    // One second's worth of calls. Whatever is passed on shares each validator's link with the batches.
+    for ticket in 0..500 {
+        world.input(0, Input::Call { client: 1, ticket, call: Call::Deliver(receipt.clone()) });
+    }
+    let passed_on = world.requests().filter(|(_, request)| matches!(request, Request::Deliver(_))).count();
+    assert!((size..=4 << 20).contains(&(passed_on * size)), "{passed_on} were sent to every validator");
 }
 
 #[test]
