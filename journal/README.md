@@ -9,6 +9,7 @@ the day that it was written. [The design](../docs/design.md) describes the syste
 - [Persist before sending](one-sync-gate.md): one gate for every message, and why an empty log means recovery.
 - [Voting again for what has settled](settled-resends.md): remembering 11 million slots, and the trap in it.
 - [Who finishes a stuck transfer](finishing.md): two validators on duty, not a hundred small batches.
+- [Attacking the new receipts](attacking-the-new-receipts.md): what an independent review of receipts, depth and recovery broke, and what held.
 - [Paying for locks](paying-for-locks.md): depth, receipts that hold their run, and what recovery may forget.
 - [Agreeing on a state without an order](checkpoint-cuts.md): checkpoints by undoing the last few seconds.
 - [Installing without a pause](installing.md): where the 13 to 30 seconds went, second installs, and who stalls the disk.

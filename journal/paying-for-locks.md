@@ -51,7 +51,7 @@ No bounded memory can keep the list exact. The certified transfer may be reporte
 there were more, reports pass the note on, and while any such slot is open the validator tells every reader that its list is incomplete. The model breaks freshness without the note, and without passing it on.
 
 The warning is blunt: it appears for every account, perhaps for ever, and one reserve plus any validator's recovery is enough to cause it. It costs a reader one more round, and blocks
-nothing. A Byzantine validator could always cause the same. We considered two ways to sharpen it, and built neither:
+nothing. A Byzantine validator could always cause the same. It now [says how much may be missing](attacking-the-new-receipts.md#the-warning-on-every-read). We considered two other ways to sharpen it, and built neither:
 
 - A Bloom filter of the dropped recipients. Later recoveries must inherit it, so one liar can report a full one.
 - Counting who reports each candidate. A certified one has at least `f` honest reporters, less those not heard from, so after hearing nearly everyone most could be ruled out.

@@ -213,6 +213,10 @@ None has another limit, timing, load or fault.
 | Every test of lying gateways in `crates/client/tests/sdk`, and "past a dead gateway…" in `client.test.ts` | Transfers now go to gateways in the order of a hash, so the fakes' URLs are chosen to give the order that each test lists. In Rust, the wait before a copy is set to the test's old hedge. | The liars are still asked first, and for as long. |
 | The CLI's harness and `test/support/localnet.ts` | They pass `--reserve 0`, which was the default. | The networks are as they were. With the new default, "the browser wallet pays a link with one validator down" failed, since its faucet gives away all that it holds. |
 
+**Checked by a reviewer who did not write the change.** As strict, but for one row. The link's test had come to ignore every exit code of `history`, where it needed to allow only
+one more. It now demands 0 or 3. Three changes were not listed, and none loosens a fault test: the browser's heading for a link that was paid before, the row count of
+`history` in `mistakes_get_plain_messages…`, and the networks of the documents' examples, which now have a reserve.
+
 ## A cut that never healed
 A run with `--outage 150 --reads 300` and a liar, among four validators, gave no verdict. With two of four faulty, reads piled up, and the lab ran out of files. Its proxy
 took a failed `accept` for the end, so the cut never healed. It now tries again. The load is unchanged, so that run would still run out of files.
@@ -226,17 +230,26 @@ All in `crates/sim/tests/traps`. [The reasons](what-senders-leave-behind.md).
 | `review::a_proof_that_everyone_passed_over_blocks_no_read` | The same name | The same validators get the same proofs, in the same order, by `Request::Proofs` and not by a feed. The assertions and the time limit are the same |
 | `backlog::a_validator_writes_no_more_letters_than_its_carrier_would_take` | The same name | It asserted that a validator of 16 writes at most its allowance, and at least half. It now has only 49.8% of that to write, since it no longer issues batches that nobody answers. The upper limit is still checked in that same run. Both limits are checked in a second run with 40 validators, whose allowance is smaller than what it has to write |
 
+**Checked by a reviewer who did not write the change.** The first is stricter. The second is as strict, though not quite the same scene: validator 0 used to fetch the lower proof
+too, and now never sees it. In the third, the upper limit, which is the promise, is checked as before and once more. The lower limit only shows that the test can see, and no longer applies
+to 16 validators. That is weaker there, and forced, since nothing should make a validator write letters that it has no need of.
+
 ## The payment feed follows every validator
 
-Both are in `crates/core/tests/gateway/feed.rs`. Not yet checked by anyone else.
+Both are in `crates/core/tests/gateway/feed.rs`.
 
 | Old | New | Why it is as strict |
 |---|---|---|
 | `liars_cannot_outvote_the_one_honest_source_on_a_gap`: of seven, two liars and one that had pruned are the cursor's sources, and a gap must come in 100 ms | `liars_cannot_hide_a_gap`, and `a_payment_comes_as_long_as_one_honest_validator_keeps_it` | In the old scene four honest validators still held the payments, so the gap that it demanded was the bug. The first new test has the same liars, cursor and 100 ms, with every honest validator pruned. The second demands the payments themselves, with only one honest validator keeping them. |
 | The last line of `a_cursor_resumes_at_another_gateway_although_one_source_died_and_one_censors`: the cursor no longer names the dead source | The last cursor resumes at the other gateway, with that source still dead, repeats nothing, and shows a new payment in 600 ms | A cursor now names every validator. The old line stood for "the cursor does not depend on the dead one", which is now tested directly. The rest of the test is unchanged. |
 
+**Checked by a reviewer who did not write the change.** As strict. The old demand for a gap was wrong, and the two tests that replace it ask for more. Two others changed their meaning without
+changing their text. `sources` now names every validator, so the one that dies and the one that censors are 0 and 1, and need not be ones that the gateway takes receipts from.
+`four_liars_cannot_hide_a_payment…` covers that case, with more liars. And the limit of "four sources, ten times a second" counts only requests for receipts, which are no longer the polls.
+`a_thousand_idle_subscribers…` now limits all requests, but only against those of one subscriber.
+
 ## Receipts hold their run, and recovery keeps two transfers for a slot
-[The reasons](paying-for-locks.md). Not yet checked by anyone else. **The first row and the fourth are weaker, by design:** they demanded that a validator keep any number of rivals,
+[The reasons](paying-for-locks.md). **The first row and the fourth are weaker, by design:** they demanded that a validator keep any number of rivals,
 which is what let one liar fill its disk.
 
 | Old test | New test | How they compare |
@@ -252,6 +265,13 @@ which is what let one liar fill its disk.
 | The planted bug `receipt-never-widened` | `receipt-settles-only-its-own-transfer` | The same fault in the new code: a receipt's predecessors do not settle |
 | The simulator's check that a pocketed transfer is listed | The same | In worlds with hoarders, which are new, an honest page that says it is incomplete excuses it. In all others it is unchanged |
 
+**Checked by a reviewer who did not write the change.** **The first and fourth rows are weaker, and the design forces it:** a list can no longer be made to hold a pocketed
+transfer that had two rivals. [No way was found](attacking-the-new-receipts.md#the-warning-on-every-read) to keep it within 16 KB a reserve. The first now also demands the right bound on what is missing.
+The last row is weaker in the new worlds for the same reason, and now excuses only a transfer within that bound. That check did not exist at `0a79fc8`.
+`recover_amid` was weaker without need, since it gave a recovery 80 s in place of 60. It has 60 again. The other rows are as strict, and the second is stricter.
+
+One change was not listed. The store's `a_store_is_refused_when_in_use…` tried a later version, and had come to try only an earlier one. It now tries both.
+
 ## An offer to relay names the validators that it reaches
 
 | Old | New | Why it is as strict |
@@ -259,6 +279,8 @@ which is what let one liar fill its disk.
 | The simulator's tests that sent a bare `Request::Relay`, in `regressions.rs` and in `traps/` (`backlog`, `following`, `review`) | The same tests, with `cluster.offer_to_relay()` | That offer names every validator, which is what the bare one meant. Nothing else in them changed. |
 | `letters_are_carried_only_for_a_validator_that_keeps_saying_not_yet`, in `core/tests/gateway/paying.rs` | The same name | It matches an offer with any list. |
 | `crates/node/src/verify/tests.rs` | The same names | Only the way in which a test makes a connection changed. |
+
+**Checked by a reviewer who did not write the change.** As strict. No limit, load or assertion differs.
 
 ## The fault scripts became scenarios
 By the change's own writer. None had failed. `scripts/relay.py` is now `crates/lab/src/testnet/relay.rs`.
@@ -291,6 +313,8 @@ background, and the validator starts again when that is done. Every run now also
 |---|---|---|
 | `without_checkpoints_it_warns_and_then_stops_with_nothing_lost`, in `cli/tests/validator/budget.rs` | `with_no_checkpoint_due_it_warns_and_then_makes_one_with_nothing_lost` | It asserted the exit, which is now a bug. The load, the budget and the warning are the same. The same transfers must settle everywhere and survive a restart, but now with no exit and with the budget left as it was |
 
+**Checked by a reviewer who did not write the change.** As strict. It no longer asks for the exit, and asks for everything else without an operator's help.
+
 ## A liar that forges, and a stream that breaks off
 
 | Old test | New test | Why it is as strict |
@@ -298,6 +322,9 @@ background, and the validator starts again when that is done. Every run now also
 | The simulator's seeds, and the lab's `lying` validators | The same, with `forges` among the kinds of liar | No seed, limit or check changed. But a seed draws its liars, and `fickle` its next lie, from a list that is one longer, so some runs differ. Every old kind is still drawn, a thirteenth less often. |
 | `http/tests/serving.rs`, `a_new_stream_evicts_the_idlest`: the evicted answer ends | The same name: it ends with an error | The load and the limit are the same. A clean end let part of a merchant's statement pass for the whole. |
 | The merchant's `an_expired_invoice_never_becomes_paid` (not a fault test): a late payment expired the invoice | The same name: the invoice is expired first | Late money no longer closes an invoice, which was a bug. The test covers three cases in place of one. |
+
+**Checked by a reviewer who did not write the change.** As strict. The seeds and the checks are the same, and any change to the code changes a seed's run. The second is stricter. The third lost the case in which
+late money expires an open invoice, which was the bug.
 
 ## One queue replaced the overload rules
 
@@ -317,3 +344,12 @@ and "p99 within a second" had to be asked of something else: of the time that it
 | `an_honest_refuser_is_asked_again_alone…`, `a_refuser_that_insists…`, `a_liar_that_refuses_much…` | They assert which runs are batched again, and not who is appealed to. | The limits on time are the same. Validators check 8 transfers again at most, where one used to check 41. |
 | `a_second_vote_takes_back_nothing…` | The test sends the second vote itself, since the gateway no longer asks for one. | It is the same vote, and the nine receipts must still verify. |
 | `at_full_load_a_large_committee_gets_a_batch…` | A quorum votes. Before, 67 of 100 were dark. | It tests the pace, which a full window now stops. The assertions are the same. |
+
+## A payment that settles through a later one's receipt now has its own
+[The reasons](attacking-the-new-receipts.md). Not yet checked by anyone else.
+
+| Old test | New test | Why it is as strict |
+|---|---|---|
+| `regressions::a_payment_that_settled_without_a_receipt_is_a_gap_in_its_recipients_feed` | `…_settled_through_a_later_ones_receipt_is_in_its_recipients_feed` | The scene is the same. It demanded a gap in place of the receipt, and now demands the receipt and no gap |
+| The tests and the simulator's check that read a page's `incomplete` | The same names | They read `unlisted`, which is above zero where that was set. Two now check the amount too |
+| protocol `the_longest_run_is_written_and_held_once` | The same name | The last receipt alone is longer by one path. The limit on the whole bundle is unchanged |

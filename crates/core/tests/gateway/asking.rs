@@ -9,8 +9,9 @@ use lantern_core::{
     gateway::{Call, Effect, Input, Response},
 };
 use lantern_protocol::{
-    Batch, Certificate, Digest, MAX_RUN, Nonce, Prover, Query, Receipt, Slot, Transfer, Verify, Vote, encode,
+    Batch, Certificate, Digest, MAX_RUN, Nonce, Prover, Query, Receipt, Slot, Transfer, Verify, Vote,
     api::{Code, Delivered},
+    encode,
     wire::{Answer, Delivery, Look, Reply, Request},
 };
 use std::collections::BTreeSet;
