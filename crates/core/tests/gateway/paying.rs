@@ -197,6 +197,22 @@ fn a_validator_that_signs_both_is_caught() {
 }
 
 #[test]
+fn an_offer_to_relay_names_only_the_validators_that_the_gateway_hears() {
+    let mut world = World::new(4, 20);
+    world.cast(0..1, Role::Dark);
+    world.cast(1..2, Role::Deaf);
+    world.run(5_000);
+    // The deaf one misses the first certificate, and so refuses the second transfer.
+    for sequence in 0..2 {
+        world.submit(0, 1, vec![world.transfer(1, sequence, 2, 1)]);
+        world.run(1_000);
+    }
+
+    let offer = world.requests().find(|(_, request)| matches!(request, Request::Relay(_)));
+    assert_eq!(offer.map(|(_, request)| request.clone()), Some(Request::Relay(vec![1, 2, 3])));
+}
+
+#[test]
 fn letters_are_carried_only_for_a_validator_that_keeps_saying_not_yet() {
     let mut world = World::new(4, 20);
     let letter = world.validators[1].sign(Letter { to: 2, mail: Vec::new() });

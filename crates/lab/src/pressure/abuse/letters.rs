@@ -1,11 +1,16 @@
 //! A Byzantine validator that makes honest gateways relay its requests to honest validators.
 //!
-//! It takes the place of each dark validator. It answers every batch with "not ready", and sends each gateway a
-//! transfer that nobody will fund. The gateway takes it for a validator that is cut off, and offers to relay.
+//! It takes the place of each dark validator, and sends each gateway transfers that nobody will fund. It alone votes
+//! for those, so the honest validators seem to have missed a credit, and the gateway offers to relay for them. To
+//! every other batch it answers "not ready". The run fails if none of its letters is ever answered.
+//!
 //! Its letters then ask for checkpoint chunks, which are large, and begin reads, which take up places. If that
 //! work is charged to the gateway that carried the letters, the gateway's own batches and reads wait behind it.
 
-use super::{Abuse, Flood, flood::sign};
+use super::{
+    Abuse, Flood,
+    flood::{PAUSE, sign},
+};
 use crate::{
     load::stream,
     testnet::{Conduct, Node},
@@ -15,18 +20,22 @@ use anyhow::{Context, Result, ensure};
 use futures_util::StreamExt as _;
 use lantern_net::{Acceptor, Connection, Frame, NetworkFolder, Outbox, Reader};
 use lantern_protocol::{
-    Digest, Manifest, Nonce, Query, Read, SecretKey, Signed, ValidatorId, decode, encode,
+    Batch, Digest, Manifest, Nonce, Query, Read, Reference, SecretKey, Signed, Transfer, ValidatorId, Vote,
+    decode, encode,
     wire::{Answer, Ask, Letter, MAX_FRAME, Mail, Rejection, Reply, Request},
 };
 use serde_json::{Value, json};
 use std::{
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::Duration,
 };
 use tokio::{
     net::{TcpListener, TcpStream},
     task::JoinSet,
-    time::{interval, sleep},
+    time::{Instant, interval, sleep},
 };
 
 pub const KIND: Abuse = Abuse {
@@ -42,6 +51,8 @@ const LETTER_EVERY: Duration = Duration::from_micros(500);
 const READ_EVERY: usize = 16;
 /// Often enough that a gateway's offer to relay never lapses.
 const BAIT_EVERY: Duration = Duration::from_secs(2);
+/// The attack goes on until then, even if the load has ended.
+const ANSWERED_WITHIN: Duration = Duration::from_secs(20);
 /// Wallets from here up are in no run's genesis or traffic.
 const UNFUNDED: Wallet = Wallet::MAX - (1 << 20);
 
@@ -52,6 +63,8 @@ struct Liar {
     /// So many honest validators that the rest are no quorum, even if all of them vote.
     victims: Vec<ValidatorId>,
     chunk: Digest,
+    /// How many answers have come back to all the liars, which shows that their letters were carried.
+    answers: Arc<AtomicU64>,
 }
 
 async fn attack(flood: Arc<Flood>) -> Result<Value> {
@@ -62,21 +75,32 @@ async fn attack(flood: Arc<Flood>) -> Result<Value> {
     let mut victims = spec.with(Conduct::Honest);
     victims.truncate(spec.faults() + 1);
     let chunk = first_chunk(&flood)?;
+    let answers = Arc::new(AtomicU64::new(0));
 
     let mut tasks = JoinSet::new();
     for id in dark {
         let listener =
             TcpListener::bind(&flood.scene.files.folder()?.peers.validators[usize::from(id)]).await?;
         let key = spec.key(Node::Validator(id)).key();
-        let liar = Liar { flood: flood.clone(), id, key, victims: victims.clone(), chunk };
+        let liar =
+            Liar { flood: flood.clone(), id, key, victims: victims.clone(), chunk, answers: answers.clone() };
         tasks.spawn(Arc::new(liar).listen(listener));
     }
     for url in &folder.peers.gateways {
         tasks.spawn(bait(flood.clone(), stream::url(url)));
     }
 
+    let began = Instant::now();
+    while answers.load(Relaxed) == 0 {
+        ensure!(
+            began.elapsed() < ANSWERED_WITHIN,
+            "no gateway carried the attacker's letters, so this run shows nothing"
+        );
+        sleep(PAUSE).await;
+    }
+
     flood.run_to_the_end(tasks).await;
-    Ok(json!({}))
+    Ok(json!({ "letters_back": answers.load(Relaxed) }))
 }
 
 /// The name of a chunk of the genesis state, which every validator can serve.
@@ -122,7 +146,7 @@ impl Liar {
         let outbox = Outbox::new(MAX_FRAME);
         tokio::select! {
             _ = writer.drain(&outbox) => {}
-            () = refuse_batches(reader, &outbox) => {}
+            () = self.read(reader, &outbox) => {}
             () = self.write_letters(&outbox) => {}
         }
     }
@@ -146,12 +170,35 @@ impl Liar {
             self.flood.to_validators.fetch_add(1, Relaxed);
         }
     }
-}
 
-async fn refuse_batches(mut reader: Reader, outbox: &Outbox) {
-    while let Ok(bytes) = reader.next().await {
-        if let Ok(Ask { id, request: Request::Vote(_) }) = decode(&bytes) {
-            outbox.send(Frame::new(&Answer { id, reply: Reply::Rejected(Rejection::NotReady) }));
+    async fn read(&self, mut reader: Reader, outbox: &Outbox) {
+        while let Ok(bytes) = reader.next().await {
+            match decode(&bytes) {
+                Ok(Ask { id, request: Request::Vote(signed) }) => {
+                    outbox.send(Frame::new(&Answer { id, reply: self.vote(&signed.batch) }));
+                }
+                Ok(Ask { request: Request::Letter(letter), .. }) => {
+                    let is_answer = matches!(decode(&letter.statement.mail), Ok(Mail::Answer(_)));
+                    self.answers.fetch_add(is_answer.into(), Relaxed);
+                }
+                _ => {}
+            }
         }
+    }
+
+    fn vote(&self, batch: &Batch) -> Reply {
+        // Only the bait pays its own sender one unit, with no reference.
+        let is_bait = |transfer: &Transfer| {
+            transfer.recipient == transfer.sender
+                && transfer.amount == 1
+                && transfer.reference == Reference::default()
+        };
+        if !batch.transfers().iter().any(is_bait) {
+            return Reply::Rejected(Rejection::NotReady);
+        }
+
+        let header = batch.header();
+        let vote = Vote::new(&self.flood.scene.folder.network, self.id, &self.key, &header, Vec::new());
+        Reply::Vote { header, vote, refusals: Vec::new() }
     }
 }
