@@ -17,6 +17,7 @@ the day that it was written. [The design](../docs/design.md) describes the syste
 - [Judging an entry without fetching it](outlines.md): a liar that made honest feeds too slow to follow.
 - [Telling a torn tail from damage](torn-or-damaged.md): why the log is our own.
 - [Who goes first on a busy validator](fair-queues.md): fair queueing by measured time.
+- [Whoever causes work or holds memory pays for it](budgets.md): one budget, a knock before the handshake, and who pays for a letter.
 - [Links](links.md): one key for votes and TLS, and a buffer that saved nothing.
 - [Getting to 100 validators at 150,000 a second](full-scale.md): what broke only at full size.
 - [Sparing the slowest validator](vouching.md): taking signatures on `f + 1` votes, and where the queue must form.
