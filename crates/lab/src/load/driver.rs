@@ -221,7 +221,12 @@ impl Driver {
     fn hear(&mut self, gateway: usize, news: News) {
         let now = self.run.clock.now();
         match news {
-            News::Answering(answering) => self.senders.set_answering(gateway, answering, now),
+            News::Answering(answering) => {
+                if !answering {
+                    eprintln!("{:8}gateway-{gateway} hung up or fell silent, so its wallets move", "");
+                }
+                self.senders.set_answering(gateway, answering, now);
+            }
             News::Confirmed(transfers, bundle) => {
                 self.run.record.add(Event::Bundle(bundle));
                 self.confirm(gateway, &transfers, now);

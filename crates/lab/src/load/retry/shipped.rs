@@ -12,8 +12,7 @@ use crate::{
     measure::{Micros, SECOND},
     traffic::Due,
 };
-use lantern_client::gateway_rank;
-use lantern_protocol::{Address, MAX_RUN, Slot, Transfer, api::Code};
+use lantern_protocol::{Address, Digest, MAX_RUN, Slot, Transfer, api::Code};
 use std::{collections::VecDeque, ops::RangeInclusive};
 
 /// How long a sender waits for a receipt before it asks a second gateway too. This doubles, up to the longest.
@@ -60,6 +59,8 @@ struct Request {
     sent_at: Micros,
     /// It is given nothing more until this time.
     resume_at: Option<Micros>,
+    /// Whether its connection has closed, and the sender has yet to move on.
+    has_failed: bool,
     /// How long it will be left alone if it fails, before jitter.
     backoff: Micros,
 }
@@ -78,7 +79,7 @@ impl Shipped {
     pub fn new(urls: &[String], near: &[usize]) -> Self {
         let (near, far) = (0..urls.len()).partition(|gateway| near.contains(gateway));
         let gateways = Gateways {
-            urls: urls.to_vec(),
+            urls: urls.iter().map(|url| url.trim_end_matches('/').to_owned()).collect(),
             near,
             far,
             answering: vec![false; urls.len()],
@@ -158,9 +159,12 @@ impl Senders for Shipped {
         if answering || !was_answering {
             return;
         }
+        // To move them all here would hold up the rows that come due. `wake` moves a few at a time.
         for (&address, sender) in self.senders.iter_mut() {
-            if let Some(index) = sender.request_to(gateway).filter(|&index| sender.requests[index].sent > 0) {
-                sender.fail(index, address, &mut self.gateways, now);
+            let Some(index) = sender.request_to(gateway) else { continue };
+            let request = &mut sender.requests[index];
+            if request.sent > 0 {
+                *request = Request { sent: 0, has_failed: true, resume_at: Some(now), ..*request };
                 sender.schedule(address, &mut self.timers);
             }
         }
@@ -224,7 +228,8 @@ impl Sender {
         for index in 0..self.requests.len() {
             // This ends, because a gateway that has failed is not ready again until later.
             while self.requests[index].is_ready(now) {
-                if gateways.answering[self.requests[index].gateway] {
+                let request = &self.requests[index];
+                if gateways.answering[request.gateway] && !request.has_failed {
                     self.send(index, gateways, now);
                     break;
                 }
@@ -283,7 +288,7 @@ impl Sender {
         gateways.outgoing[request.gateway].withdrawn.extend(held);
 
         let line = self.line.as_mut().expect("the line is made before a request is added or replaced");
-        line.push_back(Request { sent: 0, resume_at: Some(come_back), ..request });
+        line.push_back(Request { sent: 0, has_failed: false, resume_at: Some(come_back), ..request });
     }
 
     fn line(&mut self, address: Address, gateways: &Gateways) -> &mut VecDeque<Request> {
@@ -304,7 +309,7 @@ impl Sender {
 
 impl Request {
     fn new(gateway: usize) -> Self {
-        Self { gateway, sent: 0, sent_at: 0, resume_at: Some(0), backoff: FIRST_BACKOFF }
+        Self { gateway, sent: 0, sent_at: 0, resume_at: Some(0), has_failed: false, backoff: FIRST_BACKOFF }
     }
 
     fn is_ready(&self, now: Micros) -> bool {
@@ -319,12 +324,17 @@ impl Request {
 }
 
 impl Gateways {
+    /// As [`lantern_client::gateway_rank`], which parses the URL each time. The lab's are in their usual form already.
+    fn rank(&self, sender: Address, gateway: usize) -> Digest {
+        Digest::of(&[b"lantern/gateway-order", &sender.0, self.urls[gateway].as_bytes()])
+    }
+
     /// The order of `sender`: the near gateways by their ranks, and then the rest by theirs.
     fn order(&self, sender: Address) -> Vec<usize> {
         let mut order = [&self.near[..], &self.far].concat();
         let (near, far) = order.split_at_mut(self.near.len());
         for group in [near, far] {
-            group.sort_by_cached_key(|&gateway| gateway_rank(sender, &self.urls[gateway]));
+            group.sort_by_cached_key(|&gateway| self.rank(sender, gateway));
         }
         order
     }
@@ -334,7 +344,7 @@ impl Gateways {
         if let [only] = self.near[..] {
             return only;
         }
-        let rank = |&gateway: &usize| gateway_rank(sender, &self.urls[gateway]);
+        let rank = |&gateway: &usize| self.rank(sender, gateway);
         self.near.iter().copied().min_by_key(rank).expect("some gateway is near")
     }
 }

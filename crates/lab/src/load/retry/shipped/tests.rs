@@ -30,6 +30,8 @@ fn gateways_are_ordered_by_hash_with_the_near_ones_first() {
     let sender = Address([0; 32]);
     let urls = ["http://a/", "http://b", "http://c"].map(String::from);
     let order = |near: &[usize]| Shipped::new(&urls, near).gateways.order(sender);
+    let rank = Shipped::new(&urls, &[0]).gateways.rank(sender, 0);
+    assert_eq!(rank, lantern_client::gateway_rank(sender, &urls[0]));
     assert_eq!(order(&[0, 1, 2]), [2, 0, 1]);
     assert_eq!(order(&[1]), [1, 2, 0]);
 }
