@@ -70,6 +70,7 @@ the day that it was written. [The design](../docs/design.md) describes the syste
 - [Fuzzing](fuzzing.md): getting past the signatures.
 - [Accounts in pages](ledger-pages.md): 1.6 GiB that only a long run could show.
 - [Measuring from outside](measuring-from-outside.md): a lab that is hard to flatter.
+- [Scenarios as data](scenarios.md): one file for each fault test, and how the old flow control fared.
 - [Playing the other 99](playing-the-other-99.md): one real validator at full scale.
 - [The worst adversary that we could write](the-worst-adversary.md): floods hurt most, and liars that vote at all are helping.
 - [The baseline](baseline.md): the first version that paid, and its figures.

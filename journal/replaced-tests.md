@@ -306,7 +306,8 @@ Wallets now retry as the SDKs do, and the reserve is above zero. `every_promise_
 and `the_examining_clients_...` name the old values where those apply, so their loads are unchanged. `all_five_acts_...` and `machines_that_share_nothing_...` keep the
 impatient wallets, and now run under the reserve, as do the other tests with a trace: the rows of a trace are the same, and generated payments that open a wallet carry the reserve.
 `--copies` and its unit test are gone with `?copy`. A cut now goes through the new relay, which holds 2 MiB where the old proxy held 64 KiB. A backup is copied in the
-background, and the validator starts again when that is done. Every run now also fails if a validator that lost data never recovered.
+background, and the validator starts again when that is done. The impatient wallets' waits are unchanged, and their timers go off in the same order, but a turn of the load's loop now takes in news for 5 ms at most.
+Every run now also fails if a validator that lost data never recovered.
 
 ## A spent disk budget no longer ends the process
 | Old test | New test | Why it is as strict |
