@@ -16,7 +16,7 @@ These are single runs, on 12 cores of a busy machine. "Before" is `0a79fc8`. Mem
 |---|---|---|
 | None | | p99 248 ms, 476 MiB (20 s) |
 | `letters` | 26,752 of 225,000 confirmed, 1,746 MiB (15 s) | p99 209 ms, 489 MiB (30 s) |
-| `redial` | p99 844 ms, 957 MiB (15 s). p99 5,571 ms, 1,669 MiB (40 s) | p99 102 ms, 506 MiB (20 s) |
+| `redial` | p99 844 ms, 957 MiB (15 s). p99 5,571 ms, 1,669 MiB (40 s) | p99 102 ms, 506 MiB (20 s). Again, p99 75 ms, 525 MiB (30 s) |
 | `crowd` | The restarted gateway had 0 of 10 links after 10 s | 10 of 10 in 206 ms. p99 143 ms, 466 MiB (20 s). Again, 208 ms, p99 98 ms, 470 MiB (30 s) |
 
 Every honest payment was confirmed in the runs on the right. That the calm run was the slowest shows how noisy the machine was. The `letters` run on the
