@@ -46,6 +46,19 @@ idempotency key averaging 93 ms. The statement had been planned while the table 
 was kept. Connections now set `enable_seqscan = off`, and the same run made 3 scans, with no rows read. A new
 shop whose first day is busy would have met this, and no test with a handful of invoices could.
 
+## After holds, lists and the shared HTTP server
+
+One run each, on SQLite: 2,000 invoices a second for 20 s, with one kill, on 12 cores of a busy machine. Neither lost a
+payment, or counted one twice.
+
+| | p99 until the shop hears "paid" | The service's CPU for each invoice |
+|---|---|---|
+| `0a79fc8` | 336 ms | 363 µs |
+| Afterwards, with the new gateway too, and built without link-time optimisation | 189 ms | 691 µs |
+
+We did not find why the CPU rose. Invoices opened eight times sooner at the median, so each write probably carried fewer. The
+new index, the server's accounting and the build may each have a share.
+
 ## Not tried
 
 A connection for each request, with row locks: it would need a second code path for SQLite, which has one
