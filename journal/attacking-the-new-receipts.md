@@ -1,7 +1,7 @@
 # Attacking the new receipts
 
 A reviewer who wrote none of it attacked [whole-run receipts, depth and recovery](paying-for-locks.md), finishing and the payment feed: first by reading, then in the
-simulator and against real processes. No attack spent twice, lost a confirmed payment or made a read stale. Six things broke, and were mended. One is left.
+simulator and against real processes. The feed and finishing were attacked only by reading, and by the runs under load. No attack spent twice, lost a confirmed payment or made a read stale. Six things broke, and were mended. One is left.
 
 ## What broke
 
@@ -46,6 +46,8 @@ A read's `undecided` is still a bare flag, so the browser wallet's short note st
 
 - **Recovery, on real processes** (`crates/cli/tests/validator/pockets.rs`). A staked run of 32 is certified in a pocket. One of its two honest voters is wiped, and the other is rolled back.
   Each hears a Byzantine peer first, whose reports are in turn too deep, endless, and full of decoys. Both join, refuse every rival, and admit what they forgot. The receipt then settles everywhere.
+- **Under load, after the mends.** 1,500 seeds with hoarders broke no promise. Nor did two runs of seven real validators, one each, from a debug build on a busy machine, at 1,500 a second with
+  a staked sender and reads. One had `--faulty 1:lies-in-recovery --abuse hoard --wipe-at 15`, and confirmed all 60,000. The other had `--faulty 1:lying --chaos 7`, with 35 faults, and confirmed all 90,000.
 - **Refusing an honest report,** which would stall a recovery for ever. We found no way, by reading: a report is judged only after its feed has been followed, and neither a stake nor a sequence ever falls.
 - **More than 32 transfers for a reserve.** Votes count depth from the start of the run, reports from the ledger, and a stake belongs to one account.
 - **Bundles that Rust, TypeScript and the checker read differently.** They rebuild a run in different ways, but each ends at a root that honest validators signed, so they agree on all but the JSON above.
@@ -60,6 +62,6 @@ Nothing of it outlasts a checkpoint.
 
 Through a gateway that is now 4 MB a second for each client. From a Byzantine validator's feed, nothing limits it but the link. Charging it as waste would slow the following of honest peers, which relay it,
 and reads wait for that. Listing receipts by slot would let followers skip to the last, but not stop a liar that feeds each of them itself. A batch with one good transfer among 8,191 bad ones
-costs the log as much, so the remedy is one for both: log only the part of an entry that is news.
+costs the log as much, though it takes honest votes each time. We did not find a simple remedy for either.
 
 **The merchant service takes 2 MiB from a payer.** It refuses a longer receipt, which must go through a gateway. `lantern watch --json` prints each receipt whole, and so the square of a long run.
