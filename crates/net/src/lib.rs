@@ -20,6 +20,8 @@ mod link;
 mod outbox;
 mod places;
 mod process;
+pub mod quic;
+mod socket;
 mod tls;
 
 pub use budget::{Budget, Evicted, Grant};
@@ -33,3 +35,4 @@ pub use link::{Link, LinkEvent, LinkLimits};
 pub use outbox::{Outbox, Writer};
 pub use places::{Place, Places};
 pub use process::{bind, keep_send_queue_short, stop_signal, widen};
+pub use socket::check_bbr;

@@ -65,7 +65,9 @@ pub fn dial(
             let urgent = start_checker(validator);
             let bulk = start_checker(validator);
             let sort = move |event| drop(if is_bulk(&event) { bulk.send(event) } else { urgent.send(event) });
-            Link::spawn(Dialer::new(endpoint, member.key, key), LinkLimits::default(), sort)
+            let mut dialer = Dialer::new(endpoint, member.key, key);
+            dialer.is_quic = lantern_net::quic::mode() == "quic";
+            Link::spawn(dialer, LinkLimits::default(), sort)
         })
         .collect()
 }

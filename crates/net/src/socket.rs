@@ -1,0 +1,107 @@
+//! TCP that keeps its rate on a long link that loses packets.
+//!
+//! With a third of the committee away, every batch needs every link of its gateway, so the worst link sets the
+//! wait. Linux's usual congestion control, CUBIC, takes each lost packet for congestion: at one loss in 10,000 a
+//! long link no longer carries a gateway's batches. BBR goes by measured bandwidth instead. But ten seconds after
+//! it last measured the round trip, it all but stops for 200 ms to do so again, and among 67 links one is nearly
+//! always stopped. So each socket uses BBR, and restarts it before that falls due. A restart keeps the congestion
+//! window, and finds the bandwidth afresh as a new connection would, so the link still yields to real congestion.
+
+use std::{
+    io::{self, IoSlice},
+    pin::Pin,
+    task::{Context, Poll},
+    time::{Duration, Instant},
+};
+use tokio::{
+    io::{AsyncRead, AsyncWrite, ReadBuf},
+    net::{TcpSocket, TcpStream},
+};
+
+/// Heartbeats make a write at least every second, so the restart comes within nine.
+const RESTART_EVERY: Duration = Duration::from_secs(8);
+
+/// Checks that this process may use BBR.
+pub fn check_bbr() -> io::Result<()> {
+    restart_bbr(&socket2::SockRef::from(&TcpSocket::new_v4()?))
+}
+
+#[cfg(target_os = "linux")]
+fn restart_bbr(socket: &socket2::Socket) -> io::Result<()> {
+    // Choosing the algorithm that is already in use changes nothing, so go by way of one that is always allowed.
+    if socket.tcp_congestion()?.starts_with(b"bbr") {
+        socket.set_tcp_congestion(b"reno")?;
+    }
+    socket.set_tcp_congestion(b"bbr")
+}
+
+#[cfg(not(target_os = "linux"))]
+fn restart_bbr(_: &socket2::Socket) -> io::Result<()> {
+    Err(io::ErrorKind::Unsupported.into())
+}
+
+/// A TCP connection that restarts BBR as it writes.
+pub(crate) struct Socket {
+    stream: TcpStream,
+    /// `None` if it keeps the system's congestion control.
+    next_restart: Option<Instant>,
+}
+
+impl Socket {
+    pub fn new(stream: TcpStream) -> io::Result<Self> {
+        stream.set_nodelay(true)?;
+
+        // Within one machine nothing is lost.
+        let is_remote = !stream.peer_addr()?.ip().is_loopback();
+        let has_bbr = is_remote
+            && crate::quic::mode() != "system"
+            && restart_bbr(&socket2::SockRef::from(&stream)).is_ok();
+        let has_bbr = has_bbr && crate::quic::mode() != "bbr";
+        Ok(Self { stream, next_restart: has_bbr.then(|| Instant::now() + RESTART_EVERY) })
+    }
+
+    fn for_writing(self: Pin<&mut Self>) -> Pin<&mut TcpStream> {
+        let Self { stream, next_restart } = self.get_mut();
+        if next_restart.is_some_and(|due| Instant::now() >= due) {
+            let is_restarted = restart_bbr(&socket2::SockRef::from(&*stream)).is_ok();
+            *next_restart = is_restarted.then(|| Instant::now() + RESTART_EVERY);
+        }
+        Pin::new(stream)
+    }
+}
+
+impl AsyncRead for Socket {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_read(context, buffer)
+    }
+}
+
+impl AsyncWrite for Socket {
+    fn poll_write(self: Pin<&mut Self>, context: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.for_writing().poll_write(context, bytes)
+    }
+
+    fn poll_write_vectored(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        self.for_writing().poll_write_vectored(context, slices)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.stream.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_shutdown(context)
+    }
+}
