@@ -19,6 +19,7 @@ the day that it was written. [The design](../docs/design.md) describes the syste
 - [Who goes first on a busy validator](fair-queues.md): fair queueing by measured time.
 - [Whoever causes work or holds memory pays for it](budgets.md): one budget, a knock before the handshake, and who pays for a letter.
 - [Links](links.md): one key for votes and TLS, and a buffer that saved nothing.
+- [Links that lose packets](links-that-lose-packets.md): restarting BBR before it pauses, against QUIC.
 - [Getting to 100 validators at 150,000 a second](full-scale.md): what broke only at full size.
 - [Sparing the slowest validator](vouching.md): taking signatures on `f + 1` votes, and where the queue must form.
 - [A cheaper rules' thread](the-rules-thread.md): waiting for memory, and who split the huge pages.

@@ -35,6 +35,8 @@ pub struct Config {
     /// Clients that are known by a token, and not by their address.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub clients: Vec<KnownClient>,
+    /// Whether to refuse to start if validators are on other machines, and links to them cannot use BBR.
+    pub require_bbr: bool,
     /// Where this operator's other gateways reach this one.
     pub sibling_listen: Option<SocketAddr>,
     /// This operator's other gateways. They share a backlog, so that each transfer waits only once.
@@ -108,6 +110,7 @@ impl Config {
             request_memory_mib: 256,
             proxies: Vec::new(),
             clients: Vec::new(),
+            require_bbr: true,
             sibling_listen: None,
             siblings: Vec::new(),
             tls: None,

@@ -1,7 +1,7 @@
 //! The gateway as a process.
 
 use crate::{Config, Engine, Settings, admin, evidence, http};
-use lantern_net::{FileError, KeyFile, NetworkFolder, bind, stop_signal};
+use lantern_net::{FileError, KeyFile, NetworkFolder, bind, check_bbr, stop_signal};
 use std::{io, net::SocketAddr, sync::Arc};
 use tokio::{net::TcpListener, task::JoinSet};
 
@@ -13,12 +13,23 @@ pub enum Error {
     File(#[from] FileError),
     #[error("cannot listen on {0}: {1}")]
     Listen(SocketAddr, io::Error),
+    #[error(
+        "cannot use TCP BBR ({0}), and without it links to far validators collapse when they lose a few packets. \
+         As root, run `modprobe tcp_bbr` and `sysctl -w net.ipv4.tcp_allowed_congestion_control='reno cubic bbr'`. \
+         A gateway that carries little traffic can set `require_bbr = false` instead"
+    )]
+    NoBbr(io::Error),
     #[error(transparent)]
     Io(#[from] io::Error),
 }
 
 /// Runs a gateway until SIGTERM or Ctrl-C.
 pub async fn run(config: Config) -> Result<(), Error> {
+    let validators = NetworkFolder::load(&config.network)?.peers.validators;
+    if config.require_bbr && !validators.iter().all(|endpoint| is_local(endpoint)) {
+        check_bbr().map_err(Error::NoBbr)?;
+    }
+
     let stop = stop_signal()?;
     Server::bind(config)?.serve(stop).await;
     Ok(())
@@ -77,4 +88,9 @@ impl Server {
 fn listen(address: SocketAddr) -> Result<TcpListener, Error> {
     // When another gateway dies, its clients all arrive at once.
     bind(address).and_then(|socket| socket.listen(4_096)).map_err(|error| Error::Listen(address, error))
+}
+
+fn is_local(endpoint: &str) -> bool {
+    endpoint.starts_with("localhost:")
+        || endpoint.parse().is_ok_and(|address: SocketAddr| address.ip().is_loopback())
 }

@@ -17,9 +17,7 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// How much rustls may encrypt before it writes: a usual batch is then one system call.
 const WRITE_BUFFER: usize = 256 << 10;
 
-pub(crate) trait Duplex: tokio::io::AsyncRead + tokio::io::AsyncWrite + Send + Sync + Unpin {}
-impl<T: tokio::io::AsyncRead + tokio::io::AsyncWrite + Send + Sync + Unpin> Duplex for T {}
-pub(crate) type Stream = Box<dyn Duplex>;
+pub(crate) type Stream = TlsStream<Socket>;
 
 /// Why a connection could not be made, or ended.
 #[derive(Debug, thiserror::Error)]
@@ -82,7 +80,7 @@ pub struct Connection {
 }
 
 impl Connection {
-    fn new(mut stream: TlsStream<Socket>) -> Result<Self, Error> {
+    fn new(mut stream: Stream) -> Result<Self, Error> {
         let (_, session) = stream.get_ref();
         if session.alpn_protocol() != Some(ALPN) {
             return Err(Error::Version);
@@ -94,7 +92,7 @@ impl Connection {
             TlsStream::Server(stream) => stream.get_mut().1.set_buffer_limit(Some(WRITE_BUFFER)),
         }
         let is_dialler = matches!(stream, TlsStream::Client(_));
-        let (read, write) = tokio::io::split(Box::new(stream) as Stream);
+        let (read, write) = tokio::io::split(stream);
         Ok(Self { key, reader: Reader::new(read, is_dialler), writer: Writer::new(write) })
     }
 }
@@ -107,8 +105,6 @@ pub struct Dialer {
     server: Address,
     /// The key that it knocks with, unless it is a stranger.
     identity: Option<Arc<SecretKey>>,
-    /// Whether it dials with QUIC.
-    pub is_quic: bool,
 }
 
 impl Dialer {
@@ -121,15 +117,11 @@ impl Dialer {
             connector: Arc::new(tls::client(&key, server)).into(),
             server,
             identity,
-            is_quic: false,
         }
     }
 
     /// Tries once. The host's name is looked up afresh, so a validator can move.
     pub async fn connect(&self) -> Result<Connection, Error> {
-        if let Some(identity) = self.identity.as_ref().filter(|_| self.is_quic) {
-            return crate::quic::connect(&self.endpoint, self.server, identity).await;
-        }
         let socket = within(CONNECT_TIMEOUT, TcpStream::connect(&self.endpoint)).await?;
         self.shake_hands(socket).await
     }
@@ -176,7 +168,7 @@ async fn both_sides_name_an_unknown_version() {
     let mut config = tls::client(&key, key.address());
     config.alpn_protocols = vec![b"lantern/1".to_vec()];
     let (endpoint, connector) = (listener.local_addr().unwrap().to_string(), Arc::new(config).into());
-    let dialer = Dialer { endpoint, connector, server: key.address(), identity: None, is_quic: false };
+    let dialer = Dialer { endpoint, connector, server: key.address(), identity: None };
     let accept = async { Acceptor::new(&key).accept(listener.accept().await.unwrap().0).await };
     assert!(matches!(tokio::join!(accept, dialer.connect()), (Err(Error::Version), Err(Error::Version))));
 }

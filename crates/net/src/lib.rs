@@ -20,7 +20,6 @@ mod link;
 mod outbox;
 mod places;
 mod process;
-pub mod quic;
 mod socket;
 mod tls;
 

@@ -53,10 +53,7 @@ impl Socket {
 
         // Within one machine nothing is lost.
         let is_remote = !stream.peer_addr()?.ip().is_loopback();
-        let has_bbr = is_remote
-            && crate::quic::mode() != "system"
-            && restart_bbr(&socket2::SockRef::from(&stream)).is_ok();
-        let has_bbr = has_bbr && crate::quic::mode() != "bbr";
+        let has_bbr = is_remote && restart_bbr(&socket2::SockRef::from(&stream)).is_ok();
         Ok(Self { stream, next_restart: has_bbr.then(|| Instant::now() + RESTART_EVERY) })
     }
 
@@ -104,4 +101,22 @@ impl AsyncWrite for Socket {
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         Pin::new(&mut self.stream).poll_shutdown(context)
     }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+#[tokio::test]
+async fn a_write_restarts_bbr_when_that_is_due_and_loses_no_bytes() {
+    use tokio::io::{AsyncReadExt as _, AsyncWriteExt as _};
+
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let stream = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    socket2::SockRef::from(&stream).set_tcp_congestion(b"reno").unwrap();
+    let mut socket = Socket { stream, next_restart: Some(Instant::now()) };
+    socket.write_all(&[7]).await.unwrap();
+    assert_eq!(listener.accept().await.unwrap().0.read_u8().await.unwrap(), 7);
+
+    // A machine that does not allow BBR must carry on without it, and not try again.
+    let algorithm = socket2::SockRef::from(&socket.stream).tcp_congestion().unwrap();
+    assert_eq!(algorithm.starts_with(b"bbr"), check_bbr().is_ok());
+    assert_eq!(socket.next_restart.is_some_and(|due| due > Instant::now()), check_bbr().is_ok());
 }

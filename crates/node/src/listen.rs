@@ -103,21 +103,7 @@ pub(crate) fn start(
         let _entered = accepting.enter();
         socket.listen(BACKLOG)?
     };
-    let listener = Arc::new(listener);
-    if lantern_net::quic::mode() == "quic" {
-        let (threads, listener) = (listener.known_threads.clone(), listener.clone());
-        let serve_quic = move |opened: lantern_net::Connection| {
-            let listener = listener.clone();
-            tokio::spawn(async move {
-                static CONNECTIONS: AtomicU64 = AtomicU64::new(1 << 60);
-                let (known, identity) = (listener.known.get(&opened.key)?, Identity::key(opened.key));
-                let caller = Caller { connection: CONNECTIONS.fetch_add(1, Relaxed), source: known.source };
-                serve(&listener.hub, opened, caller, identity, &known.places.admit(identity)).await.ok()
-            });
-        };
-        threads.spawn(lantern_net::quic::listen(socket.local_addr()?, key.clone(), serve_quic));
-    }
-    accepting.spawn(listener.accept(socket));
+    accepting.spawn(Arc::new(listener).accept(socket));
     Ok([accepting, strangers])
 }
 

@@ -65,9 +65,7 @@ pub fn dial(
             let urgent = start_checker(validator);
             let bulk = start_checker(validator);
             let sort = move |event| drop(if is_bulk(&event) { bulk.send(event) } else { urgent.send(event) });
-            let mut dialer = Dialer::new(endpoint, member.key, key);
-            dialer.is_quic = lantern_net::quic::mode() == "quic";
-            Link::spawn(dialer, LinkLimits::default(), sort)
+            Link::spawn(Dialer::new(endpoint, member.key, key), LinkLimits::default(), sort)
         })
         .collect()
 }
