@@ -72,9 +72,9 @@ impl Clients {
         self.held
     }
 
-    /// How many of those are the owner's, for each of its shares.
-    pub fn held_by_weight(&self, owner: Owner) -> usize {
-        self.quotas.get(&owner.client).map_or(0, |quota| quota.held / owner.weight())
+    /// How many of those this client submitted first.
+    pub fn held_by(&self, client: Client) -> usize {
+        self.quotas.get(&client).map_or(0, |quota| quota.held)
     }
 
     /// How many more transfers the owner may add to a pool of this `capacity`. Each of its shares may hold as
@@ -84,7 +84,7 @@ impl Clients {
             return 0;
         }
 
-        let own = self.quotas.get(&owner.client).map_or(0, |quota| quota.held) + checking.own;
+        let own = self.held_by(owner.client) + checking.own;
         let free = capacity.saturating_sub(self.held + checking.all);
         (owner.weight() * free).saturating_sub(own).div_ceil(owner.weight() + 1)
     }

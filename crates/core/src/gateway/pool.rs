@@ -135,10 +135,11 @@ impl Pool {
         sender.transfers.insert(index, Pooled::new(signed, by, context.now));
         context.clients.hold(by.owner.client);
 
-        let was_left_out = index == 0 || sender.sent.is_some_and(|run| sequence < run.end);
+        // A run that is out for votes keeps its places, even if this should have led it. Otherwise a sender that
+        // sent its transfers backwards could have a whole run voted on for each, outside the window.
         match sender.state {
             State::Away { .. } => sender.pass_on(context, index),
-            _ if was_left_out => self.schedule.start_afresh(context, sender),
+            _ if index == 0 && sender.sent.is_none() => self.schedule.start_afresh(context, sender),
             State::Waiting if sender.stall.is_none() => self.schedule.set_state(sender, State::Queued),
             _ => {}
         }
@@ -159,6 +160,10 @@ impl Pool {
         let pooled = sender.transfers.remove(index)?;
         context.clients.release(pooled.client, is_confirmed);
         if index > 0 {
+            if sender.sent.is_some_and(|run| run.end == slot.sequence + 1) {
+                // Its run is over, and had left out those that remain ahead.
+                self.schedule.start_afresh(context, sender);
+            }
             return Some(pooled);
         }
 
@@ -238,6 +243,7 @@ impl Pool {
                 self.let_go(context, address, &code.into());
             }
 
+            debug_assert!(!self.is_empty() || self.queue().is_idle(), "only senders hold places");
             context.clients.forget_idle(now);
             self.kept_turns.retain(|_, (_, until)| now < *until);
             self.senders.shrink_to(4 * self.senders.len() + MAX_RUN);
@@ -257,7 +263,9 @@ impl Pool {
             && let Some(address) = self.schedule.queue.next(allowance.window)
         {
             let sender = self.senders.get_mut(&address).expect("a queued sender is in the pool");
-            if sender.stall.is_none() && context.clients.is_in_debt(now, sender.owner.client) {
+            // Anyone can add a replay to a sender, or move it to their own line. Neither gets it refused.
+            let is_in_debt = |pooled: &Pooled| context.clients.is_in_debt(now, pooled.client);
+            if sender.stall.is_none() && sender.transfers.iter().all(is_in_debt) {
                 self.let_go(context, address, &Code::Overloaded.into());
                 continue;
             }
@@ -305,12 +313,11 @@ impl Pool {
         let sender = self.senders.get_mut(&address)?;
         let run = sender.sent.take_if(|run| run.round == round)?;
 
-        if shortfall.verdict.is_too_deep && shortfall.covered > 0 {
+        let has_met_its_depth = shortfall.verdict.is_too_deep && shortfall.covered > 0;
+        if has_met_its_depth {
             sender.depth = shortfall.covered;
         }
-        if shortfall.verdict.is_too_deep && shortfall.covered > 0
-            || sender.transfers[0].sequence() != shortfall.slot.sequence
-        {
+        if has_met_its_depth || sender.transfers[0].sequence() != shortfall.slot.sequence {
             self.schedule.start_afresh(context, sender);
             return None;
         }

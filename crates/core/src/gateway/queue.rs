@@ -75,6 +75,16 @@ impl Queue {
         self.senders
     }
 
+    /// How many of them are in this client's line.
+    pub fn len_of(&self, client: Client) -> usize {
+        self.lines.get(&client).map_or(0, |line| line.senders.len())
+    }
+
+    /// Whether nobody queues, and no place is taken.
+    pub fn is_idle(&self) -> bool {
+        self.lines.is_empty() && self.senders + self.places + self.excused == 0
+    }
+
     /// How many places are free in a window of this size.
     pub fn free(&self, window: usize) -> usize {
         window.saturating_sub(self.places - self.excused.min(MAX_EXCUSED))

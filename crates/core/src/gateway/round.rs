@@ -64,7 +64,8 @@ struct OpenRun {
 struct Awaited {
     validator: ValidatorId,
     sent: Millis,
-    rejection: Option<Rejection>,
+    /// Whether it has turned the batch down since that was last sent.
+    has_declined: bool,
 }
 
 pub struct Round {
@@ -96,7 +97,7 @@ impl Round {
         let tally = Tally::new(&batch.batch, context.network.quorum());
         let open =
             |run: &Range<usize>| OpenRun { first_leaf: run.start, uncovered: run.clone(), is_waiting: true };
-        let awaited = |validator| Awaited { validator, sent: now, rejection: None };
+        let awaited = |validator| Awaited { validator, sent: now, has_declined: false };
         Self {
             id,
             batch,
@@ -117,7 +118,11 @@ impl Round {
     pub fn hear(&mut self, context: &mut Context, from: ValidatorId, reply: Reply) {
         let Ok(index) = self.awaited.binary_search_by_key(&from, |awaited| awaited.validator) else { return };
         if let Reply::Rejected(rejection @ (Rejection::Busy | Rejection::NotReady)) = reply {
-            self.awaited[index].rejection = Some(rejection);
+            self.awaited[index].has_declined = true;
+            if rejection == Rejection::NotReady {
+                // It may be waiting to hear from peers that it cannot reach.
+                relay::offer(context, vec![from]);
+            }
             return;
         }
 
@@ -250,24 +255,20 @@ impl Round {
         self.next_resend_check = now + RESEND_CHECK_EVERY;
 
         let mut lacking = Vec::new();
-        let mut not_ready = Vec::new();
-        for Awaited { validator, sent, rejection } in &mut self.awaited {
+        for Awaited { validator, sent, has_declined } in &mut self.awaited {
             let is_due = now >= *sent + RESEND_AFTER.max((*sent - self.issued) / 2);
-            let lacks_it = rejection.is_some() || context.peers.has_lost(*validator, *sent);
+            let lacks_it = *has_declined || context.peers.has_lost(*validator, *sent);
             if is_due && lacks_it && context.peers.is_up(*validator) {
                 *sent = now;
+                *has_declined = false;
                 lacking.push(*validator);
                 context.peers.resent(*validator, self.batch.batch.header().issued);
-                if rejection.take() == Some(Rejection::NotReady) {
-                    not_ready.push(*validator);
-                }
             }
         }
 
         if !lacking.is_empty() {
             context.ask_again(self.id, lacking.clone(), Request::Vote(self.batch.clone()));
             self.vouch(context, lacking);
-            relay::offer(context, not_ready);
         }
     }
 

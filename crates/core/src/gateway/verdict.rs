@@ -11,7 +11,7 @@ pub struct Verdict {
     pub is_agreed: bool,
     /// Whether `f + 1` refused, for any reasons but depth.
     pub is_blamed: bool,
-    /// Whether any said that the run was longer than its sender's depth.
+    /// Whether `f + 1` said that the run was longer than its sender's depth.
     pub is_too_deep: bool,
     /// Who says that the slot is settled.
     pub settled: Vec<ValidatorId>,
@@ -61,7 +61,7 @@ impl Verdict {
         Self {
             failure,
             is_agreed: agreed.is_some(),
-            is_too_deep: too_deep > 0,
+            is_too_deep: too_deep > faults,
             is_blamed: tally.refused(leaf) - too_deep > faults,
             settled,
             behind,

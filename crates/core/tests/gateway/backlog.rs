@@ -6,7 +6,7 @@ use crate::{
     world::World,
 };
 use lantern_core::gateway::{Input, Settings};
-use lantern_protocol::{Millis, ValidatorId, api::Code};
+use lantern_protocol::{Millis, ValidatorId, api::Code, wire::Request};
 use std::{collections::BTreeSet, ops::Range};
 
 /// Two gateways of one operator, 75 ms apart, before validators that take 2,500 transfers a second.
@@ -258,4 +258,83 @@ fn replies_that_give_no_receipts_do_not_let_the_whole_queue_through() {
     world.cast(1..2, Role::Honest);
     world.run(3_000);
     assert_eq!(distinct_receipts(&world), 30_000);
+}
+
+#[test]
+fn a_needed_validator_that_cannot_join_is_offered_a_relay_however_soon_its_runs_are_retried() {
+    let mut world = World::new(4, 20);
+    world.cast(0..1, Role::WrongBatch);
+    world.cast(1..2, Role::Joining);
+    world.submit(0, 1, pay(&world, 0..1, 1));
+    world.run(1_000);
+    assert!(world.requests().any(|(to, request)| matches!(request, Request::Relay(_)) && to == [1]));
+}
+
+#[test]
+fn sending_a_run_backwards_does_not_get_it_round_the_window() {
+    let mut world = World::new(4, 200);
+    world.submit(0, 1, (1_000..3_000).map(|sequence| world.transfer(1, sequence, 2, 1)).collect());
+    for step in 0..100 {
+        world.submit(0, 1, vec![world.transfer(1, 999 - step, 2, 1)]);
+        world.submit(0, 2 + step, pay(&world, 10 + step..11 + step, 2));
+        world.run(10);
+    }
+    assert!(batched(&world) <= 6 * 2_100, "once a round trip at most: {}", batched(&world));
+    assert!(waits_of(&world, 2).len() >= 75 && world.slowest() <= 250, "{:?}", waits_of(&world, 2));
+}
+
+#[test]
+fn a_liar_cannot_make_a_sender_seem_shallow() {
+    let mut world = World::new(4, 20);
+    world.cast(0..1, Role::Shallow);
+
+    // One honest vote is late, so the liar's refusal counts once.
+    world.stall(1, 100);
+    world.submit(0, 1, (0..5_000).map(|sequence| world.transfer(1, sequence, 2, 1)).collect());
+    world.run(1_000);
+    assert_eq!(distinct_receipts(&world), 5_000);
+}
+
+#[test]
+fn a_line_made_of_copies_is_no_lighter_than_the_one_that_they_came_from() {
+    let mut world = backlog();
+    [1, 3].into_iter().for_each(|client| world.submit(0, client, pay(&world, 30_000..45_000, 1)));
+    world.run(2_000);
+    world.submit(0, 3, pay(&world, 0..1, 2));
+    world.submit(0, 2, pay(&world, 0..1, 2));
+    world.run(1_000);
+    assert_eq!(waits_of(&world, 2).len(), 2);
+}
+
+#[test]
+fn a_client_in_debt_cannot_have_another_clients_transfers_refused() {
+    let mut world = World::new(4, 100);
+    world.submit(0, 3, pay(&world, 1_000..13_000, u64::MAX / 2));
+    world.run(500);
+
+    // It keeps nothing, so that it seems the lighter client.
+    set_links(&mut world, 0..1, 0..2, false);
+    world.run(200);
+    world.give_up(3..4);
+    assert_eq!(world.gateways[0].load().0, 0);
+    assert!(!world.admit(0, 3, &mut pay(&world, 20_000..20_001, 1)).is_empty(), "it is in debt");
+
+    let payroll = pay(&world, 0..100, 2);
+    world.submit(0, 1, payroll.clone());
+    world.admit(0, 3, &mut payroll[..10].to_vec());
+    set_links(&mut world, 0..1, 0..2, true);
+    world.run(500);
+    assert_eq!(waits_of(&world, 2).len(), 110);
+}
+
+#[test]
+fn a_transfer_is_not_refused_for_the_reason_that_its_successor_was() {
+    let mut world = World::new(4, 20);
+    world.submit(0, 1, vec![world.transfer(1, 1, 2, 1)]);
+    world.run(500);
+
+    world.cast(0..2, Role::WrongBatch);
+    world.submit(0, 1, vec![world.transfer(1, 0, 2, 1)]);
+    world.run(10_000);
+    assert_eq!(world.codes()[0], Code::Pending, "the first transfer of all has no predecessor");
 }

@@ -8,6 +8,7 @@ mod hidden_overload;
 mod load;
 mod overload;
 mod paying;
+mod random;
 mod scripted;
 mod stragglers;
 mod world;

@@ -12,6 +12,10 @@ pub enum Role {
     Dark,
     /// Sheds every batch.
     Busy,
+    /// Has just started, and cannot vote until it hears from its peers.
+    Joining,
+    /// Accepts one transfer of each run, and says that the sender has no more depth.
+    Shallow,
     /// Refuses about half of all runs, for invented reasons.
     Refuser,
     /// Says that every slot is settled.
@@ -94,6 +98,7 @@ impl Scripted {
         match request {
             _ if self.role == Role::Dark => None,
             Request::Vote(_) if self.role == Role::Busy => Some(Reply::Rejected(Rejection::Busy)),
+            Request::Vote(_) if self.role == Role::Joining => Some(Reply::Rejected(Rejection::NotReady)),
             Request::Vote(batch) => Some(self.vote(&batch)),
             Request::Certify(certificate) => self.settle(certificate).and(None),
             Request::Receipt(slot) => Some(self.receipt(slot)),
@@ -174,6 +179,7 @@ impl Scripted {
                         [Refusal::Settled, Refusal::Unopened, Refusal::Conflict(Box::new(batch.get(0)))];
                     Some((0, lies[usize::from(dice % 3)].clone()))
                 }
+                Role::Shallow if leaves.len() > 1 => Some((1, Refusal::TooDeep { depth: 1 })),
                 Role::Settler => Some((0, Refusal::Settled)),
                 Role::Nibbler if run % 4 == 3 => Some((0, Refusal::Unopened)),
                 _ => self.check(leaves.map(|leaf| batch.get(leaf))),

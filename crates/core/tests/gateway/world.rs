@@ -3,7 +3,11 @@
 use crate::scripted::{Role, Scripted, validator_key};
 use lantern_core::{Time, gateway::*};
 use lantern_protocol::{api::*, wire::*, *};
-use std::{collections::BTreeMap, ops::Range, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    sync::Arc,
+};
 
 enum Packet {
     Ask(usize, ValidatorId, Ask),
@@ -38,6 +42,8 @@ pub struct World {
     packets: BTreeMap<(Millis, usize), Packet>,
     sent: usize,
     submitted: BTreeMap<Slot, Millis>,
+    /// What each gateway's tickets have submitted, and have had no outcome for.
+    pub unanswered: BTreeSet<(usize, Ticket, Slot)>,
     /// Each verified receipt, and how long it took.
     pub confirmed: Vec<(Transfer, Millis)>,
     /// For each of those, how long its batch took.
@@ -87,6 +93,7 @@ impl World {
             packets: BTreeMap::new(),
             sent: 0,
             submitted: BTreeMap::new(),
+            unanswered: BTreeSet::new(),
             confirmed: Vec::new(),
             voting_times: Vec::new(),
             are_siblings_cut: false,
@@ -136,6 +143,7 @@ impl World {
     /// Submits as `client`, whose number is also its ticket.
     pub fn submit(&mut self, gateway: usize, client: Client, transfers: Vec<SignedTransfer>) {
         self.submitted.extend(transfers.iter().map(|signed| (signed.transfer.slot(), self.now)));
+        self.unanswered.extend(transfers.iter().map(|signed| (gateway, client, signed.transfer.slot())));
         let transfers = transfers.verified(&self.network).unwrap();
         self.input(gateway, Input::Submit { client, ticket: client, transfers });
     }
@@ -229,7 +237,10 @@ impl World {
         self.gateways[gateway].tick(self.time());
         while let Some(effect) = self.gateways[gateway].poll() {
             match effect {
-                Effect::Confirmed { bundle, .. } => {
+                Effect::Confirmed { ticket, bundle } => {
+                    for inclusion in &bundle.inclusions {
+                        self.unanswered.remove(&(gateway, ticket, inclusion.transfer.slot()));
+                    }
                     bundle.verify(&self.network).unwrap();
                     let timed =
                         |it: &Inclusion| (it.transfer, self.now - self.submitted[&it.transfer.slot()]);
@@ -242,7 +253,10 @@ impl World {
                 Effect::Tell { message, .. } => {
                     self.post(self.now + BETWEEN_GATEWAYS, Packet::Sibling(1 - gateway, message));
                 }
-                Effect::Unconfirmed { slots, failure, .. } => {
+                Effect::Unconfirmed { ticket, slots, failure } => {
+                    for slot in &slots {
+                        self.unanswered.remove(&(gateway, ticket, *slot));
+                    }
                     self.unconfirmed.extend(slots.into_iter().map(|slot| (slot, failure.clone())));
                 }
                 effect => {

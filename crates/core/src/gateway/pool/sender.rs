@@ -86,7 +86,9 @@ pub struct SentRun {
 pub struct Stall {
     pub since: Millis,
     shortfalls: u32,
+    /// The best reason known, and the sequence that it was given for.
     failure: Failure,
+    sequence: u64,
     /// Whose stalled transfers these count among, and how many.
     charged: Option<(Client, usize)>,
 }
@@ -161,12 +163,20 @@ impl Sender {
     pub fn stall(&mut self, context: &mut Context, shortfall: &Shortfall) -> Option<Failure> {
         let now = context.now;
         let verdict = &shortfall.verdict;
+        let sequence = shortfall.slot.sequence;
         let stall = self.stall.get_or_insert_with(|| {
-            Box::new(Stall { since: now, shortfalls: 0, failure: Code::Pending.into(), charged: None })
+            Box::new(Stall {
+                since: now,
+                shortfalls: 0,
+                failure: Code::Pending.into(),
+                sequence,
+                charged: None,
+            })
         });
         stall.shortfalls += 1;
-        if verdict.failure.code != Code::Pending {
+        if verdict.failure.code != Code::Pending || stall.sequence != sequence {
             stall.failure = verdict.failure.clone();
+            stall.sequence = sequence;
         }
         if verdict.failure.code == Code::MissingPredecessor {
             // So not everything below it is settled after all.
@@ -322,8 +332,11 @@ impl Schedule {
     /// Gives the sender the turn that `by` would get, if that is better than its own. Otherwise a client with
     /// a long line could delay anyone's transfer, by being the first to submit it.
     pub fn take_better_turn(&mut self, context: &mut Context, sender: &mut Sender, by: Submitter) {
-        let is_lighter = by.owner != sender.owner
-            && context.clients.held_by_weight(by.owner) < context.clients.held_by_weight(sender.owner) / 2;
+        // A client can have a long line and hold nothing, if it submits only copies.
+        let burden = |owner: Owner| {
+            (context.clients.held_by(owner.client) + self.queue.len_of(owner.client)) / owner.weight()
+        };
+        let is_lighter = by.owner != sender.owner && burden(by.owner) < burden(sender.owner) / 2;
         let is_away = matches!(sender.state, State::Away { .. });
         let is_from_sibling = context.siblings.holder(by.ticket).is_some();
         if !is_lighter && by.since >= sender.turn && !(is_away && is_from_sibling) {
@@ -343,8 +356,9 @@ impl Schedule {
             // That sibling takes us for the home, and may be the very one that we passed this sender to.
             sender.take_back(context);
             self.set_state(sender, State::Queued);
-        } else if is_away {
-            self.start_afresh(context, sender);
+        } else {
+            // Its home, if it has one, gives it the better turn on seeing any of its transfers again.
+            sender.pass_on(context, 0);
         }
     }
 
