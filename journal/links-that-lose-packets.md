@@ -16,7 +16,7 @@ control to the operator, and both choices were bad. An outside trace of `0a79fc8
    those: a batch, its vouch and its certificate rely on one link's order.
 3. **QUIC** (quinn), for gateways' links, on one stream. Its controller keeps a window of 2 MiB, and narrows it only when over 5% of a megabyte is lost.
 
-All three are in commit `HASH`, chosen by the variable `LANTERN_LINK`.
+All three are in commit `fe1e695`, chosen by the variable `LANTERN_LINK`.
 
 ## The runs
 
