@@ -18,6 +18,18 @@ All figures are simulated time, from `crates/sim/tests/traps/leftovers.rs`, with
 
 Three thousand crashes a second, with three of ten validators dark, were each finished within 2 s both before and after.
 
+## With real processes
+Ten validators at 15,000 transfers a second, with 100 reads a second, for 15 s. One run each, on 12 cores of a busy machine, before the gateway's flow control was replaced. Times are in ms.
+
+| | Honest p99 | A crashed sender's transfer, p99 | Reads, median and p99 |
+|---|---|---|---|
+| A fifth of all senders crash | 67 | 1,262 | 533 and 844 |
+| `--abuse direct`: 6,000 senders a second | 227 | 2,196 | 868 and 1,524 |
+| `--faulty 3:worst`, as it was then | 160 | 1,442 | 242 and 983 |
+
+We had first allowed 64 frozen accounts a turn, whatever the committee. Under `--abuse direct` many contests can still be won, and they then trickled in for minutes.
+The limit is now on the refusals that a turn draws, which gives ten validators 640.
+
 ## Why not finish what a read waits for at once?
 Nearly every lock that a read finds is still with its gateway. A busy merchant is read all the time, so each payment to it would be batched twice. So
 the read first waits for twice the usual time from vote to certificate, and at least 250 ms.
@@ -37,7 +49,9 @@ A Byzantine validator can hand over any transfer that it overhears, to any peer.
 | Hold every transfer for the settling time before issuing it | That delays each lock that only others hold, by a round trip or two |
 | When issuing, skip any account that was in a real batch within the settling time | Chosen. The old check was made on arrival, so a liar that beat the gateway passed it, and a liar could waive it by claiming a turn for all |
 
-A turn for all now waives the check only for a lock that is overdue at the validator on duty too. In the test, 22 needless batches became none.
+In the test, 22 needless batches became none. The liars then took to asking for real votes on what they overheard, which kept every stuck transfer in a recent batch. Only one
+turn in eleven had waived that check, so crashed senders' transfers took 3.5 s at p99. Now a lock that is overdue at the validator on duty is always tried, and those special turns are gone.
+The price is that a stuck transfer may be batched again while its first batch is still in flight.
 
 ## What we got wrong
 We first capped the *average* time to a certificate by the time since the last prompt one. Once honest traffic paused, the cap rose twice as fast as any lock aged.

@@ -22,14 +22,6 @@ const LINGER: Millis = 200;
 /// their gateways, and whatever is issued costs the slowest validator as much as a new payment.
 const MAX_SENDERS: usize = 1_024;
 
-/// An account that a holder has handed over.
-#[derive(Clone, Copy, Debug)]
-struct Handed {
-    sender: Address,
-    /// Whether to try it even if it is in a recent batch: it came in a turn for all, and is overdue here too.
-    is_insistent: bool,
-}
-
 /// A batch that this validator issued. Unlike a gateway, it answers nobody, so it need not count leaf by leaf.
 #[derive(Debug, Default)]
 struct Flight {
@@ -44,7 +36,7 @@ struct Flight {
 #[derive(Debug, Default)]
 pub(super) struct Duty {
     /// Whose transfers each holder has sent since the last batch.
-    senders: BTreeMap<ValidatorId, Vec<Handed>>,
+    senders: BTreeMap<ValidatorId, Vec<Address>>,
     issue_at: Millis,
     flights: BTreeMap<Header, Flight>,
     /// The contests that it has found since the last tick.
@@ -94,14 +86,8 @@ impl Validator {
     }
 
     pub(super) fn gather(&mut self, holder: ValidatorId, signed: &SignedBatch) {
-        let is_turn_for_all = Self::is_turn_for_all(signed);
         let senders = signed.batch.runs().map(|run| signed.batch.transfers()[run.start].sender);
-        let handed = senders.filter(|sender| self.locks.of(sender).is_some()).map(|sender| {
-            let overdue = self.finisher.overdue.through(&sender);
-            let is_overdue = overdue.is_some_and(|sequence| self.locks.has(Slot { sender, sequence }));
-            Handed { sender, is_insistent: is_turn_for_all && is_overdue }
-        });
-        let handed: Vec<_> = handed.collect();
+        let handed: Vec<_> = senders.filter(|sender| self.locks.of(sender).is_some()).collect();
 
         let duty = &mut self.finisher.duty;
         if duty.senders.values().all(Vec::is_empty) {
@@ -147,15 +133,11 @@ impl Validator {
         let nth_of_each =
             |at: usize| holders.iter().map(|holder| &lists[holder]).filter_map(move |list| list.get(at));
         let mut seen = BTreeSet::new();
-        let in_turn = (0..longest)
-            .flat_map(nth_of_each)
-            .filter(|handed| handed.is_insistent || self.is_rested(&handed.sender))
-            .map(|handed| &handed.sender)
-            .filter(|sender| seen.insert(*sender));
+        let in_turn = (0..longest).flat_map(nth_of_each).filter(|sender| seen.insert(*sender));
 
         let most = self.ration(MAX_SENDERS);
         let (mut uncontested, mut frozen) = (Vec::new(), Vec::new());
-        for sender in in_turn.filter(|sender| self.locks.of(sender).is_some()) {
+        for sender in in_turn.filter(|sender| self.is_worth_trying(sender)) {
             if self.is_frozen(sender) { &mut frozen } else { &mut uncontested }.push(sender);
             if uncontested.len() >= most {
                 break;

@@ -32,8 +32,6 @@ const PROMPT: Millis = *PATIENCE.start() / 2;
 /// The wait between the first few tries. It then doubles, up to a limit.
 const RETRY: Millis = 500;
 const PROMPT_TRIES: u32 = 3;
-/// One turn in this many takes every lock, or batches that a liar never certifies could put one off for ever.
-const TURNS_FOR_ALL: u64 = 11;
 const MAX_RETRY: Millis = 8_000;
 const MAX_RETRY_FROZEN: Millis = 600_000;
 
@@ -78,16 +76,6 @@ impl Finisher {
         // The oldest lock of a backlog has twice the mean age, and may be a turn older by now.
         let by_locks = 3 * mean_age.min(now - self.prompt_at) + TURN;
         self.settling_time = by_locks.max(2 * self.round_trip()).min(*PATIENCE.end());
-    }
-
-    /// Makes a wait that would pass over a turn for all end at one. Otherwise the tries could miss them all.
-    fn aim(&self, wait: Millis) -> Millis {
-        let until = |turn: u64| (turn.next_multiple_of(TURNS_FOR_ALL) - self.turn) * TURN;
-        if wait > TURNS_FOR_ALL * TURN {
-            until(self.turn + wait / TURN)
-        } else {
-            wait.min(until(self.turn + 1))
-        }
     }
 
     fn wait(&self, tries: u32) -> Millis {
@@ -221,7 +209,7 @@ impl Validator {
         let stuck: Vec<_> = self.finishable_locks(&sender).take(PER_TURN).collect();
         let next_line = if is_frozen || stuck.is_empty() { Line::Hopeless } else { line.min(Line::Usual) };
         let backoff = self.finisher.wait(self.finisher.overdue.tries(&sender));
-        let wait = self.finisher.aim(backoff.min(if is_frozen { MAX_RETRY_FROZEN } else { MAX_RETRY }));
+        let wait = backoff.min(if is_frozen { MAX_RETRY_FROZEN } else { MAX_RETRY });
 
         // Half a turn early, so that a wait of two turns does not become three.
         let now = self.now.steady;
@@ -241,18 +229,22 @@ impl Validator {
         }
     }
 
-    /// Whether a holder handed `signed` over in a turn for all. That is by its own clock, which aimed at that turn.
-    pub(super) fn is_turn_for_all(signed: &SignedBatch) -> bool {
-        (signed.batch.header().issued / TURN).is_multiple_of(TURNS_FOR_ALL)
-    }
+    /// Whether, on duty, to batch an account that a holder has handed over. No holder is believed that it is stuck. A
+    /// Byzantine one could have every live transfer batched twice, and honest ones each back off by themselves, so that
+    /// a hundred of them would still fill every turn.
+    ///
+    /// So an account is left alone while it is in a batch that may yet be certified. But anyone can keep putting a
+    /// transfer in batches that never are. That gives us its lock too, so we wait only until that is overdue here.
+    pub(super) fn is_worth_trying(&self, sender: &Address) -> bool {
+        let Some(locked) = self.locks.of(sender) else { return false };
+        let overdue = &self.finisher.overdue;
 
-    /// Whether the account has locks, and they are in no batch that may yet be certified. No holder is believed about
-    /// that. A Byzantine one could have every live transfer batched twice, and honest ones back off each by itself,
-    /// so that a hundred of them would still fill every turn.
-    pub(super) fn is_rested(&self, sender: &Address) -> bool {
-        let backoff = self.finisher.wait(self.finisher.overdue.tries(sender)).min(MAX_RETRY);
-        let rest = self.finisher.settling_time.max(backoff / 2);
-        self.locks.of(sender).is_some_and(|locked| self.now.steady >= locked.tried_at + rest)
+        let backoff = self.finisher.wait(overdue.tries(sender)).min(MAX_RETRY);
+        let is_rested = self.now.steady >= locked.tried_at + self.finisher.settling_time.max(backoff / 2);
+        let is_overdue = overdue
+            .through(sender)
+            .is_some_and(|sequence| self.locks.has(Slot { sender: *sender, sequence }));
+        is_rested || (is_overdue && !self.is_frozen(sender))
     }
 
     /// Draws what follows from locks that were adopted, or that have since come to the front.

@@ -192,3 +192,20 @@ fn a_byzantine_holder_cannot_have_transfers_that_are_under_way_batched_again() {
     let batches: u64 = HONEST.iter().map(|&validator| cluster.count(validator, Event::Finished)).sum();
     assert_eq!(batches, 0);
 }
+
+#[test]
+fn a_byzantine_validator_that_keeps_asking_for_votes_on_a_transfer_does_not_put_off_its_finishing() {
+    for delay in (0..3_000).step_by(500) {
+        let mut cluster = cluster_of(4, 0);
+        cluster.crash(LIAR);
+        cluster.run(2_000 + delay);
+
+        let payment = cluster.founding.transfer(ALICE, 0, SHOP, 7);
+        let began = cluster.now();
+        while cluster.account(0, SHOP).balance == BALANCE {
+            assert!(cluster.now() < began + 1_300, "begun after {delay} ms, it is still stuck");
+            cluster.tell(LIAR, HONEST.iter().copied(), Request::Vote(cluster.batch(&[payment])));
+            cluster.run(50);
+        }
+    }
+}
