@@ -100,3 +100,6 @@ Real processes found this too, under `--chaos 48611`. A checkpoint was made whil
 killed. A start indexed only what it replayed, so 1,635 payments that had settled never got their receipts. We had written that limit down, thinking of a checkpoint
 as old. It can be seconds old, and the wallets that most need a lookup are those whose gateway died with the validators. The simulator could not see it, since its wallets
 take an expired receipt from an archive. A start now also reads up to 512 MiB of the log for its receipts.
+
+Seed 1259 left a validator joining for good, while validators could reach a gateway but not each other. The gateway offered to relay only when it *resent* a batch
+to one that had said "not ready", and in that run no such resend came. It now offers as soon as it hears that answer.

@@ -24,8 +24,8 @@ fn hoarders_break_no_promise_and_leave_only_what_they_paid_for() {
 #[test]
 fn every_seed_that_ever_failed_passes() {
     for seed in [
-        254, 732, 1678, 3049, 3540, 3899, 4071, 5244, 6494, 6707, 7787, 7910, 8591, 8812, 9708, 14513, 35842,
-        40973, 42977, 63039,
+        254, 732, 1259, 1678, 3049, 3540, 3899, 4071, 5244, 6494, 6707, 7787, 7910, 8591, 8812, 9708, 14513,
+        35842, 40973, 42977, 63039,
     ] {
         assert_eq!(simulate(seed, Options::default()).violations, [""; 0], "seed {seed}");
     }
