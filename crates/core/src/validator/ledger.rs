@@ -40,7 +40,7 @@ impl Rows {
 }
 
 /// A dense list and an index into it take two thirds of the memory of one table of accounts.
-#[derive(Clone, Debug)]
+#[derive(Debug)]
 struct Shard {
     accounts: Pages,
     index: Index,
@@ -48,30 +48,52 @@ struct Shard {
 
 /// A list that grows without moving. Shards fill at the same pace, so if each moved to a larger block, none
 /// would fit in a block that another had left, and the allocator would keep gigabytes of them.
-#[derive(Clone, Debug, Default)]
-struct Pages(Vec<Vec<Account>>);
+///
+/// Finding a page is a cache miss of its own. So the accounts that were expected at the start share one large page.
+#[derive(Debug)]
+struct Pages {
+    /// It never grows beyond its capacity, and is full before there is any other.
+    first: Vec<Account>,
+    later: Vec<Vec<Account>>,
+}
 
 impl Pages {
     const SIZE: usize = 512;
 
-    fn get(&self, at: usize) -> &Account {
-        &self.0[at / Self::SIZE][at % Self::SIZE]
+    fn new(expected: usize) -> Self {
+        // The allocator rounds odd sizes up by as much as a quarter, and with huge pages all of that is resident.
+        let whole_pages = expected / Self::SIZE * Self::SIZE;
+        Self { first: Vec::with_capacity(whole_pages), later: Vec::new() }
     }
 
-    fn at_row(&self, Row(at): Row) -> Option<&Account> {
-        self.0.get(at as usize / Self::SIZE)?.get(at as usize % Self::SIZE)
+    fn iter(&self) -> impl Iterator<Item = &[Account]> {
+        std::iter::once(&self.first).chain(&self.later).map(Vec::as_slice)
     }
 
-    fn get_mut(&mut self, at: usize) -> &mut Account {
-        &mut self.0[at / Self::SIZE][at % Self::SIZE]
+    fn get(&self, at: usize) -> Option<&Account> {
+        match at.checked_sub(self.first.len()) {
+            None => Some(&self.first[at]),
+            Some(at) => self.later.get(at / Self::SIZE)?.get(at % Self::SIZE),
+        }
+    }
+
+    fn get_mut(&mut self, at: usize) -> Option<&mut Account> {
+        match at.checked_sub(self.first.len()) {
+            None => Some(&mut self.first[at]),
+            Some(at) => self.later.get_mut(at / Self::SIZE)?.get_mut(at % Self::SIZE),
+        }
     }
 
     fn push(&mut self, account: Account) {
-        if self.0.last().is_none_or(|page| page.len() == Self::SIZE) {
-            // The first page starts small, so that a small ledger is small.
-            self.0.push(Vec::with_capacity(if self.0.is_empty() { 1 } else { Self::SIZE }));
+        if self.first.len() < self.first.capacity() {
+            return self.first.push(account);
         }
-        self.0.last_mut().expect("there is a page with room").push(account);
+
+        if self.later.last().is_none_or(|page| page.len() == Self::SIZE) {
+            // The first of these starts small, so that a small ledger is small.
+            self.later.push(Vec::with_capacity(if self.later.is_empty() { 1 } else { Self::SIZE }));
+        }
+        self.later.last_mut().expect("there is a page with room").push(account);
     }
 }
 
@@ -95,8 +117,8 @@ pub(super) enum Applied {
 impl Ledger {
     /// An empty ledger, with room for about `accounts`.
     pub fn new(hasher: Hasher, accounts: u64) -> Self {
-        let room = accounts as usize / SHARDS * 33 / 32;
-        let shard = |_| Shard { accounts: Pages::default(), index: Index::new(room) };
+        let expected = accounts as usize / SHARDS;
+        let shard = |_| Shard { accounts: Pages::new(expected), index: Index::new(expected * 33 / 32) };
         Self { hasher, shards: (0..SHARDS).map(shard).collect(), accounts: 0, transfers: 0 }
     }
 
@@ -112,7 +134,7 @@ impl Ledger {
 
     /// The accounts of one shard, a page at a time.
     pub fn shard(&self, shard: usize) -> impl Iterator<Item = &[Account]> {
-        self.shards[shard].accounts.0.iter().map(Vec::as_slice)
+        self.shards[shard].accounts.iter()
     }
 
     /// A copy of the shards from `start` on, until it has `accounts` or all. Also returns where it stopped.
@@ -132,7 +154,7 @@ impl Ledger {
 
     /// The same as [`Self::get`], and quicker if `row` is right.
     pub fn get_at(&self, address: &Address, row: Row) -> Option<&Account> {
-        self.find(address, row).map(|at| self.shards[shard_of(address)].accounts.get(at))
+        self.shards[shard_of(address)].accounts.get(self.find(address, row)?)
     }
 
     /// The account's next sequence.
@@ -160,8 +182,9 @@ impl Ledger {
     /// Brings accounts into the processor's cache, with their misses overlapping as in [`Self::locate`].
     pub fn warm<'a>(&self, wanted: impl Iterator<Item = (&'a Address, Row)>) {
         let mut accounts: Vec<&Account> = Vec::with_capacity(2 * WARM);
-        wanted
-            .for_each(|(address, row)| accounts.extend(self.shards[shard_of(address)].accounts.at_row(row)));
+        wanted.for_each(|(address, Row(at))| {
+            accounts.extend(self.shards[shard_of(address)].accounts.get(at as usize))
+        });
 
         // An account may lie across two cache lines.
         black_box(
@@ -174,7 +197,7 @@ impl Ledger {
         let Shard { accounts, index } = &mut self.shards[shard_of(&account.address)];
         if index.is_full() {
             *index = Index::new(index.len() + 1);
-            accounts.0.iter().flatten().for_each(|it| index.push(self.hasher.hash_one(it.address)));
+            accounts.iter().flatten().for_each(|it| index.push(self.hasher.hash_one(it.address)));
         }
         index.push(self.hasher.hash_one(account.address));
         accounts.push(account);
@@ -209,15 +232,17 @@ impl Ledger {
     }
 
     fn get_mut(&mut self, address: &Address, row: Row) -> Option<&mut Account> {
-        self.find(address, row).map(|at| self.shards[shard_of(address)].accounts.get_mut(at))
+        let at = self.find(address, row)?;
+        self.shards[shard_of(address)].accounts.get_mut(at)
     }
 
-    fn find(&self, address: &Address, row: Row) -> Option<usize> {
+    fn find(&self, address: &Address, Row(probable): Row) -> Option<usize> {
         let Shard { accounts, index } = &self.shards[shard_of(address)];
-        if accounts.at_row(row).is_some_and(|account| account.address == *address) {
-            return Some(row.0 as usize);
+        let is_at = |at: usize| accounts.get(at).is_some_and(|account| account.address == *address);
+        if is_at(probable as usize) {
+            return Some(probable as usize);
         }
-        index.places(self.hasher.hash_one(address)).find(|&at| accounts.get(at).address == *address)
+        index.places(self.hasher.hash_one(address)).find(|&at| is_at(at))
     }
 }
 
@@ -242,5 +267,21 @@ fn a_wrong_row_changes_no_outcome() {
 
         let balance = |number| ledger.get_at(&address(number), sender).map(|account| account.balance);
         assert_eq!([0, 1, 2, 3, 4].map(balance), [Some(2), Some(14), Some(10), Some(4), None]);
+    }
+}
+
+#[test]
+fn pages_keep_their_order_however_many_accounts_were_expected() {
+    const COUNT: usize = 3 * Pages::SIZE;
+    for expected in [0, 1, Pages::SIZE + 1, COUNT, COUNT + 1] {
+        let mut pages = Pages::new(expected);
+        (0..COUNT as u64).for_each(|next| pages.push(Account { next, ..Account::default() }));
+
+        assert!(pages.iter().flatten().map(|account| account.next).eq(0..COUNT as u64));
+        for at in 0..=COUNT {
+            let next = (at < COUNT).then_some(at as u64);
+            assert_eq!(pages.get(at).map(|account| account.next), next);
+            assert_eq!(pages.get_mut(at).map(|account| account.next), next);
+        }
     }
 }
