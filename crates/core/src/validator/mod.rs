@@ -47,6 +47,7 @@ mod restore;
 mod settle;
 mod sift;
 mod source;
+mod stakes;
 mod turns;
 mod vote;
 mod waits;
@@ -93,6 +94,7 @@ pub struct Validator {
     queue_ms: Millis,
 
     ledger: ledger::Ledger,
+    stake_addresses: stakes::StakeAddresses,
     locks: locks::Locks,
     forgotten: forgotten::Forgotten,
     parked: parked::Parked,

@@ -17,6 +17,7 @@ use super::{
     post::Post,
     record::read_batch,
     settle::Learnt,
+    stakes::StakeAddresses,
 };
 use crate::Time;
 use lantern_protocol::{
@@ -79,6 +80,7 @@ impl Restore {
             key,
             now: Time::default(),
             ledger: Ledger::new(hasher.clone(), state.accounts),
+            stake_addresses: StakeAddresses::new(hasher.clone()),
             locks: Locks::new(hasher.clone()),
             forgotten: Default::default(),
             parked: Parked::new(hasher.clone(), network.size(), parked_bytes),

@@ -120,7 +120,7 @@ impl Validator {
 
     /// Accepts all of `run`, or says how much of it, and why no more.
     fn check_run(
-        &self,
+        &mut self,
         run: &[Transfer],
         rows: &[Rows],
         next: u64,
@@ -129,9 +129,14 @@ impl Validator {
         if run[0].sequence > next {
             return Err((0, Refusal::Gap { next }));
         }
+        // Nearly every run is short enough to need no stake.
+        let depth = if run.len() <= BASE_DEPTH.into() {
+            BASE_DEPTH
+        } else {
+            let stake_address = self.stake_addresses.of(&run[0].sender);
+            self.depth_bought_by(&stake_address)
+        };
         let locked = self.locks.of(&run[0].sender);
-        // Finding the stake costs a few microseconds, and nearly every run is short enough to need none.
-        let depth = if run.len() <= BASE_DEPTH.into() { BASE_DEPTH } else { self.depth(&run[0].sender) };
 
         run.iter().enumerate().try_for_each(|(offset, transfer)| {
             let lock = locked.and_then(|locked| locked.get(transfer.sequence));
@@ -151,7 +156,11 @@ impl Validator {
 
     /// The longest run of `sender`'s that a vote may cover, by the stake that has settled here.
     pub(super) fn depth(&self, sender: &Address) -> u16 {
-        let stake = self.ledger.get(&sender.stake_address()).map_or(0, |stake| stake.balance);
+        self.depth_bought_by(&sender.stake_address())
+    }
+
+    fn depth_bought_by(&self, stake_address: &Address) -> u16 {
+        let stake = self.ledger.get(stake_address).map_or(0, |stake| stake.balance);
         self.network.parameters().depth(stake)
     }
 
