@@ -37,7 +37,7 @@ const MAX_FOR_A_SENDER: usize = 4 * MAX_RUN;
 pub enum Unpooled {
     /// This other transfer has its slot.
     Rival(Box<SignedTransfer>),
-    /// Its slot is said to be settled, and a later transfer of the sender is waiting.
+    /// Its slot is settled, and a later transfer of the sender is waiting.
     Replayed,
     Crowded,
 }
@@ -132,7 +132,7 @@ impl Pool {
             return Err(Unpooled::Crowded);
         }
 
-        sender.transfers.insert(index, Pooled::new(signed, by, context.now));
+        sender.transfers.insert(index, Box::new(Pooled::new(signed, by, context.now)));
         context.clients.hold(by.owner.client);
 
         // A run that is out for votes keeps its places, even if this should have led it. Otherwise a sender that
@@ -157,7 +157,7 @@ impl Pool {
     ) -> Option<Pooled> {
         let sender = self.senders.get_mut(&slot.sender)?;
         let index = sender.find(slot.sequence).ok().filter(|index| is_wanted(&sender.transfers[*index]))?;
-        let pooled = sender.transfers.remove(index)?;
+        let pooled = *sender.transfers.remove(index)?;
         context.clients.release(pooled.client, is_confirmed);
         if index > 0 {
             if sender.sent.is_some_and(|run| run.end == slot.sequence + 1) {
@@ -250,22 +250,24 @@ impl Pool {
         }
     }
 
-    /// Takes the runs for a batch, which the caller must send as `round`.
+    /// Takes the runs for a batch, which the caller must send as `round`. Also returns the slots to look up, for
+    /// those senders whose runs may be replays.
     pub fn next_batch(
         &mut self,
         context: &mut Context,
         round: AskId,
         mut allowance: Allowance,
-    ) -> Vec<SignedTransfer> {
+    ) -> (Vec<SignedTransfer>, Vec<Slot>) {
         let now = context.now;
+        let mut to_look_up = Vec::new();
         let mut batch = Vec::with_capacity(self.schedule.queue.len().min(allowance.transfers));
         while batch.len() < allowance.transfers
             && let Some(address) = self.schedule.queue.next(allowance.window)
         {
             let sender = self.senders.get_mut(&address).expect("a queued sender is in the pool");
             // Anyone can add a replay to a sender, or move it to their own line. Neither gets it refused.
-            let is_in_debt = |pooled: &Pooled| context.clients.is_in_debt(now, pooled.client);
-            if sender.stall.is_none() && sender.transfers.iter().all(is_in_debt) {
+            let is_in_debt = |client| context.clients.is_in_debt(now, client);
+            if sender.stall.is_none() && sender.transfers.iter().all(|pooled| is_in_debt(pooled.client)) {
                 self.let_go(context, address, &Code::Overloaded.into());
                 continue;
             }
@@ -289,8 +291,9 @@ impl Pool {
             sender.sent = Some(SentRun { round, end: first + length as u64, length, at: now });
             self.schedule.set_places(context, sender, Places { count: length, is_stuck: false });
             batch.extend(sender.transfers.iter().take(length).map(|pooled| pooled.signed));
+            to_look_up.extend(sender.end_of_replays());
         }
-        batch
+        (batch, to_look_up)
     }
 
     /// The sender's run is a straggler in `round`, and takes so many places in the window if that is its latest.
@@ -337,18 +340,22 @@ impl Pool {
     }
 
     /// The sender's first slot is said to be settled. Returns the slots to ask receipts for.
-    pub fn maybe_settled(&mut self, context: &mut Context, address: Address) -> Vec<Slot> {
-        let Some(sender) = self.senders.get_mut(&address) else { return Vec::new() };
-        let replays = sender.find_replays();
-        if replays.is_empty() {
-            return sender.slots_to_look_up();
-        }
+    pub fn maybe_settled(&mut self, address: Address) -> Vec<Slot> {
+        self.senders.get_mut(&address).map(Sender::slots_to_look_up).unwrap_or_default()
+    }
 
-        for slot in replays {
+    /// A lookup has shown that `settled` is, and so are the sender's earlier slots. Anyone can replay those, and
+    /// each would go ahead of its new transfer. So this drops other clients' replays, and keeps more from coming.
+    pub fn drop_replays(&mut self, context: &mut Context, settled: Slot) {
+        let Some(sender) = self.senders.get_mut(&settled.sender) else { return };
+        sender.floor = sender.floor.max(settled.sequence + 1);
+
+        let earlier = sender.transfers.iter().take_while(|pooled| pooled.sequence() < settled.sequence);
+        let replays = earlier.filter(|pooled| pooled.client != sender.last_client());
+        for slot in replays.map(|pooled| pooled.signed.transfer.slot()).collect::<Vec<_>>() {
             let pooled = self.take(context, slot, false, |_| true).expect("it was just found");
             pooled.tickets().for_each(|ticket| context.unconfirm(ticket, slot, &Code::Pending.into()));
         }
-        Vec::new()
     }
 
     fn let_go(&mut self, context: &mut Context, address: Address, failure: &Failure) {

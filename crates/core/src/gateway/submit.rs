@@ -249,7 +249,11 @@ impl Submit {
             repeat_after: self.window.round_trip() / 3,
         };
         let id = context.next_id();
-        let transfers = self.pool.next_batch(context, id, allowance);
+        let (transfers, to_look_up) = self.pool.next_batch(context, id, allowance);
+        for slot in to_look_up {
+            // With no room to ask now, the sender's next run asks again.
+            let _ = self.lookups.ask(slot, Asker::Pool { insists: false }, &[]);
+        }
         if self.pool.queue().len() == 0 {
             self.emptied = context.now;
         }
@@ -370,7 +374,7 @@ impl Submit {
             let is_explained = verdict.is_agreed && verdict.failure.code != Code::Conflict;
             if stalled_for.is_some() && !verdict.settled.is_empty() && !is_explained {
                 let insists = verdict.settled.len() > context.network.faults();
-                for slot in self.pool.maybe_settled(context, slot.sender) {
+                for slot in self.pool.maybe_settled(slot.sender) {
                     // With no room to ask now, the next shortfall asks again.
                     let _ = self.lookups.ask(slot, Asker::Pool { insists }, &verdict.settled);
                 }
@@ -388,11 +392,12 @@ impl Submit {
             self.evidence.compare(context, receipt);
         }
 
-        if matches!(found.result, Ok(_) | Err(Code::ReceiptExpired))
-            && let Some(pooled) = self.pool.take(context, found.slot, true, |_| true)
-        {
-            let otherwise = Code::Conflict.into();
-            pooled.tickets().for_each(|ticket| found.tell(context, ticket, &pooled.signed, &otherwise));
+        if matches!(found.result, Ok(_) | Err(Code::ReceiptExpired)) {
+            self.pool.drop_replays(context, found.slot);
+            if let Some(pooled) = self.pool.take(context, found.slot, true, |_| true) {
+                let otherwise = Code::Conflict.into();
+                pooled.tickets().for_each(|ticket| found.tell(context, ticket, &pooled.signed, &otherwise));
+            }
         }
         found.tell_askers(context);
     }

@@ -338,3 +338,40 @@ fn a_transfer_is_not_refused_for_the_reason_that_its_successor_was() {
     world.run(10_000);
     assert_eq!(world.codes()[0], Code::Pending, "the first transfer of all has no predecessor");
 }
+
+#[test]
+fn replays_that_keep_coming_do_not_hold_up_a_new_transfer_whether_or_not_they_get_votes() {
+    for (remembers, spacing) in [(true, 2), (true, 1), (false, 2), (false, 1)] {
+        let mut world = World::new(4, 100);
+        let old: Vec<_> = (0..400).map(|sequence| world.transfer(1, sequence, 2, 1)).collect();
+        world.submit(0, 1, old.clone());
+        world.run(500);
+        for validator in &mut world.validators {
+            validator.remembers = remembers;
+            validator.depth = 16;
+        }
+
+        let replays: Vec<_> = old.into_iter().step_by(spacing).collect();
+        world.submit(0, 2, replays.clone());
+        world.run(1);
+        world.submit(0, 1, vec![world.transfer(1, 400, 2, 2)]);
+        for _ in 0..100 {
+            world.submit(0, 2, replays[..40].to_vec());
+            world.run(10);
+        }
+        assert_eq!(waits_of(&world, 2).len(), 1, "within a second: {remembers}, {spacing}");
+    }
+}
+
+#[test]
+fn a_wallet_that_changes_its_address_in_the_middle_of_a_run_loses_nothing() {
+    let mut world = World::new(4, 20);
+    world.cast(0..1, Role::Settler);
+    world.validators.iter_mut().for_each(|validator| validator.depth = 16);
+    for client in [1, 0, 2] {
+        let lot = (100 * client..100 * (client + 1)).map(|sequence| world.transfer(1, sequence, 2, 1));
+        world.submit(0, client, lot.collect());
+    }
+    world.run(2_000);
+    assert_eq!((world.confirmed.len(), world.codes()), (300, vec![]));
+}

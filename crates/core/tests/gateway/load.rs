@@ -5,11 +5,7 @@ use crate::{
     world::{World, wallet},
 };
 use lantern_core::gateway::Settings;
-use lantern_protocol::{
-    Millis, Reference, SignedBatch, SignedTransfer, Transfer,
-    api::Code,
-    wire::{Ask, Reply, Request},
-};
+use lantern_protocol::{Millis, Reference, SignedBatch, SignedTransfer, Transfer, api::Code, wire::Request};
 use std::{collections::BTreeMap, ops::Range};
 
 pub fn pay(world: &World, senders: Range<u64>, amount: u64) -> Vec<SignedTransfer> {
@@ -203,28 +199,18 @@ fn a_liar_that_refuses_runs_adds_no_work_to_a_stall() {
 
 /// Counts what is sent, since the meter leaves out a batch that goes again.
 #[test]
-fn in_a_stall_only_the_liar_that_refused_is_sent_a_transfer_twice() {
+fn in_a_stall_no_validator_is_sent_a_transfer_twice() {
     for liar in [Role::Refuser, Role::Nibbler] {
         let world = stall_beside(liar);
         let mut sent = BTreeMap::<_, [usize; 4]>::new();
-        let mut twin = Scripted::new(world.network.clone(), 0);
-        twin.role = liar;
         for (to, request) in world.requests() {
             let Request::Vote(SignedBatch { batch, .. }) = request else { continue };
-            let Some(Reply::Vote { vote, .. }) = twin.answer(Ask { id: 0, request: request.clone() }) else {
-                panic!("the liar votes");
-            };
-            let is_repeat = sent.contains_key(&batch.transfers()[0].slot());
-            assert!(!is_repeat || !vote.shortfalls.is_empty(), "only what it refused goes again");
-            assert!(!is_repeat || sent.len() > 3 * 1_700, "nothing goes again before the stall");
             for transfer in batch.transfers() {
                 to.iter().for_each(|&it| sent.entry(transfer.slot()).or_default()[usize::from(it)] += 1);
             }
         }
-        println!("{liar:?} was sent {}", sent.values().map(|times| times[0]).sum::<usize>());
         assert_eq!(sent.len(), world.confirmed.len());
-        // The first round is at 350 ms, and the age doubles three more times before 4.5 s.
-        assert!(sent.values().all(|times| matches!(times, [1..=5, 1, 1, 1])));
+        assert!(sent.values().all(|times| *times == [1; 4]));
     }
 }
 

@@ -95,8 +95,9 @@ pub struct Stall {
 
 pub struct Sender {
     pub address: Address,
-    /// In order of sequence, and never empty.
-    pub transfers: VecDeque<Pooled>,
+    /// In order of sequence, and never empty. They are boxed because a client can add and withdraw them in the
+    /// middle, which moves thousands of the rest.
+    pub transfers: VecDeque<Box<Pooled>>,
     /// In whose line it queues, and from what time.
     pub owner: Owner,
     pub turn: Millis,
@@ -108,7 +109,7 @@ pub struct Sender {
     /// The longest run that validators are thought to accept from it.
     pub depth: usize,
     pub stall: Option<Box<Stall>>,
-    /// Transfers below this sequence are taken for replays, and are not pooled.
+    /// Slots below this sequence are known to be settled, and their transfers are not pooled.
     pub floor: u64,
     /// How often its run has begun with a slot that was said to be settled.
     settled_runs: u32,
@@ -134,7 +135,7 @@ impl Sender {
     }
 
     pub fn find(&self, sequence: u64) -> Result<usize, usize> {
-        self.transfers.binary_search_by_key(&sequence, Pooled::sequence)
+        self.transfers.binary_search_by_key(&sequence, |pooled| pooled.sequence())
     }
 
     /// Whether the transfer at `sequence` is out for votes, or with a sibling.
@@ -178,10 +179,6 @@ impl Sender {
             stall.failure = verdict.failure.clone();
             stall.sequence = sequence;
         }
-        if verdict.failure.code == Code::MissingPredecessor {
-            // So not everything below it is settled after all.
-            self.floor = 0;
-        }
 
         if verdict.is_blamed && stall.charged.is_none() {
             let client = self.transfers[0].client;
@@ -219,19 +216,17 @@ impl Sender {
         self.transfers.iter().take(reach).map(|pooled| pooled.signed.transfer.slot()).collect()
     }
 
-    /// Anyone can replay a sender's old transfers, and each would go ahead of its new one. So once its first
-    /// slot is said to be settled, this finds what other clients put ahead of the transfer that has waited
-    /// longest, and keeps them from doing so again.
-    pub fn find_replays(&mut self) -> Vec<Slot> {
-        let oldest = self.transfers.iter().min_by_key(|pooled| pooled.arrived).expect("it is never empty");
-        let ahead = self.transfers.iter().take_while(|pooled| pooled.sequence() < oldest.sequence());
-        let replays = ahead.filter(|pooled| pooled.client != oldest.client);
-        let replays: Vec<_> = replays.map(|pooled| pooled.signed.transfer.slot()).collect();
+    /// Who submitted its last transfer. That is most likely the sender's own wallet, since anyone can replay an
+    /// old transfer, but only the sender can sign a later one.
+    pub fn last_client(&self) -> Client {
+        self.transfers.back().expect("it is never empty").client
+    }
 
-        if !replays.is_empty() {
-            self.floor = oldest.sequence();
-        }
-        replays
+    /// If other clients' transfers are ahead of all that the last client submitted, the slot just before those.
+    /// If that is settled, the ones ahead are replays.
+    pub fn end_of_replays(&self) -> Option<Slot> {
+        let own = self.transfers.iter().position(|pooled| pooled.client == self.last_client())?;
+        (own > 0).then(|| Slot { sender: self.address, sequence: self.transfers[own].sequence() - 1 })
     }
 
     /// Sends the transfer at `index` after those that are with a sibling. Once the backlog is over, a later
