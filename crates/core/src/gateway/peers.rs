@@ -33,7 +33,6 @@ struct Peer {
     /// When the latest poll that it answered was sent.
     polled: Millis,
     vote_time: Option<Millis>,
-    voted: Option<Millis>,
     /// How long its latest vote took, until its next status says how much of that was its queue.
     last_vote_time: Option<Millis>,
     /// How long its votes took apart from its queue, at each of the last few polls.
@@ -96,11 +95,9 @@ impl Peers {
         self.peer(validator).is_reachable(now)
     }
 
-    /// How long the slowest validator takes to vote, less the time that it says was spent in its queue.
-    pub fn network_delay(&self, now: Millis) -> Millis {
-        let voters =
-            self.peers.iter().filter(|peer| peer.voted.is_some_and(|voted| now < voted + SILENT_AFTER));
-        voters.filter_map(|peer| peer.delays.iter().copied().min()).max().unwrap_or(0)
+    /// How long it takes to vote, less the time that it says was spent in its queue.
+    pub fn delay(&self, validator: ValidatorId) -> Millis {
+        self.peer(validator).delays.iter().copied().min().unwrap_or(0)
     }
 
     /// Notes that it is being sent the batch that was `issued` then once more. As in Karn's algorithm, its vote
@@ -144,7 +141,7 @@ impl Peers {
         peer.heard = Some(now);
         match reply {
             Reply::Vote { header, .. } => {
-                (peer.voted, peer.mistimed) = (Some(now), None);
+                peer.mistimed = None;
                 let sample = wall.saturating_sub(header.issued).min(60_000);
                 peer.vote_time = Some(peer.vote_time.map_or(sample, |old| (3 * old + sample + 2) / 4));
                 if header.issued > peer.resent {

@@ -18,10 +18,10 @@ use super::{
     verdict::Verdict,
 };
 use lantern_protocol::{
-    Millis, SignedBatch, Slot, ValidatorId,
+    Certificate, Millis, SignedBatch, Slot, ValidatorId,
     wire::{Rejection, Reply, Request},
 };
-use std::ops::Range;
+use std::{collections::BTreeMap, ops::Range};
 
 /// Votes count for this long. Validators keep a batch a little longer, for its certificate.
 pub const LIFETIME: Millis = 10_000;
@@ -77,6 +77,10 @@ pub struct Round {
     /// How many of the open runs are waiting.
     waiting: usize,
     awaited: Vec<Awaited>,
+    /// How long each vote took to come.
+    vote_times: BTreeMap<ValidatorId, Millis>,
+    /// How long its receipts would have taken if validators had no queues.
+    pub network_delay: Millis,
     /// When a quorum had replied.
     quorum_at: Option<Millis>,
     /// When it last gave receipts.
@@ -106,6 +110,8 @@ impl Round {
             waiting: tally.runs().len(),
             tally,
             awaited: context.network.validators().map(awaited).collect(),
+            vote_times: BTreeMap::new(),
+            network_delay: 0,
             quorum_at: None,
             receipts_at: None,
             has_news: false,
@@ -136,6 +142,7 @@ impl Round {
             && header == self.batch.batch.header()
             && vote.voter == from
         {
+            self.vote_times.insert(from, context.now - self.issued);
             self.tally.add(vote, refusals);
             if !self.is_vouched {
                 let awaited = self.awaited.iter().map(|awaited| awaited.validator);
@@ -183,6 +190,16 @@ impl Round {
             self.waiting = self.open.iter().filter(|run| run.is_waiting).count();
         }
         Some(gained)
+    }
+
+    /// Notes the delay of the slowest voter in a `certificate` for its receipts.
+    ///
+    /// A Byzantine validator can claim any delay. So only the votes that receipts needed count, and none for longer
+    /// than it took in this round.
+    pub fn time_network(&mut self, context: &Context, certificate: &Certificate) {
+        let delay = |voter| context.peers.delay(voter).min(self.vote_times[&voter]);
+        let delays = certificate.votes.iter().map(|vote| delay(vote.voter));
+        self.network_delay = delays.fold(self.network_delay, Millis::max);
     }
 
     /// How many of its runs are stragglers, as of the last count.

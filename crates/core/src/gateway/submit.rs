@@ -186,8 +186,11 @@ impl Submit {
         }
 
         // The pace follows the rate, which is low in a backlog on a slow network. Batches would then get
-        // smaller just when their fixed costs can least be borne.
-        let least = if self.has_backlog(context) { context.batch_interval() } else { 0 };
+        // smaller just when their fixed costs can least be borne. They would also stay small, since each one that
+        // ends frees only its own places.
+        let in_a_backlog =
+            context.batch_interval().max(context.settings.queueing_ms / BATCHES_IN_A_WINDOW as Millis);
+        let least = if self.has_backlog(context) { in_a_backlog } else { 0 };
         Some(self.pace.due_after(least))
     }
 
@@ -302,7 +305,13 @@ impl Submit {
         self.rounds = rounds;
     }
 
-    fn give_receipts(&mut self, context: &mut Context, round: &Round, gained: &[usize]) {
+    fn give_receipts(&mut self, context: &mut Context, round: &mut Round, gained: &[usize]) {
+        if gained.is_empty() {
+            return;
+        }
+        let certificate = round.tally.certificate(gained.iter().copied());
+        round.time_network(context, &certificate);
+
         let batch = &round.batch.batch;
         let prover = LazyCell::new(|| Prover::new(batch));
         for &leaf in gained {
@@ -325,7 +334,6 @@ impl Submit {
 
         // Ahead of the receipts, so that whoever spends on seeing one finds the money there.
         round.certify(context);
-        let certificate = round.tally.certificate(gained.iter().copied());
         for (ticket, inclusions) in owed {
             let bundle = Bundle { inclusions, certificate: certificate.clone() };
             context.effects.push_back(Effect::Confirmed { ticket, bundle });
@@ -353,9 +361,8 @@ impl Submit {
     }
 
     fn measure(&mut self, context: &Context, round: &Round) {
-        let now = context.now;
         let took = round.receipts_at.map_or(0, |last| last - round.issued);
-        self.window.measure(now, round.covered(), took, context.peers.network_delay(now));
+        self.window.measure(context.now, round.covered(), took, round.network_delay);
     }
 
     /// Returns runs that fell short to the pool, and follows up what validators said of them.

@@ -6,8 +6,9 @@
 //! takes about one span however heavy the load. Nobody has to configure the network's capacity.
 //!
 //! Only receipts widen the window, and they need a quorum, so Byzantine validators cannot open it by replying
-//! quickly. They can overstate the network's delay, but only up to [`LONGEST_SPAN`], and that costs latency
-//! only while there is a backlog. They cannot understate it, since the slowest validator's delay is used.
+//! quickly. The network's delay is that of the slowest validator whose vote a receipt needed, so they cannot
+//! understate it. To overstate it they must cast useful votes, ahead of an honest validator's. Even then the span stops
+//! at [`LONGEST_SPAN`], and that costs latency only while there is a backlog.
 
 use lantern_protocol::Millis;
 use std::collections::VecDeque;
@@ -57,7 +58,7 @@ impl Window {
 
     /// Notes that a batch has ended with so many `receipts`, the last of which `took` so long. They count only
     /// then, or Byzantine validators could open the window by covering most of each batch at once.
-    /// `network_delay` is how long a vote takes when it meets no queue.
+    /// `network_delay` is how long they would have taken with no queue.
     pub fn measure(&mut self, now: Millis, receipts: usize, took: Millis, network_delay: Millis) {
         self.receipts.push_back((now, receipts));
         while self.receipts.pop_front_if(|(time, _)| *time + LONGEST_SPAN < now).is_some() {}

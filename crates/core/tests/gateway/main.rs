@@ -10,5 +10,6 @@ mod overload;
 mod paying;
 mod random;
 mod scripted;
+mod span;
 mod stragglers;
 mod world;
