@@ -2,8 +2,9 @@
 
 use crate::{
     answers::Room,
+    debts::Stopwatch,
     disk::Storage,
-    fair::{Closed, Lane},
+    fair::{Class, Closed, Lane},
     hub::{Hub, Work},
     jobs::Jobs,
     pruner::Pruner,
@@ -111,6 +112,10 @@ impl Driver<'_> {
         let began = Instant::now();
         let queue = self.hub.headway.queue(began);
         self.hub.metrics.queue.set(queue.as_secs_f64());
+        self.hub.debts.repay(began, queue, |peer| {
+            self.hub.unverified.hold(Class::Peer, peer, false);
+            self.jobs.release(peer);
+        });
         self.handle(Lane::OWN, Input::Queue(queue.as_millis() as u64))?;
         self.handle(Lane::OWN, Input::Tick)?;
         let now = Instant::now();
@@ -123,6 +128,7 @@ impl Driver<'_> {
 
     fn handle(&mut self, lane: Lane, input: Input) -> ControlFlow<Ending> {
         let started = Instant::now();
+        let stopwatch = Stopwatch::start(lane);
         self.machine.handle(self.hub.now(), input);
         *self.hub.rejects_batches.lock() = self.machine.validator().rejects_batches();
         while let Some(effect) = self.machine.poll() {
@@ -130,6 +136,7 @@ impl Driver<'_> {
         }
         let took = started.elapsed();
         self.hub.verified.charge(lane, took);
+        self.hub.debts.charge(stopwatch, &self.hub.unverified);
         self.hub.ration(&self.hub.verified, lane, STRANGERS_SHARE * took);
         self.hub.metrics.worked("rules", lane.class, took);
         self.hub.metrics.step.observe(took.as_secs_f64());

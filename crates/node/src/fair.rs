@@ -15,7 +15,7 @@ use std::{
 
 /// How many idle children a branch remembers the debts of, by its depth: classes, a class's sources, and a source's
 /// connections. The product is what strangers with many addresses can make a queue hold.
-const REMEMBERED: [usize; 3] = [4, 4096, 16];
+const REMEMBERED: [usize; 3] = [5, 4096, 16];
 
 /// Strangers may save up this much rest, so that one who asks seldom never waits.
 const SAVED_REST: Duration = Duration::from_millis(50);
@@ -29,19 +29,22 @@ pub(crate) enum Class {
     Own,
     /// A gateway that the operator listed.
     Gateway,
-    /// Another validator.
+    /// Another validator, asking.
     Peer,
+    /// Another validator, answering.
+    Callee,
     /// Anyone else.
     Stranger,
 }
 
 impl Class {
-    /// What its time costs. When all are busy, gateways get 4/7 of it, peers 2/7 and strangers 1/7.
+    /// What its time costs. When all are busy, gateways get 4/9 of it, peers and callees 2/9 each, and
+    /// strangers 1/9.
     fn price(self) -> u128 {
         match self {
             Self::Own => 0,
             Self::Gateway => 1,
-            Self::Peer => 2,
+            Self::Peer | Self::Callee => 2,
             Self::Stranger => 4,
         }
     }
@@ -50,7 +53,7 @@ impl Class {
         match self {
             Self::Own => "own",
             Self::Gateway => "gateway",
-            Self::Peer => "peer",
+            Self::Peer | Self::Callee => "peer",
             Self::Stranger => "stranger",
         }
     }

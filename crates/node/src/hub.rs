@@ -5,6 +5,7 @@ use crate::{
     answers::Room,
     budgets::Budgets,
     callers::Callers,
+    debts::Debts,
     fair::{Class, FairQueue, Lane},
     headway::{Ahead, Headway},
     metrics::Metrics,
@@ -49,6 +50,7 @@ pub(crate) struct Hub {
     pub verified: FairQueue<Work>,
     pub headway: Arc<Headway>,
     pub budgets: Budgets,
+    pub debts: Debts,
     pub callers: Callers,
     pub metrics: Metrics,
     /// What the rules last said of themselves, and when. Nothing while the ledger loads.
@@ -68,6 +70,7 @@ impl Hub {
             unverified,
             verified: FairQueue::new(),
             budgets: Budgets::new(&config, &network),
+            debts: Debts::new(&network),
             callers: Callers::default(),
             last_listed_batch: Mutex::default(),
             metrics: Metrics::new(&network),

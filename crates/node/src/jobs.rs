@@ -8,6 +8,7 @@ use crate::{
     answers::Room,
     budgets::Payer,
     callers::Connected,
+    debts::Stopwatch,
     disk::Storage,
     fair::{Class, FairQueue, Lane},
     hub::{Work, give_way, spawn},
@@ -90,16 +91,17 @@ impl Jobs {
         let Some(connected) = hub.callers.get(connection) else { return };
         let (lane, payer) = match job.relayed_for() {
             Some(author) => connected.bill_for_letter(hub, author),
-            // No honest validator asks this, so one that does takes its turn among the strangers.
-            None if connected.lane.class == Class::Peer && job.is_for_a_client() => {
-                (Lane { class: Class::Stranger, ..connected.lane }, connected.payer.clone())
-            }
             None => (connected.lane, connected.payer.clone()),
         };
 
         // It takes over the room that its request had, which the rules are about to give back.
         let grant = payer.traffic.charge(payer.identity, job.lookup_bytes());
         connected.lookups.send(Lookup { job, lane, payer, _grant: grant, queue: self.lookups.clone() }).ok();
+    }
+
+    /// Serves `peer` again, which was held for its debt.
+    pub fn release(&self, peer: u64) {
+        self.lookups.hold(Class::Peer, peer, false);
     }
 
     /// Drops the lookups that wait, and sees the other jobs through.
@@ -152,11 +154,13 @@ fn look_up(lookups: &FairQueue<Ready>, storage: &Storage) {
         }
 
         let (started, lane) = (Instant::now(), lookup.lane);
+        let stopwatch = Stopwatch::start(lane);
         let done = lookup.job.run(&hub.network, storage);
         room.grant.resize(done.answer_bytes());
 
         let took = started.elapsed();
         lookups.charge(lane, took.saturating_sub(LOOKUP_ESTIMATE));
+        hub.debts.charge(stopwatch, lookups);
         hub.ration(lookups, lane, STRANGERS_SHARE * took);
         hub.metrics.worked("lookup", lane.class, took);
         hub.verified.push(lane, Duration::ZERO, Work::Found(storage.load, lane, done, room));

@@ -15,6 +15,7 @@ mod answers;
 mod budgets;
 mod callers;
 mod config;
+mod debts;
 mod disk;
 mod drive;
 mod fair;

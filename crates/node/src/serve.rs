@@ -91,7 +91,7 @@ async fn in_time<T>(step: impl Future<Output = Result<T, Error>>) -> Result<T, E
 
 /// Keeps a link to `peer`, on which this validator asks.
 pub(crate) fn dial(hub: Arc<Hub>, peer: ValidatorId, dialer: Dialer) -> Link {
-    let lane = Lane { class: Class::Peer, source: peer.into(), connection: u64::MAX };
+    let lane = Lane { class: Class::Callee, source: peer.into(), connection: u64::MAX };
     let inlet = Inlet::new(lane, Origin::Callee(peer));
     let (mut up, mut warned) = (false, false);
     Link::spawn(dialer, LinkLimits::default(), move |event| match event {

@@ -9,6 +9,7 @@
 
 use crate::{
     callers::Connected,
+    debts::Stopwatch,
     fair::{Class, FairQueue, Lane},
     hub::{Hub, Work, give_way},
 };
@@ -236,7 +237,11 @@ pub(crate) fn run(hub: &Hub) {
     give_way(5);
     while let Ok(Some(message)) = hub.unverified.pop(None) {
         let (inlet, lane, number) = (message.inlet.clone(), message.lane, message.number);
-        match (number, verify(hub, message)) {
+        let stopwatch = Stopwatch::start(lane);
+        let outcome = verify(hub, message);
+        hub.debts.charge(stopwatch, &hub.unverified);
+
+        match (number, outcome) {
             (Some(number), outcome) => inlet.finish(number, outcome, &hub.verified),
             (None, Some(work)) => hub.verified.push(lane, Duration::ZERO, work),
             (None, None) => {}
@@ -296,7 +301,8 @@ fn verify(hub: &Hub, Unverified { inlet, lane, arrived, bytes, grant, .. }: Unve
             let is_writers_fault = is_writers_fault(&bytes, &hub.network);
             let culprit = if is_writers_fault { lane } else { inlet.lane };
             // Ever more rarely, so that a liar cannot fill the journal.
-            if hub.metrics.invalid(culprit.class).is_power_of_two() && culprit.class == Class::Peer {
+            let is_validator = matches!(culprit.class, Class::Peer | Class::Callee);
+            if hub.metrics.invalid(culprit.class).is_power_of_two() && is_validator {
                 tracing::warn!(peer = culprit.source, %invalid, "a peer sent an invalid message");
             }
 

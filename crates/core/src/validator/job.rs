@@ -103,11 +103,6 @@ impl Job {
         to.letter.map(|(author, _)| author)
     }
 
-    /// Whether it is a lookup of a kind that validators never ask of each other.
-    pub fn is_for_a_client(&self) -> bool {
-        matches!(&self.0, Work::Lookup(_, lookup) if !matches!(lookup, Lookup::Entries(_) | Lookup::Blob(_)))
-    }
-
     /// If it is a lookup: the memory that it holds while it waits, beyond its own size.
     pub fn lookup_bytes(&self) -> usize {
         match &self.0 {
