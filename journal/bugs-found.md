@@ -87,6 +87,10 @@ arrived, and was reported to readers *before* that index. A reader exactly at th
 on while the base was being written. Both of a merchant's sources installed, and it missed payments in silence. The gap is now
 placed where the new ledger takes over, and a reader at that very index is told.
 
+## A joining validator was never offered a relay
+
+Seed 3540, after the gateway's flow control was rewritten. [The cause and the fix](attacking-the-queue.md).
+
 ## A list of undecided transfers could come too soon
 
 `examine` found this on real processes, in one of 1,200 withheld receipts. A read said that something was undecided, and the list that

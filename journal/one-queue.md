@@ -58,7 +58,7 @@ of its 48,000 payments confirmed. This is the same trap that the old "hindrance"
 - **A gateway with no quorum holds its transfers.** It used to let them go after 2 s, which is where the order was lost.
 - **Siblings need no shared secret.** Each announces a random salt, and a sender's home is the sibling whose salt gives it the highest hash.
 - **What is passed stays in the pool,** marked as away. Repeats are then recognised in one place, and taking it back is a change of state.
-- **A sender's depth is learned from what a quorum covered,** not from the depths that validators name. A run that goes through whole may be an eighth longer next time.
+- **A sender's depth is learned from what a quorum covered,** once `f + 1` say that the run was too deep, and not from the depths that they name. A run that goes through whole may be an eighth longer next time.
 
 ## What it cost
 

@@ -301,6 +301,11 @@ may take 30 s, a fault that cannot be injected fails the run, and so does a stor
 - The script stopped, with no verdict, if it passed 60 GiB of memory, and wrote `statuses.jsonl`. The lab does neither.
 - `FAULTS=late` and `none`, which the script called experiments, have no file.
 
+**Checked by a reviewer who did not write the change,** by reading the old scripts beside the files, and not by running either. As strict. The seeds, rates, spans, budgets, sites and
+all twenty faults' times and victims agree, and so do the gateways that each load prefers. The checker is told of no fault whenever there is a timetable, so no wipe is
+softened into a kill and no outage excuses a wait. Two differences were not listed. The gateways of a scenario are siblings, which is part of the system under test: `--operators`
+separates them. And a small run compares ledgers account by account, where the scripts used a fingerprint, which is stricter.
+
 ## The lab's defaults changed, and its fault tests keep the old ones
 Wallets now retry as the SDKs do, and the reserve is above zero. `every_promise_holds_in_chaos`, both tests in `pressure.rs`, `it_fetches_what_it_missed_...`
 and `the_examining_clients_...` name the old values where those apply, so their loads are unchanged. `all_five_acts_...` and `machines_that_share_nothing_...` keep the
@@ -308,6 +313,9 @@ impatient wallets, and now run under the reserve, as do the other tests with a t
 `--copies` and its unit test are gone with `?copy`. A cut now goes through the new relay, which holds 2 MiB where the old proxy held 64 KiB. A backup is copied in the
 background, and the validator starts again when that is done. The impatient wallets' waits are unchanged, and their timers go off in the same order, but a turn of the load's loop now takes in news for 5 ms at most.
 Every run now also fails if a validator that lost data never recovered.
+
+**Checked by the same reviewer.** As strict. In `crates/lab/tests` no old test's rate, span, seed or assertion was loosened, and each that this section names passes the old values.
+The two that now run under the reserve have a slightly different load, and the same assertions.
 
 ## A spent disk budget no longer ends the process
 | Old test | New test | Why it is as strict |
@@ -345,6 +353,28 @@ and "p99 within a second" had to be asked of something else: of the time that it
 | `an_honest_refuser_is_asked_again_alone…`, `a_refuser_that_insists…`, `a_liar_that_refuses_much…` | They assert which runs are batched again, and not who is appealed to. | The limits on time are the same. Validators check 8 transfers again at most, where one used to check 41. |
 | `a_second_vote_takes_back_nothing…` | The test sends the second vote itself, since the gateway no longer asks for one. | It is the same vote, and the nine receipts must still verify. |
 | `at_full_load_a_large_committee_gets_a_batch…` | A quorum votes. Before, 67 of 100 were dark. | It tests the pace, which a full window now stops. The assertions are the same. |
+
+**Checked by a reviewer who did not write the change.** Loads, liars and round trips are unchanged in every row. Three rows are weaker, and the design forces it.
+
+| Row | Verdict |
+|---|---|
+| `at_three_times_capacity_it_refuses…` | **Weaker, by design.** Its assertions hold only with a queue of 4,400, and no longer with the default settings. The new test beside it is as strict for everyone but the client that overloads. |
+| `overload_beside`, `a_hidden_overload…` | **Weaker, by design.** The overloading client's own wait has no limit now, and its backlog is withdrawn before recovery is timed. Goodput and validators' queues are held as before, and the limit on other wallets is new. `copies_at_two_siblings…` times a backlog that nobody withdraws. |
+| `without_a_quorum_of_links…` | **Weaker, by design.** The sender was told at 2 s, and is now told at 30 s. The status at 2.1 s only repeats the links that the test took down. What is asserted of the outage's end is new. |
+| `stall_beside` | As strict. Only the sign that the stall was noticed differs. |
+| `slow_and_dark…`, `a_client_that_feigns…` | As strict for honest clients. The feigning client is now only delayed, which is the design. |
+| `a_batch_that_is_lost…` | Stricter: the same time, and one batch in place of two. |
+| The three on refusers | As strict in time. In the first and third, the validators that had accepted a refused run now check it again, where they were spared. In the second, the liar is no longer sent the batch again either. |
+| `a_second_vote…`, `at_full_load…` | As strict. The first has the same 3 s in all. |
+
+No changed test was missing from the table. One that had not changed had become looser than it needs to be, and is below.
+
+## No validator is sent a transfer twice in a stall
+By the change's own writer. Not yet checked by anyone else.
+
+| Old test | New test | Why it is as strict |
+|---|---|---|
+| `in_a_stall_only_the_liar_that_refused_is_sent_a_transfer_twice` | `in_a_stall_no_validator_is_sent_a_transfer_twice` | It had not failed. It still let the liar be sent a transfer five times, for appeals that no longer exist. The stall and the liars are the same, and everyone must now be sent each transfer exactly once, which implies the two assertions that went. |
 
 ## A payment that settles through a later one's receipt now has its own
 [The reasons](attacking-the-new-receipts.md). Not yet checked by anyone else.
