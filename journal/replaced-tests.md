@@ -370,17 +370,23 @@ and "p99 within a second" had to be asked of something else: of the time that it
 No changed test was missing from the table. One that had not changed had become looser than it needs to be, and is below.
 
 ## No validator is sent a transfer twice in a stall
-By the change's own writer. Not yet checked by anyone else.
+By the change's own writer.
 
 | Old test | New test | Why it is as strict |
 |---|---|---|
 | `in_a_stall_only_the_liar_that_refused_is_sent_a_transfer_twice` | `in_a_stall_no_validator_is_sent_a_transfer_twice` | It had not failed. It still let the liar be sent a transfer five times, for appeals that no longer exist. The stall and the liars are the same, and everyone must now be sent each transfer exactly once, which implies the two assertions that went. |
 
+**Checked by a reviewer who did not write the change,** by reading the difference. Stricter. The stall, the liars and the count of confirmed transfers are the same. The two assertions that went
+could fail only on a batch that was sent again, and any such batch now fails the test. The check that the liar answers each batch with a vote went too, but it tested only the test's own liar.
+
 ## A payment that settles through a later one's receipt now has its own
-[The reasons](attacking-the-new-receipts.md). Not yet checked by anyone else.
+[The reasons](attacking-the-new-receipts.md).
 
 | Old test | New test | Why it is as strict |
 |---|---|---|
 | `regressions::a_payment_that_settled_without_a_receipt_is_a_gap_in_its_recipients_feed` | `…_settled_through_a_later_ones_receipt_is_in_its_recipients_feed` | The scene is the same. It demanded a gap in place of the receipt, and now demands the receipt and no gap |
 | The tests and the simulator's check that read a page's `incomplete` | The same names | They read `unlisted`, which is above zero where that was set. Two now check the amount too |
 | protocol `the_longest_run_is_written_and_held_once` | The same name | The last receipt alone is longer by one path. The limit on the whole bundle is unchanged |
+
+**Checked by a reviewer who did not write the change,** by reading the difference. The first is stricter: in the same scene it demands the payment, where it accepted a gap. The second is stricter too, since the
+simulator now excuses only a transfer within the stated amount, and two traps demand that amount exactly. The third still demands an exact size, which grew by just the new field.
