@@ -23,6 +23,7 @@ mod peers;
 mod pool;
 mod queue;
 mod reads;
+mod recent;
 mod relay;
 mod round;
 mod siblings;

@@ -13,6 +13,7 @@ use super::{
     lookups::{Asker, Found, Lookups},
     pace::Pace,
     pool::{Allowance, Pool, Submitter, Unpooled},
+    recent::Recent,
     relay,
     round::{Round, Shortfall},
     siblings::{SiblingId, SiblingMessage, Siblings},
@@ -53,6 +54,7 @@ const LOOKUP_COST: u64 = 5;
 pub struct Submit {
     pool: Pool,
     rounds: BTreeMap<AskId, Round>,
+    recent: Recent,
     pub lookups: Lookups,
     evidence: Evidence,
     pace: Pace,
@@ -68,6 +70,7 @@ impl Submit {
         Self {
             pool: Pool::new(context),
             rounds: BTreeMap::new(),
+            recent: Recent::new(context),
             lookups: Lookups::default(),
             evidence: Evidence::default(),
             pace: Pace::new(context.batch_interval(), FULL_RATE),
@@ -78,15 +81,15 @@ impl Submit {
     }
 
     pub fn is_busy(&self) -> bool {
-        !self.pool.is_empty() || !self.rounds.is_empty() || self.lookups.is_busy()
+        !self.pool.is_empty() || !self.rounds.is_empty() || self.recent.is_busy() || self.lookups.is_busy()
     }
 
     pub fn window(&self) -> usize {
         self.window.size()
     }
 
-    /// Takes out of `transfers` those that need no signature check: the ones that are in the pool already,
-    /// and the ones that there is no room for. Returns the slots of the latter.
+    /// Takes out of `transfers` those that need no signature check: the ones that are in the pool already or have just
+    /// left it, and the ones that there is no room for. Returns the slots of the latter.
     pub fn admit(
         &mut self,
         context: &mut Context,
@@ -94,6 +97,7 @@ impl Submit {
         checking: Checking,
         transfers: &mut Vec<SignedTransfer>,
     ) -> Vec<Slot> {
+        transfers.retain(|signed| !self.recent.answer(by.ticket, &signed.transfer));
         transfers.retain(|signed| !matches!(self.pool.join(context, by, signed), Some(Ok(()))));
 
         let room = context.clients.room(context.now, by.owner, context.settings.max_queue, checking);
@@ -110,6 +114,10 @@ impl Submit {
             context.clients.room(context.now, by.owner, context.settings.max_queue, Checking::default());
         self.arrived += transfers.len().min(room);
         for (index, signed) in transfers.iter().enumerate() {
+            if self.recent.answer(by.ticket, &signed.transfer) {
+                continue;
+            }
+
             let pooled = if index < room {
                 self.pool.insert(context, by, *signed)
             } else {
@@ -200,6 +208,7 @@ impl Submit {
         }
 
         self.follow_rounds(context);
+        self.recent.tick(context);
         for found in self.lookups.tick(context, self.window.round_trip()) {
             self.resolve(context, found);
         }
@@ -337,6 +346,11 @@ impl Submit {
         for (ticket, inclusions) in owed {
             let bundle = Bundle { inclusions, certificate: certificate.clone() };
             context.effects.push_back(Effect::Confirmed { ticket, bundle });
+        }
+
+        if context.siblings.is_backlog(context.now) {
+            let inclusions = gained.iter().map(|&leaf| prover.inclusion(leaf)).collect();
+            self.recent.keep(context.now, Bundle { inclusions, certificate });
         }
     }
 

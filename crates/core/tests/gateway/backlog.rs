@@ -7,7 +7,10 @@ use crate::{
 };
 use lantern_core::gateway::{Input, Settings};
 use lantern_protocol::{Millis, ValidatorId, api::Code, wire::Request};
-use std::{collections::BTreeSet, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 /// Two gateways of one operator, 75 ms apart, before validators that take 2,500 transfers a second.
 fn siblings() -> World {
@@ -374,4 +377,28 @@ fn a_wallet_that_changes_its_address_in_the_middle_of_a_run_loses_nothing() {
     }
     world.run(2_000);
     assert_eq!((world.confirmed.len(), world.codes()), (300, vec![]));
+}
+
+/// Each wallet's copy crosses its receipt on the way, as happens when a backlog's waits are near a wallet's patience.
+#[test]
+fn in_a_backlog_a_copy_that_just_missed_its_receipt_is_not_voted_on_again() {
+    let mut world = siblings();
+    let transfers = pay(&world, 0..30_000, 1);
+    let by_slot: BTreeMap<_, _> = transfers.iter().map(|signed| (signed.transfer.slot(), *signed)).collect();
+    world.submit(0, 1, transfers);
+    world.run(4_000);
+
+    let mut copied = BTreeSet::new();
+    for _ in 0..40 {
+        let before = world.confirmed.len();
+        world.run(100);
+        let slots = world.confirmed[before..].iter().map(|(transfer, _)| transfer.slot());
+        let copies: Vec<_> = slots.filter(|slot| copied.insert(*slot)).map(|slot| by_slot[&slot]).collect();
+        world.submit(1, 2, copies);
+    }
+    world.run(12_000);
+
+    assert!(copied.len() >= 9_000);
+    assert_eq!((world.confirmed.len(), world.codes()), (30_000 + copied.len(), vec![]));
+    assert_eq!(batched(&world), 30_000);
 }
