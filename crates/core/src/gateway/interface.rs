@@ -30,7 +30,7 @@ pub struct Settings {
     /// validator, since a certificate costs more in a larger committee.
     pub batch_interval_ms: Option<Millis>,
     /// In a backlog, how long batches wait in validators' queues. Less keeps light clients and reads quicker,
-    /// and more keeps uneven validators busier.
+    /// and more keeps uneven validators busier. On a near network they wait less, down to half of this.
     pub queueing_ms: Millis,
     /// The most transfers that the gateway holds. One client of the usual weight can have half of them.
     pub max_queue: usize,

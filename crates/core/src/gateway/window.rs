@@ -30,7 +30,7 @@ const FIRST_ROUND_TRIP: Millis = 250;
 
 pub struct Window {
     size: usize,
-    /// How long batches may wait in validators' queues.
+    /// How long batches may wait in validators' queues, on a wide-area network.
     queueing: Millis,
     /// When receipts came, and how many, oldest first.
     receipts: VecDeque<(Millis, usize)>,
@@ -63,7 +63,9 @@ impl Window {
         self.receipts.push_back((now, receipts));
         while self.receipts.pop_front_if(|(time, _)| *time + LONGEST_SPAN < now).is_some() {}
 
-        let span = (network_delay + self.queueing).min(LONGEST_SPAN);
+        // Validators' queues must cover the jitter in the delay, and a near network has less of it.
+        let queueing = self.queueing.min(self.queueing / 2 + network_delay);
+        let span = (network_delay + queueing).min(LONGEST_SPAN);
         let recent = self.receipts.iter().rev().take_while(|(time, _)| time + span >= now);
         let measured = PROBE + recent.map(|(_, count)| count).sum::<usize>();
 

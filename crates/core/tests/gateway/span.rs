@@ -41,3 +41,13 @@ fn a_backlog_is_sent_in_few_batches() {
     let batches = world.gateways[0].meter().batches - before.1;
     assert!(confirmed >= 9_000 && batches <= 4 * 40, "{confirmed} in {batches} batches");
 }
+
+/// A busy sender's transfer waits for the run before it, so it takes up to two spans. That must stay well under a second.
+#[test]
+fn on_a_near_network_a_backlog_adds_less_to_each_batch() {
+    let mut world = World::new(4, 20);
+    world.cost_us = 100;
+    share(&mut world, 1, 20_000, 4_000);
+    let steady = overload(&mut world, 1, 20_000, 2_000);
+    assert!(steady.confirmed >= 19_000 && steady.voting_p99 <= 330, "{steady:?}");
+}
