@@ -140,9 +140,25 @@ impl Lookups {
         }
     }
 
-    pub fn tick(&mut self, context: &mut Context, round_trip: Millis) -> Vec<Found> {
+    /// Advances the lookups, and returns those that have ended. One that only the pool asked for is dropped once the
+    /// pool no longer `needs` it: in a backlog they queue, and each would then cost validators a batch's hashes.
+    pub fn tick(
+        &mut self,
+        context: &mut Context,
+        round_trip: Millis,
+        needs: impl Fn(Slot) -> bool,
+    ) -> Vec<Found> {
+        let is_moot = |slot, wanted: &Wanted| {
+            wanted.askers.iter().all(|asker| matches!(asker, Asker::Pool { .. })) && !needs(slot)
+        };
+
         let mut found = Vec::new();
         self.open.retain(|&id, lookup| {
+            if lookup.receipt.is_none() && is_moot(lookup.slot, &self.wanted[&lookup.slot]) {
+                self.wanted.remove(&lookup.slot);
+                return false;
+            }
+
             let patience = (100 + 2 * round_trip).min(GIVE_UP_AFTER / 4);
             let Some(result) = lookup.advance(context, id, &self.wanted[&lookup.slot], patience) else {
                 return true;
@@ -157,6 +173,11 @@ impl Lookups {
         while self.open.len() < MAX_OPEN
             && let Some(slot) = self.waiting.pop_front()
         {
+            if is_moot(slot, &self.wanted[&slot]) {
+                self.wanted.remove(&slot);
+                continue;
+            }
+
             let hints = self.wanted[&slot].hints.clone();
             let likely = if hints.is_empty() { context.peers.prompt(context.now) } else { hints };
             let asked = draw(context, likely, FEW);

@@ -201,6 +201,11 @@ impl Pool {
         self.take(context, slot, false, |_| true);
     }
 
+    /// Whether it holds a transfer at `slot`, or an earlier one of that sender's.
+    pub fn holds_any_through(&self, slot: Slot) -> bool {
+        self.senders.get(&slot.sender).is_some_and(|sender| sender.transfers[0].sequence() <= slot.sequence)
+    }
+
     /// The sibling that has the sender's transfers, if one has.
     pub fn home(&self, sender: &Address) -> Option<SiblingId> {
         match self.senders.get(sender)?.state {

@@ -209,7 +209,9 @@ impl Submit {
 
         self.follow_rounds(context);
         self.recent.tick(context);
-        for found in self.lookups.tick(context, self.window.round_trip()) {
+        for found in
+            self.lookups.tick(context, self.window.round_trip(), |slot| self.pool.holds_any_through(slot))
+        {
             self.resolve(context, found);
         }
 

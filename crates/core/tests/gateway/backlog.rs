@@ -402,3 +402,23 @@ fn in_a_backlog_a_copy_that_just_missed_its_receipt_is_not_voted_on_again() {
     assert_eq!((world.confirmed.len(), world.codes()), (30_000 + copied.len(), vec![]));
     assert_eq!(batched(&world), 30_000);
 }
+
+/// A sender whose transfers came by two connections looks like one that is being replayed, so a receipt is asked for.
+/// Once that has settled it costs a validator a whole batch's hashes.
+#[test]
+fn receipts_are_not_looked_up_for_transfers_that_have_been_confirmed_meanwhile() {
+    let mut world = World::new(4, 100);
+    world.cast(0..1, Role::Dark);
+    set_links(&mut world, 0..1, 0..2, false);
+    for sequence in 0..2 {
+        let transfers = (0..2_000).map(|sender| world.transfer(sender, sequence, 9_999, 1)).collect();
+        world.submit(0, 1 + sequence, transfers);
+    }
+    set_links(&mut world, 0..1, 1..2, true);
+    world.run(500);
+    assert_eq!(world.confirmed.len(), 4_000);
+
+    world.effects.clear();
+    world.run(3_000);
+    assert_eq!(world.requests().filter(|(_, request)| matches!(request, Request::Receipt(_))).count(), 0);
+}
