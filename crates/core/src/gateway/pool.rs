@@ -62,7 +62,8 @@ pub struct Allowance {
 }
 
 pub struct Pool {
-    senders: HashMap<Address, Sender, ahash::RandomState>,
+    /// Boxed, because nothing is batched while the table grows, and in a backlog it would move 50 MB.
+    senders: HashMap<Address, Box<Sender>, ahash::RandomState>,
     schedule: Schedule,
     /// The turns that senders keep, and until when.
     kept_turns: HashMap<Address, (Millis, Millis), ahash::RandomState>,
@@ -122,7 +123,7 @@ impl Pool {
         let Slot { sender: address, sequence } = signed.transfer.slot();
         let sender = self.senders.entry(address).or_insert_with(|| {
             let turn = self.kept_turns.remove(&address).map_or(by.since, |(turn, _)| turn.min(by.since));
-            Sender::new(address, by.owner, turn, context.now)
+            Box::new(Sender::new(address, by.owner, turn, context.now))
         });
         let index = sender.find(sequence).expect_err("nothing has its slot");
         if sequence < sender.floor {
@@ -303,7 +304,7 @@ impl Pool {
 
     /// The sender's run is a straggler in `round`, and takes so many places in the window if that is its latest.
     pub fn straggles(&mut self, context: &Context, round: AskId, sender: &Address, count: usize) {
-        let is_latest = |sender: &&mut Sender| sender.sent.is_some_and(|run| run.round == round);
+        let is_latest = |sender: &&mut Box<Sender>| sender.sent.is_some_and(|run| run.round == round);
         if let Some(sender) = self.senders.get_mut(sender).filter(is_latest) {
             self.schedule.set_places(context, sender, Places { count, is_stuck: true });
         }
@@ -346,7 +347,7 @@ impl Pool {
 
     /// The sender's first slot is said to be settled. Returns the slots to ask receipts for.
     pub fn maybe_settled(&mut self, address: Address) -> Vec<Slot> {
-        self.senders.get_mut(&address).map(Sender::slots_to_look_up).unwrap_or_default()
+        self.senders.get_mut(&address).map(|sender| sender.slots_to_look_up()).unwrap_or_default()
     }
 
     /// A lookup has shown that `settled` is, and so are the sender's earlier slots. Anyone can replay those, and
