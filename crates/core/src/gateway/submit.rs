@@ -260,7 +260,8 @@ impl Submit {
             window: self.window(),
             transfers: self.full_batch(),
             repeats: if context.siblings.is_backlog(context.now) { 0 } else { 64 + self.arrived / 10 },
-            repeat_after: self.window.round_trip() / 3,
+            // A repeat saves time on the network, but only adds to validators' queues.
+            repeat_after: (self.window.round_trip() / 3).max(self.window.time_queued()),
         };
         let id = context.next_id();
         let (transfers, to_look_up) = self.pool.next_batch(context, id, allowance);

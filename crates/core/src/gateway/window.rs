@@ -35,11 +35,13 @@ pub struct Window {
     /// When receipts came, and how many, oldest first.
     receipts: VecDeque<(Millis, usize)>,
     round_trip: Option<Millis>,
+    /// The network's delay for the latest batch that had receipts.
+    network_delay: Option<Millis>,
 }
 
 impl Window {
     pub fn new(queueing: Millis) -> Self {
-        Self { size: FIRST_SIZE, queueing, receipts: VecDeque::new(), round_trip: None }
+        Self { size: FIRST_SIZE, queueing, receipts: VecDeque::new(), round_trip: None, network_delay: None }
     }
 
     pub fn size(&self) -> usize {
@@ -51,6 +53,11 @@ impl Window {
         self.round_trip.unwrap_or(FIRST_ROUND_TRIP)
     }
 
+    /// The part of the round trip that is spent in validators' queues.
+    pub fn time_queued(&self) -> Millis {
+        self.network_delay.map_or(0, |delay| self.round_trip().saturating_sub(delay))
+    }
+
     /// Notes the time from a batch's issue to some of its receipts.
     pub fn time_round_trip(&mut self, took: Millis) {
         self.round_trip = Some(self.round_trip.map_or(took, |old| (3 * old + took) / 4));
@@ -60,6 +67,9 @@ impl Window {
     /// then, or Byzantine validators could open the window by covering most of each batch at once.
     /// `network_delay` is how long they would have taken with no queue.
     pub fn measure(&mut self, now: Millis, receipts: usize, took: Millis, network_delay: Millis) {
+        if receipts > 0 {
+            self.network_delay = Some(network_delay);
+        }
         self.receipts.push_back((now, receipts));
         while self.receipts.pop_front_if(|(time, _)| *time + LONGEST_SPAN < now).is_some() {}
 

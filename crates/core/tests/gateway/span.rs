@@ -51,3 +51,21 @@ fn on_a_near_network_a_backlog_adds_less_to_each_batch() {
     let steady = overload(&mut world, 1, 20_000, 2_000);
     assert!(steady.confirmed >= 19_000 && steady.voting_p99 <= 330, "{steady:?}");
 }
+
+/// Of a round trip of 250 ms, 200 are a needed validator's queue, which each repeat would lengthen.
+#[test]
+fn a_busy_sender_seldom_repeats_its_run_while_validators_have_a_queue() {
+    let mut world = World::new(4, 50);
+    world.cast(0..1, Role::Dark);
+    world.round_trips[1] = 250;
+    world.standing = (1, 200);
+    for sequence in 0..1_000 {
+        world.submit(0, 1, vec![world.transfer(1, sequence, 2, 1)]);
+        world.run(10);
+    }
+    world.run(1_000);
+
+    let batched = world.gateways[0].meter().batched;
+    assert_eq!(world.confirmed.len(), 1_000);
+    assert!(batched <= 2_200 && world.slowest() <= 500, "{batched} batched, {} ms", world.slowest());
+}
