@@ -20,6 +20,7 @@ mod connection;
 mod request;
 mod server;
 pub mod websocket;
+mod yielding;
 
 pub use access::{Access, Token};
 pub use caller::Caller;

@@ -5,6 +5,7 @@ use crate::{
     access::Directory,
     connection::{Connection, Tables},
     request,
+    yielding::Yielding,
 };
 use axum::{
     Router,
@@ -157,6 +158,8 @@ fn protocols(limits: &Limits, spawner: Spawner) -> Builder<Spawner> {
 
 async fn open(site: Arc<Site>, connection: Arc<Connection>, socket: TcpStream, watcher: Watcher) {
     let _ = socket.set_nodelay(true);
+    let socket = Yielding::new(socket);
+
     // Each is boxed, so that a connection does not carry the state of both, or of a handshake that has ended.
     match site.tls.clone() {
         None => Box::pin(converse(site, connection, socket, watcher)).await,

@@ -9,7 +9,11 @@ use axum::{
 use futures_util::{SinkExt as _, StreamExt as _, stream};
 use lantern_http::{Access, Caller, Limits, Server, Token, websocket};
 use lantern_protocol::Digest;
-use std::{net::SocketAddr, time::Duration};
+use std::{
+    net::SocketAddr,
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    time::Duration,
+};
 use tokio::{
     io::{AsyncReadExt as _, AsyncWriteExt as _},
     net::{TcpListener, TcpStream},
@@ -34,6 +38,9 @@ const MAX_MESSAGE: usize = 100_000;
 const LIMITS: Limits =
     Limits { connections: 64, bytes: 2 << 20, head_bytes: 8 << 10, body_bytes: |_| MAX_MESSAGE };
 
+/// How many messages `/count` has had. Only one test uses it.
+static COUNTED: AtomicUsize = AtomicUsize::new(0);
+
 async fn start(access: Access) -> SocketAddr {
     let echo = async |request: Request| {
         let session = async |mut receiver: websocket::Receiver, sender: websocket::Sender| loop {
@@ -44,12 +51,22 @@ async fn start(access: Access) -> SocketAddr {
         };
         websocket::accept(request, MAX_MESSAGE, session).unwrap()
     };
+    let count = async |request: Request| {
+        let session = async |mut receiver: websocket::Receiver, _| loop {
+            match receiver.recv().await {
+                Ok(_) => COUNTED.fetch_add(1, Relaxed),
+                Err(close) => return close,
+            };
+        };
+        websocket::accept(request, MAX_MESSAGE, session).unwrap()
+    };
     let endless = async || {
         let first = stream::iter([Ok::<_, std::io::Error>("hello")]);
         Body::from_stream(first.chain(stream::pending()))
     };
     let router = Router::new()
         .route("/echo", post(async |body: Bytes| body).get(echo))
+        .route("/count", get(count))
         .route("/who", get(async |Extension(caller): Extension<Caller>| caller.client().to_string()))
         .route("/wait", post(async || std::future::pending::<()>().await))
         .route("/large", get(async || vec![0; 16 << 20]))
@@ -228,4 +245,27 @@ async fn connections_that_overflow_the_line_for_room_are_hung_up_on() {
         }
     }
     let _ = timeout(PATIENCE, connections.join_next()).await.expect("one is closed");
+}
+
+/// The server shares this test's one thread, so what it does between two turns of another task can be counted.
+#[tokio::test]
+async fn a_flood_of_empty_frames_does_not_keep_other_tasks_from_the_thread() {
+    const FRAMES: usize = 50_000;
+    const EMPTY_MESSAGE: &[u8] = b"\x82\x80\0\0\0\0";
+    let address = start(Access::default()).await;
+    let mut socket = connect_async(format!("ws://{address}/count")).await.unwrap().0;
+
+    let other_task = tokio::spawn(async {
+        let mut longest_wait = 0;
+        while let before @ ..FRAMES = COUNTED.load(Relaxed) {
+            // Unlike `yield_now`, this goes to the back of the queue and no further.
+            tokio::spawn(async {}).await.unwrap();
+            longest_wait = longest_wait.max(COUNTED.load(Relaxed) - before);
+        }
+        longest_wait
+    });
+    socket.get_mut().write_all(&EMPTY_MESSAGE.repeat(FRAMES)).await.unwrap();
+
+    let longest_wait = timeout(PATIENCE, other_task).await.unwrap().unwrap();
+    assert!(longest_wait < 2_000, "another task waited for {longest_wait} frames");
 }
