@@ -13,6 +13,7 @@ mod calls;
 mod clients;
 mod context;
 mod cursor;
+mod deliveries;
 mod evidence;
 mod feed;
 mod interface;

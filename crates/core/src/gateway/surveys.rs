@@ -10,6 +10,7 @@
 use super::{
     Client, Response, Ticket,
     context::{AskId, Context},
+    deliveries::Deliveries,
 };
 use lantern_protocol::{
     Address, BASE_DEPTH, MAX_DEPTH, Millis, Receipt, ValidatorId,
@@ -42,6 +43,8 @@ struct Survey {
     request: Request,
     started: Millis,
     asked_at: Millis,
+    /// Whether it is a delivery that waits for its turn to be sent.
+    is_queued: bool,
     /// How often it has been asked again.
     repeats: u32,
     replies: BTreeMap<ValidatorId, Reply>,
@@ -52,6 +55,7 @@ struct Survey {
 #[derive(Default)]
 pub struct Surveys {
     open: BTreeMap<AskId, Survey>,
+    deliveries: Deliveries,
     bytes: usize,
 }
 
@@ -65,7 +69,10 @@ impl Surveys {
     }
 
     pub fn deliver(&mut self, context: &mut Context, client: Client, ticket: Ticket, receipt: Receipt) {
-        self.start(context, client, ticket, context.peers.up().collect(), Request::Deliver(receipt.into()));
+        let id = self.start(context, client, ticket, Vec::new(), Request::Deliver(receipt.into()));
+        if let Some(survey) = self.open.get_mut(&id) {
+            survey.queue(id, &mut self.deliveries);
+        }
     }
 
     pub fn look(&mut self, context: &mut Context, client: Client, ticket: Ticket, address: Address) {
@@ -87,7 +94,8 @@ impl Surveys {
         let request = Request::Undecided(query.query, query.after);
         let mut unattended = self.open.iter_mut().filter(|(_, survey)| survey.caller.is_none());
         let Some((&id, survey)) = unattended.find(|(_, survey)| survey.request == request) else {
-            return self.start(context, client, ticket, context.peers.up().collect(), request);
+            self.start(context, client, ticket, context.peers.up().collect(), request);
+            return;
         };
         survey.caller = Some((ticket, context.now));
         if survey.answer_if_ready(context) {
@@ -102,7 +110,7 @@ impl Surveys {
         ticket: Ticket,
         to: Vec<ValidatorId>,
         request: Request,
-    ) {
+    ) -> AskId {
         let id = context.ask(to, request.clone());
         let survey = Survey {
             client,
@@ -111,12 +119,14 @@ impl Surveys {
             request,
             started: context.now,
             asked_at: context.now,
+            is_queued: false,
             repeats: 0,
             replies: BTreeMap::new(),
         };
         self.bytes += survey.bytes;
         self.open.insert(id, survey);
         self.make_room(context);
+        id
     }
 
     pub fn hear(&mut self, context: &mut Context, from: ValidatorId, id: AskId, reply: Reply) {
@@ -136,16 +146,16 @@ impl Surveys {
         let now = context.now;
         let mut unattended = self.open.values().filter(|survey| survey.caller.is_none()).count();
         self.open.retain(|&id, survey| {
-            if now
-                >= survey.asked_at + (ASK_AGAIN_AFTER << survey.repeats.saturating_sub(1).min(MAX_DOUBLINGS))
-            {
+            let patience = ASK_AGAIN_AFTER << survey.repeats.saturating_sub(1).min(MAX_DOUBLINGS);
+            if !survey.is_queued && now >= survey.asked_at + patience {
                 survey.repeats += 1;
-                survey.asked_at = now;
                 if survey.answer_if_ready(context) {
                     return false;
                 }
-                let silent = context.peers.up().filter(|peer| !survey.replies.contains_key(peer)).collect();
-                context.ask_again(id, silent, survey.request.clone());
+                match survey.request {
+                    Request::Deliver(_) => survey.queue(id, &mut self.deliveries),
+                    _ => survey.ask_the_silent(context, id),
+                }
             }
 
             if let Some((ticket, _)) = survey.caller.take_if(|(_, since)| now >= *since + GIVE_UP_AFTER) {
@@ -158,6 +168,13 @@ impl Surveys {
             survey.caller.is_some() || now < survey.started + LIST_LIFETIME
         });
         self.bytes = self.open.values().map(|survey| survey.bytes).sum();
+
+        self.deliveries.retain(|id| self.open.contains_key(&id));
+        while let Some(id) = self.deliveries.pop(now, context.network.size()) {
+            let survey = self.open.get_mut(&id).expect("only open surveys were retained");
+            survey.is_queued = false;
+            survey.ask_the_silent(context, id);
+        }
     }
 
     fn close(&mut self, id: AskId) -> Survey {
@@ -198,6 +215,17 @@ fn size(message: &impl borsh::BorshSerialize) -> usize {
 }
 
 impl Survey {
+    fn queue(&mut self, id: AskId, deliveries: &mut Deliveries) {
+        self.is_queued = true;
+        deliveries.push(self.client, id, size(&self.request) as u64);
+    }
+
+    fn ask_the_silent(&mut self, context: &mut Context, id: AskId) {
+        self.asked_at = context.now;
+        let silent = context.peers.up().filter(|peer| !self.replies.contains_key(peer)).collect();
+        context.ask_again(id, silent, self.request.clone());
+    }
+
     /// Answers the caller, if there is one and there are replies enough. Returns whether it did.
     fn answer_if_ready(&self, context: &mut Context) -> bool {
         let Some((ticket, _)) = self.caller else { return false };

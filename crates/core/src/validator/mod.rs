@@ -45,6 +45,7 @@ mod rejoin;
 mod relays;
 mod restore;
 mod settle;
+mod showing;
 mod sift;
 mod source;
 mod stakes;
@@ -111,6 +112,7 @@ pub struct Validator {
     finisher: finish::Finisher,
     reads: Vec<read::Reading>,
     waits: waits::Waits,
+    showing: showing::Showing,
 
     standing: Standing,
     rejoin: Option<rejoin::Rejoin>,
@@ -213,7 +215,11 @@ impl Validator {
                 self.reply(to, Reply::Delivered(delivery));
             }
             Request::Receipt(slot) => self.look_up(to, Lookup::Receipt(slot, self.record_of(slot)?)),
-            Request::Look(address) => self.reply(to, Reply::Look(Box::new(self.look(&address)))),
+            Request::Look(address) => {
+                let locks = self.locks.of(&address).map_or(0, |locked| locked.len());
+                self.showing.charge(self.now.steady, to.source, locks)?;
+                self.reply(to, Reply::Look(Box::new(self.look(&address))));
+            }
             Request::Read(read) => self.on_read(to, read, Wanted::Mark),
             Request::Meet(marks) => self.on_meet(to, marks),
             Request::Undecided(query, after) => {
@@ -291,6 +297,7 @@ impl Validator {
         let lately = now.saturating_sub(2 * self.cut_margin() + self.cut_lag());
         self.recent.forget_before(lately);
         self.outlines.forget_before(lately);
+        self.showing.forget_idle(now);
         self.follow();
         self.rejoin();
         if self.phase() == Phase::Voting {

@@ -193,7 +193,10 @@ impl Validator {
         reading.round_one = RoundOne::Marked;
         if let Wanted::List(after) = reading.wanted {
             let page = self.undecided(reading.read.queries[0], after, reading.arrived_at);
-            return self.reply(reading.to, Reply::Undecided(page));
+            // Each comes with the two of its proof.
+            let signatures = 3 * page.statement.transfers.len();
+            let charged = self.showing.charge(self.now.steady, reading.to.source, signatures);
+            return self.reply(reading.to, charged.map_or_else(Reply::Rejected, |()| Reply::Undecided(page)));
         }
         if !reading.skipped.is_empty() {
             self.outbox.count(Event::Skipped);

@@ -95,6 +95,7 @@ impl Restore {
             finisher: Default::default(),
             reads: Vec::new(),
             waits: Default::default(),
+            showing: Default::default(),
             standing: Default::default(),
             rejoin: None,
             joined_at: 0,

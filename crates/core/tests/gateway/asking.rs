@@ -58,15 +58,41 @@ fn a_delivery_reports_what_a_quorum_has_reached() {
     }
 }
 
-#[test]
-fn one_client_cannot_flood_every_validator_by_delivering_a_long_receipt_again_and_again() {
-    let mut world = paid();
+/// The receipt for the last transfer of the longest run.
+fn long_receipt(world: &World) -> Receipt {
     let first = world.transfer(3, 0, 2, 1).transfer;
     let run = (0..MAX_RUN as u64).map(|sequence| Transfer { sequence, ..first });
     let batch = Batch::new(1, run.collect(), Digest::default()).unwrap();
     let vote = |id| Vote::new(&world.network, id, &validator_key(id), &batch.header(), Vec::new());
     let certificate = Certificate { header: batch.header(), votes: (0..7).map(vote).collect() };
-    let receipt = Receipt { inclusion: Prover::new(&batch).inclusion(MAX_RUN - 1), certificate };
+    Receipt { inclusion: Prover::new(&batch).inclusion(MAX_RUN - 1), certificate }
+}
+
+#[test]
+fn many_clients_that_deliver_a_long_receipt_neither_flood_the_links_nor_hold_up_a_short_one() {
+    let mut world = paid();
+    let short = world.last.as_ref().unwrap().receipts().next().unwrap().verified(&world.network).unwrap();
+    let long = long_receipt(&world);
+    let size = encode(&long).len();
+    let long = long.verified(&world.network).unwrap();
+
+    for client in 1..=200 {
+        world.input(0, Input::Call { client, ticket: client, call: Call::Deliver(long.clone()) });
+    }
+    world.input(0, Input::Call { client: 0, ticket: 0, call: Call::Deliver(short) });
+    world.run(1_000);
+
+    let is_long = |request: &Request| matches!(request, Request::Deliver(_)) && encode(request).len() >= size;
+    let passed_on = world.requests().filter(|(_, request)| is_long(request)).count();
+    assert!((1 << 20..=6 << 20).contains(&(passed_on * size)), "{passed_on} were sent to every validator");
+    let is_answered = |effect: &Effect| matches!(effect, Effect::Answered { ticket: 0, result: Ok(_) });
+    assert!(world.effects.iter().any(is_answered));
+}
+
+#[test]
+fn one_client_cannot_flood_every_validator_by_delivering_a_long_receipt_again_and_again() {
+    let mut world = paid();
+    let receipt = long_receipt(&world);
     let size = encode(&receipt).len();
     let receipt = receipt.verified(&world.network).unwrap();
 

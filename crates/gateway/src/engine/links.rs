@@ -3,12 +3,15 @@
 //! Each link checks its own validator's answers, so one that is slow to check or that lies holds up no other. Votes
 //! and short answers are checked apart from bulk ones, so no vote waits for a page of a feed.
 //!
+//! Any client can have looks and lists asked for, faster than they can be checked. So those have room of their own, and
+//! are dropped when it is full: to wait for it would leave the votes behind them unread. The rules ask again.
+//!
 //! An answer is checked before the rules can say whether it was wanted, so a Byzantine validator can send good
 //! signatures without end. Each link therefore has a small allowance of time. Links that have used theirs take
 //! turns on one thread, which bounds what all Byzantine validators together can cost.
 
 use super::driver::Message;
-use lantern_net::{Dialer, Link, LinkEvent, LinkLimits, Received};
+use lantern_net::{Budget, Dialer, Identity, Link, LinkEvent, LinkLimits, Received};
 use lantern_protocol::{Invalid, Network, SecretKey, ValidatorId, Verified, Verify, decode, wire::Answer};
 use std::{
     sync::{Arc, mpsc::Sender},
@@ -16,14 +19,19 @@ use std::{
 };
 use tokio::sync::{
     Semaphore,
-    mpsc::{UnboundedReceiver, unbounded_channel},
+    mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},
 };
 
 /// An answer up to this size holds a few signatures at most, and is checked without changing thread.
 const SMALL: usize = 2 << 10;
 
-/// The byte after an answer's id, by which a vote is known without the cost of decoding it.
+/// The byte after an answer's id, by which these are known without the cost of decoding them.
 const VOTE: u8 = 0;
+const LOOK: u8 = 3;
+const LIST: u8 = 6;
+
+/// The room for one link's looks and lists: three of the longest, or 500 ordinary ones.
+const SURVEY_BYTES: usize = 2 << 20;
 
 /// No honest validator sends an invalid answer, so its link rests after each.
 const PENALTY: Duration = Duration::from_millis(200);
@@ -34,7 +42,7 @@ const ALLOWANCE_DIVISOR: u32 = 20;
 /// How much unused allowance a link may save up.
 const SAVED: Duration = Duration::from_millis(200);
 
-/// Checks one link's urgent answers, or its bulk ones, in order.
+/// Checks one kind of one link's answers, in order.
 struct Checker {
     network: Arc<Network>,
     /// When its allowance will have paid for all the checking so far.
@@ -51,7 +59,7 @@ pub fn dial(
 ) -> Vec<Link> {
     let overtime = Arc::new(Semaphore::new(1));
     let start_checker = |validator| {
-        // The link's limits bound what this channel holds.
+        // The link's limits, or the room for surveys, bound what this channel holds.
         let (sink, events) = unbounded_channel();
         let checker =
             Checker { network: network.clone(), paid_at: Instant::now(), overtime: overtime.clone() };
@@ -62,16 +70,44 @@ pub fn dial(
     let members = network.validators().zip(&network.genesis().validators).zip(endpoints);
     members
         .map(|((validator, member), endpoint)| {
-            let urgent = start_checker(validator);
-            let bulk = start_checker(validator);
-            let sort = move |event| drop(if is_bulk(&event) { bulk.send(event) } else { urgent.send(event) });
-            Link::spawn(Dialer::new(endpoint, member.key, key), LinkLimits::default(), sort)
+            let sorter = Sorter {
+                urgent: start_checker(validator),
+                bulk: start_checker(validator),
+                surveys: start_checker(validator),
+                survey_room: Budget::new(SURVEY_BYTES, SURVEY_BYTES),
+                identity: Identity::key(member.key),
+            };
+            let dialer = Dialer::new(endpoint, member.key, key);
+            Link::spawn(dialer, LinkLimits::default(), move |event| sorter.sort(event))
         })
         .collect()
 }
 
-fn is_bulk(event: &LinkEvent) -> bool {
-    matches!(event, LinkEvent::Received(Received { bytes, .. }) if bytes.len() > SMALL && bytes[size_of::<u64>()] != VOTE)
+/// The ways to one link's checkers.
+struct Sorter {
+    urgent: UnboundedSender<LinkEvent>,
+    bulk: UnboundedSender<LinkEvent>,
+    surveys: UnboundedSender<LinkEvent>,
+    survey_room: Budget,
+    identity: Identity,
+}
+
+impl Sorter {
+    fn sort(&self, mut event: LinkEvent) {
+        let mut checker = &self.urgent;
+        if let LinkEvent::Received(Received { bytes, share }) = &mut event {
+            match bytes.get(size_of::<u64>()) {
+                Some(&(LOOK | LIST)) => {
+                    let Some(room) = self.survey_room.try_take(self.identity, bytes.len()) else { return };
+                    *share = room;
+                    checker = &self.surveys;
+                }
+                Some(&kind) if kind != VOTE && bytes.len() > SMALL => checker = &self.bulk,
+                _ => {}
+            }
+        }
+        checker.send(event).ok();
+    }
 }
 
 async fn listen(
@@ -170,4 +206,32 @@ async fn a_link_that_has_used_its_allowance_waits_its_turn_and_holds_up_no_other
     let _another_liars_turn = overtime.acquire().await;
     assert!(futures_util::FutureExt::now_or_never(liar.run(true, || ())).is_none());
     assert_eq!(honest.run(true, || ()).await, Some(()));
+}
+
+#[test]
+fn looks_and_lists_that_wait_to_be_checked_never_stop_a_link_being_read() {
+    use lantern_protocol::{Nonce, Query, Signed, UndecidedPage, encode, wire::{Look, Reply}};
+    let key = SecretKey::from_seed(&[1; 32]);
+    let query = Query { nonce: Nonce([0; 16]), account: key.address() };
+    let statement = UndecidedPage { query, after: None, transfers: Vec::new(), more: false, unlisted: 0 };
+    let list = Reply::Undecided(Signed { signer: 0, statement, signature: key.sign("test", &[]) });
+    let look = Reply::Look(Box::new(Look { account: None, depth: 16, locks: Vec::new(), proof: None }));
+
+    let (checker, waiting) = unbounded_channel();
+    let identity = Identity::key(key.address());
+    let sorter = Sorter {
+        urgent: checker.clone(),
+        bulk: checker.clone(),
+        surveys: checker,
+        survey_room: Budget::new(SURVEY_BYTES, SURVEY_BYTES),
+        identity,
+    };
+    let limit = LinkLimits::default().receive_bytes;
+    let link = Budget::new(limit, limit);
+    for reply in std::iter::repeat_n([look, list], 2_000).flatten() {
+        let bytes = encode(&Answer { id: 0, reply });
+        let share = link.try_take(identity, bytes.len()).expect("the link has room");
+        sorter.sort(LinkEvent::Received(Received { bytes, share }));
+    }
+    assert!((1..=SURVEY_BYTES / Budget::OVERHEAD).contains(&waiting.len()));
 }

@@ -311,3 +311,47 @@ fn a_cut_that_fails_writes_no_locks() {
     assert!(written < one_copy, "{written} bytes were written");
     assert_eq!(cluster.validator(0).status().lock_bytes, one_copy as u64);
 }
+
+/// A gateway passes on its clients' questions, and their answers share its link with the votes.
+#[test]
+fn questions_about_a_frozen_account_bring_only_so_many_of_its_locks_each_second() {
+    const LOCKS: u64 = 256;
+    const MOST_AT_ONCE: usize = 24_000;
+    let mut cluster = staked(LOCKS / 16);
+    let alice = cluster.founding.address(ALICE);
+    let run = |amount, length| {
+        let transfer = |sequence| cluster.founding.transfer(ALICE, sequence, SHOP, amount);
+        cluster.batch(&(1..=length).map(transfer).collect::<Vec<_>>())
+    };
+    let [long, rival] = [run(1, LOCKS), run(2, 1)];
+    cluster.vote(0, &long).unwrap();
+    cluster.vote(1, &rival).unwrap();
+    cluster.run(20_000);
+
+    let questions: [&dyn Fn(u8) -> Request; 2] = [&|_| Request::Look(alice), &|nth| {
+        Request::Undecided(Query { nonce: Nonce([nth; 16]), account: alice }, None)
+    }];
+    for question in questions {
+        let began = cluster.now();
+        let mut signatures = 0;
+        for _ in 0..4 {
+            let client = cluster.client();
+            let ids: Vec<_> = (0..100).map(|nth| cluster.tell(client, [0], question(nth))).collect();
+            let end = cluster.now() + 200;
+            for id in ids {
+                signatures += match cluster.await_reply(id, end) {
+                    Some((_, Reply::Look(look))) => look.locks.len(),
+                    Some((_, Reply::Undecided(page))) => 3 * page.statement.transfers.len(),
+                    _ => 0,
+                };
+            }
+        }
+        assert!((1..=MOST_AT_ONCE).contains(&signatures), "{signatures} in {} ms", cluster.now() - began);
+
+        let ordinary = Request::Look(cluster.founding.address(SHOP));
+        assert!(matches!(cluster.ask(0, ordinary), Some(Reply::Look(_))));
+        cluster.run(1_000);
+        assert!(matches!(cluster.ask(0, question(255)), Some(Reply::Look(_) | Reply::Undecided(_))));
+        cluster.run(10_000);
+    }
+}

@@ -1,0 +1,64 @@
+//! When each delivered receipt goes out to the validators.
+//!
+//! A receipt can be megabytes long and can be delivered again and again, and each copy goes on every link, where it
+//! delays batches and can push them out of the link's queue. An allowance for each client would not bound that, since
+//! addresses are cheap. So all deliveries share one rate, and clients share that by the byte (self-clocked fair
+//! queueing): a short receipt from a quiet client goes next, however many long ones wait.
+
+use super::{Client, context::AskId};
+use lantern_protocol::Millis;
+use std::collections::{BTreeMap, BTreeSet};
+
+/// What deliveries may take of one link, and of all links together. The second binds from 26 validators.
+const LINK_BYTES_PER_MS: u64 = 4_000;
+const ALL_BYTES_PER_MS: u64 = 100_000;
+
+/// How long an unused rate is saved up.
+const SAVINGS: Millis = 100;
+
+/// A count of bytes that orders deliveries: what each client would have been sent by its end, if all got equal shares.
+type Turn = u64;
+
+#[derive(Default)]
+pub struct Deliveries {
+    /// The deliveries that wait, each with its length.
+    waiting: BTreeSet<(Turn, AskId, u64)>,
+    /// The latest turn of each client that has one to come.
+    latest: BTreeMap<Client, Turn>,
+    /// The turn that went last.
+    current: Turn,
+    /// The time, in bytes of one link's rate, by which all that has gone will have been paid for.
+    spent_until: u64,
+}
+
+impl Deliveries {
+    pub fn push(&mut self, client: Client, id: AskId, bytes: u64) {
+        let turn = self.latest.entry(client).or_default();
+        *turn = self.current.max(*turn) + bytes;
+        self.waiting.insert((*turn, id, bytes));
+    }
+
+    /// The next delivery, if it may go `now` to a committee of this size.
+    pub fn pop(&mut self, now: Millis, validators: usize) -> Option<AskId> {
+        let rate = LINK_BYTES_PER_MS.min(ALL_BYTES_PER_MS / validators as u64);
+        if self.spent_until > (now + SAVINGS) * rate {
+            return None;
+        }
+
+        let (turn, id, bytes) = self.waiting.pop_first()?;
+        self.current = turn;
+        self.spent_until = self.spent_until.max(now * rate) + bytes;
+        Some(id)
+    }
+
+    /// Forgets the deliveries that are no longer `wanted`. The surveys' budget bounds the rest.
+    pub fn retain(&mut self, wanted: impl Fn(AskId) -> bool) {
+        self.waiting.retain(|&(_, id, _)| wanted(id));
+
+        let last = self.waiting.last().map_or(0, |&(turn, ..)| turn);
+        self.latest.retain(|_, turn| {
+            *turn = last.min(*turn);
+            *turn > self.current
+        });
+    }
+}
