@@ -173,7 +173,7 @@ impl Run {
                     "one for each slot"
                 );
             }
-            self.votes.push((header, vote.shortfalls));
+            self.votes.push((header, vote.shortfalls.to_vec()));
         }
     }
 

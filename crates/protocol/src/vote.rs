@@ -11,7 +11,7 @@ use crate::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 use utoipa::ToSchema;
 
 /// A run that a vote did not accept whole.
@@ -32,7 +32,9 @@ pub struct Vote {
     #[schema(value_type = u16)]
     pub voter: ValidatorId,
     /// What it did not accept, in rising order of run.
-    pub shortfalls: Vec<Shortfall>,
+    // Shared, since a sender can make it long, and every receipt from the batch holds it.
+    #[schema(value_type = Vec<Shortfall>)]
+    pub shortfalls: Arc<[Shortfall]>,
     /// Its signature over the network, the epoch, the header and the shortfalls.
     pub signature: Signature,
 }
@@ -58,7 +60,8 @@ impl Vote {
         shortfalls: Vec<Shortfall>,
     ) -> Self {
         let ballot = Ballot { epoch: network.genesis().epoch, header, shortfalls: &shortfalls };
-        Self { voter, signature: key.sign(Ballot::DOMAIN, &ballot.message(network)), shortfalls }
+        let signature = key.sign(Ballot::DOMAIN, &ballot.message(network));
+        Self { voter, signature, shortfalls: shortfalls.into() }
     }
 
     /// Whether it accepts the transfer at `offset` in `run`.
@@ -99,7 +102,7 @@ impl Certificate {
     /// What the votes, at least a quorum of them, fail to certify: the shortfalls of the quorum as a whole.
     pub fn shortfalls(&self, network: &Network) -> Vec<Shortfall> {
         let spare = self.votes.len() - network.quorum();
-        let mut all: Vec<_> = self.votes.iter().flat_map(|vote| &vote.shortfalls).copied().collect();
+        let mut all: Vec<_> = self.votes.iter().flat_map(|vote| vote.shortfalls.iter()).copied().collect();
         all.sort_unstable_by_key(|shortfall| (shortfall.run, shortfall.accepted));
         // A quorum remains after the `spare` stingiest votes are set aside, and no more can be.
         all.chunk_by(|a, b| a.run == b.run).filter_map(|run| run.get(spare).copied()).collect()

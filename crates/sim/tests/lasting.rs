@@ -67,7 +67,7 @@ impl Attack {
     /// The victim locks whole runs, and the others certify rivals that take the money away.
     fn abandon_locks(&mut self) {
         let runs = self.cluster.batch(&self.runs(0));
-        assert_eq!(self.cluster.vote(VICTIM, &runs).unwrap().0.shortfalls, []);
+        assert_eq!(self.cluster.vote(VICTIM, &runs).unwrap().0.shortfalls[..], []);
 
         let onward = |wallet| self.cluster.founding.transfer(wallet, 0, HONEST, BALANCE - 1);
         let rivals = self.cluster.batch(&Vec::from_iter((0..ATTACKERS).map(onward)));

@@ -244,3 +244,21 @@ fn long_replies_are_charged_to_the_client_who_asked_for_them() {
     });
     assert!(ended.min() > Some(0), "some of the flood was ended, and nothing else");
 }
+
+/// Each of thousands of waiting requests gets a certificate, before any is charged for it.
+#[test]
+fn requests_that_wait_for_one_batch_share_the_memory_of_its_long_certificate() {
+    let mut world = World::new(4, 40);
+    let unfunded = (100..600).map(|sender| world.transfer(sender, 0, 2, OPENING_BALANCE + 1));
+    let mut transfers: Vec<_> = unfunded.chain([world.transfer(1, 0, 2, 7)]).collect();
+    transfers.sort_by_key(|signed| signed.transfer.slot());
+    world.submit(0, 1, transfers);
+    world.run(200);
+
+    let bundle = world.last.as_ref().unwrap();
+    let receipt = bundle.receipts().next().unwrap();
+    for (vote, copy) in bundle.certificate.votes.iter().zip(&receipt.certificate.votes) {
+        assert_eq!(vote.shortfalls.len(), 500);
+        assert_eq!(vote.shortfalls.as_ptr(), copy.shortfalls.as_ptr(), "a copy was made");
+    }
+}

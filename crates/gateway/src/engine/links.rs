@@ -210,7 +210,10 @@ async fn a_link_that_has_used_its_allowance_waits_its_turn_and_holds_up_no_other
 
 #[test]
 fn looks_and_lists_that_wait_to_be_checked_never_stop_a_link_being_read() {
-    use lantern_protocol::{Nonce, Query, Signed, UndecidedPage, encode, wire::{Look, Reply}};
+    use lantern_protocol::{
+        Nonce, Query, Signed, UndecidedPage, encode,
+        wire::{Look, Reply},
+    };
     let key = SecretKey::from_seed(&[1; 32]);
     let query = Query { nonce: Nonce([0; 16]), account: key.address() };
     let statement = UndecidedPage { query, after: None, transfers: Vec::new(), more: false, unlisted: 0 };

@@ -33,7 +33,7 @@ pub fn bad() -> Vec<Bad<Receipt>> {
         let list = spoilt(&good.inclusion.earlier.to_vec(), spoil);
         spoilt(&good, |receipt| receipt.inclusion.earlier = list.try_into().unwrap())
     };
-    let erased = spoilt(&uneven(), |it| it.votes[1].shortfalls.clear());
+    let erased = spoilt(&uneven(), |it| it.votes[1].shortfalls = [].into());
     let reissued = Header { issued: ISSUED + 1, ..header };
     let forged = Invalid::Signature;
     vec![

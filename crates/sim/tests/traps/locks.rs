@@ -137,7 +137,7 @@ fn a_vote_covers_an_accounts_depth_and_no_more() {
     for (reserves, depth) in [(1, 32), (3, 64)] {
         let mut cluster = staked(reserves);
         let (vote, refusals) = cluster.vote(0, &cluster.batch(&run(&cluster, 1..100))).unwrap();
-        assert_eq!(vote.shortfalls, [Shortfall { run: 0, accepted: depth }]);
+        assert_eq!(vote.shortfalls[..], [Shortfall { run: 0, accepted: depth }]);
         assert_eq!(refusals, [Refusal::TooDeep { depth }]);
 
         let look = cluster.validator(0).look(&cluster.founding.address(ALICE));

@@ -16,7 +16,7 @@ fn a_later_transfer_is_never_certified_past_a_contested_one() {
 
     let batch = cluster.batch(&[first, second]);
     let (vote, refusals) = cluster.vote(1, &batch).unwrap();
-    assert_eq!(vote.shortfalls, [Shortfall { run: 0, accepted: 0 }]);
+    assert_eq!(vote.shortfalls[..], [Shortfall { run: 0, accepted: 0 }]);
     assert_eq!(refusals, [Refusal::Conflict(Box::new(other))]);
     let certificate = cluster.collect(&batch, HONEST, &[LIAR]);
     assert_eq!(
@@ -36,7 +36,7 @@ fn a_run_may_start_with_settled_transfers_only_if_they_are_the_ones_that_settled
     let impostor = cluster.founding.transfer(ALICE, 0, RIVAL, 10);
     let (vote, refusals) = cluster.vote(0, &cluster.batch(&[impostor, second])).unwrap();
     assert_eq!((vote.shortfalls[0].accepted, refusals), (0, vec![Refusal::Settled]));
-    assert_eq!(cluster.vote(0, &cluster.batch(&[first, second])).unwrap().0.shortfalls, []);
+    assert_eq!(cluster.vote(0, &cluster.batch(&[first, second])).unwrap().0.shortfalls[..], []);
 }
 
 #[test]

@@ -78,7 +78,7 @@ fn a_liars_fence_stops_no_live_batch() {
         }
     }
     assert!(cluster.count(0, Event::Fenced) > 0);
-    assert_eq!(cluster.vote(0, &batch).unwrap().0.shortfalls, []);
+    assert_eq!(cluster.vote(0, &batch).unwrap().0.shortfalls[..], []);
 }
 
 #[test]
@@ -98,7 +98,7 @@ fn an_ordinary_restart_rejoins_with_f_dark_and_keeps_its_own_vote() {
     cluster.crash(0);
     cluster.start(0);
     assert!(cluster.run_until(1_000, |it| it.is_voting(0)));
-    assert_eq!(cluster.vote(0, &cluster.batch(&[own])).unwrap().0.shortfalls, []);
+    assert_eq!(cluster.vote(0, &cluster.batch(&[own])).unwrap().0.shortfalls[..], []);
 }
 
 #[test]
