@@ -15,6 +15,11 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 /// A frame that has waited this long for a connection would only delay the fresh ones behind it.
 const STALE_AFTER: Duration = Duration::from_secs(1);
 
+/// A link reads at most so many frames in each `PACE`, which is far more than an honest server sends. Tiny frames that
+/// are dropped at once fill no budget, and would otherwise let a Byzantine server keep a thread busy.
+const FRAMES_PER_PACE: usize = 100;
+const PACE: Duration = Duration::from_millis(1);
+
 /// How much memory a link may hold.
 #[derive(Clone, Copy, Debug)]
 pub struct LinkLimits {
@@ -116,8 +121,15 @@ async fn receive(
     on_event: &mut impl FnMut(LinkEvent),
 ) -> Result<Infallible, Error> {
     loop {
-        let length = reader.length().await?;
-        let share = budget.take(server, length).await;
-        on_event(LinkEvent::Received(Received { bytes: reader.body(length).await?, share }));
+        let began = Instant::now();
+        for _ in 0..FRAMES_PER_PACE {
+            let length = reader.length().await?;
+            let share = budget.take(server, length).await;
+            on_event(LinkEvent::Received(Received { bytes: reader.body(length).await?, share }));
+        }
+
+        if let Some(rest) = PACE.checked_sub(began.elapsed()) {
+            tokio::time::sleep(rest).await;
+        }
     }
 }

@@ -149,3 +149,25 @@ async fn frames_that_go_last_neither_displace_nor_delay_the_others() {
         assert_eq!(server.reader.next().await.unwrap()[0], first_byte);
     }
 }
+
+/// A handler that drops what it gets gives no back-pressure. A busy machine only makes this slower, so it cannot fail for that.
+#[tokio::test]
+async fn a_server_cannot_keep_a_link_spinning_with_tiny_frames() {
+    const FRAMES: usize = 64_000;
+    let (listener, dialer) = pair(1).await;
+    let (sink, mut events) = mpsc::unbounded_channel();
+    let _link = Link::spawn(dialer, LinkLimits::default(), move |event| {
+        sink.send(matches!(event, LinkEvent::Received(_))).ok();
+    });
+    let mut server = accept(&listener).await.unwrap();
+
+    let flood = [Frame::raw([1, 0, 0, 0, 7].repeat(FRAMES))];
+    let began = std::time::Instant::now();
+    let receive = async {
+        for _ in 0..FRAMES {
+            while !events.recv().await.unwrap() {}
+        }
+    };
+    tokio::join!(server.writer.write(&flood), receive).0.unwrap();
+    assert!(began.elapsed().as_millis() > 500, "they were read in {:?}", began.elapsed());
+}
