@@ -6,7 +6,7 @@
 //! | What | Charged as | When it runs out |
 //! |---|---|---|
 //! | A connection | a place | The idlest of whoever holds most is closed. |
-//! | A request, or a WebSocket message | bytes, taken before its body is read | It waits, and evicts what is stalled. |
+//! | A request, or a WebSocket message | bytes, taken before its body is read | It waits, and evicts what is stalled, or is slow and from a much heavier client. |
 //! | An answer, until it has been written | bytes | A client that does not read is hung up on. |
 //! | An answer without end, such as a feed | a place, and bytes for each part | The idlest of whoever holds most is ended. |
 //!
@@ -36,7 +36,7 @@ pub struct Limits {
     /// The bytes of all strangers' requests and answers. One address may hold a quarter of them. A client with a
     /// token has a budget of its own beside this one: such a quarter, times its weight.
     ///
-    /// WebSockets have half as much again, apart. Requests that wait for the server cannot be evicted, and would
+    /// WebSockets have half as much again, apart. Requests that wait for the server cannot be evicted by their own address, and would
     /// otherwise let a client stop the sockets of others who have its address.
     pub bytes: usize,
     /// The longest request line and headers. At least 8 KiB.

@@ -38,7 +38,7 @@ const HEADER_OVERHEAD: usize = 128;
 /// A body is held as it came, and once more as the handler parses it.
 const BODY_COPIES: usize = 2;
 
-/// Why a request never reached the router.
+/// Why a request never reached the router, or was taken from it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[expect(missing_docs, reason = "each variant's message says it")]
 pub enum Refusal {
@@ -153,7 +153,8 @@ async fn handle(
     grant.resize(head_bytes(&parts) + BODY_COPIES * body.len());
 
     parts.extensions.insert(caller.clone());
-    let Ok(response) = site.router.call(Request::from_parts(parts, Body::from(body))).await;
+    let handling = site.router.call(Request::from_parts(parts, Body::from(body)));
+    let Ok(response) = grant.wait_for_server(handling).await.or(Err(Refusal::Overloaded))?;
     Ok(response)
 }
 

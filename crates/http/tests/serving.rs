@@ -269,3 +269,20 @@ async fn a_flood_of_empty_frames_does_not_keep_other_tasks_from_the_thread() {
     let longest_wait = timeout(PATIENCE, other_task).await.unwrap().unwrap();
     assert!(longest_wait < 2_000, "another task waited for {longest_wait} frames");
 }
+
+#[tokio::test]
+async fn requests_that_wait_for_the_server_from_a_few_addresses_make_room_for_a_newcomers() {
+    let address = start(Access::default()).await;
+    let mut held = Vec::new();
+    let lengths = [[MAX_MESSAGE; 10], [0; 10]].concat();
+    for (length, host) in lengths.into_iter().zip((2..7).cycle()) {
+        let socket = tokio::net::TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, host], 0).into()).unwrap();
+        let mut socket = socket.connect(address).await.unwrap();
+        let head = format!("POST /wait HTTP/1.1\r\nHost: x\r\nContent-Length: {length}\r\n\r\n");
+        socket.write_all((head + &" ".repeat(length)).as_bytes()).await.unwrap();
+        held.push(socket);
+    }
+
+    echoes(echo(address)).await;
+}

@@ -7,13 +7,16 @@
 //! A [`Grant`] is taken before a message is read. It travels with the request through every queue, is resized
 //! to cover the answer, and returns when it is dropped. Waiting for one is back-pressure on the caller.
 //!
-//! An attacker may have many addresses, or share one with honest clients, so shares are not enough. Two more
+//! An attacker may have many addresses, or share one with honest clients, so shares are not enough. Three more
 //! rules keep a full budget useful:
 //!
 //! - **Room goes to whoever would then hold least.** That is the lightest identity, and its smallest request.
-//! - **Room that waits on a client can be taken back.** The server's own work ends by itself, but a client can
+//! - **Room that waits on a client can be taken back.** A client can
 //!   leave a message half sent, or an answer unread. Such waits go through [`Grant::wait_for_client`], and
 //!   while others need the room, the heaviest identity's longest wait is evicted.
+//! - **So can room that waits on the server, but only for a much lighter identity.** A client can choose requests
+//!   that take seconds, and a few addresses could fill the budget with those. Such waits go through
+//!   [`Grant::wait_for_server`]. The newest is evicted, so that a backlog keeps its order.
 
 use crate::Identity;
 use parking_lot::Mutex;
@@ -112,11 +115,21 @@ impl Budget {
         bytes: usize,
         step: impl Future<Output = T>,
     ) -> Result<T, Evicted> {
+        self.wait(Awaited::Client, identity, bytes, step).await
+    }
+
+    async fn wait<T>(
+        &self,
+        awaited: Awaited,
+        identity: Identity,
+        bytes: usize,
+        step: impl Future<Output = T>,
+    ) -> Result<T, Evicted> {
         let evicted = async {
             tokio::time::sleep(GRACE).await;
             let (sender, evicted) = oneshot::channel();
-            let ticket = self.0.lock().stall(identity, bytes + Self::OVERHEAD, sender);
-            let _stalled = Stalled { budget: self, identity, ticket };
+            let ticket = self.0.lock().stall(awaited, identity, bytes + Self::OVERHEAD, sender);
+            let _stalled = Stalled { budget: self, awaited, identity, ticket };
             evicted.await.ok();
         };
 
@@ -172,6 +185,12 @@ impl Grant {
     pub async fn wait_for_client<T>(&self, step: impl Future<Output = T>) -> Result<T, Evicted> {
         self.budget.wait_for_client(self.identity, self.bytes(), step).await
     }
+
+    /// Runs `step`, the server's own work on a request. Fails if it is slow while an identity that holds much less
+    /// needs the room.
+    pub async fn wait_for_server<T>(&self, step: impl Future<Output = T>) -> Result<T, Evicted> {
+        self.budget.wait(Awaited::Server, self.identity, self.bytes(), step).await
+    }
 }
 
 impl Drop for Grant {
@@ -204,9 +223,17 @@ impl Drop for InLine<'_> {
     }
 }
 
+/// Whom a grant waits for.
+#[derive(Clone, Copy)]
+enum Awaited {
+    Client,
+    Server,
+}
+
 /// Lists a grant as one that may be evicted, for as long as this lives.
 struct Stalled<'a> {
     budget: &'a Budget,
+    awaited: Awaited,
     identity: Identity,
     ticket: Ticket,
 }
@@ -214,7 +241,7 @@ struct Stalled<'a> {
 impl Drop for Stalled<'_> {
     fn drop(&mut self) {
         let mut books = self.budget.0.lock();
-        books.change(self.identity, |account| account.stalled.remove(&self.ticket));
+        books.change(self.identity, |account| account.waits(self.awaited).remove(&self.ticket));
     }
 }
 
@@ -232,6 +259,8 @@ struct Books {
     line: BTreeSet<(usize, Ticket, Identity)>,
     /// The identities that have something to evict, by what they hold.
     evictable: BTreeSet<(usize, Identity)>,
+    /// Likewise, those that have something which waits on the server.
+    interruptible: BTreeSet<(usize, Identity)>,
     next_ticket: Ticket,
 }
 
@@ -241,10 +270,21 @@ struct Account {
     /// Requests for room, by their cost.
     waiting: BTreeMap<(usize, Ticket), oneshot::Sender<()>>,
     /// The cost of each grant that has waited on its client for longer than the grace.
-    stalled: BTreeMap<Ticket, (usize, oneshot::Sender<()>)>,
+    stalled: Waits,
+    /// Likewise, on the server.
+    in_service: Waits,
 }
 
+type Waits = BTreeMap<Ticket, (usize, oneshot::Sender<()>)>;
+
 impl Account {
+    fn waits(&mut self, awaited: Awaited) -> &mut Waits {
+        match awaited {
+            Awaited::Client => &mut self.stalled,
+            Awaited::Server => &mut self.in_service,
+        }
+    }
+
     fn place_in_line(&self, identity: Identity) -> Option<(usize, Ticket, Identity)> {
         let (&(cost, ticket), _) = self.waiting.first_key_value()?;
         Some((self.held + cost, ticket, identity))
@@ -290,9 +330,15 @@ impl Books {
         ticket
     }
 
-    fn stall(&mut self, identity: Identity, cost: usize, evict: oneshot::Sender<()>) -> Ticket {
+    fn stall(
+        &mut self,
+        awaited: Awaited,
+        identity: Identity,
+        cost: usize,
+        evict: oneshot::Sender<()>,
+    ) -> Ticket {
         let ticket = self.ticket();
-        self.change(identity, |account| account.stalled.insert(ticket, (cost, evict)));
+        self.change(identity, |account| account.waits(awaited).insert(ticket, (cost, evict)));
         ticket
     }
 
@@ -331,7 +377,8 @@ impl Books {
                 }
                 _ => identity,
             };
-            let Some((_, (cost, evict))) = self.change(victim, |account| account.stalled.pop_first()) else {
+            let stalled = self.change(victim, |account| account.stalled.pop_first());
+            let Some((_, (cost, evict))) = stalled.or_else(|| self.interrupt_for(identity, cost)) else {
                 return;
             };
             evict.send(()).ok();
@@ -339,11 +386,27 @@ impl Books {
         }
     }
 
-    /// Changes one account, and keeps the sum and both indexes true.
+    /// Picks the heaviest identity's newest wait on the server. It must hold half as much again as `identity` would, or
+    /// equals would interrupt each other in turn.
+    fn interrupt_for(
+        &mut self,
+        identity: Identity,
+        cost: usize,
+    ) -> Option<(Ticket, (usize, oneshot::Sender<()>))> {
+        let &(held, heaviest) = self.interruptible.last()?;
+        let would_hold = self.held_by(identity) + cost;
+        if !self.fits_share(identity, cost) || held <= would_hold + would_hold / 2 {
+            return None;
+        }
+        self.change(heaviest, |account| account.in_service.pop_last())
+    }
+
+    /// Changes one account, and keeps the sum and the indexes true.
     fn change<T>(&mut self, identity: Identity, change: impl FnOnce(&mut Account) -> T) -> T {
         let account = self.accounts.entry(identity).or_default();
         self.held -= account.held;
         self.evictable.remove(&(account.held, identity));
+        self.interruptible.remove(&(account.held, identity));
         if let Some(place) = account.place_in_line(identity) {
             self.line.remove(&place);
         }
@@ -355,6 +418,11 @@ impl Books {
         if !account.stalled.is_empty() {
             self.evictable.insert((account.held, identity));
         }
+        if !account.in_service.is_empty() {
+            self.interruptible.insert((account.held, identity));
+        }
+
+        // A wait on the server always has a grant, so an account that holds nothing has none.
         if account.held == 0 && account.waiting.is_empty() && account.stalled.is_empty() {
             self.accounts.remove(&identity);
         }
