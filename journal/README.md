@@ -32,6 +32,7 @@ the day that it was written. [The design](../docs/design.md) describes the syste
 
 ## The gateway
 
+- [Attacking the budgets](attacking-the-budgets.md): memory held, but looks and empty frames stopped a gateway's payments.
 - [Attacking the queue](attacking-the-queue.md): what an independent review of the flow control broke, and what held.
 - [One queue](one-queue.md): the flow control. It replaces the rules of the pages on backlogs, overload, appeals and admission.
 - [When a batch leaves](gateway-pace.md): the interval between batches, and what a hot sender does meanwhile.

@@ -378,6 +378,7 @@ By the change's own writer.
 
 **Checked by a reviewer who did not write the change,** by reading the difference. Stricter. The stall, the liars and the count of confirmed transfers are the same. The two assertions that went
 could fail only on a batch that was sent again, and any such batch now fails the test. The check that the liar answers each batch with a vote went too, but it tested only the test's own liar.
+A second reviewer, who compared them separately, agrees.
 
 ## A payment that settles through a later one's receipt now has its own
 [The reasons](attacking-the-new-receipts.md).
@@ -390,3 +391,4 @@ could fail only on a batch that was sent again, and any such batch now fails the
 
 **Checked by a reviewer who did not write the change,** by reading the difference. The first is stricter: in the same scene it demands the payment, where it accepted a gap. The second is stricter too, since the
 simulator now excuses only a transfer within the stated amount, and two traps demand that amount exactly. The third still demands an exact size, which grew by just the new field.
+A second reviewer, who compared them separately, agrees.
