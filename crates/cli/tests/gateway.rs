@@ -9,7 +9,7 @@ use lantern_gateway::{Config, Tls};
 use lantern_protocol::{
     Address, Batch, Certificate, Digest, MAX_BATCH, Prover, Receipt, Shortfall, Slot, Transfer, Verify as _,
     Vote,
-    api::{Code, NetworkStatus, Outcome, PaymentEvent, Problem},
+    api::{Code, NetworkStatus, Outcome, PaymentEvent, Problem, StreamRequest},
     decode, encode,
 };
 use reqwest::{Client, RequestBuilder};
@@ -108,6 +108,18 @@ async fn on_a_stream_only_the_forged_transfer_is_refused() {
     assert_eq!(ends.into_values().collect::<Vec<_>>(), [vec![None; 199], vec![Some(Code::Invalid)]].concat());
     socket.send(Message::binary(vec![0xff; 9])).await.unwrap();
     assert!(matches!(next_but_pings(&mut socket).await, Message::Close(Some(_))));
+}
+
+#[tokio::test]
+async fn a_stream_takes_a_full_list_with_withdrawals() {
+    let net = Net::start("");
+    let (mut socket, _) = connect_async(url(&net, 0, "/v1/stream").replace("http", "ws")).await.unwrap();
+    let signed = net.sign("alice", 0, net.address("bob"), 1);
+    let withdrawn = vec![Slot { sender: net.address("bob"), sequence: 0 }; MAX_BATCH];
+    let request = StreamRequest { transfers: vec![signed; MAX_BATCH], withdrawn };
+
+    socket.send(Message::binary(encode(&request))).await.unwrap();
+    assert!(matches!(next_but_pings(&mut socket).await, Message::Binary(_)));
 }
 
 /// Reads events until `done` says so, and returns the last one's cursor.

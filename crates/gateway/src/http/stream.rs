@@ -10,10 +10,10 @@ use super::{
 use crate::{Engine, Outcomes, Submitter};
 use axum::{extract::Request, response::Response};
 use lantern_http::websocket::{self, Close, Receiver, Sender};
-use lantern_protocol::{MAX_BATCH, Transfer, api::StreamRequest, encode};
+use lantern_protocol::{MAX_BATCH, Slot, Transfer, api::StreamRequest, encode};
 
-/// The bytes of [`MAX_BATCH`] signed transfers, and their count.
-const MAX_MESSAGE: usize = 4 + MAX_BATCH * (Transfer::SIZE + 64);
+/// The bytes of [`MAX_BATCH`] signed transfers and of as many withdrawn slots, each list with its count.
+const MAX_MESSAGE: usize = (4 + MAX_BATCH * (Transfer::SIZE + 64)) + (4 + MAX_BATCH * size_of::<Slot>());
 
 const NONSENSE: Close = Close { code: 1007, reason: "send binary lists of signed transfers" };
 const ENDED: Close = Close { code: 1013, reason: "the gateway has ended this stream" };
@@ -55,8 +55,8 @@ async fn read(mut receiver: Receiver, submitter: Submitter) -> Close {
 /// Returns whether the message made sense.
 async fn take(submitter: &Submitter, message: &[u8]) -> bool {
     match StreamRequest::decode(message) {
-        Ok(request) => submitter.submit(request).await,
-        Err(_) => return false,
+        Ok(request) if request.transfers.len() <= MAX_BATCH => submitter.submit(request).await,
+        _ => return false,
     }
     true
 }
