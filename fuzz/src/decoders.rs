@@ -14,47 +14,72 @@ use std::{fmt::Debug, fmt::Display, str::FromStr};
 
 /// Decodes `bytes`, which must be the value's only encoding: hashes and signatures rely on that.
 fn canonical<T: BorshSerialize + BorshDeserialize>(bytes: &[u8]) -> Option<T> {
-    decode(bytes).ok().inspect(|value| assert_eq!(encode(value), bytes))
+    decode(bytes)
+        .ok()
+        .inspect(|value| assert_eq!(encode(value), bytes))
 }
 
 /// Verifies `value` with both backends, which must agree, or one signature could split the committee.
 fn is_valid(value: &impl Verify) -> bool {
     let verdict = value.verify(&NETWORK);
-    assert_eq!(verdict, value.verify(&NETWORK.clone().with_backend(Backend::Conservative)));
+    assert_eq!(
+        verdict,
+        value.verify(&NETWORK.clone().with_backend(Backend::Conservative))
+    );
     verdict.is_ok()
 }
 
 fn use_entry(entry: &Entry) {
     if is_valid(entry) {
         entry.id(&NETWORK);
-        assert!(entry.certified(&NETWORK).into_iter().all(|run| !entry.transfers()[run].is_empty()));
+        assert!(
+            entry
+                .certified(&NETWORK)
+                .into_iter()
+                .all(|run| !entry.transfers()[run].is_empty())
+        );
     }
 }
 
 /// What the protocol accepts as a receipt, the checker must too, with code of its own.
 fn use_bundle(bundle: &Bundle) {
     if is_valid(bundle) {
-        let setup = Setup { genesis: encode(NETWORK.genesis()), ..Setup::default() };
+        let setup = Setup {
+            genesis: encode(NETWORK.genesis()),
+            ..Setup::default()
+        };
         let mut checker = Checker::new(setup).expect("the genesis is sound");
         bundle
             .inclusions
             .iter()
             .for_each(|it| checker.record(0, &Event::Sent(it.transfer.to_bytes(), Act::Stray)));
         checker.record(0, &Event::Bundle(encode(bundle)));
-        assert!(!checker.finish().judge(&Ledger::new(Comparison::Exact), []).broken(Promise::Confirmed));
+        assert!(
+            !checker
+                .finish()
+                .judge(&Ledger::new(Comparison::Exact), [])
+                .broken(Promise::Confirmed)
+        );
     }
 }
 
 /// A frame sent to a validator.
 pub fn ask(bytes: &[u8]) {
-    if let Some(Ask { request: Request::Deliver(entry), .. }) = canonical(bytes).filter(is_valid) {
+    if let Some(Ask {
+        request: Request::Deliver(entry),
+        ..
+    }) = canonical(bytes).filter(is_valid)
+    {
         use_entry(&entry);
     }
 }
 
 /// A frame sent by a validator.
 pub fn answer(bytes: &[u8]) {
-    match canonical::<Answer>(bytes).filter(is_valid).map(|answer| answer.reply) {
+    match canonical::<Answer>(bytes)
+        .filter(is_valid)
+        .map(|answer| answer.reply)
+    {
         Some(Reply::Entries(entries) | Reply::Export(Export { entries, .. })) => {
             entries.iter().for_each(use_entry)
         }
@@ -65,7 +90,10 @@ pub fn answer(bytes: &[u8]) {
 
 /// A message on a gateway's stream, in either direction.
 pub fn stream(bytes: &[u8]) {
-    canonical::<Submit>(bytes).iter().flatten().for_each(|signed| _ = is_valid(signed));
+    canonical::<Submit>(bytes)
+        .iter()
+        .flatten()
+        .for_each(|signed| _ = is_valid(signed));
     if let Some(Outcome::Confirmed(bundle)) = canonical(bytes) {
         use_bundle(&bundle);
     }
@@ -74,7 +102,9 @@ pub fn stream(bytes: &[u8]) {
 /// A record of a validator's log, or its base.
 pub fn record(bytes: &[u8]) {
     canonical::<Base>(bytes);
-    if let Some(Record::Learnt(entry)) = canonical::<Record>(bytes).inspect(|record| _ = record.weight()) {
+    if let Some(Record::Learnt(entry)) =
+        canonical::<Record>(bytes).inspect(|record| _ = record.weight())
+    {
         use_entry(&entry);
     }
 }
@@ -82,7 +112,9 @@ pub fn record(bytes: &[u8]) {
 /// A blob of a state. Written back as a chunk, its accounts must read the same.
 pub fn chunk(bytes: &[u8]) {
     canonical::<Manifest>(bytes);
-    let Ok(accounts) = decode_chunk(bytes) else { return };
+    let Ok(accounts) = decode_chunk(bytes) else {
+        return;
+    };
     for account in accounts {
         account.credited();
         let mut blobs = Vec::new();
@@ -102,13 +134,25 @@ fn parsed<T: Serialize + DeserializeOwned + PartialEq + Debug>(bytes: &[u8]) -> 
 pub fn json(bytes: &[u8]) {
     parsed::<Genesis>(bytes).map(Network::new);
     parsed::<SignedTransfer>(bytes).as_ref().map(is_valid);
-    parsed::<Receipt>(bytes).map(Entry::from).as_ref().map(use_entry);
+    parsed::<Receipt>(bytes)
+        .map(Entry::from)
+        .as_ref()
+        .map(use_entry);
     parsed::<ReadProof>(bytes).map(|proof| proof.verify(&NETWORK, &query()));
-    parsed::<Vec<Signed<UndecidedPage>>>(bytes).iter().flatten().for_each(|page| {
-        is_valid(page);
-        page.statement.transfers.iter().for_each(|undecided| _ = is_valid(undecided));
-    });
-    parsed::<PaymentEvent>(bytes).iter().flat_map(|event| &event.bundles).for_each(use_bundle);
+    parsed::<Vec<Signed<UndecidedPage>>>(bytes)
+        .iter()
+        .flatten()
+        .for_each(|page| {
+            is_valid(page);
+            page.statement
+                .transfers
+                .iter()
+                .for_each(|undecided| _ = is_valid(undecided));
+        });
+    parsed::<PaymentEvent>(bytes)
+        .iter()
+        .flat_map(|event| &event.bundles)
+        .for_each(use_bundle);
     parsed::<Query>(bytes);
     parsed::<UndecidedQuery>(bytes);
     parsed::<AccountView>(bytes);
@@ -124,14 +168,19 @@ fn reads_back<T: FromStr + Display + PartialEq + Debug>(text: &str) {
 
 /// What people type or paste: addresses, hashes, references, cursors, amounts and recovery phrases.
 pub fn text(bytes: &[u8]) {
-    let Ok(text) = str::from_utf8(bytes) else { return };
+    let Ok(text) = str::from_utf8(bytes) else {
+        return;
+    };
     reads_back::<Address>(text);
     reads_back::<Digest>(text);
     reads_back::<Reference>(text);
     reads_back::<Cursor>(text);
     for decimals in [0, 2, 18] {
         if let Ok(units) = parse_amount(text, decimals) {
-            assert_eq!(parse_amount(&format_amount(units, decimals), decimals), Ok(units));
+            assert_eq!(
+                parse_amount(&format_amount(units, decimals), decimals),
+                Ok(units)
+            );
         }
     }
     _ = Phrase::parse(text);
@@ -140,6 +189,9 @@ pub fn text(bytes: &[u8]) {
 /// A payment link.
 pub fn link(bytes: &[u8]) {
     if let Ok(link) = PaymentLink::parse(&String::from_utf8_lossy(bytes), &NETWORK) {
-        assert_eq!(PaymentLink::parse(&link.to_uri(&NETWORK), &NETWORK), Ok(link));
+        assert_eq!(
+            PaymentLink::parse(&link.to_uri(&NETWORK), &NETWORK),
+            Ok(link)
+        );
     }
 }

@@ -24,16 +24,56 @@ pub struct Target {
 
 /// Every target.
 pub const TARGETS: [Target; 10] = [
-    Target { name: "ask", run: ask, seeds: samples::asks },
-    Target { name: "answer", run: answer, seeds: samples::answers },
-    Target { name: "stream", run: stream, seeds: samples::stream },
-    Target { name: "record", run: record, seeds: samples::records },
-    Target { name: "chunk", run: chunk, seeds: samples::blobs },
-    Target { name: "json", run: json, seeds: samples::json },
-    Target { name: "text", run: text, seeds: samples::texts },
-    Target { name: "link", run: link, seeds: samples::links },
-    Target { name: "log", run: log, seeds: log::seeds },
-    Target { name: "validator", run: validator, seeds: validator::seeds },
+    Target {
+        name: "ask",
+        run: ask,
+        seeds: samples::asks,
+    },
+    Target {
+        name: "answer",
+        run: answer,
+        seeds: samples::answers,
+    },
+    Target {
+        name: "stream",
+        run: stream,
+        seeds: samples::stream,
+    },
+    Target {
+        name: "record",
+        run: record,
+        seeds: samples::records,
+    },
+    Target {
+        name: "chunk",
+        run: chunk,
+        seeds: samples::blobs,
+    },
+    Target {
+        name: "json",
+        run: json,
+        seeds: samples::json,
+    },
+    Target {
+        name: "text",
+        run: text,
+        seeds: samples::texts,
+    },
+    Target {
+        name: "link",
+        run: link,
+        seeds: samples::links,
+    },
+    Target {
+        name: "log",
+        run: log,
+        seeds: log::seeds,
+    },
+    Target {
+        name: "validator",
+        run: validator,
+        seeds: validator::seeds,
+    },
 ];
 
 /// As many steps as `bytes` starts with, up to a limit, so that nearly any input is some script.

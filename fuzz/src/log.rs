@@ -33,7 +33,10 @@ enum Damage {
 }
 
 fn files(log: &Path) -> Vec<PathBuf> {
-    let mut files: Vec<_> = fs::read_dir(log).unwrap().map(|entry| entry.unwrap().path()).collect();
+    let mut files: Vec<_> = fs::read_dir(log)
+        .unwrap()
+        .map(|entry| entry.unwrap().path())
+        .collect();
     files.sort();
     files
 }
@@ -41,10 +44,13 @@ fn files(log: &Path) -> Vec<PathBuf> {
 fn damage(path: &Path, damage: &Damage) {
     let mut bytes = fs::read(path).unwrap();
     let size = bytes.len();
-    let stretch =
-        |at: u8, length: u8| usize::from(at).min(size)..(usize::from(at) + usize::from(length)).min(size);
+    let stretch = |at: u8, length: u8| {
+        usize::from(at).min(size)..(usize::from(at) + usize::from(length)).min(size)
+    };
     match *damage {
-        Damage::Flip(at, bits) => bytes[stretch(at, 1)].iter_mut().for_each(|byte| *byte ^= bits),
+        Damage::Flip(at, bits) => bytes[stretch(at, 1)]
+            .iter_mut()
+            .for_each(|byte| *byte ^= bits),
         Damage::Truncate(at) => bytes.truncate(at.into()),
         Damage::Zero(at, length) => bytes[stretch(at, length)].fill(0),
         Damage::Misplace(from, length, to) => {
@@ -68,17 +74,27 @@ fn reopen(store: &Store, first: usize, synced: &[Vec<u8>]) -> Result<Log, Error>
         "all that was synced, and no more"
     );
     for index in first..synced.len() {
-        assert_eq!(log.reader().read(index as u64..index as u64 + 1)?, synced[index..=index]);
+        assert_eq!(
+            log.reader().read(index as u64..index as u64 + 1)?,
+            synced[index..=index]
+        );
     }
     Ok(log)
 }
 
 /// What was synced is read back exactly, or reported as damage. A torn tail is never reported.
 pub fn log(bytes: &[u8]) {
-    let folder = TempDir::new_in("/dev/shm").or_else(|_| TempDir::new()).unwrap();
+    let folder = TempDir::new_in("/dev/shm")
+        .or_else(|_| TempDir::new())
+        .unwrap();
     let (store, genesis_state) = (folder.path().join("store"), folder.path().join("state"));
     let path = store.join("log");
-    let setup = Setup { folder: store, owner: Digest::default(), genesis_state, segment_bytes: 100 };
+    let setup = Setup {
+        folder: store,
+        owner: Digest::default(),
+        genesis_state,
+        segment_bytes: 100,
+    };
     let store = Store::create(setup).unwrap();
     let mut log = store.open_log().unwrap();
     let (mut records, mut first, mut is_damaged) = (Vec::new(), 0, false);
@@ -99,8 +115,15 @@ pub fn log(bytes: &[u8]) {
                 continue;
             }
             Step::Tear(length, junk) => {
-                let last = files(&path).into_iter().rfind(|it| it.extension().is_some()).unwrap();
-                fs::write(&last, [fs::read(&last).unwrap(), vec![junk; length.into()]].concat()).unwrap();
+                let last = files(&path)
+                    .into_iter()
+                    .rfind(|it| it.extension().is_some())
+                    .unwrap();
+                fs::write(
+                    &last,
+                    [fs::read(&last).unwrap(), vec![junk; length.into()]].concat(),
+                )
+                .unwrap();
             }
             Step::Damage(file, how) => {
                 let files = files(&path);
@@ -119,7 +142,8 @@ pub fn log(bytes: &[u8]) {
 }
 
 pub fn seeds() -> Vec<Vec<u8>> {
-    let commits = || (0..6).flat_map(|length| [Step::Append(10 * length), Step::Append(30), Step::Sync]);
+    let commits =
+        || (0..6).flat_map(|length| [Step::Append(10 * length), Step::Append(30), Step::Sync]);
     let damages = [
         Damage::Flip(9, 1),
         Damage::Truncate(40),
@@ -127,7 +151,12 @@ pub fn seeds() -> Vec<Vec<u8>> {
         Damage::Misplace(0, 38, 38),
         Damage::Remove,
     ];
-    let script =
-        |how| commits().chain([Step::Tear(11, 0), Step::Prune(5), Step::Damage(2, how)]).chain(commits());
-    damages.map(|how| script(how).flat_map(|step| encode(&step)).collect()).into()
+    let script = |how| {
+        commits()
+            .chain([Step::Tear(11, 0), Step::Prune(5), Step::Damage(2, how)])
+            .chain(commits())
+    };
+    damages
+        .map(|how| script(how).flat_map(|step| encode(&step)).collect())
+        .into()
 }

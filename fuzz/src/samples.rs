@@ -9,16 +9,28 @@ use std::{collections::BTreeMap, sync::LazyLock};
 pub const WALLETS: u8 = 4;
 
 /// Keys 0 to 3 are the validators', and the rest are wallets'.
-static KEYS: LazyLock<Vec<SecretKey>> =
-    LazyLock::new(|| (0..5 + WALLETS).map(|seed| SecretKey::from_seed(&[seed; 32])).collect());
+static KEYS: LazyLock<Vec<SecretKey>> = LazyLock::new(|| {
+    (0..5 + WALLETS)
+        .map(|seed| SecretKey::from_seed(&[seed; 32]))
+        .collect()
+});
 
 pub static GENESIS_STATE: LazyLock<(State, BTreeMap<Digest, Vec<u8>>)> = LazyLock::new(|| {
-    let mut addresses: Vec<_> = (0..WALLETS).map(|number| wallet(number).address()).collect();
+    let mut addresses: Vec<_> = (0..WALLETS)
+        .map(|number| wallet(number).address())
+        .collect();
     addresses.sort();
     let (mut writer, mut blobs) = (ChunkWriter::new(3), BTreeMap::new());
     let put = &mut |name, bytes: &[u8]| _ = blobs.insert(name, bytes.to_vec());
     for address in addresses {
-        writer.push(&Account { address, balance: 200, ..Account::default() }, put);
+        writer.push(
+            &Account {
+                address,
+                balance: 200,
+                ..Account::default()
+            },
+            put,
+        );
     }
     (writer.finish(put), blobs)
 });
@@ -30,7 +42,12 @@ pub static NETWORK: LazyLock<Network> = LazyLock::new(|| {
         test: true,
         decimals: 2,
         epoch: 0,
-        validators: (0..4).map(|id| Member { name: id.to_string(), key: key(id).address() }).collect(),
+        validators: (0..4)
+            .map(|id| Member {
+                name: id.to_string(),
+                key: key(id).address(),
+            })
+            .collect(),
         parameters: Parameters {
             checkpoint_bytes: 1024,
             checkpoint_turn_ms: 1500,
@@ -69,22 +86,38 @@ pub fn transfer([sender, sequence, recipient, amount]: [u8; 4]) -> SignedTransfe
 
 pub fn certificate(header: Header, shortfalls: &[Shortfall]) -> Certificate {
     let vote = |voter| Vote::new(&NETWORK, voter, key(voter), &header, shortfalls.to_vec());
-    Certificate { header, votes: (0..3).map(vote).collect() }
+    Certificate {
+        header,
+        votes: (0..3).map(vote).collect(),
+    }
 }
 
 pub fn query() -> Query {
-    Query { nonce: Nonce([9; 16]), account: wallet(1).address() }
+    Query {
+        nonce: Nonce([9; 16]),
+        account: wallet(1).address(),
+    }
 }
 
 fn batch() -> SignedBatch {
-    SignedBatch::new(7, [[0, 0, 1, 5], [0, 1, 2, 6], [1, 0, 0, 7]].map(transfer).into())
-        .expect("these are runs")
+    SignedBatch::new(
+        7,
+        [[0, 0, 1, 5], [0, 1, 2, 6], [1, 0, 0, 7]]
+            .map(transfer)
+            .into(),
+    )
+    .expect("these are runs")
 }
 
 fn bundle() -> Bundle {
     let batch = batch().batch;
-    let inclusions = (0..3).map(|leaf| Prover::new(&batch).inclusion(leaf)).collect();
-    Bundle { inclusions, certificate: certificate(batch.header(), &[]) }
+    let inclusions = (0..3)
+        .map(|leaf| Prover::new(&batch).inclusion(leaf))
+        .collect();
+    Bundle {
+        inclusions,
+        certificate: certificate(batch.header(), &[]),
+    }
 }
 
 fn receipt() -> Receipt {
@@ -92,31 +125,79 @@ fn receipt() -> Receipt {
 }
 
 fn proof() -> Equivocation {
-    Equivocation { first: transfer([2, 0, 1, 5]), second: transfer([2, 0, 3, 5]) }
+    Equivocation {
+        first: transfer([2, 0, 1, 5]),
+        second: transfer([2, 0, 3, 5]),
+    }
 }
 
 pub fn entries() -> Vec<Entry> {
-    let partial = certificate(batch().batch.header(), &[Shortfall { run: 1, accepted: 0 }]);
+    let partial = certificate(
+        batch().batch.header(),
+        &[Shortfall {
+            run: 1,
+            accepted: 0,
+        }],
+    );
     vec![Entry::Batch(batch().batch, partial), receipt().into()]
 }
 
 fn checkpoint() -> Checkpoint {
-    let claim = StateClaim { time: 7, state: GENESIS_STATE.0 };
-    Checkpoint { claim, signatures: (0..3).map(|signer| (signer, signed(signer, claim).signature)).collect() }
+    let claim = StateClaim {
+        time: 7,
+        state: GENESIS_STATE.0,
+    };
+    Checkpoint {
+        claim,
+        signatures: (0..3)
+            .map(|signer| (signer, signed(signer, claim).signature))
+            .collect(),
+    }
 }
 
 fn undecided() -> Signed<UndecidedPage> {
-    let transfers = vec![Undecided { transfer: proof().first, proof: proof() }];
-    signed(1, UndecidedPage { query: query(), after: None, transfers, more: false, unlisted: 0 })
+    let transfers = vec![Undecided {
+        transfer: proof().first,
+        proof: proof(),
+    }];
+    signed(
+        1,
+        UndecidedPage {
+            query: query(),
+            after: None,
+            transfers,
+            more: false,
+            unlisted: 0,
+        },
+    )
 }
 
-const START: Position = Position { incarnation: 0, index: 0 };
+const START: Position = Position {
+    incarnation: 0,
+    index: 0,
+};
 
 pub fn requests() -> Vec<Request> {
-    let (read, slot) = (Read { queries: vec![query()] }, receipt().transfer().slot());
-    let mail = encode(&Mail::Ask(Ask { id: 2, request: Request::Fetch(vec![entries()[0].id(&NETWORK)]) }));
-    let marks =
-        (1..4).map(|signer| signed(signer, Mark { read: read.id(), position: START, skipped: vec![0] }));
+    let (read, slot) = (
+        Read {
+            queries: vec![query()],
+        },
+        receipt().transfer().slot(),
+    );
+    let mail = encode(&Mail::Ask(Ask {
+        id: 2,
+        request: Request::Fetch(vec![entries()[0].id(&NETWORK)]),
+    }));
+    let marks = (1..4).map(|signer| {
+        signed(
+            signer,
+            Mark {
+                read: read.id(),
+                position: START,
+                skipped: vec![0],
+            },
+        )
+    });
     let mut requests = vec![
         Request::Vote(batch()),
         Request::Certify(bundle().certificate),
@@ -125,20 +206,41 @@ pub fn requests() -> Vec<Request> {
         Request::Read(read.clone()),
         Request::Meet(marks.collect()),
         Request::Undecided(query(), Some(slot)),
-        Request::Payments { accounts: vec![query().account], from: START },
-        Request::Notices { recipients: vec![Notices::prefix(&query().account)], from: START },
+        Request::Payments {
+            accounts: vec![query().account],
+            from: START,
+        },
+        Request::Notices {
+            recipients: vec![Notices::prefix(&query().account)],
+            from: START,
+        },
         Request::Export(START),
         Request::Status,
         Request::Checkpoint,
         Request::Blob(GENESIS_STATE.0.manifest),
         Request::Relay(vec![1, 3]),
         Request::Letter(signed(3, Letter { to: 0, mail })),
-        Request::Follow { from: START, checkpoint: 0 },
+        Request::Follow {
+            from: START,
+            checkpoint: 0,
+        },
         Request::Fetch(vec![Digest::default()]),
-        Request::Report { through: 7, fence: true, after: None },
+        Request::Report {
+            through: 7,
+            fence: true,
+            after: None,
+        },
         Request::Finish(batch()),
         Request::Proofs(vec![proof()]),
-        Request::Propose(signed(3, Cut { time: 7, position: START, entries: vec![], parked: vec![slot] })),
+        Request::Propose(signed(
+            3,
+            Cut {
+                time: 7,
+                position: START,
+                entries: vec![],
+                parked: vec![slot],
+            },
+        )),
         Request::Endorse(signed(3, checkpoint().claim)),
     ];
     requests.extend(entries().into_iter().map(Request::Deliver));
@@ -146,19 +248,39 @@ pub fn requests() -> Vec<Request> {
 }
 
 pub fn page() -> Page {
-    let listed = (0..).zip(entries().iter().map(|entry| entry.listing(&NETWORK))).collect();
+    let listed = (0..)
+        .zip(entries().iter().map(|entry| entry.listing(&NETWORK)))
+        .collect();
     let until = Position { index: 3, ..START };
-    Page { entries: listed, until, needs: 0, checkpoint: Some(checkpoint()), end: Some(signed(3, until)) }
+    Page {
+        entries: listed,
+        until,
+        needs: 0,
+        checkpoint: Some(checkpoint()),
+        end: Some(signed(3, until)),
+    }
 }
 
 pub fn asks() -> Vec<Vec<u8>> {
-    requests().into_iter().map(|request| encode(&Ask { id: 1, request })).collect()
+    requests()
+        .into_iter()
+        .map(|request| encode(&Ask { id: 1, request }))
+        .collect()
 }
 
 pub fn answers() -> Vec<Vec<u8>> {
-    let Certificate { header, mut votes } =
-        certificate(batch().batch.header(), &[Shortfall { run: 0, accepted: 0 }]);
-    let held = vec![Held { signed: proof().first, rival: Some(proof().second), has_more: true }];
+    let Certificate { header, mut votes } = certificate(
+        batch().batch.header(),
+        &[Shortfall {
+            run: 0,
+            accepted: 0,
+        }],
+    );
+    let held = vec![Held {
+        signed: proof().first,
+        rival: Some(proof().second),
+        has_more: true,
+    }];
     let replies = [
         Reply::Vote {
             header,
@@ -176,31 +298,77 @@ pub fn answers() -> Vec<Vec<u8>> {
             }
             .into(),
         ),
-        Reply::Mark(signed(1, Mark { read: Digest::default(), position: START, skipped: vec![0] })),
-        Reply::Readout(vec![Counters::default()], signed(1, Readout { leaves: 1, root: Digest::default() })),
+        Reply::Mark(signed(
+            1,
+            Mark {
+                read: Digest::default(),
+                position: START,
+                skipped: vec![0],
+            },
+        )),
+        Reply::Readout(
+            vec![Counters::default()],
+            signed(
+                1,
+                Readout {
+                    leaves: 1,
+                    root: Digest::default(),
+                },
+            ),
+        ),
         Reply::Undecided(undecided()),
-        Reply::Payments(Payments { bundles: vec![bundle()], until: START, end: START, gap: false }),
-        Reply::Notices(Notices {
-            notices: vec![Notice { recipient: 1, name: 2 }],
+        Reply::Payments(Payments {
+            bundles: vec![bundle()],
             until: START,
             end: START,
             gap: false,
         }),
-        Reply::Export(Export { entries: entries(), until: START, end: START, gap: true }),
+        Reply::Notices(Notices {
+            notices: vec![Notice {
+                recipient: 1,
+                name: 2,
+            }],
+            until: START,
+            end: START,
+            gap: false,
+        }),
+        Reply::Export(Export {
+            entries: entries(),
+            until: START,
+            end: START,
+            gap: true,
+        }),
         Reply::Checkpoint(Some(checkpoint())),
         Reply::Blob(vec![1, 2, 3]),
-        Reply::Letter(signed(1, Letter { to: 0, mail: vec![0; 10] })),
+        Reply::Letter(signed(
+            1,
+            Letter {
+                to: 0,
+                mail: vec![0; 10],
+            },
+        )),
         Reply::Page(page().into()),
         Reply::Entries(entries()),
-        Reply::Report(Report { position: START, held, more: true, yours: Some(signed(0, START)) }.into()),
+        Reply::Report(
+            Report {
+                position: START,
+                held,
+                more: true,
+                yours: Some(signed(0, START)),
+            }
+            .into(),
+        ),
         Reply::Rejected(Rejection::Invalid(Invalid::Root)),
     ];
     replies.map(|reply| encode(&Answer { id: 1, reply })).into()
 }
 
 pub fn stream() -> Vec<Vec<u8>> {
-    let refused =
-        Outcome::Unconfirmed { slots: vec![proof().slot()], code: Code::Conflict, retry_after_ms: Some(5) };
+    let refused = Outcome::Unconfirmed {
+        slots: vec![proof().slot()],
+        code: Code::Conflict,
+        retry_after_ms: Some(5),
+    };
     vec![
         encode(&vec![proof().first, proof().second]),
         encode(&Outcome::Confirmed(bundle())),
@@ -210,16 +378,34 @@ pub fn stream() -> Vec<Vec<u8>> {
 
 pub fn records() -> Vec<Vec<u8>> {
     let records = [
-        Record::Voted(batch(), vec![Shortfall { run: 0, accepted: 1 }]),
+        Record::Voted(
+            batch(),
+            vec![Shortfall {
+                run: 0,
+                accepted: 1,
+            }],
+        ),
         Record::Certified(0, bundle().certificate),
         Record::Locks(vec![Held::from(proof().first).into()]),
         Record::Cursors(vec![(START, Some(signed(1, START)))]),
         Record::Standing(Default::default()),
         Record::Founded,
     ];
-    let records = records.into_iter().chain(entries().into_iter().map(|entry| Record::Learnt(entry.into())));
-    let base = Base { checkpoint: checkpoint(), covered: 3, keep_from: 2, installed: Default::default() };
-    records.map(|record| encode(&record)).chain([encode(&base)]).collect()
+    let records = records.into_iter().chain(
+        entries()
+            .into_iter()
+            .map(|entry| Record::Learnt(entry.into())),
+    );
+    let base = Base {
+        checkpoint: checkpoint(),
+        covered: 3,
+        keep_from: 2,
+        installed: Default::default(),
+    };
+    records
+        .map(|record| encode(&record))
+        .chain([encode(&base)])
+        .collect()
 }
 
 pub fn blobs() -> Vec<Vec<u8>> {
@@ -227,31 +413,64 @@ pub fn blobs() -> Vec<Vec<u8>> {
 }
 
 pub fn json() -> Vec<Vec<u8>> {
-    let tree = Read { queries: vec![query(); 2] }.tree(&[Counters::default(); 2]);
+    let tree = Read {
+        queries: vec![query(); 2],
+    }
+    .tree(&[Counters::default(); 2]);
     let witness = |signer| {
-        let signature = signed(signer, Readout { leaves: 2, root: tree.root() }).signature;
-        Witness { signer, counters: Counters::default(), path: tree.path(0), signature }
+        let signature = signed(
+            signer,
+            Readout {
+                leaves: 2,
+                root: tree.root(),
+            },
+        )
+        .signature;
+        Witness {
+            signer,
+            counters: Counters::default(),
+            path: tree.path(0),
+            signature,
+        }
     };
     let (address, pending) = (query().account, [proof().first]);
     let bodies = [
         json!(NETWORK.genesis()),
         json!(proof().first),
         json!(receipt()),
-        json!(ReadProof { leaf: 0, leaves: 2, witnesses: (0..3).map(witness).collect() }),
+        json!(ReadProof {
+            leaf: 0,
+            leaves: 2,
+            witnesses: (0..3).map(witness).collect()
+        }),
         json!([undecided()]),
-        json!(PaymentEvent { bundles: vec![bundle()], cursor: "oldest".into(), gap: false }),
+        json!(PaymentEvent {
+            bundles: vec![bundle()],
+            cursor: "oldest".into(),
+            gap: false
+        }),
         json!(query()),
-        json!(UndecidedQuery { query: query(), after: Some(proof().slot()) }),
+        json!(UndecidedQuery {
+            query: query(),
+            after: Some(proof().slot())
+        }),
         json!({"verified": false, "address": address, "exists": true, "next": 1, "balance": "5", "pending": pending}),
         json!({"code": "conflict", "status": 409, "title": "", "detail": "", "next": "", "retry": false, "proof": proof()}),
-        json!(Delivered { state: Delivery::Settled }),
+        json!(Delivered {
+            state: Delivery::Settled
+        }),
     ];
     bodies.map(|body| body.to_string().into_bytes()).into()
 }
 
 pub fn texts() -> Vec<Vec<u8>> {
     let phrase = "abandon ".repeat(23) + "art";
-    let made = [query().account.to_string(), NETWORK.id().to_string(), query().nonce.to_string(), phrase];
+    let made = [
+        query().account.to_string(),
+        NETWORK.id().to_string(),
+        query().nonce.to_string(),
+        phrase,
+    ];
     made.into_iter()
         .chain(["0.5.9-3.0.1", "oldest", "12.50"].map(String::from))
         .map(String::into_bytes)
@@ -259,8 +478,19 @@ pub fn texts() -> Vec<Vec<u8>> {
 }
 
 pub fn links() -> Vec<Vec<u8>> {
-    let bare = PaymentLink { recipient: query().account, ..PaymentLink::default() };
+    let bare = PaymentLink {
+        recipient: query().account,
+        ..PaymentLink::default()
+    };
     let (reference, label) = (Some(Reference([3; 16])), Some("Café & co".into()));
-    let full = PaymentLink { amount: Some(1250), reference, label, expires: Some(99), ..bare };
-    [bare, full].map(|link| link.to_uri(&NETWORK).into_bytes()).into()
+    let full = PaymentLink {
+        amount: Some(1250),
+        reference,
+        label,
+        expires: Some(99),
+        ..bare
+    };
+    [bare, full]
+        .map(|link| link.to_uri(&NETWORK).into_bytes())
+        .into()
 }

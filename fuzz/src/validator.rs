@@ -54,7 +54,11 @@ impl Disk for Memory {
     }
 
     fn blob(&self, name: &Digest) -> Option<Vec<u8>> {
-        self.blobs.borrow().get(name).or(GENESIS_STATE.1.get(name)).cloned()
+        self.blobs
+            .borrow()
+            .get(name)
+            .or(GENESIS_STATE.1.get(name))
+            .cloned()
     }
 
     fn put_blob(&self, name: &Digest, bytes: &[u8]) {
@@ -64,7 +68,9 @@ impl Disk for Memory {
     fn sync_blobs(&self) {}
 
     fn retain_blobs(&self, keep: &[Digest]) {
-        self.blobs.borrow_mut().retain(|name, _| keep.contains(name));
+        self.blobs
+            .borrow_mut()
+            .retain(|name, _| keep.contains(name));
     }
 
     fn set_base(&self, base: &Base) {
@@ -93,16 +99,23 @@ fn start(disk: &Memory, now: Time) -> Validator {
         parked_bytes: PARKED_BYTES,
     };
     let base = disk.base.borrow().clone();
-    Validator::restore(identity, base, disk, disk.log.len() as u64, now).expect("it can read what it wrote")
+    Validator::restore(identity, base, disk, disk.log.len() as u64, now)
+        .expect("it can read what it wrote")
 }
 
 fn answer(peer: ValidatorId, id: u64, reply: Reply) -> Option<Input> {
-    Some(Input::Answer(peer, Answer { id, reply }.verified(&NETWORK).ok()?))
+    Some(Input::Answer(
+        peer,
+        Answer { id, reply }.verified(&NETWORK).ok()?,
+    ))
 }
 
 fn ask(request: Request) -> Option<Input> {
     Some(Input::Ask(
-        Caller { connection: 1, source: Source::Validator(LIAR) },
+        Caller {
+            connection: 1,
+            source: Source::Validator(LIAR),
+        },
         Ask { id: 1, request }.verified(&NETWORK).ok()?,
     ))
 }
@@ -116,7 +129,9 @@ impl Run {
                 match effect {
                     Effect::Append(record) => self.disk.log.push(encode(&record)),
                     Effect::Sync => inputs.push_back(Input::Synced(self.disk.log.len() as u64)),
-                    Effect::Job(job) => inputs.push_back(Input::Done(job.run(&NETWORK, &self.disk))),
+                    Effect::Job(job) => {
+                        inputs.push_back(Input::Done(job.run(&NETWORK, &self.disk)))
+                    }
                     Effect::Ask(audience, ask) => inputs.extend(self.play_peers(audience, ask)),
                     Effect::Answer(_, answer) => self.check(answer),
                     Effect::Reload { resumes } => {
@@ -138,12 +153,28 @@ impl Run {
             Request::Follow { .. } => (
                 0,
                 Reply::Page(
-                    Page { entries: vec![], until: position, needs: 0, checkpoint: None, end: None }.into(),
+                    Page {
+                        entries: vec![],
+                        until: position,
+                        needs: 0,
+                        checkpoint: None,
+                        end: None,
+                    }
+                    .into(),
                 ),
             ),
-            Request::Report { .. } => {
-                (1, Reply::Report(Report { position, held: vec![], more: false, yours: None }.into()))
-            }
+            Request::Report { .. } => (
+                1,
+                Reply::Report(
+                    Report {
+                        position,
+                        held: vec![],
+                        more: false,
+                        yours: None,
+                    }
+                    .into(),
+                ),
+            ),
             Request::Fetch(_) | Request::Blob(_) => (2, Reply::Rejected(Rejection::NotKept)),
             Request::Endorse(ours) => {
                 return [1, 2]
@@ -163,10 +194,15 @@ impl Run {
     }
 
     fn check(&mut self, answer: Answer) {
-        answer.verify(&NETWORK).expect("an honest validator's answers verify");
+        answer
+            .verify(&NETWORK)
+            .expect("an honest validator's answers verify");
         if let Reply::Vote { header, vote, .. } = answer.reply {
             let batch = &self.batches[&header].batch;
-            for transfer in batch.prefixes(&vote.shortfalls).flat_map(|leaves| &batch.transfers()[leaves]) {
+            for transfer in batch
+                .prefixes(&vote.shortfalls)
+                .flat_map(|leaves| &batch.transfers()[leaves])
+            {
                 assert_eq!(
                     self.signed.entry(transfer.slot()).or_insert(*transfer),
                     transfer,
@@ -209,13 +245,23 @@ impl Run {
                 answer(
                     LIAR,
                     self.asked[1],
-                    Reply::Report(Report { position, held, more, yours: None }.into()),
+                    Reply::Report(
+                        Report {
+                            position,
+                            held,
+                            more,
+                            yours: None,
+                        }
+                        .into(),
+                    ),
                 )
             }
             Step::Send(reply) => answer(LIAR, self.asked[2], *reply),
             Step::Vote(transfers) => {
-                let batch =
-                    SignedBatch::new(self.now.wall, transfers.into_iter().take(8).map(transfer).collect());
+                let batch = SignedBatch::new(
+                    self.now.wall,
+                    transfers.into_iter().take(8).map(transfer).collect(),
+                );
                 self.ask(Request::Vote(batch.ok()?))
             }
             Step::Confirm(vote, leaf) => {
@@ -223,11 +269,17 @@ impl Run {
                 let inclusion = Prover::new(&self.batches[header].batch)
                     .inclusion(usize::from(leaf) % header.leaves as usize);
                 ask(Request::Deliver(
-                    Receipt { inclusion, certificate: certificate(*header, shortfalls) }.into(),
+                    Receipt {
+                        inclusion,
+                        certificate: certificate(*header, shortfalls),
+                    }
+                    .into(),
                 ))
             }
             Step::Restart | Step::Recover => {
-                self.disk.log.extend(matches!(step, Step::Recover).then(|| encode(&Record::Suspect)));
+                self.disk
+                    .log
+                    .extend(matches!(step, Step::Recover).then(|| encode(&Record::Suspect)));
                 self.validator = start(&self.disk, self.now);
                 Some(Input::Tick)
             }
@@ -237,30 +289,65 @@ impl Run {
 
 /// Nothing that a liar says makes a validator panic, sign twice, change the supply or spoil its own log.
 pub fn validator(bytes: &[u8]) {
-    let disk = Memory { log: vec![encode(&Record::Founded)], ..Memory::default() };
-    let now = Time { wall: 1000, steady: 1 };
+    let disk = Memory {
+        log: vec![encode(&Record::Founded)],
+        ..Memory::default()
+    };
+    let now = Time {
+        wall: 1000,
+        steady: 1,
+    };
     let (batches, signed) = (BTreeMap::new(), BTreeMap::new());
-    let mut run =
-        Run { validator: start(&disk, now), disk, now, asked: [0; 3], batches, votes: vec![], signed };
+    let mut run = Run {
+        validator: start(&disk, now),
+        disk,
+        now,
+        asked: [0; 3],
+        batches,
+        votes: vec![],
+        signed,
+    };
     run.handle(Some(Input::Tick));
     for step in script(bytes) {
         let input = run.take(step);
         run.handle(input);
     }
-    let ledger =
-        |validator: &Validator| validator.accounts().map(|it| (it.address, *it)).collect::<BTreeMap<_, _>>();
+    let ledger = |validator: &Validator| {
+        validator
+            .accounts()
+            .map(|it| (it.address, *it))
+            .collect::<BTreeMap<_, _>>()
+    };
     let accounts = ledger(&run.validator);
-    assert_eq!(accounts.values().map(|account| account.balance).sum::<u64>(), NETWORK.genesis().supply);
-    assert_eq!(ledger(&start(&run.disk, run.now)), accounts, "a restart gives the same ledger");
+    assert_eq!(
+        accounts
+            .values()
+            .map(|account| account.balance)
+            .sum::<u64>(),
+        NETWORK.genesis().supply
+    );
+    assert_eq!(
+        ledger(&start(&run.disk, run.now)),
+        accounts,
+        "a restart gives the same ledger"
+    );
 }
 
 pub fn seeds() -> Vec<Vec<u8>> {
     let wait = |times| (0..times).map(|_| Step::Wait(150));
     let report = || {
-        let locks = vec![([3, 0, 1, 5], Some([3, 0, 2, 5]), true), ([3, 1, 2, 5], None, false)];
+        let locks = vec![
+            ([3, 0, 1, 5], Some([3, 0, 2, 5]), true),
+            ([3, 1, 2, 5], None, false),
+        ];
         Step::Report(Position::default(), locks, false)
     };
-    let pay = || [Step::Vote(vec![[0, 0, 4, 9], [0, 1, 2, 9], [4, 0, 1, 3]]), Step::Vote(vec![[0, 0, 2, 9]])];
+    let pay = || {
+        [
+            Step::Vote(vec![[0, 0, 4, 9], [0, 1, 2, 9], [4, 0, 1, 3]]),
+            Step::Vote(vec![[0, 0, 2, 9]]),
+        ]
+    };
     let mut scripts: Vec<Vec<_>> = vec![
         [
             report(),
@@ -284,10 +371,21 @@ pub fn seeds() -> Vec<Vec<u8>> {
             .chain(pay())
             .collect(),
     ];
-    let asks = || samples::requests().into_iter().map(|request| Step::Ask(request.into()));
+    let asks = || {
+        samples::requests()
+            .into_iter()
+            .map(|request| Step::Ask(request.into()))
+    };
     scripts.push(wait(1).chain(asks()).chain(wait(2)).collect());
-    scripts.extend(
-        asks().map(|ask| wait(1).chain(pay()).chain([Step::Confirm(0, 0), ask]).chain(wait(1)).collect()),
-    );
-    scripts.iter().map(|steps| steps.iter().flat_map(encode).collect()).collect()
+    scripts.extend(asks().map(|ask| {
+        wait(1)
+            .chain(pay())
+            .chain([Step::Confirm(0, 0), ask])
+            .chain(wait(1))
+            .collect()
+    }));
+    scripts
+        .iter()
+        .map(|steps| steps.iter().flat_map(encode).collect())
+        .collect()
 }

@@ -100,15 +100,29 @@ impl Books {
         }
         let sender = self.senders.entry(prefix(&transfer.sender)).or_default();
         let late = transfer.sequence < sender.next;
-        let rivals = self.open.get(&transfer.slot()).map_or(usize::from(late), |open| open.signed.len());
+        let rivals = self
+            .open
+            .get(&transfer.slot())
+            .map_or(usize::from(late), |open| open.signed.len());
         sender.equivocated |= act == Act::Equivocate || rivals > 0;
         summary.verdict.saw(Promise::Unique, u64::from(rivals == 1));
         if rivals > 0 && act == Act::Pay {
-            summary.verdict.violate(Promise::Unique, format!("an honest sender equivocated with {transfer}"));
+            summary.verdict.violate(
+                Promise::Unique,
+                format!("an honest sender equivocated with {transfer}"),
+            );
         }
         if !late {
-            let signed = Signed { transfer, act, certified: false };
-            self.open.entry(transfer.slot()).or_default().signed.push(signed);
+            let signed = Signed {
+                transfer,
+                act,
+                certified: false,
+            };
+            self.open
+                .entry(transfer.slot())
+                .or_default()
+                .signed
+                .push(signed);
             if act != Act::Overdraw {
                 self.credit(&transfer, |credits| &mut credits.sent);
             }
@@ -146,7 +160,10 @@ impl Books {
                 self.credit(&transfer, |credits| &mut credits.firm);
             }
             if act == Act::Overdraw {
-                summary.verdict.violate(Promise::Conserved, format!("the overdraft {transfer} is certified"));
+                summary.verdict.violate(
+                    Promise::Conserved,
+                    format!("the overdraft {transfer} is certified"),
+                );
             }
         }
         // An equivocator's certificate may stay in a pocket for ever. Anyone else's locks get finished.
@@ -159,12 +176,19 @@ impl Books {
     pub fn owe(&mut self, slot: Slot, promise: Promise, summary: &mut Summary) {
         for (_, open) in self.open.range_mut((slot.0, 0)..=slot) {
             let abandoned = promise == Promise::Durable && open.signed[0].act == Act::Abandon;
-            open.owed.get_or_insert(if abandoned { Promise::Finishable } else { promise });
+            open.owed.get_or_insert(if abandoned {
+                Promise::Finishable
+            } else {
+                promise
+            });
         }
-        let Some(sender) = self.senders.get_mut(&prefix(&slot.0)) else { return };
+        let Some(sender) = self.senders.get_mut(&prefix(&slot.0)) else {
+            return;
+        };
         while let Some(open) = self.open.get(&(slot.0, sender.next))
             && let Some(promise) = open.owed
-            && let Some(&Signed { transfer, .. }) = open.signed.iter().find(|signed| signed.certified)
+            && let Some(&Signed { transfer, .. }) =
+                open.signed.iter().find(|signed| signed.certified)
         {
             self.open.remove(&transfer.slot());
             self.closed.insert(prefix(&transfer.id));
@@ -175,13 +199,17 @@ impl Books {
     }
 
     pub fn is_certified(&self, transfer: &Transfer) -> bool {
-        self.closed.contains(&prefix(&transfer.id)) || self.find(transfer).is_some_and(|it| it.certified)
+        self.closed.contains(&prefix(&transfer.id))
+            || self.find(transfer).is_some_and(|it| it.certified)
     }
 
     /// Whether some transfer is known to be certified for `slot`.
     pub fn is_decided(&self, slot: Slot) -> bool {
         slot.1 < self.sender(&slot.0).next
-            || self.open.get(&slot).is_some_and(|open| open.signed.iter().any(|signed| signed.certified))
+            || self
+                .open
+                .get(&slot)
+                .is_some_and(|open| open.signed.iter().any(|signed| signed.certified))
     }
 
     pub fn equivocated(&self, sender: &Address) -> bool {
@@ -192,7 +220,11 @@ impl Books {
         let key = prefix(account);
         self.uneven.get(&key).copied().unwrap_or_else(|| {
             let sum = self.even.get(&key).copied().unwrap_or_default();
-            Credits { firm: sum, certified: sum, sent: sum }
+            Credits {
+                firm: sum,
+                certified: sum,
+                sent: sum,
+            }
         })
     }
 
@@ -201,12 +233,18 @@ impl Books {
         let sum = |credited, counts: &dyn Fn(&Signed) -> bool| {
             let slots = self.open.range((*account, 0)..=(*account, u64::MAX));
             let amounts = slots.filter_map(|(_, open)| {
-                open.signed.iter().filter(|signed| counts(signed)).map(|it| it.transfer.amount).max()
+                open.signed
+                    .iter()
+                    .filter(|signed| counts(signed))
+                    .map(|it| it.transfer.amount)
+                    .max()
             });
-            amounts
-                .fold([sender.next.into(), credited, sender.debited], |[next, credited, debited], amount| {
+            amounts.fold(
+                [sender.next.into(), credited, sender.debited],
+                |[next, credited, debited], amount| {
                     [next + 1, credited, debited + u128::from(amount)]
-                })
+                },
+            )
         };
         let certified = sum(credits.certified, &|signed| signed.certified);
         let mut bounds = Bounds {
@@ -220,7 +258,11 @@ impl Books {
         };
         if !self.whole {
             // Other shards may pay this account, and may own it.
-            let unknown = if self.senders.contains_key(&prefix(account)) { 1..2 } else { 0..3 };
+            let unknown = if self.senders.contains_key(&prefix(account)) {
+                1..2
+            } else {
+                0..3
+            };
             bounds.sent[unknown].fill(u128::MAX);
         }
         bounds
@@ -230,7 +272,11 @@ impl Books {
     pub fn finish(mut self, summary: &mut Summary) {
         let mut slots = std::mem::take(&mut self.open).into_iter().peekable();
         while let Some(&((address, _), _)) = slots.peek() {
-            let Sender { mut next, equivocated, .. } = self.sender(&address);
+            let Sender {
+                mut next,
+                equivocated,
+                ..
+            } = self.sender(&address);
             let mut doubt = Doubt::default();
             while let Some(((_, sequence), open)) = slots.next_if(|(slot, _)| slot.0 == address) {
                 let candidates = open.candidates();
@@ -240,7 +286,10 @@ impl Books {
                 next += 1;
                 let sure = doubt.slots.is_empty();
                 let abandoned = sure && !equivocated && open.signed[0].act == Act::Abandon;
-                match (open.owed.or(abandoned.then_some(Promise::Finishable)), &candidates[..]) {
+                match (
+                    open.owed.or(abandoned.then_some(Promise::Finishable)),
+                    &candidates[..],
+                ) {
                     (Some(promise), [only]) if sure => summary.expect(only, promise),
                     (owed, _) => {
                         if let Some(promise) = owed {
@@ -258,11 +307,18 @@ impl Books {
     }
 
     fn sender(&self, address: &Address) -> Sender {
-        self.senders.get(&prefix(address)).copied().unwrap_or_default()
+        self.senders
+            .get(&prefix(address))
+            .copied()
+            .unwrap_or_default()
     }
 
     fn find(&self, transfer: &Transfer) -> Option<&Signed> {
-        self.open.get(&transfer.slot())?.signed.iter().find(|signed| signed.transfer == *transfer)
+        self.open
+            .get(&transfer.slot())?
+            .signed
+            .iter()
+            .find(|signed| signed.transfer == *transfer)
     }
 
     fn credit(&mut self, transfer: &Transfer, sum: impl Fn(&mut Credits) -> &mut u128) {
@@ -285,8 +341,17 @@ impl Open {
     /// The transfers that may settle here.
     fn candidates(&self) -> Vec<Transfer> {
         let decided = self.signed.iter().any(|signed| signed.certified);
-        let possible =
-            |signed: &&Signed| if decided { signed.certified } else { signed.act != Act::Overdraw };
-        self.signed.iter().filter(possible).map(|signed| signed.transfer).collect()
+        let possible = |signed: &&Signed| {
+            if decided {
+                signed.certified
+            } else {
+                signed.act != Act::Overdraw
+            }
+        };
+        self.signed
+            .iter()
+            .filter(possible)
+            .map(|signed| signed.transfer)
+            .collect()
     }
 }

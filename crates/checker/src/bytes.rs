@@ -8,12 +8,18 @@ use std::fmt;
 pub type Hash = [u8; 32];
 
 pub fn hash(parts: &[&[u8]]) -> Hash {
-    parts.iter().fold(Sha256::new(), |hasher, part| hasher.chain_update(part)).finalize().into()
+    parts
+        .iter()
+        .fold(Sha256::new(), |hasher, part| hasher.chain_update(part))
+        .finalize()
+        .into()
 }
 
 /// The first `N` of `bytes`.
 pub fn prefix<const N: usize>(bytes: &[u8]) -> [u8; N] {
-    *bytes.first_chunk().expect("the prefix is shorter than the whole")
+    *bytes
+        .first_chunk()
+        .expect("the prefix is shorter than the whole")
 }
 
 /// Enough of an address to find it in a log.
@@ -94,7 +100,14 @@ impl Transfer {
 
 impl fmt::Display for Transfer {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}#{} ({} to {})", name(&self.sender), self.sequence, self.amount, name(&self.recipient))
+        write!(
+            f,
+            "{}#{} ({} to {})",
+            name(&self.sender),
+            self.sequence,
+            self.amount,
+            name(&self.recipient)
+        )
     }
 }
 
@@ -128,7 +141,15 @@ impl Placed {
     /// The running hash after this transfer, and its leaf.
     fn hashes(&self, prior: &Hash) -> (Hash, Hash) {
         let running = hash(&[&[3], prior, &self.transfer.id]);
-        (running, hash(&[&[0], &self.run.to_le_bytes(), &self.offset.to_le_bytes(), &running]))
+        (
+            running,
+            hash(&[
+                &[0],
+                &self.run.to_le_bytes(),
+                &self.offset.to_le_bytes(),
+                &running,
+            ]),
+        )
     }
 }
 
@@ -136,10 +157,20 @@ impl Placed {
 pub fn read_batch(reader: &mut Reader) -> Option<(Header, Vec<Placed>)> {
     let (header, transfers) = (Header::read(reader)?, reader.list(Transfer::read)?);
     let (mut placed, mut leaves) = (Vec::new(), Vec::new());
-    for (transfers, run) in transfers.chunk_by(|a, b| a.sender == b.sender).zip(0..u16::MAX) {
+    for (transfers, run) in transfers
+        .chunk_by(|a, b| a.sender == b.sender)
+        .zip(0..u16::MAX)
+    {
         let mut running = [0; 32];
         for (&transfer, offset) in transfers.iter().zip(0..u16::MAX) {
-            let (place, leaf) = (Placed { transfer, run, offset }, &mut [0; 32]);
+            let (place, leaf) = (
+                Placed {
+                    transfer,
+                    run,
+                    offset,
+                },
+                &mut [0; 32],
+            );
             (running, *leaf) = place.hashes(&running);
             placed.push(place);
             leaves.push(*leaf);
@@ -166,7 +197,11 @@ pub fn climb(leaf: Hash, index: u64, leaves: u64, path: &[Hash]) -> Option<Hash>
     Some(if index < half {
         hash(&[&[1], &climb(leaf, index, half, below)?, sibling])
     } else {
-        hash(&[&[1], sibling, &climb(leaf, index - half, leaves - half, below)?])
+        hash(&[
+            &[1],
+            sibling,
+            &climb(leaf, index - half, leaves - half, below)?,
+        ])
     })
 }
 
@@ -193,7 +228,14 @@ impl<'a> Inclusion<'a> {
         let path = reader.take(32 * height as usize)?.as_chunks().0;
         let height = reader.u32()?;
         let first_path = reader.take(32 * height as usize)?.as_chunks().0;
-        Some(Self { transfer, run, earlier, leaf, path, first_path })
+        Some(Self {
+            transfer,
+            run,
+            earlier,
+            leaf,
+            path,
+            first_path,
+        })
     }
 
     pub fn sender(&self) -> Address {
@@ -208,9 +250,17 @@ impl<'a> Inclusion<'a> {
     /// The earlier transfers that it lists, and then its own.
     fn transfers(&self) -> impl Iterator<Item = Transfer> {
         let sequence = u64::from_le_bytes(prefix(&self.transfer[32..]));
-        let earlier =
-            self.earlier.iter().zip((1..=self.earlier.len() as u64).rev()).map(move |(rest, back)| {
-                let bytes = [&self.sender()[..], &sequence.wrapping_sub(back).to_le_bytes(), rest].concat();
+        let earlier = self
+            .earlier
+            .iter()
+            .zip((1..=self.earlier.len() as u64).rev())
+            .map(move |(rest, back)| {
+                let bytes = [
+                    &self.sender()[..],
+                    &sequence.wrapping_sub(back).to_le_bytes(),
+                    rest,
+                ]
+                .concat();
                 Transfer::new(&prefix(&bytes))
             });
         earlier.chain([Transfer::new(&prefix(self.transfer))])
@@ -233,7 +283,11 @@ pub fn follow_run(inclusions: &[Inclusion], header: &Header) -> Vec<Shown> {
         let mut transfers = Vec::new();
         let mut leaf = [0; 32];
         for transfer in inclusion.transfers() {
-            let placed = Placed { transfer, run: inclusion.run, offset };
+            let placed = Placed {
+                transfer,
+                run: inclusion.run,
+                offset,
+            };
             (running, leaf) = placed.hashes(&running);
             transfers.push(placed);
             offset = offset.saturating_add(1);
@@ -267,7 +321,11 @@ pub struct Vote<'a> {
 impl<'a> Vote<'a> {
     pub fn read(reader: &mut Reader<'a>) -> Option<Self> {
         let (voter, count) = (reader.u16()?, reader.u32()?);
-        Some(Self { voter, shortfalls: reader.take(4 * count as usize)?, signature: reader.array()? })
+        Some(Self {
+            voter,
+            shortfalls: reader.take(4 * count as usize)?,
+            signature: reader.array()?,
+        })
     }
 
     pub fn covers(&self, placed: &Placed) -> bool {
@@ -298,9 +356,19 @@ impl Witness {
     pub fn read(reader: &mut Reader, query: &[u8]) -> Option<Self> {
         let (signer, said) = (reader.u16()?, reader.take(41)?);
         let (counters, undecided) = parse(said, |said| {
-            Some(([said.u64()?.into(), said.u128()?, said.u128()?], said.array()? != [0]))
+            Some((
+                [said.u64()?.into(), said.u128()?, said.u128()?],
+                said.array()? != [0],
+            ))
         })?;
         let (leaf, path) = (hash(&[&[0], query, said]), reader.list(Reader::array)?);
-        Some(Self { signer, counters, undecided, leaf, path, signature: reader.array()? })
+        Some(Self {
+            signer,
+            counters,
+            undecided,
+            leaf,
+            path,
+            signature: reader.array()?,
+        })
     }
 }

@@ -4,7 +4,8 @@ use crate::{
     Act, Event, Ledger, Micros, Promise, Setup, Summary,
     books::{Books, Bounds},
     bytes::{
-        Hash, Header, Inclusion, Reader, Shown, Transfer, Vote, follow_run, name, parse, prefix, read_batch,
+        Hash, Header, Inclusion, Reader, Shown, Transfer, Vote, follow_run, name, parse, prefix,
+        read_batch,
     },
     committee::Committee,
     judge::audit,
@@ -36,7 +37,8 @@ impl Checker {
     }
 
     pub(crate) fn with_share(setup: &Setup, share: Share) -> io::Result<Self> {
-        let committee = Committee::new(&setup.genesis).ok_or(io::Error::other("the genesis is malformed"))?;
+        let committee =
+            Committee::new(&setup.genesis).ok_or(io::Error::other("the genesis is malformed"))?;
         Ok(Self {
             share,
             books: Books::new(setup),
@@ -65,7 +67,9 @@ impl Checker {
             Event::Sent(transfer, _) | Event::Refused(transfer) | Event::Delivered(transfer)
                 if !share.has(&prefix(transfer)) => {}
             Event::Sent(transfer, act) => self.send(at, Transfer::new(transfer), *act),
-            Event::Receipt(bytes) => self.confirm(at, bytes, |reader| Some(vec![Inclusion::read(reader)?])),
+            Event::Receipt(bytes) => {
+                self.confirm(at, bytes, |reader| Some(vec![Inclusion::read(reader)?]))
+            }
             Event::Bundle(bytes) => self.confirm(at, bytes, |reader| reader.list(Inclusion::read)),
             Event::Refused(transfer) => self.refuse(&Transfer::new(transfer)),
             Event::Delivered(transfer) => self.deliver(&Transfer::new(transfer)),
@@ -74,12 +78,16 @@ impl Checker {
                     self.pool.place(
                         header,
                         at,
-                        placed.into_iter().filter(|it| share.has(&it.transfer.sender)),
+                        placed
+                            .into_iter()
+                            .filter(|it| share.has(&it.transfer.sender)),
                     );
                 }
             }
             Event::Vote(bytes) => {
-                if let Some((header, vote)) = parse(bytes, |it| Some((Header::read(it)?, Vote::read(it)?))) {
+                if let Some((header, vote)) =
+                    parse(bytes, |it| Some((Header::read(it)?, Vote::read(it)?)))
+                {
                     let votes = self.committee.genuine(&header, vec![vote]);
                     self.count(at, &header, &votes);
                 }
@@ -89,19 +97,27 @@ impl Checker {
             Event::Snapshot(validator, accounts) => {
                 let mut ledger = Ledger::new(crate::Comparison::Exact);
                 ledger.add(accounts);
-                audit(*validator, &ledger, self.summary.supply, &mut self.summary.verdict);
+                audit(
+                    *validator,
+                    &ledger,
+                    self.summary.supply,
+                    &mut self.summary.verdict,
+                );
             }
             Event::Fault(validator, fault) => self.summary.faults.push((*validator, *fault, at)),
             Event::Outage => {
                 // Whatever is overdue already was not made so by the outage.
                 let waiting = std::mem::take(&mut self.waiting).into_iter();
-                self.waiting =
-                    waiting.filter(|(_, (transfer, sent))| self.in_time(at, transfer, *sent)).collect();
+                self.waiting = waiting
+                    .filter(|(_, (transfer, sent))| self.in_time(at, transfer, *sent))
+                    .collect();
                 self.healed = None;
             }
             Event::Healed => self.healed = self.healed.or(Some(at)),
         }
-        event.query().map(|query| self.books.bounds(&prefix(&query[16..])))
+        event
+            .query()
+            .map(|query| self.books.bounds(&prefix(&query[16..])))
     }
 
     /// Takes the beginning or the end of a read, given its account's `bounds` at that moment.
@@ -109,16 +125,31 @@ impl Checker {
         match event {
             Event::ReadBegan { query, opening } => self.reads.begin(at, *query, *opening, bounds),
             Event::ReadEnded { query, proof: None } => self.reads.give_up(query),
-            Event::ReadEnded { query, proof: Some(proof) } => self.answer(at, query, proof, bounds),
+            Event::ReadEnded {
+                query,
+                proof: Some(proof),
+            } => self.answer(at, query, proof, bounds),
             _ => unreachable!("only a read has bounds"),
         }
     }
 
     /// Ends the record. Every honest payment must have its receipt by now.
     pub fn finish(self) -> Summary {
-        let Self { mut books, pool, reads, mut summary, waiting, .. } = self;
-        for (transfer, _) in waiting.values().filter(|(transfer, _)| !books.equivocated(&transfer.sender)) {
-            summary.verdict.violate(Promise::Live, format!("{transfer} was never confirmed"));
+        let Self {
+            mut books,
+            pool,
+            reads,
+            mut summary,
+            waiting,
+            ..
+        } = self;
+        for (transfer, _) in waiting
+            .values()
+            .filter(|(transfer, _)| !books.equivocated(&transfer.sender))
+        {
+            summary
+                .verdict
+                .violate(Promise::Live, format!("{transfer} was never confirmed"));
         }
         summary.watch.tick(Micros::MAX, &books);
         pool.finish(&mut books, &mut summary);
@@ -151,10 +182,14 @@ impl Checker {
         bytes: &'a [u8],
         inclusions: fn(&mut Reader<'a>) -> Option<Vec<Inclusion<'a>>>,
     ) {
-        let parsed = parse(bytes, |it| Some((inclusions(it)?, Header::read(it)?, it.list(Vote::read)?)));
+        let parsed = parse(bytes, |it| {
+            Some((inclusions(it)?, Header::read(it)?, it.list(Vote::read)?))
+        });
         let Some((inclusions, header, votes)) = parsed else {
             if self.share.is_first() {
-                self.summary.verdict.violate(Promise::Confirmed, "a malformed receipt was accepted");
+                self.summary
+                    .verdict
+                    .violate(Promise::Confirmed, "a malformed receipt was accepted");
             }
             return;
         };
@@ -164,19 +199,27 @@ impl Checker {
         let mut predecessors = Vec::new();
         let runs = inclusions.chunk_by(Inclusion::is_continued_by);
         let ours = runs.filter(|run| run.iter().any(|inclusion| share.has(&inclusion.sender())));
-        for Shown { mut transfers, is_included: included } in ours.flat_map(|run| follow_run(run, &header)) {
+        for Shown {
+            mut transfers,
+            is_included: included,
+        } in ours.flat_map(|run| follow_run(run, &header))
+        {
             let placed = transfers.pop().expect("an inclusion has its own transfer");
             let transfer = placed.transfer;
             if included && self.books.equivocated(&transfer.sender) {
                 self.pool.place(header, 0, [placed]);
             }
-            let signers = votes.iter().filter(|vote| included && vote.covers(&placed)).count();
+            let signers = votes
+                .iter()
+                .filter(|vote| included && vote.covers(&placed))
+                .count();
             self.summary.verdict.saw(Promise::Confirmed, 1);
             if signers >= self.committee.quorum() {
                 predecessors.extend(transfers.iter().map(|placed| placed.transfer));
                 certified.push(transfer);
             } else {
-                let how = format!("a receipt for {transfer} was accepted with {signers} good votes");
+                let how =
+                    format!("a receipt for {transfer} was accepted with {signers} good votes");
                 self.summary.verdict.violate(Promise::Confirmed, how);
             }
         }
@@ -194,22 +237,33 @@ impl Checker {
     }
 
     fn count(&mut self, at: Micros, header: &Header, votes: &[Vote]) {
-        votes.iter().for_each(|vote| self.pool.count(at, header, vote, &mut self.books, &mut self.summary));
+        votes.iter().for_each(|vote| {
+            self.pool
+                .count(at, header, vote, &mut self.books, &mut self.summary)
+        });
     }
 
     /// Reports a payment that has waited too long, and otherwise returns true.
     fn in_time(&mut self, at: Micros, transfer: &Transfer, sent: Micros) -> bool {
-        let waited = self.healed.map_or(0, |healed| at.saturating_sub(sent.max(healed)));
+        let waited = self
+            .healed
+            .map_or(0, |healed| at.saturating_sub(sent.max(healed)));
         let late = waited > self.patience && !self.books.equivocated(&transfer.sender);
         if late {
-            self.summary.verdict.violate(Promise::Live, format!("{transfer} waited {} ms", waited / 1000));
+            self.summary.verdict.violate(
+                Promise::Live,
+                format!("{transfer} waited {} ms", waited / 1000),
+            );
         }
         !late
     }
 
     fn refuse(&mut self, transfer: &Transfer) {
-        if !self.books.equivocated(&transfer.sender) && self.waiting.remove(&transfer.id).is_some() {
-            self.summary.verdict.violate(Promise::Live, format!("{transfer} was refused for good"));
+        if !self.books.equivocated(&transfer.sender) && self.waiting.remove(&transfer.id).is_some()
+        {
+            self.summary
+                .verdict
+                .violate(Promise::Live, format!("{transfer} was refused for good"));
         }
     }
 
@@ -217,14 +271,20 @@ impl Checker {
         self.summary.verdict.saw(Promise::Deliverable, 1);
         self.books.certify(transfer, &mut self.summary);
         self.summary.blame(transfer.slot(), Promise::Deliverable);
-        self.books.owe(transfer.slot(), Promise::Deliverable, &mut self.summary);
+        self.books
+            .owe(transfer.slot(), Promise::Deliverable, &mut self.summary);
     }
 
     fn answer(&mut self, at: Micros, query: &[u8; 48], proof: &[u8], bounds: &Bounds) {
         match reads::witnesses(&mut self.committee, query, proof) {
-            Some(witnesses) => self.reads.end(at, query, &witnesses, bounds, &mut self.summary),
+            Some(witnesses) => self
+                .reads
+                .end(at, query, &witnesses, bounds, &mut self.summary),
             None => {
-                let how = format!("a read of {} was accepted without a quorum", name(&prefix(&query[16..])));
+                let how = format!(
+                    "a read of {} was accepted without a quorum",
+                    name(&prefix(&query[16..]))
+                );
                 self.summary.verdict.violate(Promise::Fresh, how);
             }
         }

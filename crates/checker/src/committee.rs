@@ -35,11 +35,19 @@ impl Committee {
     pub fn new(genesis: &[u8]) -> Option<Self> {
         let text = |reader: &mut Reader| reader.list(Reader::array::<1>);
         parse(genesis, |reader| {
-            let (_version, _name, _test_and_decimals) = (reader.u16()?, text(reader)?, reader.take(2)?);
+            let (_version, _name, _test_and_decimals) =
+                (reader.u16()?, text(reader)?, reader.take(2)?);
             let epoch = reader.u64()?;
-            let keys = reader.list(|member| text(member).and(member.array::<32>())?.try_into().ok())?;
+            let keys =
+                reader.list(|member| text(member).and(member.array::<32>())?.try_into().ok())?;
             let (_parameters, supply, _state) = (reader.take(44)?, reader.u64()?, reader.take(48)?);
-            Some(Self { network: hash(&[&[4], genesis]), epoch, keys, supply, good: HashSet::new() })
+            Some(Self {
+                network: hash(&[&[4], genesis]),
+                epoch,
+                keys,
+                supply,
+                good: HashSet::new(),
+            })
         })
         .filter(|committee| !committee.keys.is_empty())
     }
@@ -55,20 +63,39 @@ impl Committee {
         statement: &[&[u8]],
         signature: [u8; 64],
     ) -> Claim {
-        let message = [&[domain.len() as u8], domain.as_bytes(), &self.network, &statement.concat()].concat();
-        Claim { signer, message, signature }
+        let message = [
+            &[domain.len() as u8],
+            domain.as_bytes(),
+            &self.network,
+            &statement.concat(),
+        ]
+        .concat();
+        Claim {
+            signer,
+            message,
+            signature,
+        }
     }
 
     /// Those of `votes` that are really on `header`, one for each voter.
     pub fn genuine<'a>(&mut self, header: &Header, votes: Vec<Vote<'a>>) -> Vec<Vote<'a>> {
         let claim = |vote: &Vote| {
             let count = (vote.shortfalls.len() as u32 / 4).to_le_bytes();
-            let ballot = [&self.epoch.to_le_bytes()[..], &header.0, &count, vote.shortfalls];
+            let ballot = [
+                &self.epoch.to_le_bytes()[..],
+                &header.0,
+                &count,
+                vote.shortfalls,
+            ];
             self.claim(vote.voter, "lantern/vote", &ballot, vote.signature)
         };
         let claims: Vec<_> = votes.iter().map(claim).collect();
         let verdicts = self.verify(&claims);
-        votes.into_iter().zip(verdicts).filter_map(|(vote, holds)| holds.then_some(vote)).collect()
+        votes
+            .into_iter()
+            .zip(verdicts)
+            .filter_map(|(vote, holds)| holds.then_some(vote))
+            .collect()
     }
 
     /// Whether each claim holds, and is its signer's first that does.
@@ -77,14 +104,21 @@ impl Committee {
             self.good.clear();
         }
         let ids: Vec<_> = claims.iter().map(Claim::id).collect();
-        let new = claims.iter().zip(&ids).filter(|(_, id)| !self.good.contains(*id));
+        let new = claims
+            .iter()
+            .zip(&ids)
+            .filter(|(_, id)| !self.good.contains(*id));
         let new: Vec<_> = new
             .filter_map(|(claim, id)| Some((claim, id, self.keys.get(usize::from(claim.signer))?)))
             .collect();
         let all_hold = new.len() > 1 && {
             let mut together = batch::Verifier::new();
             for (claim, _, key) in &new {
-                together.queue(((**key).into(), Signature::from(claim.signature), &claim.message));
+                together.queue((
+                    (**key).into(),
+                    Signature::from(claim.signature),
+                    &claim.message,
+                ));
             }
             together.verify(rand_core::OsRng).is_ok()
         };
@@ -94,7 +128,8 @@ impl Committee {
             }
         }
         let mut signers = HashSet::new();
-        let holds = |(claim, id): (&Claim, _)| self.good.contains(id) && signers.insert(claim.signer);
+        let holds =
+            |(claim, id): (&Claim, _)| self.good.contains(id) && signers.insert(claim.signer);
         claims.iter().zip(&ids).map(holds).collect()
     }
 }

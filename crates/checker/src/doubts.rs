@@ -43,10 +43,23 @@ pub fn resolve(doubts: &[Doubt], expected: &Ledger, actual: &Ledger) -> Option<V
             .collect()
     });
     let lengths = solve(lengths.collect(), &excess)?;
-    let slots: Vec<_> =
-        doubts.iter().zip(lengths).flat_map(|(doubt, more)| &doubt.slots[..doubt.owed + more]).collect();
-    let sums = slots.iter().map(|slot| slot.iter().map(|it| expected.terms(it)[1..].to_vec()).collect());
-    Some(slots.iter().zip(solve(sums.collect(), &excess)?).map(|(slot, choice)| slot[choice]).collect())
+    let slots: Vec<_> = doubts
+        .iter()
+        .zip(lengths)
+        .flat_map(|(doubt, more)| &doubt.slots[..doubt.owed + more])
+        .collect();
+    let sums = slots.iter().map(|slot| {
+        slot.iter()
+            .map(|it| expected.terms(it)[1..].to_vec())
+            .collect()
+    });
+    Some(
+        slots
+            .iter()
+            .zip(solve(sums.collect(), &excess)?)
+            .map(|(slot, choice)| slot[choice])
+            .collect(),
+    )
 }
 
 /// For each unknown, the options not yet ruled out.
@@ -59,14 +72,22 @@ struct Cell {
 }
 
 /// Picks an option, which is a list of terms, for each unknown, so that they add up to `excess`.
-fn solve(unknowns: Vec<Vec<Vec<Term>>>, excess: &BTreeMap<Address, Counters>) -> Option<Vec<usize>> {
+fn solve(
+    unknowns: Vec<Vec<Vec<Term>>>,
+    excess: &BTreeMap<Address, Counters>,
+) -> Option<Vec<usize>> {
     let mut cells: BTreeMap<_, Cell> = BTreeMap::new();
     for (unknown, options) in unknowns.iter().enumerate() {
         for (option, terms) in options.iter().enumerate() {
             for &(place, amount) in terms {
                 let target = excess.get(&place.0).map_or(0, |counters| counters[place.1]);
-                let touching =
-                    &mut cells.entry(place).or_insert(Cell { target, unknowns: Vec::new() }).unknowns;
+                let touching = &mut cells
+                    .entry(place)
+                    .or_insert(Cell {
+                        target,
+                        unknowns: Vec::new(),
+                    })
+                    .unknowns;
                 if touching.last().is_none_or(|(last, _)| *last != unknown) {
                     touching.push((unknown, vec![0; options.len()]));
                 }
@@ -75,11 +96,17 @@ fn solve(unknowns: Vec<Vec<Vec<Term>>>, excess: &BTreeMap<Address, Counters>) ->
         }
     }
     let cells: Vec<_> = cells.into_values().collect();
-    let mut live: Live = unknowns.iter().map(|options| (0..options.len()).collect()).collect();
+    let mut live: Live = unknowns
+        .iter()
+        .map(|options| (0..options.len()).collect())
+        .collect();
     // If nothing fits, the cells that do still narrow the choice, so the report blames the right account.
     // The first options may all fit, as when no doubtful transfer settled. That takes no room to see.
     if narrow(&cells, &mut live)
-        && !narrow(&cells, &mut live.iter().map(|options| vec![options[0]]).collect())
+        && !narrow(
+            &cells,
+            &mut live.iter().map(|options| vec![options[0]]).collect(),
+        )
     {
         live = search(&cells, &live, &mut { GUESSES }, ROOM)?.unwrap_or(live);
     }
@@ -119,21 +146,33 @@ fn narrow(cells: &[Cell], live: &mut Live) -> bool {
 
 impl Cell {
     fn narrow(&self, live: &mut Live) -> bool {
-        let sizes = self.unknowns.iter().map(|(unknown, _)| live[*unknown].len());
+        let sizes = self
+            .unknowns
+            .iter()
+            .map(|(unknown, _)| live[*unknown].len());
         let combinations = sizes.fold(1, usize::saturating_mul);
         if combinations > COMBINATIONS {
             return true;
         }
         let mut fits = vec![Vec::new(); self.unknowns.len()];
         for combination in 0..combinations {
-            let choices = self.unknowns.iter().scan(combination, |digits, (unknown, amounts)| {
-                let options = &live[*unknown];
-                let option = options[*digits % options.len()];
-                *digits /= options.len();
-                Some((option, amounts[option]))
-            });
-            if choices.clone().fold(0u128, |sum, (_, amount)| sum.wrapping_add(amount)) == self.target {
-                fits.iter_mut().zip(choices).for_each(|(fit, (option, _))| fit.push(option));
+            let choices = self
+                .unknowns
+                .iter()
+                .scan(combination, |digits, (unknown, amounts)| {
+                    let options = &live[*unknown];
+                    let option = options[*digits % options.len()];
+                    *digits /= options.len();
+                    Some((option, amounts[option]))
+                });
+            if choices
+                .clone()
+                .fold(0u128, |sum, (_, amount)| sum.wrapping_add(amount))
+                == self.target
+            {
+                fits.iter_mut()
+                    .zip(choices)
+                    .for_each(|(fit, (option, _))| fit.push(option));
             }
         }
         if fits[0].is_empty() {

@@ -19,7 +19,14 @@ impl Summary {
         finals: impl IntoIterator<Item = (ValidatorId, Ledger)>,
     ) -> Verdict {
         let mut verdict = self.verdict.clone();
-        Watch::judge(&self.merged_watches.iter().chain([&self.watch]).collect::<Vec<_>>(), &mut verdict);
+        Watch::judge(
+            &self
+                .merged_watches
+                .iter()
+                .chain([&self.watch])
+                .collect::<Vec<_>>(),
+            &mut verdict,
+        );
         let mut expected = opening.clone();
         expected.absorb(&self.expected);
 
@@ -28,14 +35,19 @@ impl Summary {
         for (validator, ledger) in finals {
             heights.push((validator, ledger.transfers));
             audit(validator, &ledger, self.supply, &mut verdict);
-            if sound.as_ref().is_some_and(|(_, sound)| sound.cells == ledger.cells) {
+            if sound
+                .as_ref()
+                .is_some_and(|(_, sound)| sound.cells == ledger.cells)
+            {
                 continue;
             }
             let chosen = resolve(&self.doubts, &expected, &ledger);
             let is_possible = match &chosen {
                 Some(chosen) => {
                     let mut explained = expected.clone();
-                    chosen.iter().for_each(|transfer| explained.settle(transfer));
+                    chosen
+                        .iter()
+                        .for_each(|transfer| explained.settle(transfer));
                     self.compare(validator, &ledger, &explained, &mut verdict)
                 }
                 None => self.count(validator, &ledger, &expected, &mut verdict),
@@ -53,7 +65,8 @@ impl Summary {
                 Some((other, sound))
                     if sound.transfers == ledger.transfers && !sound.less(&ledger).is_empty() =>
                 {
-                    let how = format!("validators {other} and {validator} settled different transfers");
+                    let how =
+                        format!("validators {other} and {validator} settled different transfers");
                     verdict.violate(Promise::Unique, how);
                 }
                 Some(_) => {}
@@ -77,16 +90,24 @@ impl Summary {
         let plus = |more: fn(&Doubt) -> usize| {
             expected.transfers + self.doubts.iter().map(more).sum::<usize>() as u128
         };
-        let (has, least, most) = (actual.transfers, plus(|it| it.owed), plus(|it| it.slots.len()));
+        let (has, least, most) = (
+            actual.transfers,
+            plus(|it| it.owed),
+            plus(|it| it.slots.len()),
+        );
         let promise = match has {
             _ if has < least => Promise::Durable,
             _ if has > most => Promise::Confirmed,
             _ if self.verdict.broken(Promise::Live) => Promise::Live,
             _ => Promise::Unique,
         };
-        let how =
-            format!("validator {validator} settled {has} transfers, where {least} to {most} could have");
-        verdict.violate_first(promise, format!("{how}: too many are in doubt to check which"));
+        let how = format!(
+            "validator {validator} settled {has} transfers, where {least} to {most} could have"
+        );
+        verdict.violate_first(
+            promise,
+            format!("{how}: too many are in doubt to check which"),
+        );
         (least..=most).contains(&has)
     }
 
@@ -99,17 +120,30 @@ impl Summary {
         verdict: &mut Verdict,
     ) -> bool {
         let differences = actual.less(expected);
-        let miscounted: Vec<_> = differences.iter().filter(|(_, by)| by[NEXT] != 0).map(|it| it.0).collect();
+        let miscounted: Vec<_> = differences
+            .iter()
+            .filter(|(_, by)| by[NEXT] != 0)
+            .map(|it| it.0)
+            .collect();
         let mut miscount = |whose: &str, has: u128, should: u128, blame: Option<Promise>| {
-            let promise = if has > should { Promise::Confirmed } else { blame.unwrap_or(Promise::Durable) };
+            let promise = if has > should {
+                Promise::Confirmed
+            } else {
+                blame.unwrap_or(Promise::Durable)
+            };
             verdict.violate(
                 promise,
                 format!("validator {validator} settled {has} transfers {whose}, not {should}"),
             );
         };
         if self.is_exact() {
-            let blame: HashMap<_, _> =
-                self.detail.blame.iter().copied().filter(|_| !miscounted.is_empty()).collect();
+            let blame: HashMap<_, _> = self
+                .detail
+                .blame
+                .iter()
+                .copied()
+                .filter(|_| !miscounted.is_empty())
+                .collect();
             for account in &miscounted {
                 let (has, should) = (actual.get(account)[NEXT], expected.get(account)[NEXT]);
                 miscount(
@@ -120,46 +154,82 @@ impl Summary {
                 );
             }
         } else if !miscounted.is_empty() {
-            let whose = format!("in all ({} cells of its fingerprint differ)", miscounted.len());
+            let whose = format!(
+                "in all ({} cells of its fingerprint differ)",
+                miscounted.len()
+            );
             miscount(&whose, actual.transfers, expected.transfers, None);
         }
         // A missing transfer spoils the sums too, and has been reported already.
         for cell in differences.keys().filter(|_| miscounted.is_empty()) {
             let (has, should) = (actual.get(cell), expected.get(cell));
-            let how = format!("validator {validator} has {} at {has:?}, not {should:?}", name(cell));
-            verdict.violate(Promise::Conserved, format!("{how} (next, credited, debited)"));
+            let how = format!(
+                "validator {validator} has {} at {has:?}, not {should:?}",
+                name(cell)
+            );
+            verdict.violate(
+                Promise::Conserved,
+                format!("{how} (next, credited, debited)"),
+            );
         }
         differences.is_empty()
     }
 
-    fn check_detail(&self, opening: &Ledger, ledger: &Ledger, chosen: &[Transfer], verdict: &mut Verdict) {
+    fn check_detail(
+        &self,
+        opening: &Ledger,
+        ledger: &Ledger,
+        chosen: &[Transfer],
+        verdict: &mut Verdict,
+    ) {
         if !self.is_exact() {
             return;
         }
         for transfer in unfunded(opening, self.detail.transfers.iter().chain(chosen)) {
-            verdict
-                .violate(Promise::Conserved, format!("{transfer} settled, but no order of events funds it"));
+            verdict.violate(
+                Promise::Conserved,
+                format!("{transfer} settled, but no order of events funds it"),
+            );
         }
         for (account, shown) in &self.detail.shown {
-            if shown.iter().zip(ledger.get(account)).any(|(shown, settled)| *shown > settled) {
-                let how = format!("a read put {} at {shown:?}, more than ever settled", name(account));
+            if shown
+                .iter()
+                .zip(ledger.get(account))
+                .any(|(shown, settled)| *shown > settled)
+            {
+                let how = format!(
+                    "a read put {} at {shown:?}, more than ever settled",
+                    name(account)
+                );
                 verdict.violate(Promise::Fresh, how);
             }
         }
     }
 
     fn check_laggards(&self, heights: &[(ValidatorId, u128)], verdict: &mut Verdict) {
-        let Some(most) = heights.iter().map(|(_, height)| *height).max() else { return };
+        let Some(most) = heights.iter().map(|(_, height)| *height).max() else {
+            return;
+        };
         verdict.saw(Promise::Durable, self.expected.transfers as u64);
         for &(validator, height) in heights {
             let suffered = |fault| self.suffered(validator, fault, 0..=Micros::MAX);
-            verdict.saw(Promise::CatchUp, (suffered(Fault::Lag) || suffered(Fault::Crash)).into());
+            verdict.saw(
+                Promise::CatchUp,
+                (suffered(Fault::Lag) || suffered(Fault::Crash)).into(),
+            );
             verdict.saw(Promise::Amnesia, suffered(Fault::Amnesia).into());
             if height < most {
-                let promise = if suffered(Fault::Amnesia) { Promise::Amnesia } else { Promise::CatchUp };
+                let promise = if suffered(Fault::Amnesia) {
+                    Promise::Amnesia
+                } else {
+                    Promise::CatchUp
+                };
                 verdict.violate(
                     promise,
-                    format!("validator {validator} ended {} transfers behind", most - height),
+                    format!(
+                        "validator {validator} ended {} transfers behind",
+                        most - height
+                    ),
                 );
             }
         }
@@ -170,28 +240,48 @@ impl Summary {
 pub(crate) fn audit(validator: ValidatorId, ledger: &Ledger, supply: u64, verdict: &mut Verdict) {
     verdict.saw(Promise::Conserved, 1);
     if ledger.supply != supply.into() {
-        let how = format!("validator {validator} holds {}, of a supply of {supply}", ledger.supply);
+        let how = format!(
+            "validator {validator} holds {}, of a supply of {supply}",
+            ledger.supply
+        );
         verdict.violate(Promise::Conserved, how);
     }
 }
 
 /// Replays `transfers` with no balance ever negative, and returns each sender's first that cannot be.
 /// Final balances alone would miss two empty accounts that pay each other.
-fn unfunded<'a>(opening: &Ledger, transfers: impl Iterator<Item = &'a Transfer>) -> Vec<&'a Transfer> {
+fn unfunded<'a>(
+    opening: &Ledger,
+    transfers: impl Iterator<Item = &'a Transfer>,
+) -> Vec<&'a Transfer> {
     let mut balances: HashMap<Address, u128> = HashMap::new();
     let mut parked: BTreeMap<Address, VecDeque<&Transfer>> = BTreeMap::new();
     for transfer in transfers {
-        parked.entry(transfer.sender).or_default().push_back(transfer);
+        parked
+            .entry(transfer.sender)
+            .or_default()
+            .push_back(transfer);
         let mut woken = vec![transfer.sender];
         while let Some(sender) = woken.pop() {
-            let Some(queue) = parked.get_mut(&sender) else { continue };
-            let balance = balances.entry(sender).or_insert_with(|| opening.get(&sender)[CREDITED]);
-            let Some(next) = queue.pop_front_if(|next| *balance >= next.amount.into()) else { continue };
+            let Some(queue) = parked.get_mut(&sender) else {
+                continue;
+            };
+            let balance = balances
+                .entry(sender)
+                .or_insert_with(|| opening.get(&sender)[CREDITED]);
+            let Some(next) = queue.pop_front_if(|next| *balance >= next.amount.into()) else {
+                continue;
+            };
             *balance -= u128::from(next.amount);
-            *balances.entry(next.recipient).or_insert_with(|| opening.get(&next.recipient)[CREDITED]) +=
+            *balances
+                .entry(next.recipient)
+                .or_insert_with(|| opening.get(&next.recipient)[CREDITED]) +=
                 u128::from(next.amount);
             woken.extend([sender, next.recipient]);
         }
     }
-    parked.values().filter_map(|queue| queue.front().copied()).collect()
+    parked
+        .values()
+        .filter_map(|queue| queue.front().copied())
+        .collect()
 }

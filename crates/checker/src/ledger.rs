@@ -30,14 +30,23 @@ pub struct Ledger {
 impl Ledger {
     /// A ledger with no accounts.
     pub fn new(comparison: Comparison) -> Self {
-        Self { comparison, cells: BTreeMap::new(), supply: 0, transfers: 0 }
+        Self {
+            comparison,
+            cells: BTreeMap::new(),
+            supply: 0,
+            transfers: 0,
+        }
     }
 
     /// Adds the bytes of any number of `Account`s, end to end and in any order.
     pub fn add(&mut self, accounts: &[u8]) {
-        assert!(accounts.len().is_multiple_of(ACCOUNT), "accounts are added whole");
+        assert!(
+            accounts.len().is_multiple_of(ACCOUNT),
+            "accounts are added whole"
+        );
         for account in accounts.chunks_exact(ACCOUNT) {
-            let [next, balance] = [32, 40].map(|at| u128::from(u64::from_le_bytes(prefix(&account[at..]))));
+            let [next, balance] =
+                [32, 40].map(|at| u128::from(u64::from_le_bytes(prefix(&account[at..]))));
             let debited = u128::from_le_bytes(prefix(&account[48..]));
             self.supply += balance;
             self.transfers += next;
@@ -48,7 +57,10 @@ impl Ledger {
 
     /// What `transfer` adds: to the sender's sequence, to its debits, and to the recipient's credits.
     pub(crate) fn terms(&self, transfer: &Transfer) -> [Term; 3] {
-        let ((from, out), (to, into)) = (self.locate(&transfer.sender), self.locate(&transfer.recipient));
+        let ((from, out), (to, into)) = (
+            self.locate(&transfer.sender),
+            self.locate(&transfer.recipient),
+        );
         let amount = u128::from(transfer.amount);
         [
             ((from, NEXT), out),
@@ -72,20 +84,33 @@ impl Ledger {
 
     /// Adds `other` to this.
     pub fn absorb(&mut self, other: &Self) {
-        assert_eq!(self.comparison, other.comparison, "one run has one comparison");
+        assert_eq!(
+            self.comparison, other.comparison,
+            "one run has one comparison"
+        );
         self.supply += other.supply;
         self.transfers += other.transfers;
-        other.cells.iter().for_each(|(cell, counters)| self.add_cell(*cell, 1, *counters));
+        other
+            .cells
+            .iter()
+            .for_each(|(cell, counters)| self.add_cell(*cell, 1, *counters));
     }
 
     /// The cells in which this differs from `other`, and by how much.
     pub(crate) fn less(&self, other: &Self) -> BTreeMap<Address, Counters> {
-        assert_eq!(self.comparison, other.comparison, "one run has one comparison");
+        assert_eq!(
+            self.comparison, other.comparison,
+            "one run has one comparison"
+        );
         let difference = |cell: &Address| {
             let (ours, theirs) = (self.get(cell), other.get(cell));
             (ours != theirs).then(|| (*cell, [0, 1, 2].map(|at| ours[at].wrapping_sub(theirs[at]))))
         };
-        self.cells.keys().chain(other.cells.keys()).filter_map(difference).collect()
+        self.cells
+            .keys()
+            .chain(other.cells.keys())
+            .filter_map(difference)
+            .collect()
     }
 
     pub(crate) fn get(&self, cell: &Address) -> Counters {
@@ -99,7 +124,9 @@ impl Ledger {
     }
 
     fn locate(&self, address: &Address) -> (Address, u128) {
-        let Comparison::Fingerprint(salt) = &self.comparison else { return (*address, 1) };
+        let Comparison::Fingerprint(salt) = &self.comparison else {
+            return (*address, 1);
+        };
         let (random, mut cell) = (hash(&[salt, address]), [0; 32]);
         (cell[0], cell[1]) = (random[16], random[17] % 8);
         (cell, u128::from_le_bytes(prefix(&random)) | 1)

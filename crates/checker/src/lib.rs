@@ -32,7 +32,8 @@ mod watch;
 pub use checker::Checker;
 pub use ledger::Ledger;
 pub use record::{
-    Act, Address, Comparison, Event, Fault, Micros, Recorder, Setup, Shard, ValidatorId, check_record,
+    Act, Address, Comparison, Event, Fault, Micros, Recorder, Setup, Shard, ValidatorId,
+    check_record,
 };
 pub use summary::Summary;
 pub use team::Team;

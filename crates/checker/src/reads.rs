@@ -33,14 +33,24 @@ pub struct Reads {
 impl Reads {
     pub fn new(setup: &Setup) -> Self {
         let (liars, sees_every_vote) = (setup.liars.clone(), setup.sees_every_vote);
-        Self { liars, sees_every_vote, begun: HashMap::new(), shown: HashMap::new() }
+        Self {
+            liars,
+            sees_every_vote,
+            begun: HashMap::new(),
+            shown: HashMap::new(),
+        }
     }
 
     pub fn begin(&mut self, at: Micros, query: Query, opening: u64, &bounds: &Bounds) {
         let account = prefix(&query[16..]);
         let shown = self.shown.get(&account).copied().unwrap_or_default();
         // Asking again with the same nonce may bring the first answer, so the first beginning counts.
-        self.begun.entry(query).or_insert(Begun { at, opening: opening.into(), bounds, shown });
+        self.begun.entry(query).or_insert(Begun {
+            at,
+            opening: opening.into(),
+            bounds,
+            shown,
+        });
     }
 
     pub fn give_up(&mut self, query: &Query) {
@@ -57,13 +67,22 @@ impl Reads {
     ) {
         let account = prefix(&query[16..]);
         let Some(begun) = self.begun.remove(query) else {
-            return summary
-                .verdict
-                .violate(Promise::Fresh, format!("a read of {} never began", name(&account)));
+            return summary.verdict.violate(
+                Promise::Fresh,
+                format!("a read of {} never began", name(&account)),
+            );
         };
         let undecided = witnesses.iter().any(|witness| witness.undecided);
-        let mut least = if undecided { begun.bounds.firm } else { begun.bounds.certified };
-        let mut most = if self.sees_every_vote { now.certified } else { now.sent };
+        let mut least = if undecided {
+            begun.bounds.firm
+        } else {
+            begun.bounds.certified
+        };
+        let mut most = if self.sees_every_vote {
+            now.certified
+        } else {
+            now.sent
+        };
         least[CREDITED] += begun.opening;
         most[CREDITED] = most[CREDITED].saturating_add(begun.opening);
         if !undecided {
@@ -83,24 +102,43 @@ impl Reads {
         if let Some(how) = outside("a read", answer) {
             return summary.verdict.violate(Promise::Fresh, how);
         }
-        for witness in witnesses.iter().filter(|witness| !self.liars.contains(&witness.signer)) {
+        for witness in witnesses
+            .iter()
+            .filter(|witness| !self.liars.contains(&witness.signer))
+        {
             let forgot = summary.suffered(witness.signer, Fault::Amnesia, 0..=at);
             summary.verdict.saw(Promise::Amnesia, forgot.into());
             if let Some(how) = outside(&format!("validator {}", witness.signer), witness.counters) {
-                summary.verdict.violate(if forgot { Promise::Amnesia } else { Promise::Fresh }, how);
+                summary.verdict.violate(
+                    if forgot {
+                        Promise::Amnesia
+                    } else {
+                        Promise::Fresh
+                    },
+                    how,
+                );
             }
         }
         let shown = self.shown.entry(account).or_default();
         *shown = highest(*shown, answer);
         let credited = answer[CREDITED] - begun.opening;
-        summary.watch.sample(Sample { account, began: begun.at, ended: at, credited });
+        summary.watch.sample(Sample {
+            account,
+            began: begun.at,
+            ended: at,
+            credited,
+        });
     }
 }
 
 /// The witnesses of `proof`, if a quorum of them really answered `query`.
 pub fn witnesses(committee: &mut Committee, query: &Query, proof: &[u8]) -> Option<Vec<Witness>> {
     let (index, leaves, witnesses) = parse(proof, |reader| {
-        Some((reader.u32()?, reader.u32()?, reader.list(|reader| Witness::read(reader, query))?))
+        Some((
+            reader.u32()?,
+            reader.u32()?,
+            reader.list(|reader| Witness::read(reader, query))?,
+        ))
     })?;
     let claim = |witness: &Witness| {
         let root = climb(witness.leaf, index.into(), leaves.into(), &witness.path)?;
@@ -112,12 +150,16 @@ pub fn witnesses(committee: &mut Committee, query: &Query, proof: &[u8]) -> Opti
         ))
     };
     let claims: Vec<_> = witnesses.iter().map(claim).collect::<Option<_>>()?;
-    (claims.len() >= committee.quorum() && !committee.verify(&claims).contains(&false)).then_some(witnesses)
+    (claims.len() >= committee.quorum() && !committee.verify(&claims).contains(&false))
+        .then_some(witnesses)
 }
 
 fn median(witnesses: &[Witness]) -> Counters {
     let mut answer = [0, 1, 2].map(|counter| {
-        let mut said: Vec<_> = witnesses.iter().map(|witness| witness.counters[counter]).collect();
+        let mut said: Vec<_> = witnesses
+            .iter()
+            .map(|witness| witness.counters[counter])
+            .collect();
         *said.select_nth_unstable(witnesses.len() / 2).1
     });
     answer[CREDITED] = answer[CREDITED].max(answer[DEBITED]);

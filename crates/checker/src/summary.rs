@@ -92,6 +92,8 @@ impl Summary {
         fault: Fault,
         when: RangeInclusive<Micros>,
     ) -> bool {
-        self.faults.iter().any(|(who, what, at)| (*who, *what) == (validator, fault) && when.contains(at))
+        self.faults
+            .iter()
+            .any(|(who, what, at)| (*who, *what) == (validator, fault) && when.contains(at))
     }
 }

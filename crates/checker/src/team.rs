@@ -34,7 +34,11 @@ pub struct Team(Vec<Checker>);
 impl Team {
     /// A team of `threads` that has seen nothing yet. A shard gets one: its timelines have no parts.
     pub fn new(setup: &Setup, threads: NonZeroU8) -> io::Result<Self> {
-        let count = if setup.shard.is_some() { 1 } else { threads.get() };
+        let count = if setup.shard.is_some() {
+            1
+        } else {
+            threads.get()
+        };
         let members = (0..count).map(|index| Checker::with_share(setup, Share { index, count }));
         members.collect::<io::Result<_>>().map(Self)
     }
@@ -42,13 +46,22 @@ impl Team {
     /// Takes the next events, each with when it happened. This starts threads, so give it many at a time.
     pub fn record(&mut self, events: &[(Micros, Event)]) {
         let mut parts: Vec<_> = thread::scope(|scope| {
-            let threads: Vec<_> =
-                (self.0.iter_mut()).map(|member| scope.spawn(|| member.follow_all(events))).collect();
+            let threads: Vec<_> = (self.0.iter_mut())
+                .map(|member| scope.spawn(|| member.follow_all(events)))
+                .collect();
             let ended = threads.into_iter().map(|thread| thread.join());
-            ended.map(|part| part.unwrap_or_else(|panic| resume_unwind(panic)).into_iter()).collect()
+            ended
+                .map(|part| {
+                    part.unwrap_or_else(|panic| resume_unwind(panic))
+                        .into_iter()
+                })
+                .collect()
         });
         for (at, event) in events.iter().filter(|(_, event)| event.query().is_some()) {
-            let bounds = parts.iter_mut().filter_map(Iterator::next).reduce(Bounds::plus);
+            let bounds = parts
+                .iter_mut()
+                .filter_map(Iterator::next)
+                .reduce(Bounds::plus);
             self.0[0].read(*at, event, &bounds.expect("each member bounds each read"));
         }
     }
@@ -64,6 +77,9 @@ impl Team {
 
 impl Checker {
     fn follow_all(&mut self, events: &[(Micros, Event)]) -> Vec<Bounds> {
-        events.iter().filter_map(|(at, event)| self.follow(*at, event)).collect()
+        events
+            .iter()
+            .filter_map(|(at, event)| self.follow(*at, event))
+            .collect()
     }
 }

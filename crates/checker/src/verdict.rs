@@ -35,15 +35,24 @@ pub enum Promise {
 /// Each promise, with what its evidence counts.
 const PROMISES: [(Promise, &str); 10] = [
     (Promise::Confirmed, "receipts verified"),
-    (Promise::Durable, "final transfers sought in every final state"),
+    (
+        Promise::Durable,
+        "final transfers sought in every final state",
+    ),
     (Promise::Unique, "slots for which two transfers were signed"),
     (Promise::Conserved, "ledgers summed, and overdrafts tried"),
     (Promise::Live, "honest payments timed"),
     (Promise::Finishable, "transfers abandoned"),
     (Promise::Deliverable, "certificates delivered"),
     (Promise::Fresh, "reads bounded"),
-    (Promise::CatchUp, "final states of validators that lagged or crashed"),
-    (Promise::Amnesia, "final states and readouts of validators that lost a disk"),
+    (
+        Promise::CatchUp,
+        "final states of validators that lagged or crashed",
+    ),
+    (
+        Promise::Amnesia,
+        "final states and readouts of validators that lost a disk",
+    ),
 ];
 
 impl fmt::Display for Promise {
@@ -84,7 +93,12 @@ impl Verdict {
     /// The first few violations of each promise, each led by its name. Empty if every promise held.
     pub fn violations(&self) -> Vec<String> {
         self.findings()
-            .flat_map(|(promise, finding)| finding.examples.iter().map(move |it| format!("{promise}: {it}")))
+            .flat_map(|(promise, finding)| {
+                finding
+                    .examples
+                    .iter()
+                    .map(move |it| format!("{promise}: {it}"))
+            })
             .collect()
     }
 
@@ -126,7 +140,10 @@ impl Verdict {
 
 impl Serialize for Verdict {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.collect_map(self.findings().map(|(promise, finding)| (promise.to_string(), finding)))
+        serializer.collect_map(
+            self.findings()
+                .map(|(promise, finding)| (promise.to_string(), finding)),
+        )
     }
 }
 
@@ -134,12 +151,24 @@ impl fmt::Display for Verdict {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         for ((promise, unit), finding) in PROMISES.iter().zip(&self.0) {
             let state = match finding {
-                Finding { violations: 0, evidence: 0, .. } => "not exercised".to_string(),
+                Finding {
+                    violations: 0,
+                    evidence: 0,
+                    ..
+                } => "not exercised".to_string(),
                 Finding { violations: 0, .. } => "held".to_string(),
                 Finding { violations, .. } => format!("BROKEN {violations}x"),
             };
-            writeln!(f, "{:<15} {state:<14} {} {unit}", promise.to_string(), finding.evidence)?;
-            finding.examples.iter().try_for_each(|example| writeln!(f, "    {example}"))?;
+            writeln!(
+                f,
+                "{:<15} {state:<14} {} {unit}",
+                promise.to_string(),
+                finding.evidence
+            )?;
+            finding
+                .examples
+                .iter()
+                .try_for_each(|example| writeln!(f, "    {example}"))?;
         }
         Ok(())
     }

@@ -58,11 +58,22 @@ impl Pool {
     }
 
     /// Notes that the batch that has `header`, first sent at `sent` or later, holds `placed`.
-    pub fn place(&mut self, header: Header, sent: Micros, placed: impl IntoIterator<Item = Placed>) {
+    pub fn place(
+        &mut self,
+        header: Header,
+        sent: Micros,
+        placed: impl IntoIterator<Item = Placed>,
+    ) {
         for placed in placed {
-            let batch = self.batches.entry(header).or_insert(Batch { sent, transfers: Vec::new() });
+            let batch = self.batches.entry(header).or_insert(Batch {
+                sent,
+                transfers: Vec::new(),
+            });
             let place = |it: &Placed| (it.run, it.offset);
-            if let Err(at) = batch.transfers.binary_search_by_key(&place(&placed), |(it, _)| place(it)) {
+            if let Err(at) = batch
+                .transfers
+                .binary_search_by_key(&place(&placed), |(it, _)| place(it))
+            {
                 batch.transfers.insert(at, (placed, Vec::new()));
             }
         }
@@ -77,7 +88,11 @@ impl Pool {
         books: &mut Books,
         summary: &mut Summary,
     ) {
-        let Some(batch) = self.batches.get_mut(header).filter(|_| !self.liars.contains(&vote.voter)) else {
+        let Some(batch) = self
+            .batches
+            .get_mut(header)
+            .filter(|_| !self.liars.contains(&vote.voter))
+        else {
             return;
         };
         for (placed, voters) in &mut batch.transfers {
@@ -86,11 +101,20 @@ impl Pool {
             }
             let transfer = placed.transfer;
             if self.sees_every_vote || books.equivocated(&transfer.sender) {
-                let first = *self.first.entry((transfer.slot(), vote.voter)).or_insert((transfer, at));
+                let first = *self
+                    .first
+                    .entry((transfer.slot(), vote.voter))
+                    .or_insert((transfer, at));
                 if first.0 != transfer {
                     let (ordered, settled) = (first.1 < batch.sent, books.is_certified(&transfer));
                     let second = (transfer, at);
-                    self.doubles.push(Double { voter: vote.voter, first, second, ordered, settled });
+                    self.doubles.push(Double {
+                        voter: vote.voter,
+                        first,
+                        second,
+                        ordered,
+                        settled,
+                    });
                 }
             }
             voters.push(vote.voter);
@@ -102,13 +126,21 @@ impl Pool {
 
     /// Judges the honest validators that signed twice.
     pub fn finish(self, books: &mut Books, summary: &mut Summary) {
-        for Double { voter, first: (first, earlier), second: (second, later), ordered, settled } in
-            self.doubles
+        for Double {
+            voter,
+            first: (first, earlier),
+            second: (second, later),
+            ordered,
+            settled,
+        } in self.doubles
         {
             let how = format!("validator {voter} signed both {first} and {second}");
             if summary.suffered(voter, Fault::Amnesia, 0..=later) {
                 if summary.doubled.contains(&first.slot()) {
-                    summary.verdict.violate(Promise::Amnesia, format!("{how}, across the loss of its disk"));
+                    summary.verdict.violate(
+                        Promise::Amnesia,
+                        format!("{how}, across the loss of its disk"),
+                    );
                 }
                 continue;
             }
@@ -123,7 +155,9 @@ impl Pool {
             };
             if !excused {
                 if summary.suffered(voter, Fault::Crash, earlier..=later) {
-                    summary.verdict.violate(Promise::Durable, format!("{how}, across a crash"));
+                    summary
+                        .verdict
+                        .violate(Promise::Durable, format!("{how}, across a crash"));
                 }
                 summary.verdict.violate(Promise::Unique, how);
             }

@@ -57,15 +57,25 @@ impl Watch {
         let (watched, from) = (&self.shard.watched, self.latest_event);
         self.latest_event = from.max(at);
         if watched.is_empty()
-            || self.rows.last().is_some_and(|last| at < last.until.saturating_add(self.row_gap))
+            || self
+                .rows
+                .last()
+                .is_some_and(|last| at < last.until.saturating_add(self.row_gap))
         {
             return;
         }
         if self.rows.len() > (FIGURES / watched.len()).max(2) {
             thin(&mut self.rows, &mut self.row_gap);
         }
-        let figures = watched.iter().map(|account| books.credits(account)).map(|sums| (sums.firm, sums.sent));
-        self.rows.push(Row { from, until: at, figures: figures.collect() });
+        let figures = watched
+            .iter()
+            .map(|account| books.credits(account))
+            .map(|sums| (sums.firm, sums.sent));
+        self.rows.push(Row {
+            from,
+            until: at,
+            figures: figures.collect(),
+        });
     }
 
     pub fn sample(&mut self, sample: Sample) {
@@ -84,22 +94,38 @@ impl Watch {
     /// Checks the sampled reads of every shard against the timelines of all.
     pub fn judge(shards: &[&Self], verdict: &mut Verdict) {
         for sample in shards.iter().flat_map(|shard| &shard.samples) {
-            let bounds = shards.iter().map(|shard| shard.bounds(sample).unwrap_or((0, u128::MAX)));
-            let (least, most) = bounds.fold((0, 0u128), |sum, it| (sum.0 + it.0, sum.1.saturating_add(it.1)));
+            let bounds = shards
+                .iter()
+                .map(|shard| shard.bounds(sample).unwrap_or((0, u128::MAX)));
+            let (least, most) = bounds.fold((0, 0u128), |sum, it| {
+                (sum.0 + it.0, sum.1.saturating_add(it.1))
+            });
             if !(least..=most).contains(&sample.credited) {
                 let (account, credited) = (name(&sample.account), sample.credited);
-                let how = format!("a read showed {credited} paid to {account}, outside {least} to {most}");
+                let how = format!(
+                    "a read showed {credited} paid to {account}, outside {least} to {most}"
+                );
                 verdict.violate(Promise::Fresh, how);
             }
         }
     }
 
     fn bounds(&self, sample: &Sample) -> Option<(u128, u128)> {
-        let column = self.shard.watched.iter().position(|account| *account == sample.account)?;
+        let column = self
+            .shard
+            .watched
+            .iter()
+            .position(|account| *account == sample.account)?;
         let error = self.shard.clock_error;
-        let before = self.rows.partition_point(|row| row.from.saturating_add(error) < sample.began);
-        let after = self.rows.partition_point(|row| row.until <= sample.ended.saturating_add(error));
-        let least = self.rows[..before].last().map_or(0, |row| row.figures[column].0);
+        let before = self
+            .rows
+            .partition_point(|row| row.from.saturating_add(error) < sample.began);
+        let after = self
+            .rows
+            .partition_point(|row| row.until <= sample.ended.saturating_add(error));
+        let least = self.rows[..before]
+            .last()
+            .map_or(0, |row| row.figures[column].0);
         Some((least, self.rows.get(after)?.figures[column].1))
     }
 }

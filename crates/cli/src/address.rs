@@ -32,8 +32,17 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     let network = args.folder.genesis()?;
     let amount = Some(parse_amount(&amount, network.genesis().decimals)?);
     let reference = Some(Reference(rand::random()));
-    let link =
-        PaymentLink { recipient, amount, reference, label: args.label, expires: None }.to_uri(&network);
-    out.print(&json!({ "address": recipient, "reference": reference, "link": link }), &link);
+    let link = PaymentLink {
+        recipient,
+        amount,
+        reference,
+        label: args.label,
+        expires: None,
+    }
+    .to_uri(&network);
+    out.print(
+        &json!({ "address": recipient, "reference": reference, "link": link }),
+        &link,
+    );
     Ok(())
 }

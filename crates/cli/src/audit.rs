@@ -40,7 +40,9 @@ pub struct Args {
 type Source<'a> = Mutex<Option<Outsider<'a>>>;
 
 #[derive(Debug, thiserror::Error)]
-#[error("no validator sent the blob {0}; a newer checkpoint may have replaced this one, so try again")]
+#[error(
+    "no validator sent the blob {0}; a newer checkpoint may have replaced this one, so try again"
+)]
 struct Missing(Digest);
 
 pub async fn run(args: Args, out: Output) -> Result<()> {
@@ -69,24 +71,36 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
         &json!({ "valid": true, "complete": checkpoint.is_some(), "supply": supply.to_string(), "state": state, "checkpoint": checkpoint }),
         format!("{source}\nIts {} balances add up to {total}: exactly the genesis supply.", state.accounts),
     );
-    let reason = "no validator showed a checkpoint, so only the genesis was audited, and no payment since";
+    let reason =
+        "no validator showed a checkpoint, so only the genesis was audited, and no payment since";
     ensure!(checkpoint.is_some(), Incomplete(reason.into()));
     Ok(())
 }
 
 async fn audit(folder: &NetworkFolder, out: Output) -> Result<(Option<Checkpoint>, State)> {
     let (checkpoint, sources) = newest(folder).await?;
-    let state =
-        checkpoint.as_ref().map_or(folder.network.genesis().state, |checkpoint| checkpoint.claim.state);
+    let state = checkpoint
+        .as_ref()
+        .map_or(folder.network.genesis().state, |checkpoint| {
+            checkpoint.claim.state
+        });
     let manifest: Manifest = decode(&fetch(&sources, 0, state.manifest).await?)?;
-    let (bar, mut sums) = (out.progress("adding up", manifest.len() as u64), Sums::default());
-    let chunks = manifest.into_iter().enumerate().map(|(index, name)| fetch(&sources, index, name));
+    let (bar, mut sums) = (
+        out.progress("adding up", manifest.len() as u64),
+        Sums::default(),
+    );
+    let chunks = manifest
+        .into_iter()
+        .enumerate()
+        .map(|(index, name)| fetch(&sources, index, name));
     let mut chunks = pin!(stream::iter(chunks).buffered(WIDTH));
     while let Some(chunk) = chunks.next().await {
-        sums.add(&decode_chunk(&chunk?)?).context("the audit FAILED")?;
+        sums.add(&decode_chunk(&chunk?)?)
+            .context("the audit FAILED")?;
         bar.inc(1);
     }
-    sums.check(&folder.network, &state).context("the audit FAILED")?;
+    sums.check(&folder.network, &state)
+        .context("the audit FAILED")?;
     Ok((checkpoint, state))
 }
 
@@ -107,16 +121,29 @@ async fn newest(folder: &NetworkFolder) -> Result<(Option<Checkpoint>, Vec<Sourc
             deadline = deadline.min(Instant::now() + GRACE);
         }
     }
-    ensure!(!answers.is_empty(), "no validator answered; check the connection, and peers.toml");
-    let checkpoints = answers.iter().filter_map(|(checkpoint, _)| checkpoint.clone());
+    ensure!(
+        !answers.is_empty(),
+        "no validator answered; check the connection, and peers.toml"
+    );
+    let checkpoints = answers
+        .iter()
+        .filter_map(|(checkpoint, _)| checkpoint.clone());
     let newest = checkpoints.max_by_key(|checkpoint| checkpoint.claim.state.transfers);
-    Ok((newest, answers.into_iter().map(|(_, outsider)| Mutex::new(Some(outsider))).collect()))
+    Ok((
+        newest,
+        answers
+            .into_iter()
+            .map(|(_, outsider)| Mutex::new(Some(outsider)))
+            .collect(),
+    ))
 }
 
 async fn fetch(sources: &[Source<'_>], first: usize, name: Digest) -> Result<Vec<u8>> {
     for turn in 0..sources.len() {
         let mut source = sources[(first + turn) % sources.len()].lock().await;
-        let Some(outsider) = source.as_mut() else { continue };
+        let Some(outsider) = source.as_mut() else {
+            continue;
+        };
         match outsider.ask(Request::Blob(name)).await {
             Ok(Reply::Blob(bytes)) if Digest::of(&[&bytes]) == name => return Ok(bytes),
             _ => *source = None,

@@ -32,7 +32,10 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
     if args.unverified {
         let view = client.look(address).await?;
         let balance = prose::amount(network, view.balance);
-        out.print(&view, format!("{balance} (UNVERIFIED: one validator's word)"));
+        out.print(
+            &view,
+            format!("{balance} (UNVERIFIED: one validator's word)"),
+        );
         return Ok(());
     }
 
@@ -43,17 +46,32 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
         // A transfer that settled between the read and the list would be in neither.
         balance = client.read(address).await?;
     }
-    let UndecidedList { transfers: undecided, after, unlisted } = list;
+    let UndecidedList {
+        transfers: undecided,
+        after,
+        unlisted,
+    } = list;
     let more = after.is_some();
 
-    let mut text =
-        format!("{} (verified: a quorum signed it just now)", prose::amount(network, balance.amount));
+    let mut text = format!(
+        "{} (verified: a quorum signed it just now)",
+        prose::amount(network, balance.amount)
+    );
     if !undecided.is_empty() {
         text += "\n\nThese transfers are undecided, and not counted. Their sender signed two transfers for one slot.";
     }
-    for Undecided { transfer: signed, .. } in &undecided {
-        let (amount, transfer) = (prose::amount(network, signed.transfer.amount), signed.transfer);
-        text += &format!("\n  {amount} from {} to {}", transfer.sender, transfer.recipient);
+    for Undecided {
+        transfer: signed, ..
+    } in &undecided
+    {
+        let (amount, transfer) = (
+            prose::amount(network, signed.transfer.amount),
+            signed.transfer,
+        );
+        text += &format!(
+            "\n  {amount} from {} to {}",
+            transfer.sender, transfer.recipient
+        );
     }
     if more {
         text += "\n  and more";
@@ -65,8 +83,14 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
             prose::amount(network, unlisted)
         );
     }
-    if let Some(own) = undecided.iter().find(|undecided| undecided.proof.slot().sender == address) {
-        text += &format!("\n\nThis account cannot send. {}", prose::equivocation(&own.proof));
+    if let Some(own) = undecided
+        .iter()
+        .find(|undecided| undecided.proof.slot().sender == address)
+    {
+        text += &format!(
+            "\n\nThis account cannot send. {}",
+            prose::equivocation(&own.proof)
+        );
     }
     let value = json!({
         "verified": true,

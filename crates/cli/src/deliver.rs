@@ -15,9 +15,13 @@ pub struct Args {
 
 pub async fn run(args: Args, out: Output) -> Result<()> {
     let client = args.client.connect()?;
-    let state = client.deliver(&verify::read(client.network(), &args.receipt)?).await?;
+    let state = client
+        .deliver(&verify::read(client.network(), &args.receipt)?)
+        .await?;
     let prose = match state {
-        Delivery::Settled => "Delivered and settled, says the gateway. `lantern balance` proves it.",
+        Delivery::Settled => {
+            "Delivered and settled, says the gateway. `lantern balance` proves it."
+        }
         Delivery::Parked => {
             "Delivered, says the gateway. It settles once validators fetch what came before it."
         }

@@ -95,14 +95,32 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
     let (network, size) = (folder.network.id(), folder.network.size() as ValidatorId);
     let mut books = Books::open(&args.file).with_context(|| cannot_write(&args.file))?;
     let saved: Option<Cursor> = read_json(&books.cursor_path, "a cursor").ok();
-    ensure!(saved.is_none_or(|saved| saved.network == network), "this file is from another network");
-    let first = args.validator.or(saved.map(|saved| saved.validator)).unwrap_or(0);
-    ensure!(first < size, "the validators' ids run from 0 to {}", size - 1);
+    ensure!(
+        saved.is_none_or(|saved| saved.network == network),
+        "this file is from another network"
+    );
+    let first = args
+        .validator
+        .or(saved.map(|saved| saved.validator))
+        .unwrap_or(0);
+    ensure!(
+        first < size,
+        "the validators' ids run from 0 to {}",
+        size - 1
+    );
 
     let before = books.seen.count();
     for validator in (first..size).chain(0..first) {
-        let fresh = Cursor { network, validator, position: Position::default(), gap: false, finished: false };
-        let cursor = saved.filter(|saved| saved.validator == validator).unwrap_or(fresh);
+        let fresh = Cursor {
+            network,
+            validator,
+            position: Position::default(),
+            gap: false,
+            finished: false,
+        };
+        let cursor = saved
+            .filter(|saved| saved.validator == validator)
+            .unwrap_or(fresh);
         match books.follow(&folder, cursor, out).await {
             Ok(cursor) => {
                 books.report(before, cursor, out);
@@ -122,34 +140,54 @@ impl Books {
         struct Transfers {
             transfers: Vec<Transfer>,
         }
-        let file = File::options().read(true).append(true).create(true).open(path)?;
+        let file = File::options()
+            .read(true)
+            .append(true)
+            .create(true)
+            .open(path)?;
         file.try_lock().context("another export is writing to it")?;
         let (mut reader, mut line, mut whole, mut seen) =
             (BufReader::new(&file), Vec::new(), 0, Seen::default());
         while reader.read_until(b'\n', &mut line)? > 0 && line.ends_with(b"\n") {
-            let Transfers { transfers } = serde_json::from_slice(&line).context("it is not an export")?;
-            transfers.iter().for_each(|transfer| _ = seen.insert(transfer.slot()));
+            let Transfers { transfers } =
+                serde_json::from_slice(&line).context("it is not an export")?;
+            transfers
+                .iter()
+                .for_each(|transfer| _ = seen.insert(transfer.slot()));
             whole += std::mem::take(&mut line).len() as u64;
         }
-        ensure!(line.iter().zip(br#"{"transfers":"#).all(|(a, b)| a == b), "it is not an export");
+        ensure!(
+            line.iter().zip(br#"{"transfers":"#).all(|(a, b)| a == b),
+            "it is not an export"
+        );
         file.set_len(whole)?;
         let cursor_path = Cursor::path(path);
         if whole == 0 && read_json::<Cursor>(&cursor_path, "a cursor").is_ok() {
             // A cursor that outlived its file would skip all that the file held.
             _ = std::fs::remove_file(&cursor_path);
         }
-        Ok(Self { file, cursor_path, seen })
+        Ok(Self {
+            file,
+            cursor_path,
+            seen,
+        })
     }
 
     /// Copies one validator's feed, up to where it ended at first.
-    async fn follow(&mut self, folder: &NetworkFolder, mut cursor: Cursor, out: Output) -> Result<Cursor> {
+    async fn follow(
+        &mut self,
+        folder: &NetworkFolder,
+        mut cursor: Cursor,
+        out: Output,
+    ) -> Result<Cursor> {
         let mut outsider = Outsider::connect(folder, cursor.validator).await?;
         let (bar, mut goal) = (out.progress("exporting", 1), None);
         while goal.is_none_or(|goal| cursor.position < goal) {
             let page = next_page(&mut outsider, cursor.position).await?;
             (cursor.position, cursor.gap) = (page.until, cursor.gap || page.gap);
             cursor.finished = cursor.position >= *goal.get_or_insert(page.end);
-            self.append(&folder.network, &page.entries, &cursor).context(Unwritable)?;
+            self.append(&folder.network, &page.entries, &cursor)
+                .context(Unwritable)?;
             bar.set_length(goal.get_or_insert(page.end).index);
             bar.set_position(page.until.index);
         }
@@ -159,7 +197,10 @@ impl Books {
     /// The lines are on disk before the cursor moves past them.
     fn append(&mut self, network: &Network, entries: &[Entry], cursor: &Cursor) -> Result<()> {
         let mut text = Vec::new();
-        for line in entries.iter().filter_map(|entry| Line::of(network, entry, &mut self.seen)) {
+        for line in entries
+            .iter()
+            .filter_map(|entry| Line::of(network, entry, &mut self.seen))
+        {
             serde_json::to_writer(&mut text, &line)?;
             text.push(b'\n');
         }
@@ -170,8 +211,10 @@ impl Books {
 
     fn report(&self, before: u64, Cursor { validator, gap, .. }: Cursor, out: Output) {
         let (total, missing) = (self.seen.count(), self.seen.missing());
-        let prose =
-            format!("Added {} transfers from validator {validator}. The file holds {total}.", total - before);
+        let prose = format!(
+            "Added {} transfers from validator {validator}. The file holds {total}.",
+            total - before
+        );
         let value = json!({
             "added": total - before, "total": total, "validator": validator, "gap": gap, "missing": missing,
         });
@@ -183,6 +226,9 @@ async fn next_page(outsider: &mut Outsider<'_>, from: Position) -> Result<Export
     let Reply::Export(page) = outsider.ask(Request::Export(from)).await? else {
         bail!("it answered another question");
     };
-    ensure!(page.until != from || page.until >= page.end, "its feed makes no progress");
+    ensure!(
+        page.until != from || page.until >= page.end,
+        "its feed makes no progress"
+    );
     Ok(page)
 }

@@ -24,16 +24,24 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
     let client = args.client.connect()?;
     if let Some(path) = args.transfer {
         let receipt = client.pay(&read_json(&path, "a signed transfer")?).await?;
-        let prose =
-            format!("Finished. The receipt is verified.\n{}", prose::receipt(client.network(), &receipt));
+        let prose = format!(
+            "Finished. The receipt is verified.\n{}",
+            prose::receipt(client.network(), &receipt)
+        );
         out.print(&*receipt, prose);
         return Ok(());
     }
     let wallet = args.wallet.open(client)?;
     let finished = wallet.finish().await?;
-    let beaten = wallet.sent(finished).await?.iter().filter(|sent| sent.fate == Fate::Beaten).count();
-    let prose =
-        format!("Finished {finished}. Nothing is pending in this wallet, or at any validator in reach.");
+    let beaten = wallet
+        .sent(finished)
+        .await?
+        .iter()
+        .filter(|sent| sent.fate == Fate::Beaten)
+        .count();
+    let prose = format!(
+        "Finished {finished}. Nothing is pending in this wallet, or at any validator in reach."
+    );
     out.print(&json!({ "finished": finished, "beaten": beaten }), prose);
     ensure!(
         beaten == 0,

@@ -37,15 +37,19 @@ pub fn run(args: Args, out: Output) -> anyhow::Result<()> {
 fn show(network: &Network, closing: &str, out: Output) {
     let (genesis, parameters) = (network.genesis(), network.parameters());
     let amount = |units| crate::prose::amount(network, units);
-    let mut prose =
-        format!("Network {:?}{}", genesis.name, if genesis.test { ", a TEST network" } else { "" });
+    let mut prose = format!(
+        "Network {:?}{}",
+        genesis.name,
+        if genesis.test { ", a TEST network" } else { "" }
+    );
     for (id, member) in genesis.validators.iter().enumerate() {
         prose += &format!("\n  validator {id:<4}{} {:?}", member.key, member.name);
     }
     let most_opened = genesis.supply.checked_div(parameters.reserve);
-    let bound = most_opened.map_or("NOTHING bounds the accounts that dust can open".into(), |most| {
-        format!("payments can open at most {most} accounts")
-    });
+    let bound = most_opened.map_or(
+        "NOTHING bounds the accounts that dust can open".into(),
+        |most| format!("payments can open at most {most} accounts"),
+    );
     prose += &format!(
         "\n  quorum        {} of {}\n  supply        {} in {} accounts\n  reserve       {}, so {bound}\n  \
          clock skew    {} ms\n  delay         {} ms\n  checkpoints   every {} bytes of log, in turns of {} ms\n  \

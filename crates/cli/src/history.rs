@@ -46,16 +46,21 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
     let limit = args.limit as usize;
     if args.collect == 0 {
         print_rows(&wallet, limit, out).await?;
-        bail!(Incomplete("offline, these rows cannot be checked against the balance".into()));
+        bail!(Incomplete(
+            "offline, these rows cannot be checked against the balance".into()
+        ));
     }
 
     let opening = opening_balance(args.client.network_folder(), network, wallet.address());
-    let comparison = collect_and_compare(&wallet, opening, Duration::from_secs(args.collect.into())).await;
+    let comparison =
+        collect_and_compare(&wallet, opening, Duration::from_secs(args.collect.into())).await;
     print_rows(&wallet, limit, out).await?;
     match comparison {
         Ok(comparison) => comparison.report(network, opening, out),
         Err(error) => {
-            bail!(Incomplete(format!("these rows could not be checked against the balance: {error}")))
+            bail!(Incomplete(format!(
+                "these rows could not be checked against the balance: {error}"
+            )))
         }
     }
 }
@@ -103,13 +108,23 @@ impl Comparison {
             differences.push(format!(
                 "What was received differs by {}: receipts are late, withheld or no longer kept{}.",
                 prose::amount(network, self.unlisted_in),
-                if opening.is_none() { ", or the account had an opening balance" } else { "" }
+                if opening.is_none() {
+                    ", or the account had an opening balance"
+                } else {
+                    ""
+                }
             ));
         }
 
-        let mut text = format!("Balance {} (verified).", prose::amount(network, self.balance));
+        let mut text = format!(
+            "Balance {} (verified).",
+            prose::amount(network, self.balance)
+        );
         if let Some(opening @ 1..) = opening {
-            text += &format!(" The account opened with {}.", prose::amount(network, opening));
+            text += &format!(
+                " The account opened with {}.",
+                prose::amount(network, opening)
+            );
         }
         if differences.is_empty() {
             text += " The wallet's rows add up to it.";
@@ -127,7 +142,10 @@ impl Comparison {
         out.print(&value, text);
 
         let heading = "the wallet's rows do not add up to the balance.";
-        ensure!(differences.is_empty(), Incomplete(format!("{heading}\n{}", differences.join("\n"))));
+        ensure!(
+            differences.is_empty(),
+            Incomplete(format!("{heading}\n{}", differences.join("\n")))
+        );
         Ok(())
     }
 }
@@ -161,10 +179,24 @@ async fn print_rows(wallet: &Wallet, limit: usize, out: Output) -> Result<()> {
     for Received { receipt, time } in wallet.received(limit + 1).await?.into_iter().rev() {
         let transfer = *receipt.transfer();
         let amount = format!("+{}", prose::amount(network, transfer.amount));
-        let text = format!("{amount:>14}  from {}{}", transfer.sender, prose::purpose(&transfer));
-        lines.push((time, json!({ "direction": "in", "time": time, "transfer": transfer }), text));
+        let text = format!(
+            "{amount:>14}  from {}{}",
+            transfer.sender,
+            prose::purpose(&transfer)
+        );
+        lines.push((
+            time,
+            json!({ "direction": "in", "time": time, "transfer": transfer }),
+            text,
+        ));
     }
-    for Sent { signed, key, time, fate } in wallet.sent(limit + 1).await?.into_iter().rev() {
+    for Sent {
+        signed,
+        key,
+        time,
+        fate,
+    } in wallet.sent(limit + 1).await?.into_iter().rev()
+    {
         let transfer = signed.transfer;
         let note = match fate {
             Fate::Confirmed => "",
@@ -172,8 +204,10 @@ async fn print_rows(wallet: &Wallet, limit: usize, out: Output) -> Result<()> {
             Fate::Settled => ", settled, but its receipt is no longer kept",
             Fate::Beaten => ", NOT PAID: another transfer took its slot",
         };
-        let (amount, purpose) =
-            (format!("-{}", prose::amount(network, transfer.amount)), prose::purpose(&transfer));
+        let (amount, purpose) = (
+            format!("-{}", prose::amount(network, transfer.amount)),
+            prose::purpose(&transfer),
+        );
         let text = format!(
             "{amount:>14}  to   {}{purpose} (sequence {}{note})",
             transfer.recipient, transfer.sequence
@@ -186,7 +220,10 @@ async fn print_rows(wallet: &Wallet, limit: usize, out: Output) -> Result<()> {
     }
     lines.sort_by_key(|(time, ..)| *time);
     if lines.len() > limit && !out.json {
-        out.print(&(), "(Older rows are not shown. Raise --limit to see them.)");
+        out.print(
+            &(),
+            "(Older rows are not shown. Raise --limit to see them.)",
+        );
     }
     for (time, value, text) in &lines[lines.len().saturating_sub(limit)..] {
         out.print(value, format!("{}{text}", prose::time(*time)));

@@ -47,14 +47,21 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
     let parameters = Parameters {
         checkpoint_turn_ms: 2_000,
         checkpoint_bytes: args.checkpoint_bytes,
-        reserve: lantern_client::parse_amount(&args.reserve, folder::DECIMALS).context("--reserve")?,
+        reserve: lantern_client::parse_amount(&args.reserve, folder::DECIMALS)
+            .context("--reserve")?,
         ..Parameters::default()
     };
     let folder = Folder::open(&args.dir, args.validators, parameters, out)?;
     let network = folder.assign_ports(args.gateways, args.port)?;
     if args.prepare {
-        let prose = format!("Wrote {}. Start each of its servers with its --config.", args.dir.display());
-        out.print(&json!({ "network": network.network.id(), "peers": network.peers }), prose);
+        let prose = format!(
+            "Wrote {}. Start each of its servers with its --config.",
+            args.dir.display()
+        );
+        out.print(
+            &json!({ "network": network.network.id(), "peers": network.peers }),
+            prose,
+        );
         return Ok(());
     }
 
@@ -66,7 +73,10 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
     };
     processes.stop().await;
     outcome?;
-    out.print(&json!({ "stopped": true }), "\nStopped. Start it again, and the ledger resumes.");
+    out.print(
+        &json!({ "stopped": true }),
+        "\nStopped. Start it again, and the ledger resumes.",
+    );
     Ok(())
 }
 
@@ -100,18 +110,35 @@ async fn serve(
     }
 }
 
-async fn first_payment(folder: &Folder, network: &NetworkFolder, pids: Vec<u32>, out: Output) -> Result<()> {
+async fn first_payment(
+    folder: &Folder,
+    network: &NetworkFolder,
+    pids: Vec<u32>,
+    out: Output,
+) -> Result<()> {
     let NetworkFolder { network, peers } = network;
-    let client = Client::new(network.clone(), &peers.gateways)?.with_patience(Duration::from_secs(120));
-    let (alice, bob) = (folder.wallet("alice"), KeyFile::load(&folder.wallet("bob"))?.address());
+    let client =
+        Client::new(network.clone(), &peers.gateways)?.with_patience(Duration::from_secs(120));
+    let (alice, bob) = (
+        folder.wallet("alice"),
+        KeyFile::load(&folder.wallet("bob"))?.address(),
+    );
     // With its key, this is paid on the first start alone. Later starts show the same receipt.
-    let payment = Payment { recipient: bob, amount: 12_50, key: Some("first".into()), ..Payment::default() };
+    let payment = Payment {
+        recipient: bob,
+        amount: 12_50,
+        key: Some("first".into()),
+        ..Payment::default()
+    };
     let receipt = Wallet::open(&alice, client.clone())?.pay(payment).await?;
     let balance = prose::amount(network, client.read(bob).await?.amount);
     let saved = folder.path().join("first-receipt.json");
     write_json(&saved, &*receipt)?;
 
-    let (lantern, gateway) = (std::env::args().next().unwrap_or_default(), &peers.gateways[0]);
+    let (lantern, gateway) = (
+        std::env::args().next().unwrap_or_default(),
+        &peers.gateways[0],
+    );
     let prose = format!(
         "Lantern Pay is running: {} validators, and a gateway at {gateway}\n\n\
          Alice paid Bob, and the receipt is verified:\n{}\nA quorum read says that Bob holds {balance}.\n\n\
@@ -125,7 +152,8 @@ async fn first_payment(folder: &Folder, network: &NetworkFolder, pids: Vec<u32>,
         saved.display(),
         pids[0],
     );
-    let value = json!({ "network": network.id(), "peers": peers, "pids": pids, "receipt": *receipt });
+    let value =
+        json!({ "network": network.id(), "peers": peers, "pids": pids, "receipt": *receipt });
     out.print(&value, prose);
     Ok(())
 }

@@ -151,5 +151,7 @@ async fn main() -> ExitCode {
     let out = Output::new(cli.json);
     out.start_logging();
     localnet::processes::tether();
-    run(cli.command, out).await.map_or_else(|error| out.fail(&error), |()| ExitCode::SUCCESS)
+    run(cli.command, out)
+        .await
+        .map_or_else(|error| out.fail(&error), |()| ExitCode::SUCCESS)
 }

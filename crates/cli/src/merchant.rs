@@ -23,7 +23,12 @@ use tokio::net::TcpListener;
 #[derive(clap::Args)]
 pub struct Args {
     /// The service's settings
-    #[arg(long, global = true, default_value = "merchant.toml", value_name = "FILE")]
+    #[arg(
+        long,
+        global = true,
+        default_value = "merchant.toml",
+        value_name = "FILE"
+    )]
     config: PathBuf,
     /// Read the wallet's passphrase from this file, rather than ask for it
     #[arg(long, env = "LANTERN_PASSPHRASE_FILE", value_name = "FILE")]
@@ -62,7 +67,12 @@ struct Init {
     #[arg(long, value_name = "UNITS")]
     opening_balance: Option<u128>,
     /// How long to keep asking a quorum
-    #[arg(long, env = "LANTERN_TIMEOUT", default_value_t = 15, value_name = "SECONDS")]
+    #[arg(
+        long,
+        env = "LANTERN_TIMEOUT",
+        default_value_t = 15,
+        value_name = "SECONDS"
+    )]
     timeout: u32,
     #[command(flatten)]
     folder: FolderOptions,
@@ -74,19 +84,32 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
     }
     let config = Config::load(&args.config)?;
     let NetworkFolder { network, peers } = NetworkFolder::load(&config.network)?;
-    let client = with_tokens(Client::new(network, &peers.gateways)?, &config.gateway_tokens)?;
-    let wallet =
-        match config.wallet.as_ref().map(|folder| Wallet::open(folder, client.clone())).transpose()? {
-            Some(wallet) if wallet.is_locked() => {
-                Some(wallet.unlock(&passphrase(args.passphrase_file.as_deref(), "Passphrase: ")?)?)
-            }
-            wallet => wallet,
-        };
+    let client = with_tokens(
+        Client::new(network, &peers.gateways)?,
+        &config.gateway_tokens,
+    )?;
+    let wallet = match config
+        .wallet
+        .as_ref()
+        .map(|folder| Wallet::open(folder, client.clone()))
+        .transpose()?
+    {
+        Some(wallet) if wallet.is_locked() => Some(wallet.unlock(&passphrase(
+            args.passphrase_file.as_deref(),
+            "Passphrase: ",
+        )?)?),
+        wallet => wallet,
+    };
     let listener = TcpListener::bind(config.listen).await;
     let listener =
         listener.with_context(|| format!("cannot listen on {}; change `listen`", config.listen))?;
     let merchant = Merchant::open(config, client, wallet).await?;
-    let Config { name, account, public_url, .. } = merchant.config();
+    let Config {
+        name,
+        account,
+        public_url,
+        ..
+    } = merchant.config();
     let prose = format!("{name} takes payments to {account}\nat {public_url}");
     out.print(&json!({ "account": account, "url": public_url }), prose);
     // Any signal may end it: a crash loses nothing, so there is no other way to stop.
@@ -109,18 +132,36 @@ impl Init {
     }
 
     async fn write(self, path: &Path, out: Output) -> Result<()> {
-        let of_wallet = self.wallet.as_deref().map(KeyFile::load).transpose()?.map(|file| file.address());
-        let account = self.account.or(of_wallet).expect("clap requires one of the two");
+        let of_wallet = self
+            .wallet
+            .as_deref()
+            .map(KeyFile::load)
+            .transpose()?
+            .map(|file| file.address());
+        let account = self
+            .account
+            .or(of_wallet)
+            .expect("clap requires one of the two");
         let opening_balance = self.opening_balance(account).await?;
 
-        let mut config = Config::new(self.name, absolute(self.folder.network)?, account, self.listen);
+        let mut config = Config::new(
+            self.name,
+            absolute(self.folder.network)?,
+            account,
+            self.listen,
+        );
         config.opening_balance = opening_balance;
         config.wallet = self.wallet.map(absolute).transpose()?;
         config.webhook = self.webhook.map(Endpoint::new);
         config.database = self.database.unwrap_or(config.database);
         let text = toml::to_string(&config)?;
-        let file = File::options().write(true).create_new(true).mode(0o600).open(path);
-        file.and_then(|mut file| file.write_all(text.as_bytes())).with_context(|| cannot_write(path))?;
+        let file = File::options()
+            .write(true)
+            .create_new(true)
+            .mode(0o600)
+            .open(path);
+        file.and_then(|mut file| file.write_all(text.as_bytes()))
+            .with_context(|| cannot_write(path))?;
 
         let path = path.display();
         let prose = format!(

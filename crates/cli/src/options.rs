@@ -25,7 +25,12 @@ const NO_NETWORK: &str =
 #[derive(clap::Args)]
 pub struct FolderOptions {
     /// The network folder, which holds genesis.json
-    #[arg(long, env = "LANTERN_NETWORK", default_value = "localnet/network", value_name = "FOLDER")]
+    #[arg(
+        long,
+        env = "LANTERN_NETWORK",
+        default_value = "localnet/network",
+        value_name = "FOLDER"
+    )]
     pub network: PathBuf,
 }
 
@@ -53,7 +58,12 @@ pub struct ClientOptions {
     #[arg(long, env = "LANTERN_GATEWAY_TOKENS", value_name = "FILE")]
     gateway_tokens: Option<PathBuf>,
     /// How long to keep trying
-    #[arg(long, env = "LANTERN_TIMEOUT", default_value_t = 15, value_name = "SECONDS")]
+    #[arg(
+        long,
+        env = "LANTERN_TIMEOUT",
+        default_value_t = 15,
+        value_name = "SECONDS"
+    )]
     timeout: u32,
 }
 
@@ -85,7 +95,9 @@ impl ClientOptions {
 
 /// `tokens` holds a token for each of some gateways, by its URL.
 pub fn with_tokens(client: Client, tokens: &BTreeMap<String, String>) -> Result<Client> {
-    Ok(tokens.iter().try_fold(client, |client, (url, token)| client.with_token(url, token))?)
+    Ok(tokens
+        .iter()
+        .try_fold(client, |client, (url, token)| client.with_token(url, token))?)
 }
 
 #[derive(clap::Args)]
@@ -100,9 +112,11 @@ pub struct WalletOptions {
 
 impl WalletOptions {
     pub fn folder(&self) -> PathBuf {
-        self.wallet
-            .clone()
-            .unwrap_or_else(|| std::env::home_dir().unwrap_or_default().join(".lantern/wallet"))
+        self.wallet.clone().unwrap_or_else(|| {
+            std::env::home_dir()
+                .unwrap_or_default()
+                .join(".lantern/wallet")
+        })
     }
 
     pub fn key_file(&self) -> Result<KeyFile> {
@@ -120,7 +134,11 @@ impl WalletOptions {
     }
 
     pub fn unlock(&self, wallet: Wallet) -> Result<Wallet> {
-        if wallet.is_locked() { Ok(wallet.unlock(&self.passphrase("Passphrase: ")?)?) } else { Ok(wallet) }
+        if wallet.is_locked() {
+            Ok(wallet.unlock(&self.passphrase("Passphrase: ")?)?)
+        } else {
+            Ok(wallet)
+        }
     }
 
     pub fn passphrase(&self, prompt: &str) -> Result<Zeroizing<String>> {
@@ -153,10 +171,13 @@ impl RepeatOptions {
 pub fn passphrase(file: Option<&Path>, prompt: &str) -> Result<Zeroizing<String>> {
     let Some(path) = file else {
         let typed = rpassword::prompt_password(prompt).map(Zeroizing::new);
-        return typed.context("cannot ask for the passphrase; without a terminal, use --passphrase-file");
+        return typed
+            .context("cannot ask for the passphrase; without a terminal, use --passphrase-file");
     };
     let text = Zeroizing::new(fs::read_to_string(path).with_context(|| cannot_read(path))?);
-    Ok(Zeroizing::new(text.trim_end_matches(['\r', '\n']).to_owned()))
+    Ok(Zeroizing::new(
+        text.trim_end_matches(['\r', '\n']).to_owned(),
+    ))
 }
 
 pub fn cannot_read(path: &Path) -> String {
@@ -170,7 +191,8 @@ pub fn cannot_write(path: &Path) -> String {
 /// Reads the JSON file at `path`, which should hold `what`.
 pub fn read_json<T: DeserializeOwned>(path: &Path, what: &str) -> Result<T> {
     let bytes = fs::read(path).with_context(|| cannot_read(path))?;
-    serde_json::from_slice(&bytes).with_context(|| format!("{} does not hold {what}", path.display()))
+    serde_json::from_slice(&bytes)
+        .with_context(|| format!("{} does not hold {what}", path.display()))
 }
 
 /// Writes `value` to a new file. Whatever is at `path` already is left alone.
@@ -185,8 +207,15 @@ pub fn write_json<T: Serialize + DeserializeOwned>(path: &Path, value: &T) -> Re
         return create_json(path, value);
     }
     let is_same_kind = read_json::<T>(path, "").is_ok();
-    anyhow::ensure!(is_same_kind, "{} holds something else, and was left alone", path.display());
-    draft_json(path, value)?.persist(path).map(drop).with_context(|| cannot_write(path))
+    anyhow::ensure!(
+        is_same_kind,
+        "{} holds something else, and was left alone",
+        path.display()
+    );
+    draft_json(path, value)?
+        .persist(path)
+        .map(drop)
+        .with_context(|| cannot_write(path))
 }
 
 /// A durable file beside `path`. Renaming it makes `value` appear whole or not at all.
@@ -196,7 +225,9 @@ fn draft_json(path: &Path, value: &impl Serialize) -> Result<NamedTempFile> {
         let parent = std::path::absolute(path)?.with_file_name("");
         // As for any new file, the umask decides who may read it.
         let ordinary = fs::Permissions::from_mode(0o666);
-        let mut draft = tempfile::Builder::new().permissions(ordinary).tempfile_in(parent)?;
+        let mut draft = tempfile::Builder::new()
+            .permissions(ordinary)
+            .tempfile_in(parent)?;
         draft.write_all(text.as_bytes())?;
         draft.as_file().sync_data()?;
         Ok(draft)
@@ -207,10 +238,18 @@ fn draft_json(path: &Path, value: &impl Serialize) -> Result<NamedTempFile> {
 /// Makes the folder at `path` appear whole or not at all. It must not exist, or be empty.
 pub fn create_folder<T>(path: &Path, fill: impl FnOnce(&Path) -> Result<T>) -> Result<T> {
     let taken = fs::read_dir(path).is_ok_and(|mut entries| entries.next().is_some());
-    anyhow::ensure!(!taken, "{} is not empty; choose another folder", path.display());
+    anyhow::ensure!(
+        !taken,
+        "{} is not empty; choose another folder",
+        path.display()
+    );
     let parent = std::path::absolute(path)?.with_file_name("");
     let draft = fs::create_dir_all(&parent)
-        .and_then(|()| tempfile::Builder::new().prefix(".lantern-draft-").tempdir_in(&parent))
+        .and_then(|()| {
+            tempfile::Builder::new()
+                .prefix(".lantern-draft-")
+                .tempdir_in(&parent)
+        })
         .with_context(|| cannot_write(path))?;
     let result = fill(draft.path())?;
     fs::rename(draft.path(), path).with_context(|| cannot_write(path))?;

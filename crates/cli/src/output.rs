@@ -37,9 +37,16 @@ impl Output {
 
     /// Sends logs to standard error. `LANTERN_LOG` filters them.
     pub fn start_logging(self) {
-        let filter = EnvFilter::try_from_env("LANTERN_LOG").unwrap_or_else(|_| EnvFilter::new("info"));
-        let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(stderr);
-        if self.json { logs.json().init() } else { logs.with_ansi(stderr().is_terminal()).init() }
+        let filter =
+            EnvFilter::try_from_env("LANTERN_LOG").unwrap_or_else(|_| EnvFilter::new("info"));
+        let logs = tracing_subscriber::fmt()
+            .with_env_filter(filter)
+            .with_writer(stderr);
+        if self.json {
+            logs.json().init()
+        } else {
+            logs.with_ansi(stderr().is_terminal()).init()
+        }
     }
 
     /// Prints one result: `value` for programs, or `prose` for people.
@@ -56,8 +63,13 @@ impl Output {
     /// A progress bar, which shows only on a terminal and vanishes when dropped.
     pub fn progress(self, what: &'static str, length: u64) -> ProgressBar {
         let style = ProgressStyle::with_template("{msg:>10} {wide_bar} {percent:>3}%, {eta} left");
-        let bar = if self.json { ProgressBar::hidden() } else { ProgressBar::new(length) };
-        bar.with_style(style.expect("the template is well formed")).with_message(what)
+        let bar = if self.json {
+            ProgressBar::hidden()
+        } else {
+            ProgressBar::new(length)
+        };
+        bar.with_style(style.expect("the template is well formed"))
+            .with_message(what)
     }
 
     /// Reports why a command failed. A pending payment and a partial answer have exit codes of their own.
@@ -65,9 +77,14 @@ impl Output {
         let cause = error.downcast_ref::<Error>();
         let (mut text, mut proof) = (format!("{error:#}"), None);
         match cause {
-            Some(Error::Pending(_)) => text += "\nRun `lantern finish` once the network can be reached.",
+            Some(Error::Pending(_)) => {
+                text += "\nRun `lantern finish` once the network can be reached."
+            }
             Some(Error::Contested(both)) => {
-                (text, proof) = (format!("{text}.\n{}", prose::equivocation(both)), Some(both));
+                (text, proof) = (
+                    format!("{text}.\n{}", prose::equivocation(both)),
+                    Some(both),
+                );
             }
             _ => {}
         }

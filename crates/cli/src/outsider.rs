@@ -28,14 +28,23 @@ impl<'a> Outsider<'a> {
         let (outbox, mut writer) = (Outbox::new(1 << 16), JoinSet::new());
         let queue = outbox.clone();
         writer.spawn(async move { _ = connection.writer.drain(&queue).await });
-        Ok(Self { folder, reader: connection.reader, outbox, asked: 0, _writer: writer })
+        Ok(Self {
+            folder,
+            reader: connection.reader,
+            outbox,
+            asked: 0,
+            _writer: writer,
+        })
     }
 
     pub async fn ask(&mut self, request: Request) -> Result<Reply> {
         let ask = async {
             loop {
                 self.asked += 1;
-                self.outbox.send(Frame::new(&Ask { id: self.asked, request: request.clone() }));
+                self.outbox.send(Frame::new(&Ask {
+                    id: self.asked,
+                    request: request.clone(),
+                }));
                 let answer: Answer = decode(&self.reader.next().await?)?;
                 answer.verify(&self.folder.network)?;
                 match answer.reply {
@@ -46,6 +55,9 @@ impl<'a> Outsider<'a> {
                 }
             }
         };
-        time::timeout(PATIENCE, ask).await.ok().context("it did not answer in time")?
+        time::timeout(PATIENCE, ask)
+            .await
+            .ok()
+            .context("it did not answer in time")?
     }
 }

@@ -44,7 +44,10 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
     wallet.check_recipient(payment.recipient)?;
 
     let repeat = is_repeat(&wallet, &payment).await?;
-    ensure!(repeat || !expired, "this link has expired, and nothing was paid; ask the shop for a new one");
+    ensure!(
+        repeat || !expired,
+        "this link has expired, and nothing was paid; ask the shop for a new one"
+    );
     if let Some(path) = &args.receipt {
         check_receipt_file(path, &wallet, &payment).await?;
     }
@@ -54,20 +57,35 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
             args.repeat.check(review)?;
         } else if review.signed_elsewhere > 0 {
             // The shop's page shows whether its order is paid, so a link needs no more than a warning.
-            tracing::warn!("this wallet cannot tell whether another copy of its key has paid this link");
+            tracing::warn!(
+                "this wallet cannot tell whether another copy of its key has paid this link"
+            );
         }
     }
 
-    let wallet = if repeat { wallet } else { args.wallet.unlock(wallet)? };
+    let wallet = if repeat {
+        wallet
+    } else {
+        args.wallet.unlock(wallet)?
+    };
     let receipt = wallet.pay(payment).await?;
-    let heading = if repeat { "Nothing new was paid: the wallet had already signed this." } else { "Paid." };
+    let heading = if repeat {
+        "Nothing new was paid: the wallet had already signed this."
+    } else {
+        "Paid."
+    };
     out.print(
         &*receipt,
-        format!("{heading} The receipt is verified.\n{}", prose::receipt(&network, &receipt)),
+        format!(
+            "{heading} The receipt is verified.\n{}",
+            prose::receipt(&network, &receipt)
+        ),
     );
     if repeat && args.id.is_none() {
         // The link for the second half of an order is the same as a link for the first half.
-        tracing::warn!("this link was paid before; if the shop shows that as much is still due, add an --id");
+        tracing::warn!(
+            "this link was paid before; if the shop shows that as much is still due, add an --id"
+        );
     }
 
     if let Some(path) = &args.receipt
@@ -75,7 +93,10 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
         && let Err(error) = create_json(path, &*receipt)
     {
         // The money has moved, so the command must not look as if it failed.
-        tracing::warn!("{error:#}; get the receipt with `lantern receipt {}`", receipt.transfer().sequence);
+        tracing::warn!(
+            "{error:#}; get the receipt with `lantern receipt {}`",
+            receipt.transfer().sequence
+        );
     }
     Ok(())
 }
@@ -96,7 +117,8 @@ async fn check_receipt_file(path: &Path, wallet: &Wallet, payment: &Payment) -> 
 }
 
 fn holds_receipt(path: &Path, transfer: &Transfer) -> bool {
-    path.is_file() && read_json::<Receipt>(path, "a receipt").is_ok_and(|held| held.transfer() == transfer)
+    path.is_file()
+        && read_json::<Receipt>(path, "a receipt").is_ok_and(|held| held.transfer() == transfer)
 }
 
 impl Args {
@@ -105,17 +127,34 @@ impl Args {
         let link = if self.to.starts_with(PaymentLink::SCHEME) {
             PaymentLink::parse(&self.to, network)?
         } else {
-            PaymentLink { recipient: self.to.parse()?, ..PaymentLink::default() }
+            PaymentLink {
+                recipient: self.to.parse()?,
+                ..PaymentLink::default()
+            }
         };
+        let amount = self
+            .amount
+            .as_ref()
+            .map(|text| parse_amount(text, network.genesis().decimals))
+            .transpose()?;
         let amount =
-            self.amount.as_ref().map(|text| parse_amount(text, network.genesis().decimals)).transpose()?;
-        let amount = agree("amount", link.amount, amount)?.context("say how much to pay, such as 12.50")?;
+            agree("amount", link.amount, amount)?.context("say how much to pay, such as 12.50")?;
         let reference = agree("reference", link.reference, self.reference)?.unwrap_or_default();
         // A link's reference names one order, which nobody means to pay twice. The rest of an order that
         // was paid in part has another amount.
-        let order = link.reference.map(|reference| format!("link/{}/{reference}/{amount}", link.recipient));
+        let order = link
+            .reference
+            .map(|reference| format!("link/{}/{reference}/{amount}", link.recipient));
         let key = self.id.clone().or(order);
-        Ok((Payment { recipient: link.recipient, amount, reference, key }, link.has_expired()))
+        Ok((
+            Payment {
+                recipient: link.recipient,
+                amount,
+                reference,
+                key,
+            },
+            link.has_expired(),
+        ))
     }
 }
 
@@ -134,11 +173,26 @@ async fn is_repeat(wallet: &Wallet, payment: &Payment) -> Result<bool> {
     if let Some(key) = &payment.key {
         return Ok(wallet.find(key).await?.is_some());
     }
-    let same = |&Transfer { recipient, amount, reference, .. }: &Transfer| {
-        *payment == Payment { recipient, amount, reference, key: None }
+    let same = |&Transfer {
+                    recipient,
+                    amount,
+                    reference,
+                    ..
+                }: &Transfer| {
+        *payment
+            == Payment {
+                recipient,
+                amount,
+                reference,
+                key: None,
+            }
     };
     ensure!(
-        !wallet.pending(MAX_RUN).await?.iter().any(|sent| same(&sent.signed.transfer)),
+        !wallet
+            .pending(MAX_RUN)
+            .await?
+            .iter()
+            .any(|sent| same(&sent.signed.transfer)),
         "the same payment is still pending, so nothing new was signed; complete it with `lantern finish`, or \
          give this one an --id to pay a second time"
     );

@@ -41,7 +41,12 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
         ensure!(row.amount > 0, Invalid::ZeroAmount);
         wallet.check_recipient(row.address)?;
         let reference = row.extra.map(str::parse).transpose()?.unwrap_or_default();
-        Ok(Payment { recipient: row.address, amount: row.amount, reference, key: None })
+        Ok(Payment {
+            recipient: row.address,
+            amount: row.amount,
+            reference,
+            key: None,
+        })
     })?;
     for (payment, row) in payments.iter_mut().zip(1..) {
         payment.key = Some(format!("payout/{}/{row}", args.id));
@@ -54,7 +59,10 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
     args.stake.offer(&wallet, &payments, review, out).await?;
 
     let bar = out.progress("paying", payments.len() as u64);
-    let sent = wallet.pay_all(&payments, |done| bar.set_position(done as u64)).await.map_err(advise)?;
+    let sent = wallet
+        .pay_all(&payments, |done| bar.set_position(done as u64))
+        .await
+        .map_err(advise)?;
     drop(bar);
     report(&network, &sent, out)
 }
@@ -70,7 +78,12 @@ fn advise(error: Error) -> anyhow::Error {
 }
 
 fn report(network: &Network, sent: &[Sent], out: Output) -> Result<()> {
-    let rows = |fate| sent.iter().zip(1u64..).filter(move |(sent, _)| sent.fate == fate).map(|(_, row)| row);
+    let rows = |fate| {
+        sent.iter()
+            .zip(1u64..)
+            .filter(move |(sent, _)| sent.fate == fate)
+            .map(|(_, row)| row)
+    };
     let beaten: Vec<_> = rows(Fate::Beaten).collect();
     ensure!(
         beaten.is_empty(),
@@ -78,11 +91,20 @@ fn report(network: &Network, sent: &[Sent], out: Output) -> Result<()> {
          rows, under a new --id"
     );
 
-    let total: u128 = sent.iter().map(|sent| u128::from(sent.signed.transfer.amount)).sum();
+    let total: u128 = sent
+        .iter()
+        .map(|sent| u128::from(sent.signed.transfer.amount))
+        .sum();
     let receipts = rows(Fate::Confirmed).count();
     let value = json!({ "rows": sent.len(), "total": total.to_string(), "receipts": receipts });
     let total = prose::amount(network, total);
-    out.print(&value, format!("{} rows, {total} in all. {receipts} are paid, with receipts.", sent.len()));
+    out.print(
+        &value,
+        format!(
+            "{} rows, {total} in all. {receipts} are paid, with receipts.",
+            sent.len()
+        ),
+    );
 
     let unproved = sent.len() - receipts;
     ensure!(

@@ -9,7 +9,9 @@ pub fn amount(network: &Network, units: impl Into<u128>) -> String {
 }
 
 pub fn time(seconds: u64) -> String {
-    let time = i64::try_from(seconds).ok().and_then(|seconds| Timestamp::from_second(seconds).ok());
+    let time = i64::try_from(seconds)
+        .ok()
+        .and_then(|seconds| Timestamp::from_second(seconds).ok());
     format!("{:.0}", time.unwrap_or(Timestamp::MAX))
 }
 
@@ -25,8 +27,11 @@ pub fn purpose(transfer: &Transfer) -> String {
 /// What a verified receipt proves.
 pub fn receipt(network: &Network, receipt: &Receipt) -> String {
     let (transfer, inclusion) = (receipt.transfer(), &receipt.inclusion);
-    let votes =
-        receipt.certificate.votes.iter().filter(|vote| vote.covers(inclusion.run, inclusion.offset()));
+    let votes = receipt
+        .certificate
+        .votes
+        .iter()
+        .filter(|vote| vote.covers(inclusion.run, inclusion.offset()));
     format!(
         "  amount    {}{}\n  from      {}\n  to        {}\n  sequence  {}\n  \
          signed by {} of the {} validators of {:?}",
@@ -44,7 +49,9 @@ pub fn receipt(network: &Network, receipt: &Receipt) -> String {
 /// The two transfers of a proof, and what their owner can do.
 pub fn equivocation(proof: &Equivocation) -> String {
     let [first, second] = [proof.first, proof.second].map(|signed| {
-        let Transfer { amount, recipient, .. } = signed.transfer;
+        let Transfer {
+            amount, recipient, ..
+        } = signed.transfer;
         format!(
             "{amount} units to {recipient}{}\n     signature {}",
             purpose(&signed.transfer),

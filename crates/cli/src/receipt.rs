@@ -22,9 +22,17 @@ pub struct Args {
 
 pub async fn run(args: Args, out: Output) -> Result<()> {
     let client = args.client.connect()?;
-    let slot = Slot { sender: args.wallet.account(args.sender)?, sequence: args.sequence };
+    let slot = Slot {
+        sender: args.wallet.account(args.sender)?,
+        sequence: args.sequence,
+    };
     let held = match args.sender {
-        None => args.wallet.open(client.clone())?.receipt(slot.sequence).await?,
+        None => {
+            args.wallet
+                .open(client.clone())?
+                .receipt(slot.sequence)
+                .await?
+        }
         Some(_) => None,
     };
     let receipt = match held {

@@ -17,7 +17,8 @@ use std::io::{IsTerminal as _, stdin};
 /// More would cost the payer a great deal, and save seconds.
 const PAYOUT_ROUND_TRIPS: usize = 64;
 
-const GONE_FOR_GOOD: &str = "That money is gone for good: nobody can spend a stake, or take it back.";
+const GONE_FOR_GOOD: &str =
+    "That money is gone for good: nobody can spend a stake, or take it back.";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -42,9 +43,16 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
     let price = stake.price(network.parameters(), wanted);
     if price > 0 {
         let terms = terms(&network, stake, wanted);
-        ensure!(args.yes || can_ask(out), "{terms} Nothing was paid. To pay it, add --yes");
+        ensure!(
+            args.yes || can_ask(out),
+            "{terms} Nothing was paid. To pay it, add --yes"
+        );
         ensure!(args.yes || agrees(&terms)?, "nothing was paid");
-        stake = args.wallet.unlock(wallet.clone())?.buy_depth(wanted, price).await?;
+        stake = args
+            .wallet
+            .unlock(wallet.clone())?
+            .buy_depth(wanted, price)
+            .await?;
     }
     show(&network, &wallet, stake, out);
     Ok(())
@@ -55,7 +63,10 @@ fn show(network: &Network, wallet: &Wallet, stake: Stake, out: Output) {
     let outlook = if stake.depth == MAX_DEPTH {
         "No account can have more.".to_owned()
     } else {
-        format!("Each {BASE_DEPTH} more cost {}, for good: see --depth.", prose::amount(network, reserve))
+        format!(
+            "Each {BASE_DEPTH} more cost {}, for good: see --depth.",
+            prose::amount(network, reserve)
+        )
     };
     let text = format!(
         "This account has staked {}. Its depth is {}: one round trip confirms that many of its transfers.\n{outlook}",
@@ -93,7 +104,10 @@ impl StakeOptions {
     ) -> Result<()> {
         let network = wallet.client().network();
         let parameters = network.parameters();
-        let ceiling = self.stake_up_to.as_ref().map(|text| parse_amount(text, network.genesis().decimals));
+        let ceiling = self
+            .stake_up_to
+            .as_ref()
+            .map(|text| parse_amount(text, network.genesis().decimals));
         let ceiling = ceiling.transpose()?;
         let useful = review.unsigned.div_ceil(PAYOUT_ROUND_TRIPS);
         if self.no_stake || parameters.stake_for(useful) == 0 {
@@ -107,7 +121,11 @@ impl StakeOptions {
         if let Some(ceiling) = ceiling {
             budget = budget.min(ceiling.saturating_sub(stake.amount));
         }
-        let affordable = parameters.depth(parameters.stake_for(stake.depth.into()).saturating_add(budget));
+        let affordable = parameters.depth(
+            parameters
+                .stake_for(stake.depth.into())
+                .saturating_add(budget),
+        );
         let depth = useful.min(affordable.into());
         let price = stake.price(parameters, depth);
         if price == 0 {
@@ -120,7 +138,9 @@ impl StakeOptions {
             "These {} rows take {} round trips to the validators. With more depth they would take {}. {}",
             review.unsigned,
             review.unsigned.div_ceil(stake.depth.into()),
-            review.unsigned.div_ceil(depth.next_multiple_of(BASE_DEPTH.into())),
+            review
+                .unsigned
+                .div_ceil(depth.next_multiple_of(BASE_DEPTH.into())),
             terms(network, stake, depth),
         );
         if ceiling.is_none() && !can_ask(out) {

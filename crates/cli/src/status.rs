@@ -30,7 +30,12 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
     let folder = args.folder.load()?;
     let mut asked = None;
     if let Some(url) = &args.gateway {
-        asked = Some((url, ask(&folder.network, url).await.with_context(|| format!("cannot ask {url}"))?));
+        asked = Some((
+            url,
+            ask(&folder.network, url)
+                .await
+                .with_context(|| format!("cannot ask {url}"))?,
+        ));
     } else if !args.direct {
         for url in &folder.peers.gateways {
             if let Ok(status) = ask(&folder.network, url).await {
@@ -49,7 +54,13 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
 
 async fn ask(network: &Network, url: &str) -> Result<NetworkStatus> {
     let request = reqwest::Client::new().get(format!("{}/v1/status", url.trim_end_matches('/')));
-    let status: NetworkStatus = request.timeout(WATCH).send().await?.error_for_status()?.json().await?;
+    let status: NetworkStatus = request
+        .timeout(WATCH)
+        .send()
+        .await?
+        .error_for_status()?
+        .json()
+        .await?;
     ensure!(status.network == network.id(), "it serves another network");
     // The rest is the gateway's word. An accusation must be more than that.
     status
@@ -66,23 +77,44 @@ async fn watch(NetworkFolder { network, peers }: &NetworkFolder) -> Result<Netwo
         &peers.validators,
         None,
         &[],
-        Settings { padding_kib: 0, ..Settings::default() },
+        Settings {
+            padding_kib: 0,
+            ..Settings::default()
+        },
     )?;
     tokio::time::sleep(WATCH).await;
-    engine.status().await.map_err(|problem| anyhow!(problem.detail))
+    engine
+        .status()
+        .await
+        .map_err(|problem| anyhow!(problem.detail))
 }
 
 fn prose(network: &Network, viewer: &str, status: &NetworkStatus) -> String {
-    let NetworkStatus { voting, quorum, spare, gateway, .. } = status;
+    let NetworkStatus {
+        voting,
+        quorum,
+        spare,
+        gateway,
+        ..
+    } = status;
     let outlook = match spare {
-        ..0 => format!("Payments have stopped: {} more must return.", spare.unsigned_abs()),
+        ..0 => format!(
+            "Payments have stopped: {} more must return.",
+            spare.unsigned_abs()
+        ),
         0 => "Payments stop if one more fails.".to_owned(),
         _ => format!("The network can lose {spare} more."),
     };
     let mut lines = vec![
         format!("{}, as {viewer} sees it", network.genesis().name),
-        format!("{voting} of {} validators vote, and it takes {quorum}. {outlook}", network.size()),
-        format!("The network settles {} transfers a second.", status.settled_per_s),
+        format!(
+            "{voting} of {} validators vote, and it takes {quorum}. {outlook}",
+            network.size()
+        ),
+        format!(
+            "The network settles {} transfers a second.",
+            status.settled_per_s
+        ),
     ];
     if let Some(p99) = gateway.p99_ms {
         lines.push(format!(
@@ -98,18 +130,31 @@ fn prose(network: &Network, viewer: &str, status: &NetworkStatus) -> String {
         ));
     }
     lines.push(String::new());
-    lines.push(row(
-        ["id", "name", "state", "ping ms", "vote ms", "settled", "lag", "clock ms"].map(String::from)
-    ));
-    lines.extend(status.validators.iter().map(|view| row(cells(network, view))));
+    lines.push(row([
+        "id", "name", "state", "ping ms", "vote ms", "settled", "lag", "clock ms",
+    ]
+    .map(String::from)));
+    lines.extend(
+        status
+            .validators
+            .iter()
+            .map(|view| row(cells(network, view))),
+    );
     lines.join("\n")
 }
 
 fn cells(network: &Network, view: &ValidatorView) -> [String; 8] {
     fn known(view: &ValidatorView, value: Option<impl Display>) -> String {
-        value.filter(|_| view.reachable).map_or("-".into(), |value| value.to_string())
+        value
+            .filter(|_| view.reachable)
+            .map_or("-".into(), |value| value.to_string())
     }
-    let state = match view.status.as_ref().filter(|_| view.reachable).map(|status| status.phase) {
+    let state = match view
+        .status
+        .as_ref()
+        .filter(|_| view.reachable)
+        .map(|status| status.phase)
+    {
         None => "unreachable",
         Some(Phase::Joining) => "joining",
         Some(Phase::Recovering) => "recovering",
@@ -125,10 +170,15 @@ fn cells(network: &Network, view: &ValidatorView) -> [String; 8] {
         known(view, view.vote_ms),
         known(view, view.status.as_ref().map(|status| status.settled)),
         known(view, view.lag),
-        known(view, view.clock_offset_ms.map(|offset| format!("{offset:+}"))),
+        known(
+            view,
+            view.clock_offset_ms.map(|offset| format!("{offset:+}")),
+        ),
     ]
 }
 
 fn row([id, name, state, ping, vote, settled, lag, clock]: [String; 8]) -> String {
-    format!("{id:>4}  {name:<20.20} {state:<11} {ping:>8} {vote:>8} {settled:>13} {lag:>9} {clock:>9}")
+    format!(
+        "{id:>4}  {name:<20.20} {state:<11} {ping:>8} {vote:>8} {settled:>13} {lag:>9} {clock:>9}"
+    )
 }

@@ -16,7 +16,10 @@ impl Sums {
     pub fn add(&mut self, accounts: &[Account]) -> Result<()> {
         for account in accounts {
             let address = account.address;
-            ensure!(self.last.replace(address) < Some(address), "{address} is repeated or out of order");
+            ensure!(
+                self.last.replace(address) < Some(address),
+                "{address} is repeated or out of order"
+            );
             ensure!(!address.is_weak(), "{address}: {}", Invalid::WeakKey);
             self.accounts += 1;
             self.transfers += u128::from(account.next);
@@ -28,9 +31,15 @@ impl Sums {
     /// Checks that the chunks were all of `state`, and that they hold exactly the supply.
     pub fn check(&self, network: &Network, state: &State) -> Result<()> {
         let (found, supply) = (self.supply, network.genesis().supply);
-        ensure!(found == supply.into(), "the balances add up to {found} units, but the supply is {supply}");
+        ensure!(
+            found == supply.into(),
+            "the balances add up to {found} units, but the supply is {supply}"
+        );
         let counted = (self.accounts, self.transfers) == (state.accounts, state.transfers.into());
-        ensure!(counted, "the state does not hold the accounts and transfers that it claims");
+        ensure!(
+            counted,
+            "the state does not hold the accounts and transfers that it claims"
+        );
         Ok(())
     }
 }

@@ -28,16 +28,30 @@ pub fn read<T: Send>(
 ) -> Result<Vec<T>> {
     let file = File::open(path).with_context(|| cannot_read(path))?;
     let bar = out.progress("reading", file.metadata()?.len());
-    let mut reader = ReaderBuilder::new().has_headers(false).flexible(true).from_reader(file);
+    let mut reader = ReaderBuilder::new()
+        .has_headers(false)
+        .flexible(true)
+        .from_reader(file);
     let (mut block, mut rows) = (vec![StringRecord::new(); BLOCK], Vec::new());
     while !reader.is_done() {
         let mut filled = 0;
-        while filled < BLOCK && reader.read_record(&mut block[filled]).with_context(|| cannot_read(path))? {
-            let heading = rows.len() + filled == 0 && block[0][0].trim().eq_ignore_ascii_case("address");
+        while filled < BLOCK
+            && reader
+                .read_record(&mut block[filled])
+                .with_context(|| cannot_read(path))?
+        {
+            let heading =
+                rows.len() + filled == 0 && block[0][0].trim().eq_ignore_ascii_case("address");
             filled += usize::from(!heading);
         }
         let parse = |record: &StringRecord| {
-            let line = || format!("{}, line {}", path.display(), record.position().map_or(0, |at| at.line()));
+            let line = || {
+                format!(
+                    "{}, line {}",
+                    path.display(),
+                    record.position().map_or(0, |at| at.line())
+                )
+            };
             row(record, decimals).and_then(&convert).with_context(line)
         };
         for row in block[..filled].par_iter().map(parse).collect::<Vec<_>>() {
@@ -50,9 +64,19 @@ pub fn read<T: Send>(
 }
 
 fn row(record: &StringRecord, decimals: u8) -> Result<Row<'_>> {
-    ensure!((2..=3).contains(&record.len()), "expected an address and an amount, with a comma between");
+    ensure!(
+        (2..=3).contains(&record.len()),
+        "expected an address and an amount, with a comma between"
+    );
     let address: Address = record[0].trim().parse()?;
     ensure!(!address.is_weak(), Invalid::WeakKey);
-    let extra = record.get(2).map(str::trim).filter(|extra| !extra.is_empty());
-    Ok(Row { address, amount: parse_amount(record[1].trim(), decimals)?, extra })
+    let extra = record
+        .get(2)
+        .map(str::trim)
+        .filter(|extra| !extra.is_empty());
+    Ok(Row {
+        address,
+        amount: parse_amount(record[1].trim(), decimals)?,
+        extra,
+    })
 }

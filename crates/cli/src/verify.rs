@@ -31,7 +31,10 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     if args.export {
         let seen = verify_export(&network, &args.file)?;
         check_whole(&args.file, &seen).with_context(|| {
-            format!("the {} transfers in this file are final, but it lacks others", seen.count())
+            format!(
+                "the {} transfers in this file are final, but it lacks others",
+                seen.count()
+            )
         })?;
         let prose = format!(
             "Each of the {} transfers in this file is final, and no sender's sequence has a hole.\n\
@@ -41,8 +44,14 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         out.print(&json!({ "valid": true, "transfers": seen.count() }), prose);
     } else {
         let receipt = read(&network, &args.file)?;
-        let prose = format!("Valid. This transfer is final.\n{}", prose::receipt(&network, &receipt));
-        out.print(&json!({ "valid": true, "transfer": receipt.transfer() }), prose);
+        let prose = format!(
+            "Valid. This transfer is final.\n{}",
+            prose::receipt(&network, &receipt)
+        );
+        out.print(
+            &json!({ "valid": true, "transfer": receipt.transfer() }),
+            prose,
+        );
     }
     Ok(())
 }
@@ -63,14 +72,23 @@ pub fn read(network: &Network, path: &Path) -> Result<Receipt> {
 fn verify_export(network: &Network, path: &Path) -> Result<Seen> {
     let file = BufReader::new(File::open(path).with_context(|| cannot_read(path))?);
     let mut seen = Seen::default();
-    for (line, number) in Deserializer::from_reader(file).into_iter::<Line>().zip(1u64..) {
+    for (line, number) in Deserializer::from_reader(file)
+        .into_iter::<Line>()
+        .zip(1u64..)
+    {
         let line = line.with_context(|| cannot_read(path))?;
         ensure!(
             line.is_proved(network),
             "line {number} proves nothing: it was altered, or is from another network"
         );
-        let all_new = line.transfers.iter().all(|transfer| seen.insert(transfer.slot()));
-        ensure!(all_new, "line {number} repeats a transfer, so sums taken from this file would be wrong");
+        let all_new = line
+            .transfers
+            .iter()
+            .all(|transfer| seen.insert(transfer.slot()));
+        ensure!(
+            all_new,
+            "line {number} repeats a transfer, so sums taken from this file would be wrong"
+        );
     }
     Ok(seen)
 }

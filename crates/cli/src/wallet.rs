@@ -43,16 +43,22 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         }
         Args::Restore(setup) => {
             let prompt = || rpassword::prompt_password("Recovery phrase: ");
-            let words =
-                Zeroizing::new(if stdin().is_terminal() { prompt() } else { read_to_string(stdin()) }?);
+            let words = Zeroizing::new(if stdin().is_terminal() {
+                prompt()
+            } else {
+                read_to_string(stdin())
+            }?);
             let address = setup.create(&Phrase::parse(&words)?)?.address();
             let value = json!({ "address": address, "warning": RESTORE_WARNING });
             out.print(&value, format!("Restored {address}\n\n{RESTORE_WARNING}"));
         }
         Args::Phrase(wallet) => {
             let file = wallet.key_file()?;
-            let passphrase =
-                if file.is_test() { Zeroizing::default() } else { wallet.passphrase("Passphrase: ")? };
+            let passphrase = if file.is_test() {
+                Zeroizing::default()
+            } else {
+                wallet.passphrase("Passphrase: ")?
+            };
             show(&file, &file.phrase(&passphrase)?, out);
         }
     }
@@ -64,7 +70,12 @@ impl Setup {
         let folder = self.wallet.folder();
         ensure!(self.wallet.key_file().is_err(), Error::WalletExists(folder));
         let passphrase = (!self.test).then(|| self.choose_passphrase()).transpose()?;
-        Ok(KeyFile::create(&folder, phrase, self.account, passphrase.as_ref().map(|text| text.as_str()))?)
+        Ok(KeyFile::create(
+            &folder,
+            phrase,
+            self.account,
+            passphrase.as_ref().map(|text| text.as_str()),
+        )?)
     }
 
     fn choose_passphrase(&self) -> Result<Zeroizing<String>> {
@@ -73,9 +84,12 @@ impl Setup {
             !passphrase.is_empty(),
             "the passphrase is empty; choose one, or make a test key with --test"
         );
-        let same =
-            self.wallet.passphrase_file.is_some() || passphrase == self.wallet.passphrase("Once more: ")?;
-        ensure!(same, "the two passphrases differ, and nothing was made; try again");
+        let same = self.wallet.passphrase_file.is_some()
+            || passphrase == self.wallet.passphrase("Once more: ")?;
+        ensure!(
+            same,
+            "the two passphrases differ, and nothing was made; try again"
+        );
         Ok(passphrase)
     }
 }

@@ -29,19 +29,30 @@ pub struct Args {
 pub async fn run(args: Args, out: Output) -> Result<()> {
     let (address, client) = (args.wallet.account(args.address)?, args.client.connect()?);
     let mut payments = client.payments(address, args.cursor.clone());
-    let (mut seen, mut left, mut cursor) = (Seen::default(), args.count.unwrap_or(u64::MAX), args.cursor);
+    let (mut seen, mut left, mut cursor) =
+        (Seen::default(), args.count.unwrap_or(u64::MAX), args.cursor);
     while left > 0 {
         let paid = payments.next().await;
         if paid.gap {
             tracing::warn!("older receipts are no longer kept; the balance still counts them");
         }
         let receipts = paid.bundles.iter().flat_map(|bundle| bundle.receipts());
-        for receipt in receipts.filter(|receipt| seen.insert(receipt.transfer().slot())).take(left as usize) {
+        for receipt in receipts
+            .filter(|receipt| seen.insert(receipt.transfer().slot()))
+            .take(left as usize)
+        {
             let transfer = receipt.transfer();
             let amount = prose::amount(client.network(), transfer.amount);
             // The cursor from before this event: resuming there may repeat a payment, and never skips one.
             let value = json!({ "receipt": receipt, "cursor": cursor });
-            out.print(&value, format!("+{amount} from {}{}", transfer.sender, prose::purpose(transfer)));
+            out.print(
+                &value,
+                format!(
+                    "+{amount} from {}{}",
+                    transfer.sender,
+                    prose::purpose(transfer)
+                ),
+            );
             left -= 1;
         }
         cursor = Some(paid.cursor);

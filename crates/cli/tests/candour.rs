@@ -20,12 +20,19 @@ fn restore_alice(net: &Net) -> Value {
 
 /// Writes `wages.csv`, which pays Bob 1.00 in each row.
 fn write_wages(net: &Net, rows: usize) {
-    fs::write(net.path("wages.csv"), format!("{},1\n", net.address("bob")).repeat(rows)).unwrap();
+    fs::write(
+        net.path("wages.csv"),
+        format!("{},1\n", net.address("bob")).repeat(rows),
+    )
+    .unwrap();
 }
 
 /// How `lantern history` compares its rows with a quorum read.
 fn comparison(history: &Outcome) -> &Value {
-    let found = history.lines.iter().find(|line| line.get("complete").is_some());
+    let found = history
+        .lines
+        .iter()
+        .find(|line| line.get("complete").is_some());
     found.expect("history says whether its rows add up")
 }
 
@@ -34,9 +41,16 @@ fn history_says_when_its_rows_do_not_add_up_to_a_quorum_read() {
     let net = Net::start("");
     let bob = net.address("bob");
     net.run(&format!("pay {bob} 5")).ok();
-    net.run(&format!("pay {} 2 --wallet localnet/wallets/bob", net.address("alice"))).ok();
+    net.run(&format!(
+        "pay {} 2 --wallet localnet/wallets/bob",
+        net.address("alice")
+    ))
+    .ok();
     let whole = net.run("history --collect 120");
-    assert_eq!((whole.code, &comparison(&whole)["complete"]), (Some(0), &true.into()));
+    assert_eq!(
+        (whole.code, &comparison(&whole)["complete"]),
+        (Some(0), &true.into())
+    );
 
     restore_alice(&net);
     net.run(&format!("pay {bob} 7 --wallet restored")).ok();
@@ -46,7 +60,11 @@ fn history_says_when_its_rows_do_not_add_up_to_a_quorum_read() {
         assert_eq!(comparison(&history)["unlisted_in"], "0");
         assert_eq!(history.code, INCOMPLETE);
     }
-    assert_eq!(net.run("history --collect 0").code, INCOMPLETE, "offline, it cannot vouch for its rows");
+    assert_eq!(
+        net.run("history --collect 0").code,
+        INCOMPLETE,
+        "offline, it cannot vouch for its rows"
+    );
 }
 
 #[test]
@@ -58,14 +76,18 @@ fn a_restored_wallet_repeats_no_payout_or_named_payment_unless_told_to() {
     net.run(&format!("pay {bob} 1 --id rent")).ok();
 
     restore_alice(&net);
-    net.run("payout wages.csv --id january --wallet restored").fails("--not-paid-before");
-    net.run(&format!("pay {bob} 1 --id rent --wallet restored")).fails("--not-paid-before");
+    net.run("payout wages.csv --id january --wallet restored")
+        .fails("--not-paid-before");
+    net.run(&format!("pay {bob} 1 --id rent --wallet restored"))
+        .fails("--not-paid-before");
     assert_eq!(net.balance(bob), 100_400);
 
-    net.run("payout wages.csv --id february --wallet restored --not-paid-before").ok();
+    net.run("payout wages.csv --id february --wallet restored --not-paid-before")
+        .ok();
     // Once a payout has begun in this folder, it resumes without the flag.
     write_wages(&net, 4);
-    net.run("payout wages.csv --id february --wallet restored").ok();
+    net.run("payout wages.csv --id february --wallet restored")
+        .ok();
     assert_eq!(net.balance(bob), 100_800);
 }
 
@@ -75,13 +97,17 @@ fn an_old_backup_does_not_pay_the_rest_of_a_payout_again() {
     write_wages(&net, 2);
     net.run("payout wages.csv --id january").ok();
     fs::create_dir(net.path("backup")).unwrap();
-    for file in fs::read_dir(net.path("localnet/wallets/alice")).unwrap().map(Result::unwrap) {
+    for file in fs::read_dir(net.path("localnet/wallets/alice"))
+        .unwrap()
+        .map(Result::unwrap)
+    {
         fs::copy(file.path(), net.path("backup").join(file.file_name())).unwrap();
     }
     write_wages(&net, 5);
     net.run("payout wages.csv --id january").ok();
 
-    net.run("payout wages.csv --id january --wallet backup").fails("--not-paid-before");
+    net.run("payout wages.csv --id january --wallet backup")
+        .fails("--not-paid-before");
     assert_eq!(net.balance(net.address("bob")), 100_500);
 }
 
@@ -90,18 +116,25 @@ fn an_incomplete_export_is_not_a_success_and_does_not_verify_as_whole() {
     let mut net = Net::start("--checkpoint-bytes 1000");
     write_wages(&net, 50);
     net.run("payout wages.csv --id january").ok();
-    eventually("a checkpoint holds the payments", || net.run("audit").lines[0]["state"]["transfers"] == 50);
+    eventually("a checkpoint holds the payments", || {
+        net.run("audit").lines[0]["state"]["transfers"] == 50
+    });
 
     // A validator that starts again from a checkpoint holds none of the transfers before it.
     net.kill(Validator(0));
-    let config = lantern_node::Config::load(&net.path("localnet/validators/0/validator.toml")).unwrap();
+    let config =
+        lantern_node::Config::load(&net.path("localnet/validators/0/validator.toml")).unwrap();
     fs::remove_dir_all(&config.store).unwrap();
     net.launch(Validator(0));
     eventually("a validator has a gap", || {
         _ = fs::remove_file(net.path("books.jsonl"));
         let export = net.run("export books.jsonl --validator 0");
         let has_gap = export.lines[0]["gap"] == true;
-        assert!(!has_gap || export.code == INCOMPLETE, "it exited with {:?}", export.code);
+        assert!(
+            !has_gap || export.code == INCOMPLETE,
+            "it exited with {:?}",
+            export.code
+        );
         has_gap
     });
     assert_eq!(net.run("verify --export books.jsonl").code, INCOMPLETE);
@@ -112,7 +145,9 @@ fn an_export_with_a_line_cut_out_or_repeated_does_not_verify() {
     let net = Net::start("");
     for total in 1..=2 {
         net.run(&format!("pay {} 1", net.address("bob"))).ok();
-        eventually("it is exported", || net.run("export books.jsonl").lines[0]["total"] == total);
+        eventually("it is exported", || {
+            net.run("export books.jsonl").lines[0]["total"] == total
+        });
     }
     let whole = fs::read_to_string(net.path("books.jsonl")).unwrap();
     let (_, second) = whole.split_once('\n').unwrap();
@@ -120,7 +155,8 @@ fn an_export_with_a_line_cut_out_or_repeated_does_not_verify() {
     fs::write(net.path("cut.jsonl"), second).unwrap();
     assert_eq!(net.run("verify --export cut.jsonl").code, INCOMPLETE);
     fs::write(net.path("twice.jsonl"), format!("{whole}{second}")).unwrap();
-    net.run("verify --export twice.jsonl").fails("line 3 repeats");
+    net.run("verify --export twice.jsonl")
+        .fails("line 3 repeats");
 }
 
 #[test]
@@ -137,14 +173,28 @@ fn a_restore_warns_of_signed_transfers_that_nothing_holds() {
     let net = Net::start("");
     let (alice, bob) = (net.address("alice"), net.address("bob"));
     let unfunded = net.sign("alice", 0, bob, 100_001);
-    fs::write(net.path("unfunded.json"), serde_json::to_vec(&unfunded).unwrap()).unwrap();
-    net.run("finish unfunded.json --timeout 1").fails("may still go through");
-    assert_eq!(net.run("balance --unverified").ok()["pending"], Value::Array(Vec::new()));
+    fs::write(
+        net.path("unfunded.json"),
+        serde_json::to_vec(&unfunded).unwrap(),
+    )
+    .unwrap();
+    net.run("finish unfunded.json --timeout 1")
+        .fails("may still go through");
+    assert_eq!(
+        net.run("balance --unverified").ok()["pending"],
+        Value::Array(Vec::new())
+    );
 
-    assert!(restore_alice(&net)["warning"].as_str().unwrap().contains("cannot be found"));
+    assert!(
+        restore_alice(&net)["warning"]
+            .as_str()
+            .unwrap()
+            .contains("cannot be found")
+    );
 
     // Whoever kept the bytes can still use them, which is what the warning is about.
-    net.run(&format!("pay {alice} 1 --wallet localnet/wallets/bob")).ok();
+    net.run(&format!("pay {alice} 1 --wallet localnet/wallets/bob"))
+        .ok();
     net.run("finish unfunded.json").ok();
 }
 
@@ -152,10 +202,18 @@ fn a_restore_warns_of_signed_transfers_that_nothing_holds() {
 async fn finishing_a_transfer_that_was_beaten_is_not_a_success() {
     let net = Net::start("");
     let bob = net.address("bob");
-    let wallet = lantern_client::Wallet::open(&net.path("localnet/wallets/alice"), net.client()).unwrap();
-    let payment = lantern_client::Payment { recipient: bob, amount: 1, ..Default::default() };
+    let wallet =
+        lantern_client::Wallet::open(&net.path("localnet/wallets/alice"), net.client()).unwrap();
+    let payment = lantern_client::Payment {
+        recipient: bob,
+        amount: 1,
+        ..Default::default()
+    };
     wallet.sign(&[payment]).await.unwrap();
-    net.client().pay(&net.sign("alice", 0, bob, 2)).await.unwrap();
+    net.client()
+        .pay(&net.sign("alice", 0, bob, 2))
+        .await
+        .unwrap();
     net.run("finish").fails("NOT PAID");
 }
 
@@ -164,9 +222,15 @@ fn nothing_is_paid_to_an_address_that_no_key_can_sign_for() {
     let net = Net::start("");
     let mut nobody = Address::default();
     nobody.0[0] = 2;
-    net.run(&format!("pay {nobody} 1")).fails("nobody could ever spend");
-    net.run(&format!("pay lantern:{nobody}?amount=1")).fails("nobody could ever spend");
-    fs::write(net.path("wages.csv"), format!("{},1\n{nobody},1\n", net.address("bob"))).unwrap();
+    net.run(&format!("pay {nobody} 1"))
+        .fails("nobody could ever spend");
+    net.run(&format!("pay lantern:{nobody}?amount=1"))
+        .fails("nobody could ever spend");
+    fs::write(
+        net.path("wages.csv"),
+        format!("{},1\n{nobody},1\n", net.address("bob")),
+    )
+    .unwrap();
     net.run("payout wages.csv --id january").fails("line 2");
     assert_eq!(net.run("balance").ok()["next"], 0);
 }
@@ -177,22 +241,29 @@ fn no_output_file_replaces_a_file_of_another_kind() {
     let bob = net.address("bob");
     let key_file = "localnet/wallets/alice/key.json";
     let key = fs::read(net.path(key_file)).unwrap();
-    net.run(&format!("pay {bob} 1 --receipt {key_file}")).fails("already exists");
+    net.run(&format!("pay {bob} 1 --receipt {key_file}"))
+        .fails("already exists");
     let describe = "genesis describe --test --network-name n --name v --endpoint host:1";
-    net.run(&format!("{describe} --out {key_file}")).fails("something else");
+    net.run(&format!("{describe} --out {key_file}"))
+        .fails("something else");
     assert_eq!(fs::read(net.path(key_file)).unwrap(), key);
 
     // A repeat finds its own receipt there. Another payment's receipt is proof that someone may need.
     for _ in 0..2 {
-        net.run(&format!("pay {bob} 1 --id lunch --receipt lunch.json")).ok();
+        net.run(&format!("pay {bob} 1 --id lunch --receipt lunch.json"))
+            .ok();
         net.run(describe).ok();
     }
-    net.run(&format!("pay {bob} 1 --receipt lunch.json")).fails("already exists");
+    net.run(&format!("pay {bob} 1 --receipt lunch.json"))
+        .fails("already exists");
     assert_eq!(net.balance(bob), 100_100);
 }
 
 #[test]
 fn a_missing_receipt_is_not_blamed_on_the_connection() {
     let net = Net::start("");
-    assert_eq!(net.run("receipt 7").fails("no longer be kept")["code"], "not_found");
+    assert_eq!(
+        net.run("receipt 7").fails("no longer be kept")["code"],
+        "not_found"
+    );
 }

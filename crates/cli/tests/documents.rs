@@ -16,7 +16,9 @@ const AS_LOCALNET: &str = "--reserve 0.01";
 
 fn blocks<'a>(document: &'a str, language: &str) -> Vec<&'a str> {
     let fenced = document.split("```").skip(1).step_by(2);
-    let blocks: Vec<_> = fenced.filter_map(|block| block.strip_prefix(language)).collect();
+    let blocks: Vec<_> = fenced
+        .filter_map(|block| block.strip_prefix(language))
+        .collect();
     assert!(!blocks.is_empty());
     blocks
 }
@@ -26,7 +28,10 @@ fn run(net: &Net, script: &str) {
     let status = Command::new("sh")
         .args(["-exc", script])
         .current_dir(net.path(""))
-        .env("PATH", format!("{}:{}", binaries.display(), std::env::var("PATH").unwrap()))
+        .env(
+            "PATH",
+            format!("{}:{}", binaries.display(), std::env::var("PATH").unwrap()),
+        )
         .env("LANTERN_TIMEOUT", "120")
         .status();
     assert!(status.unwrap().success());
@@ -34,7 +39,9 @@ fn run(net: &Net, script: &str) {
 
 #[test]
 fn the_first_payment_verifies_with_the_network_stopped() {
-    let [pay, verify] = blocks(README, "sh\n")[..] else { panic!("the README has other examples") };
+    let [pay, verify] = blocks(README, "sh\n")[..] else {
+        panic!("the README has other examples")
+    };
     let mut net = Net::start(AS_LOCALNET);
     run(&net, pay);
     assert_eq!(net.balance(net.address("bob")), 100_000 + 5_00);
@@ -46,16 +53,26 @@ fn the_first_payment_verifies_with_the_network_stopped() {
 fn the_commands_work_in_order() {
     let net = Net::start(AS_LOCALNET);
     run(&net, &blocks(WALLETS, "sh\n").concat());
-    assert_eq!(net.balance(net.address("shop")), 100_000 + 5_00 + 12_50 + 1_00 + 3_00);
+    assert_eq!(
+        net.balance(net.address("shop")),
+        100_000 + 5_00 + 12_50 + 1_00 + 3_00
+    );
 }
 
 #[tokio::test]
 async fn the_program_pays_once() {
-    assert!(include_str!("../../client/examples/pay.rs").contains(&blocks(WALLETS, "rust\n").concat()));
+    assert!(
+        include_str!("../../client/examples/pay.rs").contains(&blocks(WALLETS, "rust\n").concat())
+    );
     let net = Net::start(AS_LOCALNET);
-    let (network, wallet) = (net.path("localnet/network"), net.path("localnet/wallets/alice"));
+    let (network, wallet) = (
+        net.path("localnet/network"),
+        net.path("localnet/wallets/alice"),
+    );
     for _ in 0..2 {
-        example::pay(&network, &wallet, net.address("shop")).await.unwrap();
+        example::pay(&network, &wallet, net.address("shop"))
+            .await
+            .unwrap();
     }
     assert_eq!(net.balance(net.address("shop")), 101_250);
 }

@@ -13,11 +13,21 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 /// Whether `validator` votes for `signed`, once it is up and votes at all.
 async fn votes_for(net: &Net, validator: ValidatorId, signed: SignedTransfer) -> bool {
     let ask = async || {
-        let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis() as u64;
+        let now = SystemTime::now()
+            .duration_since(UNIX_EPOCH)
+            .unwrap()
+            .as_millis() as u64;
         let request = Request::Vote(SignedBatch::new(now, vec![signed]).unwrap());
         let mut connection = net.folder.dialer(validator, None).connect().await.ok()?;
-        connection.writer.write(&[Frame::new(&Ask { id: 0, request })]).await.ok()?;
-        match decode::<Answer>(&connection.reader.next().await.ok()?).unwrap().reply {
+        connection
+            .writer
+            .write(&[Frame::new(&Ask { id: 0, request })])
+            .await
+            .ok()?;
+        match decode::<Answer>(&connection.reader.next().await.ok()?)
+            .unwrap()
+            .reply
+        {
             Reply::Vote { vote, .. } => Some(vote.covers(0, 0)),
             _ => None,
         }
@@ -30,7 +40,9 @@ async fn votes_for(net: &Net, validator: ValidatorId, signed: SignedTransfer) ->
             }
         }
     };
-    tokio::time::timeout(PATIENCE, patient).await.expect("the validator never voted")
+    tokio::time::timeout(PATIENCE, patient)
+        .await
+        .expect("the validator never voted")
 }
 
 fn two_transfers(net: &Net) -> [SignedTransfer; 2] {
@@ -48,15 +60,30 @@ async fn killing_every_validator_in_between_gets_the_second_transfer_no_quorum()
     net.kill_all();
     (0..4).for_each(|validator| net.launch(Validator(validator)));
     for validator in 0..3 {
-        assert!(!votes_for(&net, validator, second).await, "validator {validator} forgot its vote");
+        assert!(
+            !votes_for(&net, validator, second).await,
+            "validator {validator} forgot its vote"
+        );
     }
 
     net.launch(Gateway(0));
     std::fs::write(net.path("first.json"), serde_json::to_vec(&first).unwrap()).unwrap();
-    std::fs::write(net.path("second.json"), serde_json::to_vec(&second).unwrap()).unwrap();
-    eventually("anyone can finish the first", || net.run("finish first.json").code == Some(0));
-    assert_eq!(net.run("finish second.json").fails("moved no money")["code"], "beaten");
-    assert_eq!([net.address("bob"), net.address("shop")].map(|it| net.balance(it)), [200_000, 100_000]);
+    std::fs::write(
+        net.path("second.json"),
+        serde_json::to_vec(&second).unwrap(),
+    )
+    .unwrap();
+    eventually("anyone can finish the first", || {
+        net.run("finish first.json").code == Some(0)
+    });
+    assert_eq!(
+        net.run("finish second.json").fails("moved no money")["code"],
+        "beaten"
+    );
+    assert_eq!(
+        [net.address("bob"), net.address("shop")].map(|it| net.balance(it)),
+        [200_000, 100_000]
+    );
 }
 
 #[tokio::test]
@@ -64,19 +91,31 @@ async fn a_frozen_account_is_explained_with_its_proof_and_still_receives() {
     let mut net = Net::start("");
     let [first, second] = two_transfers(&net);
     // With only two running, nobody can finish the first before the second has its lock.
-    [2, 3].map(Validator).into_iter().for_each(|validator| net.kill(validator));
+    [2, 3]
+        .map(Validator)
+        .into_iter()
+        .for_each(|validator| net.kill(validator));
     assert!(votes_for(&net, 0, first).await && votes_for(&net, 1, second).await);
     // With one dark, the three that are left can make no quorum for either.
     net.launch(Validator(2));
 
     let (alice, bob) = (net.address("alice"), net.address("bob"));
-    let error = net.run(&format!("pay {bob} 1")).fails("signed two different transfers");
+    let error = net
+        .run(&format!("pay {bob} 1"))
+        .fails("signed two different transfers");
     let proof: Equivocation = serde_json::from_value(error["proof"].clone()).unwrap();
-    assert_eq!((proof.verify(net.network()), proof.slot()), (Ok(()), first.transfer.slot()));
+    assert_eq!(
+        (proof.verify(net.network()), proof.slot()),
+        (Ok(()), first.transfer.slot())
+    );
 
-    net.run(&format!("pay {alice} 5 --wallet localnet/wallets/bob")).ok();
+    net.run(&format!("pay {alice} 5 --wallet localnet/wallets/bob"))
+        .ok();
     assert_eq!(net.balance(alice), 100_500);
     let read = net.run(&format!("balance {bob}")).ok();
     assert_eq!(read["balance"], "99500");
-    assert_eq!(read["undecided"][0]["transfer"], serde_json::to_value(first).unwrap());
+    assert_eq!(
+        read["undecided"][0]["transfer"],
+        serde_json::to_value(first).unwrap()
+    );
 }

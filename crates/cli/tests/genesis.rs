@@ -16,7 +16,10 @@ impl Ceremony {
     fn new() -> Self {
         let ceremony = Self(tempfile::tempdir().unwrap());
         (0..4).for_each(|operator| ceremony.describe(operator, "--network-name harbor"));
-        ceremony.write("balances.csv", &format!("address,amount\n{},1.50\n{}, 7\n", address(1), address(2)));
+        ceremony.write(
+            "balances.csv",
+            &format!("address,amount\n{},1.50\n{}, 7\n", address(1), address(2)),
+        );
         ceremony
     }
 
@@ -57,29 +60,53 @@ fn the_same_inputs_in_any_order_give_the_same_network() {
     let ceremony = Ceremony::new();
     let made = ceremony.assemble(ALL).ok();
     assert_eq!(made["genesis"]["supply"], "850");
-    ceremony.write("balances.csv", &format!("{},7.00\r\n{},1.5", address(2), address(1)));
-    assert_eq!(ceremony.assemble("3.json 1.json 0.json 2.json --out again").ok()["id"], made["id"]);
+    ceremony.write(
+        "balances.csv",
+        &format!("{},7.00\r\n{},1.5", address(2), address(1)),
+    );
+    assert_eq!(
+        ceremony
+            .assemble("3.json 1.json 0.json 2.json --out again")
+            .ok()["id"],
+        made["id"]
+    );
 
     let id = made["id"].as_str().unwrap();
-    ceremony.run(&format!("genesis verify network --balances balances.csv --key 2.key --id {id}")).ok();
+    ceremony
+        .run(&format!(
+            "genesis verify network --balances balances.csv --key 2.key --id {id}"
+        ))
+        .ok();
     ceremony.assemble(ALL).fails("not empty");
 }
 
 #[test]
 fn bad_descriptors_are_refused() {
     let ceremony = Ceremony::new();
-    ceremony.assemble("0.json 1.json 2.json").fails("from 4 to 1024");
-    ceremony.assemble(&format!("{ALL} 2.json")).fails("the same key");
+    ceremony
+        .assemble("0.json 1.json 2.json")
+        .fails("from 4 to 1024");
+    ceremony
+        .assemble(&format!("{ALL} 2.json"))
+        .fails("the same key");
     ceremony.describe(4, "--network-name elsewhere");
-    ceremony.assemble(&format!("{ALL} 4.json")).fails("elsewhere");
+    ceremony
+        .assemble(&format!("{ALL} 4.json"))
+        .fails("elsewhere");
     ceremony.describe(5, "--network-name harbor --test");
-    ceremony.assemble(&format!("{ALL} 5.json")).fails("test key");
+    ceremony
+        .assemble(&format!("{ALL} 5.json"))
+        .fails("test key");
 
     let descriptor: Value =
         serde_json::from_slice(&fs::read(ceremony.0.path().join("3.json")).unwrap()).unwrap();
     ceremony.edit("3.json", "host3", "thief");
     ceremony.assemble(ALL).fails("altered");
-    ceremony.edit("3.json", descriptor["key"].as_str().unwrap(), &Address::default().to_string());
+    ceremony.edit(
+        "3.json",
+        descriptor["key"].as_str().unwrap(),
+        &Address::default().to_string(),
+    );
     ceremony.assemble(ALL).fails("small order");
 }
 
@@ -88,9 +115,18 @@ fn bad_balances_are_refused_and_leave_nothing_behind() {
     let (ceremony, one, two) = (Ceremony::new(), address(1), address(2));
     for (rows, words) in [
         (format!("{one},1\n{two},1\n{one},2\n"), "more than one row"),
-        (format!("{one},1\n{},1\n", Address::default()), "line 2: a key has small order"),
-        (format!("{one},184467440737095516.15\n{two},0.01\n"), "overflows"),
-        (format!("address,amount\n{one},1\n{two}q,1\n"), "line 3: this is not a Lantern Pay address"),
+        (
+            format!("{one},1\n{},1\n", Address::default()),
+            "line 2: a key has small order",
+        ),
+        (
+            format!("{one},184467440737095516.15\n{two},0.01\n"),
+            "overflows",
+        ),
+        (
+            format!("address,amount\n{one},1\n{two}q,1\n"),
+            "line 3: this is not a Lantern Pay address",
+        ),
         (format!("{one},1,000\n"), "third column"),
         (format!("{one},0.001\n"), "at most 2 digits"),
         (String::new(), "no rows"),
@@ -107,7 +143,9 @@ fn a_real_network_must_choose_its_reserve_and_is_told_what_that_bounds() {
     let args = format!("genesis assemble --network-name harbor --balances balances.csv {ALL}");
     let unchosen = lantern(ceremony.0.path(), &args).output().unwrap();
     assert!(!unchosen.status.success() && !ceremony.0.path().join("network").exists());
-    ceremony.run(&format!("{args} --reserve 0")).fails("above 0");
+    ceremony
+        .run(&format!("{args} --reserve 0"))
+        .fails("above 0");
     assert_eq!(ceremony.assemble(ALL).ok()["most_opened"], 85);
 }
 
@@ -116,17 +154,35 @@ fn an_operator_catches_a_dishonest_assembler() {
     let ceremony = Ceremony::new();
     let made = ceremony.assemble(ALL).ok();
     ceremony.describe(4, "--network-name harbor");
-    ceremony.run("genesis verify --key 4.key").fails("not in its committee");
-    ceremony.write("agreed.csv", &format!("{},7\n{},1.50\n", address(1), address(2)));
-    ceremony.run("genesis verify --balances agreed.csv").fails("not those in agreed.csv");
+    ceremony
+        .run("genesis verify --key 4.key")
+        .fails("not in its committee");
+    ceremony.write(
+        "agreed.csv",
+        &format!("{},7\n{},1.50\n", address(1), address(2)),
+    );
+    ceremony
+        .run("genesis verify --balances agreed.csv")
+        .fails("not those in agreed.csv");
 
-    for (from, to, words) in [("\"850\"", "\"851\"", "add up to 850"), ("op1", "someone", "its committee")] {
+    for (from, to, words) in [
+        ("\"850\"", "\"851\"", "add up to 850"),
+        ("op1", "someone", "its committee"),
+    ] {
         ceremony.edit("network/genesis.json", from, to);
         ceremony.run("genesis verify").fails(words);
         ceremony.edit("network/genesis.json", to, from);
     }
-    ceremony.write(&format!("network/state/{}", made["genesis"]["state"]["manifest"].as_str().unwrap()), "x");
-    ceremony.run("genesis verify").fails("does not match its hash");
+    ceremony.write(
+        &format!(
+            "network/state/{}",
+            made["genesis"]["state"]["manifest"].as_str().unwrap()
+        ),
+        "x",
+    );
+    ceremony
+        .run("genesis verify")
+        .fails("does not match its hash");
 }
 
 #[test]
@@ -134,7 +190,9 @@ fn a_gateways_key_is_made_once_and_its_address_printed() {
     let folder = tempfile::tempdir().unwrap();
     let printed = || Outcome::of(&mut lantern(folder.path(), "gateway key")).ok();
     let made = printed();
-    let key = lantern_net::KeyFile::load(&folder.path().join("gateway.key")).unwrap().key();
+    let key = lantern_net::KeyFile::load(&folder.path().join("gateway.key"))
+        .unwrap()
+        .key();
     assert_eq!(made["address"], key.address().to_string());
     assert_eq!(printed(), made);
 }

@@ -19,14 +19,20 @@ fn init_opens_the_books_with_what_the_account_was_already_credited() {
 
     // Bob opened with 1000.00. What he has spent since was credited all the same.
     net.run(&format!("pay {} 1.00", net.address("bob"))).ok();
-    net.run(&format!("pay {} 5.00 --wallet localnet/wallets/bob", net.address("alice"))).ok();
+    net.run(&format!(
+        "pay {} 5.00 --wallet localnet/wallets/bob",
+        net.address("alice")
+    ))
+    .ok();
     net.run(init).ok();
     assert_eq!(opening_balance(&net, "merchant.toml"), 100_100);
 
     net.kill_all();
-    net.run(&format!("{init} --config guess.toml --timeout 1")).fails("--opening-balance");
+    net.run(&format!("{init} --config guess.toml --timeout 1"))
+        .fails("--opening-balance");
     assert!(!net.path("guess.toml").exists());
-    net.run(&format!("{init} --config offline.toml --opening-balance 7")).ok();
+    net.run(&format!("{init} --config offline.toml --opening-balance 7"))
+        .ok();
     assert_eq!(opening_balance(&net, "offline.toml"), 7);
 }
 
@@ -51,33 +57,55 @@ fn open_invoice(config: &Config) -> io::Result<Value> {
         body.len()
     );
     let answer = io::read_to_string(send(config.listen, &request)?)?;
-    Ok(serde_json::from_str(answer.split_once("\r\n\r\n").unwrap_or_default().1)?)
+    Ok(serde_json::from_str(
+        answer.split_once("\r\n\r\n").unwrap_or_default().1,
+    )?)
 }
 
 #[test]
 fn strangers_who_hold_connections_shut_out_neither_the_shop_nor_a_payer() {
     let net = Net::prepare("");
-    let listen = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let listen = TcpListener::bind("127.0.0.1:0")
+        .unwrap()
+        .local_addr()
+        .unwrap();
     let account = net.address("bob");
-    net.run(&format!("merchant init --name Shop --account {account} --opening-balance 0 --listen {listen}"))
-        .ok();
+    net.run(&format!(
+        "merchant init --name Shop --account {account} --opening-balance 0 --listen {listen}"
+    ))
+    .ok();
     let config = Config::load(&net.path("merchant.toml")).unwrap();
 
     let script = format!("ulimit -n {FILES} && exec \"$0\" merchant");
     let mut command = Command::new("sh");
-    command.args(["-c", &script, env!("CARGO_BIN_EXE_lantern")]).current_dir(net.path(""));
+    command
+        .args(["-c", &script, env!("CARGO_BIN_EXE_lantern")])
+        .current_dir(net.path(""));
     let _service = Process::spawn(command.stdout(Stdio::null()).stderr(Stdio::null()));
     eventually("the service answers", || open_invoice(&config).is_ok());
-    let page = format!("/pay/{}", open_invoice(&config).unwrap()["id"].as_str().unwrap());
+    let page = format!(
+        "/pay/{}",
+        open_invoice(&config).unwrap()["id"].as_str().unwrap()
+    );
 
     // No deadline ends a checkout page's stream, so only eviction can make room among those.
     let silence = String::new();
     let stream = format!("GET {page}/events HTTP/1.1\r\nHost: shop\r\n\r\n");
     for opening in [silence, stream] {
-        let _crowd: Vec<_> = (0..CROWD).map(|_| send(listen, &opening).unwrap()).collect();
+        let _crowd: Vec<_> = (0..CROWD)
+            .map(|_| send(listen, &opening).unwrap())
+            .collect();
 
-        assert_eq!(open_invoice(&config).expect("the shop is answered")["status"], "open");
-        let payer = send(listen, &format!("GET {page} HTTP/1.0\r\n\r\n")).and_then(io::read_to_string);
-        assert!(payer.expect("the payer is answered").contains("Waiting for your payment"));
+        assert_eq!(
+            open_invoice(&config).expect("the shop is answered")["status"],
+            "open"
+        );
+        let payer =
+            send(listen, &format!("GET {page} HTTP/1.0\r\n\r\n")).and_then(io::read_to_string);
+        assert!(
+            payer
+                .expect("the payer is answered")
+                .contains("Waiting for your payment")
+        );
     }
 }

@@ -36,8 +36,10 @@ fn start_siblings(net: &mut Net) -> ([SecretKey; 2], SocketAddr) {
         let mut config = Config::load(&path).unwrap();
         config.key = Some("key".into());
         config.sibling_listen = Some(addresses[index]);
-        config.siblings =
-            vec![Sibling { address: addresses[other].to_string(), key: keys[other].key().address() }];
+        config.siblings = vec![Sibling {
+            address: addresses[other].to_string(),
+            key: keys[other].key().address(),
+        }];
         if index == 0 {
             config.network = net.path("nowhere");
         }
@@ -45,7 +47,9 @@ fn start_siblings(net: &mut Net) -> ([SecretKey; 2], SocketAddr) {
 
         net.kill(Server::Gateway(index));
         net.launch(Server::Gateway(index));
-        eventually("the gateway listens", || TcpStream::connect(addresses[index]).is_ok());
+        eventually("the gateway listens", || {
+            TcpStream::connect(addresses[index]).is_ok()
+        });
     }
     (keys.map(|file| file.key()), addresses[1])
 }
@@ -55,7 +59,10 @@ async fn pass(dialer: Dialer, signed: SignedTransfer) -> Connection {
     let (pass, client, weight, age) = (2u8, 0u64, 1u32, 0u64);
     let mut connection = dialer.connect().await.unwrap();
     // A stranger may have been hung up on already.
-    let _ = connection.writer.write(&[Frame::new(&(pass, vec![(signed, client, weight, age)]))]).await;
+    let _ = connection
+        .writer
+        .write(&[Frame::new(&(pass, vec![(signed, client, weight, age)]))])
+        .await;
     connection
 }
 
@@ -68,15 +75,31 @@ async fn a_gateway_that_reaches_no_validator_pays_through_its_sibling_and_a_stra
 
     let stranger = KeyFile::generate(true).key();
     let mut refused = pass(dial_as(&stranger), net.sign("alice", 0, bob, 1)).await;
-    assert!(timeout(PATIENCE, refused.reader.next()).await.unwrap().is_err(), "it is hung up on");
+    assert!(
+        timeout(PATIENCE, refused.reader.next())
+            .await
+            .unwrap()
+            .is_err(),
+        "it is hung up on"
+    );
 
     // Had the stranger been heard, this would conflict with what it passed.
     let cut_off = Client::new(net.network().clone(), &net.folder.peers.gateways[..1]).unwrap();
     let signed = net.sign("alice", 0, bob, 2);
-    assert_eq!(*cut_off.with_patience(PATIENCE).pay(&signed).await.unwrap().transfer(), signed.transfer);
+    assert_eq!(
+        *cut_off
+            .with_patience(PATIENCE)
+            .pay(&signed)
+            .await
+            .unwrap()
+            .transfer(),
+        signed.transfer
+    );
 
     // The same bytes are heard from the sibling's key, so it was the key that kept the stranger out.
     let before = net.balance(bob);
     let _heard = pass(dial_as(&first), net.sign("alice", 1, bob, 4)).await;
-    eventually("the passed transfer settles", || net.balance(bob) == before + 4);
+    eventually("the passed transfer settles", || {
+        net.balance(bob) == before + 4
+    });
 }

@@ -11,7 +11,11 @@ const ROWS: u64 = 2_100;
 
 fn start_with_wages(reserve: &str) -> Net {
     let net = Net::start(&format!("--reserve {reserve}"));
-    fs::write(net.path("wages.csv"), format!("{},0.10\n", net.address("bob")).repeat(ROWS as usize)).unwrap();
+    fs::write(
+        net.path("wages.csv"),
+        format!("{},0.10\n", net.address("bob")).repeat(ROWS as usize),
+    )
+    .unwrap();
     net
 }
 
@@ -23,7 +27,8 @@ fn staked(net: &Net) -> u64 {
 fn a_stake_is_priced_needs_consent_and_is_bought_once() {
     let net = Net::start("--reserve 1");
     assert_eq!(net.run("stake").ok()["depth"], 16);
-    net.run("stake --depth 50").fails("from 16 to 64 costs 3.00. That money is gone for good");
+    net.run("stake --depth 50")
+        .fails("from 16 to 64 costs 3.00. That money is gone for good");
     assert_eq!(staked(&net), 0);
 
     std::thread::scope(|scope| {
@@ -39,9 +44,15 @@ fn a_stake_is_priced_needs_consent_and_is_bought_once() {
 #[test]
 fn an_unstaked_payout_says_what_depth_costs_and_completes_without_it() {
     let net = start_with_wages("1");
-    let payout = net.command("payout wages.csv --id january --timeout 120").output().unwrap();
+    let payout = net
+        .command("payout wages.csv --id january --timeout 120")
+        .output()
+        .unwrap();
     let said = String::from_utf8(payout.stderr).unwrap();
-    assert!(payout.status.success() && said.contains("from 16 to 48 costs 2.00"), "{said}");
+    assert!(
+        payout.status.success() && said.contains("from 16 to 48 costs 2.00"),
+        "{said}"
+    );
     assert_eq!(net.balance(net.address("bob")), 100_000 + ROWS * 10);
     assert_eq!(staked(&net), 0);
 }
@@ -50,11 +61,15 @@ fn an_unstaked_payout_says_what_depth_costs_and_completes_without_it() {
 fn a_payout_stakes_before_its_rows_and_never_past_the_ceiling() {
     let net = start_with_wages("1");
     for id in ["january", "february"] {
-        net.run(&format!("payout wages.csv --id {id} --stake-up-to 1.50")).ok();
+        net.run(&format!("payout wages.csv --id {id} --stake-up-to 1.50"))
+            .ok();
         assert_eq!(staked(&net), 1_00);
     }
     let first = Outcome::of(&mut net.command("receipt 0")).ok();
-    assert_eq!(first["inclusion"]["transfer"]["recipient"], net.address("alice").stake_address().to_string());
+    assert_eq!(
+        first["inclusion"]["transfer"]["recipient"],
+        net.address("alice").stake_address().to_string()
+    );
 }
 
 #[test]
@@ -64,10 +79,15 @@ fn a_payout_stakes_only_what_its_rows_leave_over() {
     let wages = fs::read_to_string(net.path("wages.csv")).unwrap();
     let newcomer = lantern_protocol::SecretKey::from_seed(&[9; 32]).address();
     fs::write(net.path("refused.csv"), format!("{wages}{newcomer},0.10\n")).unwrap();
-    net.run("payout refused.csv --id refused --stake-up-to 1000").fails("to open");
+    net.run("payout refused.csv --id refused --stake-up-to 1000")
+        .fails("to open");
     assert_eq!(staked(&net), 0);
 
-    assert_eq!(net.run("payout wages.csv --id january --stake-up-to 1000").ok()["receipts"], ROWS);
+    assert_eq!(
+        net.run("payout wages.csv --id january --stake-up-to 1000")
+            .ok()["receipts"],
+        ROWS
+    );
     assert_eq!(staked(&net), 30_000);
 }
 
@@ -77,7 +97,9 @@ async fn an_unstaked_payout_carries_on_at_the_next_gateway_when_its_first_is_kil
     let (alice, bob) = (net.address("alice"), net.address("bob"));
     fs::write(net.path("wages.csv"), format!("{bob},0.10\n").repeat(4_000)).unwrap();
     let gateways = &net.folder.peers.gateways;
-    let first = (0..gateways.len()).min_by_key(|&index| gateway_rank(alice, &gateways[index])).unwrap();
+    let first = (0..gateways.len())
+        .min_by_key(|&index| gateway_rank(alice, &gateways[index]))
+        .unwrap();
 
     let mut payout =
         Process::spawn(&mut net.command("payout wages.csv --id january --no-stake --timeout 120"));

@@ -17,22 +17,48 @@ fn mistakes_get_plain_messages_and_move_no_money() {
     let (alice, bob) = (net.address("alice"), net.address("bob"));
     net.run(&format!("pay {bob}q 1")).fails("mistyped");
     net.run(&format!("pay {bob} 0")).fails("zero");
-    net.run(&format!("pay {bob} 0.001")).fails("at most 2 digits");
-    net.run(&format!("pay {bob} 999.01")).fails("can spend only 999.00");
-    net.run(&format!("pay {} 0.99", key(9).address())).fails("at least 1.00 to open");
-    net.run(&format!("pay lantern:{bob}?amount=1&network={}", Digest::default())).fails("another network");
-    net.run(&format!("pay lantern:{bob}?amount=1&expires=1")).fails("expired");
-    net.run(&format!("pay {bob} 1 --gateway http://127.0.0.1:1 --timeout 1")).fails("check the connection");
-    assert_eq!(net.run("history").lines.len(), 1, "there is a summary, and no row");
+    net.run(&format!("pay {bob} 0.001"))
+        .fails("at most 2 digits");
+    net.run(&format!("pay {bob} 999.01"))
+        .fails("can spend only 999.00");
+    net.run(&format!("pay {} 0.99", key(9).address()))
+        .fails("at least 1.00 to open");
+    net.run(&format!(
+        "pay lantern:{bob}?amount=1&network={}",
+        Digest::default()
+    ))
+    .fails("another network");
+    net.run(&format!("pay lantern:{bob}?amount=1&expires=1"))
+        .fails("expired");
+    net.run(&format!(
+        "pay {bob} 1 --gateway http://127.0.0.1:1 --timeout 1"
+    ))
+    .fails("check the connection");
+    assert_eq!(
+        net.run("history").lines.len(),
+        1,
+        "there is a summary, and no row"
+    );
 
-    net.run(&format!("pay {alice} 999 --receipt self.json")).ok();
-    assert_eq!(net.balance(alice), 100_000, "paying oneself makes and loses nothing");
+    net.run(&format!("pay {alice} 999 --receipt self.json"))
+        .ok();
+    assert_eq!(
+        net.balance(alice),
+        100_000,
+        "paying oneself makes and loses nothing"
+    );
     let receipt = fs::read_to_string(net.path("self.json")).unwrap();
-    fs::write(net.path("forged.json"), receipt.replace("\"99900\"", "\"99901\"")).unwrap();
+    fs::write(
+        net.path("forged.json"),
+        receipt.replace("\"99900\"", "\"99901\""),
+    )
+    .unwrap();
     net.run("verify forged.json").fails("proves nothing");
     net.run("deliver forged.json").fails("proves nothing");
     let foreign = Net::prepare("");
-    foreign.run(&format!("verify {}", net.path("self.json").display())).fails("another network");
+    foreign
+        .run(&format!("verify {}", net.path("self.json").display()))
+        .fails("another network");
     assert_eq!(net.run("deliver self.json").ok()["state"], "settled");
 }
 
@@ -58,11 +84,16 @@ fn a_link_is_paid_once_and_the_shop_sees_it() {
         net.run(&format!("watch {shop} --count 1")).ok()["receipt"]["inclusion"]["transfer"],
         *transfer
     );
-    let fetched = net.run(&format!("receipt 0 --sender {}", net.address("alice"))).ok();
+    let fetched = net
+        .run(&format!("receipt 0 --sender {}", net.address("alice")))
+        .ok();
     assert_eq!(fetched["inclusion"]["transfer"], *transfer);
     eventually("the shop's history shows it", || {
         let history = net.run("history --wallet localnet/wallets/shop");
-        assert!(matches!(history.code, Some(0 | 3)), "it may be incomplete, but must not fail");
+        assert!(
+            matches!(history.code, Some(0 | 3)),
+            "it may be incomplete, but must not fail"
+        );
         history.lines[0]["transfer"] == *transfer
     });
 }
@@ -71,7 +102,8 @@ fn a_link_is_paid_once_and_the_shop_sees_it() {
 fn a_client_can_do_without_any_gateway() {
     let mut net = Net::start("");
     net.kill(Gateway(0));
-    net.run(&format!("pay {} 1 --direct", net.address("bob"))).ok();
+    net.run(&format!("pay {} 1 --direct", net.address("bob")))
+        .ok();
     assert_eq!(net.run("balance --direct").ok()["balance"], "99900");
 }
 
@@ -93,8 +125,23 @@ async fn a_pending_payment_is_never_reported_failed_or_paid_twice() {
     let mut net = Net::start("");
     let bob = net.address("bob");
     let wallet = Wallet::open(&net.path("localnet/wallets/alice"), net.client()).unwrap();
-    let keyed = Payment { recipient: bob, amount: 200, key: Some("rent".into()), ..Payment::default() };
-    wallet.sign(&[Payment { amount: 100, key: None, ..keyed.clone() }, keyed]).await.unwrap();
+    let keyed = Payment {
+        recipient: bob,
+        amount: 200,
+        key: Some("rent".into()),
+        ..Payment::default()
+    };
+    wallet
+        .sign(&[
+            Payment {
+                amount: 100,
+                key: None,
+                ..keyed.clone()
+            },
+            keyed,
+        ])
+        .await
+        .unwrap();
 
     net.kill(Validator(0));
     net.kill(Validator(1));
@@ -114,16 +161,23 @@ fn an_encrypted_wallet_is_restored_from_its_phrase() {
     let bob = net.address("bob");
     fs::write(net.path("right"), "correct horse\n").unwrap();
     fs::write(net.path("wrong"), "battery staple\n").unwrap();
-    let made = net.run("wallet create --wallet old --passphrase-file right").ok();
-    net.run(&format!("pay {} 10", made["address"].as_str().unwrap())).ok();
-    net.run(&format!("pay {bob} 1 --wallet old --passphrase-file wrong")).fails("passphrase is wrong");
-    net.run(&format!("pay {bob} 1 --wallet old --passphrase-file right")).ok();
+    let made = net
+        .run("wallet create --wallet old --passphrase-file right")
+        .ok();
+    net.run(&format!("pay {} 10", made["address"].as_str().unwrap()))
+        .ok();
+    net.run(&format!("pay {bob} 1 --wallet old --passphrase-file wrong"))
+        .fails("passphrase is wrong");
+    net.run(&format!("pay {bob} 1 --wallet old --passphrase-file right"))
+        .ok();
 
     fs::write(net.path("phrase"), made["phrase"].as_str().unwrap()).unwrap();
     let mut restore = net.command("wallet restore --wallet new --passphrase-file wrong");
     let restored = Outcome::of(restore.stdin(fs::File::open(net.path("phrase")).unwrap())).ok();
     assert_eq!(restored["address"], made["address"]);
-    let receipt = net.run(&format!("pay {bob} 9 --wallet new --passphrase-file wrong")).ok();
+    let receipt = net
+        .run(&format!("pay {bob} 9 --wallet new --passphrase-file wrong"))
+        .ok();
     assert_eq!(receipt["inclusion"]["transfer"]["sequence"], 1);
 }
 
@@ -138,10 +192,22 @@ async fn a_payout_that_is_killed_again_and_again_pays_each_row_once() {
 
     let wallet = Wallet::open(&net.path("localnet/wallets/alice"), net.client()).unwrap();
     for row in [1, 5_000, 13_000] {
-        let mut payout =
-            Process::spawn(net.command("payout rows.csv --id wages --timeout 120").stdout(Stdio::null()));
-        while wallet.find(&format!("payout/wages/{row}")).await.unwrap().is_none() {
-            assert!(payout.try_wait().unwrap().is_none_or(|status| status.success()));
+        let mut payout = Process::spawn(
+            net.command("payout rows.csv --id wages --timeout 120")
+                .stdout(Stdio::null()),
+        );
+        while wallet
+            .find(&format!("payout/wages/{row}"))
+            .await
+            .unwrap()
+            .is_none()
+        {
+            assert!(
+                payout
+                    .try_wait()
+                    .unwrap()
+                    .is_none_or(|status| status.success())
+            );
             tokio::time::sleep(std::time::Duration::from_millis(20)).await;
         }
     }

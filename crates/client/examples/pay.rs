@@ -15,18 +15,38 @@ pub async fn pay(network: &Path, wallet: &Path, shop: Address) -> Result<(), Box
     let wallet = Wallet::open(wallet, client.clone())?;
     let reference = Reference(*b"order 2027-00042");
     let key = Some("order 42".into());
-    let receipt = wallet.pay(Payment { recipient: shop, amount, reference, key }).await?;
+    let receipt = wallet
+        .pay(Payment {
+            recipient: shop,
+            amount,
+            reference,
+            key,
+        })
+        .await?;
     println!("paid, with sequence {}", receipt.transfer().sequence);
 
     // The recipient. The feed holds only verified payments to it, so the rest is its own to check.
     let mut payments = client.payments(shop, None);
-    while !payments.next().await.transfers().any(|it| (it.reference, it.amount) == (reference, amount)) {}
+    while !payments
+        .next()
+        .await
+        .transfers()
+        .any(|it| (it.reference, it.amount) == (reference, amount))
+    {}
     println!("the shop holds {} units", client.read(shop).await?.amount);
     Ok(())
 }
 
 #[tokio::main]
 async fn main() -> Result<(), Box<dyn Error>> {
-    let shop = std::env::args().nth(1).ok_or("name the address to pay")?.parse()?;
-    pay("localnet/network".as_ref(), "localnet/wallets/alice".as_ref(), shop).await
+    let shop = std::env::args()
+        .nth(1)
+        .ok_or("name the address to pay")?
+        .parse()?;
+    pay(
+        "localnet/network".as_ref(),
+        "localnet/wallets/alice".as_ref(),
+        shop,
+    )
+    .await
 }

@@ -20,11 +20,17 @@ pub fn parse_amount(text: &str, decimals: u8) -> Result<u64, AmountError> {
         return Err(AmountError::Malformed);
     }
     let fraction = fraction.trim_end_matches('0');
-    let padding =
-        usize::from(decimals).checked_sub(fraction.len()).ok_or(AmountError::TooPrecise(decimals))?;
-    let mut digits = whole.bytes().chain(fraction.bytes()).chain(std::iter::repeat_n(b'0', padding));
+    let padding = usize::from(decimals)
+        .checked_sub(fraction.len())
+        .ok_or(AmountError::TooPrecise(decimals))?;
+    let mut digits = whole
+        .bytes()
+        .chain(fraction.bytes())
+        .chain(std::iter::repeat_n(b'0', padding));
     digits
-        .try_fold(0u64, |units, digit| units.checked_mul(10)?.checked_add(u64::from(digit - b'0')))
+        .try_fold(0u64, |units, digit| {
+            units.checked_mul(10)?.checked_add(u64::from(digit - b'0'))
+        })
         .ok_or(AmountError::TooLarge)
 }
 
@@ -48,17 +54,29 @@ mod tests {
         assert_eq!(parse_amount("12.5", 2), Ok(1250));
         for decimals in [0, 2, 18] {
             for units in [0, 1, 100, 1250, u64::MAX] {
-                assert_eq!(parse_amount(&format_amount(units, decimals), decimals), Ok(units));
+                assert_eq!(
+                    parse_amount(&format_amount(units, decimals), decimals),
+                    Ok(units)
+                );
             }
         }
     }
 
     #[test]
     fn nothing_is_guessed_or_rounded() {
-        for text in ["", ".", "1.", ".5", "-1", "+1", "1,000", "1e3", " 1", "1.2.3", "١"] {
-            assert_eq!(parse_amount(text, 2), Err(AmountError::Malformed), "{text:?}");
+        for text in [
+            "", ".", "1.", ".5", "-1", "+1", "1,000", "1e3", " 1", "1.2.3", "١",
+        ] {
+            assert_eq!(
+                parse_amount(text, 2),
+                Err(AmountError::Malformed),
+                "{text:?}"
+            );
         }
         assert_eq!(parse_amount("0.001", 2), Err(AmountError::TooPrecise(2)));
-        assert_eq!(parse_amount("184467440737095516.16", 2), Err(AmountError::TooLarge));
+        assert_eq!(
+            parse_amount("184467440737095516.16", 2),
+            Err(AmountError::TooLarge)
+        );
     }
 }

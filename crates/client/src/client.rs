@@ -50,7 +50,10 @@ pub struct Client {
 impl Client {
     /// A client of `network`, which connects when first used. Reads ask `gateways` in the order given, and
     /// transfers in their sender's own [order](gateway_rank).
-    pub fn new(network: impl Into<Arc<Network>>, gateways: &[impl AsRef<str>]) -> Result<Self, Error> {
+    pub fn new(
+        network: impl Into<Arc<Network>>,
+        gateways: &[impl AsRef<str>],
+    ) -> Result<Self, Error> {
         Ok(Self {
             network: network.into(),
             gateways: Gateway::all(gateways)?.into(),
@@ -66,13 +69,19 @@ impl Client {
     /// gateway. It runs one of its own on the current runtime, on a loopback port, and trusts it no more
     /// than any other.
     pub fn direct(folder: &Path) -> Result<Self, Error> {
-        let network = NetworkFolder::load_genesis(folder).map_err(|error| Error::Direct(error.into()))?;
-        let server =
-            Server::bind(Config::new(folder, (Ipv4Addr::LOCALHOST, 0).into())).map_err(Error::Direct)?;
-        let (client, mut own) =
-            (Self::new(network, &[format!("http://{}", server.address())])?, JoinSet::new());
+        let network =
+            NetworkFolder::load_genesis(folder).map_err(|error| Error::Direct(error.into()))?;
+        let server = Server::bind(Config::new(folder, (Ipv4Addr::LOCALHOST, 0).into()))
+            .map_err(Error::Direct)?;
+        let (client, mut own) = (
+            Self::new(network, &[format!("http://{}", server.address())])?,
+            JoinSet::new(),
+        );
         own.spawn(server.serve(std::future::pending()));
-        Ok(Self { _own: Some(own.into()), ..client })
+        Ok(Self {
+            _own: Some(own.into()),
+            ..client
+        })
     }
 
     /// Sets how long a gateway may take over a read before the next is asked as well. The default is 400 ms.
@@ -95,11 +104,16 @@ impl Client {
     /// so that this client gets more than one address's share.
     pub fn with_token(self, url: &str, token: &str) -> Result<Self, Error> {
         let mut gateways = self.gateways.to_vec();
-        let named = gateways.iter_mut().find(|gateway| *gateway.url == *url.trim_end_matches('/'));
+        let named = gateways
+            .iter_mut()
+            .find(|gateway| *gateway.url == *url.trim_end_matches('/'));
         named
             .ok_or_else(|| Error::Token(url.into(), "that is not one of the gateways in use"))?
             .set_token(token)?;
-        Ok(Self { gateways: gateways.into(), ..self })
+        Ok(Self {
+            gateways: gateways.into(),
+            ..self
+        })
     }
 
     /// What everything is verified against.
@@ -120,7 +134,10 @@ impl Client {
             let receipt = match gateway.post("/v1/transfers", signed).await {
                 Err(miss) if miss.hint.code == Some(Code::Conflict) => {
                     // One of the two may have won already, and then its receipt says which.
-                    match (self.receipt_at(&gateway, signed.transfer.slot()).await, &miss.proof) {
+                    match (
+                        self.receipt_at(&gateway, signed.transfer.slot()).await,
+                        &miss.proof,
+                    ) {
                         (Ok(receipt), _) => receipt,
                         (_, Some(proof)) if self.contests(proof, &signed.transfer) => {
                             return Ok(Err(Error::Contested(proof.clone())));
@@ -137,31 +154,53 @@ impl Client {
                 answer => self.check_receipt(&gateway, answer?, signed.transfer.slot())?,
             };
             let ours = *receipt.transfer() == signed.transfer;
-            Ok(if ours { Ok(receipt) } else { Err(Error::Beaten(Box::new(receipt.into_inner()))) })
+            Ok(if ours {
+                Ok(receipt)
+            } else {
+                Err(Error::Beaten(Box::new(receipt.into_inner())))
+            })
         };
-        self.send_with_retries(signed.transfer.sender, || None, attempt).await.map_err(Error::Pending)?
+        self.send_with_retries(signed.transfer.sender, || None, attempt)
+            .await
+            .map_err(Error::Pending)?
     }
 
     /// Fetches the receipt for `slot`. That none is found does not prove that none exists.
     pub async fn receipt(&self, slot: Slot) -> Result<Verified<Receipt>, Error> {
         let attempt = |gateway| async move { self.receipt_at(&gateway, slot).await };
-        self.race(self.hedge, attempt).await.map_err(|hint| match hint.code {
-            Some(Code::NotFound | Code::ReceiptExpired) => Error::NoReceipt(hint),
-            _ => Error::Unanswered(hint),
-        })
+        self.race(self.hedge, attempt)
+            .await
+            .map_err(|hint| match hint.code {
+                Some(Code::NotFound | Code::ReceiptExpired) => Error::NoReceipt(hint),
+                _ => Error::Unanswered(hint),
+            })
     }
 
     /// Hands a receipt to the validators. The answer is the gateway's word; a quorum read is the proof.
     pub async fn deliver(&self, receipt: &Receipt) -> Result<Delivery, Error> {
         receipt.verify(&self.network)?;
-        let attempt =
-            |gateway: Gateway| async move { gateway.post::<Delivered>("/v1/receipts", receipt).await };
-        Ok(self.race(self.hedge, attempt).await.map_err(Error::Unanswered)?.state)
+        let attempt = |gateway: Gateway| async move {
+            gateway.post::<Delivered>("/v1/receipts", receipt).await
+        };
+        Ok(self
+            .race(self.hedge, attempt)
+            .await
+            .map_err(Error::Unanswered)?
+            .state)
     }
 
     async fn receipt_at(&self, gateway: &Gateway, slot: Slot) -> Result<Verified<Receipt>, Miss> {
-        match gateway.get(&format!("/v1/accounts/{}/receipts/{}", slot.sender, slot.sequence)).await {
-            Err(miss) if miss.hint.code == Some(Code::NotFound) => Err(Miss { retry: None, ..miss }),
+        match gateway
+            .get(&format!(
+                "/v1/accounts/{}/receipts/{}",
+                slot.sender, slot.sequence
+            ))
+            .await
+        {
+            Err(miss) if miss.hint.code == Some(Code::NotFound) => Err(Miss {
+                retry: None,
+                ..miss
+            }),
             answer => self.check_receipt(gateway, answer?, slot),
         }
     }
@@ -175,7 +214,9 @@ impl Client {
         if receipt.transfer().slot() != slot {
             return Err(gateway.lied("the receipt is for another slot"));
         }
-        receipt.verified(&self.network).map_err(|invalid| gateway.lied(invalid))
+        receipt
+            .verified(&self.network)
+            .map_err(|invalid| gateway.lied(invalid))
     }
 
     /// Whether `proof` shows that the slot of `transfer` is contested.

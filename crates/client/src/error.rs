@@ -48,7 +48,9 @@ pub enum Error {
     Beaten(Box<Receipt>),
 
     // Nothing was signed.
-    #[error("no gateway gave an answer that could be verified; check the connection and try again ({0})")]
+    #[error(
+        "no gateway gave an answer that could be verified; check the connection and try again ({0})"
+    )]
     Unanswered(Hint),
     #[error("the network showed no receipt: it may not exist yet, or may no longer be kept ({0})")]
     NoReceipt(Hint),
@@ -56,7 +58,9 @@ pub enum Error {
     Invalid(#[from] Invalid),
     #[error("this needs {needed}, but the account can spend only {available}; nothing was signed")]
     InsufficientFunds { needed: String, available: String },
-    #[error("{recipient} is a new account, which takes at least {reserve} to open; nothing was signed")]
+    #[error(
+        "{recipient} is a new account, which takes at least {reserve} to open; nothing was signed"
+    )]
     RecipientUnopened { recipient: Address, reserve: String },
     #[error(
         "no key can sign for {0}, so nobody could ever spend the money; nothing was signed. Ask its owner for \
@@ -83,7 +87,9 @@ pub enum Error {
     Locked,
     #[error("this is not a recovery phrase ({0}); check each word, and their order")]
     Phrase(bip39::Error),
-    #[error("this is a test key, which anyone may know, and it works only on a test network; make a new one")]
+    #[error(
+        "this is a test key, which anyone may know, and it works only on a test network; make a new one"
+    )]
     TestKey,
     #[error("{0} already holds a wallet, and nothing was changed; choose another folder")]
     WalletExists(PathBuf),

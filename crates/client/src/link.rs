@@ -58,10 +58,14 @@ impl PaymentLink {
                 return Err(LinkError::Parameter(name));
             }
         }
-        if let Some(other) = parameter::<Digest>(&parameters, "network")?.filter(|id| *id != network.id()) {
+        if let Some(other) =
+            parameter::<Digest>(&parameters, "network")?.filter(|id| *id != network.id())
+        {
             return Err(LinkError::Network(other));
         }
-        let amount = parameters.get("amount").map(|text| parse_amount(text, network.genesis().decimals));
+        let amount = parameters
+            .get("amount")
+            .map(|text| parse_amount(text, network.genesis().decimals));
         Ok(Self {
             recipient: address.parse()?,
             amount: amount.transpose()?,
@@ -74,8 +78,14 @@ impl PaymentLink {
     /// Writes the link, for `network` alone.
     pub fn to_uri(&self, network: &Network) -> String {
         let parameters = [
-            self.amount.map(|amount| format!("amount={}", format_amount(amount, network.genesis().decimals))),
-            self.reference.map(|reference| format!("reference={reference}")),
+            self.amount.map(|amount| {
+                format!(
+                    "amount={}",
+                    format_amount(amount, network.genesis().decimals)
+                )
+            }),
+            self.reference
+                .map(|reference| format!("reference={reference}")),
             Some(format!("network={}", network.id())),
             self.label
                 .as_ref()
@@ -88,7 +98,10 @@ impl PaymentLink {
 
     /// Whether the offer has ended, by this machine's clock.
     pub fn has_expired(&self) -> bool {
-        let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
+        let now = SystemTime::now()
+            .duration_since(UNIX_EPOCH)
+            .unwrap_or_default()
+            .as_secs();
         self.expires.is_some_and(|expires| expires <= now)
     }
 }
@@ -97,5 +110,10 @@ fn parameter<T: std::str::FromStr>(
     all: &BTreeMap<String, String>,
     name: &str,
 ) -> Result<Option<T>, LinkError> {
-    all.get(name).map(|text| text.parse().map_err(|_| LinkError::Parameter(name.to_owned()))).transpose()
+    all.get(name)
+        .map(|text| {
+            text.parse()
+                .map_err(|_| LinkError::Parameter(name.to_owned()))
+        })
+        .transpose()
 }

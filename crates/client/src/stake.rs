@@ -20,7 +20,9 @@ impl Stake {
     ///
     /// The price is whole reserves, because a smaller payment cannot open a stake address, and buys nothing.
     pub fn price(&self, parameters: &Parameters, depth: usize) -> u64 {
-        parameters.stake_for(depth).saturating_sub(parameters.stake_for(self.depth.into()))
+        parameters
+            .stake_for(depth)
+            .saturating_sub(parameters.stake_for(self.depth.into()))
     }
 }
 
@@ -29,7 +31,10 @@ impl Client {
     pub async fn stake(&self, account: Address) -> Result<Stake, Error> {
         let balance = self.read(account.stake_address()).await?.amount;
         let amount = u64::try_from(balance).unwrap_or(u64::MAX);
-        Ok(Stake { amount, depth: self.network().parameters().depth(amount) })
+        Ok(Stake {
+            amount,
+            depth: self.network().parameters().depth(amount),
+        })
     }
 }
 
@@ -49,12 +54,20 @@ impl Wallet {
             return Ok(stake);
         }
         if price > limit {
-            return Err(Error::DepthCostsMore { price: format_amount(price, network.genesis().decimals) });
+            return Err(Error::DepthCostsMore {
+                price: format_amount(price, network.genesis().decimals),
+            });
         }
 
         let key = Some(self.purchase_key(stake, price).await?);
         let recipient = self.address().stake_address();
-        self.pay(Payment { recipient, amount: price, key, ..Payment::default() }).await?;
+        self.pay(Payment {
+            recipient,
+            amount: price,
+            key,
+            ..Payment::default()
+        })
+        .await?;
         self.client().stake(self.address()).await
     }
 
@@ -63,7 +76,11 @@ impl Wallet {
         let mut attempt = 0;
         loop {
             let key = format!("stake/{}/{price}/{attempt}", stake.depth);
-            if self.find(&key).await?.is_none_or(|earlier| earlier.fate != Fate::Beaten) {
+            if self
+                .find(&key)
+                .await?
+                .is_none_or(|earlier| earlier.fate != Fate::Beaten)
+            {
                 return Ok(key);
             }
             attempt += 1;

@@ -106,8 +106,13 @@ impl Wallet {
         if file.is_test() && !client.network().genesis().test {
             return Err(Error::TestKey);
         }
-        let key = file.is_test().then(|| file.key("")).transpose()?.map(Arc::new);
-        let outbox = Outbox::open(&folder.join(format!("outbox-{}.sqlite", client.network().id())))?;
+        let key = file
+            .is_test()
+            .then(|| file.key(""))
+            .transpose()?
+            .map(Arc::new);
+        let outbox =
+            Outbox::open(&folder.join(format!("outbox-{}.sqlite", client.network().id())))?;
         Ok(Self {
             client,
             file: file.into(),
@@ -119,7 +124,10 @@ impl Wallet {
 
     /// Decrypts the key.
     pub fn unlock(self, passphrase: &str) -> Result<Self, Error> {
-        Ok(Self { key: Some(self.file.key(passphrase)?.into()), ..self })
+        Ok(Self {
+            key: Some(self.file.key(passphrase)?.into()),
+            ..self
+        })
     }
 
     /// Whether it needs its passphrase to sign.
@@ -160,7 +168,8 @@ impl Wallet {
 
     /// The receipt that it holds for one of its own slots.
     pub async fn receipt(&self, sequence: u64) -> Result<Option<Receipt>, Error> {
-        self.transact(move |books| Ok(books.receipt(sequence)?)).await
+        self.transact(move |books| Ok(books.receipt(sequence)?))
+            .await
     }
 
     /// What all its rows add up to. Compare this with a quorum read that begins afterwards.
@@ -177,9 +186,13 @@ impl Wallet {
 
         let mut collected = 0;
         while collected < wanted {
-            let Ok(paid) = timeout_at(deadline, payments.try_next()).await else { break };
+            let Ok(paid) = timeout_at(deadline, payments.try_next()).await else {
+                break;
+            };
             let paid = paid.map_err(Error::Unanswered)?;
-            collected += self.transact(move |books| Ok(books.receive(&paid)?)).await?;
+            collected += self
+                .transact(move |books| Ok(books.receive(&paid)?))
+                .await?;
         }
         Ok(())
     }
@@ -190,8 +203,9 @@ impl Wallet {
         work: impl FnOnce(Books<'_>) -> Result<T, Error> + Send + 'static,
     ) -> Result<T, Error> {
         let outbox = self.outbox.clone();
-        let task =
-            tokio::task::spawn_blocking(move || outbox.lock().expect("no holder panics").transact(work));
+        let task = tokio::task::spawn_blocking(move || {
+            outbox.lock().expect("no holder panics").transact(work)
+        });
         task.await.expect("a transaction does not panic")
     }
 }

@@ -14,20 +14,36 @@ use lantern_power_cut::{Disk, Image};
 use lantern_protocol::SignedTransfer;
 
 fn payment(amount: u64) -> Payment {
-    Payment { recipient: key(8).address(), amount, key: Some(amount.to_string()), ..Payment::default() }
+    Payment {
+        recipient: key(8).address(),
+        amount,
+        key: Some(amount.to_string()),
+        ..Payment::default()
+    }
 }
 
 /// Opens the wallet in `image`. It must hold each of `signed`, and sign nothing else for their slots.
 async fn check(image: &Image, client: &Client, signed: &[SignedTransfer]) {
     let folder = image.restore();
-    let wallet = Wallet::open(&folder.path().join("wallet"), client.clone()).expect("the wallet opens");
+    let wallet =
+        Wallet::open(&folder.path().join("wallet"), client.clone()).expect("the wallet opens");
 
     for transfer in signed {
-        let sent = wallet.find(&transfer.transfer.amount.to_string()).await.unwrap();
-        assert_eq!(sent.map(|sent| sent.signed), Some(*transfer), "the outbox forgot a transfer");
+        let sent = wallet
+            .find(&transfer.transfer.amount.to_string())
+            .await
+            .unwrap();
+        assert_eq!(
+            sent.map(|sent| sent.signed),
+            Some(*transfer),
+            "the outbox forgot a transfer"
+        );
     }
     let next = wallet.sign(&[payment(99)]).await.unwrap()[0];
-    assert!(next.transfer.sequence >= signed.len() as u64, "a slot was signed twice");
+    assert!(
+        next.transfer.sequence >= signed.len() as u64,
+        "a slot was signed twice"
+    );
 }
 
 #[tokio::test]
@@ -45,7 +61,11 @@ async fn a_power_cut_loses_no_transfer_that_left_the_outbox() {
     // Nothing is sent, so the network cannot remind a wallet that has forgotten.
     let wallet = Wallet::open(&folder, client.clone()).unwrap();
     let mut signed = Vec::new();
-    for payments in [vec![payment(1)], vec![payment(2), payment(3)], vec![payment(4)]] {
+    for payments in [
+        vec![payment(1)],
+        vec![payment(2), payment(3)],
+        vec![payment(4)],
+    ] {
         let new = wallet.sign(&payments).await.unwrap();
         let cuts = disk.cuts();
         for image in &cuts.during {

@@ -30,7 +30,13 @@ impl Postage {
     }
 
     /// As [`Self::pay`], for a bucket that fills at one of so many `parts` of a writer's rate.
-    pub fn pay_from_part(&mut self, network: &Network, parts: usize, mail: &[u8], now: Millis) -> bool {
+    pub fn pay_from_part(
+        &mut self,
+        network: &Network,
+        parts: usize,
+        mail: &[u8],
+        now: Millis,
+    ) -> bool {
         if !self.is_allowed(now) {
             return false;
         }

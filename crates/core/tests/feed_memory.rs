@@ -1,6 +1,9 @@
 //! What one valid page of a feed can make a gateway allocate. It measures the whole process, so it has one to itself.
 
-#![allow(dead_code, reason = "it borrows the gateway tests' world, and needs little of it")]
+#![allow(
+    dead_code,
+    reason = "it borrows the gateway tests' world, and needs little of it"
+)]
 
 #[path = "gateway/scripted.rs"]
 mod scripted;
@@ -22,20 +25,44 @@ fn heavy_bundle(world: &World) -> Bundle {
     let transfers = payers.map(|payer| world.transfer(payer, 0, 100_000 + payer, 1));
     let batch = SignedBatch::new(1, transfers.collect()).unwrap().batch;
 
-    let refused: Vec<_> =
-        (RECIPIENTS..RECIPIENTS + REFUSED).map(|run| Shortfall { run: run as u16, accepted: 0 }).collect();
-    let vote = |id| Vote::new(&world.network, id, &validator_key(id), &batch.header(), refused.clone());
-    let certificate =
-        Certificate { header: batch.header(), votes: world.network.validators().map(vote).collect() };
+    let refused: Vec<_> = (RECIPIENTS..RECIPIENTS + REFUSED)
+        .map(|run| Shortfall {
+            run: run as u16,
+            accepted: 0,
+        })
+        .collect();
+    let vote = |id| {
+        Vote::new(
+            &world.network,
+            id,
+            &validator_key(id),
+            &batch.header(),
+            refused.clone(),
+        )
+    };
+    let certificate = Certificate {
+        header: batch.header(),
+        votes: world.network.validators().map(vote).collect(),
+    };
 
     let prover = Prover::new(&batch);
-    Bundle { inclusions: (0..RECIPIENTS).map(|leaf| prover.inclusion(leaf)).collect(), certificate }
+    Bundle {
+        inclusions: (0..RECIPIENTS).map(|leaf| prover.inclusion(leaf)).collect(),
+        certificate,
+    }
 }
 
 fn peak_mib() -> usize {
     let status = std::fs::read_to_string("/proc/self/status").unwrap();
-    let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
-    line.trim().trim_end_matches(" kB").parse::<usize>().unwrap() >> 10
+    let line = status
+        .lines()
+        .find_map(|line| line.strip_prefix("VmHWM:"))
+        .unwrap();
+    line.trim()
+        .trim_end_matches(" kB")
+        .parse::<usize>()
+        .unwrap()
+        >> 10
 }
 
 #[test]
@@ -48,10 +75,21 @@ fn a_page_is_not_copied_for_every_recipient_at_once() {
     let before = peak_mib();
 
     // The liar's accomplices watch every recipient. An honest merchant watches the account that was really paid.
-    let accounts = bundle.inclusions.iter().map(|inclusion| inclusion.transfer.recipient);
+    let accounts = bundle
+        .inclusions
+        .iter()
+        .map(|inclusion| inclusion.transfer.recipient);
     for (account, ticket) in accounts.chain([wallet(2).address()]).zip(0..) {
         let cursor = Some("oldest".parse().unwrap());
-        world.input(1, Input::Subscribe { client: ticket, ticket, account, cursor });
+        world.input(
+            1,
+            Input::Subscribe {
+                client: ticket,
+                ticket,
+                account,
+                cursor,
+            },
+        );
     }
 
     let mut served = BTreeSet::new();
@@ -63,7 +101,10 @@ fn a_page_is_not_copied_for_every_recipient_at_once() {
             }
         }
     }
-    assert!(served.contains(&(RECIPIENTS as u64)), "the merchant was served");
+    assert!(
+        served.contains(&(RECIPIENTS as u64)),
+        "the merchant was served"
+    );
     assert!(served.len() > 1, "the heavy page was taken");
     let grown = peak_mib() - before;
     assert!(grown < 64, "it took {grown} MiB");

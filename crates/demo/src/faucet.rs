@@ -14,14 +14,23 @@ struct Request {
 }
 
 pub fn router(wallet: Wallet, unit: u64) -> Router {
-    Router::new().route("/faucet", post(give)).with_state((wallet, unit.saturating_mul(GIFT)))
+    Router::new()
+        .route("/faucet", post(give))
+        .with_state((wallet, unit.saturating_mul(GIFT)))
 }
 
 async fn give(
     State((wallet, amount)): State<(Wallet, u64)>,
     Json(Request { address }): Json<Request>,
 ) -> Result<Json<Receipt>, (StatusCode, String)> {
-    match wallet.pay(Payment { recipient: address, amount, ..Payment::default() }).await {
+    match wallet
+        .pay(Payment {
+            recipient: address,
+            amount,
+            ..Payment::default()
+        })
+        .await
+    {
         Ok(receipt) => Ok(Json(receipt.into_inner())),
         Err(error @ (Error::Invalid(_) | Error::Unspendable(_))) => {
             Err((StatusCode::BAD_REQUEST, error.to_string()))

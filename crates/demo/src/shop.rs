@@ -22,9 +22,24 @@ struct Tea {
 }
 
 const TEAS: [Tea; 3] = [
-    Tea { id: "oolong", name: "Harbor Oolong", notes: "Roasted, with honey and stone fruit.", price: 1250 },
-    Tea { id: "sencha", name: "First Light Sencha", notes: "Green, bright and a little salty.", price: 900 },
-    Tea { id: "smoke", name: "Night Watch", notes: "Black tea, smoked over pine.", price: 1475 },
+    Tea {
+        id: "oolong",
+        name: "Harbor Oolong",
+        notes: "Roasted, with honey and stone fruit.",
+        price: 1250,
+    },
+    Tea {
+        id: "sencha",
+        name: "First Light Sencha",
+        notes: "Green, bright and a little salty.",
+        price: 900,
+    },
+    Tea {
+        id: "smoke",
+        name: "Night Watch",
+        notes: "Black tea, smoked over pine.",
+        price: 1475,
+    },
 ];
 
 struct Shop {
@@ -56,17 +71,34 @@ pub fn router(merchant: Arc<Merchant>, unit: u64, has_wallet: bool) -> Router {
     Router::new()
         .route("/", get(front))
         .route("/buy/{tea}", post(buy))
-        .route("/shop.css", get(([(CONTENT_TYPE, "text/css")], include_str!("../assets/shop.css"))))
-        .with_state(Arc::new(Shop { merchant, unit, has_wallet }))
+        .route(
+            "/shop.css",
+            get((
+                [(CONTENT_TYPE, "text/css")],
+                include_str!("../assets/shop.css"),
+            )),
+        )
+        .with_state(Arc::new(Shop {
+            merchant,
+            unit,
+            has_wallet,
+        }))
 }
 
 async fn front(State(shop): State<Arc<Shop>>, Query(visit): Query<Visit>) -> Html<String> {
-    let order = shop.merchant.invoice(&visit.invoice.unwrap_or_default()).await.ok();
+    let order = shop
+        .merchant
+        .invoice(&visit.invoice.unwrap_or_default())
+        .await
+        .ok();
     Html(Page { shop: &shop, order }.to_string())
 }
 
 async fn buy(State(shop): State<Arc<Shop>>, Path(id): Path<String>) -> Result<Redirect, Error> {
-    let tea = TEAS.iter().find(|tea| tea.id == id).ok_or(Error::NotFound("tea"))?;
+    let tea = TEAS
+        .iter()
+        .find(|tea| tea.id == id)
+        .ok_or(Error::NotFound("tea"))?;
     let terms = Terms {
         amount: shop.price(tea),
         description: format!("{}, 100 g", tea.name),

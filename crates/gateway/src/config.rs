@@ -76,7 +76,14 @@ impl KnownClient {
     /// A new client, and its token.
     pub fn generate(name: String, weight: u32) -> (Self, String) {
         let token = Digest(rand::random()).to_string();
-        (Self { name, token_sha256: Digest::of(&[token.as_bytes()]), weight }, token)
+        (
+            Self {
+                name,
+                token_sha256: Digest::of(&[token.as_bytes()]),
+                weight,
+            },
+            token,
+        )
     }
 }
 
@@ -131,19 +138,41 @@ impl Config {
             tuning.pending_hold_ms,
         ];
         if spans.iter().any(|&span| span > 50_000) {
-            return Err(FileError::new(path, "no time under [tuning] may exceed 50000 ms"));
+            return Err(FileError::new(
+                path,
+                "no time under [tuning] may exceed 50000 ms",
+            ));
         }
-        if [tuning.max_queue, config.max_connections].iter().any(|count| !(1..=1 << 22).contains(count)) {
-            return Err(FileError::new(path, "max_queue and max_connections must be from 1 to 4194304"));
+        if [tuning.max_queue, config.max_connections]
+            .iter()
+            .any(|count| !(1..=1 << 22).contains(count))
+        {
+            return Err(FileError::new(
+                path,
+                "max_queue and max_connections must be from 1 to 4194304",
+            ));
         }
-        config.check_clients().map_err(|problem| FileError::new(path, problem))?;
+        config
+            .check_clients()
+            .map_err(|problem| FileError::new(path, problem))?;
 
-        if !config.siblings.is_empty() && (config.key.is_none() || config.sibling_listen.is_none()) {
-            return Err(FileError::new(path, "a gateway with siblings needs key and sibling_listen"));
+        if !config.siblings.is_empty() && (config.key.is_none() || config.sibling_listen.is_none())
+        {
+            return Err(FileError::new(
+                path,
+                "a gateway with siblings needs key and sibling_listen",
+            ));
         }
 
-        let tls = config.tls.iter_mut().flat_map(|tls| [&mut tls.certificate, &mut tls.key]);
-        for relative in tls.chain(&mut config.key).chain(&mut config.evidence).chain([&mut config.network]) {
+        let tls = config
+            .tls
+            .iter_mut()
+            .flat_map(|tls| [&mut tls.certificate, &mut tls.key]);
+        for relative in tls
+            .chain(&mut config.key)
+            .chain(&mut config.evidence)
+            .chain([&mut config.network])
+        {
             *relative = path.with_file_name("").join(&relative);
         }
         Ok(config)
@@ -155,9 +184,17 @@ impl Config {
         }
 
         let mut hashes = BTreeSet::new();
-        for KnownClient { name, token_sha256, weight } in &self.clients {
+        for KnownClient {
+            name,
+            token_sha256,
+            weight,
+        } in &self.clients
+        {
             if !(1..=KnownClient::MAX_WEIGHT).contains(weight) {
-                return Err(format!("the weight of {name:?} must be from 1 to {}", KnownClient::MAX_WEIGHT));
+                return Err(format!(
+                    "the weight of {name:?} must be from 1 to {}",
+                    KnownClient::MAX_WEIGHT
+                ));
             }
             if !hashes.insert(token_sha256) {
                 return Err(format!("{name:?} has the same token as an earlier client"));

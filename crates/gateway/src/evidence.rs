@@ -10,22 +10,28 @@ use std::{
 };
 
 /// Shows the proofs that are in `folder`, and returns the task that adds new ones to it.
-pub fn keep(folder: PathBuf, engine: &Engine) -> Result<impl Future<Output = ()> + use<>, FileError> {
+pub fn keep(
+    folder: PathBuf,
+    engine: &Engine,
+) -> Result<impl Future<Output = ()> + use<>, FileError> {
     fs::create_dir_all(&folder).map_err(|error| FileError::new(&folder, error))?;
     for validator in engine.network().validators() {
         let path = path(&folder, validator);
         let Ok(bytes) = fs::read(&path) else { continue };
         let proof: DoubleVote =
             serde_json::from_slice(&bytes).map_err(|error| FileError::new(&path, error))?;
-        proof.verify(engine.network()).map_err(|error| FileError::new(&path, error))?;
+        proof
+            .verify(engine.network())
+            .map_err(|error| FileError::new(&path, error))?;
         engine.remember(proof);
     }
     let mut caught = engine.caught();
     Ok(async move {
         while caught.changed().await.is_ok() {
             let (proofs, folder) = (caught.borrow_and_update().clone(), folder.clone());
-            let saved =
-                tokio::task::spawn_blocking(move || proofs.iter().try_for_each(|it| save(&folder, it)));
+            let saved = tokio::task::spawn_blocking(move || {
+                proofs.iter().try_for_each(|it| save(&folder, it))
+            });
             if let Ok(Err(error)) = saved.await {
                 tracing::error!(%error, "cannot store the proof of a double vote");
             }

@@ -37,11 +37,27 @@ pub fn problem(code: Code, detail: impl Display) -> Problem {
             "The sequence is settled, but its receipt is no longer kept",
             "Use the receipt that you stored, or ask the other party for theirs. Do not pay again.",
         ),
-        Code::Invalid => (400, "The request is invalid", "Correct the request. It changed nothing."),
+        Code::Invalid => (
+            400,
+            "The request is invalid",
+            "Correct the request. It changed nothing.",
+        ),
         Code::TooLarge => (413, "The request is too large", "Send less at once."),
-        Code::NotFound => (404, "Not found", "Check the path. If a payment is under way, ask again."),
-        Code::Overloaded => (429, "The gateway is overloaded", "Wait, or use another gateway."),
-        Code::Unavailable => (503, "Too few validators are in reach", "Wait, or use another gateway."),
+        Code::NotFound => (
+            404,
+            "Not found",
+            "Check the path. If a payment is under way, ask again.",
+        ),
+        Code::Overloaded => (
+            429,
+            "The gateway is overloaded",
+            "Wait, or use another gateway.",
+        ),
+        Code::Unavailable => (
+            503,
+            "Too few validators are in reach",
+            "Wait, or use another gateway.",
+        ),
     };
     let retry_after_ms = retry_after_ms(code);
     let (title, detail, next) = (title.into(), detail.to_string(), next.into());
@@ -63,7 +79,9 @@ pub fn retry_after_ms(code: Code) -> Option<u32> {
         Code::Pending | Code::MissingPredecessor => Some(100),
         // Spread out, so that those who were turned away together do not come back together.
         Code::Overloaded => Some(rand::random_range(250..750)),
-        Code::InsufficientFunds | Code::RecipientUnopened | Code::NotFound | Code::Unavailable => Some(1_000),
+        Code::InsufficientFunds | Code::RecipientUnopened | Code::NotFound | Code::Unavailable => {
+            Some(1_000)
+        }
         Code::Conflict | Code::ReceiptExpired | Code::Invalid | Code::TooLarge => None,
     }
 }
@@ -77,11 +95,18 @@ pub fn explain(Failure { code, proof }: Failure) -> Problem {
         Code::RecipientUnopened => "the amount is less than the reserve that opens an account",
         Code::Conflict => "a different transfer has the same sender and sequence",
         Code::ReceiptExpired => "validators have pruned that part of their history",
-        Code::Invalid => "a signature is wrong or was made for another network, or a cursor is another's",
+        Code::Invalid => {
+            "a signature is wrong or was made for another network, or a cursor is another's"
+        }
         Code::TooLarge => "it exceeds the gateway's limits",
         Code::NotFound => "no validator has shown a receipt for that sequence",
         Code::Overloaded => "the gateway did not take the request",
-        Code::Unavailable => "the gateway did not hear from a quorum; a transfer may still be confirmed",
+        Code::Unavailable => {
+            "the gateway did not hear from a quorum; a transfer may still be confirmed"
+        }
     };
-    Problem { proof, ..problem(code, detail) }
+    Problem {
+        proof,
+        ..problem(code, detail)
+    }
 }

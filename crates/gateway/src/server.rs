@@ -48,13 +48,28 @@ impl Server {
     /// Reads every file that `config` names, and binds its ports, on the current tokio runtime.
     pub fn bind(config: Config) -> Result<Self, Error> {
         let NetworkFolder { network, peers } = NetworkFolder::load(&config.network)?;
-        let key = config.key.as_ref().map(|path| KeyFile::load_for(path, &network)).transpose()?;
+        let key = config
+            .key
+            .as_ref()
+            .map(|path| KeyFile::load_for(path, &network))
+            .transpose()?;
         let network = Arc::new(network.with_backend(config.signatures));
 
         // The HTTP server numbers a client with a token by its place in the list.
-        let weights = (0..).zip(config.clients.iter().map(|client| client.weight)).collect();
-        let settings = Settings { weights, ..config.tuning.clone() };
-        let engine = Engine::start(network, &peers.validators, key.as_ref(), &config.siblings, settings)?;
+        let weights = (0..)
+            .zip(config.clients.iter().map(|client| client.weight))
+            .collect();
+        let settings = Settings {
+            weights,
+            ..config.tuning.clone()
+        };
+        let engine = Engine::start(
+            network,
+            &peers.validators,
+            key.as_ref(),
+            &config.siblings,
+            settings,
+        )?;
         let mut background = JoinSet::new();
         if let Some(folder) = &config.evidence {
             background.spawn(evidence::keep(folder.clone(), &engine)?);
@@ -69,7 +84,12 @@ impl Server {
         let listener = listen(config.listen)?;
         let address = listener.local_addr()?;
         let http = http::server(listener, &config, engine.network().size())?;
-        Ok(Self { address, http, engine, _background: background })
+        Ok(Self {
+            address,
+            http,
+            engine,
+            _background: background,
+        })
     }
 
     /// Where the public API listens.
@@ -87,10 +107,14 @@ impl Server {
 
 fn listen(address: SocketAddr) -> Result<TcpListener, Error> {
     // When another gateway dies, its clients all arrive at once.
-    bind(address).and_then(|socket| socket.listen(4_096)).map_err(|error| Error::Listen(address, error))
+    bind(address)
+        .and_then(|socket| socket.listen(4_096))
+        .map_err(|error| Error::Listen(address, error))
 }
 
 fn is_local(endpoint: &str) -> bool {
     endpoint.starts_with("localhost:")
-        || endpoint.parse().is_ok_and(|address: SocketAddr| address.ip().is_loopback())
+        || endpoint
+            .parse()
+            .is_ok_and(|address: SocketAddr| address.ip().is_loopback())
 }

@@ -4,7 +4,9 @@ use lantern_gateway::{Config, Settings, openapi_json};
 use std::{fs, path::PathBuf};
 
 fn file(name: &str) -> PathBuf {
-    PathBuf::from(env!("CARGO_MANIFEST_DIR")).join("../..").join(name)
+    PathBuf::from(env!("CARGO_MANIFEST_DIR"))
+        .join("../..")
+        .join(name)
 }
 
 #[test]
@@ -14,14 +16,26 @@ fn the_openapi_file_is_current() {
         fs::write(&path, openapi_json()).unwrap();
     }
     let current = fs::read_to_string(path).unwrap() == openapi_json();
-    assert!(current, "run `UPDATE=1 cargo test -p lantern-gateway --test documents`");
+    assert!(
+        current,
+        "run `UPDATE=1 cargo test -p lantern-gateway --test documents`"
+    );
 }
 
 #[test]
 fn the_example_settings_load_and_show_the_defaults() {
     let text = fs::read_to_string(file("deploy/gateway.toml")).unwrap();
     let all: Config = toml::from_str(&text.replace("\n#", "\n").replace("\n ", "\n# ")).unwrap();
-    assert_eq!(Settings { batch_interval_ms: None, ..all.tuning }, Settings::default());
+    assert_eq!(
+        Settings {
+            batch_interval_ms: None,
+            ..all.tuning
+        },
+        Settings::default()
+    );
     assert_eq!(all.max_connections, Config::default().max_connections);
-    assert_eq!(Config::load(&file("deploy/gateway.toml")).unwrap().network, file("deploy/network"));
+    assert_eq!(
+        Config::load(&file("deploy/gateway.toml")).unwrap().network,
+        file("deploy/network")
+    );
 }

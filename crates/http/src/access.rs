@@ -76,7 +76,11 @@ pub(crate) struct Allowance {
 
 impl Allowance {
     fn new(total: usize, share: usize) -> Self {
-        Self { budget: Budget::new(total, share), total, share }
+        Self {
+            budget: Budget::new(total, share),
+            total,
+            share,
+        }
     }
 
     /// Whether answers, which cannot wait for room, have taken `identity` or the class well past its limit.
@@ -113,9 +117,18 @@ impl Directory {
     pub fn new(limits: &Limits, access: &Access) -> Self {
         let share = limits.bytes / SHARES;
         let payer = |(token, client): (&Token, u64)| {
-            let bytes = share.saturating_mul(token.weight as usize).min(usize::MAX / 2);
+            let bytes = share
+                .saturating_mul(token.weight as usize)
+                .min(usize::MAX / 2);
             let identity = Identity::key(Address(token.hash.0));
-            (token.hash, Payer { class: Class::new(limits, bytes, bytes), identity, client })
+            (
+                token.hash,
+                Payer {
+                    class: Class::new(limits, bytes, bytes),
+                    identity,
+                    client,
+                },
+            )
         };
         Self {
             strangers: Class::new(limits, limits.bytes, share),
@@ -131,7 +144,10 @@ impl Directory {
 
     /// The holder of the request's token, if it has one.
     pub fn by_token(&self, headers: &HeaderMap) -> Result<Option<Payer>, Refusal> {
-        let Some(header) = headers.get(AUTHORIZATION).filter(|_| !self.tokens.is_empty()) else {
+        let Some(header) = headers
+            .get(AUTHORIZATION)
+            .filter(|_| !self.tokens.is_empty())
+        else {
             return Ok(None);
         };
         let Some((scheme, token)) = header.to_str().unwrap_or_default().split_once(' ') else {
@@ -153,8 +169,16 @@ impl Directory {
 
         // Many clients are behind these, and we cannot tell them apart. Memory is still charged to the address.
         let is_shared = address.to_canonical().is_loopback() || self.is_proxy(address);
-        let client = if is_shared { connection } else { self.numbers.hash_one(identity) };
-        Payer { class: self.strangers.clone(), identity, client: client | STRANGER }
+        let client = if is_shared {
+            connection
+        } else {
+            self.numbers.hash_one(identity)
+        };
+        Payer {
+            class: self.strangers.clone(),
+            identity,
+            client: client | STRANGER,
+        }
     }
 
     /// Each proxy appends the address that it heard from. So the list is read from its end, and only as far as
@@ -176,23 +200,43 @@ impl Directory {
 /// Some proxies write the port too.
 fn parse_hop(hop: &[u8]) -> Option<IpAddr> {
     let hop = std::str::from_utf8(hop).ok()?.trim();
-    hop.parse().ok().or_else(|| hop.parse().ok().map(|address: SocketAddr| address.ip()))
+    hop.parse()
+        .ok()
+        .or_else(|| hop.parse().ok().map(|address: SocketAddr| address.ip()))
 }
 
 #[test]
 fn a_forwarded_address_is_believed_only_as_far_as_trusted_proxies_wrote_it() {
-    let proxies = ["10.0.0.1", "10.0.0.2"].map(|address| address.parse().unwrap()).into();
-    let directory = Directory::new(&Limits::default(), &Access { proxies, ..Access::default() });
+    let proxies = ["10.0.0.1", "10.0.0.2"]
+        .map(|address| address.parse().unwrap())
+        .into();
+    let directory = Directory::new(
+        &Limits::default(),
+        &Access {
+            proxies,
+            ..Access::default()
+        },
+    );
     let origin = |peer: &str, lines: &[&str]| {
         let mut headers = HeaderMap::new();
-        lines.iter().for_each(|line| _ = headers.append("x-forwarded-for", line.parse().unwrap()));
-        directory.origin(peer.parse().unwrap(), &headers).to_string()
+        lines
+            .iter()
+            .for_each(|line| _ = headers.append("x-forwarded-for", line.parse().unwrap()));
+        directory
+            .origin(peer.parse().unwrap(), &headers)
+            .to_string()
     };
 
     assert_eq!(origin("192.0.2.1", &["198.51.100.1"]), "192.0.2.1");
     assert_eq!(origin("127.0.0.1", &["198.51.100.1"]), "127.0.0.1");
-    assert_eq!(origin("10.0.0.1", &["198.51.100.1, 192.0.2.1"]), "192.0.2.1");
-    assert_eq!(origin("10.0.0.1", &["198.51.100.1", "192.0.2.1:4711, 10.0.0.2"]), "192.0.2.1");
+    assert_eq!(
+        origin("10.0.0.1", &["198.51.100.1, 192.0.2.1"]),
+        "192.0.2.1"
+    );
+    assert_eq!(
+        origin("10.0.0.1", &["198.51.100.1", "192.0.2.1:4711, 10.0.0.2"]),
+        "192.0.2.1"
+    );
     assert_eq!(origin("10.0.0.1", &["198.51.100.1, nonsense"]), "10.0.0.1");
     assert_eq!(origin("10.0.0.1", &[]), "10.0.0.1");
 }

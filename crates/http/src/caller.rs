@@ -51,16 +51,27 @@ impl AsRef<[u8]> for Watched {
 
 impl Caller {
     pub(crate) fn new(payer: Payer, connection: Arc<Connection>) -> Self {
-        Self { payer, is_socket: false, busy: Arc::new(Busy::new(connection)) }
+        Self {
+            payer,
+            is_socket: false,
+            busy: Arc::new(Busy::new(connection)),
+        }
     }
 
     /// The same caller, charged for a WebSocket.
     pub(crate) fn on_socket(self) -> Self {
-        Self { is_socket: true, ..self }
+        Self {
+            is_socket: true,
+            ..self
+        }
     }
 
     pub(crate) fn allowance(&self) -> &Allowance {
-        if self.is_socket { &self.payer.class.sockets } else { &self.payer.class.requests }
+        if self.is_socket {
+            &self.payer.class.sockets
+        } else {
+            &self.payer.class.requests
+        }
     }
 
     /// A number for sharing anything else fairly. It is the index of the caller's token, or else stands for its
@@ -82,11 +93,19 @@ impl Caller {
         }
 
         let overhead = if self.is_socket { 0 } else { ANSWER_OVERHEAD };
-        let grant = self.allowance().budget.charge(self.payer.identity, bytes.len() + overhead);
-        connection.unsent.fetch_add(grant.bytes() + Budget::OVERHEAD, Relaxed);
+        let grant = self
+            .allowance()
+            .budget
+            .charge(self.payer.identity, bytes.len() + overhead);
+        connection
+            .unsent
+            .fetch_add(grant.bytes() + Budget::OVERHEAD, Relaxed);
         let (sender, written) = oneshot::channel();
         tokio::spawn(self.clone().await_reader(grant, written));
-        Some(Bytes::from_owner(Watched { bytes, _written: sender }))
+        Some(Bytes::from_owner(Watched {
+            bytes,
+            _written: sender,
+        }))
     }
 
     async fn await_reader(self, grant: Grant, written: oneshot::Receiver<()>) {
@@ -103,8 +122,14 @@ impl Caller {
         };
 
         let connection = self.connection();
-        connection.unsent.fetch_sub(grant.bytes() + Budget::OVERHEAD, Relaxed);
-        if is_written { connection.touch() } else { connection.hang_up() }
+        connection
+            .unsent
+            .fetch_sub(grant.bytes() + Budget::OVERHEAD, Relaxed);
+        if is_written {
+            connection.touch()
+        } else {
+            connection.hang_up()
+        }
     }
 
     fn is_overdrawn(&self) -> bool {
@@ -123,5 +148,9 @@ pub(crate) async fn read_in_time<T>(
     reading: impl Future<Output = T>,
 ) -> Option<T> {
     let deadline = READ_WITHIN + Duration::from_secs((length / SLOWEST_BYTES_PER_S) as u64);
-    grant.wait_for_client(timeout(deadline, reading)).await.ok()?.ok()
+    grant
+        .wait_for_client(timeout(deadline, reading))
+        .await
+        .ok()?
+        .ok()
 }

@@ -37,7 +37,11 @@ impl Tables {
     pub fn new(strangers: usize, known: usize) -> Self {
         // A small server is not made smaller still.
         let costly = (strangers / 4).max(256);
-        Self { strangers: Places::new(strangers), known: Places::new(known), costly: Places::new(costly) }
+        Self {
+            strangers: Places::new(strangers),
+            known: Places::new(known),
+            costly: Places::new(costly),
+        }
     }
 }
 
@@ -67,9 +71,18 @@ pub(crate) struct Connection {
 }
 
 impl Connection {
-    pub fn admit(tables: &Tables, peer: IpAddr, is_proxy: bool, stop: &CancellationToken) -> Arc<Self> {
+    pub fn admit(
+        tables: &Tables,
+        peer: IpAddr,
+        is_proxy: bool,
+        stop: &CancellationToken,
+    ) -> Arc<Self> {
         let identity = Identity::address(peer);
-        let table = if is_proxy { &tables.known } else { &tables.strangers };
+        let table = if is_proxy {
+            &tables.known
+        } else {
+            &tables.strangers
+        };
         let seat = Seat {
             place: Arc::new(table.admit(identity)),
             costly: (!is_proxy).then(|| Arc::new(tables.costly.admit(identity))),
@@ -81,14 +94,18 @@ impl Connection {
             unsent: AtomicUsize::new(0),
             waiting: AtomicUsize::new(0),
             seat: watch::Sender::new(seat),
-            activity: Mutex::new(Activity { requests: 0, deadline: Instant::now() + FIRST_REQUEST_WITHIN }),
+            activity: Mutex::new(Activity {
+                requests: 0,
+                deadline: Instant::now() + FIRST_REQUEST_WITHIN,
+            }),
             hung_up: stop.child_token(),
         })
     }
 
     /// It has turned out to speak HTTP/1.
     pub fn mark_cheap(&self) {
-        self.seat.send_if_modified(|seat| seat.costly.take().is_some());
+        self.seat
+            .send_if_modified(|seat| seat.costly.take().is_some());
     }
 
     /// It has carried a request with the token of `identity`.
@@ -96,7 +113,11 @@ impl Connection {
         self.seat.send_if_modified(|seat| {
             let is_news = !seat.is_known;
             if is_news {
-                *seat = Seat { place: Arc::new(tables.known.admit(identity)), costly: None, is_known: true };
+                *seat = Seat {
+                    place: Arc::new(tables.known.admit(identity)),
+                    costly: None,
+                    is_known: true,
+                };
             }
             is_news
         });
@@ -121,7 +142,9 @@ impl Connection {
         let mut seats = self.seat.subscribe();
         loop {
             let Seat { place, costly, .. } = seats.borrow_and_update().clone();
-            let Some(look_again) = self.idle_until() else { return };
+            let Some(look_again) = self.idle_until() else {
+                return;
+            };
             tokio::select! {
                 biased;
                 () = self.hung_up.cancelled() => return,
@@ -137,7 +160,11 @@ impl Connection {
     fn idle_until(&self) -> Option<Instant> {
         let now = Instant::now();
         let activity = self.activity.lock();
-        let deadline = if activity.requests > 0 { now + IDLE_LIMIT } else { activity.deadline };
+        let deadline = if activity.requests > 0 {
+            now + IDLE_LIMIT
+        } else {
+            activity.deadline
+        };
         (now < deadline).then_some(deadline)
     }
 

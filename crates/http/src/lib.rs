@@ -47,6 +47,11 @@ pub struct Limits {
 
 impl Default for Limits {
     fn default() -> Self {
-        Self { connections: 8_192, bytes: 64 << 20, head_bytes: 16 << 10, body_bytes: |_| 64 << 10 }
+        Self {
+            connections: 8_192,
+            bytes: 64 << 20,
+            head_bytes: 16 << 10,
+            body_bytes: |_| 64 << 10,
+        }
     }
 }

@@ -96,7 +96,9 @@ pub(crate) fn admit(
     let token = site.directory.by_token(&parts.headers);
     let payer = match &token {
         Ok(Some(payer)) => payer.clone(),
-        _ => site.directory.by_address(connection.peer, connection.number, &parts.headers),
+        _ => site
+            .directory
+            .by_address(connection.peer, connection.number, &parts.headers),
     };
     if payer.has_token() {
         connection.mark_known(&site.tables, payer.identity);
@@ -105,20 +107,40 @@ pub(crate) fn admit(
     }
 
     let limit = (site.limits.body_bytes)(parts.uri.path());
-    let length = body.size_hint().exact().map_or(Ok(limit), usize::try_from).unwrap_or(usize::MAX);
-    let body = token.and(if length <= limit { Ok((body, length)) } else { Err(Refusal::TooLarge(limit)) });
+    let length = body
+        .size_hint()
+        .exact()
+        .map_or(Ok(limit), usize::try_from)
+        .unwrap_or(usize::MAX);
+    let body = token.and(if length <= limit {
+        Ok((body, length))
+    } else {
+        Err(Refusal::TooLarge(limit))
+    });
 
     let bytes = head_bytes(&parts) + body.as_ref().map_or(0, |(_, length)| BODY_COPIES * length);
     let room = match payer.class.requests.budget.try_take(payer.identity, bytes) {
         Some(grant) => Room::Granted(grant),
         None => Room::InLine(bytes, Waiting::join(&payer, &connection)?),
     };
-    Some(Admitted { site, caller: Caller::new(payer, connection), room, parts, body })
+    Some(Admitted {
+        site,
+        caller: Caller::new(payer, connection),
+        room,
+        parts,
+        body,
+    })
 }
 
 /// Fails only once the connection is closing.
 pub(crate) async fn answer(admitted: Option<Admitted>) -> io::Result<Response> {
-    let Admitted { site, caller, room, parts, body } = admitted.ok_or(io::ErrorKind::ConnectionAborted)?;
+    let Admitted {
+        site,
+        caller,
+        room,
+        parts,
+        body,
+    } = admitted.ok_or(io::ErrorKind::ConnectionAborted)?;
     let grant = match room {
         Room::Granted(grant) => Ok(grant),
         // Boxed, so that the many requests which never wait do not carry its state.
@@ -134,8 +156,13 @@ pub(crate) async fn answer(admitted: Option<Admitted>) -> io::Result<Response> {
     let body = match body.size_hint().exact() {
         Some(0) => body,
         Some(_) => {
-            let bytes = axum::body::to_bytes(body, usize::MAX).await.map_err(io::Error::other)?;
-            caller.hold(bytes).ok_or(io::ErrorKind::ConnectionAborted)?.into()
+            let bytes = axum::body::to_bytes(body, usize::MAX)
+                .await
+                .map_err(io::Error::other)?;
+            caller
+                .hold(bytes)
+                .ok_or(io::ErrorKind::ConnectionAborted)?
+                .into()
         }
         None => endless(caller, body),
     };
@@ -149,19 +176,31 @@ async fn handle(
     mut parts: Parts,
     (body, length): (Incoming, usize),
 ) -> Result<Response, Refusal> {
-    let body = read_in_time(&grant, length, read(body, length)).await.ok_or(Refusal::Unfinished)??;
+    let body = read_in_time(&grant, length, read(body, length))
+        .await
+        .ok_or(Refusal::Unfinished)??;
     grant.resize(head_bytes(&parts) + BODY_COPIES * body.len());
 
     parts.extensions.insert(caller.clone());
-    let handling = site.router.call(Request::from_parts(parts, Body::from(body)));
-    let Ok(response) = grant.wait_for_server(handling).await.or(Err(Refusal::Overloaded))?;
+    let handling = site
+        .router
+        .call(Request::from_parts(parts, Body::from(body)));
+    let Ok(response) = grant
+        .wait_for_server(handling)
+        .await
+        .or(Err(Refusal::Overloaded))?;
     Ok(response)
 }
 
 fn head_bytes(parts: &Parts) -> usize {
-    let headers =
-        parts.headers.iter().map(|(name, value)| name.as_str().len() + value.len() + HEADER_OVERHEAD);
-    let target = parts.uri.path_and_query().map_or(0, |target| target.as_str().len());
+    let headers = parts
+        .headers
+        .iter()
+        .map(|(name, value)| name.as_str().len() + value.len() + HEADER_OVERHEAD);
+    let target = parts
+        .uri
+        .path_and_query()
+        .map_or(0, |target| target.as_str().len());
     REQUEST_OVERHEAD + target + headers.sum::<usize>()
 }
 
@@ -175,12 +214,16 @@ struct Waiting {
 impl Waiting {
     fn join(payer: &Payer, connection: &Arc<Connection>) -> Option<Self> {
         let line = &payer.class.waiting;
-        if line.count() >= MAX_WAITING && connection.waiting.load(Relaxed) >= WAITING_IN_A_FULL_LINE {
+        if line.count() >= MAX_WAITING && connection.waiting.load(Relaxed) >= WAITING_IN_A_FULL_LINE
+        {
             connection.hang_up();
             return None;
         }
         connection.waiting.fetch_add(1, Relaxed);
-        Some(Self { place: line.admit(payer.identity), connection: connection.clone() })
+        Some(Self {
+            place: line.admit(payer.identity),
+            connection: connection.clone(),
+        })
     }
 
     async fn take_room(self, payer: &Payer, bytes: usize) -> io::Result<Result<Grant, Refusal>> {
@@ -220,16 +263,19 @@ async fn read(body: Incoming, limit: usize) -> Result<Bytes, Refusal> {
 /// not end cleanly then, or the client would take part of a download for the whole.
 fn endless(caller: Caller, body: Body) -> Body {
     let place = caller.payer.class.streams.admit(caller.payer.identity);
-    let parts =
-        stream::unfold((body.into_data_stream(), caller, place), async |(mut parts, caller, place)| {
+    let parts = stream::unfold(
+        (body.into_data_stream(), caller, place),
+        async |(mut parts, caller, place)| {
             let part = tokio::select! {
                 biased;
                 () = place.evicted() => Err(axum::Error::new("evicted")),
                 part = parts.next() => part?,
             };
             place.touch();
-            let part = part.and_then(|bytes| caller.hold(bytes).ok_or_else(|| axum::Error::new("unread")));
+            let part =
+                part.and_then(|bytes| caller.hold(bytes).ok_or_else(|| axum::Error::new("unread")));
             Some((part, (parts, caller, place)))
-        });
+        },
+    );
     Body::from_stream(parts)
 }

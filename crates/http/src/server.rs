@@ -68,7 +68,13 @@ pub(crate) struct Site {
 impl Server {
     /// A server without TLS, to which everyone is a stranger.
     pub fn new(listener: TcpListener, limits: Limits) -> Self {
-        Self { listener, limits, access: Access::default(), tls: None, refuse: Refusal::into_response }
+        Self {
+            listener,
+            limits,
+            access: Access::default(),
+            tls: None,
+            refuse: Refusal::into_response,
+        }
     }
 
     /// Knows these clients and proxies.
@@ -133,13 +139,20 @@ impl Server {
 /// Raises the limit on open files. If that is still too low, there are fewer places, since a server that cannot
 /// accept a connection cannot evict for it either.
 fn tables(connections: usize, access: &Access) -> Tables {
-    let classes = if access.tokens.is_empty() && access.proxies.is_empty() { 1 } else { 2 };
+    let classes = if access.tokens.is_empty() && access.proxies.is_empty() {
+        1
+    } else {
+        2
+    };
     let wanted = (classes * connections) as u64 + OTHER_FILES;
     let files = rlimit::increase_nofile_limit(2 * wanted).unwrap_or(wanted);
 
     let allowed = (files.saturating_sub(OTHER_FILES) as usize / classes).max(FEWEST_CONNECTIONS);
     if allowed < connections {
-        tracing::warn!(allowed, "the limit on open files allows fewer connections than were configured");
+        tracing::warn!(
+            allowed,
+            "the limit on open files allows fewer connections than were configured"
+        );
     }
     Tables::new(connections.min(allowed), connections.min(allowed))
 }
@@ -179,11 +192,17 @@ async fn converse(
 ) {
     let protocols = protocols(&site.limits, Spawner(connection.clone()));
     let service = service_fn(move |request| {
-        Box::pin(request::answer(request::admit(site.clone(), connection.clone(), request)))
+        Box::pin(request::answer(request::admit(
+            site.clone(),
+            connection.clone(),
+            request,
+        )))
     });
 
     // A client that hangs up or talks nonsense is not worth a line in the log.
-    let _ = watcher.watch(protocols.serve_connection_with_upgrades(TokioIo::new(socket), service)).await;
+    let _ = watcher
+        .watch(protocols.serve_connection_with_upgrades(TokioIo::new(socket), service))
+        .await;
 }
 
 /// Gives each HTTP/2 request a task, unless its connection is about to be dropped.

@@ -11,7 +11,9 @@ use axum::{
     extract::Request,
     http::{
         HeaderValue, StatusCode,
-        header::{CONNECTION, SEC_WEBSOCKET_ACCEPT, SEC_WEBSOCKET_KEY, SEC_WEBSOCKET_VERSION, UPGRADE},
+        header::{
+            CONNECTION, SEC_WEBSOCKET_ACCEPT, SEC_WEBSOCKET_KEY, SEC_WEBSOCKET_VERSION, UPGRADE,
+        },
     },
     response::Response,
 };
@@ -21,7 +23,9 @@ use hyper_util::rt::TokioIo;
 use lantern_net::Grant;
 use std::{io, time::Duration};
 use tokio::{
-    io::{AsyncBufReadExt as _, AsyncReadExt as _, AsyncWriteExt as _, BufReader, ReadHalf, WriteHalf},
+    io::{
+        AsyncBufReadExt as _, AsyncReadExt as _, AsyncWriteExt as _, BufReader, ReadHalf, WriteHalf,
+    },
     sync::mpsc,
     time::timeout,
 };
@@ -70,11 +74,26 @@ pub struct Close {
 
 impl Close {
     /// The client closed it, or has gone.
-    pub const NORMAL: Self = Self { code: 1000, reason: "" };
-    const MALFORMED: Self = Self { code: 1002, reason: "the frame is malformed" };
-    const NOT_BINARY: Self = Self { code: 1007, reason: "send binary messages" };
-    const TOO_LARGE: Self = Self { code: 1009, reason: "the message is too large" };
-    const TOO_SLOW: Self = Self { code: 1013, reason: "the message took too long to arrive" };
+    pub const NORMAL: Self = Self {
+        code: 1000,
+        reason: "",
+    };
+    const MALFORMED: Self = Self {
+        code: 1002,
+        reason: "the frame is malformed",
+    };
+    const NOT_BINARY: Self = Self {
+        code: 1007,
+        reason: "send binary messages",
+    };
+    const TOO_LARGE: Self = Self {
+        code: 1009,
+        reason: "the message is too large",
+    };
+    const TOO_SLOW: Self = Self {
+        code: 1013,
+        reason: "the message took too long to arrive",
+    };
 }
 
 impl From<io::Error> for Close {
@@ -99,15 +118,27 @@ pub fn accept<F: Future<Output = Close> + Send>(
 ) -> Result<Response, NotAWebSocket> {
     let headers = request.headers();
     let has = |name, value: &str| {
-        headers.get(name).is_some_and(|found| found.as_bytes().eq_ignore_ascii_case(value.as_bytes()))
+        headers
+            .get(name)
+            .is_some_and(|found| found.as_bytes().eq_ignore_ascii_case(value.as_bytes()))
     };
     if !has(UPGRADE, "websocket") || !has(SEC_WEBSOCKET_VERSION, "13") {
         return Err(NotAWebSocket);
     }
-    let key = derive_accept_key(headers.get(SEC_WEBSOCKET_KEY).ok_or(NotAWebSocket)?.as_bytes());
-    let upgrade = request.extensions_mut().remove::<OnUpgrade>().ok_or(NotAWebSocket)?;
-    let caller =
-        request.extensions_mut().remove::<Caller>().expect("the server gives each request its caller");
+    let key = derive_accept_key(
+        headers
+            .get(SEC_WEBSOCKET_KEY)
+            .ok_or(NotAWebSocket)?
+            .as_bytes(),
+    );
+    let upgrade = request
+        .extensions_mut()
+        .remove::<OnUpgrade>()
+        .ok_or(NotAWebSocket)?;
+    let caller = request
+        .extensions_mut()
+        .remove::<Caller>()
+        .expect("the server gives each request its caller");
     let caller = caller.on_socket();
 
     tokio::spawn(async move {
@@ -127,7 +158,10 @@ pub fn accept<F: Future<Output = Close> + Send>(
     response.headers_mut().extend([
         (CONNECTION, HeaderValue::from_static("upgrade")),
         (UPGRADE, HeaderValue::from_static("websocket")),
-        (SEC_WEBSOCKET_ACCEPT, key.parse().expect("base64 is a valid header")),
+        (
+            SEC_WEBSOCKET_ACCEPT,
+            key.parse().expect("base64 is a valid header"),
+        ),
     ]);
     Ok(response)
 }
@@ -143,11 +177,18 @@ async fn run<F: Future<Output = Close>>(
     let (queue, frames) = mpsc::unbounded_channel();
     let sender = Sender { caller, queue };
     let reader = BufReader::with_capacity(READ_BUFFER, reader);
-    let receiver = Receiver { reader, sender: sender.clone(), max_message };
+    let receiver = Receiver {
+        reader,
+        sender: sender.clone(),
+        max_message,
+    };
 
     let talk = async {
         let Close { code, reason } = session(receiver, sender.clone()).await;
-        sender.push(OpCode::Control(Control::Close), &[&code.to_be_bytes(), reason.as_bytes()].concat());
+        sender.push(
+            OpCode::Control(Control::Close),
+            &[&code.to_be_bytes(), reason.as_bytes()].concat(),
+        );
         let _ = sender.queue.send(None);
         std::future::pending().await
     };
@@ -161,11 +202,17 @@ async fn run<F: Future<Output = Close>>(
 async fn write(
     mut writer: WriteHalf<TokioIo<Upgraded>>,
     mut frames: mpsc::UnboundedReceiver<Option<Bytes>>,
-    Payer { class, identity, .. }: &Payer,
+    Payer {
+        class, identity, ..
+    }: &Payer,
 ) -> io::Result<()> {
     let mut heartbeat = class.heartbeats.admit(*identity);
     loop {
-        let pause = if heartbeat.is_evicted() { IDLE_PING_AFTER } else { PING_AFTER };
+        let pause = if heartbeat.is_evicted() {
+            IDLE_PING_AFTER
+        } else {
+            PING_AFTER
+        };
         let frame = match timeout(pause, frames.recv()).await {
             Err(_) => Bytes::from_static(PING),
             Ok(Some(Some(frame))) if heartbeat.is_evicted() => {
@@ -198,8 +245,13 @@ impl Sender {
 
     fn push(&self, opcode: OpCode, payload: &[u8]) {
         let mut frame = Vec::with_capacity(MAX_HEADER + payload.len());
-        let header = FrameHeader { opcode, ..FrameHeader::default() };
-        header.format(payload.len() as u64, &mut frame).expect("writing to a vector cannot fail");
+        let header = FrameHeader {
+            opcode,
+            ..FrameHeader::default()
+        };
+        header
+            .format(payload.len() as u64, &mut frame)
+            .expect("writing to a vector cannot fail");
         frame.extend_from_slice(payload);
 
         if let Some(frame) = self.caller.hold(frame.into()) {
@@ -232,12 +284,25 @@ impl Receiver {
         }
 
         // A message in several fragments does not say how long it will be.
-        let length = if first.is_final { first.length } else { self.max_message };
+        let length = if first.is_final {
+            first.length
+        } else {
+            self.max_message
+        };
         let caller = &self.sender.caller;
-        let grant = caller.allowance().budget.take(caller.payer.identity, MESSAGE_COPIES * length).await;
+        let grant = caller
+            .allowance()
+            .budget
+            .take(caller.payer.identity, MESSAGE_COPIES * length)
+            .await;
 
-        let bytes = read_in_time(&grant, length, self.read_message(first)).await.ok_or(Close::TOO_SLOW)??;
-        Ok(Message { bytes, _grant: grant })
+        let bytes = read_in_time(&grant, length, self.read_message(first))
+            .await
+            .ok_or(Close::TOO_SLOW)??;
+        Ok(Message {
+            bytes,
+            _grant: grant,
+        })
     }
 
     async fn read_message(&mut self, mut fragment: Fragment) -> Result<Vec<u8>, Close> {
@@ -246,7 +311,8 @@ impl Receiver {
             if bytes.len() + fragment.length > self.max_message {
                 return Err(Close::TOO_LARGE);
             }
-            self.read_payload(fragment.length, fragment.mask, &mut bytes).await?;
+            self.read_payload(fragment.length, fragment.mask, &mut bytes)
+                .await?;
             if fragment.is_final {
                 return Ok(bytes);
             }
@@ -263,8 +329,9 @@ impl Receiver {
         loop {
             // A client may be silent between frames for as long as it likes.
             self.reader.fill_buf().await?;
-            if let Some(fragment) =
-                timeout(HEADER_WITHIN, self.begin_frame()).await.or(Err(Close::TOO_SLOW))??
+            if let Some(fragment) = timeout(HEADER_WITHIN, self.begin_frame())
+                .await
+                .or(Err(Close::TOO_SLOW))??
             {
                 return Ok(fragment);
             }
@@ -274,17 +341,27 @@ impl Receiver {
     /// Reads the header of a frame with data, or all of a control frame.
     async fn begin_frame(&mut self) -> Result<Option<Fragment>, Close> {
         let (header, length) = self.read_header().await?;
-        let mask =
-            header.mask.filter(|_| !(header.rsv1 || header.rsv2 || header.rsv3)).ok_or(Close::MALFORMED)?;
-        let length =
-            usize::try_from(length).ok().filter(|length| *length <= self.max_message.max(MAX_CONTROL));
+        let mask = header
+            .mask
+            .filter(|_| !(header.rsv1 || header.rsv2 || header.rsv3))
+            .ok_or(Close::MALFORMED)?;
+        let length = usize::try_from(length)
+            .ok()
+            .filter(|length| *length <= self.max_message.max(MAX_CONTROL));
         let length = length.ok_or(Close::TOO_LARGE)?;
 
         let control = match header.opcode {
             OpCode::Data(kind) => {
-                return Ok(Some(Fragment { kind, length, mask, is_final: header.is_final }));
+                return Ok(Some(Fragment {
+                    kind,
+                    length,
+                    mask,
+                    is_final: header.is_final,
+                }));
             }
-            OpCode::Control(_) if length > MAX_CONTROL || !header.is_final => return Err(Close::MALFORMED),
+            OpCode::Control(_) if length > MAX_CONTROL || !header.is_final => {
+                return Err(Close::MALFORMED);
+            }
             OpCode::Control(control) => control,
         };
         let mut payload = Vec::new();
@@ -312,7 +389,12 @@ impl Receiver {
     }
 
     /// Appends a frame's payload to `bytes`.
-    async fn read_payload(&mut self, length: usize, mask: [u8; 4], bytes: &mut Vec<u8>) -> Result<(), Close> {
+    async fn read_payload(
+        &mut self,
+        length: usize,
+        mask: [u8; 4],
+        bytes: &mut Vec<u8>,
+    ) -> Result<(), Close> {
         let start = bytes.len();
         bytes.reserve(length);
         let mut payload = (&mut self.reader).take(length as u64);
@@ -326,7 +408,9 @@ impl Receiver {
         for word in words {
             *word = (u32::from_ne_bytes(*word) ^ u32::from_ne_bytes(mask)).to_ne_bytes();
         }
-        rest.iter_mut().zip(mask).for_each(|(byte, mask)| *byte ^= mask);
+        rest.iter_mut()
+            .zip(mask)
+            .for_each(|(byte, mask)| *byte ^= mask);
         Ok(())
     }
 }

@@ -24,7 +24,10 @@ pub(crate) struct Yielding {
 
 impl Yielding {
     pub fn new(socket: TcpStream) -> Self {
-        Self { socket, read_this_turn: 0 }
+        Self {
+            socket,
+            read_this_turn: 0,
+        }
     }
 }
 

@@ -35,8 +35,12 @@ const PATIENCE: Duration = Duration::from_secs(20);
 const MAX_MESSAGE: usize = 100_000;
 
 /// One address has room for two of the longest bodies.
-const LIMITS: Limits =
-    Limits { connections: 64, bytes: 2 << 20, head_bytes: 8 << 10, body_bytes: |_| MAX_MESSAGE };
+const LIMITS: Limits = Limits {
+    connections: 64,
+    bytes: 2 << 20,
+    head_bytes: 8 << 10,
+    body_bytes: |_| MAX_MESSAGE,
+};
 
 /// How many messages `/count` has had. Only one test uses it.
 static COUNTED: AtomicUsize = AtomicUsize::new(0);
@@ -67,14 +71,21 @@ async fn start(access: Access) -> SocketAddr {
     let router = Router::new()
         .route("/echo", post(async |body: Bytes| body).get(echo))
         .route("/count", get(count))
-        .route("/who", get(async |Extension(caller): Extension<Caller>| caller.client().to_string()))
+        .route(
+            "/who",
+            get(async |Extension(caller): Extension<Caller>| caller.client().to_string()),
+        )
         .route("/wait", post(async || std::future::pending::<()>().await))
         .route("/large", get(async || vec![0; 16 << 20]))
         .route("/endless", get(endless));
 
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap();
-    tokio::spawn(Server::new(listener, LIMITS).with_access(access).serve(router, std::future::pending()));
+    tokio::spawn(
+        Server::new(listener, LIMITS)
+            .with_access(access)
+            .serve(router, std::future::pending()),
+    );
     address
 }
 
@@ -87,7 +98,9 @@ async fn send(address: SocketAddr, request: &str) -> TcpStream {
 /// All that the server says until it hangs up.
 async fn rest(mut socket: TcpStream) -> Vec<u8> {
     let mut said = Vec::new();
-    let _ = timeout(PATIENCE, socket.read_to_end(&mut said)).await.expect("the server hangs up");
+    let _ = timeout(PATIENCE, socket.read_to_end(&mut said))
+        .await
+        .expect("the server hangs up");
     said
 }
 
@@ -115,7 +128,11 @@ async fn unfinished_bodies_make_room_for_a_whole_one() {
     let mut stalled = Vec::new();
     for _ in 0..16 {
         stalled.push(
-            send(address, "POST /echo HTTP/1.1\r\nHost: x\r\nContent-Length: 100000\r\n\r\nhalf").await,
+            send(
+                address,
+                "POST /echo HTTP/1.1\r\nHost: x\r\nContent-Length: 100000\r\n\r\nhalf",
+            )
+            .await,
         );
     }
 
@@ -138,25 +155,45 @@ async fn a_new_stream_evicts_the_idlest() {
     let address = start(Access::default()).await;
     let mut streams = Vec::new();
     for _ in 0..=LIMITS.connections / 2 {
-        let mut response = reqwest::get(format!("http://{address}/endless")).await.unwrap();
+        let mut response = reqwest::get(format!("http://{address}/endless"))
+            .await
+            .unwrap();
         assert_eq!(response.chunk().await.unwrap().unwrap(), "hello");
         streams.push(response);
     }
-    timeout(PATIENCE, streams[0].chunk()).await.unwrap().expect_err("a clean end would pass for the whole");
+    timeout(PATIENCE, streams[0].chunk())
+        .await
+        .unwrap()
+        .expect_err("a clean end would pass for the whole");
 }
 
 #[tokio::test]
 async fn a_token_has_room_that_strangers_at_its_address_cannot_take() {
-    let token = |text: &str| Token { hash: Digest::of(&[text.as_bytes()]), weight: 1 };
-    let address = start(Access { tokens: vec![token("first"), token("second")], ..Access::default() }).await;
+    let token = |text: &str| Token {
+        hash: Digest::of(&[text.as_bytes()]),
+        weight: 1,
+    };
+    let address = start(Access {
+        tokens: vec![token("first"), token("second")],
+        ..Access::default()
+    })
+    .await;
     let who = async |token| {
-        reqwest::Client::new().get(format!("http://{address}/who")).bearer_auth(token).send().await.unwrap()
+        reqwest::Client::new()
+            .get(format!("http://{address}/who"))
+            .bearer_auth(token)
+            .send()
+            .await
+            .unwrap()
     };
     assert_eq!(who("second").await.text().await.unwrap(), "1");
     assert_eq!(who("third").await.status(), 401);
 
-    let mut known =
-        send(address, "GET /who HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer first\r\n\r\n").await;
+    let mut known = send(
+        address,
+        "GET /who HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer first\r\n\r\n",
+    )
+    .await;
     assert!(known.read(&mut [0; 1_024]).await.unwrap() > 0);
 
     // Strangers take every connection. Requests that wait for the server, and cannot be evicted, take every byte.
@@ -164,25 +201,39 @@ async fn a_token_has_room_that_strangers_at_its_address_cannot_take() {
     for _ in 0..2 * LIMITS.connections {
         held.push(send(address, "").await);
     }
-    let waiting =
-        format!("POST /wait HTTP/1.1\r\nHost: x\r\nContent-Length: 100000\r\n\r\n{}", " ".repeat(100_000));
+    let waiting = format!(
+        "POST /wait HTTP/1.1\r\nHost: x\r\nContent-Length: 100000\r\n\r\n{}",
+        " ".repeat(100_000)
+    );
     for _ in 0..2 {
         held.push(send(address, &waiting).await);
     }
     echoes(echo(address).bearer_auth("first")).await;
 
-    known.write_all(b"GET /who HTTP/1.1\r\nHost: x\r\nConnection: close\r\n\r\n").await.unwrap();
+    known
+        .write_all(b"GET /who HTTP/1.1\r\nHost: x\r\nConnection: close\r\n\r\n")
+        .await
+        .unwrap();
     assert!(rest(known).await.starts_with(b"HTTP/1.1 200"));
 }
 
 #[tokio::test]
 async fn a_socket_takes_whole_and_fragmented_messages_beside_half_sent_ones() {
     let address = start(Access::default()).await;
-    let connect = async || connect_async(format!("ws://{address}/echo")).await.unwrap().0;
+    let connect = async || {
+        connect_async(format!("ws://{address}/echo"))
+            .await
+            .unwrap()
+            .0
+    };
     let mut stalled = Vec::new();
     for _ in 0..4 {
         let mut socket = connect().await;
-        socket.get_mut().write_all(b"\x82\xfe\xff\xff\0\0\0\0half").await.unwrap();
+        socket
+            .get_mut()
+            .write_all(b"\x82\xfe\xff\xff\0\0\0\0half")
+            .await
+            .unwrap();
         stalled.push(socket);
     }
 
@@ -209,10 +260,14 @@ async fn a_socket_takes_whole_and_fragmented_messages_beside_half_sent_ones() {
 
     // This end answers no ping, since a pong would add to its half-sent frame.
     let mut evicted = Vec::new();
-    let _ = timeout(PATIENCE, stalled[0].get_mut().read_to_end(&mut evicted)).await.unwrap();
+    let _ = timeout(PATIENCE, stalled[0].get_mut().read_to_end(&mut evicted))
+        .await
+        .unwrap();
 }
 
-async fn next_but_pings(socket: &mut WebSocketStream<MaybeTlsStream<TcpStream>>) -> Option<Message> {
+async fn next_but_pings(
+    socket: &mut WebSocketStream<MaybeTlsStream<TcpStream>>,
+) -> Option<Message> {
     loop {
         match timeout(PATIENCE, socket.next()).await.unwrap()?.ok()? {
             Message::Ping(_) => {}
@@ -224,9 +279,19 @@ async fn next_but_pings(socket: &mut WebSocketStream<MaybeTlsStream<TcpStream>>)
 #[tokio::test]
 async fn a_silent_socket_is_pinged() {
     let address = start(Access::default()).await;
-    let mut socket = connect_async(format!("ws://{address}/echo")).await.unwrap().0;
+    let mut socket = connect_async(format!("ws://{address}/echo"))
+        .await
+        .unwrap()
+        .0;
     for _ in 0..3 {
-        assert!(timeout(PATIENCE / 2, socket.next()).await.unwrap().unwrap().unwrap().is_ping());
+        assert!(
+            timeout(PATIENCE / 2, socket.next())
+                .await
+                .unwrap()
+                .unwrap()
+                .unwrap()
+                .is_ping()
+        );
     }
 }
 
@@ -237,14 +302,26 @@ async fn connections_that_overflow_the_line_for_room_are_hung_up_on() {
     let mut held = Vec::new();
     for _ in 0..3 {
         let (client, connection) =
-            h2::client::handshake(TcpStream::connect(address).await.unwrap()).await.unwrap();
+            h2::client::handshake(TcpStream::connect(address).await.unwrap())
+                .await
+                .unwrap();
         connections.spawn(connection);
         for _ in 0..1_000 {
-            let request = Request::post(format!("http://{address}/wait")).body(()).unwrap();
-            held.push(client.clone().ready().await.and_then(|mut client| client.send_request(request, true)));
+            let request = Request::post(format!("http://{address}/wait"))
+                .body(())
+                .unwrap();
+            held.push(
+                client
+                    .clone()
+                    .ready()
+                    .await
+                    .and_then(|mut client| client.send_request(request, true)),
+            );
         }
     }
-    let _ = timeout(PATIENCE, connections.join_next()).await.expect("one is closed");
+    let _ = timeout(PATIENCE, connections.join_next())
+        .await
+        .expect("one is closed");
 }
 
 /// The server shares this test's one thread, so what it does between two turns of another task can be counted.
@@ -253,7 +330,10 @@ async fn a_flood_of_empty_frames_does_not_keep_other_tasks_from_the_thread() {
     const FRAMES: usize = 50_000;
     const EMPTY_MESSAGE: &[u8] = b"\x82\x80\0\0\0\0";
     let address = start(Access::default()).await;
-    let mut socket = connect_async(format!("ws://{address}/count")).await.unwrap().0;
+    let mut socket = connect_async(format!("ws://{address}/count"))
+        .await
+        .unwrap()
+        .0;
 
     let other_task = tokio::spawn(async {
         let mut longest_wait = 0;
@@ -264,10 +344,17 @@ async fn a_flood_of_empty_frames_does_not_keep_other_tasks_from_the_thread() {
         }
         longest_wait
     });
-    socket.get_mut().write_all(&EMPTY_MESSAGE.repeat(FRAMES)).await.unwrap();
+    socket
+        .get_mut()
+        .write_all(&EMPTY_MESSAGE.repeat(FRAMES))
+        .await
+        .unwrap();
 
     let longest_wait = timeout(PATIENCE, other_task).await.unwrap().unwrap();
-    assert!(longest_wait < 2_000, "another task waited for {longest_wait} frames");
+    assert!(
+        longest_wait < 2_000,
+        "another task waited for {longest_wait} frames"
+    );
 }
 
 #[tokio::test]
@@ -280,7 +367,10 @@ async fn requests_that_wait_for_the_server_from_a_few_addresses_make_room_for_a_
         socket.bind(([127, 0, 0, host], 0).into()).unwrap();
         let mut socket = socket.connect(address).await.unwrap();
         let head = format!("POST /wait HTTP/1.1\r\nHost: x\r\nContent-Length: {length}\r\n\r\n");
-        socket.write_all((head + &" ".repeat(length)).as_bytes()).await.unwrap();
+        socket
+            .write_all((head + &" ".repeat(length)).as_bytes())
+            .await
+            .unwrap();
         held.push(socket);
     }
 

@@ -110,12 +110,18 @@ pub struct Examiner {
 
 /// Runs the clients, prints how each check fared, and writes the shard's summary.
 pub async fn run(args: Args) -> Result<ExitCode> {
-    ensure!(args.shard < args.shards, "--shard counts from zero, and must be below --shards");
+    ensure!(
+        args.shard < args.shards,
+        "--shard counts from zero, and must be below --shards"
+    );
     let files = Files::open(&args.dir)?;
     let examiner = Examiner {
         folder: files.client_folder(args.shard as u16)?,
         spec: files.spec,
-        shard: Shard { index: args.shard, count: args.shards },
+        shard: Shard {
+            index: args.shard,
+            count: args.shards,
+        },
         clock: Clock::starting_at_second(args.start_at)?,
         span: args.seconds * SECOND,
     };
@@ -139,18 +145,39 @@ impl Examiner {
         let exam = Arc::new(Exam::new(self)?);
         exam.clock.reach(0).await;
         let payers = join_all((0..PAYERS).map(|index| payer::pay(&exam, index)));
-        let voters = exam.spec.with(Conduct::Honest).into_iter().map(|id| voter::press(&exam, id));
+        let voters = exam
+            .spec
+            .with(Conduct::Honest)
+            .into_iter()
+            .map(|id| voter::press(&exam, id));
         let subscribers = join_all((0..SUBSCRIBERS).map(|payer| subscriber::follow(&exam, payer)));
-        join5(payers, join_all(voters), pocket::fill(&exam), subscribers, forger::forge(&exam, &folder))
-            .await;
+        join5(
+            payers,
+            join_all(voters),
+            pocket::fill(&exam),
+            subscribers,
+            forger::forge(&exam, &folder),
+        )
+        .await;
         pocket::empty(&exam).await;
 
-        let Exam { spec, shard, clock, span, checker, checks, .. } =
-            Arc::into_inner(exam).expect("every client has ended");
+        let Exam {
+            spec,
+            shard,
+            clock,
+            span,
+            checker,
+            checks,
+            ..
+        } = Arc::into_inner(exam).expect("every client has ended");
         let checks = checks.into_inner()?;
         let fared = serde_json::to_value(&checks)?;
         let told = |(name, check): (&str, Check)| {
-            check.examples.into_iter().map(|it| format!("{name}: {it}")).collect::<Vec<_>>()
+            check
+                .examples
+                .into_iter()
+                .map(|it| format!("{name}: {it}"))
+                .collect::<Vec<_>>()
         };
         let summary = LoadSummary {
             comparison: spec.fingerprint(),
@@ -168,19 +195,42 @@ impl Examiner {
 }
 
 impl Exam {
-    fn new(Examiner { spec, folder, shard, clock, span }: Examiner) -> Result<Self> {
+    fn new(
+        Examiner {
+            spec,
+            folder,
+            shard,
+            clock,
+            span,
+        }: Examiner,
+    ) -> Result<Self> {
         let needed = (PAYERS + span / SECOND * pocket::PER_SECOND) * shard.count;
-        ensure!(spec.funds.wallets >= needed, "so long a run needs {needed} wallets");
+        ensure!(
+            spec.funds.wallets >= needed,
+            "so long a run needs {needed} wallets"
+        );
         // The other shards' reads of their merchants are bounded only if this one vouches for them too.
-        let idle = Mix { rate: 0, seconds: 0, crash_rate: 0.0, hot_sender_rate: 0, cheats: 0 };
+        let idle = Mix {
+            rate: 0,
+            seconds: 0,
+            crash_rate: 0.0,
+            hot_sender_rate: 0,
+            cheats: 0,
+        };
         let merchants = idle.rows(spec.funds, shard, spec.seed)?.merchants;
-        let watched = merchants.into_iter().map(|wallet| wallets::key(wallet).address().0).collect();
+        let watched = merchants
+            .into_iter()
+            .map(|wallet| wallets::key(wallet).address().0)
+            .collect();
         let setup = Setup {
             genesis: encode(folder.network.genesis()),
             liars: spec.with(Conduct::Lying),
             patience: PATIENCE,
             comparison: spec.fingerprint(),
-            shard: Some(lantern_checker::Shard { watched, clock_error: SECOND / 10 }),
+            shard: Some(lantern_checker::Shard {
+                watched,
+                clock_error: SECOND / 10,
+            }),
             ..Setup::default()
         };
         let client = |gateways| Client::new(folder.network.clone(), gateways);
@@ -188,8 +238,17 @@ impl Exam {
             clock,
             span,
             client: client(&folder.peers.gateways)?,
-            singles: folder.peers.gateways.chunks(1).map(client).collect::<Result<_, _>>()?,
-            lines: folder.network.validators().map(|id| Line::open(&folder, id)).collect(),
+            singles: folder
+                .peers
+                .gateways
+                .chunks(1)
+                .map(client)
+                .collect::<Result<_, _>>()?,
+            lines: folder
+                .network
+                .validators()
+                .map(|id| Line::open(&folder, id))
+                .collect(),
             checker: Mutex::new(Checker::new(setup)?),
             checks: Mutex::default(),
             confirmed: Mutex::default(),
@@ -215,7 +274,9 @@ impl Exam {
         check.tried += 1;
         check.failed += u64::from(!held);
         if !held && check.failed <= EXAMPLES {
-            check.examples.push(format!("at {} ms, {}", self.clock.now() / 1_000, how()));
+            check
+                .examples
+                .push(format!("at {} ms, {}", self.clock.now() / 1_000, how()));
             eprintln!("{name}: {}", check.examples[check.examples.len() - 1]);
         }
     }
@@ -230,16 +291,28 @@ impl Exam {
     fn sign(&self, index: u64, sequence: u64, to: u64, amount: u64, act: Act) -> SignedTransfer {
         let key = wallets::key(index * self.shard.count + self.shard.index);
         let recipient = wallets::key(PRIVATE + to).address();
-        let amount = amount + if sequence == 0 { self.spec.funds.reserve() } else { 0 };
-        let transfer =
-            Transfer { sender: key.address(), sequence, recipient, amount, reference: Reference::default() };
+        let amount = amount
+            + if sequence == 0 {
+                self.spec.funds.reserve()
+            } else {
+                0
+            };
+        let transfer = Transfer {
+            sender: key.address(),
+            sequence,
+            recipient,
+            amount,
+            reference: Reference::default(),
+        };
         self.record(&Event::Sent(transfer.to_bytes(), act));
         transfer.sign(self.client.network(), &key)
     }
 
     async fn read(&self, account: Address) -> Option<Balance> {
         let read = self.client.read(account).await;
-        self.check("P8 a read is answered within 30 s", read.is_ok(), || format!("{read:?}"));
+        self.check("P8 a read is answered within 30 s", read.is_ok(), || {
+            format!("{read:?}")
+        });
         read.ok()
     }
 
@@ -249,7 +322,11 @@ impl Exam {
 
     async fn vote(&self, validator: ValidatorId, batch: &SignedBatch) -> Option<Vote> {
         let reply = self.ask(validator, Request::Vote(batch.clone())).await?;
-        if let Reply::Vote { vote, .. } = reply { Some(vote) } else { None }
+        if let Reply::Vote { vote, .. } = reply {
+            Some(vote)
+        } else {
+            None
+        }
     }
 }
 

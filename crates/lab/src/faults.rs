@@ -126,7 +126,9 @@ pub struct Options {
 
 fn count_at(text: &str) -> Result<(usize, u64), String> {
     let parse = |(count, at): (&str, &str)| Some((count.parse().ok()?, at.parse().ok()?));
-    text.split_once('@').and_then(parse).ok_or("expected K@T".into())
+    text.split_once('@')
+        .and_then(parse)
+        .ok_or("expected K@T".into())
 }
 
 fn count_at_for(text: &str) -> Result<(usize, u64, u64), String> {
@@ -134,45 +136,76 @@ fn count_at_for(text: &str) -> Result<(usize, u64, u64), String> {
         let (count, at) = count_at(start).ok()?;
         Some((count, at, seconds.parse().ok()?))
     };
-    text.split_once('+').and_then(parse).ok_or("expected K@T+S".into())
+    text.split_once('+')
+        .and_then(parse)
+        .ok_or("expected K@T+S".into())
 }
 
 impl Options {
     /// The faults of a load that lasts `span`. No two overlap on one node.
     pub fn plan(&self, spec: &Spec, span: Micros) -> Result<Vec<Episode>> {
-        let mut honest: Vec<_> = spec.with(Conduct::Honest).into_iter().map(Node::Validator).collect();
+        let mut honest: Vec<_> = spec
+            .with(Conduct::Honest)
+            .into_iter()
+            .map(Node::Validator)
+            .collect();
         let mut plan = Vec::new();
         let mut add = |node, fault, from: u64, until: Option<Micros>| {
             let from = from.saturating_mul(SECOND);
-            ensure!(from < span || fault == Fault::Outage, "a fault is due after the load has ended");
+            ensure!(
+                from < span || fault == Fault::Outage,
+                "a fault is due after the load has ended"
+            );
             plan.push(Episode::new(node, fault, from, until.unwrap_or(from)));
             Ok(())
         };
-        let mut victim =
-            || honest.pop().ok_or(anyhow::anyhow!("there are too few honest validators for these faults"));
+        let mut victim = || {
+            honest.pop().ok_or(anyhow::anyhow!(
+                "there are too few honest validators for these faults"
+            ))
+        };
         let end = Some(span + AFTER_LOAD);
         if let Some(seconds) = self.outage {
-            add(victim()?, Fault::Outage, 10, Some(seconds.saturating_add(10).saturating_mul(SECOND)))?;
+            add(
+                victim()?,
+                Fault::Outage,
+                10,
+                Some(seconds.saturating_add(10).saturating_mul(SECOND)),
+            )?;
         }
         if let Some(at) = self.wipe_at {
-            ensure!(spec.unhelpful() < spec.faults(), "a validator cannot recover while f others are faulty");
+            ensure!(
+                spec.unhelpful() < spec.faults(),
+                "a validator cannot recover while f others are faulty"
+            );
             add(victim()?, Fault::Wipe, at, None)?;
         }
         if let Some(at) = self.restart_at {
             add(victim()?, Fault::Kill, at, None)?;
         }
         if let Some(at) = self.stall_at {
-            add(victim()?, Fault::Pause, at, Some(at.saturating_add(2).saturating_mul(SECOND)))?;
+            add(
+                victim()?,
+                Fault::Pause,
+                at,
+                Some(at.saturating_add(2).saturating_mul(SECOND)),
+            )?;
         }
         if let Some(at) = self.kill_gateway_at {
             add(Node::Gateway(0), Fault::Kill, at, end)?;
         }
         if let Some((count, at)) = self.kill_validators {
-            ensure!(count <= honest.len(), "there are too few honest validators to kill {count}");
+            ensure!(
+                count <= honest.len(),
+                "there are too few honest validators to kill {count}"
+            );
             spread(&honest, count).try_for_each(|node| add(node, Fault::Kill, at, end))?;
         }
         if let Some((count, at, seconds)) = self.freeze {
-            ensure!(count <= honest.len(), "there are too few honest validators to freeze {count}");
+            ensure!(
+                count <= honest.len(),
+                "there are too few honest validators to freeze {count}"
+            );
             let until = Some(at.saturating_add(seconds).saturating_mul(SECOND));
             spread(&honest, count).try_for_each(|node| add(node, Fault::Pause, at, until))?;
         }
@@ -183,7 +216,12 @@ impl Options {
             plan.extend(nodes.into_iter().zip(1..).map(restart));
         }
         if let Some(seed) = self.chaos {
-            plan.extend(chaos::plan(seed, &honest, &spec.gateways().collect::<Vec<_>>(), span));
+            plan.extend(chaos::plan(
+                seed,
+                &honest,
+                &spec.gateways().collect::<Vec<_>>(),
+                span,
+            ));
         }
         Ok(plan)
     }
@@ -197,7 +235,13 @@ pub fn spread<T: Copy>(nodes: &[T], count: usize) -> impl Iterator<Item = T> {
 impl Episode {
     /// `fault` strikes `node` between two times.
     pub fn new(node: Node, fault: Fault, from: Micros, until: Micros) -> Self {
-        Self { node, fault, from, until, busy_loops: 1 }
+        Self {
+            node,
+            fault,
+            from,
+            until,
+            busy_loops: 1,
+        }
     }
 }
 

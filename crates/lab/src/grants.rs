@@ -22,7 +22,9 @@ const PEAK: Micros = 4 * SECOND;
 const BUSY_WALLETS: u64 = 1024;
 
 /// The stakes and reserves in a genesis.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Debug, Default, PartialEq, Serialize, Deserialize, BorshSerialize, BorshDeserialize,
+)]
 pub struct Grants {
     /// Each busy sender's stake.
     stakes: BTreeMap<Wallet, u64>,
@@ -67,12 +69,19 @@ impl Grants {
 
     /// Gives a reserve to each wallet that `rows` would open with less than one, or have spend its own. A trace
     /// then ends as it would with no reserve, whichever reserve its author had in mind.
-    pub fn cover_reserves(&mut self, funds: Funds, rows: impl Iterator<Item = Result<Row>>) -> Result<()> {
+    pub fn cover_reserves(
+        &mut self,
+        funds: Funds,
+        rows: impl Iterator<Item = Result<Row>>,
+    ) -> Result<()> {
         let mut balances: HashMap<Wallet, u64, ahash::RandomState> = HashMap::default();
         for row in rows {
             let row = row?;
             let held = balances.entry(row.from).or_insert(funds.of(row.from));
-            let Some(left) = held.checked_sub(row.amount).filter(|_| row.act != Act::Overdraw) else {
+            let Some(left) = held
+                .checked_sub(row.amount)
+                .filter(|_| row.act != Act::Overdraw)
+            else {
                 continue;
             };
             *held = left;
@@ -119,7 +128,12 @@ impl Grants {
 
     /// What `wallet` starts with, in all.
     pub fn opening_balance(&self, funds: Funds, wallet: Wallet) -> u64 {
-        funds.of(wallet) + if self.reserves.contains(&wallet) { funds.reserve() } else { 0 }
+        funds.of(wallet)
+            + if self.reserves.contains(&wallet) {
+                funds.reserve()
+            } else {
+                0
+            }
     }
 
     /// How many accounts the genesis has beyond the funded wallets.
@@ -130,14 +144,27 @@ impl Grants {
     /// What is added to which account.
     pub fn credits(&self, funds: Funds) -> BTreeMap<Address, u64> {
         let address = |wallet: Wallet| wallets::key(wallet).address();
-        let stakes = self.stakes.iter().map(|(&wallet, &stake)| (address(wallet).stake_address(), stake));
-        stakes.chain(self.reserves.iter().map(|&wallet| (address(wallet), funds.reserve()))).collect()
+        let stakes = self
+            .stakes
+            .iter()
+            .map(|(&wallet, &stake)| (address(wallet).stake_address(), stake));
+        stakes
+            .chain(
+                self.reserves
+                    .iter()
+                    .map(|&wallet| (address(wallet), funds.reserve())),
+            )
+            .collect()
     }
 
     /// Raises the stake of `wallet` until it buys `depth`, or as much as can be bought.
     fn stake(&mut self, funds: Funds, wallet: Wallet, depth: usize) {
         if depth > BASE_DEPTH.into() && depth <= MAX_DEPTH.into() && funds.reserve() > 0 {
-            let price = Parameters { reserve: funds.reserve(), ..Parameters::default() }.stake_for(depth);
+            let price = Parameters {
+                reserve: funds.reserve(),
+                ..Parameters::default()
+            }
+            .stake_for(depth);
             let stake = self.stakes.entry(wallet).or_default();
             *stake = price.max(*stake);
         }
@@ -148,18 +175,34 @@ impl Grants {
 mod tests {
     use super::*;
 
-    const FUNDS: Funds = Funds { wallets: 10, balance: 1_000, reserve: Some(10) };
+    const FUNDS: Funds = Funds {
+        wallets: 10,
+        balance: 1_000,
+        reserve: Some(10),
+    };
 
     fn row(at_us: Micros, from: Wallet, to: Wallet, amount: u64) -> Result<Row> {
-        Ok(Row { at_us, from, to, amount, act: Act::Pay })
+        Ok(Row {
+            at_us,
+            from,
+            to,
+            amount,
+            act: Act::Pay,
+        })
     }
 
     #[test]
     fn only_a_sender_whose_peak_needs_it_is_staked() {
         let burst = |from, count| (0..count).map(move |_| row(0, from, 9, 1));
         let steady = (0..100).map(|second| row(second * SECOND, 4, 9, 1));
-        let rows = burst(1, 16).chain(burst(2, 17)).chain(burst(3, 5_000)).chain(steady);
-        assert_eq!(Grants::for_peaks(FUNDS, rows).unwrap().stakes, [(2, 10), (3, 2_550)].into());
+        let rows = burst(1, 16)
+            .chain(burst(2, 17))
+            .chain(burst(3, 5_000))
+            .chain(steady);
+        assert_eq!(
+            Grants::for_peaks(FUNDS, rows).unwrap().stakes,
+            [(2, 10), (3, 2_550)].into()
+        );
     }
 
     #[test]

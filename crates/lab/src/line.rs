@@ -39,7 +39,9 @@ impl Drop for Waiting<'_> {
 
 /// Locks `mutex`. A panic ends the lab, so no lock is ever found poisoned.
 pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().expect("no thread panics while it holds a lock")
+    mutex
+        .lock()
+        .expect("no thread panics while it holds a lock")
 }
 
 impl Line {
@@ -49,29 +51,32 @@ impl Line {
     }
 
     /// The same, under the key `identity` if there is one.
-    pub fn open_as(folder: &NetworkFolder, validator: ValidatorId, identity: Option<&SecretKey>) -> Self {
+    pub fn open_as(
+        folder: &NetworkFolder,
+        validator: ValidatorId,
+        identity: Option<&SecretKey>,
+    ) -> Self {
         let asks = Arc::<Mutex<Asks>>::default();
         let shared = asks.clone();
-        let link =
-            Link::spawn(
-                folder.dialer(validator, identity),
-                LinkLimits::default(),
-                move |event| match event {
-                    LinkEvent::Up => lock(&shared).up = true,
-                    LinkEvent::Down(_) => {
-                        let mut asks = lock(&shared);
-                        asks.up = false;
-                        asks.waiting.clear();
+        let link = Link::spawn(
+            folder.dialer(validator, identity),
+            LinkLimits::default(),
+            move |event| match event {
+                LinkEvent::Up => lock(&shared).up = true,
+                LinkEvent::Down(_) => {
+                    let mut asks = lock(&shared);
+                    asks.up = false;
+                    asks.waiting.clear();
+                }
+                LinkEvent::Received(received) => {
+                    if let Ok(Answer { id, reply }) = decode(&received.bytes)
+                        && let Some(asker) = lock(&shared).waiting.remove(&id)
+                    {
+                        _ = asker.send(reply);
                     }
-                    LinkEvent::Received(received) => {
-                        if let Ok(Answer { id, reply }) = decode(&received.bytes)
-                            && let Some(asker) = lock(&shared).waiting.remove(&id)
-                        {
-                            _ = asker.send(reply);
-                        }
-                    }
-                },
-            );
+                }
+            },
+        );
         Self { link, asks }
     }
 
@@ -83,7 +88,10 @@ impl Line {
     /// Sends `request`, and ignores any reply.
     pub fn tell(&self, request: Request) {
         // Asks are numbered from zero up, so none has this id.
-        self.link.send(Frame::new(&Ask { id: u64::MAX, request }));
+        self.link.send(Frame::new(&Ask {
+            id: u64::MAX,
+            request,
+        }));
     }
 
     /// The first reply to `request`, unless the validator is down or takes too long.
@@ -101,8 +109,16 @@ impl Line {
             asks.waiting.insert(id, asker);
             Waiting(self, id)
         };
-        let frame = |request| Frame::new(&Ask { id: waiting.1, request });
-        for frame in [Some(frame(request)), sequel.map(frame)].into_iter().flatten() {
+        let frame = |request| {
+            Frame::new(&Ask {
+                id: waiting.1,
+                request,
+            })
+        };
+        for frame in [Some(frame(request)), sequel.map(frame)]
+            .into_iter()
+            .flatten()
+        {
             self.link.send(frame);
         }
         timeout(PATIENCE, reply).await.ok()?.ok()
@@ -110,6 +126,10 @@ impl Line {
 
     /// The validator's word on itself.
     pub async fn status(&self) -> Option<Status> {
-        if let Reply::Status(status) = self.ask(Request::Status).await? { Some(status) } else { None }
+        if let Reply::Status(status) = self.ask(Request::Status).await? {
+            Some(status)
+        } else {
+            None
+        }
     }
 }

@@ -115,31 +115,59 @@ impl Load {
     /// Signs ahead, dials and starts the checker, so that none of that is paid for by the first second.
     pub fn arm(self, rows: Rows) -> Result<Armed> {
         let gateways = self.folder.peers.gateways.len();
-        ensure!(!self.near.is_empty() && self.near.iter().all(|&near| near < gateways), "no such gateway");
-        let lines = self.folder.network.validators().map(|id| Line::open(&self.folder, id)).collect();
+        ensure!(
+            !self.near.is_empty() && self.near.iter().all(|&near| near < gateways),
+            "no such gateway"
+        );
+        let lines = self
+            .folder
+            .network
+            .validators()
+            .map(|id| Line::open(&self.folder, id))
+            .collect();
         let (count, span) = (rows.count, rows.span);
         let rate = count * SECOND / span.max(1);
-        let checking = Checking::start(&self.setup(&rows.merchants), rate, self.options.record.as_deref())?;
+        let checking = Checking::start(
+            &self.setup(&rows.merchants),
+            rate,
+            self.options.record.as_deref(),
+        )?;
         let schedule = Schedule::start(Arc::new(self.folder.network.clone()), rows)?;
-        Ok(Armed { load: self, schedule, lines, count, span, checking })
+        Ok(Armed {
+            load: self,
+            schedule,
+            lines,
+            count,
+            span,
+            checking,
+        })
     }
 
     fn setup(&self, merchants: &[wallets::Wallet]) -> Setup {
-        let watched = merchants.iter().map(|&wallet| wallets::key(wallet).address().0).collect();
+        let watched = merchants
+            .iter()
+            .map(|&wallet| wallets::key(wallet).address().0)
+            .collect();
         Setup {
             genesis: encode(self.folder.network.genesis()),
             liars: self.spec.with(Conduct::Lying),
             patience: self.options.patience * SECOND,
             comparison: self.comparison,
-            shard: (self.shard.count > 1)
-                .then_some(lantern_checker::Shard { watched, clock_error: SECOND / 10 }),
+            shard: (self.shard.count > 1).then_some(lantern_checker::Shard {
+                watched,
+                clock_error: SECOND / 10,
+            }),
             ..Setup::default()
         }
     }
 
     fn witnesses(&self) -> Vec<ValidatorId> {
         let honest = self.spec.with(Conduct::Honest);
-        let present: Vec<_> = honest.iter().copied().filter(|id| !self.away.contains(id)).collect();
+        let present: Vec<_> = honest
+            .iter()
+            .copied()
+            .filter(|id| !self.away.contains(id))
+            .collect();
         if present.is_empty() { honest } else { present }
     }
 }
@@ -157,8 +185,18 @@ impl Armed {
     }
 
     /// Starts at the zero of `clock`. Returns where to record faults, and the rest of the run.
-    pub fn start(self, clock: Clock) -> Result<(Record, impl Future<Output = Result<Ended>> + use<>)> {
-        let Self { load, schedule, lines, count, span, checking } = self;
+    pub fn start(
+        self,
+        clock: Clock,
+    ) -> Result<(Record, impl Future<Output = Result<Ended>> + use<>)> {
+        let Self {
+            load,
+            schedule,
+            lines,
+            count,
+            span,
+            checking,
+        } = self;
         let run = Arc::new(Run {
             witnesses: load.witnesses(),
             network: Arc::new(load.folder.network),
@@ -169,14 +207,20 @@ impl Armed {
             timeline: Mutex::default(),
             lines,
             gateways: load.folder.peers.gateways,
-            http: reqwest::Client::builder().no_proxy().pool_max_idle_per_host(MAX_IDLE).build()?,
+            http: reqwest::Client::builder()
+                .no_proxy()
+                .pool_max_idle_per_host(MAX_IDLE)
+                .build()?,
             tasks: TaskTracker::new(),
         });
         let plan = driver::Plan {
             near: load.near,
             retry: load.options.retry,
             reads: load.shard.share(load.options.reads),
-            sampled: (probe::SAMPLES_PER_SECOND * span as f64 / SECOND as f64 / count.max(1) as f64).min(1.0),
+            sampled: (probe::SAMPLES_PER_SECOND * span as f64
+                / SECOND as f64
+                / count.max(1) as f64)
+                .min(1.0),
             span,
             deadline: span + load.options.patience * SECOND,
         };
@@ -208,10 +252,28 @@ impl Armed {
 impl Ended {
     /// Closes the record, and waits for the checker to read it.
     pub async fn summary(self) -> Result<LoadSummary> {
-        let Self { run, checking, timeline, span, cpu_ms, comparison, violations } = self;
+        let Self {
+            run,
+            checking,
+            timeline,
+            span,
+            cpu_ms,
+            comparison,
+            violations,
+        } = self;
         let (spec, shard, start_ms) = (run.spec.clone(), run.shard, run.clock.start_ms);
         let checked = tokio::task::spawn_blocking(|| checking.finish()).await??;
-        Ok(LoadSummary { spec, shard, start_ms, span, timeline, cpu_ms, comparison, checked, violations })
+        Ok(LoadSummary {
+            spec,
+            shard,
+            start_ms,
+            span,
+            timeline,
+            cpu_ms,
+            comparison,
+            checked,
+            violations,
+        })
     }
 }
 

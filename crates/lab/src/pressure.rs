@@ -78,7 +78,10 @@ impl Options {
             _ => 0,
         };
         let needed = count.saturating_mul(4).div_ceil(3);
-        ensure!(funds.wallets >= needed, "each payment of a surge takes a wallet: give --wallets {needed}");
+        ensure!(
+            funds.wallets >= needed,
+            "each payment of a surge takes a wallet: give --wallets {needed}"
+        );
         Ok(Pressure {
             options: self,
             spec: spec.clone(),
@@ -92,11 +95,28 @@ impl Pressure {
     /// The honest `rows`, drawn for the wallets that are left. New wallets move up, past those set aside.
     pub fn beside(&self, rows: impl FnOnce(Funds) -> Result<Rows>) -> Result<Rows> {
         let Range { start, end } = self.wallets;
-        let rows = rows(Funds { wallets: start, ..self.spec.funds })?;
-        let shift = move |wallet| if wallet < start { wallet } else { wallet + (end - start) };
-        let shifted =
-            rows.rows.map(move |row| row.map(|row| Row { from: shift(row.from), to: shift(row.to), ..row }));
-        Ok(Rows { rows: Box::new(shifted), ..rows })
+        let rows = rows(Funds {
+            wallets: start,
+            ..self.spec.funds
+        })?;
+        let shift = move |wallet| {
+            if wallet < start {
+                wallet
+            } else {
+                wallet + (end - start)
+            }
+        };
+        let shifted = rows.rows.map(move |row| {
+            row.map(|row| Row {
+                from: shift(row.from),
+                to: shift(row.to),
+                ..row
+            })
+        });
+        Ok(Rows {
+            rows: Box::new(shifted),
+            ..rows
+        })
     }
 
     /// The fault that the run must inject for the attacker's sake, in a load that lasts `span`.
@@ -107,8 +127,11 @@ impl Pressure {
     /// Signs ahead, for a load that lasts `span`.
     pub async fn arm(&mut self, folder: &NetworkFolder, span: Micros) -> Result<()> {
         if let Some(surge) = self.options.surge {
-            self.surging =
-                Some(surge.arm(Arc::new(folder.network.clone()), self.wallets.clone(), span).await?);
+            self.surging = Some(
+                surge
+                    .arm(Arc::new(folder.network.clone()), self.wallets.clone(), span)
+                    .await?,
+            );
         }
         Ok(())
     }
@@ -122,8 +145,17 @@ impl Pressure {
         record: Record,
         span: Micros,
     ) -> impl Future<Output = Result<Pressed>> {
-        let (scene, (tell, told)) =
-            (Arc::new(Scene { spec: self.spec, files, folder, clock, record, span }), oneshot::channel());
+        let (scene, (tell, told)) = (
+            Arc::new(Scene {
+                spec: self.spec,
+                files,
+                folder,
+                clock,
+                record,
+                span,
+            }),
+            oneshot::channel(),
+        );
         let press = async move {
             Ok(match (self.options.abuse, self.surging) {
                 (Some(abuse), _) => Pressed::Flood(abuse.flood(scene, self.wallets).await?),
@@ -133,8 +165,15 @@ impl Pressure {
         };
         // Not on the honest load's threads, or its latencies would include waiting for these tasks.
         std::thread::spawn(move || {
-            let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build();
-            _ = tell.send(runtime.context("starting threads").and_then(|runtime| runtime.block_on(press)));
+            let runtime = tokio::runtime::Builder::new_multi_thread()
+                .worker_threads(4)
+                .enable_all()
+                .build();
+            _ = tell.send(
+                runtime
+                    .context("starting threads")
+                    .and_then(|runtime| runtime.block_on(press)),
+            );
         });
         async { told.await? }
     }

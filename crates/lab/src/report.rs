@@ -107,21 +107,33 @@ struct Merged {
 
 impl Report {
     /// Merges `loads` and `states`, and has the checker judge them from the `opening` state.
-    pub fn new(loads: Vec<LoadSummary>, states: Vec<StateSummary>, opening: &Opening) -> Result<Self> {
+    pub fn new(
+        loads: Vec<LoadSummary>,
+        states: Vec<StateSummary>,
+        opening: &Opening,
+    ) -> Result<Self> {
         let mut run = Merged::of_loads(&loads)?;
         ensure!(
             states.iter().all(|state| state.spec == run.spec.id()),
             "the summaries are of different networks"
         );
-        let (comparison, mut violations, mut ledgers) = (loads[0].comparison, Vec::new(), Vec::new());
+        let (comparison, mut violations, mut ledgers) =
+            (loads[0].comparison, Vec::new(), Vec::new());
         for state in states {
             ledgers.extend(state.ledgers);
             violations.extend(run.read(state.notes));
         }
         let unseen = |id: &ValidatorId| ledgers.iter().all(|(seen, _)| seen != id);
-        let unseen: Vec<_> = run.spec.with(Conduct::Honest).into_iter().filter(unseen).collect();
+        let unseen: Vec<_> = run
+            .spec
+            .with(Conduct::Honest)
+            .into_iter()
+            .filter(unseen)
+            .collect();
         if !unseen.is_empty() {
-            violations.push(format!("the final states of honest validators {unseen:?} are missing"));
+            violations.push(format!(
+                "the final states of honest validators {unseen:?} are missing"
+            ));
         }
 
         violations.extend(loads.iter().flat_map(|load| load.violations.clone()));
@@ -130,14 +142,24 @@ impl Report {
         checked.for_each(|other| all.merge(other));
         let verdict = all.judge(&opening_ledger(opening, comparison)?, ledgers);
         violations.extend(verdict.violations());
-        Ok(Self { figures: run.figures(Some(verdict), violations), run })
+        Ok(Self {
+            figures: run.figures(Some(verdict), violations),
+            run,
+        })
     }
 
     /// The report of a run that made its own checks, and found `violations`.
-    pub fn without_checker(measured: Measured, notes: Vec<Note>, mut violations: Vec<String>) -> Self {
+    pub fn without_checker(
+        measured: Measured,
+        notes: Vec<Note>,
+        mut violations: Vec<String>,
+    ) -> Self {
         let mut run = Merged::new(measured);
         violations.extend(run.read(notes));
-        Self { figures: run.figures(None, violations), run }
+        Self {
+            figures: run.figures(None, violations),
+            run,
+        }
     }
 
     /// Holds the run to `limits`. If the set-up's `capacity` is known, some of them may be shares of it.
@@ -163,21 +185,34 @@ impl Report {
 
     /// The mean of the receipts in each second, `from` then until the load ended.
     pub fn receipts_per_second(&self, from: Micros) -> Option<f64> {
-        let seconds =
-            self.run.timeline.seconds.get((from / SECOND) as usize..(self.run.span / SECOND) as usize)?;
+        let seconds = self
+            .run
+            .timeline
+            .seconds
+            .get((from / SECOND) as usize..(self.run.span / SECOND) as usize)?;
         let receipts: u64 = seconds.iter().map(|second| second.receipts).sum();
         (!seconds.is_empty()).then(|| receipts as f64 / seconds.len() as f64)
     }
 
     /// Adds the keys of the object `more` to the figures.
     pub fn with(mut self, more: Value) -> Self {
-        self.figures.more.extend(more.as_object().cloned().unwrap_or_default());
+        self.figures
+            .more
+            .extend(more.as_object().cloned().unwrap_or_default());
         self
     }
 }
 
 impl Merged {
-    fn new(Measured { spec, start_ms, span, timeline, load_cpu_ms }: Measured) -> Self {
+    fn new(
+        Measured {
+            spec,
+            start_ms,
+            span,
+            timeline,
+            load_cpu_ms,
+        }: Measured,
+    ) -> Self {
         Self {
             spec,
             start_ms,
@@ -208,11 +243,17 @@ impl Merged {
     fn of_loads(loads: &[LoadSummary]) -> Result<Self> {
         let first = loads.first().context("there is no summary of a load")?;
         let key = |load: &LoadSummary| (load.spec.id(), load.start_ms, load.span, load.shard.count);
-        ensure!(loads.iter().all(|load| key(load) == key(first)), "the loads are of different runs");
+        ensure!(
+            loads.iter().all(|load| key(load) == key(first)),
+            "the loads are of different runs"
+        );
         let mut shards: Vec<_> = loads.iter().map(|load| load.shard.index).collect();
         shards.sort_unstable();
         let count = first.shard.count;
-        ensure!(shards.iter().copied().eq(0..count), "each of {count} shards is needed once, not {shards:?}");
+        ensure!(
+            shards.iter().copied().eq(0..count),
+            "each of {count} shards is needed once, not {shards:?}"
+        );
         Ok(Self::new(Measured {
             spec: first.spec.clone(),
             start_ms: first.start_ms,
@@ -227,13 +268,19 @@ impl Merged {
         let (start, end) = (self.start_ms, self.start_ms + self.span.div_ceil(1_000));
         let (honest, gateways) = (self.honest(), self.histories.of(self.spec.gateways()));
         let settled = |it: &&history::History| Some(it.settled(end)? - it.settled(start)?);
-        let cpu_us =
-            |it: &&history::History| Some(1e3 * it.cpu_ms(start, end) / settled(it).filter(|&n| n > 0.0)?);
+        let cpu_us = |it: &&history::History| {
+            Some(1e3 * it.cpu_ms(start, end) / settled(it).filter(|&n| n > 0.0)?)
+        };
         let rules_cpu_us = |history: &&history::History| {
-            Some(1e3 * history.rules_cpu_ms(start, end) / settled(history).filter(|&count| count > 0.0)?)
+            Some(
+                1e3 * history.rules_cpu_ms(start, end)
+                    / settled(history).filter(|&count| count > 0.0)?,
+            )
         };
         let offered_per_s = total.confirm.due as f64 / seconds.max(1e-3);
-        let drain = self.healed().and_then(|healed| drain::drain(&self.timeline, healed, offered_per_s));
+        let drain = self
+            .healed()
+            .and_then(|healed| drain::drain(&self.timeline, healed, offered_per_s));
         let per_transfer = |cpu_ms: f64| round(1e3 * cpu_ms / total.confirm.due.max(1) as f64);
         let backlog = self.backlog();
         Figures {
@@ -258,7 +305,12 @@ impl Merged {
             validators: self.spec.validators,
             wallets: self.spec.funds.wallets,
             reserve: self.spec.funds.reserve(),
-            staked: self.spec.grants.staked().try_into().expect("the supply fits in 64 bits"),
+            staked: self
+                .spec
+                .grants
+                .staked()
+                .try_into()
+                .expect("the supply fits in 64 bits"),
             seconds,
             offered_per_s: round(offered_per_s),
             crashed: total.unstick.due,
@@ -287,32 +339,60 @@ impl Merged {
 
     /// The second, to the nearest, in which the last fault was undone that ended during the load.
     fn healed(&self) -> Option<usize> {
-        let ends =
-            self.marks.iter().filter(|mark| mark.undone).map(|mark| mark.at_ms.saturating_sub(self.start_ms));
+        let ends = self
+            .marks
+            .iter()
+            .filter(|mark| mark.undone)
+            .map(|mark| mark.at_ms.saturating_sub(self.start_ms));
         let last_ms = ends.filter(|&at_ms| at_ms <= self.span / 1_000).max()?;
         Some(((last_ms + 500) / 1_000) as usize)
     }
 
     /// What the gateways and honest finishers batched, for each transfer that had settled in the end.
     fn batched_per_confirmed(&self) -> Option<f64> {
-        let gateways: Option<u64> = self.spec.gateways().map(|gateway| self.batched.get(&gateway)).sum();
-        let honest = self.spec.with(Conduct::Honest).into_iter().map(Node::Validator);
-        let finishers: u64 = honest.filter_map(|validator| self.batched.get(&validator)).sum();
-        let certified = median(self.honest().iter().filter_map(|history| history.settled(Millis::MAX)))?;
+        let gateways: Option<u64> = self
+            .spec
+            .gateways()
+            .map(|gateway| self.batched.get(&gateway))
+            .sum();
+        let honest = self
+            .spec
+            .with(Conduct::Honest)
+            .into_iter()
+            .map(Node::Validator);
+        let finishers: u64 = honest
+            .filter_map(|validator| self.batched.get(&validator))
+            .sum();
+        let certified = median(
+            self.honest()
+                .iter()
+                .filter_map(|history| history.settled(Millis::MAX)),
+        )?;
         let ratio = (gateways? + finishers) as f64 / certified;
         ratio.is_finite().then(|| (ratio * 1e3).round() / 1e3)
     }
 
     fn honest(&self) -> Vec<&history::History> {
-        self.histories.of(self.spec.with(Conduct::Honest).into_iter().map(Node::Validator))
+        self.histories.of(self
+            .spec
+            .with(Conduct::Honest)
+            .into_iter()
+            .map(Node::Validator))
     }
 
     /// How many transfers the median honest validator had settled by the end of each second.
     fn settled(&self) -> Vec<u64> {
         let honest = self.honest();
-        let by =
-            |second: u64| median(honest.iter().filter_map(|it| it.settled(self.start_ms + second * 1_000)));
-        (1..=self.timeline.seconds.len() as u64).map(|second| by(second).unwrap_or_default() as u64).collect()
+        let by = |second: u64| {
+            median(
+                honest
+                    .iter()
+                    .filter_map(|it| it.settled(self.start_ms + second * 1_000)),
+            )
+        };
+        (1..=self.timeline.seconds.len() as u64)
+            .map(|second| by(second).unwrap_or_default() as u64)
+            .collect()
     }
 
     /// How many payments and crashed transfers were due but not settled at the end of each second.
@@ -321,21 +401,31 @@ impl Merged {
             *due += second.confirm.due + second.unstick.due;
             Some(*due)
         });
-        due.zip(self.settled()).map(|(due, settled)| due.saturating_sub(settled)).collect()
+        due.zip(self.settled())
+            .map(|(due, settled)| due.saturating_sub(settled))
+            .collect()
     }
 
     /// The longest time from the end of such a `fault` until its validator was within a second of the others.
     fn current_after(&self, fault: Fault) -> Option<f64> {
         let honest = self.honest();
-        let others = |at_ms: Millis| median(honest.iter().filter_map(|it| it.settled(at_ms - 1_000)));
-        let ends = self.marks.iter().filter(|mark| mark.undone && mark.fault == fault);
+        let others =
+            |at_ms: Millis| median(honest.iter().filter_map(|it| it.settled(at_ms - 1_000)));
+        let ends = self
+            .marks
+            .iter()
+            .filter(|mark| mark.undone && mark.fault == fault);
         let times = ends.map(|end| {
             let history = self.histories.of([end.node]).pop()?;
             let mut since = history.counts().filter(|&(at_ms, _)| at_ms >= end.at_ms);
-            let (at_ms, _) = since.find(|&(at_ms, settled)| Some(settled as f64) >= others(at_ms))?;
+            let (at_ms, _) =
+                since.find(|&(at_ms, settled)| Some(settled as f64) >= others(at_ms))?;
             Some((at_ms - end.at_ms) as f64 / 1e3)
         });
-        times.collect::<Option<Vec<_>>>()?.into_iter().reduce(f64::max)
+        times
+            .collect::<Option<Vec<_>>>()?
+            .into_iter()
+            .reduce(f64::max)
     }
 }
 
@@ -343,7 +433,9 @@ impl Merged {
 fn growth(series: &[u64]) -> Option<f64> {
     let quarter = series.len() / 4;
     let level = |from: usize| median(&series[from..from + quarter]).map(|&level| level as f64);
-    Some(round((level(3 * quarter)? - level(quarter)?) / (2 * quarter) as f64))
+    Some(round(
+        (level(3 * quarter)? - level(quarter)?) / (2 * quarter) as f64,
+    ))
 }
 
 /// Rounds to two places.

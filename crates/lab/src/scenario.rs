@@ -101,14 +101,23 @@ impl Scenario {
     pub fn read(path: &Path, changes: &Changes) -> Result<Self> {
         let read = || -> Result<Self> {
             let mut file: Table = fs::read_to_string(path)?.parse()?;
-            changes.set.iter().try_for_each(|change| set(&mut file, change))?;
+            changes
+                .set
+                .iter()
+                .try_for_each(|change| set(&mut file, change))?;
             let mut scenario: Self = file.try_into()?;
 
             scenario.wide_area.iter().try_for_each(WideArea::check)?;
             ensure!(scenario.clients.loads > 0, "there must be a load");
             if let Some(percent) = changes.pace {
-                scenario.faults.iter_mut().for_each(|entry| entry.scale(percent as f64 / 100.0));
-                let seconds = scenario.load.number("seconds").context("--pace needs load.seconds")?;
+                scenario
+                    .faults
+                    .iter_mut()
+                    .for_each(|entry| entry.scale(percent as f64 / 100.0));
+                let seconds = scenario
+                    .load
+                    .number("seconds")
+                    .context("--pace needs load.seconds")?;
                 scenario.load.set("seconds", seconds * percent as i64 / 100);
             }
             Ok(scenario)
@@ -121,7 +130,11 @@ impl Scenario {
         let mut load = self.load.clone();
         load.set("rate", overload.rate);
         load.set("seconds", overload.seconds);
-        Self { load, faults: Vec::new(), ..self.clone() }
+        Self {
+            load,
+            faults: Vec::new(),
+            ..self.clone()
+        }
     }
 
     /// Whether it has any faults.
@@ -133,8 +146,14 @@ impl Scenario {
     pub fn plan(&self, spec: &Spec, span: Micros) -> Result<Vec<Episode>> {
         let gateways = spec.gateways().count();
         let is_beside_gateways = usize::from(self.clients.loads) <= gateways
-            && self.clients.examiner.is_none_or(|beside| usize::from(beside) < gateways);
-        ensure!(is_beside_gateways, "each load, and the examiner, runs beside a gateway");
+            && self
+                .clients
+                .examiner
+                .is_none_or(|beside| usize::from(beside) < gateways);
+        ensure!(
+            is_beside_gateways,
+            "each load, and the examiner, runs beside a gateway"
+        );
         timetable::plan(&self.faults, spec, span)
     }
 
@@ -142,8 +161,12 @@ impl Scenario {
     pub fn configure(&self, files: &Files) -> Result<()> {
         for node in files.nodes() {
             let Node::Validator(id) = node else { continue };
-            let applies =
-                |settings: &&Settings| settings.validators.as_ref().is_none_or(|ids| ids.contains(&id));
+            let applies = |settings: &&Settings| {
+                settings
+                    .validators
+                    .as_ref()
+                    .is_none_or(|ids| ids.contains(&id))
+            };
             for settings in self.settings.iter().filter(applies) {
                 files.reconfigure(node, settings.set.clone())?;
             }
@@ -173,13 +196,21 @@ impl Options {
                 number => Some(format!("{option}={number}")),
             }
         };
-        self.0.iter().filter(|(key, _)| wanted(key)).filter_map(word).collect()
+        self.0
+            .iter()
+            .filter(|(key, _)| wanted(key))
+            .filter_map(word)
+            .collect()
     }
 }
 
 impl Default for Clients {
     fn default() -> Self {
-        Self { loads: 1, examiner: None, away: Vec::new() }
+        Self {
+            loads: 1,
+            examiner: None,
+            away: Vec::new(),
+        }
     }
 }
 
@@ -191,23 +222,33 @@ impl Clients {
 
     /// The validators that are taken away for a long time, and then need a while to catch up.
     pub fn away(&self, plan: &[Episode]) -> Vec<ValidatorId> {
-        let in_outage = plan.iter().filter_map(|episode| match (episode.fault, episode.node) {
-            (Fault::Outage, Node::Validator(id)) => Some(id),
-            _ => None,
-        });
+        let in_outage = plan
+            .iter()
+            .filter_map(|episode| match (episode.fault, episode.node) {
+                (Fault::Outage, Node::Validator(id)) => Some(id),
+                _ => None,
+            });
         in_outage.chain(self.away.iter().copied()).collect()
     }
 }
 
 /// Makes one `KEY=VALUE` change. A value that is not TOML is a string, so that it needs no quotes.
 fn set(file: &mut Table, change: &str) -> Result<()> {
-    let Some((key, text)) = change.split_once('=') else { bail!("expected KEY=VALUE, not {change}") };
+    let Some((key, text)) = change.split_once('=') else {
+        bail!("expected KEY=VALUE, not {change}")
+    };
     let value = text.parse().unwrap_or_else(|_| Value::from(text));
     let (table, key) = match key.split_once('.') {
         None => (file, key),
         Some((name, key)) => {
-            let table = file.entry(name).or_insert(Table::new().into()).as_table_mut();
-            (table.with_context(|| format!("{name} is not a table"))?, key)
+            let table = file
+                .entry(name)
+                .or_insert(Table::new().into())
+                .as_table_mut();
+            (
+                table.with_context(|| format!("{name} is not a table"))?,
+                key,
+            )
         }
     };
     table.insert(key.to_owned(), value);

@@ -50,11 +50,24 @@ pub struct Stage {
 impl Stage {
     /// Sets the stage, and starts the audit of all that will be certified on it.
     pub fn new(spec: Spec, folder: NetworkFolder) -> Result<(Self, Audit)> {
-        let keys = (0..spec.validators).map(|id| spec.key(Node::Validator(id)).key()).collect();
+        let keys = (0..spec.validators)
+            .map(|id| spec.key(Node::Validator(id)).key())
+            .collect();
         let (audit, auditor) = Audit::start(spec.fingerprint())?;
         let (feed, cuts) = (Mutex::new(Feed::new(auditor)), Mutex::default());
         let (killed_ms, violations) = Default::default();
-        Ok((Self { spec, folder, keys, feed, cuts, killed_ms, violations }, audit))
+        Ok((
+            Self {
+                spec,
+                folder,
+                keys,
+                feed,
+                cuts,
+                killed_ms,
+                violations,
+            },
+            audit,
+        ))
     }
 
     /// How many transfers have been certified.

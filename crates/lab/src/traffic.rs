@@ -70,7 +70,9 @@ impl Shard {
 
     /// The gateways, of `count`, that its wallets use first. They are dealt out to the shards in turn.
     pub fn gateways(&self, count: usize) -> Vec<usize> {
-        (self.index as usize % count..count).step_by(self.count as usize).collect()
+        (self.index as usize % count..count)
+            .step_by(self.count as usize)
+            .collect()
     }
 
     /// How many of the numbers below `total` it owns: its share of a rate, or of the wallets.
@@ -134,18 +136,38 @@ impl Traffic {
             grants.cover_reserves(funds, rows(Shard::WHOLE)?.rows)?;
             return Ok(grants);
         }
-        let of_shard = |index| Grants::for_peaks(funds, rows(Shard { index, count: shards })?.rows);
-        (0..shards).into_par_iter().map(of_shard).try_reduce(Grants::default, |some, more| Ok(some.and(more)))
+        let of_shard = |index| {
+            Grants::for_peaks(
+                funds,
+                rows(Shard {
+                    index,
+                    count: shards,
+                })?
+                .rows,
+            )
+        };
+        (0..shards)
+            .into_par_iter()
+            .map(of_shard)
+            .try_reduce(Grants::default, |some, more| Ok(some.and(more)))
     }
 
     /// The rows of `shard`. In a `hostile` run some senders cheat, unless told otherwise.
     pub fn rows(&self, funds: Funds, shard: Shard, seed: u64, hostile: bool) -> Result<Rows> {
         let (Some(rate), Some(seconds)) = (self.rate, self.seconds) else {
-            let Some(path) = &self.trace else { bail!("give --rate and --seconds, or --trace") };
+            let Some(path) = &self.trace else {
+                bail!("give --rate and --seconds, or --trace")
+            };
             return trace::read(path, shard);
         };
         let cheats = self.cheats.unwrap_or(if hostile { 10 } else { 0 });
-        Mix { rate, seconds, crash_rate: self.crash_rate, hot_sender_rate: self.hot_sender_rate, cheats }
-            .rows(funds, shard, seed)
+        Mix {
+            rate,
+            seconds,
+            crash_rate: self.crash_rate,
+            hot_sender_rate: self.hot_sender_rate,
+            cheats,
+        }
+        .rows(funds, shard, seed)
     }
 }

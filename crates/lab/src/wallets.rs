@@ -6,7 +6,8 @@
 use anyhow::{Context, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lantern_protocol::{
-    Account, Address, ChunkWriter, Digest, Manifest, Parameters, SecretKey, State, decode, decode_chunk,
+    Account, Address, ChunkWriter, Digest, Manifest, Parameters, SecretKey, State, decode,
+    decode_chunk,
 };
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -28,7 +29,9 @@ pub fn key(wallet: Wallet) -> SecretKey {
 }
 
 /// Who holds what in the genesis.
-#[derive(Clone, Copy, Debug, clap::Args, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Copy, Debug, clap::Args, Serialize, Deserialize, BorshSerialize, BorshDeserialize,
+)]
 pub struct Funds {
     /// How many wallets start with money.
     #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]
@@ -53,7 +56,11 @@ pub struct Opening {
 impl Funds {
     /// What `wallet` starts with.
     pub fn of(&self, wallet: Wallet) -> u64 {
-        if wallet < self.wallets { self.balance } else { 0 }
+        if wallet < self.wallets {
+            self.balance
+        } else {
+            0
+        }
     }
 
     /// The reserve of the genesis.
@@ -77,12 +84,15 @@ impl Funds {
     pub fn opening(&self, cache: &Path) -> Result<Opening> {
         let folder = cache.join(format!("{}-wallets-of-{}", self.wallets, self.balance));
         let (blobs, index) = (folder.join("state"), folder.join("state.json"));
-        if let Some(state) = fs::read(&index).ok().and_then(|bytes| serde_json::from_slice(&bytes).ok()) {
+        if let Some(state) = fs::read(&index)
+            .ok()
+            .and_then(|bytes| serde_json::from_slice(&bytes).ok())
+        {
             return Ok(Opening { state, blobs });
         }
         fs::create_dir_all(&blobs).with_context(|| format!("creating {}", blobs.display()))?;
-        let state =
-            write_state(&blobs, std::iter::once(Ok(self.accounts()))).context("writing the opening state")?;
+        let state = write_state(&blobs, std::iter::once(Ok(self.accounts())))
+            .context("writing the opening state")?;
         // Written last, so that an interrupted derivation is never taken for a whole one.
         fs::write(index, serde_json::to_vec(&state)?)?;
         Ok(Opening { state, blobs })
@@ -90,9 +100,15 @@ impl Funds {
 
     fn accounts(&self) -> impl Iterator<Item = Account> {
         let numbers = (0..self.wallets as usize).into_par_iter();
-        let mut addresses: Vec<Address> = numbers.map(|wallet| key(wallet as Wallet).address()).collect();
+        let mut addresses: Vec<Address> = numbers
+            .map(|wallet| key(wallet as Wallet).address())
+            .collect();
         addresses.par_sort_unstable();
-        addresses.into_iter().map(|address| Account { address, balance: self.balance, ..Account::default() })
+        addresses.into_iter().map(|address| Account {
+            address,
+            balance: self.balance,
+            ..Account::default()
+        })
     }
 }
 
@@ -108,15 +124,23 @@ impl Opening {
         let credit_chunk = |(index, name): (usize, &Digest)| -> Result<Vec<Account>> {
             let mut accounts = decode_chunk(&read(name)?)?;
             // A chunk takes the credits up to its last address, and the last chunk takes the rest.
-            let end = accounts.last().map(|last| last.address).filter(|_| index + 1 < chunks.len());
+            let end = accounts
+                .last()
+                .map(|last| last.address)
+                .filter(|_| index + 1 < chunks.len());
             for (address, amount) in
                 credits.extract_if(.., |address, _| end.is_none_or(|end| *address <= end))
             {
                 match accounts.binary_search_by_key(&address, |account| account.address) {
                     Ok(found) => accounts[found].balance += amount,
-                    Err(place) => {
-                        accounts.insert(place, Account { address, balance: amount, ..Account::default() })
-                    }
+                    Err(place) => accounts.insert(
+                        place,
+                        Account {
+                            address,
+                            balance: amount,
+                            ..Account::default()
+                        },
+                    ),
                 }
             }
             Ok(accounts)
@@ -124,7 +148,10 @@ impl Opening {
 
         fs::create_dir_all(blobs)?;
         let state = write_state(blobs, chunks.iter().enumerate().map(credit_chunk))?;
-        Ok(Self { state, blobs: blobs.to_owned() })
+        Ok(Self {
+            state,
+            blobs: blobs.to_owned(),
+        })
     }
 }
 
@@ -141,7 +168,9 @@ fn write_state(
     };
     let mut writer = ChunkWriter::new(Parameters::default().chunk_accounts);
     for part in parts {
-        part?.into_iter().for_each(|account| writer.push(&account, &mut put));
+        part?
+            .into_iter()
+            .for_each(|account| writer.push(&account, &mut put));
     }
     let state = writer.finish(&mut put);
     Ok(written.map(|()| state)?)

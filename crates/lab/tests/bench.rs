@@ -37,21 +37,36 @@ fn evidence(result: &Value, promise: &str) -> u64 {
 #[test]
 fn a_plain_run_confirms_everything_and_leaves_no_store() {
     let (_alone, folder) = (alone(), tempdir().unwrap());
-    let result = succeed(folder.path(), &format!("{SMALL} --rate 300 --seconds 3 --reads 20"));
+    let result = succeed(
+        folder.path(),
+        &format!("{SMALL} --rate 300 --seconds 3 --reads 20"),
+    );
     assert_clean(&result, 900);
     for key in ["confirm_ms", "settle_ms", "read_ms", "load_lag_ms"] {
         assert!(result[key]["max"].is_number(), "{key}: {result}");
     }
-    for key in
-        ["settled_per_s", "rules_cpu_us", "worst_10s_p99_ms", "validator_rss_mib", "validator_disk_mib"]
-    {
+    for key in [
+        "settled_per_s",
+        "rules_cpu_us",
+        "worst_10s_p99_ms",
+        "validator_rss_mib",
+        "validator_disk_mib",
+    ] {
         assert!(result[key].is_number(), "{key}: {result}");
     }
-    assert!(result["batched_per_confirmed"].as_f64() >= Some(1.0), "{result}");
-    let mut left: Vec<_> =
-        fs::read_dir(folder.path().join("out")).unwrap().map(|it| it.unwrap().file_name()).collect();
+    assert!(
+        result["batched_per_confirmed"].as_f64() >= Some(1.0),
+        "{result}"
+    );
+    let mut left: Vec<_> = fs::read_dir(folder.path().join("out"))
+        .unwrap()
+        .map(|it| it.unwrap().file_name())
+        .collect();
     left.sort();
-    assert_eq!(left, ["histograms.json", "logs", "result.json", "timeline.json"]);
+    assert_eq!(
+        left,
+        ["histograms.json", "logs", "result.json", "timeline.json"]
+    );
 }
 
 #[test]
@@ -59,8 +74,10 @@ fn all_five_acts_end_as_they_must_with_and_without_a_liar() {
     let (_alone, folder) = (alone(), tempdir().unwrap());
     fs::write(folder.path().join("acts.csv"), ACTS).unwrap();
     for faulty in ["0:dark", "1:lying"] {
-        let result =
-            succeed(folder.path(), &format!("{SMALL} --trace acts.csv --faulty {faulty} --retry impatient"));
+        let result = succeed(
+            folder.path(),
+            &format!("{SMALL} --trace acts.csv --faulty {faulty} --retry impatient"),
+        );
         assert_clean(&result, 6);
         assert_eq!(result["unstuck"], 1);
         assert_eq!(evidence(&result, "P3 Unique"), 1);
@@ -71,22 +88,49 @@ fn all_five_acts_end_as_they_must_with_and_without_a_liar() {
 #[test]
 fn a_payment_that_cannot_be_confirmed_fails_the_run() {
     let (_alone, folder) = (alone(), tempdir().unwrap());
-    fs::write(folder.path().join("unfunded.csv"), "at_us,from,to,amount,act\n0,20000,1,1,pay\n").unwrap();
-    let output = lab(folder.path(), &format!("{SMALL} --trace unfunded.csv --patience 1")).output().unwrap();
+    fs::write(
+        folder.path().join("unfunded.csv"),
+        "at_us,from,to,amount,act\n0,20000,1,1,pay\n",
+    )
+    .unwrap();
+    let output = lab(
+        folder.path(),
+        &format!("{SMALL} --trace unfunded.csv --patience 1"),
+    )
+    .output()
+    .unwrap();
     assert!(!output.status.success());
     let result: Value = serde_json::from_slice(&output.stdout).unwrap();
-    assert_eq!((&result["confirmed"], &result["confirm_ms"]["p50"]), (&0.into(), &Value::Null));
+    assert_eq!(
+        (&result["confirmed"], &result["confirm_ms"]["p50"]),
+        (&0.into(), &Value::Null)
+    );
     assert!(result["violations"][0].as_str().unwrap().starts_with("P5"));
 }
 
 #[test]
 fn with_one_liar_too_many_the_double_spend_succeeds_and_is_reported() {
     let (_alone, folder) = (alone(), tempdir().unwrap());
-    fs::write(folder.path().join("spend.csv"), "at_us,from,to,amount,act\n0,1,2,5,equivocate\n").unwrap();
-    let output = lab(folder.path(), &format!("{SMALL} --trace spend.csv --faulty 2:lying")).output().unwrap();
+    fs::write(
+        folder.path().join("spend.csv"),
+        "at_us,from,to,amount,act\n0,1,2,5,equivocate\n",
+    )
+    .unwrap();
+    let output = lab(
+        folder.path(),
+        &format!("{SMALL} --trace spend.csv --faulty 2:lying"),
+    )
+    .output()
+    .unwrap();
     assert!(!output.status.success());
     let result: Value = serde_json::from_slice(&output.stdout).unwrap();
-    assert!(result["promises"]["P3 Unique"]["violations"].as_u64().unwrap() > 0, "{result}");
+    assert!(
+        result["promises"]["P3 Unique"]["violations"]
+            .as_u64()
+            .unwrap()
+            > 0,
+        "{result}"
+    );
 }
 
 #[test]
@@ -94,7 +138,9 @@ fn every_promise_holds_in_chaos() {
     let (_alone, folder) = (alone(), tempdir().unwrap());
     let result = succeed(
         folder.path(),
-        &format!("{SMALL} --rate 300 --seconds 15 --reads 10 --chaos 1 --retry impatient --reserve 0"),
+        &format!(
+            "{SMALL} --rate 300 --seconds 15 --reads 10 --chaos 1 --retry impatient --reserve 0"
+        ),
     );
     assert_clean(&result, 4_500);
     assert!(evidence(&result, "P9 Catch-up") + evidence(&result, "P10 Amnesia") > 0);
@@ -103,13 +149,18 @@ fn every_promise_holds_in_chaos() {
 #[test]
 fn a_busy_sender_is_staked_and_ordinary_ones_are_not() {
     let (_alone, folder) = (alone(), tempdir().unwrap());
-    let payroll: String = (0..100).map(|row| format!("{row},1,{},5,pay\n", row + 2)).collect();
+    let payroll: String = (0..100)
+        .map(|row| format!("{row},1,{},5,pay\n", row + 2))
+        .collect();
     fs::write(
         folder.path().join("payroll.csv"),
         format!("at_us,from,to,amount,act\n{payroll}100,2,3,5,pay\n"),
     )
     .unwrap();
-    let result = succeed(folder.path(), &format!("{SMALL} --trace payroll.csv --reserve 10 --cache cache"));
+    let result = succeed(
+        folder.path(),
+        &format!("{SMALL} --trace payroll.csv --reserve 10 --cache cache"),
+    );
     assert_clean(&result, 101);
     // Depth starts at 16, and each reserve buys 16 more.
     assert_eq!(result["staked"], 60);
@@ -119,22 +170,38 @@ fn a_busy_sender_is_staked_and_ordinary_ones_are_not() {
 fn shipped_wallets_outlast_a_freeze_of_the_quorum_and_a_dead_gateway() {
     let (_alone, folder) = (alone(), tempdir().unwrap());
     let faults = "--freeze 2@1+3 --kill-gateway-at 2";
-    let result = succeed(folder.path(), &format!("{SMALL} --rate 200 --seconds 5 {faults}"));
+    let result = succeed(
+        folder.path(),
+        &format!("{SMALL} --rate 200 --seconds 5 {faults}"),
+    );
     assert_clean(&result, 1_000);
-    assert!(result["confirm_ms"]["max"].as_f64() > Some(2_000.0), "the freeze held nothing up: {result}");
+    assert!(
+        result["confirm_ms"]["max"].as_f64() > Some(2_000.0),
+        "the freeze held nothing up: {result}"
+    );
 }
 
 #[test]
 fn no_node_outlives_a_lab_that_is_killed() {
     let (_alone, folder) = (alone(), tempdir().unwrap());
     let line = format!("{SMALL} --rate 10 --seconds 600");
-    let mut lab = lab(folder.path(), &line).stderr(Stdio::piped()).spawn().unwrap();
+    let mut lab = lab(folder.path(), &line)
+        .stderr(Stdio::piped())
+        .spawn()
+        .unwrap();
     let mut progress = BufReader::new(lab.stderr.take().unwrap()).lines();
     assert!(progress.any(|line| line.unwrap().contains("confirmed")));
-    let network = folder.path().join(format!("out/scratch-{}/nodes/network", lab.id()));
+    let network = folder
+        .path()
+        .join(format!("out/scratch-{}/nodes/network", lab.id()));
     let peers = lantern_net::NetworkFolder::load(&network).unwrap().peers;
-    let listening =
-        || peers.validators.iter().filter(|endpoint| TcpStream::connect(endpoint).is_ok()).count();
+    let listening = || {
+        peers
+            .validators
+            .iter()
+            .filter(|endpoint| TcpStream::connect(endpoint).is_ok())
+            .count()
+    };
     assert_eq!(listening(), 4);
     lab.kill().and_then(|()| lab.wait()).unwrap();
     assert!((0..600).any(|_| {

@@ -22,44 +22,62 @@ impl Drop for Running {
 fn machines_that_share_nothing_make_one_checked_run() {
     let (_alone, folder) = (alone(), tempfile::tempdir().unwrap());
     let folder = folder.path();
-    let (validators, gateways, port) =
-        (HOSTS[..2].join(","), HOSTS[2..].join(","), rand::random_range(10_000..30_000));
+    let (validators, gateways, port) = (
+        HOSTS[..2].join(","),
+        HOSTS[2..].join(","),
+        rand::random_range(10_000..30_000),
+    );
     let prepare = |host| {
         let network = format!("--validators 4 --wallets 5000 --seed 1 --port {port}");
-        let hosts = format!("--validator-hosts {validators} --gateway-hosts {gateways} --host {host}");
-        succeed(folder, &format!("prepare {network} {hosts} --dir {host} --cache {host}.cache"))["network"]
+        let hosts =
+            format!("--validator-hosts {validators} --gateway-hosts {gateways} --host {host}");
+        succeed(
+            folder,
+            &format!("prepare {network} {hosts} --dir {host} --cache {host}.cache"),
+        )["network"]
             .clone()
     };
     assert!(HOSTS.map(prepare).windows(2).all(|pair| pair[0] == pair[1]));
 
     let _up = HOSTS.map(|host| Running(lab(folder, &format!("up --dir {host}")).spawn().unwrap()));
-    HOSTS.iter().for_each(|host| _ = succeed(folder, &format!("ready --dir {host}")));
+    HOSTS
+        .iter()
+        .for_each(|host| _ = succeed(folder, &format!("ready --dir {host}")));
     let start = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 5;
     let loads = [0, 1].map(|shard| {
-        let traffic =
-            format!("--rate 200 --seconds 3 --reads 20 --cheats 4 --retry impatient --start-at {start}");
+        let traffic = format!(
+            "--rate 200 --seconds 3 --reads 20 --cheats 4 --retry impatient --start-at {start}"
+        );
         let line = format!(
             "load --dir {} --shard {shard} --shards 2 {traffic} --out {shard}.load",
             HOSTS[2 + shard]
         );
         lab(folder, &line).stdout(Stdio::null()).spawn().unwrap()
     });
-    assert!(loads.into_iter().all(|mut load| load.wait().unwrap().success()));
+    assert!(
+        loads
+            .into_iter()
+            .all(|mut load| load.wait().unwrap().success())
+    );
     for (index, host) in HOSTS[..2].iter().enumerate() {
         succeed(folder, &format!("state --dir {host} --out {index}.state"));
     }
 
     let merge = "merge --cache cache --out out 0.load 1.load 0.state";
     assert_clean(&succeed(folder, &format!("{merge} 1.state")), 600);
-    assert!(!lab(folder, merge).output().unwrap().status.success(), "a missing state voids the run");
+    assert!(
+        !lab(folder, merge).output().unwrap().status.success(),
+        "a missing state voids the run"
+    );
 }
 
 #[test]
 fn the_examining_clients_find_nothing_wrong_across_a_lost_disk() {
     let (_alone, folder) = (alone(), tempfile::tempdir().unwrap());
     let (folder, host, port) = (folder.path(), HOSTS[0], rand::random_range(10_000..30_000));
-    let network =
-        format!("--validators 4 --wallets 5000 --reserve 0 --seed 1 --port {port} --dir net --cache cache");
+    let network = format!(
+        "--validators 4 --wallets 5000 --reserve 0 --seed 1 --port {port} --dir net --cache cache"
+    );
     succeed(
         folder,
         &format!("prepare {network} --validator-hosts {host} --gateway-hosts {host} --host {host}"),
@@ -67,13 +85,28 @@ fn the_examining_clients_find_nothing_wrong_across_a_lost_disk() {
 
     let start = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 5;
     let run = format!("--dir net --start-at {start} --seconds 10");
-    let _up = Running(lab(folder, &format!("up {run} --wipe-at 2")).spawn().unwrap());
-    let checks = succeed(folder, &format!("examine {run} --shard 0 --shards 1 --out load"));
+    let _up = Running(
+        lab(folder, &format!("up {run} --wipe-at 2"))
+            .spawn()
+            .unwrap(),
+    );
+    let checks = succeed(
+        folder,
+        &format!("examine {run} --shard 0 --shards 1 --out load"),
+    );
     assert!(checks["P8 a read after a receipt is exact"]["tried"].as_u64() > Some(0));
     succeed(folder, "state --dir net --out state");
-    assert_clean(&succeed(folder, "merge --cache cache --out out load state"), 0);
+    assert_clean(
+        &succeed(folder, "merge --cache cache --out out load state"),
+        0,
+    );
 
     let start = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 5;
-    let idle = format!("examine --dir net --start-at {start} --seconds 0 --shard 0 --shards 1 --out idle");
-    assert_eq!(succeed(folder, &idle)["P7 some receipt was withheld"]["failed"], 1, "it tested none");
+    let idle =
+        format!("examine --dir net --start-at {start} --seconds 0 --shard 0 --shards 1 --out idle");
+    assert_eq!(
+        succeed(folder, &idle)["P7 some receipt was withheld"]["failed"],
+        1,
+        "it tested none"
+    );
 }

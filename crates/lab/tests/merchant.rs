@@ -8,8 +8,7 @@ use tempfile::tempdir;
 #[test]
 fn no_invoice_is_lost_or_paid_twice_across_kills() {
     let (_alone, folder) = (alone(), tempdir().unwrap());
-    let line =
-        "merchant --validators 4 --wallets 1000 --rate 200 --seconds 4 --kills 3 --down-ms 300 --out out";
+    let line = "merchant --validators 4 --wallets 1000 --rate 200 --seconds 4 --kills 3 --down-ms 300 --out out";
     let result = succeed(folder.path(), line);
     assert_clean(&result, 800);
     assert_eq!(result["paid"], 800);

@@ -44,7 +44,13 @@ fn the_hoarder_leaves_locks_that_last() {
     let abuse = &bench("--abuse hoard")["abuse"];
     assert_above_zero(
         abuse,
-        &["stranded_accounts", "frozen_accounts", "spent", "locks", "oldest_account_locks"],
+        &[
+            "stranded_accounts",
+            "frozen_accounts",
+            "spent",
+            "locks",
+            "oldest_account_locks",
+        ],
     );
 }
 
@@ -58,13 +64,19 @@ fn the_funded_flood_is_confirmed() {
 #[test]
 fn senders_withhold_crash_and_equivocate_at_validators() {
     let abuse = &bench("--abuse direct")["abuse"];
-    assert_above_zero(abuse, &["withheld", "crashed", "equivocated", "never_settled"]);
+    assert_above_zero(
+        abuse,
+        &["withheld", "crashed", "equivocated", "never_settled"],
+    );
 }
 
 #[test]
 fn honest_payments_outlast_letters_and_redialling() {
     for kind in ["letters", "redial"] {
-        assert_above_zero(&bench(&format!("--abuse {kind}"))["abuse"], &["to_validators_per_s"]);
+        assert_above_zero(
+            &bench(&format!("--abuse {kind}"))["abuse"],
+            &["to_validators_per_s"],
+        );
     }
 }
 

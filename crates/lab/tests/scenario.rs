@@ -27,7 +27,13 @@ wide_area = { round_trip_ms = [[0, 40], [40, 0]], validator_sites = [0, 1], gate
 "#;
 
 fn last_line(stdout: &[u8]) -> Value {
-    serde_json::from_str(String::from_utf8_lossy(stdout).lines().last().expect("there is a result")).unwrap()
+    serde_json::from_str(
+        String::from_utf8_lossy(stdout)
+            .lines()
+            .last()
+            .expect("there is a result"),
+    )
+    .unwrap()
 }
 
 /// The commands that play `file` on `hosts`, or why there are none.
@@ -35,13 +41,20 @@ fn steps(folder: &Path, file: &str, hosts: &str) -> Result<String, String> {
     let line = format!("scenario {file} --steps --validator-hosts {hosts} --gateway-hosts {hosts}");
     let output = lab(folder, &line).output().unwrap();
     let text = |bytes| String::from_utf8(bytes).unwrap();
-    if output.status.success() { Ok(text(output.stdout)) } else { Err(text(output.stderr)) }
+    if output.status.success() {
+        Ok(text(output.stdout))
+    } else {
+        Err(text(output.stderr))
+    }
 }
 
 #[test]
 fn every_scenario_in_the_repository_is_sound() {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios");
-    let files: Vec<_> = fs::read_dir(&folder).unwrap().map(|entry| entry.unwrap().file_name()).collect();
+    let files: Vec<_> = fs::read_dir(&folder)
+        .unwrap()
+        .map(|entry| entry.unwrap().file_name())
+        .collect();
     assert!(!files.is_empty());
     for file in files {
         steps(&folder, file.to_str().unwrap(), "a,b").unwrap();
@@ -56,10 +69,18 @@ fn a_mistake_in_a_scenario_is_refused() {
         ("clients", "cleints", "cleints"),
         ("[0, 1], gateways", "[0, 4], gateways", "no validator-4"),
         ("[0, 1], gateways", "[0, 0], gateways", "overlap"),
-        ("from = 1, until = 3", "from = 6, until = 7", "after the load"),
+        (
+            "from = 1, until = 3",
+            "from = 6, until = 7",
+            "after the load",
+        ),
         ("[40, 0]", "[41, 0]", "both ends"),
     ] {
-        fs::write(folder.path().join("wrong.toml"), SMALL.replace(right, wrong)).unwrap();
+        fs::write(
+            folder.path().join("wrong.toml"),
+            SMALL.replace(right, wrong),
+        )
+        .unwrap();
         let error = steps(folder.path(), "wrong.toml", "a").unwrap_err();
         assert!(error.contains(complaint), "{error}");
     }
@@ -69,13 +90,20 @@ fn a_mistake_in_a_scenario_is_refused() {
 fn a_scenario_is_played_with_its_delays_and_faults_and_fails_on_a_missed_limit() {
     let (_alone, folder) = (alone(), tempdir().unwrap());
     fs::write(folder.path().join("small.toml"), SMALL).unwrap();
-    let changes =
-        "--set load.rate=300 --set clients.examiner=1 --set limits.offered={at_most=1} --operators 2";
-    let output = lab(folder.path(), &format!("scenario small.toml {changes} --out out")).output().unwrap();
+    let changes = "--set load.rate=300 --set clients.examiner=1 --set limits.offered={at_most=1} --operators 2";
+    let output = lab(
+        folder.path(),
+        &format!("scenario small.toml {changes} --out out"),
+    )
+    .output()
+    .unwrap();
 
     let result = last_line(&output.stdout);
     assert_clean(&result, 1_000);
-    assert_eq!(result["limits_missed"], json!(["offered is 1000, and must be at most 1"]));
+    assert_eq!(
+        result["limits_missed"],
+        json!(["offered is 1000, and must be at most 1"])
+    );
     assert!(result["examined"]["P8 a read after a receipt is exact"]["tried"].as_u64() > Some(0));
     assert!(!output.status.success());
 }
@@ -95,31 +123,61 @@ fn the_printed_steps_play_the_same_scenario_on_two_machines() {
     let folder = folder.path();
     fs::write(folder.join("small.toml"), SMALL).unwrap();
     let text = steps(folder, "small.toml", &HOSTS.join(",")).unwrap();
-    let commands: Vec<_> = text.lines().filter_map(|line| line.strip_prefix("lantern-lab ")).collect();
-    let [prepare, up, ready, loads @ .., state, merge] = &commands[..] else { panic!("{text}") };
+    let commands: Vec<_> = text
+        .lines()
+        .filter_map(|line| line.strip_prefix("lantern-lab "))
+        .collect();
+    let [prepare, up, ready, loads @ .., state, merge] = &commands[..] else {
+        panic!("{text}")
+    };
 
     // This stands for the shell. The machines share a folder here, so each needs a `--dir` of its own.
     let fill_in = |host: &str, command: &str, start: u64| {
-        let line = command.split(['#', '&']).next().unwrap().replace('\'', "").replace("--json", "");
-        line.replace("--dir=net", "--dir=$ME").replace("$ME", host).replace("$START", &start.to_string())
+        let line = command
+            .split(['#', '&'])
+            .next()
+            .unwrap()
+            .replace('\'', "")
+            .replace("--json", "");
+        line.replace("--dir=net", "--dir=$ME")
+            .replace("$ME", host)
+            .replace("$START", &start.to_string())
     };
     let on = |host: &str, command: &str, start: u64| lab(folder, &fill_in(host, command, start));
-    let everywhere =
-        |command: &str| HOSTS.iter().for_each(|host| _ = succeed(folder, &fill_in(host, command, 0)));
+    let everywhere = |command: &str| {
+        HOSTS
+            .iter()
+            .for_each(|host| _ = succeed(folder, &fill_in(host, command, 0)))
+    };
 
-    everywhere(&format!("{prepare} --port={}", rand::random_range(10_000..30_000)));
+    everywhere(&format!(
+        "{prepare} --port={}",
+        rand::random_range(10_000..30_000)
+    ));
     let start = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 12;
     let _up = HOSTS.map(|host| Running(on(host, up, start).spawn().unwrap()));
     everywhere(ready);
     let begin = |load: &&str| {
-        on(load.rsplit_once("# ").unwrap().1, load, start).stdout(Stdio::null()).spawn().unwrap()
+        on(load.rsplit_once("# ").unwrap().1, load, start)
+            .stdout(Stdio::null())
+            .spawn()
+            .unwrap()
     };
     let loads: Vec<_> = loads.iter().map(begin).collect();
-    assert!(loads.into_iter().all(|mut load| load.wait().unwrap().success()));
+    assert!(
+        loads
+            .into_iter()
+            .all(|mut load| load.wait().unwrap().success())
+    );
     everywhere(state);
 
-    let summaries = fs::read_dir(folder.join("results")).unwrap().map(|entry| entry.unwrap().path());
-    let output = on("", &merge.replace("results/*.summary", ""), 0).args(summaries).output().unwrap();
+    let summaries = fs::read_dir(folder.join("results"))
+        .unwrap()
+        .map(|entry| entry.unwrap().path());
+    let output = on("", &merge.replace("results/*.summary", ""), 0)
+        .args(summaries)
+        .output()
+        .unwrap();
     let result = last_line(&output.stdout);
     assert_clean(&result, 1_000);
     assert_eq!(result["limits_missed"], json!([]));

@@ -17,7 +17,10 @@ fn it_votes_checkpoints_and_ends_with_the_right_state_and_can_be_plotted() {
     assert!(result["checkpoints"].as_u64() > Some(0));
     assert!(result["bare_verify_us"].as_f64() > Some(0.0));
 
-    for (plot, label) in [("plot run", "seconds"), ("plot run --x offered_per_s --log-y", "offered_per_s")] {
+    for (plot, label) in [
+        ("plot run", "seconds"),
+        ("plot run --x offered_per_s --log-y", "offered_per_s"),
+    ] {
         succeed(folder.path(), &format!("{plot} --out plot.svg"));
         let svg = std::fs::read_to_string(folder.path().join("plot.svg")).unwrap();
         assert!(svg.contains(label) && svg.contains("confirm_ms.p99"));

@@ -74,7 +74,9 @@ impl Books {
         let mut totals = stored.unwrap_or_else(|| first_totals(config, network.id()));
         if (totals.id, totals.network) != (config.account, network.id()) {
             let owner = format!("account {} on network {}", totals.id, totals.network);
-            return Err(Error::Setup(format!("This database belongs to {owner}. Use another database.")));
+            return Err(Error::Setup(format!(
+                "This database belongs to {owner}. Use another database."
+            )));
         }
 
         // The overlap was measured against the old setting. The next quorum read measures it again.
@@ -108,8 +110,9 @@ impl Books {
         after: Option<(Millis, Reference)>,
     ) -> Result<Vec<R>, Error> {
         let (time, id) = after.map_or((0, String::new()), |(time, id)| (time, id.to_string()));
-        let clause =
-            format!("WHERE {condition} AND (created_at, id) > ($1, $2) ORDER BY created_at, id LIMIT {PAGE}");
+        let clause = format!(
+            "WHERE {condition} AND (created_at, id) > ($1, $2) ORDER BY created_at, id LIMIT {PAGE}"
+        );
         self.select(&clause, &[time.into(), id.into()]).await
     }
 
@@ -117,7 +120,10 @@ impl Books {
     pub async fn get<R: Record>(&self, id: &str) -> Result<R, Error> {
         // PostgreSQL would call a NUL an error of its own.
         let id = id.replace('\0', " ");
-        self.select("WHERE id = $1", &[id.into()]).await?.pop().ok_or(Error::NotFound(R::NAME))
+        self.select("WHERE id = $1", &[id.into()])
+            .await?
+            .pop()
+            .ok_or(Error::NotFound(R::NAME))
     }
 
     /// The records that have any of `ids`.
@@ -127,7 +133,10 @@ impl Books {
 
     /// The totals.
     pub async fn totals(&self) -> Result<Totals, Error> {
-        self.select("", &[]).await?.pop().ok_or(sqlx::Error::RowNotFound.into())
+        self.select("", &[])
+            .await?
+            .pop()
+            .ok_or(sqlx::Error::RowNotFound.into())
     }
 
     /// Stores how attempts to deliver `events` went, or when they are next due.
@@ -142,8 +151,19 @@ impl Books {
         let mut db = turn.begin().await?;
         // Takes the database's own lock, in case another process writes too.
         let lock = "UPDATE totals SET events = events RETURNING *".into();
-        let totals = sql::run(&mut db, lock, &[]).await?.pop().ok_or(sqlx::Error::RowNotFound)?;
-        Ok(Write { books: self, db, _turn: turn, totals, now: now(), invoices: vec![], events: vec![] })
+        let totals = sql::run(&mut db, lock, &[])
+            .await?
+            .pop()
+            .ok_or(sqlx::Error::RowNotFound)?;
+        Ok(Write {
+            books: self,
+            db,
+            _turn: turn,
+            totals,
+            now: now(),
+            invoices: vec![],
+            events: vec![],
+        })
     }
 }
 
@@ -178,7 +198,9 @@ impl Record for Stamp {
 /// Refuses books of another version, before anything is written to them.
 async fn check_version(pool: &AnyPool) -> Result<(), Error> {
     // A new database has no such table. Any other failure will happen again in the caller's next step.
-    let stamps = sql::select::<Stamp>(&mut *pool.acquire().await?, "", &[]).await.unwrap_or_default();
+    let stamps = sql::select::<Stamp>(&mut *pool.acquire().await?, "", &[])
+        .await
+        .unwrap_or_default();
     match stamps.first().map(|stamp| stamp.version.unwrap_or(1)) {
         None | Some(VERSION) => Ok(()),
         Some(found) => Err(Error::Setup(format!(
@@ -190,12 +212,18 @@ async fn check_version(pool: &AnyPool) -> Result<(), Error> {
 }
 
 async fn connect(url: &str, connections: u32) -> Result<AnyPool, sqlx::Error> {
-    let options = AnyPoolOptions::new().max_connections(connections).after_connect(|db, _| {
-        Box::pin(async move {
-            let settings = if sql::is_sqlite(db) { SQLITE_SETTINGS } else { POSTGRES_SETTINGS };
-            db.execute(settings).await.map(drop)
-        })
-    });
+    let options = AnyPoolOptions::new()
+        .max_connections(connections)
+        .after_connect(|db, _| {
+            Box::pin(async move {
+                let settings = if sql::is_sqlite(db) {
+                    SQLITE_SETTINGS
+                } else {
+                    POSTGRES_SETTINGS
+                };
+                db.execute(settings).await.map(drop)
+            })
+        });
     options.connect(url).await
 }
 
@@ -214,7 +242,11 @@ struct Write<'a> {
 impl Write<'_> {
     fn tell(&mut self, kind: Kind, data: &impl Serialize) {
         self.totals.events += 1;
-        let webhook = Webhook { kind, timestamp: timestamp(self.now), data };
+        let webhook = Webhook {
+            kind,
+            timestamp: timestamp(self.now),
+            data,
+        };
         self.events.push(Event {
             // The time keeps the index in order. Chance keeps ids new after a backup is restored.
             id: format!("evt_{:012x}{:016x}", self.now, rand::random::<u64>()),

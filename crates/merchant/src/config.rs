@@ -91,7 +91,9 @@ impl Config {
 
     pub(crate) fn check(&self) -> Result<(), Error> {
         if self.api_key.len() < 24 {
-            return Err(Error::Setup("The `api_key` could be guessed. Use 24 characters or more.".into()));
+            return Err(Error::Setup(
+                "The `api_key` could be guessed. Use 24 characters or more.".into(),
+            ));
         }
         Ok(())
     }
@@ -102,10 +104,16 @@ impl Config {
         if self.is_postgres() {
             return Ok(());
         }
-        let cannot = |error| Error::Setup(format!("Cannot make {} private: {error}.", self.database));
+        let cannot =
+            |error| Error::Setup(format!("Cannot make {} private: {error}.", self.database));
 
         // Never opened if it exists: closing any descriptor of a file drops all of this process's locks on it.
-        match File::options().write(true).create_new(true).mode(OWNER_ONLY).open(&self.database) {
+        match File::options()
+            .write(true)
+            .create_new(true)
+            .mode(OWNER_ONLY)
+            .open(&self.database)
+        {
             Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(cannot(error)),
             _ => {}
         }
@@ -127,8 +135,17 @@ impl Config {
         if self.is_postgres() {
             return self.database.clone();
         }
-        let escape = |byte: u8| if byte == b'/' { "/".into() } else { format!("%{byte:02x}") };
-        format!("sqlite:{}?mode=rwc", self.database.bytes().map(escape).collect::<String>())
+        let escape = |byte: u8| {
+            if byte == b'/' {
+                "/".into()
+            } else {
+                format!("%{byte:02x}")
+            }
+        };
+        format!(
+            "sqlite:{}?mode=rwc",
+            self.database.bytes().map(escape).collect::<String>()
+        )
     }
 
     fn is_postgres(&self) -> bool {

@@ -18,7 +18,10 @@ pub struct Desk {
 impl Desk {
     pub fn new() -> Self {
         let (sender, receiver) = mpsc::channel(MAX_WAITING);
-        Self { sender, receiver: Mutex::new(receiver) }
+        Self {
+            sender,
+            receiver: Mutex::new(receiver),
+        }
     }
 }
 
@@ -31,9 +34,20 @@ impl Merchant {
     ) -> Result<Invoice, Error> {
         terms.check()?;
         let (reply, answer) = oneshot::channel();
-        self.desk.sender.try_send((Order { terms, idempotency_key }, reply)).or(Err(Error::Overloaded))?;
+        self.desk
+            .sender
+            .try_send((
+                Order {
+                    terms,
+                    idempotency_key,
+                },
+                reply,
+            ))
+            .or(Err(Error::Overloaded))?;
         // The reply is dropped only when the write has failed.
-        answer.await.unwrap_or(Err(sqlx::Error::WorkerCrashed.into()))
+        answer
+            .await
+            .unwrap_or(Err(sqlx::Error::WorkerCrashed.into()))
     }
 }
 
@@ -43,7 +57,10 @@ pub async fn serve(merchant: Arc<Merchant>) -> Result<(), Error> {
     let mut batch = Vec::new();
     while receiver.recv_many(&mut batch, MAX_WRITE).await > 0 {
         let (orders, replies): (Vec<_>, Vec<_>) = batch.drain(..).unzip();
-        for (reply, answer) in replies.into_iter().zip(merchant.books.open_invoices(&orders).await?) {
+        for (reply, answer) in replies
+            .into_iter()
+            .zip(merchant.books.open_invoices(&orders).await?)
+        {
             // A shop that has hung up will ask again, with the same key.
             reply.send(answer).ok();
         }

@@ -57,18 +57,48 @@ impl Error {
     fn advice(&self) -> (u16, &'static str, &'static str) {
         match self {
             Self::Invalid(_) => (400, "invalid", "Correct the request, as `detail` says."),
-            Self::Unauthorized => (401, "unauthorized", "Send `Authorization: Bearer` and the `api_key`."),
+            Self::Unauthorized => (
+                401,
+                "unauthorized",
+                "Send `Authorization: Bearer` and the `api_key`.",
+            ),
             Self::NotFound(_) => (404, "not_found", "Check the id."),
-            Self::WrongMethod => (405, "wrong_method", "Use a method that the `Allow` header names."),
-            Self::NotCancellable(_) => (409, "not_cancellable", "Look the refund up, and wait for it."),
+            Self::WrongMethod => (
+                405,
+                "wrong_method",
+                "Use a method that the `Allow` header names.",
+            ),
+            Self::NotCancellable(_) => (
+                409,
+                "not_cancellable",
+                "Look the refund up, and wait for it.",
+            ),
             Self::Unfinished => (408, "unfinished", "Send the same request again."),
-            Self::KeyReused => (409, "key_reused", "Repeat the first request exactly, or use a new key."),
-            Self::NotRefundable(_) => (409, "not_refundable", "Nothing was sent. Look the payment up first."),
-            Self::BadReceipt(_) => (422, "bad_receipt", "Hand nothing over. Ask the payer for it again."),
-            Self::Overloaded => (429, "overloaded", "Send the same request again in a moment."),
-            Self::Database(_) | Self::Client(_) | Self::Setup(_) => {
-                (503, "unavailable", "Send the same request again, with the same idempotency key.")
-            }
+            Self::KeyReused => (
+                409,
+                "key_reused",
+                "Repeat the first request exactly, or use a new key.",
+            ),
+            Self::NotRefundable(_) => (
+                409,
+                "not_refundable",
+                "Nothing was sent. Look the payment up first.",
+            ),
+            Self::BadReceipt(_) => (
+                422,
+                "bad_receipt",
+                "Hand nothing over. Ask the payer for it again.",
+            ),
+            Self::Overloaded => (
+                429,
+                "overloaded",
+                "Send the same request again in a moment.",
+            ),
+            Self::Database(_) | Self::Client(_) | Self::Setup(_) => (
+                503,
+                "unavailable",
+                "Send the same request again, with the same idempotency key.",
+            ),
         }
     }
 }
@@ -89,14 +119,21 @@ impl IntoResponse for Error {
         let problem = json!({
             "code": code, "status": status, "title": title, "detail": detail, "next": next, "retry": retry
         });
-        (http, [(CONTENT_TYPE, "application/problem+json")], Json(problem)).into_response()
+        (
+            http,
+            [(CONTENT_TYPE, "application/problem+json")],
+            Json(problem),
+        )
+            .into_response()
     }
 }
 
 impl From<Refusal> for Error {
     fn from(refusal: Refusal) -> Self {
         match refusal {
-            Refusal::TooLarge(limit) => Self::Invalid(format!("The body may have at most {limit} bytes.")),
+            Refusal::TooLarge(limit) => {
+                Self::Invalid(format!("The body may have at most {limit} bytes."))
+            }
             Refusal::Unfinished => Self::Unfinished,
             Refusal::Overloaded => Self::Overloaded,
             Refusal::UnknownToken => Self::Unauthorized,

@@ -39,7 +39,9 @@ async fn write(merchant: &Merchant, mut receiver: mpsc::Receiver<Paid>) -> Resul
     let (mut events, mut cursor_due) = (Vec::new(), Instant::now());
     while receiver.recv_many(&mut events, MAX_EVENTS).await > 0 {
         if events.iter().any(|paid| paid.gap) {
-            tracing::info!("the feed has dropped old entries; reconciling will show if any were payments");
+            tracing::info!(
+                "the feed has dropped old entries; reconciling will show if any were payments"
+            );
             // Before the cursor moves past the gap, so that no crash can make us forget it.
             merchant.books.doubt().await?;
         }
@@ -59,12 +61,17 @@ pub async fn search(merchant: Arc<Merchant>) {
     let suspect = *merchant.gateway.borrow();
     for turn in 0usize.. {
         let gateway = suspect + 1 + turn;
-        let mut payments = merchant.client.payments(merchant.config.account, None).starting_at(gateway);
+        let mut payments = merchant
+            .client
+            .payments(merchant.config.account, None)
+            .starting_at(gateway);
         let replay = async {
             loop {
                 let Paid { bundles, .. } = payments.next().await;
                 if !bundles.is_empty() && merchant.books.record(&bundles, None).await? > 0 {
-                    merchant.gateway.send_if_modified(|old| std::mem::replace(old, gateway) != gateway);
+                    merchant
+                        .gateway
+                        .send_if_modified(|old| std::mem::replace(old, gateway) != gateway);
                 }
             }
         };

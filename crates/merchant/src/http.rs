@@ -25,7 +25,8 @@ use tokio::net::TcpListener;
 type Service = State<Arc<Merchant>>;
 
 /// The browser itself refuses any outside request, any inline script, and any frame around the page.
-const POLICY: &str = "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
+const POLICY: &str =
+    "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 
 /// Room for a receipt with the longest run before its transfer. It is also the most that axum would parse.
 const RECEIPT_BYTES: usize = 2 << 20;
@@ -38,11 +39,29 @@ const SHOP_WEIGHT: u32 = 4;
 
 /// The server for the routes, or for a site that includes them.
 pub fn server(listener: TcpListener, config: &Config) -> Server {
-    let body_bytes = |path: &str| if path == "/v1/receipts" { RECEIPT_BYTES } else { BODY_BYTES };
-    let shop = Token { hash: Digest::of(&[config.api_key.as_bytes()]), weight: SHOP_WEIGHT };
-    Server::new(listener, Limits { body_bytes, ..Limits::default() })
-        .with_access(Access { tokens: vec![shop], proxies: config.proxies.clone() })
-        .with_refusals(|refusal| Error::from(refusal).into_response())
+    let body_bytes = |path: &str| {
+        if path == "/v1/receipts" {
+            RECEIPT_BYTES
+        } else {
+            BODY_BYTES
+        }
+    };
+    let shop = Token {
+        hash: Digest::of(&[config.api_key.as_bytes()]),
+        weight: SHOP_WEIGHT,
+    };
+    Server::new(
+        listener,
+        Limits {
+            body_bytes,
+            ..Limits::default()
+        },
+    )
+    .with_access(Access {
+        tokens: vec![shop],
+        proxies: config.proxies.clone(),
+    })
+    .with_refusals(|refusal| Error::from(refusal).into_response())
 }
 
 pub fn router(merchant: Arc<Merchant>) -> Router {
@@ -74,12 +93,23 @@ pub fn router(merchant: Arc<Merchant>) -> Router {
         .with_state(merchant)
 }
 
-async fn authenticate(State(merchant): Service, request: Request, next: Next) -> Result<Response, Error> {
+async fn authenticate(
+    State(merchant): Service,
+    request: Request,
+    next: Next,
+) -> Result<Response, Error> {
     let header = request.headers().get(header::AUTHORIZATION);
-    let key = header.and_then(|value| value.as_bytes().strip_prefix(b"Bearer ")).unwrap_or_default();
+    let key = header
+        .and_then(|value| value.as_bytes().strip_prefix(b"Bearer "))
+        .unwrap_or_default();
     // Hashed first, so that not even the key's length shows in the time taken.
-    let [given, expected] = [key, merchant.config.api_key.as_bytes()].map(|key| Digest::of(&[key]).0);
-    if given.ct_eq(&expected).into() { Ok(next.run(request).await) } else { Err(Error::Unauthorized) }
+    let [given, expected] =
+        [key, merchant.config.api_key.as_bytes()].map(|key| Digest::of(&[key]).0);
+    if given.ct_eq(&expected).into() {
+        Ok(next.run(request).await)
+    } else {
+        Err(Error::Unauthorized)
+    }
 }
 
 async fn harden(mut response: Response) -> Response {
@@ -89,6 +119,8 @@ async fn harden(mut response: Response) -> Response {
         (header::REFERRER_POLICY, "no-referrer"),
         (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
     ];
-    response.headers_mut().extend(headers.map(|(name, value)| (name, HeaderValue::from_static(value))));
+    response
+        .headers_mut()
+        .extend(headers.map(|(name, value)| (name, HeaderValue::from_static(value))));
     response
 }

@@ -46,7 +46,10 @@ impl Terms {
         if !(1..=MAX_LIFETIME_SECONDS).contains(&self.expires_in) {
             return invalid("`expires_in` must be between one second and one year.");
         }
-        let mut texts = [&self.description].into_iter().chain(&self.order_id).chain(&self.return_url);
+        let mut texts = [&self.description]
+            .into_iter()
+            .chain(&self.order_id)
+            .chain(&self.return_url);
         if texts.any(|text| text.len() > MAX_TEXT || text.contains(char::is_control)) {
             return invalid("A text may have at most 500 bytes, and no control characters.");
         }
@@ -180,7 +183,8 @@ impl Invoice {
     /// Counts a new payment that was made at `made_at`, and says what the shop must be told.
     pub(crate) fn receive(&mut self, amount: u64, made_at: Millis, now: Millis) -> Vec<Kind> {
         let was_due = self.due();
-        let is_late = made_at > self.expires_at || self.expired_at.is_some_and(|closed| made_at > closed);
+        let is_late =
+            made_at > self.expires_at || self.expired_at.is_some_and(|closed| made_at > closed);
         self.received += u128::from(amount);
         if is_late {
             self.received_late += u128::from(amount);
@@ -239,8 +243,14 @@ mod tests {
         Invoice::new(terms, None, 0)
     }
 
-    fn pay(mut invoice: Invoice, payments: &[(u64, Millis)]) -> (Status, Option<Exception>, Vec<Kind>) {
-        let events = payments.iter().flat_map(|&(amount, at)| invoice.receive(amount, at, LATE)).collect();
+    fn pay(
+        mut invoice: Invoice,
+        payments: &[(u64, Millis)],
+    ) -> (Status, Option<Exception>, Vec<Kind>) {
+        let events = payments
+            .iter()
+            .flat_map(|&(amount, at)| invoice.receive(amount, at, LATE))
+            .collect();
         (invoice.status, invoice.exception, events)
     }
 
@@ -251,12 +261,27 @@ mod tests {
     #[test]
     fn every_way_to_pay_has_its_state() {
         assert_eq!(after(&[(10, EARLY)]), (Paid, None, vec![InvoicePaid]));
-        assert_eq!(after(&[(9, EARLY)]), (Open, Some(Partial), vec![InvoicePartial]));
-        assert_eq!(after(&[(9, EARLY), (1, EARLY)]), (Paid, None, vec![InvoicePartial, InvoicePaid]));
-        assert_eq!(after(&[(11, EARLY)]), (Paid, Some(Excess), vec![InvoicePaid, InvoiceExcess]));
-        assert_eq!(after(&[(10, EARLY), (1, LATE)]), (Paid, Some(Excess), vec![InvoicePaid, InvoiceExcess]));
+        assert_eq!(
+            after(&[(9, EARLY)]),
+            (Open, Some(Partial), vec![InvoicePartial])
+        );
+        assert_eq!(
+            after(&[(9, EARLY), (1, EARLY)]),
+            (Paid, None, vec![InvoicePartial, InvoicePaid])
+        );
+        assert_eq!(
+            after(&[(11, EARLY)]),
+            (Paid, Some(Excess), vec![InvoicePaid, InvoiceExcess])
+        );
+        assert_eq!(
+            after(&[(10, EARLY), (1, LATE)]),
+            (Paid, Some(Excess), vec![InvoicePaid, InvoiceExcess])
+        );
         assert_eq!(after(&[(10, LATE)]), (Open, Some(Late), vec![InvoiceLate]));
-        assert_eq!(after(&[(9, LATE), (1, EARLY)]), (Open, Some(Late), vec![InvoiceLate, InvoicePartial]));
+        assert_eq!(
+            after(&[(9, LATE), (1, EARLY)]),
+            (Open, Some(Late), vec![InvoiceLate, InvoicePartial])
+        );
     }
 
     #[test]
@@ -266,12 +291,18 @@ mod tests {
             invoice.expire(time);
             invoice
         };
-        assert_eq!(pay(expired_at(LATE), &[(10, LATE)]), (Expired, Some(Late), vec![InvoiceLate]));
+        assert_eq!(
+            pay(expired_at(LATE), &[(10, LATE)]),
+            (Expired, Some(Late), vec![InvoiceLate])
+        );
         assert_eq!(
             pay(expired_at(LATE), &[(10, EARLY)]),
             (Expired, Some(Overlooked), vec![InvoiceOverlooked])
         );
         // The shop cancelled it, and the payment came afterwards.
-        assert_eq!(pay(expired_at(EARLY - 1), &[(10, EARLY)]), (Expired, Some(Late), vec![InvoiceLate]));
+        assert_eq!(
+            pay(expired_at(EARLY - 1), &[(10, EARLY)]),
+            (Expired, Some(Late), vec![InvoiceLate])
+        );
     }
 }

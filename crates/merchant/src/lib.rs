@@ -60,9 +60,16 @@ pub struct Merchant {
 
 impl Merchant {
     /// Opens the books. Without a `wallet` the service holds no key, and cannot refund.
-    pub async fn open(config: Config, client: Client, wallet: Option<Wallet>) -> Result<Arc<Self>, Error> {
+    pub async fn open(
+        config: Config,
+        client: Client,
+        wallet: Option<Wallet>,
+    ) -> Result<Arc<Self>, Error> {
         config.check()?;
-        if wallet.as_ref().is_some_and(|wallet| wallet.address() != config.account) {
+        if wallet
+            .as_ref()
+            .is_some_and(|wallet| wallet.address() != config.account)
+        {
             return Err(Error::Setup(
                 "The `wallet` is not that of the `account`. Correct one of them.".into(),
             ));
@@ -87,14 +94,20 @@ impl Merchant {
     }
 
     /// Serves `site` and does the service's work, until the future is dropped.
-    pub async fn serve(self: Arc<Self>, listener: TcpListener, site: axum::Router) -> std::io::Result<()> {
+    pub async fn serve(
+        self: Arc<Self>,
+        listener: TcpListener,
+        site: axum::Router,
+    ) -> std::io::Result<()> {
         let mut tasks = JoinSet::new();
         tasks.spawn(keep("desk", self.clone(), desk::serve));
         tasks.spawn(keep("feed", self.clone(), feed::follow));
         tasks.spawn(keep("reconcile", self.clone(), reconcile::run));
         tasks.spawn(keep("refunds", self.clone(), refunds::send));
         tasks.spawn(keep("webhooks", self.clone(), webhooks::deliver));
-        http::server(listener, &self.config).serve(site, std::future::pending()).await;
+        http::server(listener, &self.config)
+            .serve(site, std::future::pending())
+            .await;
         Ok(())
     }
 
@@ -111,13 +124,21 @@ impl Merchant {
     /// Runs `reading` for a caller without the key. Such callers together get half of the connections to the
     /// database, so however many wait, the shop and the service's own work do not wait behind them.
     async fn for_the_public<T>(&self, reading: impl Future<Output = T>) -> T {
-        let _turn = self.public_reads.acquire().await.expect("the semaphore is never closed");
+        let _turn = self
+            .public_reads
+            .acquire()
+            .await
+            .expect("the semaphore is never closed");
         reading.await
     }
 
     /// Where the payer sees `invoice`.
     pub fn checkout_url(&self, invoice: &Invoice) -> String {
-        format!("{}/pay/{}", self.config.public_url.trim_end_matches('/'), invoice.id)
+        format!(
+            "{}/pay/{}",
+            self.config.public_url.trim_end_matches('/'),
+            invoice.id
+        )
     }
 
     /// The link that pays what is due on `invoice`, while anything should be paid.
@@ -151,10 +172,16 @@ where
 }
 
 fn now() -> Millis {
-    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as Millis
+    SystemTime::now()
+        .duration_since(UNIX_EPOCH)
+        .unwrap_or_default()
+        .as_millis() as Millis
 }
 
 /// `time` in RFC 3339.
 fn timestamp(time: Millis) -> String {
-    format!("{:.3}", jiff::Timestamp::from_millisecond(time as i64).unwrap_or_default())
+    format!(
+        "{:.3}",
+        jiff::Timestamp::from_millisecond(time as i64).unwrap_or_default()
+    )
 }

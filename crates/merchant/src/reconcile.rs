@@ -21,7 +21,12 @@ const EXTENSIONS: u32 = 30;
 
 /// Reconciles every few seconds.
 pub async fn run(merchant: Arc<Merchant>) -> Result<(), Error> {
-    let Merchant { books, client, config, .. } = &*merchant;
+    let Merchant {
+        books,
+        client,
+        config,
+        ..
+    } = &*merchant;
     let start_search = || AbortOnDropHandle::new(tokio::spawn(feed::search(merchant.clone())));
     let mut search = None;
     loop {
@@ -37,11 +42,17 @@ pub async fn run(merchant: Arc<Merchant>) -> Result<(), Error> {
             reaches(&merchant, expected, SEARCH_PATIENCE).await?;
         }
 
-        let comparison = Comparison { began, credited, explained_before: before.explained() };
+        let comparison = Comparison {
+            began,
+            credited,
+            explained_before: before.explained(),
+        };
         let missing = books.reconcile(&comparison).await?;
         if missing > known_missing {
             let missing = merchant.money(missing);
-            tracing::error!("a quorum says that {missing} more was paid than any gateway has shown");
+            tracing::error!(
+                "a quorum says that {missing} more was paid than any gateway has shown"
+            );
         }
         search = (missing > 0).then(|| search.unwrap_or_else(start_search));
 
@@ -58,7 +69,10 @@ async fn reaches(merchant: &Merchant, expected: u128, patience: Duration) -> Res
         if std::mem::replace(&mut last, explained) != explained {
             moved = Instant::now();
         }
-        if explained >= expected || moved.elapsed() > patience || began.elapsed() > patience * EXTENSIONS {
+        if explained >= expected
+            || moved.elapsed() > patience
+            || began.elapsed() > patience * EXTENSIONS
+        {
             return Ok(explained >= expected);
         }
         sleep(Duration::from_millis(50)).await;

@@ -27,7 +27,14 @@ const RETRY: Duration = Duration::from_secs(5);
 
 /// Sends the pending refunds, if there is a wallet.
 pub async fn send(merchant: Arc<Merchant>) -> Result<(), Error> {
-    let Merchant { books, till: Some(till), .. } = &*merchant else { return Ok(()) };
+    let Merchant {
+        books,
+        till: Some(till),
+        ..
+    } = &*merchant
+    else {
+        return Ok(());
+    };
     let mut after = None;
     loop {
         // Every page gets its turn, so that refunds which the account cannot cover hold up no smaller one.
@@ -61,7 +68,10 @@ struct Attempt {
 
 impl Till {
     pub fn new(wallet: Wallet) -> Self {
-        Self { wallet, signing: Mutex::new(()) }
+        Self {
+            wallet,
+            signing: Mutex::new(()),
+        }
     }
 
     /// Takes back a refund that has not been signed.
@@ -73,7 +83,9 @@ impl Till {
             RefundStatus::Unsigned if self.attempt(&refund).await?.sequence.is_none() => {
                 books.advance_refund(id, Progress::Cancelled).await
             }
-            _ => Err(Error::NotCancellable("This refund is signed, and a signature cannot be taken back.")),
+            _ => Err(Error::NotCancellable(
+                "This refund is signed, and a signature cannot be taken back.",
+            )),
         }
     }
 
@@ -86,7 +98,12 @@ impl Till {
         let refunds: Vec<Refund> = books.find(&ids).await?;
 
         // Each runs to its end even if another fails, or a signature could be made after the lock is gone.
-        let outcomes = join_all(refunds.into_iter().map(|refund| self.sign_one(books, refund))).await;
+        let outcomes = join_all(
+            refunds
+                .into_iter()
+                .map(|refund| self.sign_one(books, refund)),
+        )
+        .await;
         let mut refunds = outcomes.into_iter().collect::<Result<Vec<_>, _>>()?;
         refunds.retain(|refund| refund.status == RefundStatus::Signed);
         Ok(refunds)
@@ -125,12 +142,21 @@ impl Till {
 
     /// Finds what became of a signed refund that the wallet no longer has pending. Signs nothing.
     async fn look_up(&self, refund: &Refund) -> Progress {
-        let sequence = refund.sequence.expect("a signed refund has a sequence number");
+        let sequence = refund
+            .sequence
+            .expect("a signed refund has a sequence number");
         let receipt = match self.wallet.receipt(sequence).await {
             Ok(Some(receipt)) => Ok(receipt),
             _ => {
-                let slot = Slot { sender: self.wallet.address(), sequence };
-                self.wallet.client().receipt(slot).await.map(|receipt| receipt.into_inner())
+                let slot = Slot {
+                    sender: self.wallet.address(),
+                    sequence,
+                };
+                self.wallet
+                    .client()
+                    .receipt(slot)
+                    .await
+                    .map(|receipt| receipt.into_inner())
             }
         };
         match receipt {
@@ -154,9 +180,22 @@ impl Till {
                 number += 1;
                 continue;
             }
-            let &Refund { id, recipient, amount, .. } = refund;
-            let payment = Payment { recipient, amount, reference: id, key: Some(key) };
-            return Ok(Attempt { payment, sequence: sent.map(|sent| sent.signed.transfer.sequence) });
+            let &Refund {
+                id,
+                recipient,
+                amount,
+                ..
+            } = refund;
+            let payment = Payment {
+                recipient,
+                amount,
+                reference: id,
+                key: Some(key),
+            };
+            return Ok(Attempt {
+                payment,
+                sequence: sent.map(|sent| sent.signed.transfer.sequence),
+            });
         }
     }
 }

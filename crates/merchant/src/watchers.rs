@@ -31,12 +31,17 @@ impl Watchers {
     /// Rings for each of `changed`.
     pub fn tell(&self, changed: &[Invoice]) {
         let watched = self.lock();
-        for sender in changed.iter().filter_map(|invoice| watched.get(&invoice.id)) {
+        for sender in changed
+            .iter()
+            .filter_map(|invoice| watched.get(&invoice.id))
+        {
             sender.send_replace(());
         }
     }
 
     fn lock(&self) -> MutexGuard<'_, HashMap<Reference, watch::Sender<()>>> {
-        self.0.lock().expect("nothing panics while holding the lock")
+        self.0
+            .lock()
+            .expect("nothing panics while holding the lock")
     }
 }

@@ -21,11 +21,14 @@ const MAX_IN_FLIGHT: usize = 256;
 const MAX_UNSTORED: usize = 4096;
 const STORE_INTERVAL: Duration = Duration::from_millis(100);
 const PAGE: usize = 1000;
-const DUE: &str = "WHERE due_at <= $1 AND (due_at, number) > ($2, $3) ORDER BY due_at, number LIMIT 1000";
+const DUE: &str =
+    "WHERE due_at <= $1 AND (due_at, number) > ($2, $3) ORDER BY due_at, number LIMIT 1000";
 const REWIND: Duration = Duration::from_secs(1);
 const TIMEOUT: Duration = Duration::from_secs(15);
 /// The pause after each failure: about three days in all.
-const RETRY_SECONDS: [u64; 13] = [1, 2, 5, 15, 60, 300, 1800, 7200, 18_000, 36_000, 50_400, 72_000, 86_400];
+const RETRY_SECONDS: [u64; 13] = [
+    1, 2, 5, 15, 60, 300, 1800, 7200, 18_000, 36_000, 50_400, 72_000, 86_400,
+];
 
 /// Where events go.
 #[derive(Clone, Serialize, Deserialize)]
@@ -40,13 +43,26 @@ pub struct Endpoint {
 impl Endpoint {
     /// An endpoint at `url`, with a new secret.
     pub fn new(url: String) -> Self {
-        Self { url, secret: format!("whsec_{}", BASE64_STANDARD.encode(rand::random::<[u8; 32]>())) }
+        Self {
+            url,
+            secret: format!(
+                "whsec_{}",
+                BASE64_STANDARD.encode(rand::random::<[u8; 32]>())
+            ),
+        }
     }
 }
 
 /// Delivers the events, if there is an endpoint.
 pub async fn deliver(merchant: Arc<Merchant>) -> Result<(), Error> {
-    let Merchant { books, courier: Some(courier), .. } = &*merchant else { return Ok(()) };
+    let Merchant {
+        books,
+        courier: Some(courier),
+        ..
+    } = &*merchant
+    else {
+        return Ok(());
+    };
     let (ended, mut outcomes) = channel(MAX_UNSTORED);
     // Room for all that can end between two queries. With less, the two halves could wait for each other.
     let (stored, numbers) = channel(2 * MAX_UNSTORED + MAX_IN_FLIGHT + PAGE);
@@ -75,11 +91,19 @@ pub struct Courier {
 
 impl Courier {
     pub fn new(endpoint: &Endpoint) -> Result<Self, Error> {
-        let setup = |error: &dyn std::fmt::Display| Error::Setup(format!("Check `[webhook]`: {error}."));
-        let key = endpoint.secret.strip_prefix("whsec_").and_then(|key| BASE64_STANDARD.decode(key).ok());
+        let setup =
+            |error: &dyn std::fmt::Display| Error::Setup(format!("Check `[webhook]`: {error}."));
+        let key = endpoint
+            .secret
+            .strip_prefix("whsec_")
+            .and_then(|key| BASE64_STANDARD.decode(key).ok());
         let key = key.filter(|key| key.len() >= 24);
-        let key = key.ok_or_else(|| setup(&"the secret must be whsec_ and at least 24 bytes in base64"))?;
-        let http = Client::builder().timeout(TIMEOUT).redirect(Policy::none()).build();
+        let key =
+            key.ok_or_else(|| setup(&"the secret must be whsec_ and at least 24 bytes in base64"))?;
+        let http = Client::builder()
+            .timeout(TIMEOUT)
+            .redirect(Policy::none())
+            .build();
         Ok(Self {
             http: http.map_err(|error| setup(&error))?,
             url: endpoint.url.parse().map_err(|error| setup(&error))?,
@@ -102,7 +126,9 @@ impl Courier {
             while let Ok(number) = stored.try_recv() {
                 held.remove(&number);
             }
-            let due: Vec<Event> = books.select(DUE, &[now(), after.0, after.1].map(Value::from)).await?;
+            let due: Vec<Event> = books
+                .select(DUE, &[now(), after.0, after.1].map(Value::from))
+                .await?;
             let is_last_page = due.len() < PAGE;
             for event in due {
                 after = (event.due_at.unwrap_or_default(), event.number);
@@ -115,7 +141,9 @@ impl Courier {
                 }
             }
             if is_last_page {
-                timeout_at(rewind_at, books.new_events.notified()).await.ok();
+                timeout_at(rewind_at, books.new_events.notified())
+                    .await
+                    .ok();
                 // A retry can be stored with a time that the query has already passed.
                 if rewind_at <= Instant::now() {
                     (after, rewind_at) = ((0, 0), Instant::now() + REWIND);
@@ -130,7 +158,10 @@ impl Courier {
             .header(CONTENT_TYPE, "application/json")
             .header("webhook-id", &event.id)
             .header("webhook-timestamp", seconds)
-            .header("webhook-signature", self.sign(&event.id, seconds, &event.body))
+            .header(
+                "webhook-signature",
+                self.sign(&event.id, seconds, &event.body),
+            )
             .body(event.body.clone());
         event.error = match request.send().await {
             Ok(response) if response.status().is_success() => None,
@@ -142,7 +173,8 @@ impl Courier {
             None => (event.due_at, event.delivered_at) = (None, Some(now())),
             Some(error) => {
                 let pause = RETRY_SECONDS.get(event.attempts as usize);
-                event.due_at = pause.map(|seconds| now() + seconds * rand::random_range(900..=1100));
+                event.due_at =
+                    pause.map(|seconds| now() + seconds * rand::random_range(900..=1100));
                 if pause.is_none() {
                     tracing::warn!("gave up on webhook {}: {error}", event.id);
                 }
@@ -153,7 +185,11 @@ impl Courier {
     }
 
     fn sign(&self, id: &str, seconds: u64, body: &str) -> String {
-        let tag = self.key.clone().chain_update(format!("{id}.{seconds}.{body}")).finalize();
+        let tag = self
+            .key
+            .clone()
+            .chain_update(format!("{id}.{seconds}.{body}"))
+            .finalize();
         format!("v1,{}", BASE64_STANDARD.encode(tag.into_bytes()))
     }
 }
@@ -165,8 +201,16 @@ mod tests {
     #[test]
     fn signs_the_published_example() {
         let secret = "whsec_MfKQ9r8GKYqrTwjUPD8ILPZIo2LaLaSw".into();
-        let courier = Courier::new(&Endpoint { url: "http://localhost/".into(), secret }).unwrap();
-        let signature = courier.sign("msg_p5jXN8AQM9LWM0D4loKWxJek", 1614265330, r#"{"test": 2432232314}"#);
+        let courier = Courier::new(&Endpoint {
+            url: "http://localhost/".into(),
+            secret,
+        })
+        .unwrap();
+        let signature = courier.sign(
+            "msg_p5jXN8AQM9LWM0D4loKWxJek",
+            1614265330,
+            r#"{"test": 2432232314}"#,
+        );
         assert_eq!(signature, "v1,g0hM9SsE+OTPJTGt/tmIKtSyZlE3uFJELVlNIOLJ1OE=");
     }
 }

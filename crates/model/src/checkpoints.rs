@@ -90,7 +90,8 @@ impl Scenario {
 
     fn sign(&self, world: &mut World, me: usize, time: Time, state: Set) -> Option<()> {
         let node = &mut world.nodes[me];
-        let is_timely = time <= world.now + 1 && (time > node.fence || self.has(Flaw::CutsNotFenced));
+        let is_timely =
+            time <= world.now + 1 && (time > node.fence || self.has(Flaw::CutsNotFenced));
         let is_allowed = contains(node.settled, state) && contains(state, node.floor);
         (is_timely && is_allowed && node.heard.is_none()).then_some(())?;
         if !self.has(Flaw::NoFloor) {
@@ -98,7 +99,11 @@ impl Scenario {
         }
         let (cut, state) = (usize::from(time - 1), 1 << state);
         node.signed[cut] |= state;
-        let signers = world.nodes.iter().filter(|node| contains(node.signed[cut], state)).count();
+        let signers = world
+            .nodes
+            .iter()
+            .filter(|node| contains(node.signed[cut], state))
+            .count();
         if signers >= ENOUGH - usize::from(self.has(Flaw::FewSignatures)) {
             world.checkpoints |= state;
         }
@@ -110,7 +115,8 @@ impl Scenario {
 
     fn follow(&self, world: &mut World, me: usize, peer: usize) -> Option<()> {
         let (ours, theirs) = (world.nodes[me], world.nodes[peer]);
-        (theirs.heard.is_none() && ours.base.count_ones() >= theirs.base.count_ones()).then_some(())?;
+        (theirs.heard.is_none() && ours.base.count_ones() >= theirs.base.count_ones())
+            .then_some(())?;
         world.nodes[me].settled |= theirs.settled & !theirs.base;
         world.lost_something |= !contains(world.nodes[me].settled, theirs.settled);
         if let Some(heard) = ours.heard {
@@ -137,16 +143,30 @@ impl Scenario {
             Step::Follow(peer) => self.follow(world, me, peer)?,
             Step::Restart => {
                 node.heard = node.heard.and(Some(0));
-                node.floor = if self.has(Flaw::RestartForgetsFloor) { node.base } else { node.settled };
+                node.floor = if self.has(Flaw::RestartForgetsFloor) {
+                    node.base
+                } else {
+                    node.settled
+                };
             }
             Step::LoseDisk => {
                 (self.loss && me == 0 && world.now == 0).then_some(())?;
                 world.now = 1;
-                *node = Node { fence: world.now, signed: node.signed, heard: Some(0), ..Node::default() };
+                *node = Node {
+                    fence: world.now,
+                    signed: node.signed,
+                    heard: Some(0),
+                    ..Node::default()
+                };
             }
             Step::Join => {
-                node.heard.take_if(|heard| members(*heard).count() >= ENOUGH)?;
-                node.floor = if self.has(Flaw::RecoveryForgetsFloor) { node.base } else { node.settled };
+                node.heard
+                    .take_if(|heard| members(*heard).count() >= ENOUGH)?;
+                node.floor = if self.has(Flaw::RecoveryForgetsFloor) {
+                    node.base
+                } else {
+                    node.settled
+                };
             }
         }
         Some(())
@@ -165,7 +185,9 @@ impl Model for Scenario {
         let mut steps = vec![Step::Restart, Step::LoseDisk, Step::Join];
         steps.extend((0..self.transfers.into()).map(Step::Settle));
         // The empty state is the genesis.
-        steps.extend((1..1 << self.transfers).flat_map(|state| [Step::Sign(1, state), Step::Sign(2, state)]));
+        steps.extend(
+            (1..1 << self.transfers).flat_map(|state| [Step::Sign(1, state), Step::Sign(2, state)]),
+        );
         steps.extend(members(world.checkpoints).map(|state| Step::Install(state as Set)));
         for me in 0..HONEST {
             let follows = (0..HONEST).filter(|peer| *peer != me).map(Step::Follow);

@@ -62,10 +62,22 @@ impl Searchable for checkpoints::Scenario {}
 
 /// Visits every reachable state of `model`, breadth first. Stops once `property` fails, or else any.
 pub fn explore(model: impl Searchable, property: Option<&'static str>) -> Outcome {
-    let until = property.map_or(HasDiscoveries::AnyFailures, |name| HasDiscoveries::AnyOf([name].into()));
+    let until = property.map_or(HasDiscoveries::AnyFailures, |name| {
+        HasDiscoveries::AnyOf([name].into())
+    });
     let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(4));
-    let search = model.checker().threads(threads).finish_when(until).spawn_bfs().join();
-    let broken =
-        search.discoveries().into_iter().map(|(name, path)| (name, format!("{:?}", path.into_actions())));
-    Outcome { states: search.unique_state_count(), broken: broken.collect() }
+    let search = model
+        .checker()
+        .threads(threads)
+        .finish_when(until)
+        .spawn_bfs()
+        .join();
+    let broken = search
+        .discoveries()
+        .into_iter()
+        .map(|(name, path)| (name, format!("{:?}", path.into_actions())));
+    Outcome {
+        states: search.unique_state_count(),
+        broken: broken.collect(),
+    }
 }

@@ -72,7 +72,11 @@ impl Transfer {
     }
 
     fn recipient(self) -> Account {
-        if matches!(self, ToMia | ThenToMia) { Mia } else { Ned }
+        if matches!(self, ToMia | ThenToMia) {
+            Mia
+        } else {
+            Ned
+        }
     }
 
     fn amount(self) -> i8 {
@@ -166,6 +170,8 @@ impl Scenario {
 
     fn signed(&self) -> Set {
         let batched = self.batches.iter().flat_map(|(_, run)| *run);
-        batched.chain(self.decoys).fold(0, |set, transfer| set | transfer.bit())
+        batched
+            .chain(self.decoys)
+            .fold(0, |set, transfer| set | transfer.bit())
     }
 }

@@ -7,29 +7,63 @@ mod common;
 use common::{breaks, holds};
 use lantern_model::payments::{Account::*, Flaw::*, Transfer::*, *};
 
-const QUIET: Scenario =
-    Scenario { batches: &[], decoys: &[], crashes: 0, losses: &[], read: None, flaw: None };
+const QUIET: Scenario = Scenario {
+    batches: &[],
+    decoys: &[],
+    crashes: 0,
+    losses: &[],
+    read: None,
+    flaw: None,
+};
 
 const RUNS: Scenario = Scenario {
-    batches: &[(1, &[ToMia, ThenToMia]), (1, &[ToNed, ThenToNed]), (1, &[AllToNed]), (1, &[Onward])],
+    batches: &[
+        (1, &[ToMia, ThenToMia]),
+        (1, &[ToNed, ThenToNed]),
+        (1, &[AllToNed]),
+        (1, &[Onward]),
+    ],
     ..QUIET
 };
-const CRASH: Scenario = Scenario { batches: &[(1, &[ToMia]), (1, &[ToNed])], crashes: 1, ..QUIET };
-const READ: Scenario =
-    Scenario { batches: &[(1, &[ToMia, ThenToMia]), (1, &[AllToNed])], read: Some(Mia), ..QUIET };
-const HONEST_READ: Scenario =
-    Scenario { batches: &[(1, &[ToMia]), (1, &[Onward])], read: Some(Mia), ..QUIET };
+const CRASH: Scenario = Scenario {
+    batches: &[(1, &[ToMia]), (1, &[ToNed])],
+    crashes: 1,
+    ..QUIET
+};
+const READ: Scenario = Scenario {
+    batches: &[(1, &[ToMia, ThenToMia]), (1, &[AllToNed])],
+    read: Some(Mia),
+    ..QUIET
+};
+const HONEST_READ: Scenario = Scenario {
+    batches: &[(1, &[ToMia]), (1, &[Onward])],
+    read: Some(Mia),
+    ..QUIET
+};
 const LOSS: Scenario = Scenario {
     batches: &[(1, &[ToMia]), (1, &[ToNed]), (2, &[ToMia]), (2, &[ToNed])],
     losses: &[0],
     ..QUIET
 };
-const TWO_LOSSES: Scenario =
-    Scenario { batches: &[(1, &[ToMia]), (2, &[ToNed]), (3, &[ToNed])], losses: &[0, 1], ..QUIET };
-const READ_AFTER_LOSS: Scenario =
-    Scenario { batches: &[(1, &[ToMia]), (2, &[ToNed])], losses: &[0], read: Some(Mia), ..QUIET };
-const READ_OF_THREE_RIVALS: Scenario = Scenario { decoys: &[AllToNed], ..READ_AFTER_LOSS };
-const RUN_AND_LOSS: Scenario = Scenario { batches: &[(1, &[ToMia, ThenToMia]), (2, &[ThenToNed])], ..LOSS };
+const TWO_LOSSES: Scenario = Scenario {
+    batches: &[(1, &[ToMia]), (2, &[ToNed]), (3, &[ToNed])],
+    losses: &[0, 1],
+    ..QUIET
+};
+const READ_AFTER_LOSS: Scenario = Scenario {
+    batches: &[(1, &[ToMia]), (2, &[ToNed])],
+    losses: &[0],
+    read: Some(Mia),
+    ..QUIET
+};
+const READ_OF_THREE_RIVALS: Scenario = Scenario {
+    decoys: &[AllToNed],
+    ..READ_AFTER_LOSS
+};
+const RUN_AND_LOSS: Scenario = Scenario {
+    batches: &[(1, &[ToMia, ThenToMia]), (2, &[ThenToNed])],
+    ..LOSS
+};
 
 macro_rules! sound {
     ($($(#[$attribute:meta])* $name:ident: $scenario:expr;)*) => {$(

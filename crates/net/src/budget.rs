@@ -57,7 +57,11 @@ impl Budget {
 
     /// A budget of `total` bytes, of which one identity may hold `share`.
     pub fn new(total: usize, share: usize) -> Self {
-        let books = Books { total, share: share.min(total), ..Books::default() };
+        let books = Books {
+            total,
+            share: share.min(total),
+            ..Books::default()
+        };
         Self(Arc::new(Mutex::new(books)))
     }
 
@@ -71,13 +75,22 @@ impl Budget {
         let cost = bytes + Self::OVERHEAD;
         let (sender, mut granted) = oneshot::channel();
         let ticket = self.0.lock().join_line(identity, cost, sender);
-        let mut request = InLine { budget: self, identity, cost, ticket: Some(ticket) };
+        let mut request = InLine {
+            budget: self,
+            identity,
+            cost,
+            ticket: Some(ticket),
+        };
 
         while timeout(RECLAIM_EVERY, &mut granted).await.is_err() {
             self.0.lock().reclaim(identity, cost);
         }
         request.ticket = None;
-        Grant { budget: self.clone(), identity, cost }
+        Grant {
+            budget: self.clone(),
+            identity,
+            cost,
+        }
     }
 
     /// Takes room for `bytes` if [`Self::take`] would not have to wait. It evicts nobody.
@@ -89,14 +102,22 @@ impl Budget {
         }
 
         books.change(identity, |account| account.held += cost);
-        Some(Grant { budget: self.clone(), identity, cost })
+        Some(Grant {
+            budget: self.clone(),
+            identity,
+            cost,
+        })
     }
 
     /// Takes room for `bytes` even beyond the limits, as [`Grant::resize`] does, for memory that exists already.
     pub fn charge(&self, identity: Identity, bytes: usize) -> Grant {
         let cost = bytes + Self::OVERHEAD;
         self.0.lock().replace(identity, 0, cost);
-        Grant { budget: self.clone(), identity, cost }
+        Grant {
+            budget: self.clone(),
+            identity,
+            cost,
+        }
     }
 
     /// As [`Self::charge`], unless the identity or the whole budget holds twice its limit already. Waiting requests
@@ -128,8 +149,16 @@ impl Budget {
         let evicted = async {
             tokio::time::sleep(GRACE).await;
             let (sender, evicted) = oneshot::channel();
-            let ticket = self.0.lock().stall(awaited, identity, bytes + Self::OVERHEAD, sender);
-            let _stalled = Stalled { budget: self, awaited, identity, ticket };
+            let ticket = self
+                .0
+                .lock()
+                .stall(awaited, identity, bytes + Self::OVERHEAD, sender);
+            let _stalled = Stalled {
+                budget: self,
+                awaited,
+                identity,
+                ticket,
+            };
             evicted.await.ok();
         };
 
@@ -183,13 +212,17 @@ impl Grant {
     /// Runs `step`, whose pace the client sets: reading its message, or writing its answer. Fails if it is slow
     /// while others need the room. With room to spare it waits for ever, so give `step` a deadline too.
     pub async fn wait_for_client<T>(&self, step: impl Future<Output = T>) -> Result<T, Evicted> {
-        self.budget.wait_for_client(self.identity, self.bytes(), step).await
+        self.budget
+            .wait_for_client(self.identity, self.bytes(), step)
+            .await
     }
 
     /// Runs `step`, the server's own work on a request. Fails if it is slow while an identity that holds much less
     /// needs the room.
     pub async fn wait_for_server<T>(&self, step: impl Future<Output = T>) -> Result<T, Evicted> {
-        self.budget.wait(Awaited::Server, self.identity, self.bytes(), step).await
+        self.budget
+            .wait(Awaited::Server, self.identity, self.bytes(), step)
+            .await
     }
 }
 
@@ -201,7 +234,12 @@ impl Drop for Grant {
 
 impl fmt::Debug for Grant {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "Grant({} bytes to {:?})", self.bytes(), self.identity)
+        write!(
+            formatter,
+            "Grant({} bytes to {:?})",
+            self.bytes(),
+            self.identity
+        )
     }
 }
 
@@ -217,7 +255,9 @@ impl Drop for InLine<'_> {
     fn drop(&mut self) {
         let Some(ticket) = self.ticket else { return };
         let mut books = self.budget.0.lock();
-        let request = books.change(self.identity, |account| account.waiting.remove(&(self.cost, ticket)));
+        let request = books.change(self.identity, |account| {
+            account.waiting.remove(&(self.cost, ticket))
+        });
         let granted = if request.is_some() { 0 } else { self.cost };
         books.replace(self.identity, granted, 0);
     }
@@ -241,7 +281,9 @@ struct Stalled<'a> {
 impl Drop for Stalled<'_> {
     fn drop(&mut self) {
         let mut books = self.budget.0.lock();
-        books.change(self.identity, |account| account.waits(self.awaited).remove(&self.ticket));
+        books.change(self.identity, |account| {
+            account.waits(self.awaited).remove(&self.ticket)
+        });
     }
 }
 
@@ -293,7 +335,9 @@ impl Account {
 
 impl Books {
     fn held_by(&self, identity: Identity) -> usize {
-        self.accounts.get(&identity).map_or(0, |account| account.held)
+        self.accounts
+            .get(&identity)
+            .map_or(0, |account| account.held)
     }
 
     fn fits_share(&self, identity: Identity, cost: usize) -> bool {
@@ -308,13 +352,17 @@ impl Books {
     /// Whether a new request has room, and none that waits for the same room comes before it.
     fn is_next(&self, identity: Identity, cost: usize) -> bool {
         let would_hold = self.held_by(identity) + cost;
-        let is_first = self.first_in_line().is_none_or(|(first, ..)| would_hold < first);
+        let is_first = self
+            .first_in_line()
+            .is_none_or(|(first, ..)| would_hold < first);
         is_first && self.fits_share(identity, cost) && self.fits_total(cost)
     }
 
     /// The first request that its own share does not hold back.
     fn first_in_line(&self) -> Option<(usize, Ticket, Identity)> {
-        let may_go = |&(would_hold, _, identity): &_| would_hold <= self.share || self.held_by(identity) == 0;
+        let may_go = |&(would_hold, _, identity): &_| {
+            would_hold <= self.share || self.held_by(identity) == 0
+        };
         self.line.iter().copied().find(may_go)
     }
 
@@ -323,9 +371,16 @@ impl Books {
         self.next_ticket
     }
 
-    fn join_line(&mut self, identity: Identity, cost: usize, granted: oneshot::Sender<()>) -> Ticket {
+    fn join_line(
+        &mut self,
+        identity: Identity,
+        cost: usize,
+        granted: oneshot::Sender<()>,
+    ) -> Ticket {
         let ticket = self.ticket();
-        self.change(identity, |account| account.waiting.insert((cost, ticket), granted));
+        self.change(identity, |account| {
+            account.waiting.insert((cost, ticket), granted)
+        });
         self.serve_line();
         ticket
     }
@@ -338,13 +393,17 @@ impl Books {
         evict: oneshot::Sender<()>,
     ) -> Ticket {
         let ticket = self.ticket();
-        self.change(identity, |account| account.waits(awaited).insert(ticket, (cost, evict)));
+        self.change(identity, |account| {
+            account.waits(awaited).insert(ticket, (cost, evict))
+        });
         ticket
     }
 
     /// Changes what one grant costs, and hands out any room that this frees.
     fn replace(&mut self, identity: Identity, old_cost: usize, new_cost: usize) {
-        self.change(identity, |account| account.held = account.held - old_cost + new_cost);
+        self.change(identity, |account| {
+            account.held = account.held - old_cost + new_cost
+        });
         self.serve_line();
     }
 
@@ -356,7 +415,10 @@ impl Books {
             }
 
             self.change(identity, |account| {
-                let (_, granted) = account.waiting.pop_first().expect("an identity in the line is waiting");
+                let (_, granted) = account
+                    .waiting
+                    .pop_first()
+                    .expect("an identity in the line is waiting");
                 account.held += cost;
                 // If the request was cancelled just now, its `InLine` gives the room back.
                 granted.send(()).ok();
@@ -378,7 +440,8 @@ impl Books {
                 _ => identity,
             };
             let stalled = self.change(victim, |account| account.stalled.pop_first());
-            let Some((_, (cost, evict))) = stalled.or_else(|| self.interrupt_for(identity, cost)) else {
+            let Some((_, (cost, evict))) = stalled.or_else(|| self.interrupt_for(identity, cost))
+            else {
                 return;
             };
             evict.send(()).ok();

@@ -51,10 +51,12 @@ impl From<io::Error> for Error {
     fn from(error: io::Error) -> Self {
         use rustls::Error::{AlertReceived, InvalidCertificate, NoApplicationProtocol};
         match error.get_ref().and_then(|inner| inner.downcast_ref()) {
-            Some(NoApplicationProtocol | AlertReceived(AlertDescription::NoApplicationProtocol)) => {
-                Self::Version
+            Some(
+                NoApplicationProtocol | AlertReceived(AlertDescription::NoApplicationProtocol),
+            ) => Self::Version,
+            Some(InvalidCertificate(CertificateError::ApplicationVerificationFailure)) => {
+                Self::WrongKey
             }
-            Some(InvalidCertificate(CertificateError::ApplicationVerificationFailure)) => Self::WrongKey,
             _ if error.kind() == io::ErrorKind::UnexpectedEof => Self::Closed,
             _ => Self::Io(error),
         }
@@ -86,14 +88,20 @@ impl Connection {
             return Err(Error::Version);
         }
         let presented = session.peer_certificates().and_then(<[_]>::first);
-        let key = presented.and_then(|key| tls::key_of(key).ok()).ok_or(Error::WrongKey)?;
+        let key = presented
+            .and_then(|key| tls::key_of(key).ok())
+            .ok_or(Error::WrongKey)?;
         match &mut stream {
             TlsStream::Client(stream) => stream.get_mut().1.set_buffer_limit(Some(WRITE_BUFFER)),
             TlsStream::Server(stream) => stream.get_mut().1.set_buffer_limit(Some(WRITE_BUFFER)),
         }
         let is_dialler = matches!(stream, TlsStream::Client(_));
         let (read, write) = tokio::io::split(stream);
-        Ok(Self { key, reader: Reader::new(read, is_dialler), writer: Writer::new(write) })
+        Ok(Self {
+            key,
+            reader: Reader::new(read, is_dialler),
+            writer: Writer::new(write),
+        })
     }
 }
 
@@ -111,7 +119,9 @@ impl Dialer {
     /// Calls the holder of `server` at `endpoint` (`host:port`), as `identity` or as a stranger.
     pub fn new(endpoint: impl Into<String>, server: Address, identity: Option<&SecretKey>) -> Self {
         let identity = identity.cloned().map(Arc::new);
-        let key = identity.clone().unwrap_or_else(|| Arc::new(SecretKey::from_seed(&rand::random())));
+        let key = identity
+            .clone()
+            .unwrap_or_else(|| Arc::new(SecretKey::from_seed(&rand::random())));
         Self {
             endpoint: endpoint.into(),
             connector: Arc::new(tls::client(&key, server)).into(),
@@ -132,7 +142,9 @@ impl Dialer {
         let mut socket = Socket::new(socket)?;
         let handshake = async {
             if let Some(identity) = &self.identity {
-                socket.write_all(&Knock::new(identity, self.server).to_bytes()).await?;
+                socket
+                    .write_all(&Knock::new(identity, self.server).to_bytes())
+                    .await?;
             }
             self.connector.connect(name, socket).await
         };
@@ -167,8 +179,23 @@ async fn both_sides_name_an_unknown_version() {
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let mut config = tls::client(&key, key.address());
     config.alpn_protocols = vec![b"lantern/1".to_vec()];
-    let (endpoint, connector) = (listener.local_addr().unwrap().to_string(), Arc::new(config).into());
-    let dialer = Dialer { endpoint, connector, server: key.address(), identity: None };
-    let accept = async { Acceptor::new(&key).accept(listener.accept().await.unwrap().0).await };
-    assert!(matches!(tokio::join!(accept, dialer.connect()), (Err(Error::Version), Err(Error::Version))));
+    let (endpoint, connector) = (
+        listener.local_addr().unwrap().to_string(),
+        Arc::new(config).into(),
+    );
+    let dialer = Dialer {
+        endpoint,
+        connector,
+        server: key.address(),
+        identity: None,
+    };
+    let accept = async {
+        Acceptor::new(&key)
+            .accept(listener.accept().await.unwrap().0)
+            .await
+    };
+    assert!(matches!(
+        tokio::join!(accept, dialer.connect()),
+        (Err(Error::Version), Err(Error::Version))
+    ));
 }

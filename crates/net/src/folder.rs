@@ -28,7 +28,10 @@ pub struct FileError {
 impl FileError {
     /// Says that `path` has `problem`.
     pub fn new(path: &Path, problem: impl Display) -> Self {
-        Self { path: path.to_owned(), problem: problem.to_string() }
+        Self {
+            path: path.to_owned(),
+            problem: problem.to_string(),
+        }
     }
 }
 
@@ -39,7 +42,10 @@ pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
 
 /// Writes a TOML file that holds no secret.
 pub fn write_toml(path: &Path, value: &impl Serialize) -> Result<(), FileError> {
-    write(path, &toml::to_string_pretty(value).map_err(|error| FileError::new(path, error))?)
+    write(
+        path,
+        &toml::to_string_pretty(value).map_err(|error| FileError::new(path, error))?,
+    )
 }
 
 fn write(path: &Path, text: &str) -> Result<(), FileError> {
@@ -78,11 +84,20 @@ impl NetworkFolder {
         let peers: Peers = read_toml(&path)?;
         let (listed, size) = (peers.validators.len(), network.size());
         if listed != size {
-            return Err(FileError::new(&path, format!("lists {listed} validators; the genesis has {size}")));
+            return Err(FileError::new(
+                &path,
+                format!("lists {listed} validators; the genesis has {size}"),
+            ));
         }
-        let has_port = |it: &str| it.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
+        let has_port = |it: &str| {
+            it.rsplit_once(':')
+                .is_some_and(|(_, port)| port.parse::<u16>().is_ok())
+        };
         if let Some(endpoint) = peers.validators.iter().find(|endpoint| !has_port(endpoint)) {
-            return Err(FileError::new(&path, format!("\"{endpoint}\" is not of the form host:port")));
+            return Err(FileError::new(
+                &path,
+                format!("\"{endpoint}\" is not of the form host:port"),
+            ));
         }
         Ok(Self { network, peers })
     }
@@ -98,7 +113,8 @@ impl NetworkFolder {
     /// Writes the genesis and the addresses to the folder at `path`, which is made if it is missing.
     pub fn save(&self, path: &Path) -> Result<(), FileError> {
         fs::create_dir_all(path).map_err(|error| FileError::new(path, error))?;
-        let genesis = serde_json::to_string_pretty(self.network.genesis()).expect("a genesis is JSON");
+        let genesis =
+            serde_json::to_string_pretty(self.network.genesis()).expect("a genesis is JSON");
         write(&path.join(GENESIS), &(genesis + "\n"))?;
         write_toml(&path.join(PEERS), &self.peers)
     }
@@ -110,7 +126,14 @@ impl NetworkFolder {
 
     /// A dialer for `validator`, who must be in the committee.
     pub fn dialer(&self, validator: ValidatorId, identity: Option<&SecretKey>) -> Dialer {
-        let key = self.network.key(validator).expect("the validator is in the committee");
-        Dialer::new(&self.peers.validators[usize::from(validator)], *key, identity)
+        let key = self
+            .network
+            .key(validator)
+            .expect("the validator is in the committee");
+        Dialer::new(
+            &self.peers.validators[usize::from(validator)],
+            *key,
+            identity,
+        )
     }
 }

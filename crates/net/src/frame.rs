@@ -53,7 +53,9 @@ impl Frame {
         let length = borsh::object_length(message).expect("counting cannot fail");
         let mut bytes = Vec::with_capacity(4 + length);
         bytes.put_u32_le(length.try_into().unwrap_or(u32::MAX));
-        message.serialize(&mut bytes).expect("writing to a vector cannot fail");
+        message
+            .serialize(&mut bytes)
+            .expect("writing to a vector cannot fail");
         Self(bytes.into())
     }
 
@@ -107,7 +109,11 @@ enum Form {
 
 impl Reader {
     pub(crate) fn new(half: ReadHalf<Stream>, takes_pieces: bool) -> Self {
-        Self { half, form: Form::Plain, pieces: takes_pieces.then(Vec::new) }
+        Self {
+            half,
+            form: Form::Plain,
+            pieces: takes_pieces.then(Vec::new),
+        }
     }
 
     /// The bytes of the next message.
@@ -121,13 +127,19 @@ impl Reader {
         loop {
             let word = within(DEAD_AFTER, self.half.read_u32_le()).await?;
             if word & (PACKED | PIECE) == PIECE && self.pieces.is_some() {
-                let Some(message) = self.read_piece(word).await? else { continue };
+                let Some(message) = self.read_piece(word).await? else {
+                    continue;
+                };
                 let length = message.len();
                 self.form = Form::Joined(message);
                 return Ok(length);
             }
 
-            self.form = if word & PACKED != 0 { Form::Packed } else { Form::Plain };
+            self.form = if word & PACKED != 0 {
+                Form::Packed
+            } else {
+                Form::Plain
+            };
             match (word & !PACKED) as usize {
                 // An honest side sends one a second, so the pause only slows a flood of them.
                 0 => tokio::time::sleep(Duration::from_millis(1)).await,
@@ -150,7 +162,9 @@ impl Reader {
             return Err(Error::Packing);
         }
         let bytes = lz4_flex::block::decompress(&self.read(packed).await?, length).ok();
-        bytes.filter(|bytes| bytes.len() == length).ok_or(Error::Packing)
+        bytes
+            .filter(|bytes| bytes.len() == length)
+            .ok_or(Error::Packing)
     }
 
     /// Reads the piece that `word` announces. Returns its message, if that is now whole.
@@ -177,7 +191,13 @@ impl Reader {
             if bytes.len() == bytes.capacity() {
                 bytes.reserve_exact(missing.min(FIRST_ALLOCATION.max(3 * bytes.len())));
             }
-            if within(DEAD_AFTER, self.half.read_buf(&mut (&mut bytes).limit(missing))).await? == 0 {
+            if within(
+                DEAD_AFTER,
+                self.half.read_buf(&mut (&mut bytes).limit(missing)),
+            )
+            .await?
+                == 0
+            {
                 return Err(Error::Closed);
             }
         }

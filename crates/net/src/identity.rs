@@ -25,7 +25,9 @@ impl Identity {
     /// A stranger, known only by its network address. All of an IPv6 /64 is one stranger.
     pub fn address(address: IpAddr) -> Self {
         let subscriber = match address.to_canonical() {
-            IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() & IPV6_SUBSCRIBER_MASK).into(),
+            IpAddr::V6(address) => {
+                Ipv6Addr::from_bits(address.to_bits() & IPV6_SUBSCRIBER_MASK).into()
+            }
             address => address,
         };
         Self(Kind::Address(subscriber))

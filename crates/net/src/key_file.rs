@@ -29,12 +29,18 @@ struct Text {
 impl KeyFile {
     /// A new random key, for a test network or a real one.
     pub fn generate(test: bool) -> Self {
-        Self { seed: Zeroizing::new(rand::random()), test }
+        Self {
+            seed: Zeroizing::new(rand::random()),
+            test,
+        }
     }
 
     /// The key for a chosen seed. Others may know it, so it is only ever a test key.
     pub fn for_test(seed: [u8; 32]) -> Self {
-        Self { seed: Zeroizing::new(seed), test: true }
+        Self {
+            seed: Zeroizing::new(seed),
+            test: true,
+        }
     }
 
     /// The key.
@@ -50,9 +56,17 @@ impl KeyFile {
     /// Writes it durably to `path`, which must not exist.
     pub fn create(&self, path: &Path) -> Result<(), FileError> {
         let write = || -> io::Result<()> {
-            let mut file = File::options().write(true).create_new(true).mode(0o600).open(path)?;
+            let mut file = File::options()
+                .write(true)
+                .create_new(true)
+                .mode(0o600)
+                .open(path)?;
             let seed = Zeroizing::new(hex::encode(&self.seed[..]));
-            writeln!(file, "# The secret key of {}. Show it to nobody.", self.key().address())?;
+            writeln!(
+                file,
+                "# The secret key of {}. Show it to nobody.",
+                self.key().address()
+            )?;
             writeln!(file, "test = {}\nseed = \"{}\"", self.test, *seed)?;
             file.sync_all()?;
             File::open(std::path::absolute(path)?.with_file_name(""))?.sync_all()
@@ -64,21 +78,30 @@ impl KeyFile {
     pub fn load(path: &Path) -> Result<Self, FileError> {
         let failed = |error: io::Error| FileError::new(path, error);
         if fs::metadata(path).map_err(failed)?.permissions().mode() & 0o077 != 0 {
-            return Err(FileError::new(path, "other users can read this key; run `chmod 600` on it"));
+            return Err(FileError::new(
+                path,
+                "other users can read this key; run `chmod 600` on it",
+            ));
         }
         let malformed = || FileError::new(path, "this is not a key file");
         let text = Zeroizing::new(fs::read_to_string(path).map_err(failed)?);
         let text: Text = toml::from_str(&text).map_err(|_| malformed())?;
         let mut seed = Zeroizing::new([0; 32]);
         hex::decode_to_slice(&*text.seed, &mut *seed).map_err(|_| malformed())?;
-        Ok(Self { seed, test: text.test })
+        Ok(Self {
+            seed,
+            test: text.test,
+        })
     }
 
     /// Reads the key at `path`, for use on `network`.
     pub fn load_for(path: &Path, network: &Network) -> Result<SecretKey, FileError> {
         let file = Self::load(path)?;
         if file.test && !network.genesis().test {
-            return Err(FileError::new(path, "this is a test key, and the network is real"));
+            return Err(FileError::new(
+                path,
+                "this is a test key, and the network is real",
+            ));
         }
         Ok(file.key())
     }

@@ -31,8 +31,15 @@ pub struct Knock {
 impl Knock {
     /// A knock by `identity` on `server`, made now.
     pub fn new(identity: &SecretKey, server: Address) -> Self {
-        let time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
-        Self { key: identity.address(), time, signature: identity.sign(DOMAIN, &encode(&(server, time))) }
+        let time = SystemTime::UNIX_EPOCH
+            .elapsed()
+            .unwrap_or_default()
+            .as_micros() as u64;
+        Self {
+            key: identity.address(),
+            time,
+            signature: identity.sign(DOMAIN, &encode(&(server, time))),
+        }
     }
 
     /// Its bytes on the wire.
@@ -52,13 +59,23 @@ impl Knock {
 
         socket.read_exact(&mut bytes).await?;
         let (key, time, signature) = decode(&bytes[1..]).map_err(io::Error::other)?;
-        Ok(Some(Self { key, time, signature }))
+        Ok(Some(Self {
+            key,
+            time,
+            signature,
+        }))
     }
 
     /// Whether the holder of its key made it, for `server`.
     pub fn is_signed_for(&self, server: Address) -> bool {
         let message = &encode(&(server, self.time));
-        Backend::Conservative
-            .verify(DOMAIN, &[Claim { signer: &self.key, message, signature: &self.signature }])
+        Backend::Conservative.verify(
+            DOMAIN,
+            &[Claim {
+                signer: &self.key,
+                message,
+                signature: &self.signature,
+            }],
+        )
     }
 }

@@ -31,7 +31,10 @@ pub struct LinkLimits {
 
 impl Default for LinkLimits {
     fn default() -> Self {
-        Self { send_bytes: 8 << 20, receive_bytes: 4 << 20 }
+        Self {
+            send_bytes: 8 << 20,
+            receive_bytes: 4 << 20,
+        }
     }
 }
 
@@ -88,12 +91,21 @@ impl Drop for Link {
     }
 }
 
-async fn keep_up(dialer: Dialer, outbox: Outbox, budget: Budget, mut on_event: impl FnMut(LinkEvent)) {
+async fn keep_up(
+    dialer: Dialer,
+    outbox: Outbox,
+    budget: Budget,
+    mut on_event: impl FnMut(LinkEvent),
+) {
     let mut pause = FIRST_PAUSE;
     loop {
         outbox.drop_older_than(STALE_AFTER);
         let error = match dialer.connect().await {
-            Ok(Connection { key, reader, writer }) => {
+            Ok(Connection {
+                key,
+                reader,
+                writer,
+            }) => {
                 let opened = Instant::now();
                 on_event(LinkEvent::Up);
                 let Err(error) = tokio::select! {
@@ -125,7 +137,10 @@ async fn receive(
         for _ in 0..FRAMES_PER_PACE {
             let length = reader.length().await?;
             let share = budget.take(server, length).await;
-            on_event(LinkEvent::Received(Received { bytes: reader.body(length).await?, share }));
+            on_event(LinkEvent::Received(Received {
+                bytes: reader.body(length).await?,
+                share,
+            }));
         }
 
         if let Some(rest) = PACE.checked_sub(began.elapsed()) {

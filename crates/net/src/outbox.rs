@@ -96,7 +96,11 @@ impl Outbox {
 
     pub(crate) fn drop_older_than(&self, age: Duration) {
         for mut queue in [&self.0.queue, &self.0.last].into_iter().map(Mutex::lock) {
-            while queue.frames.front().is_some_and(|(queued, _)| queued.elapsed() > age) {
+            while queue
+                .frames
+                .front()
+                .is_some_and(|(queued, _)| queued.elapsed() > age)
+            {
                 queue.pop();
                 queue.dropped += 1;
             }
@@ -107,9 +111,20 @@ impl Outbox {
         while self.queued() == 0 && self.0.last.lock().bytes == 0 {
             self.0.filled.notified().await;
         }
-        let mut queue = if self.queued() > 0 { self.0.queue.lock() } else { self.0.last.lock() };
+        let mut queue = if self.queued() > 0 {
+            self.0.queue.lock()
+        } else {
+            self.0.last.lock()
+        };
         let floor = queue.bytes.saturating_sub(GATHER_BYTES);
-        std::iter::from_fn(|| if queue.bytes > floor { queue.pop() } else { None }).collect()
+        std::iter::from_fn(|| {
+            if queue.bytes > floor {
+                queue.pop()
+            } else {
+                None
+            }
+        })
+        .collect()
     }
 }
 
@@ -125,7 +140,8 @@ impl Writer {
     pub async fn drain(mut self, outbox: &Outbox) -> Result<Infallible, Error> {
         loop {
             let frames = timeout(HEARTBEAT_AFTER, outbox.gather()).await;
-            self.write(&frames.unwrap_or_else(|_| vec![Frame::HEARTBEAT])).await?;
+            self.write(&frames.unwrap_or_else(|_| vec![Frame::HEARTBEAT]))
+                .await?;
         }
     }
 

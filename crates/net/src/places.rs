@@ -51,7 +51,10 @@ struct Table {
 impl Places {
     /// Room for `limit` holders at once, and at least one.
     pub fn new(limit: usize) -> Self {
-        Self(Arc::new(Mutex::new(Table { limit: limit.max(1), ..Table::default() })))
+        Self(Arc::new(Mutex::new(Table {
+            limit: limit.max(1),
+            ..Table::default()
+        })))
     }
 
     /// Gives `identity` a place of rank 0. If there is none free, another is evicted.
@@ -64,7 +67,12 @@ impl Places {
         let standing = table.standing(0);
         let (sender, evicted) = watch::channel(());
         table.change(identity, |held| held.insert(standing, sender));
-        Place { places: self.clone(), identity, standing: Mutex::new(standing), evicted }
+        Place {
+            places: self.clone(),
+            identity,
+            standing: Mutex::new(standing),
+            evicted,
+        }
     }
 
     /// How many are held.
@@ -111,18 +119,26 @@ impl Place {
 
 impl Drop for Place {
     fn drop(&mut self) {
-        self.places.0.lock().change(self.identity, |held| held.remove(self.standing.get_mut()));
+        self.places
+            .0
+            .lock()
+            .change(self.identity, |held| held.remove(self.standing.get_mut()));
     }
 }
 
 impl Table {
     fn standing(&mut self, rank: u8) -> Standing {
         self.clock += 1;
-        Standing { rank, used: self.clock }
+        Standing {
+            rank,
+            used: self.clock,
+        }
     }
 
     fn evict_for(&mut self, newcomer: Identity) {
-        let Some(&(Reverse(most), _, heaviest)) = self.order.first() else { return };
+        let Some(&(Reverse(most), _, heaviest)) = self.order.first() else {
+            return;
+        };
 
         // With its new place, the newcomer may be the one that holds most.
         let own = self.held.get(&newcomer).map_or(0, Held::len);
@@ -189,7 +205,11 @@ mod tests {
         assert!(busy.is_evicted() && !ranked.is_evicted());
 
         idle.touch();
-        assert_eq!(places.count(), 3, "touching an evicted place does not bring it back");
+        assert_eq!(
+            places.count(),
+            3,
+            "touching an evicted place does not bring it back"
+        );
     }
 
     #[test]

@@ -8,7 +8,10 @@ use tokio::{
 
 /// Catches SIGTERM and Ctrl-C from now on. The future ends at the first of them.
 pub fn stop_signal() -> io::Result<impl Future<Output = ()>> {
-    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let (mut terminate, mut interrupt) = (
+        signal(SignalKind::terminate())?,
+        signal(SignalKind::interrupt())?,
+    );
     Ok(async move {
         tokio::select! {
             _ = terminate.recv() => {}
@@ -19,7 +22,11 @@ pub fn stop_signal() -> io::Result<impl Future<Output = ()>> {
 
 /// Claims a port without listening yet, even if the connections of an earlier process still linger on it.
 pub fn bind(address: SocketAddr) -> io::Result<TcpSocket> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    let socket = if address.is_ipv4() {
+        TcpSocket::new_v4()
+    } else {
+        TcpSocket::new_v6()
+    }?;
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;
     Ok(socket)
@@ -33,7 +40,8 @@ pub fn bind(address: SocketAddr) -> io::Result<TcpSocket> {
 pub fn widen(socket: &TcpSocket) -> io::Result<bool> {
     const BYTES: u32 = 4 << 20;
     let trial = TcpSocket::new_v4()?;
-    let is_granted = trial.set_recv_buffer_size(BYTES).is_ok() && trial.recv_buffer_size()? >= BYTES;
+    let is_granted =
+        trial.set_recv_buffer_size(BYTES).is_ok() && trial.recv_buffer_size()? >= BYTES;
     if is_granted {
         socket.set_recv_buffer_size(BYTES)?;
     }
@@ -44,7 +52,9 @@ pub fn widen(socket: &TcpSocket) -> io::Result<bool> {
 /// where an urgent frame can overtake it. Where the kernel has no such option, nothing changes.
 pub fn keep_send_queue_short(socket: &tokio::net::TcpStream) {
     #[cfg(target_os = "linux")]
-    socket2::SockRef::from(socket).set_tcp_notsent_lowat(2 * crate::Frame::PIECE as u32).ok();
+    socket2::SockRef::from(socket)
+        .set_tcp_notsent_lowat(2 * crate::Frame::PIECE as u32)
+        .ok();
     #[cfg(not(target_os = "linux"))]
     let _ = socket;
 }

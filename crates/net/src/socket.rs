@@ -54,11 +54,17 @@ impl Socket {
         // Within one machine nothing is lost.
         let is_remote = !stream.peer_addr()?.ip().is_loopback();
         let has_bbr = is_remote && restart_bbr(&socket2::SockRef::from(&stream)).is_ok();
-        Ok(Self { stream, next_restart: has_bbr.then(|| Instant::now() + RESTART_EVERY) })
+        Ok(Self {
+            stream,
+            next_restart: has_bbr.then(|| Instant::now() + RESTART_EVERY),
+        })
     }
 
     fn for_writing(self: Pin<&mut Self>) -> Pin<&mut TcpStream> {
-        let Self { stream, next_restart } = self.get_mut();
+        let Self {
+            stream,
+            next_restart,
+        } = self.get_mut();
         if next_restart.is_some_and(|due| Instant::now() >= due) {
             let is_restarted = restart_bbr(&socket2::SockRef::from(&*stream)).is_ok();
             *next_restart = is_restarted.then(|| Instant::now() + RESTART_EVERY);
@@ -78,7 +84,11 @@ impl AsyncRead for Socket {
 }
 
 impl AsyncWrite for Socket {
-    fn poll_write(self: Pin<&mut Self>, context: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
         self.for_writing().poll_write(context, bytes)
     }
 
@@ -109,14 +119,29 @@ async fn a_write_restarts_bbr_when_that_is_due_and_loses_no_bytes() {
     use tokio::io::{AsyncReadExt as _, AsyncWriteExt as _};
 
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let stream = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
-    socket2::SockRef::from(&stream).set_tcp_congestion(b"reno").unwrap();
-    let mut socket = Socket { stream, next_restart: Some(Instant::now()) };
+    let stream = TcpStream::connect(listener.local_addr().unwrap())
+        .await
+        .unwrap();
+    socket2::SockRef::from(&stream)
+        .set_tcp_congestion(b"reno")
+        .unwrap();
+    let mut socket = Socket {
+        stream,
+        next_restart: Some(Instant::now()),
+    };
     socket.write_all(&[7]).await.unwrap();
-    assert_eq!(listener.accept().await.unwrap().0.read_u8().await.unwrap(), 7);
+    assert_eq!(
+        listener.accept().await.unwrap().0.read_u8().await.unwrap(),
+        7
+    );
 
     // A machine that does not allow BBR must carry on without it, and not try again.
-    let algorithm = socket2::SockRef::from(&socket.stream).tcp_congestion().unwrap();
+    let algorithm = socket2::SockRef::from(&socket.stream)
+        .tcp_congestion()
+        .unwrap();
     assert_eq!(algorithm.starts_with(b"bbr"), check_bbr().is_ok());
-    assert_eq!(socket.next_restart.is_some_and(|due| due > Instant::now()), check_bbr().is_ok());
+    assert_eq!(
+        socket.next_restart.is_some_and(|due| due > Instant::now()),
+        check_bbr().is_ok()
+    );
 }

@@ -34,7 +34,9 @@ pub(crate) fn client(identity: &SecretKey, server: Address) -> ClientConfig {
         .expect("the provider has TLS 1.3")
         .dangerous()
         .with_custom_certificate_verifier(Arc::new(Expect(Some(server))))
-        .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(certified(identity))));
+        .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(certified(
+            identity,
+        ))));
     config.alpn_protocols = vec![ALPN.to_vec()];
     config.resumption = Resumption::disabled();
     config.enable_sni = false;
@@ -47,7 +49,9 @@ pub(crate) fn server(identity: &SecretKey) -> ServerConfig {
         .with_protocol_versions(&[&TLS13])
         .expect("the provider has TLS 1.3")
         .with_client_cert_verifier(Arc::new(Expect(None)))
-        .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(certified(identity))));
+        .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(certified(
+            identity,
+        ))));
     config.alpn_protocols = vec![ALPN.to_vec()];
     config.send_tls13_tickets = 0;
     config
@@ -55,7 +59,9 @@ pub(crate) fn server(identity: &SecretKey) -> ServerConfig {
 
 /// The key that the other side presented.
 pub(crate) fn key_of(presented: &CertificateDer<'_>) -> Result<Address, Error> {
-    let key = presented.strip_prefix(KEY_PREFIX).and_then(|key| key.try_into().ok());
+    let key = presented
+        .strip_prefix(KEY_PREFIX)
+        .and_then(|key| key.try_into().ok());
     key.map(Address).ok_or(CertificateError::BadEncoding.into())
 }
 
@@ -64,12 +70,18 @@ fn provider() -> Arc<CryptoProvider> {
         aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256,
         aws_lc_rs::cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
     ];
-    Arc::new(CryptoProvider { cipher_suites, ..aws_lc_rs::default_provider() })
+    Arc::new(CryptoProvider {
+        cipher_suites,
+        ..aws_lc_rs::default_provider()
+    })
 }
 
 fn certified(identity: &SecretKey) -> Arc<CertifiedKey> {
     let public = [KEY_PREFIX, &identity.address().0].concat();
-    Arc::new(CertifiedKey::new(vec![public.into()], Arc::new(Identity(identity.clone()))))
+    Arc::new(CertifiedKey::new(
+        vec![public.into()],
+        Arc::new(Identity(identity.clone())),
+    ))
 }
 
 /// What is left of the bytes that TLS signs once their start is read as a domain.
@@ -84,7 +96,9 @@ struct Identity(SecretKey);
 
 impl SigningKey for Identity {
     fn choose_scheme(&self, offered: &[SignatureScheme]) -> Option<Box<dyn Signer>> {
-        offered.contains(&SignatureScheme::ED25519).then(|| Box::new(self.clone()) as _)
+        offered
+            .contains(&SignatureScheme::ED25519)
+            .then(|| Box::new(self.clone()) as _)
     }
 
     fn algorithm(&self) -> SignatureAlgorithm {
@@ -94,7 +108,11 @@ impl SigningKey for Identity {
 
 impl Signer for Identity {
     fn sign(&self, message: &[u8]) -> Result<Vec<u8>, Error> {
-        Ok(self.0.sign(HANDSHAKE_DOMAIN, after_domain(message)?).0.to_vec())
+        Ok(self
+            .0
+            .sign(HANDSHAKE_DOMAIN, after_domain(message)?)
+            .0
+            .to_vec())
     }
 
     fn scheme(&self) -> SignatureScheme {
@@ -134,11 +152,20 @@ macro_rules! verify_raw_ed25519 {
             presented: &CertificateDer<'_>,
             signed: &DigitallySignedStruct,
         ) -> Result<HandshakeSignatureValid, Error> {
-            let signature = signed.signature().try_into().map_err(|_| CertificateError::BadSignature)?;
+            let signature = signed
+                .signature()
+                .try_into()
+                .map_err(|_| CertificateError::BadSignature)?;
             let (signer, signature) = (&key_of(presented)?, &Signature(signature));
-            let claim = Claim { signer, message: after_domain(message)?, signature };
+            let claim = Claim {
+                signer,
+                message: after_domain(message)?,
+                signature,
+            };
             let valid = Backend::Conservative.verify(HANDSHAKE_DOMAIN, &[claim]);
-            valid.then(HandshakeSignatureValid::assertion).ok_or(CertificateError::BadSignature.into())
+            valid
+                .then(HandshakeSignatureValid::assertion)
+                .ok_or(CertificateError::BadSignature.into())
         }
 
         fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
@@ -160,7 +187,8 @@ impl ServerCertVerifier for Expect {
         _: &[u8],
         _: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
-        self.check(presented).map(|()| ServerCertVerified::assertion())
+        self.check(presented)
+            .map(|()| ServerCertVerified::assertion())
     }
 
     verify_raw_ed25519!();
@@ -173,7 +201,8 @@ impl ClientCertVerifier for Expect {
         _: &[CertificateDer<'_>],
         _: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
-        self.check(presented).map(|()| ClientCertVerified::assertion())
+        self.check(presented)
+            .map(|()| ClientCertVerified::assertion())
     }
 
     fn root_hint_subjects(&self) -> &[DistinguishedName] {

@@ -1,6 +1,8 @@
 //! Links and acceptors, over real sockets.
 
-use lantern_net::{Acceptor, Connection, Dialer, Error, Frame, Link, LinkEvent, LinkLimits, Outbox};
+use lantern_net::{
+    Acceptor, Connection, Dialer, Error, Frame, Link, LinkEvent, LinkLimits, Outbox,
+};
 use lantern_protocol::{SecretKey, decode, wire::MAX_FRAME};
 use tokio::{net::TcpListener, sync::mpsc};
 
@@ -12,11 +14,16 @@ fn key(number: u8) -> SecretKey {
 async fn pair(expected: u8) -> (TcpListener, Dialer) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let endpoint = listener.local_addr().unwrap().to_string();
-    (listener, Dialer::new(endpoint, key(expected).address(), Some(&key(2))))
+    (
+        listener,
+        Dialer::new(endpoint, key(expected).address(), Some(&key(2))),
+    )
 }
 
 async fn accept(listener: &TcpListener) -> Result<Connection, Error> {
-    Acceptor::new(&key(1)).accept(listener.accept().await.unwrap().0).await
+    Acceptor::new(&key(1))
+        .accept(listener.accept().await.unwrap().0)
+        .await
 }
 
 #[tokio::test]
@@ -24,7 +31,10 @@ async fn both_sides_learn_the_others_key_and_frames_of_any_size_arrive_whole() {
     let (listener, dialer) = pair(1).await;
     let (server, client) = tokio::join!(accept(&listener), dialer.connect());
     let (mut server, mut client) = (server.unwrap(), client.unwrap());
-    assert_eq!((client.key, server.key), (key(1).address(), key(2).address()));
+    assert_eq!(
+        (client.key, server.key),
+        (key(1).address(), key(2).address())
+    );
     let messages = [0, 1, 16_380, 200_000, MAX_FRAME - 4].map(|size| vec![size as u8; size]);
     let frames = messages.each_ref().map(Frame::new);
     let receive = async {
@@ -32,7 +42,9 @@ async fn both_sides_learn_the_others_key_and_frames_of_any_size_arrive_whole() {
             assert!(&decode::<Vec<u8>>(&server.reader.next().await.unwrap()).unwrap() == message);
         }
     };
-    tokio::join!(client.writer.write(&frames), receive).0.unwrap();
+    tokio::join!(client.writer.write(&frames), receive)
+        .0
+        .unwrap();
 }
 
 #[tokio::test]
@@ -46,7 +58,10 @@ async fn an_impostor_is_refused() {
 #[tokio::test]
 async fn an_oversized_frame_is_refused_by_its_length_alone() {
     let length = (MAX_FRAME as u32 + 1).to_le_bytes();
-    assert!(matches!(received(Frame::raw(length.to_vec())).await, Err(Error::Oversized(_))));
+    assert!(matches!(
+        received(Frame::raw(length.to_vec())).await,
+        Err(Error::Oversized(_))
+    ));
 }
 
 /// What a server makes of `frame`.
@@ -77,7 +92,12 @@ async fn a_packed_frame_must_unpack_to_its_length_and_be_worth_its_memory() {
     };
     assert_eq!(received(frame(30, &block)).await.unwrap(), [7; 30]);
     let bomb = lz4_flex::block::compress(&[7; 3_000]);
-    for frame in [frame(29, &block), frame(31, &block), frame(30, &[0xff; 20]), frame(3_000, &bomb)] {
+    for frame in [
+        frame(29, &block),
+        frame(31, &block),
+        frame(30, &[0xff; 20]),
+        frame(3_000, &bomb),
+    ] {
         assert!(matches!(received(frame).await, Err(Error::Packing)));
     }
 }
@@ -86,10 +106,15 @@ async fn a_packed_frame_must_unpack_to_its_length_and_be_worth_its_memory() {
 async fn a_link_gives_up_on_a_silent_connection_and_dials_again() {
     let (listener, dialer) = pair(1).await;
     let (sender, mut events) = mpsc::unbounded_channel();
-    let link = Link::spawn(dialer, LinkLimits::default(), move |event| drop(sender.send(event)));
+    let link = Link::spawn(dialer, LinkLimits::default(), move |event| {
+        drop(sender.send(event))
+    });
     let _silent = accept(&listener).await.unwrap();
     assert!(matches!(events.recv().await, Some(LinkEvent::Up)));
-    assert!(matches!(events.recv().await, Some(LinkEvent::Down(Error::Silent))));
+    assert!(matches!(
+        events.recv().await,
+        Some(LinkEvent::Down(Error::Silent))
+    ));
     let mut second = accept(&listener).await.unwrap();
     assert!(matches!(events.recv().await, Some(LinkEvent::Up)));
     link.send(Frame::new(&7u8));
@@ -120,7 +145,12 @@ async fn a_frame_between_the_pieces_of_a_long_answer_arrives_first() {
         assert!(is_last);
 
         let frames = [long.piece(0).0, Frame::new(&7_u8), last];
-        let receive = async { [client.reader.next().await.unwrap(), client.reader.next().await.unwrap()] };
+        let receive = async {
+            [
+                client.reader.next().await.unwrap(),
+                client.reader.next().await.unwrap(),
+            ]
+        };
         let (sent, [first, second]) = tokio::join!(server.writer.write(&frames), receive);
         sent.unwrap();
         assert_eq!(first, [7]);
@@ -168,6 +198,12 @@ async fn a_server_cannot_keep_a_link_spinning_with_tiny_frames() {
             while !events.recv().await.unwrap() {}
         }
     };
-    tokio::join!(server.writer.write(&flood), receive).0.unwrap();
-    assert!(began.elapsed().as_millis() > 500, "they were read in {:?}", began.elapsed());
+    tokio::join!(server.writer.write(&flood), receive)
+        .0
+        .unwrap();
+    assert!(
+        began.elapsed().as_millis() > 500,
+        "they were read in {:?}",
+        began.elapsed()
+    );
 }

@@ -38,7 +38,9 @@ pub(crate) async fn serve(hub: Arc<Hub>, listener: TcpListener) -> io::Result<()
 /// Whether the process is doing what it should, which may be loading or recovering.
 async fn health(State(hub): Shared) -> Result<&'static str, Unavailable> {
     match &*hub.status.lock() {
-        Some((_, at)) if at.elapsed() > STUCK_AFTER => Err((StatusCode::SERVICE_UNAVAILABLE, "stuck\n")),
+        Some((_, at)) if at.elapsed() > STUCK_AFTER => {
+            Err((StatusCode::SERVICE_UNAVAILABLE, "stuck\n"))
+        }
         _ => Ok("ok\n"),
     }
 }
@@ -58,22 +60,40 @@ async fn status(State(hub): Shared) -> Result<Json<Status>, Unavailable> {
 }
 
 async fn metrics(State(hub): Shared) -> impl IntoResponse {
-    let status = hub.status().map(|status| Status { clock: hub.now().wall, ..status });
-    let page = hub.metrics.render(&hub.callers, &hub.budgets, status.as_ref());
-    ([(CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], page)
+    let status = hub.status().map(|status| Status {
+        clock: hub.now().wall,
+        ..status
+    });
+    let page = hub
+        .metrics
+        .render(&hub.callers, &hub.budgets, status.as_ref());
+    (
+        [(
+            CONTENT_TYPE,
+            "application/openmetrics-text; version=1.0.0; charset=utf-8",
+        )],
+        page,
+    )
 }
 
 /// Every account once, in Borsh, end to end. Votes go on between shards, so the balances add up only if
 /// nothing settles meanwhile.
 async fn accounts(State(hub): Shared) -> Result<Body, Unavailable> {
     hub.status().ok_or(LOADING)?;
-    Ok(Body::from_stream(stream::try_unfold((hub, 0), |(hub, shard)| async move {
-        let (sender, copy) = oneshot::channel();
-        let question = Work::Inspect(Box::new(move |it| drop(sender.send(it.shard(shard)))));
-        hub.verified.push(Lane::OWN, Duration::ZERO, question);
-        let Some(accounts) = copy.await.map_err(io::Error::other)? else { return io::Result::Ok(None) };
-        let mut bytes = Vec::with_capacity(size_of_val(&accounts[..]));
-        accounts.iter().try_for_each(|account| borsh::to_writer(&mut bytes, account))?;
-        Ok(Some((bytes, (hub, shard + 1))))
-    })))
+    Ok(Body::from_stream(stream::try_unfold(
+        (hub, 0),
+        |(hub, shard)| async move {
+            let (sender, copy) = oneshot::channel();
+            let question = Work::Inspect(Box::new(move |it| drop(sender.send(it.shard(shard)))));
+            hub.verified.push(Lane::OWN, Duration::ZERO, question);
+            let Some(accounts) = copy.await.map_err(io::Error::other)? else {
+                return io::Result::Ok(None);
+            };
+            let mut bytes = Vec::with_capacity(size_of_val(&accounts[..]));
+            accounts
+                .iter()
+                .try_for_each(|account| borsh::to_writer(&mut bytes, account))?;
+            Ok(Some((bytes, (hub, shard + 1))))
+        },
+    )))
 }

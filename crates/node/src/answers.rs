@@ -29,7 +29,9 @@ impl Priority {
     /// Urgent replies are those that payments and reads wait for. None is much longer than its request.
     pub fn of(reply: &Reply) -> Self {
         match reply {
-            Reply::Vote { .. } | Reply::Delivered(_) | Reply::Mark(_) | Reply::Readout(..) => Self::Urgent,
+            Reply::Vote { .. } | Reply::Delivered(_) | Reply::Mark(_) | Reply::Readout(..) => {
+                Self::Urgent
+            }
             Reply::Status(_) | Reply::Rejected(_) => Self::Urgent,
             _ => Self::Bulk,
         }
@@ -80,7 +82,11 @@ impl Write {
 impl Answers {
     /// It cuts bulk answers into pieces only if it `may_cut`: a wallet need not know how to join them.
     pub fn new(may_cut: bool) -> Self {
-        Self { may_cut, queues: Mutex::default(), filled: Notify::new() }
+        Self {
+            may_cut,
+            queues: Mutex::default(),
+            filled: Notify::new(),
+        }
     }
 
     pub fn push(&self, priority: Priority, frame: Frame, room: Room) {
@@ -129,7 +135,9 @@ impl Answers {
             queues.pieces_sent += 1;
             if is_last {
                 queues.pieces_sent = 0;
-                write.rooms.extend(queues.bulk.pop_front().map(|(_, room)| room));
+                write
+                    .rooms
+                    .extend(queues.bulk.pop_front().map(|(_, room)| room));
             }
         }
         write
@@ -142,7 +150,10 @@ fn a_vote_overtakes_bulk_answers_even_one_that_is_partly_sent() {
     let identity = lantern_net::Identity::address([127, 0, 0, 1].into());
     let answers = Answers::new(true);
     let push = |priority, frame: Frame| {
-        let room = Room { grant: budget.charge(identity, frame.size()), _turn: None };
+        let room = Room {
+            grant: budget.charge(identity, frame.size()),
+            _turn: None,
+        };
         answers.push(priority, frame, room);
     };
     let vote = Frame::new(&[0_u8; 100]);

@@ -59,24 +59,35 @@ impl Class {
     /// For `members` who can never take each other's room, even with a frame that is larger than a share.
     fn reserved(members: usize, traffic: usize, lookups: usize) -> Self {
         let budget = |share| Budget::new(members.max(1) * 2 * (share + MAX_FRAME), share);
-        Self { traffic: budget(traffic), lookups: budget(lookups) }
+        Self {
+            traffic: budget(traffic),
+            lookups: budget(lookups),
+        }
     }
 
     fn payer(&self, identity: Identity) -> Payer {
-        Payer { identity, traffic: self.traffic.clone(), lookups: self.lookups.clone() }
+        Payer {
+            identity,
+            traffic: self.traffic.clone(),
+            lookups: self.lookups.clone(),
+        }
     }
 }
 
 impl Budgets {
     pub fn new(config: &Config, network: &Network) -> Self {
         let gateways = config.gateways.len();
-        let gateway_traffic = (GATEWAYS_TRAFFIC / gateways.max(1)).clamp(LEAST_TRAFFIC, MOST_TRAFFIC);
+        let gateway_traffic =
+            (GATEWAYS_TRAFFIC / gateways.max(1)).clamp(LEAST_TRAFFIC, MOST_TRAFFIC);
         let strangers = || Budget::new(STRANGERS, ONE_STRANGER);
         Self {
             gateways: Class::reserved(gateways, gateway_traffic, GATEWAY_LOOKUPS),
             peers: Class::reserved(network.size(), LEAST_TRAFFIC, PEER_LOOKUPS),
             relayed: Class::reserved(network.size(), LEAST_TRAFFIC, LEAST_TRAFFIC),
-            strangers: Class { traffic: strangers(), lookups: strangers() },
+            strangers: Class {
+                traffic: strangers(),
+                lookups: strangers(),
+            },
         }
     }
 

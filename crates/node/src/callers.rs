@@ -32,7 +32,11 @@ pub(crate) struct Connected {
 
 impl Connected {
     /// It is open for as long as the receiver of its lookups lives.
-    pub fn new(hub: &Hub, caller: Caller, identity: Identity) -> (Arc<Self>, UnboundedReceiver<Lookup>) {
+    pub fn new(
+        hub: &Hub,
+        caller: Caller,
+        identity: Identity,
+    ) -> (Arc<Self>, UnboundedReceiver<Lookup>) {
         let (class, source) = match caller.source {
             Source::Gateway(gateway) => (Class::Gateway, gateway.into()),
             Source::Validator(peer) => (Class::Peer, peer.into()),
@@ -41,7 +45,11 @@ impl Connected {
         let (lookups, receiver) = unbounded_channel();
         let connected = Self {
             caller,
-            lane: Lane { class, source, connection: caller.connection },
+            lane: Lane {
+                class,
+                source,
+                connection: caller.connection,
+            },
             payer: hub.budgets.payer(caller.source, identity),
             answers: Answers::new(class == Class::Gateway),
             lookups,
@@ -60,10 +68,21 @@ impl Connected {
     /// So those stay on the carrier's bill, in a lane beside its other requests.
     pub fn bill_for_letter(&self, hub: &Hub, author: ValidatorId) -> (Lane, Payer) {
         match hub.budgets.author(&hub.network, author) {
-            Some(payer) if self.lane.class == Class::Gateway => {
-                (Lane { class: Class::Peer, source: author.into(), ..self.lane }, payer)
-            }
-            _ => (Lane { connection: self.lane.connection | LETTERS, ..self.lane }, self.payer.clone()),
+            Some(payer) if self.lane.class == Class::Gateway => (
+                Lane {
+                    class: Class::Peer,
+                    source: author.into(),
+                    ..self.lane
+                },
+                payer,
+            ),
+            _ => (
+                Lane {
+                    connection: self.lane.connection | LETTERS,
+                    ..self.lane
+                },
+                self.payer.clone(),
+            ),
         }
     }
 
@@ -79,7 +98,9 @@ impl Connected {
             return self.answers.push(priority, frame, room);
         }
 
-        let Payer { identity, traffic, .. } = match &answer.reply {
+        let Payer {
+            identity, traffic, ..
+        } = match &answer.reply {
             Reply::Letter(letter) => &self.bill_for_letter(hub, letter.statement.to).1,
             _ => &self.payer,
         };
@@ -88,7 +109,8 @@ impl Connected {
             Priority::Bulk => traffic.try_overdraw(*identity, frame.size()),
         };
         if let Some(grant) = grant {
-            self.answers.push(priority, frame, Room { grant, _turn: None });
+            self.answers
+                .push(priority, frame, Room { grant, _turn: None });
         }
     }
 }
@@ -112,7 +134,11 @@ impl Callers {
     }
 
     pub fn count(&self, class: Class) -> usize {
-        self.0.lock().values().filter(|connected| connected.lane.class == class).count()
+        self.0
+            .lock()
+            .values()
+            .filter(|connected| connected.lane.class == class)
+            .count()
     }
 }
 

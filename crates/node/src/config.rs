@@ -76,7 +76,8 @@ impl Config {
 
     pub(crate) fn threads(&self) -> Threads {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let chosen = |count: Option<NonZeroU16>, default| count.map_or(default, |count| count.get().into());
+        let chosen =
+            |count: Option<NonZeroU16>, default| count.map_or(default, |count| count.get().into());
         let verify = chosen(self.verify_threads, cores);
         Threads {
             io: chosen(self.io_threads, (cores / 4).clamp(1, 4)),
@@ -98,5 +99,8 @@ impl Config {
 
 #[test]
 fn the_example_file_shows_the_defaults() {
-    assert_eq!(toml::from_str(include_str!("../../../deploy/validator.toml")), Ok(Config::default()));
+    assert_eq!(
+        toml::from_str(include_str!("../../../deploy/validator.toml")),
+        Ok(Config::default())
+    );
 }

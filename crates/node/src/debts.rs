@@ -49,12 +49,17 @@ pub(crate) struct Stopwatch {
 
 impl Stopwatch {
     pub fn start(lane: Lane) -> Self {
-        Self { lane, started: (lane.class == Class::Peer).then(thread_time) }
+        Self {
+            lane,
+            started: (lane.class == Class::Peer).then(thread_time),
+        }
     }
 }
 
 fn thread_time() -> Duration {
-    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("a thread's time is not negative")
+    clock_gettime(ClockId::ThreadCPUTime)
+        .try_into()
+        .expect("a thread's time is not negative")
 }
 
 impl Debts {
@@ -64,7 +69,10 @@ impl Debts {
             repaid_at: Instant::now(),
             wait: SHORTEST_WAIT,
         };
-        Self { faults: network.faults().max(1) as u32, books: Mutex::new(books) }
+        Self {
+            faults: network.faults().max(1) as u32,
+            books: Mutex::new(books),
+        }
     }
 
     /// Adds the work that `stopwatch` timed to its peer's debt. If that is too much, the peer is held in `queue`.
@@ -91,13 +99,19 @@ impl Debts {
     pub fn repay(&self, now: Instant, wait: Duration, mut release: impl FnMut(u64)) {
         let mut books = self.books.lock();
         let elapsed = now.saturating_duration_since(std::mem::replace(&mut books.repaid_at, now));
-        let faded = books.wait.mul_f64(0.5_f64.powf(elapsed.div_duration_f64(HALF_LIFE)));
+        let faded = books
+            .wait
+            .mul_f64(0.5_f64.powf(elapsed.div_duration_f64(HALF_LIFE)));
         books.wait = wait.max(faded).clamp(SHORTEST_WAIT, LONGEST_WAIT);
         let cores = ONE_CORE_AT.div_duration_f64(books.wait);
         let half = elapsed.mul_f64(cores / 2.0);
 
         let fixed_part = half / self.faults;
-        let debtors = books.debts.iter().filter(|debt| **debt > fixed_part).count();
+        let debtors = books
+            .debts
+            .iter()
+            .filter(|debt| **debt > fixed_part)
+            .count();
         let repayment = fixed_part + half / debtors.max(1) as u32;
         for (debt, peer) in books.debts.iter_mut().zip(0..) {
             let was_held = *debt > CREDIT;
@@ -122,10 +136,27 @@ mod tests {
     /// one must never wait.
     fn share_of(greedy: std::ops::Range<u64>, wait: Duration) -> u64 {
         let began = Instant::now();
-        let books = Books { debts: vec![Duration::ZERO; 100], repaid_at: began, wait: SHORTEST_WAIT };
-        let debts = Debts { faults: 33, books: Mutex::new(books) };
+        let books = Books {
+            debts: vec![Duration::ZERO; 100],
+            repaid_at: began,
+            wait: SHORTEST_WAIT,
+        };
+        let debts = Debts {
+            faults: 33,
+            books: Mutex::new(books),
+        };
         let queue = FairQueue::new();
-        let ask = |peer| queue.push(Lane { class: Class::Peer, source: peer, connection: 0 }, STEP, peer);
+        let ask = |peer| {
+            queue.push(
+                Lane {
+                    class: Class::Peer,
+                    source: peer,
+                    connection: 0,
+                },
+                STEP,
+                peer,
+            )
+        };
         greedy.for_each(ask);
 
         let mut spent = Duration::ZERO;
@@ -140,14 +171,20 @@ mod tests {
                     debts.add(peer, Duration::from_micros(500), &queue);
                 } else {
                     // What they can spend on credit at first is not a rate.
-                    spent += if step > 1_000 { 2 * STEP } else { Duration::ZERO };
+                    spent += if step > 1_000 {
+                        2 * STEP
+                    } else {
+                        Duration::ZERO
+                    };
                     debts.add(peer, 2 * STEP, &queue);
                     ask(peer);
                 }
             }
             assert!(!honest_waits);
             let wait = if step % 5 == 0 { Duration::ZERO } else { wait };
-            debts.repay(began + step * STEP, wait, |peer| queue.hold(Class::Peer, peer, false));
+            debts.repay(began + step * STEP, wait, |peer| {
+                queue.hold(Class::Peer, peer, false)
+            });
         }
         (100.0 * spent.div_duration_f64(5_000 * STEP)).round() as u64
     }

@@ -50,7 +50,11 @@ impl Disk for Storage {
     }
 
     fn retain_blobs(&self, keep: &[Digest]) {
-        or_halt(self.store.blobs().retain(|name| keep.binary_search(name).is_ok()));
+        or_halt(
+            self.store
+                .blobs()
+                .retain(|name| keep.binary_search(name).is_ok()),
+        );
     }
 
     fn set_base(&self, base: &Base) {

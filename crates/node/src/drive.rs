@@ -54,7 +54,12 @@ struct Driver<'a> {
 }
 
 /// Drives `machine` until it must end. By then all that it appended is durable, and the disk is at rest.
-pub(crate) fn drive(machine: Box<dyn Machine>, log: Log, storage: &Arc<Storage>, links: &Links) -> Ending {
+pub(crate) fn drive(
+    machine: Box<dyn Machine>,
+    log: Log,
+    storage: &Arc<Storage>,
+    links: &Links,
+) -> Ending {
     let mut driver = Driver {
         hub: &storage.hub,
         links,
@@ -119,7 +124,8 @@ impl Driver<'_> {
         self.handle(Lane::OWN, Input::Queue(queue.as_millis() as u64))?;
         self.handle(Lane::OWN, Input::Tick)?;
         let now = Instant::now();
-        let rest = (REST_PER_CHORE * (now - began)).max((queue / TICKS_PER_QUEUE).min(LONGEST_REST / 2));
+        let rest =
+            (REST_PER_CHORE * (now - began)).max((queue / TICKS_PER_QUEUE).min(LONGEST_REST / 2));
         self.next_tick = now + rest.clamp(Duration::from_millis(TICK), LONGEST_REST);
         *self.hub.status.lock() = Some((self.machine.validator().status(), now));
         self.pruner.permit(keep_from(&*self.machine));
@@ -137,7 +143,8 @@ impl Driver<'_> {
         let took = started.elapsed();
         self.hub.verified.charge(lane, took);
         self.hub.debts.charge(stopwatch, &self.hub.unverified);
-        self.hub.ration(&self.hub.verified, lane, STRANGERS_SHARE * took);
+        self.hub
+            .ration(&self.hub.verified, lane, STRANGERS_SHARE * took);
         self.hub.metrics.worked("rules", lane.class, took);
         self.hub.metrics.step.observe(took.as_secs_f64());
         Continue(())
@@ -153,14 +160,21 @@ impl Driver<'_> {
                 }
             }
             Effect::Ask(Audience::One(peer), ask) => {
-                self.links.get(&peer).inspect(|link| link.send(Frame::new(&ask)));
+                self.links
+                    .get(&peer)
+                    .inspect(|link| link.send(Frame::new(&ask)));
             }
             Effect::Ask(Audience::All, ask) => {
                 if let Request::Vote(signed) = &ask.request {
-                    self.hub.metrics.batched.inc_by(signed.batch.transfers().len() as u64);
+                    self.hub
+                        .metrics
+                        .batched
+                        .inc_by(signed.batch.transfers().len() as u64);
                 }
                 let frame = Frame::new(&ask);
-                self.links.values().for_each(|link| link.send(frame.clone()));
+                self.links
+                    .values()
+                    .for_each(|link| link.send(frame.clone()));
             }
             Effect::Job(job) => self.jobs.run(job),
             Effect::Event(event) => self.report(event),

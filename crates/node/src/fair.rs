@@ -69,7 +69,11 @@ pub(crate) struct Lane {
 }
 
 impl Lane {
-    pub const OWN: Self = Self { class: Class::Own, source: 0, connection: 0 };
+    pub const OWN: Self = Self {
+        class: Class::Own,
+        source: 0,
+        connection: 0,
+    };
 
     fn path(self) -> [u64; 3] {
         [self.class as u64, self.source, self.connection]
@@ -140,7 +144,12 @@ impl<T> FairQueue<T> {
     /// Charges the source of `lane` alone: the rest of its class did nothing.
     pub fn fine(&self, lane: Lane, time: Duration) {
         let [class, source, _] = lane.path();
-        if let Some(class) = self.root.lock().as_mut().and_then(|root| root.children.get_mut(&class)) {
+        if let Some(class) = self
+            .root
+            .lock()
+            .as_mut()
+            .and_then(|root| root.children.get_mut(&class))
+        {
             class.raise_cost(source, time.as_nanos() * lane.class.price());
         }
     }
@@ -152,7 +161,9 @@ impl<T> FairQueue<T> {
             let branch = root.as_mut().ok_or(Closed)?;
             let now = Instant::now();
             let rest_ends = Some(*self.rest_ends.lock()).filter(|&end| now < end);
-            branch.change(&[Class::Stranger as u64], |strangers| strangers.is_held = rest_ends.is_some());
+            branch.change(&[Class::Stranger as u64], |strangers| {
+                strangers.is_held = rest_ends.is_some()
+            });
 
             if let Some((_, work)) = branch.pop() {
                 return Ok(Some(work));
@@ -192,7 +203,15 @@ struct Branch<T> {
 impl<T> Branch<T> {
     fn new(depth: usize) -> Self {
         let (children, busy, work) = Default::default();
-        Self { depth, cost: 0, clock: 0, children, busy, work, is_held: false }
+        Self {
+            depth,
+            cost: 0,
+            clock: 0,
+            children,
+            busy,
+            work,
+            is_held: false,
+        }
     }
 
     fn is_idle(&self) -> bool {
@@ -201,11 +220,17 @@ impl<T> Branch<T> {
 
     /// Changes the branch at the end of `path`, and with it who on the way there is busy.
     fn change(&mut self, path: &[u64], change: impl FnOnce(&mut Self)) {
-        let Some((&name, rest)) = path.split_first() else { return change(self) };
+        let Some((&name, rest)) = path.split_first() else {
+            return change(self);
+        };
         if self.children.len() > self.busy.len() + REMEMBERED[self.depth] {
-            self.children.retain(|_, child| child.is_held || !child.is_idle());
+            self.children
+                .retain(|_, child| child.is_held || !child.is_idle());
         }
-        let child = self.children.entry(name).or_insert_with(|| Self::new(self.depth + 1));
+        let child = self
+            .children
+            .entry(name)
+            .or_insert_with(|| Self::new(self.depth + 1));
         let was_idle = child.is_idle();
         child.change(rest, change);
         if child.is_idle() {
@@ -217,9 +242,14 @@ impl<T> Branch<T> {
     }
 
     fn pop(&mut self) -> Option<(u128, T)> {
-        let Some((cost, name)) = self.busy.pop_first() else { return self.work.pop_front() };
+        let Some((cost, name)) = self.busy.pop_first() else {
+            return self.work.pop_front();
+        };
         self.clock = self.clock.max(cost);
-        let child = self.children.get_mut(&name).expect("a busy child is never forgotten");
+        let child = self
+            .children
+            .get_mut(&name)
+            .expect("a busy child is never forgotten");
         let (estimate, work) = child.pop().expect("a busy child has work");
         child.cost += estimate;
         if !child.is_idle() {
@@ -242,7 +272,9 @@ impl<T> Branch<T> {
 
     /// Charges each branch on `path` for work that took `cost`.
     fn charge(&mut self, path: &[u64], cost: u128) {
-        let Some((&name, rest)) = path.split_first() else { return };
+        let Some((&name, rest)) = path.split_first() else {
+            return;
+        };
         self.advance_clock(cost);
         if let Some(child) = self.raise_cost(name, cost) {
             child.charge(rest, cost);
@@ -266,11 +298,19 @@ mod tests {
     /// Keeps every lane busy with work of the given cost, and returns each one's percent of the time.
     fn shares(lanes: &[(Class, u64, u64)]) -> Vec<u64> {
         let queue = FairQueue::new();
-        let lane = |n: usize| Lane { class: lanes[n].0, source: lanes[n].1, connection: n as u64 };
-        (0..2 * lanes.len()).map(|n| n / 2).for_each(|n| queue.push(lane(n), Duration::ZERO, n));
+        let lane = |n: usize| Lane {
+            class: lanes[n].0,
+            source: lanes[n].1,
+            connection: n as u64,
+        };
+        (0..2 * lanes.len())
+            .map(|n| n / 2)
+            .for_each(|n| queue.push(lane(n), Duration::ZERO, n));
         let mut spent = vec![0; lanes.len()];
         while spent.iter().sum::<u64>() < 100_000 {
-            let Ok(Some(n)) = queue.pop(None) else { unreachable!() };
+            let Ok(Some(n)) = queue.pop(None) else {
+                unreachable!()
+            };
             spent[n] += lanes[n].2;
             queue.charge(lane(n), Duration::from_micros(lanes[n].2));
             queue.push(lane(n), Duration::ZERO, n);
@@ -280,19 +320,33 @@ mod tests {
 
     #[test]
     fn costly_requests_win_no_more_time() {
-        assert_eq!(shares(&[(Class::Stranger, 0, 1), (Class::Stranger, 0, 100)]), [50, 50]);
+        assert_eq!(
+            shares(&[(Class::Stranger, 0, 1), (Class::Stranger, 0, 100)]),
+            [50, 50]
+        );
     }
 
     #[test]
     fn more_connections_win_no_more_time() {
-        assert_eq!(shares(&[0, 1, 1].map(|source| (Class::Stranger, source, 5))), [50, 25, 25]);
+        assert_eq!(
+            shares(&[0, 1, 1].map(|source| (Class::Stranger, source, 5))),
+            [50, 25, 25]
+        );
     }
 
     #[test]
     fn connections_that_have_ended_are_forgotten() {
         let queue = FairQueue::new();
         for connection in 0..1_000 {
-            queue.push(Lane { class: Class::Stranger, source: 0, connection }, Duration::ZERO, ());
+            queue.push(
+                Lane {
+                    class: Class::Stranger,
+                    source: 0,
+                    connection,
+                },
+                Duration::ZERO,
+                (),
+            );
             assert!(matches!(queue.pop(None), Ok(Some(()))));
         }
 
@@ -304,7 +358,11 @@ mod tests {
     #[test]
     fn an_endless_supply_of_new_connections_starves_no_old_one() {
         let queue = FairQueue::new();
-        let lane = |connection| Lane { class: Class::Stranger, source: 0, connection };
+        let lane = |connection| Lane {
+            class: Class::Stranger,
+            source: 0,
+            connection,
+        };
         let cost = Duration::from_millis(1);
         for connection in [0, 0, 0, 1, 2, 3] {
             queue.push(lane(connection), cost, connection);

@@ -48,21 +48,35 @@ pub(crate) struct Ahead {
 
 impl Headway {
     pub fn new(unverified: Arc<FairQueue<Unverified>>, gateways: usize) -> Arc<Self> {
-        Arc::new(Self { unverified, gateways: Mutex::new(vec![Gateway::default(); gateways]) })
+        Arc::new(Self {
+            unverified,
+            gateways: Mutex::new(vec![Gateway::default(); gateways]),
+        })
     }
 
     pub fn add(self: &Arc<Self>, gateway: usize, bytes: usize, arrived: Instant) -> Ahead {
         self.change(gateway, |it| it.bytes += bytes);
-        Ahead { headway: self.clone(), gateway, bytes, arrived }
+        Ahead {
+            headway: self.clone(),
+            gateway,
+            bytes,
+            arrived,
+        }
     }
 
     /// How long the median gateway's messages wait, from arriving to being handled.
     pub fn queue(&self, now: Instant) -> Duration {
         let gateways = self.gateways.lock();
-        let lately = gateways.iter().filter_map(|it| it.handled).filter(|(at, _)| now < *at + GONE_AFTER);
+        let lately = gateways
+            .iter()
+            .filter_map(|it| it.handled)
+            .filter(|(at, _)| now < *at + GONE_AFTER);
         let mut waits: Vec<_> = lately.map(|(_, wait)| wait).collect();
         waits.sort_unstable();
-        waits.get(waits.len().saturating_sub(1) / 2).copied().unwrap_or_default()
+        waits
+            .get(waits.len().saturating_sub(1) / 2)
+            .copied()
+            .unwrap_or_default()
     }
 
     fn change(&self, gateway: usize, change: impl FnOnce(&mut Gateway)) {
@@ -91,11 +105,18 @@ impl Drop for Ahead {
 
 #[test]
 fn a_minority_of_gateways_cannot_make_the_rules_seem_behind() {
-    let (headway, hour) = (Headway::new(Arc::new(FairQueue::new()), 5), Duration::from_secs(3600));
+    let (headway, hour) = (
+        Headway::new(Arc::new(FairQueue::new()), 5),
+        Duration::from_secs(3600),
+    );
     let (now, wait) = (Instant::now(), Duration::from_secs(1));
-    let waited = |gateway: usize, wait| headway.gateways.lock()[gateway].handled = Some((now, wait));
+    let waited =
+        |gateway: usize, wait| headway.gateways.lock()[gateway].handled = Some((now, wait));
     assert_eq!(headway.queue(now), Duration::ZERO);
-    [hour, Duration::ZERO].into_iter().enumerate().for_each(|(gateway, wait)| waited(gateway, wait));
+    [hour, Duration::ZERO]
+        .into_iter()
+        .enumerate()
+        .for_each(|(gateway, wait)| waited(gateway, wait));
     assert_eq!(headway.queue(now), Duration::ZERO);
     waited(2, wait);
     assert_eq!(headway.queue(now), wait);

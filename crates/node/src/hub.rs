@@ -84,7 +84,10 @@ impl Hub {
 
     pub fn now(&self) -> Time {
         let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        Time { wall: wall.as_millis() as u64, steady: self.started.elapsed().as_millis() as u64 }
+        Time {
+            wall: wall.as_millis() as u64,
+            steady: self.started.elapsed().as_millis() as u64,
+        }
     }
 
     /// If `lane` is a stranger's, and listed gateways have work, makes all strangers in `queue` rest for `time`.
@@ -92,15 +95,21 @@ impl Hub {
     /// Fair queueing alone would give strangers every idle moment. But work is not interrupted, so the next batch
     /// would wait behind theirs, and what they leave behind, such as locks to finish, is charged to nobody.
     pub fn ration<T>(&self, queue: &FairQueue<T>, lane: Lane, time: Duration) {
-        let gateways_have_work =
-            || self.last_listed_batch.lock().is_some_and(|sent| sent.elapsed() < BUSY_FOR);
+        let gateways_have_work = || {
+            self.last_listed_batch
+                .lock()
+                .is_some_and(|sent| sent.elapsed() < BUSY_FOR)
+        };
         if lane.class == Class::Stranger && gateways_have_work() {
             queue.rest_strangers(time);
         }
     }
 
     pub fn status(&self) -> Option<Status> {
-        self.status.lock().as_ref().map(|(status, _)| status.clone())
+        self.status
+            .lock()
+            .as_ref()
+            .map(|(status, _)| status.clone())
     }
 }
 
@@ -123,5 +132,8 @@ pub(crate) fn spawn<T: Send + 'static>(
     body: impl FnOnce() -> T + Send + 'static,
 ) -> std::thread::JoinHandle<T> {
     let body = || catch_unwind(AssertUnwindSafe(body)).unwrap_or_else(|_| std::process::abort());
-    std::thread::Builder::new().name(name.into()).spawn(body).unwrap_or_else(|error| halt(error))
+    std::thread::Builder::new()
+        .name(name.into())
+        .spawn(body)
+        .unwrap_or_else(|error| halt(error))
 }

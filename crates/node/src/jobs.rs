@@ -73,22 +73,34 @@ impl Jobs {
                 let (can_wait, storage) = (job.can_wait(), disk.clone());
                 let run = move || job.run(&storage.hub.network, &*storage);
                 let done = Input::Done(if can_wait { yielding(run) } else { run() });
-                disk.hub.verified.push(Lane::OWN, Duration::ZERO, Work::Disk(disk.load, done));
+                disk.hub
+                    .verified
+                    .push(Lane::OWN, Duration::ZERO, Work::Disk(disk.load, done));
             }
         })];
         threads.extend((0..storage.hub.config.threads().lookup).map(|_| {
             let (lookups, storage) = (lookups.clone(), storage.clone());
             spawn("lookup", move || look_up(&lookups, &storage))
         }));
-        Self { storage, in_order, lookups, threads }
+        Self {
+            storage,
+            in_order,
+            lookups,
+            threads,
+        }
     }
 
     pub fn run(&mut self, job: Job) {
         let Some(connection) = job.lookup_for() else {
-            return self.in_order.send(job).expect("its thread ends only when this sender is dropped");
+            return self
+                .in_order
+                .send(job)
+                .expect("its thread ends only when this sender is dropped");
         };
         let hub = &self.storage.hub;
-        let Some(connected) = hub.callers.get(connection) else { return };
+        let Some(connected) = hub.callers.get(connection) else {
+            return;
+        };
         let (lane, payer) = match job.relayed_for() {
             Some(author) => connected.bill_for_letter(hub, author),
             None => (connected.lane, connected.payer.clone()),
@@ -96,7 +108,16 @@ impl Jobs {
 
         // It takes over the room that its request had, which the rules are about to give back.
         let grant = payer.traffic.charge(payer.identity, job.lookup_bytes());
-        connected.lookups.send(Lookup { job, lane, payer, _grant: grant, queue: self.lookups.clone() }).ok();
+        connected
+            .lookups
+            .send(Lookup {
+                job,
+                lane,
+                payer,
+                _grant: grant,
+                queue: self.lookups.clone(),
+            })
+            .ok();
     }
 
     /// Serves `peer` again, which was held for its debt.
@@ -108,7 +129,9 @@ impl Jobs {
     pub fn finish(self) {
         self.lookups.close();
         drop(self.in_order);
-        self.threads.into_iter().for_each(|thread| thread.join().expect("a panic ends the process"));
+        self.threads
+            .into_iter()
+            .for_each(|thread| thread.join().expect("a panic ends the process"));
     }
 }
 
@@ -123,8 +146,15 @@ fn yielding(run: impl FnOnce() -> Done + Send + 'static) -> Done {
 }
 
 /// Hands each of a connection's `lookups` to the threads, once there is room for its answer.
-pub(crate) async fn start_lookups(connected: &Arc<Connected>, mut lookups: UnboundedReceiver<Lookup>) {
-    let turns = if connected.lane.class == Class::Gateway { GATEWAYS_TURNS } else { TURNS };
+pub(crate) async fn start_lookups(
+    connected: &Arc<Connected>,
+    mut lookups: UnboundedReceiver<Lookup>,
+) {
+    let turns = if connected.lane.class == Class::Gateway {
+        GATEWAYS_TURNS
+    } else {
+        TURNS
+    };
     let turns = Arc::new(Semaphore::new(turns));
     let mut waiting = JoinSet::new();
     while let Some(lookup) = lookups.recv().await {
@@ -136,11 +166,27 @@ pub(crate) async fn start_lookups(connected: &Arc<Connected>, mut lookups: Unbou
 async fn start_lookup(lookup: Lookup, connected: Arc<Connected>, turns: Arc<Semaphore>) {
     // One that is charged to a letter's author takes nothing of the carrier's.
     let is_carriers = lookup.payer.identity == connected.payer.identity;
-    let turn = if is_carriers { turns.acquire_owned().await.ok() } else { None };
-    let grant = lookup.payer.lookups.take(lookup.payer.identity, ANSWER_BYTES).await;
+    let turn = if is_carriers {
+        turns.acquire_owned().await.ok()
+    } else {
+        None
+    };
+    let grant = lookup
+        .payer
+        .lookups
+        .take(lookup.payer.identity, ANSWER_BYTES)
+        .await;
 
     let queue = lookup.queue.clone();
-    queue.push(lookup.lane, LOOKUP_ESTIMATE, Ready { lookup, room: Room { grant, _turn: turn }, connected });
+    queue.push(
+        lookup.lane,
+        LOOKUP_ESTIMATE,
+        Ready {
+            lookup,
+            room: Room { grant, _turn: turn },
+            connected,
+        },
+    );
 }
 
 fn look_up(lookups: &FairQueue<Ready>, storage: &Storage) {
@@ -148,7 +194,12 @@ fn look_up(lookups: &FairQueue<Ready>, storage: &Storage) {
     give_way(5);
 
     let hub = &storage.hub;
-    while let Ok(Some(Ready { lookup, mut room, connected })) = lookups.pop(None) {
+    while let Ok(Some(Ready {
+        lookup,
+        mut room,
+        connected,
+    })) = lookups.pop(None)
+    {
         if connected.is_closed() {
             continue;
         }
@@ -163,6 +214,10 @@ fn look_up(lookups: &FairQueue<Ready>, storage: &Storage) {
         hub.debts.charge(stopwatch, lookups);
         hub.ration(lookups, lane, STRANGERS_SHARE * took);
         hub.metrics.worked("lookup", lane.class, took);
-        hub.verified.push(lane, Duration::ZERO, Work::Found(storage.load, lane, done, room));
+        hub.verified.push(
+            lane,
+            Duration::ZERO,
+            Work::Found(storage.load, lane, done, room),
+        );
     }
 }

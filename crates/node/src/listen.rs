@@ -81,7 +81,10 @@ pub(crate) fn start(
 ) -> io::Result<[Runtime; 2]> {
     let one_thread = |name, niceness| {
         let mut builder = Builder::new_multi_thread();
-        builder.worker_threads(1).thread_name(name).on_thread_start(move || give_way(niceness));
+        builder
+            .worker_threads(1)
+            .thread_name(name)
+            .on_thread_start(move || give_way(niceness));
         builder.enable_all().build()
     };
     let accepting = one_thread("accept", 0)?;
@@ -108,7 +111,12 @@ pub(crate) fn start(
 }
 
 fn known_keys(hub: &Hub) -> HashMap<Address, Known> {
-    let gateways = hub.config.gateways.iter().zip(0..).map(|(key, index)| (*key, Source::Gateway(index)));
+    let gateways = hub
+        .config
+        .gateways
+        .iter()
+        .zip(0..)
+        .map(|(key, index)| (*key, Source::Gateway(index)));
     let members = hub.network.genesis().validators.iter().zip(0..);
     let validators = members.map(|(member, id)| (member.key, Source::Validator(id)));
 
@@ -118,7 +126,10 @@ fn known_keys(hub: &Hub) -> HashMap<Address, Known> {
         latest_knock: AtomicU64::new(0),
         next_handshake: Mutex::new(Instant::now()),
     };
-    gateways.chain(validators).map(|(key, source)| (key, known(source))).collect()
+    gateways
+        .chain(validators)
+        .map(|(key, source)| (key, known(source)))
+        .collect()
 }
 
 impl Listener {
@@ -130,7 +141,10 @@ impl Listener {
                     let place = self.silent.admit(identity);
                     let listener = self.clone();
                     tokio::spawn(async move {
-                        listener.holding(&place, listener.sort(socket, connection, identity)).await.ok();
+                        listener
+                            .holding(&place, listener.sort(socket, connection, identity))
+                            .await
+                            .ok();
                     });
                     // Otherwise a flood could evict sockets whose first bytes are here, before we had looked.
                     tokio::task::yield_now().await;
@@ -150,32 +164,44 @@ impl Listener {
         connection: Connection,
         address: Identity,
     ) -> Result<(), Error> {
-        let knock =
-            timeout(FIRST_BYTES_WITHIN, Knock::read(&mut socket)).await.map_err(|_| Error::Silent)??;
+        let knock = timeout(FIRST_BYTES_WITHIN, Knock::read(&mut socket))
+            .await
+            .map_err(|_| Error::Silent)??;
         let socket = socket.into_std()?;
         let listener = self.clone();
         let ended = move |Err(error): Result<Infallible, Error>| tracing::debug!(%error, connection, "a connection ended");
 
         if let Some(knock) = knock.filter(|knock| self.honours(knock)) {
-            let place = self.known[&knock.key].places.admit(Identity::key(knock.key));
+            let place = self.known[&knock.key]
+                .places
+                .admit(Identity::key(knock.key));
             self.known_threads.spawn(async move {
                 ended(
                     listener
-                        .holding(&place, listener.serve_known(socket, connection, knock.key, &place))
+                        .holding(
+                            &place,
+                            listener.serve_known(socket, connection, knock.key, &place),
+                        )
                         .await,
                 );
             });
         } else {
             let place = self.handshakes.admit(address);
             self.strangers_thread.spawn(async move {
-                ended(listener.serve_stranger(socket, connection, address, place).await);
+                ended(
+                    listener
+                        .serve_stranger(socket, connection, address, place)
+                        .await,
+                );
             });
         }
         Ok(())
     }
 
     fn honours(&self, knock: &Knock) -> bool {
-        let Some(Known { latest_knock, .. }) = self.known.get(&knock.key) else { return false };
+        let Some(Known { latest_knock, .. }) = self.known.get(&knock.key) else {
+            return false;
+        };
         let is_honoured = knock.time > latest_knock.load(Relaxed) && knock.is_signed_for(self.key);
         if is_honoured {
             latest_knock.fetch_max(knock.time, Relaxed);
@@ -204,7 +230,17 @@ impl Listener {
         if opened.key != key {
             return Err(Error::WrongKey);
         }
-        serve(&self.hub, opened, Caller { connection, source: known.source }, Identity::key(key), place).await
+        serve(
+            &self.hub,
+            opened,
+            Caller {
+                connection,
+                source: known.source,
+            },
+            Identity::key(key),
+            place,
+        )
+        .await
     }
 
     async fn serve_stranger(
@@ -214,16 +250,35 @@ impl Listener {
         address: Identity,
         handshake: Place,
     ) -> Result<Infallible, Error> {
-        let opened = self.holding(&handshake, self.acceptor.accept(TcpStream::from_std(socket)?)).await?;
+        let opened = self
+            .holding(
+                &handshake,
+                self.acceptor.accept(TcpStream::from_std(socket)?),
+            )
+            .await?;
         drop(handshake);
 
         // A known key comes this way if it did not knock, or if its clock has gone back since it last did.
         let (source, identity, places) = match self.known.get(&opened.key) {
             Some(known) => (known.source, Identity::key(opened.key), &known.places),
-            None => (Source::Stranger(self.hasher.hash_one(address)), address, &self.strangers),
+            None => (
+                Source::Stranger(self.hasher.hash_one(address)),
+                address,
+                &self.strangers,
+            ),
         };
         let place = places.admit(identity);
-        self.holding(&place, serve(&self.hub, opened, Caller { connection, source }, identity, &place)).await
+        self.holding(
+            &place,
+            serve(
+                &self.hub,
+                opened,
+                Caller { connection, source },
+                identity,
+                &place,
+            ),
+        )
+        .await
     }
 
     /// Runs `step`, unless `place` is given to someone else first.

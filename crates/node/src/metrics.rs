@@ -63,12 +63,28 @@ impl Metrics {
     pub fn new(network: &Network) -> Self {
         let mut registry = Registry::with_prefix(PREFIX);
         let it = &mut registry;
-        it.register("committee", "Validators in the committee", ConstGauge::new(network.size() as i64));
-        it.register("quorum", "Validators in a quorum", ConstGauge::new(network.quorum() as i64));
+        it.register(
+            "committee",
+            "Validators in the committee",
+            ConstGauge::new(network.size() as i64),
+        );
+        it.register(
+            "quorum",
+            "Validators in a quorum",
+            ConstGauge::new(network.quorum() as i64),
+        );
         Self {
             received: add(it, "received_bytes", "Bytes of messages received"),
-            invalid: add(it, "invalid_messages", "Messages that were malformed or wrongly signed"),
-            work: add(it, "work_seconds", "Time spent on messages, by stage and by whose they were"),
+            invalid: add(
+                it,
+                "invalid_messages",
+                "Messages that were malformed or wrongly signed",
+            ),
+            work: add(
+                it,
+                "work_seconds",
+                "Time spent on messages, by stage and by whose they were",
+            ),
             connections: add(it, "connections", "Incoming connections"),
             held: add(
                 it,
@@ -78,29 +94,67 @@ impl Metrics {
             events: add(it, "events", "Times that the rules took each path"),
             damaged: add(it, "damaged_reads", "Reads of the log that found damage"),
             links: add(it, "links", "Links to peers that are up"),
-            shed: add(it, "shed_batches", "Batches from others than listed gateways that waited too long"),
+            shed: add(
+                it,
+                "shed_batches",
+                "Batches from others than listed gateways that waited too long",
+            ),
             unvoted: add(
                 it,
                 "unvoted_batches",
                 "Batches whose last certificate came before their turn for a vote",
             ),
-            vouched: add(it, "vouched_batches", "Batches whose signatures were taken on others' votes"),
+            vouched: add(
+                it,
+                "vouched_batches",
+                "Batches whose signatures were taken on others' votes",
+            ),
             evicted: add(it, "evicted_connections", "Connections closed to make room"),
-            batched: add(it, "batched_transfers", "Stuck transfers that it put in batches, repeats included"),
-            verify_wait: add_timer(it, "verify_wait_seconds", "How long messages wait to be verified"),
-            queue: add(it, "queue_seconds", "How long the median gateway's messages wait for the rules"),
-            sync: add_timer(it, "sync_seconds", "How long the log takes to write and sync"),
+            batched: add(
+                it,
+                "batched_transfers",
+                "Stuck transfers that it put in batches, repeats included",
+            ),
+            verify_wait: add_timer(
+                it,
+                "verify_wait_seconds",
+                "How long messages wait to be verified",
+            ),
+            queue: add(
+                it,
+                "queue_seconds",
+                "How long the median gateway's messages wait for the rules",
+            ),
+            sync: add_timer(
+                it,
+                "sync_seconds",
+                "How long the log takes to write and sync",
+            ),
             step: add_timer(it, "step_seconds", "How long the rules take over one input"),
             disk_used: add(it, "disk_used_bytes", "Disk that the store takes"),
-            disk_needed: add(it, "disk_needed_bytes", "The part of the store that cannot be pruned"),
-            disk_budget: add(it, "disk_budget_bytes", "Disk that the store may take, or 0 for an archive"),
-            disk_free: add(it, "disk_free_bytes", "Room left on the store's file system"),
+            disk_needed: add(
+                it,
+                "disk_needed_bytes",
+                "The part of the store that cannot be pruned",
+            ),
+            disk_budget: add(
+                it,
+                "disk_budget_bytes",
+                "Disk that the store may take, or 0 for an archive",
+            ),
+            disk_free: add(
+                it,
+                "disk_free_bytes",
+                "Room left on the store's file system",
+            ),
             registry,
         }
     }
 
     pub fn received(&self, class: Class, bytes: usize) {
-        self.received.get_or_create(&[("class", class.name())]).inc_by(bytes as u64);
+        self.received
+            .get_or_create(&[("class", class.name())])
+            .inc_by(bytes as u64);
     }
 
     /// Counts an invalid message, and returns how many that class has sent.
@@ -113,16 +167,22 @@ impl Metrics {
     }
 
     pub fn worked(&self, stage: &'static str, class: Class, time: Duration) {
-        self.work.get_or_create(&[("stage", stage), ("class", class.name())]).inc_by(time.as_secs_f64());
+        self.work
+            .get_or_create(&[("stage", stage), ("class", class.name())])
+            .inc_by(time.as_secs_f64());
     }
 
     /// All of them, as OpenMetrics text. There is no `status` while the ledger loads.
     pub fn render(&self, callers: &Callers, budgets: &Budgets, status: Option<&Status>) -> String {
         for (class, bytes) in budgets.held() {
-            self.held.get_or_create(&[("class", class)]).set(bytes as i64);
+            self.held
+                .get_or_create(&[("class", class)])
+                .set(bytes as i64);
         }
         for class in [Class::Gateway, Class::Peer, Class::Stranger] {
-            self.connections.get_or_create(&[("class", class.name())]).set(callers.count(class) as i64);
+            self.connections
+                .get_or_create(&[("class", class.name())])
+                .set(callers.count(class) as i64);
             // A counter must be seen at zero, or its first rise is missed.
             self.invalid.get_or_create_owned(&[("class", class.name())]);
         }
@@ -139,21 +199,60 @@ impl Metrics {
 
 fn describe(status: Option<&Status>) -> Registry {
     let mut registry = Registry::with_prefix(PREFIX);
-    let mut gauge = |name, help, value: u64| registry.register(name, help, ConstGauge::new(value as f64));
+    let mut gauge =
+        |name, help, value: u64| registry.register(name, help, ConstGauge::new(value as f64));
     let is = |phase| status.is_some_and(|status| status.phase == phase).into();
     gauge("voting", "1 if it votes and answers", is(Phase::Voting));
-    gauge("recovering", "1 if it is recovering from an old, empty or damaged disk", is(Phase::Recovering));
-    let Some(status) = status else { return registry };
+    gauge(
+        "recovering",
+        "1 if it is recovering from an old, empty or damaged disk",
+        is(Phase::Recovering),
+    );
+    let Some(status) = status else {
+        return registry;
+    };
     let (fetched, chunks) = status.fetching.unwrap_or_default();
     gauge("accounts", "Accounts that exist", status.accounts);
-    gauge("locked_accounts", "Accounts with an open lock", status.locked);
-    gauge("lock_bytes", "What locks and proofs of equivocation take in the log", status.lock_bytes);
-    gauge("parked_transfers", "Certified transfers that wait for a predecessor or a credit", status.parked);
-    gauge("contested_accounts", "Accounts with a contested slot", status.contested);
-    gauge("checkpoint_transfers", "Transfers in its checkpoint", status.checkpoint);
-    gauge("missing_chunks", "Chunks of a checkpoint still to fetch", chunks.saturating_sub(fetched).into());
-    gauge("peers", "Peers that have answered lately", status.peers.into());
-    registry.register("clock_seconds", "Its clock", ConstGauge::new(status.clock as f64 / 1000.0));
+    gauge(
+        "locked_accounts",
+        "Accounts with an open lock",
+        status.locked,
+    );
+    gauge(
+        "lock_bytes",
+        "What locks and proofs of equivocation take in the log",
+        status.lock_bytes,
+    );
+    gauge(
+        "parked_transfers",
+        "Certified transfers that wait for a predecessor or a credit",
+        status.parked,
+    );
+    gauge(
+        "contested_accounts",
+        "Accounts with a contested slot",
+        status.contested,
+    );
+    gauge(
+        "checkpoint_transfers",
+        "Transfers in its checkpoint",
+        status.checkpoint,
+    );
+    gauge(
+        "missing_chunks",
+        "Chunks of a checkpoint still to fetch",
+        chunks.saturating_sub(fetched).into(),
+    );
+    gauge(
+        "peers",
+        "Peers that have answered lately",
+        status.peers.into(),
+    );
+    registry.register(
+        "clock_seconds",
+        "Its clock",
+        ConstGauge::new(status.clock as f64 / 1000.0),
+    );
     registry.register(
         "settled_transfers",
         "Transfers settled since the genesis",

@@ -53,32 +53,57 @@ struct Files {
 impl Files {
     fn load(config: &Config) -> Result<Self, Error> {
         let folder = NetworkFolder::load(&config.network)?;
-        let network = Arc::new(folder.network.clone().with_backend(config.signatures).with_memo(MEMO));
+        let network = Arc::new(
+            folder
+                .network
+                .clone()
+                .with_backend(config.signatures)
+                .with_memo(MEMO),
+        );
         let key = KeyFile::load_for(&config.key, &network)?;
-        let me = network.validator(&key.address()).ok_or(Error::NotInCommittee(key.address()))?;
+        let me = network
+            .validator(&key.address())
+            .ok_or(Error::NotInCommittee(key.address()))?;
         let setup = Setup {
             folder: config.store.clone(),
             owner: Digest::of(&[&network.id().0, &key.address().0]),
             genesis_state: NetworkFolder::state(&config.network),
             // Pruning frees whole segments, so a small budget needs small ones.
-            segment_bytes: config.budget().map_or(LARGEST_SEGMENT, |it| LARGEST_SEGMENT.min(it / 64)) as u32,
+            segment_bytes: config
+                .budget()
+                .map_or(LARGEST_SEGMENT, |it| LARGEST_SEGMENT.min(it / 64))
+                as u32,
         };
-        let identity = Identity { network, me, key, entropy: rand::random(), parked_bytes: PARKED_BYTES };
-        Ok(Self { folder, identity, setup })
+        let identity = Identity {
+            network,
+            me,
+            key,
+            entropy: rand::random(),
+            parked_bytes: PARKED_BYTES,
+        };
+        Ok(Self {
+            folder,
+            identity,
+            setup,
+        })
     }
 }
 
 /// Creates the store of a validator that has never voted, and returns its id. A validator that has
 /// lost its store must not do this: it just starts, and recovers.
 pub fn init(config: &Config) -> Result<ValidatorId, Error> {
-    let Files { identity, setup, .. } = Files::load(config)?;
+    let Files {
+        identity, setup, ..
+    } = Files::load(config)?;
     record(&Store::create(setup)?, &Record::Founded)?;
     Ok(identity.me)
 }
 
 /// Declares that the store may be an old copy, so that the next start recovers. Returns the validator's id.
 pub fn recover(config: &Config) -> Result<ValidatorId, Error> {
-    let Files { identity, setup, .. } = Files::load(config)?;
+    let Files {
+        identity, setup, ..
+    } = Files::load(config)?;
     let store = Store::lock(setup)?;
     match record(&store, &Record::Suspect) {
         // It could be mended by hand, and would then pass for a sound one.
@@ -116,7 +141,9 @@ pub async fn run_wrapped(
     if !widen(&socket)? {
         tracing::info!("far gateways may be slow to start: raise net.core.rmem_max to 4194304");
     }
-    let admin = TcpListener::bind(config.admin).await.map_err(|error| Error::Listen(config.admin, error))?;
+    let admin = TcpListener::bind(config.admin)
+        .await
+        .map_err(|error| Error::Listen(config.admin, error))?;
     tracing::info!(
         validator = files.identity.me, network = %files.folder.network.id(),
         listen = %socket.local_addr()?, admin = %admin.local_addr()?, "starting"
@@ -128,7 +155,9 @@ pub async fn run_wrapped(
         spawn("verify", move || verify::run(&hub));
     }
     let ((sender, mut ended), theirs) = (oneshot::channel(), hub.clone());
-    spawn("rules", move || sender.send(live(&theirs, &files, store.into(), socket, wrap)));
+    spawn("rules", move || {
+        sender.send(live(&theirs, &files, store.into(), socket, wrap))
+    });
     tokio::select! {
         outcome = &mut ended => return outcome.expect("a panic ends the process"),
         () = stop => {}
@@ -154,8 +183,13 @@ fn live(
     let mut loaded = restore::load(hub, &store, &files.identity, 0)?;
     let (_runtimes, links) = connect(hub, files, socket)?;
     loop {
-        let Loaded { validator, log, storage } = loaded;
-        let Ending::Reload { resumes } = drive(wrap(validator, &files.identity), log, &storage, &links)
+        let Loaded {
+            validator,
+            log,
+            storage,
+        } = loaded;
+        let Ending::Reload { resumes } =
+            drive(wrap(validator, &files.identity), log, &storage, &links)
         else {
             return Ok(());
         };
@@ -166,25 +200,48 @@ fn live(
     }
 }
 
-fn connect(hub: &Arc<Hub>, files: &Files, socket: TcpSocket) -> Result<(Vec<Runtime>, Links), Error> {
-    let Identity { network, me, key, .. } = &files.identity;
+fn connect(
+    hub: &Arc<Hub>,
+    files: &Files,
+    socket: TcpSocket,
+) -> Result<(Vec<Runtime>, Links), Error> {
+    let Identity {
+        network, me, key, ..
+    } = &files.identity;
     let mut builder = runtime::Builder::new_multi_thread();
-    let runtime = builder.worker_threads(hub.config.threads().io).thread_name("io").enable_all().build()?;
+    let runtime = builder
+        .worker_threads(hub.config.threads().io)
+        .thread_name("io")
+        .enable_all()
+        .build()?;
     let listening = listen::start(hub, socket, key, runtime.handle().clone());
     let listening = listening.map_err(|error| Error::Listen(hub.config.listen, error))?;
 
     let dial = |peer| {
         let _entered = runtime.enter();
-        (peer, serve::dial(hub.clone(), peer, files.folder.dialer(peer, Some(key))))
+        (
+            peer,
+            serve::dial(hub.clone(), peer, files.folder.dialer(peer, Some(key))),
+        )
     };
-    let links = network.validators().filter(|peer| peer != me).map(dial).collect();
+    let links = network
+        .validators()
+        .filter(|peer| peer != me)
+        .map(dial)
+        .collect();
     Ok((listening.into_iter().chain([runtime]).collect(), links))
 }
 
 /// Strangers may hold over 2,000 sockets, and a usual limit on open files is 1,024. The log must still open its own.
 fn raise_file_limit() {
     let maximum = getrlimit(Resource::Nofile).maximum;
-    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+    if let Err(error) = setrlimit(
+        Resource::Nofile,
+        Rlimit {
+            current: maximum,
+            maximum,
+        },
+    ) {
         tracing::warn!(%error, "cannot raise the limit on open files");
     }
 }

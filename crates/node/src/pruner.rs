@@ -66,11 +66,15 @@ impl Watch {
     /// file system could give the store.
     fn note_room(&mut self, storage: &Storage, needed: u64, budget: u64, available: u64) {
         let mut in_budget = room_within(budget, needed);
-        self.spent_since = (in_budget == Room::Full).then(|| self.spent_since.unwrap_or_else(Instant::now));
+        self.spent_since =
+            (in_budget == Room::Full).then(|| self.spent_since.unwrap_or_else(Instant::now));
 
-        let patience =
-            Duration::from_millis(PATIENT_TURNS * storage.hub.network.parameters().checkpoint_turn_ms);
-        let is_overdrawing = self.spent_since.is_some_and(|since| since.elapsed() > patience);
+        let patience = Duration::from_millis(
+            PATIENT_TURNS * storage.hub.network.parameters().checkpoint_turn_ms,
+        );
+        let is_overdrawing = self
+            .spent_since
+            .is_some_and(|since| since.elapsed() > patience);
         if is_overdrawing {
             in_budget = Room::Cramped;
         }
@@ -87,11 +91,17 @@ impl Watch {
         if std::mem::replace(&mut self.room, room) == room {
             return;
         }
-        storage.hub.verified.push(Lane::OWN, Duration::ZERO, Work::Disk(storage.load, Input::Room(room)));
+        storage.hub.verified.push(
+            Lane::OWN,
+            Duration::ZERO,
+            Work::Disk(storage.load, Input::Room(room)),
+        );
         let (needed_mib, budget_mib, available_mib) = (needed >> 20, budget >> 20, available >> 20);
         match room {
             Room::Enough => tracing::info!(needed_mib, budget_mib, "{news}"),
-            Room::Cramped | Room::Full => tracing::error!(needed_mib, budget_mib, available_mib, "{news}"),
+            Room::Cramped | Room::Full => {
+                tracing::error!(needed_mib, budget_mib, available_mib, "{news}")
+            }
         }
     }
 }
@@ -102,12 +112,22 @@ impl Pruner {
         let permitted = keep_from.clone();
         let thread = spawn("pruner", move || {
             let mut watch = Watch::default();
-            let period = storage.hub.config.budget().map_or(PERIOD_MS, |bytes| PERIOD_MS.min(bytes >> 20));
-            while stopped.recv_timeout(Duration::from_millis(period)) == Err(RecvTimeoutError::Timeout) {
+            let period = storage
+                .hub
+                .config
+                .budget()
+                .map_or(PERIOD_MS, |bytes| PERIOD_MS.min(bytes >> 20));
+            while stopped.recv_timeout(Duration::from_millis(period))
+                == Err(RecvTimeoutError::Timeout)
+            {
                 keep_to_budget(&storage, permitted.load(Relaxed), &mut watch);
             }
         });
-        Self { keep_from, stop, thread }
+        Self {
+            keep_from,
+            stop,
+            thread,
+        }
     }
 
     /// Lets the records before `keep_from` go, when their room is wanted.
@@ -122,7 +142,9 @@ impl Pruner {
 }
 
 fn keep_to_budget(storage: &Storage, keep_from: u64, watch: &mut Watch) {
-    let Storage { hub, store, log, .. } = storage;
+    let Storage {
+        hub, store, log, ..
+    } = storage;
     let (blobs, free) = (store.blobs().bytes(), or_halt(store.free_bytes()));
     let states = blobs.max(2 * ACCOUNT_BYTES * hub.status().map_or(0, |status| status.accounts));
     // The next checkpoint writes the locks again before their old records can go, so they need their room twice.
@@ -132,7 +154,9 @@ fn keep_to_budget(storage: &Storage, keep_from: u64, watch: &mut Watch) {
     hub.metrics.disk_used.set(used as i64);
     hub.metrics.disk_needed.set(needed as i64);
     hub.metrics.disk_free.set(free as i64);
-    let Some(budget) = hub.config.budget() else { return };
+    let Some(budget) = hub.config.budget() else {
+        return;
+    };
     hub.metrics.disk_budget.set(budget as i64);
 
     // The margins are for what is written between two looks.
@@ -141,12 +165,20 @@ fn keep_to_budget(storage: &Storage, keep_from: u64, watch: &mut Watch) {
         && let Some(start) = log.next_start().filter(|start| *start <= keep_from)
     {
         or_halt(log.prune(start));
-        hub.verified.push(Lane::OWN, Duration::ZERO, Work::Disk(storage.load, Input::Pruned(start)));
+        hub.verified.push(
+            Lane::OWN,
+            Duration::ZERO,
+            Work::Disk(storage.load, Input::Pruned(start)),
+        );
     }
     let (budget_mib, needed_mib) = (budget >> 20, needed >> 20);
     watch.note_room(storage, needed, budget, used + free);
     if needed > budget / 5 * 4 && watch.warned_at.is_none_or(|at| at.elapsed() > WARN_EVERY) {
         watch.warned_at = Some(Instant::now());
-        tracing::warn!(needed_mib, budget_mib, "the disk budget is nearly spent; raise disk_budget_mib");
+        tracing::warn!(
+            needed_mib,
+            budget_mib,
+            "the disk budget is nearly spent; raise disk_budget_mib"
+        );
     }
 }

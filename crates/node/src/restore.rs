@@ -48,11 +48,18 @@ pub(crate) fn load(
 
 /// Empties a damaged store. What is left of an archive's log is set aside, for its operator to salvage.
 pub(crate) fn wipe(config: &Config, store: &Store) -> Result<(), StoreError> {
-    let keep_as = config.archive.then(|| format!("damaged-log-{:08x}", rand::random::<u32>()));
+    let keep_as = config
+        .archive
+        .then(|| format!("damaged-log-{:08x}", rand::random::<u32>()));
     store.wipe(keep_as.as_deref())
 }
 
-fn restore(hub: &Arc<Hub>, store: &Arc<Store>, identity: &Identity, load: u64) -> Result<Loaded, Error> {
+fn restore(
+    hub: &Arc<Hub>,
+    store: &Arc<Store>,
+    identity: &Identity,
+    load: u64,
+) -> Result<Loaded, Error> {
     let started = Instant::now();
     let damaged = |problem| Error::Store(StoreError::damaged(&hub.config.store, problem));
     let (log, base) = (store.open_log()?, store.base()?);
@@ -60,8 +67,12 @@ fn restore(hub: &Arc<Hub>, store: &Arc<Store>, identity: &Identity, load: u64) -
         true => None,
         false => Some(decode(&base).map_err(|_| damaged("its base is malformed"))?),
     };
-    let storage =
-        Arc::new(Storage { hub: hub.clone(), load, store: store.clone(), log: log.reader().clone() });
+    let storage = Arc::new(Storage {
+        hub: hub.clone(),
+        load,
+        store: store.clone(),
+        log: log.reader().clone(),
+    });
     // The genesis is no part of the store. Without it, wiping the store would mend nothing.
     let is_genesis = base.is_none();
     let lost = || match is_genesis {
@@ -71,14 +82,21 @@ fn restore(hub: &Arc<Hub>, store: &Arc<Store>, identity: &Identity, load: u64) -
     let blob = |name: &Digest| store.blobs().get(name)?.ok_or_else(lost);
     let readers = hub.config.threads().verify.min(MAX_READERS);
 
-    let mut restore = Restore::new(Identity { entropy: rand::random(), ..identity.clone() }, base);
+    let mut restore = Restore::new(
+        Identity {
+            entropy: rand::random(),
+            ..identity.clone()
+        },
+        base,
+    );
     let (state, from, end) = (restore.state(), restore.replay_from(), log.end());
     if !(storage.log.held().start..=end).contains(&from) {
         return Err(damaged("its log does not begin where its checkpoint ends"));
     }
     tracing::info!(accounts = state.accounts, records = end - from, "loading");
     let manifest: Manifest = decode(&blob(&state.manifest)?).map_err(|_| lost())?;
-    let read_chunk = |number: u64| decode_chunk(&blob(&manifest[number as usize])?).map_err(|_| lost());
+    let read_chunk =
+        |number: u64| decode_chunk(&blob(&manifest[number as usize])?).map_err(|_| lost());
     ahead(readers, manifest.len() as u64, read_chunk, |accounts| {
         restore.accounts(&accounts);
         Ok(())
@@ -92,33 +110,66 @@ fn restore(hub: &Arc<Hub>, store: &Arc<Store>, identity: &Identity, load: u64) -
     let read_records = |number| -> Result<Vec<Record>, _> {
         let first = from + number * RECORDS_AT_ONCE;
         let records = storage.log.read(first..first + RECORDS_AT_ONCE)?;
-        records.iter().map(|bytes| decode(bytes).map_err(|_| damaged("a record is malformed"))).collect()
+        records
+            .iter()
+            .map(|bytes| decode(bytes).map_err(|_| damaged("a record is malformed")))
+            .collect()
     };
-    ahead(readers, (end - from).div_ceil(RECORDS_AT_ONCE), read_records, |records| {
-        records.into_iter().try_for_each(|it| restore.record(it, &*storage)).map_err(|it| damaged(it.0))
-    })?;
+    ahead(
+        readers,
+        (end - from).div_ceil(RECORDS_AT_ONCE),
+        read_records,
+        |records| {
+            records
+                .into_iter()
+                .try_for_each(|it| restore.record(it, &*storage))
+                .map_err(|it| damaged(it.0))
+        },
+    )?;
     assert_eq!(restore.replay_from(), end, "every record was replayed");
     if load == 0 {
         touch_memory(state.accounts * WORKING_BYTES);
     }
-    tracing::info!(state_ms, log_ms = started.elapsed().as_millis() as u64 - state_ms, "loaded");
-    Ok(Loaded { validator: restore.finish(hub.now()), log, storage })
+    tracing::info!(
+        state_ms,
+        log_ms = started.elapsed().as_millis() as u64 - state_ms,
+        "loaded"
+    );
+    Ok(Loaded {
+        validator: restore.finish(hub.now()),
+        log,
+        storage,
+    })
 }
 
 /// Reads the log before the replay, for its receipts. Nothing else needs those records, so damage is passed over.
 fn recall(restore: &mut Restore, storage: &Storage, readers: usize) -> Result<(), Error> {
     let (log, end) = (&storage.log, restore.replay_from());
-    let recent = (log.held().start..end).rev().take_while(|&index| log.bytes_from(index) <= RECALL_BYTES);
+    let recent = (log.held().start..end)
+        .rev()
+        .take_while(|&index| log.bytes_from(index) <= RECALL_BYTES);
     let start = recent.last().unwrap_or(end);
     let read = |number| {
         let first = start + number * RECORDS_AT_ONCE;
-        let records = (first..).zip(log.read(first..end.min(first + RECORDS_AT_ONCE)).unwrap_or_default());
-        Ok(records.filter_map(|(index, bytes)| Some((index, decode(&bytes).ok()?))).collect::<Vec<_>>())
+        let records = (first..).zip(
+            log.read(first..end.min(first + RECORDS_AT_ONCE))
+                .unwrap_or_default(),
+        );
+        Ok(records
+            .filter_map(|(index, bytes)| Some((index, decode(&bytes).ok()?)))
+            .collect::<Vec<_>>())
     };
-    ahead(readers, (end - start).div_ceil(RECORDS_AT_ONCE), read, |records| {
-        records.into_iter().for_each(|(index, record)| restore.recall(index, record, storage));
-        Ok(())
-    })
+    ahead(
+        readers,
+        (end - start).div_ceil(RECORDS_AT_ONCE),
+        read,
+        |records| {
+            records
+                .into_iter()
+                .for_each(|(index, record)| restore.recall(index, record, storage));
+            Ok(())
+        },
+    )
 }
 
 /// Writes to `bytes` of memory and frees them, for the allocator to keep. On a virtual machine the first
@@ -139,7 +190,9 @@ fn ahead<T: Send>(
         let start_reader = |first| {
             let ((sender, receiver), read) = (mpsc::sync_channel(1), &read);
             scope.spawn(move || {
-                (first..count).step_by(threads).all(|number| sender.send(read(number)).is_ok())
+                (first..count)
+                    .step_by(threads)
+                    .all(|number| sender.send(read(number)).is_ok())
             });
             receiver
         };

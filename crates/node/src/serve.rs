@@ -13,8 +13,8 @@ use crate::{
 };
 use lantern_core::validator::Caller;
 use lantern_net::{
-    Connection, Dialer, Error, Frame, HEARTBEAT_AFTER, Identity, Link, LinkEvent, LinkLimits, Place, Reader,
-    Received, Writer,
+    Connection, Dialer, Error, Frame, HEARTBEAT_AFTER, Identity, Link, LinkEvent, LinkLimits,
+    Place, Reader, Received, Writer,
 };
 use lantern_protocol::ValidatorId;
 use std::{convert::Infallible, sync::Arc, time::Duration};
@@ -47,7 +47,9 @@ async fn receive(
     place: &Place,
 ) -> Result<Infallible, Error> {
     let inlet = Inlet::new(connected.lane, Origin::Caller(connected.clone()));
-    let Payer { identity, traffic, .. } = &connected.payer;
+    let Payer {
+        identity, traffic, ..
+    } = &connected.payer;
     loop {
         let length = reader.length().await?;
         let fine = inlet.take_fine();
@@ -69,11 +71,21 @@ async fn receive(
 }
 
 async fn send(mut writer: Writer, connected: &Connected) -> Result<Infallible, Error> {
-    let Payer { identity, traffic, lookups } = &connected.payer;
+    let Payer {
+        identity,
+        traffic,
+        lookups,
+    } = &connected.payer;
     loop {
-        let write = timeout(HEARTBEAT_AFTER, connected.answers.next()).await.unwrap_or_default();
+        let write = timeout(HEARTBEAT_AFTER, connected.answers.next())
+            .await
+            .unwrap_or_default();
         let heartbeat = [Frame::HEARTBEAT];
-        let written = in_time(writer.write(if write.frames.is_empty() { &heartbeat } else { &write.frames }));
+        let written = in_time(writer.write(if write.frames.is_empty() {
+            &heartbeat
+        } else {
+            &write.frames
+        }));
         if connected.lane.class != Class::Stranger {
             written.await?;
             continue;
@@ -81,7 +93,9 @@ async fn send(mut writer: Writer, connected: &Connected) -> Result<Infallible, E
 
         // Whatever this write is, the answers behind it may hold room in either budget.
         let written = lookups.wait_for_client(*identity, write.bytes(), written);
-        traffic.wait_for_client(*identity, write.bytes(), written).await???;
+        traffic
+            .wait_for_client(*identity, write.bytes(), written)
+            .await???;
     }
 }
 
@@ -91,7 +105,11 @@ async fn in_time<T>(step: impl Future<Output = Result<T, Error>>) -> Result<T, E
 
 /// Keeps a link to `peer`, on which this validator asks.
 pub(crate) fn dial(hub: Arc<Hub>, peer: ValidatorId, dialer: Dialer) -> Link {
-    let lane = Lane { class: Class::Callee, source: peer.into(), connection: u64::MAX };
+    let lane = Lane {
+        class: Class::Callee,
+        source: peer.into(),
+        connection: u64::MAX,
+    };
     let inlet = Inlet::new(lane, Origin::Callee(peer));
     let (mut up, mut warned) = (false, false);
     Link::spawn(dialer, LinkLimits::default(), move |event| match event {

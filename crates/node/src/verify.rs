@@ -139,15 +139,32 @@ impl Inlet {
     ) {
         let (lane, payer) = carrier.bill_for_letter(hub, author);
         let is_carriers = payer.identity == carrier.payer.identity;
-        let grant =
-            if is_carriers { Some(carriers) } else { payer.traffic.try_take(payer.identity, bytes.len()) };
+        let grant = if is_carriers {
+            Some(carriers)
+        } else {
+            payer.traffic.try_take(payer.identity, bytes.len())
+        };
         if let Some(grant) = grant {
             self.queue(hub, lane, None, bytes, grant);
         }
     }
 
-    fn queue(self: &Arc<Self>, hub: &Hub, lane: Lane, number: Option<u64>, bytes: Vec<u8>, grant: Grant) {
-        let message = Unverified { inlet: self.clone(), lane, number, arrived: Instant::now(), bytes, grant };
+    fn queue(
+        self: &Arc<Self>,
+        hub: &Hub,
+        lane: Lane,
+        number: Option<u64>,
+        bytes: Vec<u8>,
+        grant: Grant,
+    ) {
+        let message = Unverified {
+            inlet: self.clone(),
+            lane,
+            number,
+            arrived: Instant::now(),
+            bytes,
+            grant,
+        };
         hub.unverified.push(lane, estimate(&message.bytes), message);
     }
 
@@ -172,7 +189,9 @@ impl Inlet {
         while let Some(outcome) = order.messages.front_mut().and_then(Option::take) {
             order.messages.pop_front();
             order.first += 1;
-            outcome.into_iter().for_each(|work| verified.push(self.lane, Duration::ZERO, work));
+            outcome
+                .into_iter()
+                .for_each(|work| verified.push(self.lane, Duration::ZERO, work));
         }
     }
 
@@ -180,7 +199,10 @@ impl Inlet {
         if let (Origin::Caller(connected), Some(id)) = (&self.origin, ask.first_chunk()) {
             connected.answer(
                 hub,
-                &Answer { id: u64::from_le_bytes(*id), reply: Reply::Rejected(rejection) },
+                &Answer {
+                    id: u64::from_le_bytes(*id),
+                    reply: Reply::Rejected(rejection),
+                },
                 None,
             );
         }
@@ -195,7 +217,9 @@ fn peek(ask: &[u8]) -> Option<(u64, u8)> {
 
 /// If `ask` is a letter, the validator that it claims to be from. The signer is the first field.
 fn author_of_letter(ask: &[u8]) -> Option<ValidatorId> {
-    let [_, _, _, _, _, _, _, _, LETTER, low, high, ..] = *ask else { return None };
+    let [_, _, _, _, _, _, _, _, LETTER, low, high, ..] = *ask else {
+        return None;
+    };
     Some(ValidatorId::from_le_bytes([low, high]))
 }
 
@@ -218,10 +242,19 @@ fn check<T: borsh::BorshDeserialize + Verify>(
 
 fn take_shortcut(hub: &Hub, batch: &[u8], shortcut: &[u8]) -> Result<Verified<Ask>, Invalid> {
     match (decode(batch)?, decode::<Ask>(shortcut)?.request) {
-        (Ask { id, request: Request::Vote(signed) }, Request::Certify(certificate)) => {
+        (
+            Ask {
+                id,
+                request: Request::Vote(signed),
+            },
+            Request::Certify(certificate),
+        ) => {
             hub.metrics.unvoted.inc();
-            Ask { id, request: Request::Deliver(Entry::Batch(signed.batch, certificate)) }
-                .verified(&hub.network)
+            Ask {
+                id,
+                request: Request::Deliver(Entry::Batch(signed.batch, certificate)),
+            }
+            .verified(&hub.network)
         }
         (ask, Request::Vouch(votes)) => {
             hub.metrics.vouched.inc();
@@ -249,13 +282,25 @@ pub(crate) fn run(hub: &Hub) {
     }
 }
 
-fn verify(hub: &Hub, Unverified { inlet, lane, arrived, bytes, grant, .. }: Unverified) -> Option<Work> {
+fn verify(
+    hub: &Hub,
+    Unverified {
+        inlet,
+        lane,
+        arrived,
+        bytes,
+        grant,
+        ..
+    }: Unverified,
+) -> Option<Work> {
     if inlet.has_abandoned(&bytes) {
         return None;
     }
 
     let started = Instant::now();
-    hub.metrics.verify_wait.observe((started - arrived).as_secs_f64());
+    hub.metrics
+        .verify_wait
+        .observe((started - arrived).as_secs_f64());
     let batch = peek(&bytes).filter(|&(_, request)| request == BATCH);
     let shortcut = batch.and_then(|(id, _)| inlet.waiting.lock().remove(&id)?);
     // A validator that is catching up needs its cores for that.
@@ -280,14 +325,17 @@ fn verify(hub: &Hub, Unverified { inlet, lane, arrived, bytes, grant, .. }: Unve
         (Origin::Caller(connected), None) => {
             check(&bytes, &hub.network).map(|ask| Input::Ask(connected.caller, ask))
         }
-        (&Origin::Callee(peer), _) => check(&bytes, &hub.network).map(|answer| Input::Answer(peer, answer)),
+        (&Origin::Callee(peer), _) => {
+            check(&bytes, &hub.network).map(|answer| Input::Answer(peer, answer))
+        }
     };
     let took = started.elapsed();
     let unforeseen = took.saturating_sub(estimate(&bytes));
     hub.unverified.charge(lane, unforeseen);
     hub.ration(&hub.unverified, lane, STRANGERS_SHARE * unforeseen);
     if lane.class == Class::Stranger {
-        hub.unverified.shorten_rest(STRANGERS_SHARE * estimate(&bytes).saturating_sub(took));
+        hub.unverified
+            .shorten_rest(STRANGERS_SHARE * estimate(&bytes).saturating_sub(took));
     }
     hub.metrics.worked("verify", lane.class, took);
     match input {

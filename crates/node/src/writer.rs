@@ -44,7 +44,10 @@ impl Writer {
     pub fn start(log: Log, storage: Arc<Storage>) -> Self {
         let shared = Arc::<Shared>::default();
         let theirs = shared.clone();
-        Self { shared, thread: spawn("log", move || write(log, &theirs, &storage)) }
+        Self {
+            shared,
+            thread: spawn("log", move || write(log, &theirs, &storage)),
+        }
     }
 
     pub fn append(&self, record: Record) {
@@ -78,17 +81,29 @@ pub(crate) fn append(log: &mut Log, record: &Record) {
 fn write(mut log: Log, shared: &Shared, storage: &Storage) {
     let mut watermark_due = None;
     loop {
-        let Waiting { records, is_wanted, is_last, .. } = shared.take(watermark_due);
+        let Waiting {
+            records,
+            is_wanted,
+            is_last,
+            ..
+        } = shared.take(watermark_due);
         if is_wanted {
             let started = Instant::now();
             records.iter().for_each(|record| append(&mut log, record));
             or_halt(log.sync());
             let synced = Work::Disk(storage.load, Input::Synced(log.end()));
             storage.hub.verified.push(Lane::OWN, Duration::ZERO, synced);
-            storage.hub.metrics.sync.observe(started.elapsed().as_secs_f64());
+            storage
+                .hub
+                .metrics
+                .sync
+                .observe(started.elapsed().as_secs_f64());
             watermark_due.get_or_insert(started + WATERMARK_LAG);
         }
-        if watermark_due.take_if(|due| is_last || *due <= Instant::now()).is_some() {
+        if watermark_due
+            .take_if(|due| is_last || *due <= Instant::now())
+            .is_some()
+        {
             or_halt(log.sync_watermark());
         }
         if is_last {
@@ -102,10 +117,17 @@ impl Shared {
     fn take(&self, deadline: Option<Instant>) -> Waiting {
         let (mut waiting, is_idle) = (self.waiting.lock(), |it: &mut Waiting| !it.is_wanted);
         match deadline {
-            Some(deadline) => drop(self.wanted.wait_while_until(&mut waiting, is_idle, deadline)),
+            Some(deadline) => drop(
+                self.wanted
+                    .wait_while_until(&mut waiting, is_idle, deadline),
+            ),
             None => self.wanted.wait_while(&mut waiting, is_idle),
         }
         self.taken.notify_one();
-        if waiting.is_wanted { std::mem::take(&mut waiting) } else { Waiting::default() }
+        if waiting.is_wanted {
+            std::mem::take(&mut waiting)
+        } else {
+            Waiting::default()
+        }
     }
 }

@@ -50,7 +50,10 @@ impl Disk {
         let folder = TempDir::new().expect("there is room for a temporary folder");
         let root = folder.path().canonicalize().expect("the folder exists");
         records().insert(root.clone(), Record::default());
-        Self { root, _folder: folder }
+        Self {
+            root,
+            _folder: folder,
+        }
     }
 
     /// Where to put the files under test.
@@ -61,8 +64,13 @@ impl Disk {
     /// What a power cut could have left since the last call, and could leave now.
     pub fn cuts(&self) -> Cuts {
         let mut records = records();
-        let record = records.get_mut(&self.root).expect("a disk has a record until it is dropped");
-        Cuts { during: std::mem::take(&mut record.images), after: record.images_now(&self.root).into() }
+        let record = records
+            .get_mut(&self.root)
+            .expect("a disk has a record until it is dropped");
+        Cuts {
+            during: std::mem::take(&mut record.images),
+            after: record.images_now(&self.root).into(),
+        }
     }
 }
 
@@ -121,8 +129,10 @@ impl Record {
             self.names.insert(node, names);
         } else {
             let file = &self.pinned[&node];
-            let mut bytes = vec![0; file.metadata().expect("an open file has metadata").len() as usize];
-            file.read_exact_at(&mut bytes, 0).expect("an open file can be read");
+            let mut bytes =
+                vec![0; file.metadata().expect("an open file has metadata").len() as usize];
+            file.read_exact_at(&mut bytes, 0)
+                .expect("an open file can be read");
             self.bytes.insert(node, bytes);
         }
 
@@ -131,8 +141,14 @@ impl Record {
 
     /// Opens each file once, and never closes it: that would drop the locks that SQLite holds on it.
     fn pin(&mut self, path: &Path) -> Node {
-        let node = node(&path.metadata().expect("one thread at a time changes the disk"));
-        self.pinned.entry(node).or_insert_with(|| File::open(path).expect("the file can be opened"));
+        let node = node(
+            &path
+                .metadata()
+                .expect("one thread at a time changes the disk"),
+        );
+        self.pinned
+            .entry(node)
+            .or_insert_with(|| File::open(path).expect("the file can be opened"));
         node
     }
 
@@ -154,10 +170,14 @@ impl Record {
 
     fn image(&self, root: &Path, names_of: impl Fn(&Path, Node) -> Names) -> Image {
         let mut image = Image::default();
-        let mut folders = vec![(PathBuf::new(), node(&root.metadata().expect("the root exists")))];
+        let mut folders = vec![(
+            PathBuf::new(),
+            node(&root.metadata().expect("the root exists")),
+        )];
         while let Some((path, folder)) = folders.pop() {
             for (name, node) in names_of(&path, folder) {
-                let bytes = (!node.is_folder).then(|| self.bytes.get(&node).cloned().unwrap_or_default());
+                let bytes =
+                    (!node.is_folder).then(|| self.bytes.get(&node).cloned().unwrap_or_default());
                 image.0.insert(path.join(&name), bytes);
                 if node.is_folder {
                     folders.push((path.join(name), node));
@@ -169,22 +189,34 @@ impl Record {
 }
 
 fn node(metadata: &fs::Metadata) -> Node {
-    Node { inode: metadata.ino(), is_folder: metadata.is_dir() }
+    Node {
+        inode: metadata.ino(),
+        is_folder: metadata.is_dir(),
+    }
 }
 
 fn names_in(folder: &Path) -> Names {
     let entries = fs::read_dir(folder).into_iter().flatten().flatten();
-    entries.filter_map(|entry| Some((entry.file_name(), node(&entry.metadata().ok()?)))).collect()
+    entries
+        .filter_map(|entry| Some((entry.file_name(), node(&entry.metadata().ok()?))))
+        .collect()
 }
 
 fn records() -> MutexGuard<'static, BTreeMap<PathBuf, Record>> {
-    RECORDS.lock().expect("nothing panics while holding the lock")
+    RECORDS
+        .lock()
+        .expect("nothing panics while holding the lock")
 }
 
 fn record_sync(descriptor: c_int) -> c_int {
     let link = PathBuf::from(format!("/proc/self/fd/{descriptor}"));
-    let Ok(path) = fs::read_link(&link) else { return -1 };
-    if let Some((root, record)) = records().iter_mut().find(|(root, _)| path.starts_with(root)) {
+    let Ok(path) = fs::read_link(&link) else {
+        return -1;
+    };
+    if let Some((root, record)) = records()
+        .iter_mut()
+        .find(|(root, _)| path.starts_with(root))
+    {
         record.sync(root, &link);
     }
     0

@@ -3,8 +3,8 @@
 //!     cargo run --release -p lantern-protocol --example vote_costs
 
 use lantern_protocol::{
-    Batch, Certificate, Genesis, Member, Network, Parameters, Prover, Receipt, SecretKey, Shortfall, State,
-    Transfer, Verify, Vote, decode, encode,
+    Batch, Certificate, Genesis, Member, Network, Parameters, Prover, Receipt, SecretKey,
+    Shortfall, State, Transfer, Verify, Vote, decode, encode,
 };
 use std::{hint::black_box, time::Instant};
 
@@ -21,7 +21,10 @@ fn key(index: u16) -> SecretKey {
 }
 
 fn network(keys: &[SecretKey]) -> Network {
-    let member = |key: &SecretKey| Member { name: String::new(), key: key.address() };
+    let member = |key: &SecretKey| Member {
+        name: String::new(),
+        key: key.address(),
+    };
     let genesis = Genesis {
         version: Genesis::VERSION,
         name: "vote costs".into(),
@@ -31,7 +34,11 @@ fn network(keys: &[SecretKey]) -> Network {
         validators: keys.iter().map(member).collect(),
         parameters: Parameters::default(),
         supply: 0,
-        state: State { transfers: 0, accounts: 0, manifest: Default::default() },
+        state: State {
+            transfers: 0,
+            accounts: 0,
+            manifest: Default::default(),
+        },
     };
     Network::new(genesis).expect("the genesis is valid")
 }
@@ -40,7 +47,13 @@ fn batch() -> Batch {
     let recipient = key(100).address();
     let pay = |index| {
         let sender = key(101 + index).address();
-        Transfer { sender, sequence: 0, recipient, amount: 1, reference: Default::default() }
+        Transfer {
+            sender,
+            sequence: 0,
+            recipient,
+            amount: 1,
+            reference: Default::default(),
+        }
     };
     let mut transfers: Vec<_> = (0..LEAVES).map(pay).collect();
     transfers.sort_by_key(Transfer::slot);
@@ -67,26 +80,63 @@ fn main() {
         ("whole", |_| 0..0),
         ("same-not-yet", |_| 1..11),
         ("four-views", |voter| 1..8 + voter % 4),
-        ("33-differ", |voter| if voter < 33 { 1 + voter..2 + voter } else { 0..0 }),
-        ("33-bloat", |voter| if voter < 33 { 1 + voter..LEAVES } else { 0..0 }),
+        ("33-differ", |voter| {
+            if voter < 33 {
+                1 + voter..2 + voter
+            } else {
+                0..0
+            }
+        }),
+        ("33-bloat", |voter| {
+            if voter < 33 { 1 + voter..LEAVES } else { 0..0 }
+        }),
     ];
     println!("pattern sign_us gateway_us validator_us receipt_us receipt_bytes");
     for (name, refused) in patterns {
         let vote = |voter: u16| {
-            let shortfalls = refused(voter).map(|run| Shortfall { run, accepted: 0 }).collect();
-            Vote::new(&network, voter, &keys[usize::from(voter)], &header, shortfalls)
+            let shortfalls = refused(voter)
+                .map(|run| Shortfall { run, accepted: 0 })
+                .collect();
+            Vote::new(
+                &network,
+                voter,
+                &keys[usize::from(voter)],
+                &header,
+                shortfalls,
+            )
         };
         let votes: Vec<_> = (0..network.quorum() as u16).map(vote).collect();
         let gather = || {
             for vote in votes.chunks(1) {
                 Vote::verify_all(&network, &header, vote).expect("the vote is valid");
             }
-            Certificate { header, votes: votes.clone() }
+            Certificate {
+                header,
+                votes: votes.clone(),
+            }
         };
-        let receipt = Receipt { inclusion: Prover::new(&batch).inclusion(0), certificate: gather() };
+        let receipt = Receipt {
+            inclusion: Prover::new(&batch).inclusion(0),
+            certificate: gather(),
+        };
         let (certificate, receipt) = (encode(&receipt.certificate), encode(&receipt));
-        let validator = time(|| decode::<Certificate>(&certificate).unwrap().verify(&network).unwrap());
-        let lone = time(|| decode::<Receipt>(&receipt).unwrap().verify(&network).unwrap());
-        println!("{name} {} {} {validator} {lone} {}", time(|| vote(66)), time(gather), receipt.len());
+        let validator = time(|| {
+            decode::<Certificate>(&certificate)
+                .unwrap()
+                .verify(&network)
+                .unwrap()
+        });
+        let lone = time(|| {
+            decode::<Receipt>(&receipt)
+                .unwrap()
+                .verify(&network)
+                .unwrap()
+        });
+        println!(
+            "{name} {} {} {validator} {lone} {}",
+            time(|| vote(66)),
+            time(gather),
+            receipt.len()
+        );
     }
 }

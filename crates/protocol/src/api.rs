@@ -19,8 +19,8 @@
 #[cfg(doc)]
 use crate::Receipt;
 use crate::{
-    Address, Bundle, Digest, DoubleVote, Equivocation, Invalid, Millis, Query, SignedTransfer, Slot,
-    ValidatorId, decimal,
+    Address, Bundle, Digest, DoubleVote, Equivocation, Invalid, Millis, Query, SignedTransfer,
+    Slot, ValidatorId, decimal,
     text::Amount,
     wire::{Delivery, Status},
 };
@@ -108,8 +108,15 @@ impl StreamRequest {
     /// Decodes one message.
     pub fn decode(mut bytes: &[u8]) -> Result<Self, Invalid> {
         let transfers = BorshDeserialize::deserialize(&mut bytes).map_err(|_| Invalid::Encoding)?;
-        let withdrawn = if bytes.is_empty() { Vec::new() } else { crate::decode(bytes)? };
-        Ok(Self { transfers, withdrawn })
+        let withdrawn = if bytes.is_empty() {
+            Vec::new()
+        } else {
+            crate::decode(bytes)?
+        };
+        Ok(Self {
+            transfers,
+            withdrawn,
+        })
     }
 }
 

@@ -64,9 +64,20 @@ impl Batch {
         transfers.iter().try_for_each(Transfer::check_fields)?;
         let in_order = |a: &Transfer, b: &Transfer| a.sender < b.sender || b.follows(a);
         require(transfers.is_sorted_by(in_order), Invalid::Order)?;
-        require(runs(&transfers).all(|run| run.len() <= MAX_RUN), Invalid::Size)?;
+        require(
+            runs(&transfers).all(|run| run.len() <= MAX_RUN),
+            Invalid::Size,
+        )?;
         let root = tree(&transfers).1.root();
-        Ok(Self { header: Header { issued, leaves: transfers.len() as u32, root, seal }, transfers })
+        Ok(Self {
+            header: Header {
+                issued,
+                leaves: transfers.len() as u32,
+                root,
+                seal,
+            },
+            transfers,
+        })
     }
 
     /// Its header.
@@ -103,7 +114,9 @@ fn runs(transfers: &[Transfer]) -> impl Iterator<Item = &[Transfer]> {
 
 /// Extends a run's running hash, which starts as zeros, by the transfers that have `ids`.
 pub(crate) fn running_hash(start: Digest, ids: impl IntoIterator<Item = TransferId>) -> Digest {
-    ids.into_iter().fold(start, |prior, id| Digest::of(&[&running_bytes(&prior, &id)]))
+    ids.into_iter().fold(start, |prior, id| {
+        Digest::of(&[&running_bytes(&prior, &id)])
+    })
 }
 
 fn running_bytes(prior: &Digest, id: &TransferId) -> [u8; 65] {
@@ -121,7 +134,12 @@ pub(crate) struct Leaf {
 
 impl Leaf {
     pub fn bytes(&self) -> [u8; 37] {
-        join(&[tag::LEAF, &self.run.to_le_bytes(), &self.offset.to_le_bytes(), &self.running.0])
+        join(&[
+            tag::LEAF,
+            &self.run.to_le_bytes(),
+            &self.offset.to_le_bytes(),
+            &self.running.0,
+        ])
     }
 }
 
@@ -134,9 +152,16 @@ pub(crate) fn tree(transfers: &[Transfer]) -> (Vec<Leaf>, Tree) {
     for (transfers, run) in runs(transfers).zip(0..) {
         for offset in 0..transfers.len() as u16 {
             let at = leaves.len();
-            let running =
-                if offset == 0 { alone[at] } else { running_hash(leaves[at - 1].running, [ids[at]]) };
-            leaves.push(Leaf { run, offset, running });
+            let running = if offset == 0 {
+                alone[at]
+            } else {
+                running_hash(leaves[at - 1].running, [ids[at]])
+            };
+            leaves.push(Leaf {
+                run,
+                offset,
+                running,
+            });
         }
     }
     let tree = Tree::new(Digest::of_each(leaves.iter().map(Leaf::bytes)));
@@ -158,18 +183,30 @@ impl SignedBatch {
         signed.sort_unstable_by_key(|signed| signed.transfer.slot());
         let signatures: Arc<[_]> = signed.iter().map(|signed| signed.signature).collect();
         let transfers = signed.iter().map(|signed| signed.transfer).collect();
-        Ok(Self { batch: Arc::new(Batch::new(issued, transfers, seal(&signatures))?), signatures })
+        Ok(Self {
+            batch: Arc::new(Batch::new(issued, transfers, seal(&signatures))?),
+            signatures,
+        })
     }
 
     /// Checks that these are the signatures that the header names, good or not.
     pub(crate) fn check_seal(&self) -> Result<(), Invalid> {
-        require(self.signatures.len() == self.batch.transfers.len(), Invalid::Size)?;
-        require(seal(&self.signatures) == self.batch.header.seal, Invalid::Root)
+        require(
+            self.signatures.len() == self.batch.transfers.len(),
+            Invalid::Size,
+        )?;
+        require(
+            seal(&self.signatures) == self.batch.header.seal,
+            Invalid::Root,
+        )
     }
 
     /// The signed transfer at `leaf`.
     pub fn get(&self, leaf: usize) -> SignedTransfer {
-        SignedTransfer { transfer: self.batch.transfers[leaf], signature: self.signatures[leaf] }
+        SignedTransfer {
+            transfer: self.batch.transfers[leaf],
+            signature: self.signatures[leaf],
+        }
     }
 }
 
@@ -181,6 +218,9 @@ fn seal(signatures: &[Signature]) -> Digest {
 impl Verify for SignedBatch {
     fn verify(&self, network: &Network) -> Result<(), Invalid> {
         self.check_seal()?;
-        verify_senders(network, self.batch.transfers.iter().zip(self.signatures.iter()))
+        verify_senders(
+            network,
+            self.batch.transfers.iter().zip(self.signatures.iter()),
+        )
     }
 }

@@ -4,8 +4,8 @@
 //! the chunks, are *blobs*: each is named by the plain SHA-256 of its bytes, so anyone can serve one.
 
 use crate::{
-    Address, Digest, EntryId, Invalid, Millis, Network, Position, Signature, Slot, Statement, ValidatorId,
-    Verify, encode,
+    Address, Digest, EntryId, Invalid, Millis, Network, Position, Signature, Slot, Statement,
+    ValidatorId, Verify, encode,
     verify::{require, verify_distinct},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -35,7 +35,16 @@ impl Account {
 
 /// Names the ledger that one set of transfers leads to.
 #[derive(
-    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    ToSchema,
 )]
 pub struct State {
     /// How many transfers the set has. Checkpoints form a chain, so the greater contains the lesser.
@@ -64,12 +73,18 @@ pub struct ChunkWriter {
 impl ChunkWriter {
     /// A writer of chunks of `chunk_accounts` accounts.
     pub fn new(chunk_accounts: u32) -> Self {
-        Self { chunk_accounts: chunk_accounts.into(), ..Self::default() }
+        Self {
+            chunk_accounts: chunk_accounts.into(),
+            ..Self::default()
+        }
     }
 
     /// Adds the next account, and hands a full chunk to `put`.
     pub fn push(&mut self, account: &Account, put: &mut impl FnMut(Digest, &[u8])) {
-        assert!(self.last.replace(account.address) < Some(account.address), "accounts come in order");
+        assert!(
+            self.last.replace(account.address) < Some(account.address),
+            "accounts come in order"
+        );
         self.chunk.extend_from_slice(&account.address.0);
         for number in [account.next.into(), account.balance.into(), account.debited] {
             write_varint(&mut self.chunk, number);
@@ -95,7 +110,11 @@ impl ChunkWriter {
         let bytes = encode(&self.manifest);
         let manifest = Digest::of(&[&bytes]);
         put(manifest, &bytes);
-        State { transfers: self.transfers, accounts: self.accounts, manifest }
+        State {
+            transfers: self.transfers,
+            accounts: self.accounts,
+            manifest,
+        }
     }
 
     fn end_chunk(&mut self, put: &mut impl FnMut(Digest, &[u8])) {
@@ -163,7 +182,9 @@ impl Statement for Cut {
 }
 
 /// "I settled this state, I hold its blobs, and it contains every state that I signed before."
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
 pub struct StateClaim {
     /// The cut's time. Fences are measured against this.
     pub time: Millis,
@@ -188,6 +209,9 @@ impl Verify for Checkpoint {
     fn verify(&self, network: &Network) -> Result<(), Invalid> {
         require(self.signatures.len() >= network.quorum(), Invalid::Quorum)?;
         let signatures = self.signatures.iter();
-        verify_distinct(network, signatures.map(|&(signer, signature)| (signer, self.claim, signature)))
+        verify_distinct(
+            network,
+            signatures.map(|&(signer, signature)| (signer, self.claim, signature)),
+        )
     }
 }

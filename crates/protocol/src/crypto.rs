@@ -40,7 +40,8 @@ impl Digest {
     /// The hash of each of `messages`. With AVX-512, sixteen are hashed at once.
     pub(crate) fn of_each<const N: usize>(messages: impl Iterator<Item = [u8; N]>) -> Vec<Self> {
         let messages: Vec<_> = messages.collect();
-        let hashes = commonware_cryptography::Sha256::hash_many(&messages, &commonware_parallel::Sequential);
+        let hashes =
+            commonware_cryptography::Sha256::hash_many(&messages, &commonware_parallel::Sequential);
         hashes.into_iter().map(|hash| Self(hash.0)).collect()
     }
 }
@@ -81,7 +82,10 @@ impl Address {
     #[inline]
     fn halves(&self) -> (u128, u128) {
         let (halves, _) = self.0.as_chunks();
-        (u128::from_be_bytes(halves[0]), u128::from_be_bytes(halves[1]))
+        (
+            u128::from_be_bytes(halves[0]),
+            u128::from_be_bytes(halves[1]),
+        )
     }
 
     /// Whether this encodes a point of the curve, as ZIP-215 decodes them. If not, nobody can ever sign for it.
@@ -142,11 +146,18 @@ impl FromStr for Address {
         let bytes: Vec<u8> = checked.byte_iter().collect();
         let address = Self(bytes.try_into().map_err(|_| ParseError::Address)?);
         // Writing it back checks the prefix and the padding at once.
-        address.to_string().eq_ignore_ascii_case(text).then_some(address).ok_or(ParseError::Address)
+        address
+            .to_string()
+            .eq_ignore_ascii_case(text)
+            .then_some(address)
+            .ok_or(ParseError::Address)
     }
 }
 
-as_text!(Address, "^(lp1[02-9ac-hj-np-z]{58}|LP1[02-9AC-HJ-NP-Z]{58})$");
+as_text!(
+    Address,
+    "^(lp1[02-9ac-hj-np-z]{58}|LP1[02-9AC-HJ-NP-Z]{58})$"
+);
 
 /// An Ed25519 secret key. It is wiped when dropped, and cannot be printed or serialised.
 #[derive(Clone)]
@@ -160,13 +171,24 @@ impl SecretKey {
 
     /// The public half.
     pub fn address(&self) -> Address {
-        Address(self.0.verifying_key().as_ref().try_into().expect("a public key is 32 bytes"))
+        Address(
+            self.0
+                .verifying_key()
+                .as_ref()
+                .try_into()
+                .expect("a public key is 32 bytes"),
+        )
     }
 
     /// Signs `message` under `domain`, which is shorter than 128 bytes.
     pub fn sign(&self, domain: &str, message: &[u8]) -> Signature {
         let signature = self.0.sign(domain.as_bytes(), message);
-        Signature(signature.as_ref().try_into().expect("a signature is 64 bytes"))
+        Signature(
+            signature
+                .as_ref()
+                .try_into()
+                .expect("a signature is 64 bytes"),
+        )
     }
 }
 
@@ -226,7 +248,13 @@ impl Backend {
 fn verify_fast(namespace: &[u8], claims: &[Claim<'_>]) -> bool {
     let items: Vec<(fast::VerifyingKey, fast::Signature, &[u8])> = claims
         .iter()
-        .map(|claim| (from_bytes(&claim.signer.0), from_bytes(&claim.signature.0), claim.message))
+        .map(|claim| {
+            (
+                from_bytes(&claim.signer.0),
+                from_bytes(&claim.signature.0),
+                claim.message,
+            )
+        })
         .collect();
     if let [(key, signature, message)] = &items[..] {
         return key.verify(namespace, message, signature);
@@ -234,7 +262,12 @@ fn verify_fast(namespace: &[u8], claims: &[Claim<'_>]) -> bool {
     fast::VerifyingKey::verify_batch(
         &mut rand::rng(),
         &items,
-        |_, (public_key, signature, message)| BatchEntry { namespace, message, public_key, signature },
+        |_, (public_key, signature, message)| BatchEntry {
+            namespace,
+            message,
+            public_key,
+            signature,
+        },
         &commonware_parallel::Sequential,
     )
 }
@@ -244,7 +277,11 @@ fn verify_conservative(domain: &[u8], claims: &[Claim<'_>]) -> bool {
     for claim in claims {
         let key = ed25519_zebra::VerificationKeyBytes::from(claim.signer.0);
         let signature = ed25519_zebra::Signature::from_bytes(&claim.signature.0);
-        batch.queue((key, signature, &[&[domain.len() as u8], domain, claim.message].concat()));
+        batch.queue((
+            key,
+            signature,
+            &[&[domain.len() as u8], domain, claim.message].concat(),
+        ));
     }
     batch.verify(rand::rng()).is_ok()
 }

@@ -3,7 +3,9 @@
 //! An honest validator does that only after losing its disk, and then only where its forgotten vote can
 //! never join a certificate. Otherwise the proof shows that it lied.
 
-use crate::{Header, Inclusion, Invalid, Network, Receipt, ValidatorId, Verify, Vote, verify::require};
+use crate::{
+    Header, Inclusion, Invalid, Network, Receipt, ValidatorId, Verify, Vote, verify::require,
+};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -34,17 +36,37 @@ impl DoubleVote {
     /// The proof against each validator that backs both receipts, if they conflict. Neither needs a quorum.
     pub fn between(first: &Receipt, second: &Receipt) -> impl Iterator<Item = Self> {
         let conflict = conflicts(&first.inclusion, &second.inclusion);
-        first.certificate.votes.iter().filter(move |_| conflict).filter_map(|&Vote { voter, .. }| {
-            Some(Self { voter, first: Support::find(first, voter)?, second: Support::find(second, voter)? })
-        })
+        first
+            .certificate
+            .votes
+            .iter()
+            .filter(move |_| conflict)
+            .filter_map(|&Vote { voter, .. }| {
+                Some(Self {
+                    voter,
+                    first: Support::find(first, voter)?,
+                    second: Support::find(second, voter)?,
+                })
+            })
     }
 }
 
 impl Support {
-    fn find(Receipt { inclusion, certificate }: &Receipt, voter: ValidatorId) -> Option<Self> {
-        let backs = |vote: &&Vote| vote.voter == voter && vote.covers(inclusion.run, inclusion.offset());
+    fn find(
+        Receipt {
+            inclusion,
+            certificate,
+        }: &Receipt,
+        voter: ValidatorId,
+    ) -> Option<Self> {
+        let backs =
+            |vote: &&Vote| vote.voter == voter && vote.covers(inclusion.run, inclusion.offset());
         let vote = certificate.votes.iter().find(backs)?.clone();
-        Some(Self { inclusion: inclusion.clone(), header: certificate.header, vote })
+        Some(Self {
+            inclusion: inclusion.clone(),
+            header: certificate.header,
+            vote,
+        })
     }
 }
 
@@ -54,12 +76,24 @@ fn conflicts(first: &Inclusion, second: &Inclusion) -> bool {
 
 impl Verify for DoubleVote {
     fn verify(&self, network: &Network) -> Result<(), Invalid> {
-        require(conflicts(&self.first.inclusion, &self.second.inclusion), Invalid::NoConflict)?;
-        [&self.first, &self.second].into_iter().try_for_each(|Support { inclusion, header, vote }| {
-            require(vote.voter == self.voter, Invalid::Signer)?;
-            require(vote.covers(inclusion.run, inclusion.offset()), Invalid::NoConflict)?;
-            inclusion.check_path(header)?;
-            Vote::verify_all(network, header, std::slice::from_ref(vote))
-        })
+        require(
+            conflicts(&self.first.inclusion, &self.second.inclusion),
+            Invalid::NoConflict,
+        )?;
+        [&self.first, &self.second].into_iter().try_for_each(
+            |Support {
+                 inclusion,
+                 header,
+                 vote,
+             }| {
+                require(vote.voter == self.voter, Invalid::Signer)?;
+                require(
+                    vote.covers(inclusion.run, inclusion.offset()),
+                    Invalid::NoConflict,
+                )?;
+                inclusion.check_path(header)?;
+                Vote::verify_all(network, header, std::slice::from_ref(vote))
+            },
+        )
     }
 }

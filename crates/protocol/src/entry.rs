@@ -2,8 +2,8 @@
 //! not matter who brings one.
 
 use crate::{
-    Batch, Certificate, Digest, Header, Invalid, Millis, Network, Receipt, Statement, Transfer, Verify,
-    crypto::tag, encode, verify::require,
+    Batch, Certificate, Digest, Header, Invalid, Millis, Network, Receipt, Statement, Transfer,
+    Verify, crypto::tag, encode, verify::require,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -56,7 +56,10 @@ impl ProvedRun {
 
 impl From<Receipt> for ProvedRun {
     fn from(receipt: Receipt) -> Self {
-        Self { transfers: receipt.inclusion.transfers().collect(), receipt }
+        Self {
+            transfers: receipt.inclusion.transfers().collect(),
+            receipt,
+        }
     }
 }
 
@@ -109,7 +112,11 @@ pub struct Outline {
 impl Outline {
     fn new(header: Header, certified: &[Range<usize>]) -> Self {
         let mut left_out = Leaves::all(&header);
-        certified.iter().cloned().flatten().for_each(|leaf| left_out.remove(leaf));
+        certified
+            .iter()
+            .cloned()
+            .flatten()
+            .for_each(|leaf| left_out.remove(leaf));
         while left_out.0.pop_if(|word| *word == 0).is_some() {}
         Self { header, left_out }
     }
@@ -157,7 +164,11 @@ impl Listing {
 
     /// The entry's outline, if that is given.
     pub fn outline(&self) -> Option<&Outline> {
-        if let Self::Outline(outline) = self { Some(outline) } else { None }
+        if let Self::Outline(outline) = self {
+            Some(outline)
+        } else {
+            None
+        }
     }
 }
 
@@ -190,7 +201,9 @@ impl Entry {
     /// The same, for a caller that has worked out what is [`certified`](Self::certified).
     pub fn listing_from(&self, certified: &[Range<usize>]) -> Listing {
         let what = match self {
-            Self::Batch(batch, _) => return Listing::Outline(Outline::new(batch.header(), certified)),
+            Self::Batch(batch, _) => {
+                return Listing::Outline(Outline::new(batch.header(), certified));
+            }
             Self::Receipt(run) => encode(&(1u8, &run.transfers)),
         };
         Listing::Id(Digest::of(&[tag::ENTRY, &what]))
@@ -207,9 +220,10 @@ impl Entry {
     /// Which of [`Self::transfers`] a valid entry certifies: for each sender, one range that is not empty.
     pub fn certified(&self, network: &Network) -> Vec<Range<usize>> {
         match self {
-            Self::Batch(batch, certificate) => {
-                batch.prefixes(&certificate.shortfalls(network)).filter(|run| !run.is_empty()).collect()
-            }
+            Self::Batch(batch, certificate) => batch
+                .prefixes(&certificate.shortfalls(network))
+                .filter(|run| !run.is_empty())
+                .collect(),
             Self::Receipt(run) => std::iter::once(0..run.transfers.len()).collect(),
         }
     }

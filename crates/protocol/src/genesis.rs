@@ -4,8 +4,8 @@
 //! at least `f + 1` validators, so at least one honest one. Every promise rests on that.
 
 use crate::{
-    Address, Backend, Claim, Digest, Invalid, Millis, State, crypto::tag, decimal, encode, memo::Memo,
-    text::Amount, verify::require,
+    Address, Backend, Claim, Digest, Invalid, Millis, State, crypto::tag, decimal, encode,
+    memo::Memo, text::Amount, verify::require,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -16,7 +16,9 @@ use utoipa::ToSchema;
 pub type ValidatorId = u16;
 
 /// One validator of the committee. Where to reach it is configuration, and may change.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[derive(
+    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
+)]
 #[serde(deny_unknown_fields)]
 pub struct Member {
     /// Its operator's name, for people.
@@ -26,7 +28,9 @@ pub struct Member {
 }
 
 /// What all validators must agree on, apart from the committee and the balances.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[derive(
+    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
+)]
 #[serde(deny_unknown_fields)]
 pub struct Parameters {
     /// Δ: how far ahead of a validator's clock a batch may be issued.
@@ -75,7 +79,9 @@ impl Parameters {
 }
 
 /// The founding document of a network.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[derive(
+    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
+)]
 #[serde(deny_unknown_fields)]
 pub struct Genesis {
     /// The version of the formats: [`Genesis::VERSION`].
@@ -118,16 +124,34 @@ impl Network {
     /// Checks `genesis`, and derives its id.
     pub fn new(genesis: Genesis) -> Result<Self, Invalid> {
         require(genesis.version == Genesis::VERSION, Invalid::Version)?;
-        require((4..=1024).contains(&genesis.validators.len()), Invalid::Size)?;
+        require(
+            (4..=1024).contains(&genesis.validators.len()),
+            Invalid::Size,
+        )?;
         let keys: BTreeSet<_> = genesis.validators.iter().map(|member| member.key).collect();
         require(keys.len() == genesis.validators.len(), Invalid::Order)?;
         require(!keys.iter().any(Address::is_weak), Invalid::WeakKey)?;
-        let Parameters { skew_ms, delay_ms, checkpoint_turn_ms, chunk_accounts, .. } = genesis.parameters;
+        let Parameters {
+            skew_ms,
+            delay_ms,
+            checkpoint_turn_ms,
+            chunk_accounts,
+            ..
+        } = genesis.parameters;
         let spans = [skew_ms, delay_ms, checkpoint_turn_ms];
-        require(spans.iter().all(|span| (1..=3_600_000).contains(span)), Invalid::Parameter)?;
-        require((1..=65_536).contains(&chunk_accounts) && genesis.decimals <= 18, Invalid::Parameter)?;
+        require(
+            spans.iter().all(|span| (1..=3_600_000).contains(span)),
+            Invalid::Parameter,
+        )?;
+        require(
+            (1..=65_536).contains(&chunk_accounts) && genesis.decimals <= 18,
+            Invalid::Parameter,
+        )?;
         // With no reserve, accounts and locks are free, and anyone could fill every validator's disk.
-        require(genesis.test || genesis.parameters.reserve > 0, Invalid::Parameter)?;
+        require(
+            genesis.test || genesis.parameters.reserve > 0,
+            Invalid::Parameter,
+        )?;
         Ok(Self {
             id: Digest::of(&[tag::GENESIS, &encode(&genesis)]),
             genesis,
@@ -143,7 +167,10 @@ impl Network {
 
     /// The same network, remembering up to `signatures` good ones, at eight bytes each.
     pub fn with_memo(self, signatures: usize) -> Self {
-        Self { memo: Some(Arc::new(Memo::new(signatures))), ..self }
+        Self {
+            memo: Some(Arc::new(Memo::new(signatures))),
+            ..self
+        }
     }
 
     /// Whether every one of `claims` holds under `domain`.
@@ -191,7 +218,8 @@ impl Network {
 
     /// A validator that everyone agrees on, in an order in which no choice of ids can line liars up.
     pub fn draw(&self, purpose: &str, turn: u64, draw: u8) -> ValidatorId {
-        let Digest([a, b, c, d, ..]) = Digest::of(&[b"draw", &encode(&(self.id(), purpose, turn, draw))]);
+        let Digest([a, b, c, d, ..]) =
+            Digest::of(&[b"draw", &encode(&(self.id(), purpose, turn, draw))]);
         (u32::from_le_bytes([a, b, c, d]) as usize % self.size()) as ValidatorId
     }
 
@@ -200,7 +228,8 @@ impl Network {
     fn deal(&self, turn: u64) -> ValidatorId {
         let (size, mut order) = (self.size() as u64, Vec::from_iter(self.validators()));
         let round = (turn / size).to_le_bytes();
-        order.sort_by_cached_key(|id| Digest::of(&[b"deal", &self.id.0, &round, &id.to_le_bytes()]));
+        order
+            .sort_by_cached_key(|id| Digest::of(&[b"deal", &self.id.0, &round, &id.to_le_bytes()]));
         order[(turn % size) as usize]
     }
 
@@ -221,11 +250,15 @@ impl Network {
 
     /// The key of `validator`, if there is one.
     pub fn key(&self, validator: ValidatorId) -> Option<&Address> {
-        self.genesis.validators.get(usize::from(validator)).map(|member| &member.key)
+        self.genesis
+            .validators
+            .get(usize::from(validator))
+            .map(|member| &member.key)
     }
 
     /// The validator that has `key`, if there is one.
     pub fn validator(&self, key: &Address) -> Option<ValidatorId> {
-        self.validators().find(|&validator| self.key(validator) == Some(key))
+        self.validators()
+            .find(|&validator| self.key(validator) == Some(key))
     }
 }

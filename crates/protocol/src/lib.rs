@@ -27,14 +27,16 @@ mod vouch;
 pub mod wire;
 
 pub use batch::{Batch, Header, MAX_BATCH, MAX_RUN, SignedBatch};
-pub use checkpoint::{Account, Checkpoint, ChunkWriter, Cut, Manifest, State, StateClaim, decode_chunk};
+pub use checkpoint::{
+    Account, Checkpoint, ChunkWriter, Cut, Manifest, State, StateClaim, decode_chunk,
+};
 pub use crypto::{Address, Backend, Claim, Digest, SecretKey, Signature};
 pub use double_vote::{DoubleVote, Support};
 pub use entry::{Entry, EntryId, Leaves, Listing, Outline, Position, ProvedRun};
 pub use genesis::{Genesis, Member, Network, Parameters, ValidatorId};
 pub use read::{
-    Balance, Counters, MAX_QUERIES, Mark, Nonce, Query, Read, ReadProof, Readout, Undecided, UndecidedPage,
-    Witness,
+    Balance, Counters, MAX_QUERIES, Mark, Nonce, Query, Read, ReadProof, Readout, Undecided,
+    UndecidedPage, Witness,
 };
 pub use receipt::{Bundle, Earlier, Inclusion, Predecessor, Prover, Receipt};
 pub use stake::{BASE_DEPTH, MAX_DEPTH};

@@ -23,16 +23,26 @@ pub(crate) struct Memo {
 impl Memo {
     pub fn new(places: usize) -> Self {
         let places = (0..places).map(|_| AtomicU64::new(0)).collect();
-        Self { secret: SipHasher13::new_with_key(&rand::random()), places }
+        Self {
+            secret: SipHasher13::new_with_key(&rand::random()),
+            places,
+        }
     }
 
     /// Gives the same verdict as `backend` does.
     pub fn verify(&self, backend: Backend, domain: &str, claims: &[Claim<'_>]) -> bool {
-        let mut new: Vec<_> = claims.iter().map(|claim| (*claim, self.fingerprint(domain, claim))).collect();
+        let mut new: Vec<_> = claims
+            .iter()
+            .map(|claim| (*claim, self.fingerprint(domain, claim)))
+            .collect();
         new.retain(|(_, (place, fingerprint))| place.load(Relaxed) != *fingerprint);
-        let holds = backend.verify(domain, &new.iter().map(|(claim, _)| *claim).collect::<Vec<_>>());
+        let holds = backend.verify(
+            domain,
+            &new.iter().map(|(claim, _)| *claim).collect::<Vec<_>>(),
+        );
         if holds {
-            new.iter().for_each(|(_, (place, fingerprint))| place.store(*fingerprint, Relaxed));
+            new.iter()
+                .for_each(|(_, (place, fingerprint))| place.store(*fingerprint, Relaxed));
         }
         holds
     }
@@ -45,7 +55,10 @@ impl Memo {
         hasher.write(domain.as_bytes());
         hasher.write(claim.message);
         let (place, fingerprint) = hasher.finish128().as_u64();
-        (&self.places[place as usize % self.places.len()], fingerprint.max(1))
+        (
+            &self.places[place as usize % self.places.len()],
+            fingerprint.max(1),
+        )
     }
 }
 

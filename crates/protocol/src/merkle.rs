@@ -51,7 +51,9 @@ impl Tree {
     /// The siblings on the way from leaf `index` to the root.
     pub fn path(&self, index: usize) -> Vec<Digest> {
         let levels = self.levels.iter().enumerate();
-        levels.filter_map(|(height, level)| level.get((index >> height) ^ 1).copied()).collect()
+        levels
+            .filter_map(|(height, level)| level.get((index >> height) ^ 1).copied())
+            .collect()
     }
 }
 
@@ -93,8 +95,16 @@ impl Span {
         while width > 1 {
             // A path skips the levels at which its node has no sibling.
             let last = start + nodes.len() - 1;
-            let left = if start ^ 1 < width { first_path.next() } else { None };
-            let right = if last ^ 1 < width { last_path.next() } else { None };
+            let left = if start ^ 1 < width {
+                first_path.next()
+            } else {
+                None
+            };
+            let right = if last ^ 1 < width {
+                last_path.next()
+            } else {
+                None
+            };
             if start % 2 == 1 {
                 nodes.splice(..0, left);
                 start -= 1;
@@ -115,7 +125,9 @@ impl Span {
     pub fn path(&self, index: usize) -> Vec<Digest> {
         let levels = self.levels.iter().enumerate();
         levels
-            .filter_map(|(height, (start, nodes))| nodes.get(((index >> height) ^ 1) - start).copied())
+            .filter_map(|(height, (start, nodes))| {
+                nodes.get(((index >> height) ^ 1) - start).copied()
+            })
             .collect()
     }
 }

@@ -5,8 +5,8 @@
 //! fresh, and the median of a quorum lies between two honest ones.
 
 use crate::{
-    Address, Digest, Equivocation, Invalid, Network, Position, Signature, SignedTransfer, Slot, Statement,
-    ValidatorId, Verify,
+    Address, Digest, Equivocation, Invalid, Network, Position, Signature, SignedTransfer, Slot,
+    Statement, ValidatorId, Verify,
     crypto::tag,
     decimal, encode,
     merkle::{self, Tree},
@@ -64,8 +64,18 @@ impl Read {
 
     /// The tree over the queries, each with its `counters`.
     pub fn tree(&self, counters: &[Counters]) -> Tree {
-        assert_eq!(counters.len(), self.queries.len(), "each query has its counters");
-        Tree::new(self.queries.iter().zip(counters).map(|pair| merkle::leaf(&encode(&pair))).collect())
+        assert_eq!(
+            counters.len(),
+            self.queries.len(),
+            "each query has its counters"
+        );
+        Tree::new(
+            self.queries
+                .iter()
+                .zip(counters)
+                .map(|pair| merkle::leaf(&encode(&pair)))
+                .collect(),
+        )
     }
 }
 
@@ -135,7 +145,9 @@ impl Statement for Readout {
 }
 
 /// One validator's readout, cut down to one query.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[derive(
+    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
+)]
 pub struct Witness {
     /// Who signed.
     #[schema(value_type = u16)]
@@ -149,7 +161,9 @@ pub struct Witness {
 }
 
 /// A quorum's answer to one query.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[derive(
+    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
+)]
 pub struct ReadProof {
     /// The query's index in its read.
     pub leaf: u32,
@@ -172,13 +186,24 @@ pub struct Balance {
 impl ReadProof {
     /// Checks that this answers the reader's own `query`, and works out the balance.
     pub fn verify(&self, network: &Network, query: &Query) -> Result<Balance, Invalid> {
-        require((network.quorum()..=network.size()).contains(&self.witnesses.len()), Invalid::Quorum)?;
+        require(
+            (network.quorum()..=network.size()).contains(&self.witnesses.len()),
+            Invalid::Quorum,
+        )?;
         let mut readouts = Vec::new();
         for witness in &self.witnesses {
             witness.counters.check_fields()?;
             let leaf = merkle::leaf(&encode(&(query, witness.counters)));
-            let root = merkle::climb(leaf, self.leaf, self.leaves, &witness.path).ok_or(Invalid::Root)?;
-            readouts.push((witness.signer, Readout { leaves: self.leaves, root }, witness.signature));
+            let root =
+                merkle::climb(leaf, self.leaf, self.leaves, &witness.path).ok_or(Invalid::Root)?;
+            readouts.push((
+                witness.signer,
+                Readout {
+                    leaves: self.leaves,
+                    root,
+                },
+                witness.signature,
+            ));
         }
         verify_distinct(network, readouts.into_iter())?;
 
@@ -186,12 +211,27 @@ impl ReadProof {
         // Medians can come from different moments. Whatever was spent must have been received.
         let credited = self.median(|counters| counters.credited).max(debited);
         let next = self.median(|counters| counters.next);
-        let undecided = self.witnesses.iter().any(|witness| witness.counters.undecided);
-        Ok(Balance { counters: Counters { next, credited, debited, undecided }, amount: credited - debited })
+        let undecided = self
+            .witnesses
+            .iter()
+            .any(|witness| witness.counters.undecided);
+        Ok(Balance {
+            counters: Counters {
+                next,
+                credited,
+                debited,
+                undecided,
+            },
+            amount: credited - debited,
+        })
     }
 
     fn median<T: Ord + Copy>(&self, counter: impl Fn(&Counters) -> T) -> T {
-        let mut values: Vec<T> = self.witnesses.iter().map(|witness| counter(&witness.counters)).collect();
+        let mut values: Vec<T> = self
+            .witnesses
+            .iter()
+            .map(|witness| counter(&witness.counters))
+            .collect();
         values.sort_unstable();
         values[values.len() / 2]
     }
@@ -199,7 +239,16 @@ impl ReadProof {
 
 /// A transfer that no quorum can call certified or not: its sender equivocated at or before its slot.
 #[derive(
-    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    ToSchema,
 )]
 pub struct Undecided {
     /// The transfer.
@@ -211,14 +260,19 @@ pub struct Undecided {
 impl Verify for Undecided {
     fn verify(&self, network: &Network) -> Result<(), Invalid> {
         let (slot, contested) = (self.transfer.transfer.slot(), self.proof.slot());
-        require(slot.sender == contested.sender && slot >= contested, Invalid::NoConflict)?;
+        require(
+            slot.sender == contested.sender && slot >= contested,
+            Invalid::NoConflict,
+        )?;
         self.transfer.verify(network)?;
         self.proof.verify(network)
     }
 }
 
 /// One page of the undecided transfers from or to an account that one validator holds.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[derive(
+    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
+)]
 pub struct UndecidedPage {
     /// The question.
     pub query: Query,

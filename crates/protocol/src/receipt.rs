@@ -27,7 +27,9 @@ use utoipa::ToSchema;
 ///
 /// Those of one run share their memory, so they are cheap to clone. But each one encodes its whole run, of up to 229 KB.
 /// To store or send many, encode a [`Bundle`].
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[derive(
+    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
+)]
 pub struct Inclusion {
     /// The transfer.
     pub transfer: Transfer,
@@ -57,7 +59,11 @@ impl Inclusion {
     }
 
     /// Checks that `certificate` certifies the transfer. Many can share one certificate's cost this way.
-    pub fn verify_in(&self, network: &Network, certificate: &Verified<Certificate>) -> Result<(), Invalid> {
+    pub fn verify_in(
+        &self,
+        network: &Network,
+        certificate: &Verified<Certificate>,
+    ) -> Result<(), Invalid> {
         check_all(network, std::slice::from_ref(self), certificate)
     }
 
@@ -93,21 +99,39 @@ impl Inclusion {
     /// Checks both paths, given the running hash of all the earlier transfers.
     fn check_path_after(&self, prior: Digest, header: &Header) -> Result<(), Invalid> {
         let is_at = |transfer: Transfer, prior, offset, index, path| {
-            let leaf = Leaf { run: self.run, offset, running: running_hash(prior, [transfer.id()]) };
-            merkle::climb(Digest::of(&[&leaf.bytes()]), index, header.leaves, path) == Some(header.root)
+            let leaf = Leaf {
+                run: self.run,
+                offset,
+                running: running_hash(prior, [transfer.id()]),
+            };
+            merkle::climb(Digest::of(&[&leaf.bytes()]), index, header.leaves, path)
+                == Some(header.root)
         };
-        require(is_at(self.transfer, prior, self.offset(), self.leaf, &self.path), Invalid::Root)?;
+        require(
+            is_at(self.transfer, prior, self.offset(), self.leaf, &self.path),
+            Invalid::Root,
+        )?;
 
         let Some(first) = self.predecessors(0).next() else {
             return require(self.first_path.is_empty(), Invalid::Root);
         };
-        let first_leaf = self.leaf.checked_sub(self.offset().into()).ok_or(Invalid::Root)?;
-        require(is_at(first, Digest::default(), 0, first_leaf, &self.first_path), Invalid::Root)
+        let first_leaf = self
+            .leaf
+            .checked_sub(self.offset().into())
+            .ok_or(Invalid::Root)?;
+        require(
+            is_at(first, Digest::default(), 0, first_leaf, &self.first_path),
+            Invalid::Root,
+        )
     }
 
     /// What the later inclusions of its run have as their `first_path`.
     fn path_to_start(&self) -> Arc<[Digest]> {
-        if self.earlier.is_empty() { self.path.as_slice().into() } else { self.first_path.clone() }
+        if self.earlier.is_empty() {
+            self.path.as_slice().into()
+        } else {
+            self.first_path.clone()
+        }
     }
 }
 
@@ -115,7 +139,11 @@ impl Inclusion {
 ///
 /// The certificate must have been verified. Otherwise a forger could choose the root, and with it inclusions that all
 /// pass here while none can reuse its neighbour's hash.
-fn check_all(network: &Network, inclusions: &[Inclusion], certificate: &Certificate) -> Result<(), Invalid> {
+fn check_all(
+    network: &Network,
+    inclusions: &[Inclusion],
+    certificate: &Certificate,
+) -> Result<(), Invalid> {
     let mut last: Option<(&Inclusion, Digest)> = None;
     for inclusion in inclusions {
         let prior = match last {
@@ -125,14 +153,19 @@ fn check_all(network: &Network, inclusions: &[Inclusion], certificate: &Certific
             _ => inclusion.hash_predecessors(0, Digest::default()),
         };
         inclusion.check_path_after(prior, &certificate.header)?;
-        require(certificate.covers(network, inclusion.run, inclusion.offset()), Invalid::Quorum)?;
+        require(
+            certificate.covers(network, inclusion.run, inclusion.offset()),
+            Invalid::Quorum,
+        )?;
         last = Some((inclusion, prior));
     }
     Ok(())
 }
 
 /// The proof that one transfer is certified, and so final, with those before it in its run.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[derive(
+    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
+)]
 pub struct Receipt {
     /// The transfer, and its place in the batch.
     pub inclusion: Inclusion,
@@ -156,39 +189,63 @@ impl Receipt {
         let mut running = Digest::default();
         let leaves = last.transfers().zip(0..).map(|(transfer, offset)| {
             running = running_hash(running, [transfer.id()]);
-            Digest::of(&[&Leaf { run: last.run, offset, running }.bytes()])
+            Digest::of(&[&Leaf {
+                run: last.run,
+                offset,
+                running,
+            }
+            .bytes()])
         });
         let start = last.leaf as usize - last.earlier.len();
         let width = self.certificate.header.leaves as usize;
         let first_path = last.path_to_start();
         let span = Span::new(start, leaves.collect(), width, &first_path, &last.path);
 
-        let chosen = last.transfers().enumerate().filter(|(_, transfer)| wanted(transfer));
+        let chosen = last
+            .transfers()
+            .enumerate()
+            .filter(|(_, transfer)| wanted(transfer));
         let inclusions = chosen.map(|(offset, transfer)| Inclusion {
             transfer,
             run: last.run,
             earlier: last.earlier.prefix(offset),
             leaf: (start + offset) as u32,
             path: span.path(start + offset),
-            first_path: if offset == 0 { Arc::default() } else { first_path.clone() },
+            first_path: if offset == 0 {
+                Arc::default()
+            } else {
+                first_path.clone()
+            },
         });
-        Some(Bundle { inclusions: inclusions.collect(), certificate: self.certificate.clone() })
+        Some(Bundle {
+            inclusions: inclusions.collect(),
+            certificate: self.certificate.clone(),
+        })
     }
 }
 
 impl Verify for Receipt {
     fn verify(&self, network: &Network) -> Result<(), Invalid> {
         self.certificate.verify(network)?;
-        check_all(network, std::slice::from_ref(&self.inclusion), &self.certificate)
+        check_all(
+            network,
+            std::slice::from_ref(&self.inclusion),
+            &self.certificate,
+        )
     }
 }
 
 /// Receipts from one batch, with their certificate and each run written once.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[derive(
+    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
+)]
 pub struct Bundle {
     /// The transfers, best in order of leaf. Once encoded, one that follows another of its run lists as `earlier` only
     /// the transfers between the two, and has an empty `first_path`.
-    #[borsh(serialize_with = "abridged::write", deserialize_with = "abridged::read")]
+    #[borsh(
+        serialize_with = "abridged::write",
+        deserialize_with = "abridged::read"
+    )]
     #[serde(with = "abridged")]
     pub inclusions: Vec<Inclusion>,
     /// The votes on the batch.
@@ -199,7 +256,10 @@ impl Bundle {
     /// Each receipt on its own.
     pub fn receipts(&self) -> impl Iterator<Item = Receipt> {
         let inclusions = self.inclusions.iter().cloned();
-        inclusions.map(|inclusion| Receipt { inclusion, certificate: self.certificate.clone() })
+        inclusions.map(|inclusion| Receipt {
+            inclusion,
+            certificate: self.certificate.clone(),
+        })
     }
 
     /// How many bytes it takes once encoded.
@@ -229,8 +289,16 @@ impl<'a> Prover<'a> {
     /// Builds the tree of `batch`.
     pub fn new(batch: &'a Batch) -> Self {
         let (leaves, tree) = tree(batch.transfers());
-        let runs = batch.runs().map(|leaves| (leaves, OnceCell::new())).collect();
-        Self { batch, leaves, tree, runs }
+        let runs = batch
+            .runs()
+            .map(|leaves| (leaves, OnceCell::new()))
+            .collect();
+        Self {
+            batch,
+            leaves,
+            tree,
+            runs,
+        }
     }
 
     /// Places the transfer at `leaf`.
@@ -240,7 +308,9 @@ impl<'a> Prover<'a> {
 
         let (leaves, shared) = &self.runs[usize::from(run)];
         let all_but_last = || {
-            let predecessors = transfers[leaves.start..leaves.end - 1].iter().map(Predecessor::from);
+            let predecessors = transfers[leaves.start..leaves.end - 1]
+                .iter()
+                .map(Predecessor::from);
             Earlier::try_from(Vec::from_iter(predecessors)).expect("no run of a batch is too long")
         };
         let earlier = match offset {
@@ -249,8 +319,19 @@ impl<'a> Prover<'a> {
         };
 
         let path = self.tree.path(leaf);
-        let first_path = if offset == 0 { Arc::default() } else { self.tree.path(leaves.start).into() };
+        let first_path = if offset == 0 {
+            Arc::default()
+        } else {
+            self.tree.path(leaves.start).into()
+        };
 
-        Inclusion { transfer: transfers[leaf], run, earlier, leaf: leaf as u32, path, first_path }
+        Inclusion {
+            transfer: transfers[leaf],
+            run,
+            earlier,
+            leaf: leaf as u32,
+            path,
+            first_path,
+        }
     }
 }

@@ -32,10 +32,14 @@ impl Address {
 impl Parameters {
     /// The depth of an account whose stake address holds `stake`. With no reserve, depth is free.
     pub fn depth(&self, stake: u64) -> u16 {
-        let Some(reserves) = stake.checked_div(self.reserve) else { return MAX_DEPTH };
+        let Some(reserves) = stake.checked_div(self.reserve) else {
+            return MAX_DEPTH;
+        };
 
         let bought = reserves.saturating_mul(BASE_DEPTH.into());
-        bought.saturating_add(BASE_DEPTH.into()).min(MAX_DEPTH.into()) as u16
+        bought
+            .saturating_add(BASE_DEPTH.into())
+            .min(MAX_DEPTH.into()) as u16
     }
 
     /// The least stake that gives `depth`, or [`MAX_DEPTH`] if that is less. It is always whole reserves.

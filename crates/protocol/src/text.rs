@@ -25,8 +25,11 @@ macro_rules! as_text {
 
         impl utoipa::PartialSchema for $name {
             fn schema() -> utoipa::openapi::RefOr<utoipa::openapi::Schema> {
-                let text = utoipa::openapi::ObjectBuilder::new().schema_type(utoipa::openapi::Type::String);
-                text.pattern(Some($pattern)).examples([Self::default().to_string()]).into()
+                let text = utoipa::openapi::ObjectBuilder::new()
+                    .schema_type(utoipa::openapi::Type::String);
+                text.pattern(Some($pattern))
+                    .examples([Self::default().to_string()])
+                    .into()
             }
         }
 
@@ -92,7 +95,10 @@ pub mod decimal {
     use std::{fmt::Display, str::FromStr};
 
     /// Writes `value` as a string.
-    pub fn serialize<S: Serializer>(value: &impl Display, serializer: S) -> Result<S::Ok, S::Error> {
+    pub fn serialize<S: Serializer>(
+        value: &impl Display,
+        serializer: S,
+    ) -> Result<S::Ok, S::Error> {
         serializer.collect_str(value)
     }
 
@@ -105,7 +111,9 @@ pub mod decimal {
         let text = String::deserialize(deserializer)?;
         // Rust's own parser would also take a leading `+`.
         if !text.bytes().all(|byte| byte.is_ascii_digit()) {
-            return Err(D::Error::custom("expected a whole number, written in digits alone"));
+            return Err(D::Error::custom(
+                "expected a whole number, written in digits alone",
+            ));
         }
         text.parse().map_err(D::Error::custom)
     }

@@ -91,7 +91,10 @@ impl Transfer {
 
     /// The slot that it takes.
     pub fn slot(&self) -> Slot {
-        Slot { sender: self.sender, sequence: self.sequence }
+        Slot {
+            sender: self.sender,
+            sequence: self.sequence,
+        }
     }
 
     /// Its id.
@@ -113,14 +116,20 @@ impl Transfer {
     /// Signs it. An honest sender stores the result before sending it, and signs nothing else for the
     /// slot, ever.
     pub fn sign(self, network: &Network, key: &SecretKey) -> SignedTransfer {
-        SignedTransfer { transfer: self, signature: key.sign(DOMAIN, &self.message(network)) }
+        SignedTransfer {
+            transfer: self,
+            signature: key.sign(DOMAIN, &self.message(network)),
+        }
     }
 
     /// Checks all that needs neither a signature nor a ledger.
     pub fn check_fields(&self) -> Result<(), Invalid> {
         require(self.amount > 0, Invalid::ZeroAmount)?;
         self.slot().check_sequence()?;
-        require(!self.sender.is_weak() && !self.recipient.is_weak(), Invalid::WeakKey)
+        require(
+            !self.sender.is_weak() && !self.recipient.is_weak(),
+            Invalid::WeakKey,
+        )
     }
 
     /// Whether `self` is the same sender's next transfer after `previous`.
@@ -135,7 +144,16 @@ impl Transfer {
 
 /// A transfer with its sender's signature. Anyone who holds one can finish it.
 #[derive(
-    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    ToSchema,
 )]
 #[serde(deny_unknown_fields)]
 pub struct SignedTransfer {
@@ -147,8 +165,15 @@ pub struct SignedTransfer {
 
 impl SignedTransfer {
     /// Checks many at once, several times faster than one by one. Does not say which one is bad.
-    pub fn verify_all<'a>(network: &Network, all: impl IntoIterator<Item = &'a Self>) -> Result<(), Invalid> {
-        verify_senders(network, all.into_iter().map(|signed| (&signed.transfer, &signed.signature)))
+    pub fn verify_all<'a>(
+        network: &Network,
+        all: impl IntoIterator<Item = &'a Self>,
+    ) -> Result<(), Invalid> {
+        verify_senders(
+            network,
+            all.into_iter()
+                .map(|signed| (&signed.transfer, &signed.signature)),
+        )
     }
 }
 
@@ -156,12 +181,19 @@ pub(crate) fn verify_senders<'a>(
     network: &Network,
     signed: impl Iterator<Item = (&'a Transfer, &'a Signature)>,
 ) -> Result<(), Invalid> {
-    let parts: Vec<_> =
-        signed.map(|(transfer, signature)| (transfer, transfer.message(network), signature)).collect();
-    parts.iter().try_for_each(|(transfer, ..)| transfer.check_fields())?;
+    let parts: Vec<_> = signed
+        .map(|(transfer, signature)| (transfer, transfer.message(network), signature))
+        .collect();
+    parts
+        .iter()
+        .try_for_each(|(transfer, ..)| transfer.check_fields())?;
     let claims: Vec<_> = parts
         .iter()
-        .map(|(transfer, message, signature)| Claim { signer: &transfer.sender, message, signature })
+        .map(|(transfer, message, signature)| Claim {
+            signer: &transfer.sender,
+            message,
+            signature,
+        })
         .collect();
     require(network.holds(DOMAIN, &claims), Invalid::Signature)
 }
@@ -180,7 +212,16 @@ impl Verify for Vec<SignedTransfer> {
 
 /// Two different signed transfers for one slot. It makes the slot contested.
 #[derive(
-    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    ToSchema,
 )]
 pub struct Equivocation {
     /// One transfer.
@@ -198,11 +239,16 @@ impl Equivocation {
     /// Checks many proofs, with all their signatures in one batch.
     pub fn verify_all(network: &Network, proofs: &[Self]) -> Result<(), Invalid> {
         for Self { first, second } in proofs {
-            let is_conflict =
-                first.transfer.slot() == second.transfer.slot() && first.transfer != second.transfer;
+            let is_conflict = first.transfer.slot() == second.transfer.slot()
+                && first.transfer != second.transfer;
             require(is_conflict, Invalid::NoConflict)?;
         }
-        SignedTransfer::verify_all(network, proofs.iter().flat_map(|proof| [&proof.first, &proof.second]))
+        SignedTransfer::verify_all(
+            network,
+            proofs
+                .iter()
+                .flat_map(|proof| [&proof.first, &proof.second]),
+        )
     }
 }
 

@@ -96,7 +96,9 @@ pub trait Statement: BorshSerialize {
 }
 
 /// A statement with one validator's signature.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[derive(
+    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
+)]
 pub struct Signed<T> {
     /// Who signed.
     #[schema(value_type = u16)]
@@ -110,14 +112,19 @@ pub struct Signed<T> {
 impl<T: Statement> Signed<T> {
     /// Signs `statement` as `signer`.
     pub fn new(network: &Network, signer: ValidatorId, key: &SecretKey, statement: T) -> Self {
-        Self { signer, signature: key.sign(T::DOMAIN, &statement.message(network)), statement }
+        Self {
+            signer,
+            signature: key.sign(T::DOMAIN, &statement.message(network)),
+            statement,
+        }
     }
 
     /// Checks the signatures of several distinct validators together.
     pub(crate) fn verify_all(network: &Network, all: &[Self]) -> Result<(), Invalid> {
         verify_distinct(
             network,
-            all.iter().map(|signed| (signed.signer, &signed.statement, signed.signature)),
+            all.iter()
+                .map(|signed| (signed.signer, &signed.statement, signed.signature)),
         )
     }
 }
@@ -141,9 +148,19 @@ pub(crate) fn verify_distinct<T: Statement>(
     let mut previous = None;
     for (signer, statement, signature) in signed {
         require(previous.replace(signer) < Some(signer), Invalid::Order)?;
-        parts.push((network.key(signer).ok_or(Invalid::Signer)?, statement.message(network), signature));
+        parts.push((
+            network.key(signer).ok_or(Invalid::Signer)?,
+            statement.message(network),
+            signature,
+        ));
     }
-    let claims: Vec<_> =
-        parts.iter().map(|(signer, message, signature)| Claim { signer, message, signature }).collect();
+    let claims: Vec<_> = parts
+        .iter()
+        .map(|(signer, message, signature)| Claim {
+            signer,
+            message,
+            signature,
+        })
+        .collect();
     require(network.holds(T::DOMAIN, &claims), Invalid::Signature)
 }

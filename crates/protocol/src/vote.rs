@@ -16,7 +16,16 @@ use utoipa::ToSchema;
 
 /// A run that a vote did not accept whole.
 #[derive(
-    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    ToSchema,
 )]
 pub struct Shortfall {
     /// The run's index in its batch.
@@ -26,7 +35,9 @@ pub struct Shortfall {
 }
 
 /// One validator's signature on a batch. The header travels beside it.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[derive(
+    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
+)]
 pub struct Vote {
     /// Who voted.
     #[schema(value_type = u16)]
@@ -59,33 +70,63 @@ impl Vote {
         header: &Header,
         shortfalls: Vec<Shortfall>,
     ) -> Self {
-        let ballot = Ballot { epoch: network.genesis().epoch, header, shortfalls: &shortfalls };
+        let ballot = Ballot {
+            epoch: network.genesis().epoch,
+            header,
+            shortfalls: &shortfalls,
+        };
         let signature = key.sign(Ballot::DOMAIN, &ballot.message(network));
-        Self { voter, signature, shortfalls: shortfalls.into() }
+        Self {
+            voter,
+            signature,
+            shortfalls: shortfalls.into(),
+        }
     }
 
     /// Whether it accepts the transfer at `offset` in `run`.
     pub fn covers(&self, run: u16, offset: u16) -> bool {
-        let found = self.shortfalls.binary_search_by_key(&run, |shortfall| shortfall.run);
-        found.ok().is_none_or(|at| offset < self.shortfalls[at].accepted)
+        let found = self
+            .shortfalls
+            .binary_search_by_key(&run, |shortfall| shortfall.run);
+        found
+            .ok()
+            .is_none_or(|at| offset < self.shortfalls[at].accepted)
     }
 
     /// Checks `votes`, in rising order of voter, against the batch that has `header`.
     pub fn verify_all(network: &Network, header: &Header, votes: &[Self]) -> Result<(), Invalid> {
         for Self { shortfalls, .. } in votes {
-            require(shortfalls.is_sorted_by(|a, b| a.run < b.run), Invalid::Order)?;
-            require(shortfalls.last().is_none_or(|last| u32::from(last.run) < header.leaves), Invalid::Size)?;
+            require(
+                shortfalls.is_sorted_by(|a, b| a.run < b.run),
+                Invalid::Order,
+            )?;
+            require(
+                shortfalls
+                    .last()
+                    .is_none_or(|last| u32::from(last.run) < header.leaves),
+                Invalid::Size,
+            )?;
         }
         let epoch = network.genesis().epoch;
-        let ballots = votes
-            .iter()
-            .map(|vote| (vote.voter, Ballot { epoch, header, shortfalls: &vote.shortfalls }, vote.signature));
+        let ballots = votes.iter().map(|vote| {
+            (
+                vote.voter,
+                Ballot {
+                    epoch,
+                    header,
+                    shortfalls: &vote.shortfalls,
+                },
+                vote.signature,
+            )
+        });
         verify_distinct(network, ballots)
     }
 }
 
 /// At least a quorum of votes on one batch.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[derive(
+    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
+)]
 pub struct Certificate {
     /// The batch.
     pub header: Header,
@@ -96,16 +137,27 @@ pub struct Certificate {
 impl Certificate {
     /// Whether a quorum of the votes accepts the transfer at `offset` in `run`.
     pub fn covers(&self, network: &Network, run: u16, offset: u16) -> bool {
-        self.votes.iter().filter(|vote| vote.covers(run, offset)).count() >= network.quorum()
+        self.votes
+            .iter()
+            .filter(|vote| vote.covers(run, offset))
+            .count()
+            >= network.quorum()
     }
 
     /// What the votes, at least a quorum of them, fail to certify: the shortfalls of the quorum as a whole.
     pub fn shortfalls(&self, network: &Network) -> Vec<Shortfall> {
         let spare = self.votes.len() - network.quorum();
-        let mut all: Vec<_> = self.votes.iter().flat_map(|vote| vote.shortfalls.iter()).copied().collect();
+        let mut all: Vec<_> = self
+            .votes
+            .iter()
+            .flat_map(|vote| vote.shortfalls.iter())
+            .copied()
+            .collect();
         all.sort_unstable_by_key(|shortfall| (shortfall.run, shortfall.accepted));
         // A quorum remains after the `spare` stingiest votes are set aside, and no more can be.
-        all.chunk_by(|a, b| a.run == b.run).filter_map(|run| run.get(spare).copied()).collect()
+        all.chunk_by(|a, b| a.run == b.run)
+            .filter_map(|run| run.get(spare).copied())
+            .collect()
     }
 }
 
@@ -120,9 +172,13 @@ impl Batch {
     /// For each run, the leaves that remain after `shortfalls`. Some of the ranges may be empty.
     pub fn prefixes(&self, shortfalls: &[Shortfall]) -> impl Iterator<Item = Range<usize>> {
         let mut shortfalls = shortfalls.iter().peekable();
-        self.runs().zip(0..).map(move |(leaves, run)| match shortfalls.next_if(|short| short.run == run) {
-            Some(short) => leaves.start..leaves.end.min(leaves.start + usize::from(short.accepted)),
-            None => leaves,
+        self.runs().zip(0..).map(move |(leaves, run)| {
+            match shortfalls.next_if(|short| short.run == run) {
+                Some(short) => {
+                    leaves.start..leaves.end.min(leaves.start + usize::from(short.accepted))
+                }
+                None => leaves,
+            }
         })
     }
 }

@@ -15,7 +15,9 @@ impl Ask {
     /// Checks a request for a vote by the votes of others, in rising order of voter. Whatever passes would
     /// also pass [`Verify::verify`](crate::Verify::verify), unless more than `f` validators lie.
     pub fn vouched(self, network: &Network, vouch: &[Vote]) -> Result<Verified<Self>, Invalid> {
-        let Request::Vote(signed) = &self.request else { return Err(Invalid::Encoding) };
+        let Request::Vote(signed) = &self.request else {
+            return Err(Invalid::Encoding);
+        };
         require(vouch.len() > network.faults(), Invalid::Quorum)?;
         signed.check_seal()?;
         Vote::verify_all(network, &signed.batch.header(), vouch)?;

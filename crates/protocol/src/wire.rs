@@ -8,14 +8,14 @@ mod check;
 mod parts;
 
 pub use parts::{
-    Delivery, Export, Held, Letter, Look, Mail, Notice, Notices, Page, Payments, Phase, Refusal, Rejection,
-    Report, Status,
+    Delivery, Export, Held, Letter, Look, Mail, Notice, Notices, Page, Payments, Phase, Refusal,
+    Rejection, Report, Status,
 };
 
 use crate::{
-    Address, Certificate, Checkpoint, Counters, Cut, Digest, Entry, EntryId, Equivocation, Header, Mark,
-    Millis, Position, Query, Read, Readout, Receipt, Signed, SignedBatch, Slot, StateClaim, UndecidedPage,
-    ValidatorId, Vote,
+    Address, Certificate, Checkpoint, Counters, Cut, Digest, Entry, EntryId, Equivocation, Header,
+    Mark, Millis, Position, Query, Read, Readout, Receipt, Signed, SignedBatch, Slot, StateClaim,
+    UndecidedPage, ValidatorId, Vote,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 

@@ -5,12 +5,26 @@ use lantern_sim::{Options, sweep};
 use std::process::ExitCode;
 
 fn main() -> ExitCode {
-    let numbers: Vec<u64> = std::env::args().skip(1).map(|it| it.parse().expect("a number")).collect();
-    let [from, to, ref threads @ ..] = numbers[..] else { panic!("usage: sweep FROM TO [THREADS]") };
+    let numbers: Vec<u64> = std::env::args()
+        .skip(1)
+        .map(|it| it.parse().expect("a number"))
+        .collect();
+    let [from, to, ref threads @ ..] = numbers[..] else {
+        panic!("usage: sweep FROM TO [THREADS]")
+    };
     let hoarders = std::env::var_os("HOARDERS").is_some();
     let worst = std::env::var_os("WORST").is_some();
-    let options = Options { narrate: to == from + 1, hoarders, worst, ..Options::default() };
-    let sweep = sweep(from..to, threads.first().map_or(1, |&threads| threads as usize), options);
+    let options = Options {
+        narrate: to == from + 1,
+        hoarders,
+        worst,
+        ..Options::default()
+    };
+    let sweep = sweep(
+        from..to,
+        threads.first().map_or(1, |&threads| threads as usize),
+        options,
+    );
     println!("{sweep}");
     ExitCode::from(u8::from(!sweep.passed()))
 }

@@ -24,7 +24,15 @@ pub struct MemoryDisk {
 impl MemoryDisk {
     pub(crate) fn empty(founding: Rc<Founding>) -> Self {
         let (records, blobs, unsynced_blobs, base) = Default::default();
-        Self { founding, first: 0, records, synced: 0, blobs, unsynced_blobs, base }
+        Self {
+            founding,
+            first: 0,
+            records,
+            synced: 0,
+            blobs,
+            unsynced_blobs,
+            base,
+        }
     }
 
     /// The index after the last record, durable or not.
@@ -54,17 +62,25 @@ impl MemoryDisk {
     /// lost anything.
     pub(crate) fn lose_power(&mut self, dice: &mut Dice) -> bool {
         let end = self.end();
-        self.synced = if dice.percent(50) { self.synced } else { dice.within(self.synced..=end) };
+        self.synced = if dice.percent(50) {
+            self.synced
+        } else {
+            dice.within(self.synced..=end)
+        };
         self.records.truncate((self.synced - self.first) as usize);
         let unsynced = self.unsynced_blobs.take();
-        self.blobs.get_mut().retain(|name, _| !unsynced.contains(name) || dice.percent(50));
+        self.blobs
+            .get_mut()
+            .retain(|name, _| !unsynced.contains(name) || dice.percent(50));
         self.synced < end
     }
 
     /// The accounts of `state`, if all its blobs are here.
     pub(crate) fn accounts(&self, state: &State) -> Option<Vec<Account>> {
         let chunks: Manifest = decode(&self.blob(&state.manifest)?).ok()?;
-        let chunks = chunks.iter().map(|chunk| decode_chunk(&self.blob(chunk)?).ok());
+        let chunks = chunks
+            .iter()
+            .map(|chunk| decode_chunk(&self.blob(chunk)?).ok());
         Some(chunks.collect::<Option<Vec<_>>>()?.concat())
     }
 }
@@ -81,11 +97,20 @@ impl Disk for MemoryDisk {
     }
 
     fn blob(&self, name: &Digest) -> Option<Vec<u8>> {
-        self.blobs.borrow().get(name).or(self.founding.blobs.get(name)).map(|bytes| bytes.to_vec())
+        self.blobs
+            .borrow()
+            .get(name)
+            .or(self.founding.blobs.get(name))
+            .map(|bytes| bytes.to_vec())
     }
 
     fn put_blob(&self, name: &Digest, bytes: &[u8]) {
-        if self.blobs.borrow_mut().insert(*name, bytes.into()).is_none() {
+        if self
+            .blobs
+            .borrow_mut()
+            .insert(*name, bytes.into())
+            .is_none()
+        {
             self.unsynced_blobs.borrow_mut().insert(*name);
         }
     }
@@ -95,7 +120,9 @@ impl Disk for MemoryDisk {
     }
 
     fn retain_blobs(&self, keep: &[Digest]) {
-        self.blobs.borrow_mut().retain(|name, _| keep.binary_search(name).is_ok());
+        self.blobs
+            .borrow_mut()
+            .retain(|name, _| keep.binary_search(name).is_ok());
     }
 
     fn set_base(&self, base: &Base) {

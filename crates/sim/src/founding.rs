@@ -24,18 +24,35 @@ impl Founding {
         let key = |role: &[u8], index: usize| {
             SecretKey::from_seed(&Digest::of(&[role, &(index as u64).to_le_bytes()]).0)
         };
-        let keys: Vec<_> = (0..validators).map(|index| key(b"validator", index)).collect();
-        let wallets: Vec<_> = (0..balances.len()).map(|index| key(b"wallet", index)).collect();
-        let funded = wallets.iter().zip(balances).filter(|(_, balance)| **balance > 0);
+        let keys: Vec<_> = (0..validators)
+            .map(|index| key(b"validator", index))
+            .collect();
+        let wallets: Vec<_> = (0..balances.len())
+            .map(|index| key(b"wallet", index))
+            .collect();
+        let funded = wallets
+            .iter()
+            .zip(balances)
+            .filter(|(_, balance)| **balance > 0);
         let mut accounts: Vec<_> = funded
-            .map(|(key, &balance)| Account { address: key.address(), balance, ..Account::default() })
+            .map(|(key, &balance)| Account {
+                address: key.address(),
+                balance,
+                ..Account::default()
+            })
             .collect();
         accounts.sort_unstable_by_key(|account| account.address);
 
-        let (mut blobs, mut writer) = (BTreeMap::new(), ChunkWriter::new(parameters.chunk_accounts));
+        let (mut blobs, mut writer) =
+            (BTreeMap::new(), ChunkWriter::new(parameters.chunk_accounts));
         let put = &mut |name, bytes: &[u8]| drop(blobs.insert(name, bytes.into()));
-        accounts.iter().for_each(|account| writer.push(account, put));
-        let member = |(key, id): (&SecretKey, u16)| Member { name: format!("v{id}"), key: key.address() };
+        accounts
+            .iter()
+            .for_each(|account| writer.push(account, put));
+        let member = |(key, id): (&SecretKey, u16)| Member {
+            name: format!("v{id}"),
+            key: key.address(),
+        };
         let genesis = Genesis {
             version: Genesis::VERSION,
             name: "simulated".into(),
@@ -47,8 +64,16 @@ impl Founding {
             supply: balances.iter().sum(),
             state: writer.finish(put),
         };
-        let network = Network::new(genesis).expect("the genesis is valid").with_memo(1 << 16);
-        Self { network: Arc::new(network), keys, wallets, accounts, blobs }
+        let network = Network::new(genesis)
+            .expect("the genesis is valid")
+            .with_memo(1 << 16);
+        Self {
+            network: Arc::new(network),
+            keys,
+            wallets,
+            accounts,
+            blobs,
+        }
     }
 
     /// A wallet's address.
@@ -62,14 +87,32 @@ impl Founding {
     }
 
     /// A signed transfer from a wallet to any address.
-    pub fn transfer_to(&self, from: usize, sequence: u64, recipient: Address, amount: u64) -> SignedTransfer {
+    pub fn transfer_to(
+        &self,
+        from: usize,
+        sequence: u64,
+        recipient: Address,
+        amount: u64,
+    ) -> SignedTransfer {
         let sender = self.address(from);
-        let transfer = Transfer { sender, sequence, recipient, amount, reference: Reference::default() };
+        let transfer = Transfer {
+            sender,
+            sequence,
+            recipient,
+            amount,
+            reference: Reference::default(),
+        };
         transfer.sign(&self.network, &self.wallets[from])
     }
 
     /// The vote that a liar gives: for all of the batch, unseen.
     pub fn blind_vote(&self, liar: ValidatorId, header: &Header) -> Vote {
-        Vote::new(&self.network, liar, &self.keys[usize::from(liar)], header, Vec::new())
+        Vote::new(
+            &self.network,
+            liar,
+            &self.keys[usize::from(liar)],
+            header,
+            Vec::new(),
+        )
     }
 }

@@ -62,7 +62,10 @@ pub fn sweep(seeds: Range<u64>, threads: usize, options: Options) -> Sweep {
     let work = || {
         while let Some(seed) = next() {
             let outcome = attempt(seed, options);
-            sweep.lock().expect("nothing panics with the lock").add(seed, outcome);
+            sweep
+                .lock()
+                .expect("nothing panics with the lock")
+                .add(seed, outcome);
         }
     };
     thread::scope(|scope| (0..threads).for_each(|_| drop(scope.spawn(work))));
@@ -72,19 +75,36 @@ pub fn sweep(seeds: Range<u64>, threads: usize, options: Options) -> Sweep {
     if sweep.seeds >= THOROUGH && !options.worst {
         // Only hoarders sign transfers so far beyond their depth that a liar's report of them is refused.
         let is_expected = |event: &&Event| options.hoarders || **event != Event::ReportRefused;
-        let rare = Event::ALL.iter().filter(is_expected).map(|event| event.name()).chain(PATHS);
-        sweep.missed = rare.filter(|path| !sweep.paths.contains_key(path)).collect();
+        let rare = Event::ALL
+            .iter()
+            .filter(is_expected)
+            .map(|event| event.name())
+            .chain(PATHS);
+        sweep.missed = rare
+            .filter(|path| !sweep.paths.contains_key(path))
+            .collect();
     }
     sweep
 }
 
 /// Runs a seed on a thread named for it, so that a panic names the seed even where it aborts the process.
 fn attempt(seed: u64, options: Options) -> Outcome {
-    let thread = thread::Builder::new().name(format!("seed {seed}")).spawn(move || simulate(seed, options));
-    thread.expect("a thread can be started").join().unwrap_or_else(|panic| {
-        let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
-        Outcome { violations: vec![format!("Panic: {}", message.unwrap_or_default())], ..Outcome::default() }
-    })
+    let thread = thread::Builder::new()
+        .name(format!("seed {seed}"))
+        .spawn(move || simulate(seed, options));
+    thread
+        .expect("a thread can be started")
+        .join()
+        .unwrap_or_else(|panic| {
+            let message = panic
+                .downcast_ref::<String>()
+                .map(String::as_str)
+                .or(panic.downcast_ref().copied());
+            Outcome {
+                violations: vec![format!("Panic: {}", message.unwrap_or_default())],
+                ..Outcome::default()
+            }
+        })
 }
 
 impl Sweep {
@@ -93,12 +113,23 @@ impl Sweep {
         self.failures.is_empty() && self.missed.is_empty()
     }
 
-    fn add(&mut self, seed: u64, Outcome { violations, paths, calm, .. }: Outcome) {
+    fn add(
+        &mut self,
+        seed: u64,
+        Outcome {
+            violations,
+            paths,
+            calm,
+            ..
+        }: Outcome,
+    ) {
         self.seeds += 1;
         self.violations += violations.len();
         (self.longest_calm_ms, self.slowest_seed) =
             (self.longest_calm_ms, self.slowest_seed).max((calm, seed));
-        paths.into_iter().for_each(|(path, count)| *self.paths.entry(path).or_default() += count);
+        paths
+            .into_iter()
+            .for_each(|(path, count)| *self.paths.entry(path).or_default() += count);
         if !violations.is_empty() {
             self.failures.push(Failure { seed, violations });
         }
@@ -107,12 +138,24 @@ impl Sweep {
 
 impl fmt::Display for Sweep {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.paths.iter().try_for_each(|(path, count)| writeln!(f, "{path:<28}{count:>12}"))?;
-        self.missed.iter().try_for_each(|path| writeln!(f, "{path:<28}{:>12}", "MISSED"))?;
+        self.paths
+            .iter()
+            .try_for_each(|(path, count)| writeln!(f, "{path:<28}{count:>12}"))?;
+        self.missed
+            .iter()
+            .try_for_each(|path| writeln!(f, "{path:<28}{:>12}", "MISSED"))?;
         for Failure { seed, violations } in &self.failures {
-            violations.iter().try_for_each(|violation| writeln!(f, "seed {seed}: {violation}"))?;
+            violations
+                .iter()
+                .try_for_each(|violation| writeln!(f, "seed {seed}: {violation}"))?;
         }
-        let Self { seeds, violations, longest_calm_ms, slowest_seed, .. } = self;
+        let Self {
+            seeds,
+            violations,
+            longest_calm_ms,
+            slowest_seed,
+            ..
+        } = self;
         write!(
             f,
             "{seeds} seeds, {violations} violations; the longest calm was {longest_calm_ms} ms (seed {slowest_seed})"

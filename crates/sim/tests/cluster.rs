@@ -18,8 +18,10 @@ fn cluster() -> Cluster {
 
 /// Waits until wallet 2 holds `balance` at every validator, and all of them vote.
 fn settles(cluster: &mut Cluster, balance: u64) {
-    let is_done =
-        |it: &Cluster| ALL.iter().all(|&id| it.is_voting(id) && it.account(id, 2).balance == balance);
+    let is_done = |it: &Cluster| {
+        ALL.iter()
+            .all(|&id| it.is_voting(id) && it.account(id, 2).balance == balance)
+    };
     assert!(cluster.run_until(20_000, is_done));
     assert_eq!(cluster.violations(), [""; 0]);
 }
@@ -42,7 +44,9 @@ fn a_validator_that_missed_a_payment_follows_the_others() {
 #[test]
 fn one_holder_is_enough_to_finish_a_transfer() {
     let mut cluster = cluster();
-    cluster.vote(1, &cluster.batch(&[cluster.founding.transfer(0, 0, 2, 7)])).unwrap();
+    cluster
+        .vote(1, &cluster.batch(&[cluster.founding.transfer(0, 0, 2, 7)]))
+        .unwrap();
     settles(&mut cluster, 7);
 }
 
@@ -52,7 +56,10 @@ fn a_read_sees_a_certificate_that_is_in_a_pocket() {
     let batch = cluster.batch(&[cluster.founding.transfer(0, 0, 2, 7)]);
     let certificate = cluster.collect(&batch, &[0, 1], &[3]);
     assert_eq!(cluster.read(2, &[1, 2, 3]).unwrap().amount, 7);
-    assert_eq!(cluster.deliver(0, Cluster::receipt(&batch, 0, &certificate)), Ok(Delivery::Settled));
+    assert_eq!(
+        cluster.deliver(0, Cluster::receipt(&batch, 0, &certificate)),
+        Ok(Delivery::Settled)
+    );
 }
 
 #[test]
@@ -82,7 +89,10 @@ fn a_parked_transfer_outlives_pruning() {
     // Honest voters would soon supply the predecessor, so this certificate has none of them.
     let batch = cluster.batch(&[cluster.founding.transfer(1, 1, 2, 50)]);
     let certificate = cluster.collect(&batch, &[], &[1, 2, 3]);
-    assert_eq!(cluster.deliver(0, Cluster::receipt(&batch, 0, &certificate)), Ok(Delivery::Parked));
+    assert_eq!(
+        cluster.deliver(0, Cluster::receipt(&batch, 0, &certificate)),
+        Ok(Delivery::Parked)
+    );
     pay_many(&mut cluster, 0..30, ALL);
     ALL.iter().for_each(|&validator| cluster.crash(validator));
     ALL.iter().for_each(|&validator| cluster.start(validator));

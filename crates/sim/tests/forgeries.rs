@@ -21,7 +21,11 @@ const A_WHILE: u64 = 20_000;
 
 /// The forger has overheard Alice pay 10 of her 100, so it knows her next slot.
 fn cluster() -> Cluster {
-    let parameters = Parameters { checkpoint_turn_ms: 3_000, checkpoint_bytes: 6_000, ..Default::default() };
+    let parameters = Parameters {
+        checkpoint_turn_ms: 3_000,
+        checkpoint_bytes: 6_000,
+        ..Default::default()
+    };
     let mut cluster = Cluster::new(Founding::new(7, &[100, 0], parameters));
     cluster.corrupt(FORGER, Some(Kind::Forges));
     assert!(cluster.run_until(A_WHILE, |cluster| cluster.is_voting(FORGER)));
@@ -33,7 +37,11 @@ fn cluster() -> Cluster {
 #[track_caller]
 fn assert_unharmed(cluster: &mut Cluster, quorum: &[ValidatorId]) {
     for &validator in HONEST {
-        assert_eq!(cluster.account(validator, ALICE).balance, 90, "at validator {validator}");
+        assert_eq!(
+            cluster.account(validator, ALICE).balance,
+            90,
+            "at validator {validator}"
+        );
     }
     cluster.pay(cluster.founding.transfer(ALICE, 1, SHOP, 90), quorum);
     assert_eq!(cluster.violations(), [""; 0]);
@@ -43,7 +51,11 @@ fn assert_unharmed(cluster: &mut Cluster, quorum: &[ValidatorId]) {
 fn no_forged_entry_state_or_overdue_transfer_takes_any_money() {
     let mut cluster = cluster();
     cluster.run(A_WHILE);
-    assert!(HONEST.iter().all(|&validator| cluster.count(validator, Event::Installing) == 0));
+    assert!(
+        HONEST
+            .iter()
+            .all(|&validator| cluster.count(validator, Event::Installing) == 0)
+    );
     assert_unharmed(&mut cluster, &HONEST[..5]);
 }
 
@@ -66,14 +78,20 @@ fn forged_endorsements_stop_no_checkpoint() {
     let mut cluster = cluster();
     cluster.run(A_WHILE);
     let made = |cluster: &Cluster, validator| cluster.count(validator, Event::Checkpointed);
-    let before: Vec<_> = HONEST.iter().map(|&validator| made(&cluster, validator)).collect();
+    let before: Vec<_> = HONEST
+        .iter()
+        .map(|&validator| made(&cluster, validator))
+        .collect();
 
     for sequence in 1..=60 {
         cluster.pay(cluster.founding.transfer(ALICE, sequence, ALICE, 1), HONEST);
         cluster.run(400);
     }
     for (&validator, before) in HONEST.iter().zip(before) {
-        assert!(made(&cluster, validator) > before, "validator {validator} made no checkpoint");
+        assert!(
+            made(&cluster, validator) > before,
+            "validator {validator} made no checkpoint"
+        );
     }
     assert_eq!(cluster.violations(), [""; 0]);
 }
@@ -85,18 +103,42 @@ fn forged_marks_get_no_stale_balance_signed() {
     cluster.isolate(0);
     cluster.pay(cluster.founding.transfer(ALICE, 1, SHOP, 5), &ALL[1..]);
 
-    let read =
-        Read { queries: vec![Query { nonce: Nonce::default(), account: cluster.founding.address(SHOP) }] };
-    let mark = Mark { read: read.id(), position: Position::default(), skipped: Vec::new() };
-    let own =
-        Signed::new(&cluster.founding.network, FORGER, &cluster.founding.keys[usize::from(FORGER)], mark);
-    let marks = ALL.iter().map(|&signer| Signed { signer, ..own.clone() }).collect();
+    let read = Read {
+        queries: vec![Query {
+            nonce: Nonce::default(),
+            account: cluster.founding.address(SHOP),
+        }],
+    };
+    let mark = Mark {
+        read: read.id(),
+        position: Position::default(),
+        skipped: Vec::new(),
+    };
+    let own = Signed::new(
+        &cluster.founding.network,
+        FORGER,
+        &cluster.founding.keys[usize::from(FORGER)],
+        mark,
+    );
+    let marks = ALL
+        .iter()
+        .map(|&signer| Signed {
+            signer,
+            ..own.clone()
+        })
+        .collect();
 
     let id = cluster.tell(cluster.client(), [0], Request::Read(read));
     cluster.tell(cluster.client(), [0], Request::Meet(marks));
     let end = cluster.now() + A_WHILE;
-    assert!(matches!(cluster.await_reply(id, end), Some((_, Reply::Mark(_)))), "it took the read");
+    assert!(
+        matches!(cluster.await_reply(id, end), Some((_, Reply::Mark(_)))),
+        "it took the read"
+    );
     while let Some((_, reply)) = cluster.await_reply(id, end) {
-        assert!(!matches!(reply, Reply::Readout(..)), "it is cut off, and yet answered {reply:?}");
+        assert!(
+            !matches!(reply, Reply::Readout(..)),
+            "it is cut off, and yet answered {reply:?}"
+        );
     }
 }

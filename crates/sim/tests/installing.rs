@@ -61,7 +61,9 @@ fn a_validator_that_only_missed_checkpoints_never_stops_voting_and_leaves_no_gap
         pay(&mut cluster, &ALL);
     }
     assert!(cluster.validator(3).base().unwrap().covered > cluster.disk(3).end() / 2);
-    let Some(Reply::Export(page)) = cluster.ask(3, Request::Export(Position::default())) else { panic!() };
+    let Some(Reply::Export(page)) = cluster.ask(3, Request::Export(Position::default())) else {
+        panic!()
+    };
     assert!(!page.gap);
 
     let settled = cluster.validator(3).status().settled;
@@ -139,7 +141,12 @@ fn after_a_long_fetch_it_signs_the_next_cut_and_does_not_fetch_again() {
     cluster.conditions.job = 150;
     let mut cluster = overgrown(cluster);
     // It has every chunk, and is slow to sift them.
-    let has_all = |it: &Cluster| it.validator(3).status().fetching.is_some_and(|it| it.0 == it.1 && it.0 > 0);
+    let has_all = |it: &Cluster| {
+        it.validator(3)
+            .status()
+            .fetching
+            .is_some_and(|it| it.0 == it.1 && it.0 > 0)
+    };
     assert!(cluster.run_until(1_000, has_all));
     cluster.stall_jobs(3, 20_000);
     while cluster.count(3, Event::Checkpointed) == 0 {
@@ -167,7 +174,11 @@ fn a_parked_transfer_that_settles_at_any_moment_of_an_install_is_kept() {
 
         // Once it has every chunk it needs no peer, and none can give back what it drops.
         let has_all = |cluster: &Cluster| {
-            cluster.validator(3).status().fetching.is_some_and(|(has, chunks)| has == chunks && has > 0)
+            cluster
+                .validator(3)
+                .status()
+                .fetching
+                .is_some_and(|(has, chunks)| has == chunks && has > 0)
         };
         assert!(cluster.run_until(10_000, has_all));
         cluster.isolate(3);
@@ -181,7 +192,10 @@ fn a_parked_transfer_that_settles_at_any_moment_of_an_install_is_kept() {
 
         assert!(cluster.run_until(10_000, |cluster| cluster.count(3, Event::Installed) > 0));
         cluster.run(100);
-        assert!(cluster.account(3, 1).next >= settled, "lost, when it settled after {delay} ms");
+        assert!(
+            cluster.account(3, 1).next >= settled,
+            "lost, when it settled after {delay} ms"
+        );
         assert_eq!(cluster.violations(), [""; 0]);
     }
 }

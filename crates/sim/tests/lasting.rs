@@ -4,7 +4,8 @@
 
 use lantern_core::validator::{Disk, Event};
 use lantern_protocol::{
-    Address, Digest, Entry, Parameters, Position, Signed, SignedTransfer, ValidatorId, decode, encode,
+    Address, Digest, Entry, Parameters, Position, Signed, SignedTransfer, ValidatorId, decode,
+    encode,
     wire::{Answer, Ask, Held, Letter, Mail, Reply, Report, Request},
 };
 use lantern_sim::{Cluster, Founding};
@@ -34,14 +35,23 @@ impl Attack {
             checkpoint_bytes: 6_000,
             ..Default::default()
         };
-        let mut cluster = Cluster::new(Founding::new(validators, &[BALANCE; ATTACKERS + 1], parameters));
+        let mut cluster = Cluster::new(Founding::new(
+            validators,
+            &[BALANCE; ATTACKERS + 1],
+            parameters,
+        ));
         cluster.corrupt(LIAR, None);
         assert!(cluster.run_until(60_000, |cluster| cluster.is_voting(LIAR)));
 
         let everyone: Vec<_> = cluster.validators().collect();
         for wallet in (0..ATTACKERS).filter(|_| stake > 0) {
             let address = cluster.founding.address(wallet).stake_address();
-            cluster.pay(cluster.founding.transfer_to(HONEST, wallet as u64, address, stake), &everyone);
+            cluster.pay(
+                cluster
+                    .founding
+                    .transfer_to(HONEST, wallet as u64, address, stake),
+                &everyone,
+            );
         }
         Self { cluster, stake }
     }
@@ -54,12 +64,16 @@ impl Attack {
     fn run(&self, wallet: usize, variant: u64) -> impl Iterator<Item = SignedTransfer> {
         (0..self.depth()).map(move |sequence| {
             let stranger = Address(Digest::of(&[&encode(&(wallet as u64, sequence, variant))]).0);
-            self.cluster.founding.transfer_to(wallet, sequence, stranger, 1)
+            self.cluster
+                .founding
+                .transfer_to(wallet, sequence, stranger, 1)
         })
     }
 
     fn runs(&self, variant: u64) -> Vec<SignedTransfer> {
-        let mut runs: Vec<_> = (0..ATTACKERS).flat_map(|wallet| self.run(wallet, variant)).collect();
+        let mut runs: Vec<_> = (0..ATTACKERS)
+            .flat_map(|wallet| self.run(wallet, variant))
+            .collect();
         runs.sort_by_key(|signed| signed.transfer.slot());
         runs
     }
@@ -67,20 +81,32 @@ impl Attack {
     /// The victim locks whole runs, and the others certify rivals that take the money away.
     fn abandon_locks(&mut self) {
         let runs = self.cluster.batch(&self.runs(0));
-        assert_eq!(self.cluster.vote(VICTIM, &runs).unwrap().0.shortfalls[..], []);
+        assert_eq!(
+            self.cluster.vote(VICTIM, &runs).unwrap().0.shortfalls[..],
+            []
+        );
 
-        let onward = |wallet| self.cluster.founding.transfer(wallet, 0, HONEST, BALANCE - 1);
-        let rivals = self.cluster.batch(&Vec::from_iter((0..ATTACKERS).map(onward)));
+        let onward = |wallet| {
+            self.cluster
+                .founding
+                .transfer(wallet, 0, HONEST, BALANCE - 1)
+        };
+        let rivals = self
+            .cluster
+            .batch(&Vec::from_iter((0..ATTACKERS).map(onward)));
         let others: Vec<_> = self.cluster.validators().skip(1).collect();
         let certificate = self.cluster.collect(&rivals, &others, &[]);
-        self.cluster.deliver(VICTIM, Entry::Batch(rivals.batch, certificate)).unwrap();
+        self.cluster
+            .deliver(VICTIM, Entry::Batch(rivals.batch, certificate))
+            .unwrap();
     }
 
     /// Each validator locks other runs, so every account is frozen.
     fn freeze(&mut self) {
         for validator in self.cluster.validators() {
             let runs = self.cluster.batch(&self.runs(validator.into()));
-            self.cluster.tell(self.cluster.client(), [validator], Request::Vote(runs));
+            self.cluster
+                .tell(self.cluster.client(), [validator], Request::Vote(runs));
         }
         self.cluster.run(2_000);
     }
@@ -94,30 +120,61 @@ impl Attack {
 
         // In a larger committee the victim can recover without the liar.
         for page in 0..8 {
-            let Some(id) = self.await_request_for_report() else { break };
-            let pairs = self.runs(1_000 + page).into_iter().zip(self.runs(2_000 + page));
-            let held = pairs.map(|(signed, rival)| Held { rival: Some(rival), ..signed.into() }).collect();
-            let report = Report { position: Position::default(), held, more: true, yours: None };
+            let Some(id) = self.await_request_for_report() else {
+                break;
+            };
+            let pairs = self
+                .runs(1_000 + page)
+                .into_iter()
+                .zip(self.runs(2_000 + page));
+            let held = pairs
+                .map(|(signed, rival)| Held {
+                    rival: Some(rival),
+                    ..signed.into()
+                })
+                .collect();
+            let report = Report {
+                position: Position::default(),
+                held,
+                more: true,
+                yours: None,
+            };
 
-            let mail = encode(&Mail::Answer(Answer { id, reply: Reply::Report(report.into()) }));
+            let mail = encode(&Mail::Answer(Answer {
+                id,
+                reply: Reply::Report(report.into()),
+            }));
             let founding = &self.cluster.founding;
             let key = &founding.keys[usize::from(LIAR)];
             let letter = Signed::new(&founding.network, LIAR, key, Letter { to: VICTIM, mail });
-            self.cluster.tell(self.cluster.client(), [VICTIM], Request::Letter(letter));
+            self.cluster
+                .tell(self.cluster.client(), [VICTIM], Request::Letter(letter));
             self.cluster.run(50);
         }
 
         self.cluster.start(LIAR);
-        assert!(self.cluster.run_until(600_000, |cluster| cluster.is_voting(VICTIM)));
+        assert!(
+            self.cluster
+                .run_until(600_000, |cluster| cluster.is_voting(VICTIM))
+        );
     }
 
     fn await_request_for_report(&mut self) -> Option<u64> {
-        let offer = self.cluster.tell(self.cluster.client(), [VICTIM], self.cluster.offer_to_relay());
+        let offer = self.cluster.tell(
+            self.cluster.client(),
+            [VICTIM],
+            self.cluster.offer_to_relay(),
+        );
         let end = self.cluster.now() + 4_000;
         while let (_, Reply::Letter(letter)) = self.cluster.await_reply(offer, end)? {
             let mail = decode(&letter.statement.mail);
-            if let (LIAR, Ok(Mail::Ask(Ask { id, request: Request::Report { .. } }))) =
-                (letter.statement.to, mail)
+            if let (
+                LIAR,
+                Ok(Mail::Ask(Ask {
+                    id,
+                    request: Request::Report { .. },
+                })),
+            ) = (letter.statement.to, mail)
             {
                 return Some(id);
             }
@@ -133,7 +190,10 @@ impl Attack {
         while cluster.count(VICTIM, Event::Checkpointed) < goal {
             let next = cluster.account(VICTIM, HONEST).next;
             assert!(next < 2_000, "checkpoints have stopped");
-            cluster.pay(cluster.founding.transfer(HONEST, next, HONEST, 1), &everyone);
+            cluster.pay(
+                cluster.founding.transfer(HONEST, next, HONEST, 1),
+                &everyone,
+            );
             cluster.run(400);
         }
         cluster.crash(VICTIM);
@@ -142,8 +202,10 @@ impl Attack {
         assert_eq!(cluster.violations(), [""; 0]);
 
         let disk = cluster.disk(VICTIM);
-        let log: usize =
-            (disk.first()..disk.end()).filter_map(|index| disk.record(index)).map(|bytes| bytes.len()).sum();
+        let log: usize = (disk.first()..disk.end())
+            .filter_map(|index| disk.record(index))
+            .map(|bytes| bytes.len())
+            .sum();
         let freed = -allocation_counter::measure(|| cluster.crash(VICTIM)).bytes_current;
         [freed as u64, log as u64]
     }
@@ -154,8 +216,15 @@ fn check(validators: usize, stake: u64, attack: fn(&mut Attack)) {
     let calm = Attack::new(validators, stake).lasting_bytes();
     let mut attacked = Attack::new(validators, stake);
     attack(&mut attacked);
-    let locks = attacked.cluster.validator(VICTIM).look(&attacked.cluster.founding.address(0)).locks;
-    assert!(locks.len() as u64 >= attacked.depth() - 1, "the attack leaves its locks");
+    let locks = attacked
+        .cluster
+        .validator(VICTIM)
+        .look(&attacked.cluster.founding.address(0))
+        .locks;
+    assert!(
+        locks.len() as u64 >= attacked.depth() - 1,
+        "the attack leaves its locks"
+    );
 
     let attacked = attacked.lasting_bytes();
     let reserves = ATTACKERS as u64 * (1 + stake);

@@ -9,7 +9,10 @@ const ALL: [ValidatorId; 4] = [0, 1, 2, 3];
 
 /// Four validators, for which a checkpoint is due after this much log.
 fn cluster(checkpoint_bytes: u64) -> Cluster {
-    let parameters = Parameters { checkpoint_bytes, ..Parameters::default() };
+    let parameters = Parameters {
+        checkpoint_bytes,
+        ..Parameters::default()
+    };
     assert_eq!(parameters.checkpoint_turn_ms, TURN);
     Cluster::new(Founding::new(4, &[100], parameters))
 }
@@ -49,7 +52,9 @@ fn a_builder_that_takes_most_of_a_turn_misses_no_cut() {
 #[test]
 fn one_missed_checkpoint_causes_no_install() {
     // Cuts come only with turns, so how far the log overshoots depends on the size.
-    [25_000, 30_000, 35_000, 40_000].into_iter().for_each(miss_one_checkpoint);
+    [25_000, 30_000, 35_000, 40_000]
+        .into_iter()
+        .for_each(miss_one_checkpoint);
 }
 
 fn miss_one_checkpoint(checkpoint_bytes: u64) {
@@ -69,7 +74,10 @@ fn miss_one_checkpoint(checkpoint_bytes: u64) {
         cluster.run(4_000);
     }
     assert_eq!(cluster.count(3, Event::Checkpointed), 1);
-    assert_eq!(cluster.validator(3).status().checkpoint, cluster.validator(0).status().checkpoint);
+    assert_eq!(
+        cluster.validator(3).status().checkpoint,
+        cluster.validator(0).status().checkpoint
+    );
     assert_eq!(total(&cluster, Event::Installing), 0);
 }
 
@@ -99,7 +107,10 @@ fn a_clock_at_the_edge_of_the_allowed_skew_spoils_only_some_turns() {
         cluster.crash(3);
         cluster.skew(0, skew);
         (0..13).for_each(|_| approach_turn(&mut cluster, &ALL[..3], 100));
-        assert!(cluster.count(0, Event::Checkpointed) >= 4, "of 12 turns, at a skew of {skew}");
+        assert!(
+            cluster.count(0, Event::Checkpointed) >= 4,
+            "of 12 turns, at a skew of {skew}"
+        );
     }
 }
 
@@ -108,7 +119,9 @@ fn more_than_f_restart_beside_many_locks_and_are_sent_none() {
     const SENDERS: usize = 10_000;
     let mut cluster = Cluster::new(Founding::new(4, &vec![10; SENDERS], Parameters::default()));
     [2, 3].into_iter().for_each(|id| cluster.crash(id));
-    let transfers: Vec<_> = (0..SENDERS).map(|from| cluster.founding.transfer(from, 0, 0, 1)).collect();
+    let transfers: Vec<_> = (0..SENDERS)
+        .map(|from| cluster.founding.transfer(from, 0, 0, 1))
+        .collect();
     for part in transfers.chunks(SENDERS / 2) {
         cluster.collect(&cluster.batch(part), &[0, 1], &[]);
     }
@@ -119,8 +132,14 @@ fn more_than_f_restart_beside_many_locks_and_are_sent_none() {
     [2, 3].into_iter().for_each(|id| cluster.start(id));
     assert!(cluster.run_until(100, |it| it.is_voting(2) && it.is_voting(3)));
     assert_eq!(cluster.reported_locks(), 0);
-    let is_done = |it: &Cluster| ALL.iter().all(|&id| it.validator(id).status().settled == SENDERS as u64);
-    assert!(cluster.run_until(60_000, is_done), "the holders finish their locks");
+    let is_done = |it: &Cluster| {
+        ALL.iter()
+            .all(|&id| it.validator(id).status().settled == SENDERS as u64)
+    };
+    assert!(
+        cluster.run_until(60_000, is_done),
+        "the holders finish their locks"
+    );
 }
 
 #[test]
@@ -142,9 +161,16 @@ fn so_does_one_that_was_begun_late_and_took_under_nine_tenths_of_a_turn() {
     approach_turn(&mut cluster, &ALL, 100);
     // Only the last understudy is heard, 2.5 s into the turn. The state is ready at 29.4 s.
     ALL.into_iter().for_each(|id| cluster.pause(id, 2_600));
-    ALL.into_iter().for_each(|id| cluster.stall_jobs(id, 29_500));
+    ALL.into_iter()
+        .for_each(|id| cluster.stall_jobs(id, 29_500));
     cluster.run(29_400);
-    assert_eq!((total(&cluster, Event::Proposed), total(&cluster, Event::Endorsed)), (1, 0));
+    assert_eq!(
+        (
+            total(&cluster, Event::Proposed),
+            total(&cluster, Event::Endorsed)
+        ),
+        (1, 0)
+    );
     cluster.conditions.latency = 2_000;
     assert!(cluster.run_until(400, |it| total(it, Event::Endorsed) == 4));
     // The next cut overtakes the signatures.
@@ -171,7 +197,13 @@ fn a_slow_state_that_no_quorum_signs_does_not_cost_the_next_turn() {
         cluster.conditions.loss = 100;
         cluster.run(500);
         cluster.conditions.loss = 0;
-        assert_eq!((total(&cluster, Event::Endorsed), total(&cluster, Event::Checkpointed)), (endorsed, 0));
+        assert_eq!(
+            (
+                total(&cluster, Event::Endorsed),
+                total(&cluster, Event::Checkpointed)
+            ),
+            (endorsed, 0)
+        );
     }
     cluster.run(10_000);
     assert_eq!(ALL.map(|id| cluster.count(id, Event::Checkpointed)), [1; 4]);
@@ -180,7 +212,10 @@ fn a_slow_state_that_no_quorum_signs_does_not_cost_the_next_turn() {
 #[test]
 fn a_validator_that_is_far_behind_when_a_cut_comes_signs_the_same_state() {
     // As in earnest, it is quicker to follow the others' logs than to fetch their state.
-    let parameters = Parameters { checkpoint_bytes: 1_000, ..Parameters::default() };
+    let parameters = Parameters {
+        checkpoint_bytes: 1_000,
+        ..Parameters::default()
+    };
     let mut cluster = Cluster::new(Founding::new(4, &[100; 1_000], parameters));
     cluster.conditions.pruning = None;
     approach_turn(&mut cluster, &ALL, 9_000);
@@ -188,7 +223,9 @@ fn a_validator_that_is_far_behind_when_a_cut_comes_signs_the_same_state() {
     let laggard = (cluster.founding.network.proposer(turn).unwrap().0 + 1) % 4;
     let others: Vec<_> = ALL.into_iter().filter(|&it| it != laggard).collect();
     // It hears the cut, but its own asks are lost until five seconds later.
-    others.iter().for_each(|&peer| cluster.cut_one_way(laggard, peer));
+    others
+        .iter()
+        .for_each(|&peer| cluster.cut_one_way(laggard, peer));
     for sender in 1..=14 {
         cluster.pay(cluster.founding.transfer(sender, 0, 0, 1), &others);
         cluster.run(1_000);

@@ -4,7 +4,11 @@ use lantern_protocol::{MAX_RUN, Parameters, wire::MAX_PAGE};
 use lantern_sim::{Cluster, Founding};
 
 fn cluster(wallets: usize) -> Cluster {
-    Cluster::new(Founding::new(4, &vec![10_000; wallets], Parameters::default()))
+    Cluster::new(Founding::new(
+        4,
+        &vec![10_000; wallets],
+        Parameters::default(),
+    ))
 }
 
 #[test]
@@ -25,8 +29,9 @@ fn recovery_adopts_every_lock_of_a_report_of_several_pages() {
     let mut cluster = cluster(SENDERS);
     // Two rivals for each slot, with two votes each, stay locked for ever.
     for (amount, voters) in [(1, [0, 1]), (2, [2, 3])] {
-        let transfers: Vec<_> =
-            (0..SENDERS).map(|from| cluster.founding.transfer(from, 0, 0, amount)).collect();
+        let transfers: Vec<_> = (0..SENDERS)
+            .map(|from| cluster.founding.transfer(from, 0, 0, amount))
+            .collect();
         cluster.collect(&cluster.batch(&transfers), &voters, &[]);
     }
     cluster.wipe(3);
@@ -38,10 +43,13 @@ fn recovery_adopts_every_lock_of_a_report_of_several_pages() {
 #[test]
 fn one_holder_finishes_the_longest_run() {
     let mut cluster = cluster(2);
-    let run: Vec<_> =
-        (0..MAX_RUN as u64).map(|sequence| cluster.founding.transfer(0, sequence, 1, 1)).collect();
+    let run: Vec<_> = (0..MAX_RUN as u64)
+        .map(|sequence| cluster.founding.transfer(0, sequence, 1, 1))
+        .collect();
     cluster.vote(2, &cluster.batch(&run)).unwrap();
-    let is_done =
-        |it: &Cluster| it.validators().all(|id| it.validator(id).status().settled == MAX_RUN as u64);
+    let is_done = |it: &Cluster| {
+        it.validators()
+            .all(|id| it.validator(id).status().settled == MAX_RUN as u64)
+    };
     assert!(cluster.run_until(20_000, is_done));
 }

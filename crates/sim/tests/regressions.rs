@@ -58,7 +58,10 @@ fn a_carrier_that_drops_letters_makes_no_peer_look_as_if_it_stalls() {
 fn a_payment_that_settled_through_a_later_ones_receipt_is_in_its_recipients_feed() {
     let mut cluster = cluster();
     cluster.isolate(0);
-    let run = [cluster.founding.transfer(0, 0, 2, 7), cluster.founding.transfer(0, 1, 1, 1)];
+    let run = [
+        cluster.founding.transfer(0, 0, 2, 7),
+        cluster.founding.transfer(0, 1, 1, 1),
+    ];
     let batch = cluster.batch(&run);
     let receipt = Cluster::receipt(&batch, 1, &cluster.collect(&batch, &[1, 2], &[3]));
     cluster.deliver(0, receipt).unwrap();
@@ -66,7 +69,13 @@ fn a_payment_that_settled_through_a_later_ones_receipt_is_in_its_recipients_feed
 
     let mut feed = |wallet| {
         let accounts = vec![cluster.founding.address(wallet)];
-        match cluster.ask(0, Request::Payments { accounts, from: Position::default() }) {
+        match cluster.ask(
+            0,
+            Request::Payments {
+                accounts,
+                from: Position::default(),
+            },
+        ) {
             Some(Reply::Payments(page)) => (page.bundles.len(), page.gap),
             other => panic!("{other:?}"),
         }
@@ -98,8 +107,11 @@ fn liars_that_stall_in_turn_hold_up_no_entry() {
 
 #[test]
 fn liars_that_stall_in_turn_hold_up_no_checkpoint() {
-    let parameters =
-        Parameters { checkpoint_turn_ms: 1_500, checkpoint_bytes: 1_000, ..Parameters::default() };
+    let parameters = Parameters {
+        checkpoint_turn_ms: 1_500,
+        checkpoint_bytes: 1_000,
+        ..Parameters::default()
+    };
     let mut cluster = behind_five_that_stall(parameters, 20);
     assert!(cluster.run_until(30_000, |it| it.count(0, Event::Installed) > 0));
 }
@@ -107,13 +119,20 @@ fn liars_that_stall_in_turn_hold_up_no_checkpoint() {
 #[test]
 fn a_stalling_liar_whose_feed_seems_usable_does_not_put_off_an_install() {
     const TURN: u64 = 3_000;
-    let parameters = Parameters { checkpoint_turn_ms: TURN, checkpoint_bytes: 20_000, ..Default::default() };
+    let parameters = Parameters {
+        checkpoint_turn_ms: TURN,
+        checkpoint_bytes: 20_000,
+        ..Default::default()
+    };
     // With this many accounts, what validator 0 misses is no reason by itself to install.
     let mut cluster = Cluster::new(Founding::new(4, &[1_000; 2_000], parameters));
     cluster.isolate(0);
     let unpruned = cluster.disk(3).clone();
     let mut sequence = 0;
-    while [1, 2].iter().any(|&peer| cluster.count(peer, Event::Checkpointed) < 5) {
+    while [1, 2]
+        .iter()
+        .any(|&peer| cluster.count(peer, Event::Checkpointed) < 5)
+    {
         cluster.pay(cluster.founding.transfer(0, sequence, 2, 1), &[1, 2, 3]);
         cluster.run(100);
         sequence += 1;
@@ -127,8 +146,11 @@ fn a_stalling_liar_whose_feed_seems_usable_does_not_put_off_an_install() {
 
 /// Validator 3 is cut off, and has missed several checkpoints. Wallet 2 is paid throughout.
 fn left_behind() -> Cluster {
-    let parameters =
-        Parameters { checkpoint_turn_ms: 1_500, checkpoint_bytes: 1_000, ..Parameters::default() };
+    let parameters = Parameters {
+        checkpoint_turn_ms: 1_500,
+        checkpoint_bytes: 1_000,
+        ..Parameters::default()
+    };
     let mut cluster = Cluster::new(Founding::new(4, &[100, 100, 0], parameters));
     cluster.isolate(3);
     for sequence in 0..30 {
@@ -141,12 +163,17 @@ fn left_behind() -> Cluster {
 #[test]
 fn a_subscriber_at_the_very_end_of_a_feed_is_told_of_an_install() {
     let mut cluster = left_behind();
-    let (accounts, from) = (vec![cluster.founding.address(2)], cluster.validator(3).status().position);
+    let (accounts, from) = (
+        vec![cluster.founding.address(2)],
+        cluster.validator(3).status().position,
+    );
     cluster.heal();
     assert!(cluster.run_until(60_000, |it| it.count(3, Event::Installed) > 0));
     cluster.run(100);
     assert!(cluster.run_until(60_000, |it| it.is_voting(3)));
-    let Some(Reply::Payments(page)) = cluster.ask(3, Request::Payments { accounts, from }) else { panic!() };
+    let Some(Reply::Payments(page)) = cluster.ask(3, Request::Payments { accounts, from }) else {
+        panic!()
+    };
     assert!(page.gap);
 }
 
@@ -162,7 +189,9 @@ fn fetching_a_checkpoint() -> Cluster {
 /// Whether validator 3 reports a gap after `from`, and where its page ends.
 fn export(cluster: &mut Cluster, from: Position) -> (bool, Position) {
     assert!(cluster.run_until(60_000, |it| it.is_voting(3)));
-    let Some(Reply::Export(page)) = cluster.ask(3, Request::Export(from)) else { panic!("no page") };
+    let Some(Reply::Export(page)) = cluster.ask(3, Request::Export(from)) else {
+        panic!("no page")
+    };
     (page.gap, page.until)
 }
 
@@ -182,14 +211,19 @@ fn a_restart_soon_after_an_install_reports_no_second_gap() {
         cluster.run(100);
         cluster.crash(3);
         cluster.start(3);
-        assert!(!export(&mut cluster, past).0, "with jobs stalled for {stall} ms");
+        assert!(
+            !export(&mut cluster, past).0,
+            "with jobs stalled for {stall} ms"
+        );
     }
 }
 
 #[test]
 fn a_subscriber_that_reads_on_while_a_checkpoint_is_installed_is_told_of_it() {
     let mut cluster = fetching_a_checkpoint();
-    assert!(cluster.run_until(60_000, |it| it.validator(3).status().fetching.is_some_and(|it| it.0 > 0)));
+    assert!(cluster.run_until(60_000, |it| {
+        it.validator(3).status().fetching.is_some_and(|it| it.0 > 0)
+    }));
     // The last blob is stored, and the old ledger goes on serving while the base waits to be written.
     cluster.stall_jobs(3, 300);
     cluster.pay(cluster.founding.transfer(1, 0, 2, 1), &[3, 0, 1]);

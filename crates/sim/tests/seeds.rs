@@ -4,18 +4,36 @@ use lantern_sim::{Options, simulate, sweep};
 
 #[test]
 fn the_first_seeds_keep_every_promise_and_take_every_rare_path() {
-    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
+    let threads = std::thread::available_parallelism()
+        .map_or(1, usize::from)
+        .min(8);
     let sweep = sweep(0..400, threads, Options::default());
     assert!(sweep.passed(), "{sweep}");
 }
 
 #[test]
 fn hoarders_break_no_promise_and_leave_only_what_they_paid_for() {
-    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
-    let sweep = sweep(0..200, threads, Options { hoarders: true, ..Options::default() });
+    let threads = std::thread::available_parallelism()
+        .map_or(1, usize::from)
+        .min(8);
+    let sweep = sweep(
+        0..200,
+        threads,
+        Options {
+            hoarders: true,
+            ..Options::default()
+        },
+    );
     assert!(sweep.passed(), "{sweep}");
-    for path in ["staked_locks", "report_refused", "admitted_a_forgotten_transfer"] {
-        assert!(sweep.paths.contains_key(path), "no seed reached {path}: {sweep}");
+    for path in [
+        "staked_locks",
+        "report_refused",
+        "admitted_a_forgotten_transfer",
+    ] {
+        assert!(
+            sweep.paths.contains_key(path),
+            "no seed reached {path}: {sweep}"
+        );
     }
 }
 
@@ -24,10 +42,14 @@ fn hoarders_break_no_promise_and_leave_only_what_they_paid_for() {
 #[test]
 fn every_seed_that_ever_failed_passes() {
     for seed in [
-        254, 732, 1259, 1678, 3049, 3540, 3899, 4071, 5244, 6494, 6707, 7787, 7910, 8591, 8812, 9708, 14513,
-        35842, 40973, 42977, 63039,
+        254, 732, 1259, 1678, 3049, 3540, 3899, 4071, 5244, 6494, 6707, 7787, 7910, 8591, 8812,
+        9708, 14513, 35842, 40973, 42977, 63039,
     ] {
-        assert_eq!(simulate(seed, Options::default()).violations, [""; 0], "seed {seed}");
+        assert_eq!(
+            simulate(seed, Options::default()).violations,
+            [""; 0],
+            "seed {seed}"
+        );
     }
 }
 
@@ -49,14 +71,32 @@ fn a_seed_replays_exactly() {
 
 #[test]
 fn with_one_liar_too_many_the_double_spend_succeeds_and_is_reported() {
-    let sweep = sweep(0..20, 2, Options { too_many_liars: true, ..Options::default() });
-    let is_double_spend = |it: &String| it.starts_with("P3") && it.contains("so is another transfer");
-    let reported = sweep.failures.iter().filter(|failure| failure.violations.iter().any(is_double_spend));
+    let sweep = sweep(
+        0..20,
+        2,
+        Options {
+            too_many_liars: true,
+            ..Options::default()
+        },
+    );
+    let is_double_spend =
+        |it: &String| it.starts_with("P3") && it.contains("so is another transfer");
+    let reported = sweep
+        .failures
+        .iter()
+        .filter(|failure| failure.violations.iter().any(is_double_spend));
     assert!(reported.count() >= 5, "{sweep}");
 }
 
 #[test]
 fn the_worst_liars_break_no_promise() {
-    let sweep = sweep(0..20, 2, Options { worst: true, ..Options::default() });
+    let sweep = sweep(
+        0..20,
+        2,
+        Options {
+            worst: true,
+            ..Options::default()
+        },
+    );
     assert!(sweep.passed(), "{sweep}");
 }

@@ -13,10 +13,16 @@ const LIARS: [ValidatorId; 2] = [1, 4];
 
 /// Seven validators, for which a checkpoint is always due. It takes all five honest ones to make one.
 fn cluster() -> Cluster {
-    let parameters = Parameters { checkpoint_bytes: 1_000, chunk_accounts: 1, ..Parameters::default() };
+    let parameters = Parameters {
+        checkpoint_bytes: 1_000,
+        chunk_accounts: 1,
+        ..Parameters::default()
+    };
     let mut cluster = Cluster::new(Founding::new(7, &[100; 1 + TURNS], parameters));
     cluster.conditions.tick = 50;
-    LIARS.into_iter().for_each(|liar| cluster.corrupt(liar, Some(Kind::SpoilsCheckpoints)));
+    LIARS
+        .into_iter()
+        .for_each(|liar| cluster.corrupt(liar, Some(Kind::SpoilsCheckpoints)));
     cluster
 }
 
@@ -37,7 +43,11 @@ fn play(mut cluster: Cluster, trick: impl Fn(&mut Cluster, usize)) -> String {
                 trick(&mut cluster, turn);
             }
         }
-        match made(&cluster).iter().zip(before).all(|(now, before)| *now > before) {
+        match made(&cluster)
+            .iter()
+            .zip(before)
+            .all(|(now, before)| *now > before)
+        {
             true => '.',
             false if is_a_liars => 'L',
             false => '!',
@@ -51,8 +61,14 @@ fn play(mut cluster: Cluster, trick: impl Fn(&mut Cluster, usize)) -> String {
 #[track_caller]
 fn only_liars_turns_fail(marks: &str) {
     println!("{marks}");
-    assert!(marks.contains("LL"), "the liars spoil turns, even in a row: {marks}");
-    assert!(!marks.contains('!'), "an honest proposer's turn was lost: {marks}");
+    assert!(
+        marks.contains("LL"),
+        "the liars spoil turns, even in a row: {marks}"
+    );
+    assert!(
+        !marks.contains('!'),
+        "an honest proposer's turn was lost: {marks}"
+    );
 }
 
 #[test]
@@ -80,7 +96,8 @@ fn nor_when_a_signer_hears_a_lying_understudy_first() {
 fn nor_when_one_signer_is_handed_a_receipt_that_liars_list_and_never_send() {
     let hand_over = |cluster: &mut Cluster, turn: usize| {
         // The slot is contested, so that nobody can finish it, and only the feeds can spread it.
-        let [paid, rival] = [1, 2].map(|it| cluster.batch(&[cluster.founding.transfer(1 + turn, 0, 0, it)]));
+        let [paid, rival] =
+            [1, 2].map(|it| cluster.batch(&[cluster.founding.transfer(1 + turn, 0, 0, it)]));
         cluster.collect(&rival, &[&HONEST[3..], &LIARS].concat(), &[]);
         let receipt = Cluster::receipt(&paid, 0, &cluster.collect(&paid, &HONEST[..3], &LIARS));
         for holder in LIARS.into_iter().chain([HONEST[4]]) {
@@ -96,12 +113,18 @@ fn nor_when_one_signer_is_handed_a_receipt_that_liars_list_and_never_send() {
 fn a_stream_of_entries_that_liars_never_send_silences_no_proposer() {
     const PLAYED: u64 = 12;
     const ENTRIES_PER_TURN: u64 = 20;
-    let parameters = Parameters { checkpoint_bytes: 1_000, ..Parameters::default() };
+    let parameters = Parameters {
+        checkpoint_bytes: 1_000,
+        ..Parameters::default()
+    };
     let balances = [100; 1 + (PLAYED * ENTRIES_PER_TURN) as usize];
     let mut cluster = Cluster::new(Founding::new(61, &balances, parameters));
     cluster.conditions.tick = 50;
-    let (honest, liars): (Vec<_>, Vec<_>) = cluster.validators().partition(|validator| *validator < 41);
-    liars.iter().for_each(|&liar| cluster.corrupt(liar, Some(Kind::SpoilsCheckpoints)));
+    let (honest, liars): (Vec<_>, Vec<_>) =
+        cluster.validators().partition(|validator| *validator < 41);
+    liars
+        .iter()
+        .for_each(|&liar| cluster.corrupt(liar, Some(Kind::SpoilsCheckpoints)));
 
     let mut senders = 1..;
     let mut marks = String::new();
@@ -116,27 +139,49 @@ fn a_stream_of_entries_that_liars_never_send_silences_no_proposer() {
         }
 
         let before = cluster.count(proposer, Event::Proposed);
-        let others: Vec<_> = honest.iter().copied().filter(|validator| *validator != proposer).collect();
+        let others: Vec<_> = honest
+            .iter()
+            .copied()
+            .filter(|validator| *validator != proposer)
+            .collect();
         for sender in senders.by_ref().take(ENTRIES_PER_TURN as usize) {
             // The slot is contested, so that nobody can finish it, and only the feeds can spread it.
-            let [paid, rival] =
-                [1, 2].map(|amount| cluster.batch(&[cluster.founding.transfer(sender, 0, 0, amount)]));
+            let [paid, rival] = [1, 2]
+                .map(|amount| cluster.batch(&[cluster.founding.transfer(sender, 0, 0, amount)]));
             let next = cluster.now() + 500;
             cluster.tell(
                 cluster.client(),
                 others[21..].iter().copied().chain([proposer]),
                 Request::Vote(rival),
             );
-            let entry = Entry::Batch(paid.batch.clone(), cluster.collect(&paid, &others[..21], &liars));
-            cluster.tell(cluster.client(), liars.iter().copied(), Request::Deliver(entry.clone()));
+            let entry = Entry::Batch(
+                paid.batch.clone(),
+                cluster.collect(&paid, &others[..21], &liars),
+            );
+            cluster.tell(
+                cluster.client(),
+                liars.iter().copied(),
+                Request::Deliver(entry.clone()),
+            );
             cluster.run(100);
-            cluster.tell(cluster.client(), others.iter().copied(), Request::Deliver(entry));
+            cluster.tell(
+                cluster.client(),
+                others.iter().copied(),
+                Request::Deliver(entry),
+            );
             cluster.run(next - cluster.now());
         }
         cluster.run(TURN / 3);
-        marks.push(if cluster.count(proposer, Event::Proposed) > before { '.' } else { '!' });
+        marks.push(if cluster.count(proposer, Event::Proposed) > before {
+            '.'
+        } else {
+            '!'
+        });
     }
-    assert!(!marks.is_empty() && !marks.contains('!'), "an honest proposer's turn was lost: {marks}");
+    assert!(
+        !marks.is_empty() && !marks.contains('!'),
+        "an honest proposer's turn was lost: {marks}"
+    );
 }
 
 /// Every read waits for such entries, since it must follow a quorum's feeds.
@@ -145,7 +190,9 @@ fn liars_that_list_an_entry_first_and_then_stall_hardly_delay_it() {
     const TRIALS: usize = 20;
     let mut cluster = Cluster::new(Founding::new(10, &[100; TRIALS], Parameters::default()));
     let liars = [7, 8, 9];
-    liars.into_iter().for_each(|liar| cluster.corrupt(liar, Some(Kind::Worst)));
+    liars
+        .into_iter()
+        .for_each(|liar| cluster.corrupt(liar, Some(Kind::Worst)));
     cluster.run(2_000);
 
     let mut times = Vec::new();
@@ -153,7 +200,10 @@ fn liars_that_list_an_entry_first_and_then_stall_hardly_delay_it() {
         let [paid, rival] =
             [1, 2].map(|amount| cluster.batch(&[cluster.founding.transfer(sender, 0, 0, amount)]));
         cluster.collect(&rival, &[0, 1, 2], &[]);
-        let entry = Entry::Batch(paid.batch.clone(), cluster.collect(&paid, &[3, 4, 5, 6], &liars));
+        let entry = Entry::Batch(
+            paid.batch.clone(),
+            cluster.collect(&paid, &[3, 4, 5, 6], &liars),
+        );
         cluster.tell(cluster.client(), liars, Request::Deliver(entry.clone()));
         cluster.run(250);
 
@@ -164,14 +214,20 @@ fn liars_that_list_an_entry_first_and_then_stall_hardly_delay_it() {
         cluster.run(3_000);
     }
     times.sort_unstable();
-    assert!(times[TRIALS / 2] < 1_000, "validator 0 got the entries after {times:?} ms");
+    assert!(
+        times[TRIALS / 2] < 1_000,
+        "validator 0 got the entries after {times:?} ms"
+    );
 }
 
 #[test]
 fn every_validator_gets_a_turn_before_any_gets_another() {
     let network = Founding::new(100, &[100], Parameters::default()).network;
-    let round =
-        |round: u64| (0..100).map(|turn| network.proposer((100 * round + turn) * TURN).unwrap().0).collect();
+    let round = |round: u64| {
+        (0..100)
+            .map(|turn| network.proposer((100 * round + turn) * TURN).unwrap().0)
+            .collect()
+    };
     let [mut first, second]: [Vec<_>; 2] = [7, 8].map(round);
     assert_ne!(first, second);
     first.sort_unstable();

@@ -21,8 +21,9 @@ fn cluster() -> Cluster {
 
 /// A batch in which every wallet pays `amount`.
 fn batch(cluster: &Cluster, amount: u64) -> SignedBatch {
-    let transfers: Vec<_> =
-        (0..SENDERS).map(|wallet| cluster.founding.transfer(wallet, 0, 0, amount)).collect();
+    let transfers: Vec<_> = (0..SENDERS)
+        .map(|wallet| cluster.founding.transfer(wallet, 0, 0, amount))
+        .collect();
     cluster.batch(&transfers)
 }
 
@@ -44,7 +45,10 @@ fn it_refuses_a_few_or_all_or_falls_silent_and_fakes_its_queue() {
         cluster.run(400);
     }
 
-    assert!(matches!(Vec::from_iter(refused)[..], [None, Some(10..40), Some(SENDERS)]));
+    assert!(matches!(
+        Vec::from_iter(refused)[..],
+        [None, Some(10..40), Some(SENDERS)]
+    ));
     assert_eq!(Vec::from_iter(queues), [0, 3_000]);
 }
 
@@ -68,13 +72,19 @@ fn it_votes_late_before_a_status() {
     assert!(cluster.await_reply(kept, cluster.now() + 5_500).is_none());
 
     cluster.ask(LIAR, Request::Status);
-    assert!(matches!(cluster.await_reply(kept, cluster.now() + 100), Some((LIAR, Reply::Vote { .. }))));
+    assert!(matches!(
+        cluster.await_reply(kept, cluster.now() + 100),
+        Some((LIAR, Reply::Vote { .. }))
+    ));
 }
 
 #[test]
 fn it_keeps_every_peer_fenced() {
     let mut cluster = cluster();
-    let (stale, before) = (batch(&cluster, 1), HONEST.map(|id| cluster.count(id, Event::Fenced)));
+    let (stale, before) = (
+        batch(&cluster, 1),
+        HONEST.map(|id| cluster.count(id, Event::Fenced)),
+    );
     cluster.run(3_500);
 
     for (id, before) in HONEST.into_iter().zip(before) {
@@ -90,7 +100,11 @@ fn it_makes_every_peer_batch_what_it_overhears() {
     cluster.run(2_000);
 
     // No client showed the batch to an honest validator.
-    assert!(HONEST.into_iter().all(|id| cluster.count(id, Event::Voted) > 0));
+    assert!(
+        HONEST
+            .into_iter()
+            .all(|id| cluster.count(id, Event::Voted) > 0)
+    );
 }
 
 #[test]
@@ -106,6 +120,11 @@ fn it_sends_a_gateway_signatures_to_check_and_requests_to_relay() {
     }
 
     let end = cluster.now() + 500;
-    assert!(matches!(cluster.await_reply(0, end), Some((LIAR, Reply::Look(look))) if !look.locks.is_empty()));
-    assert!(matches!(cluster.await_reply(offer, end), Some((LIAR, Reply::Letter(_)))));
+    assert!(
+        matches!(cluster.await_reply(0, end), Some((LIAR, Reply::Look(look))) if !look.locks.is_empty())
+    );
+    assert!(matches!(
+        cluster.await_reply(offer, end),
+        Some((LIAR, Reply::Letter(_)))
+    ));
 }

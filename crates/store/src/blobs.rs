@@ -31,7 +31,12 @@ impl Blobs {
                 Err(_) => fs::remove_file(folder.join(name)).at(&folder)?,
             }
         }
-        Ok(Self { folder, genesis: genesis.to_owned(), sizes: sizes.into(), drafts: 0.into() })
+        Ok(Self {
+            folder,
+            genesis: genesis.to_owned(),
+            sizes: sizes.into(),
+            drafts: 0.into(),
+        })
     }
 
     /// The blob with this name, unless it is missing or damaged. A damaged one is removed.
@@ -40,7 +45,9 @@ impl Blobs {
             let path = folder.join(name.to_string());
             match fs::read(&path) {
                 Ok(bytes) if Digest::of(&[&bytes]) == *name => return Ok(Some(bytes)),
-                Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error).at(&path),
+                Err(error) if error.kind() != io::ErrorKind::NotFound => {
+                    return Err(error).at(&path);
+                }
                 Ok(_) if *folder == self.folder => self.remove(name)?,
                 _ => {}
             }
@@ -54,7 +61,9 @@ impl Blobs {
         if self.sizes.lock().contains_key(name) && fs::read(&path).is_ok_and(|held| held == bytes) {
             return Ok(());
         }
-        let draft = self.folder.join(format!("{}.draft", self.drafts.fetch_add(1, Relaxed)));
+        let draft = self
+            .folder
+            .join(format!("{}.draft", self.drafts.fetch_add(1, Relaxed)));
         file::uncache(&file::put(&path, &draft, bytes)?);
         self.sizes.lock().insert(*name, bytes.len() as u64);
         Ok(())
@@ -67,7 +76,13 @@ impl Blobs {
 
     /// Removes every blob that is not to be kept.
     pub fn retain(&self, keep: impl Fn(&Digest) -> bool) -> Result<(), Error> {
-        let unwanted: Vec<_> = self.sizes.lock().keys().filter(|name| !keep(name)).copied().collect();
+        let unwanted: Vec<_> = self
+            .sizes
+            .lock()
+            .keys()
+            .filter(|name| !keep(name))
+            .copied()
+            .collect();
         unwanted.iter().try_for_each(|name| self.remove(name))
     }
 

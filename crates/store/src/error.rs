@@ -10,7 +10,10 @@ use std::{
 #[expect(missing_docs, reason = "each variant's message says it")]
 pub enum Error {
     #[error("{} is missing or damaged: {problem}", path.display())]
-    Damaged { path: PathBuf, problem: &'static str },
+    Damaged {
+        path: PathBuf,
+        problem: &'static str,
+    },
     #[error("the disk is full at {}; free some space and start again: nothing was lost", .0.display())]
     Full(PathBuf),
     #[error("the disk failed at {}: {error}; check the disk before starting again", path.display())]
@@ -33,7 +36,10 @@ pub enum Error {
 impl Error {
     /// Says that the file at `path` is not as it was synced.
     pub fn damaged(path: &Path, problem: &'static str) -> Self {
-        Self::Damaged { path: path.to_owned(), problem }
+        Self::Damaged {
+            path: path.to_owned(),
+            problem,
+        }
     }
 }
 
@@ -47,10 +53,13 @@ impl<T> At<T> for io::Result<T> {
         self.map_err(|error| match error.kind() {
             io::ErrorKind::NotFound => Error::damaged(path, "it is not there"),
             io::ErrorKind::UnexpectedEof => Error::damaged(path, "it is cut short"),
-            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded | io::ErrorKind::FileTooLarge => {
-                Error::Full(path.to_owned())
-            }
-            _ => Error::Io { path: path.to_owned(), error },
+            io::ErrorKind::StorageFull
+            | io::ErrorKind::QuotaExceeded
+            | io::ErrorKind::FileTooLarge => Error::Full(path.to_owned()),
+            _ => Error::Io {
+                path: path.to_owned(),
+                error,
+            },
         })
     }
 }

@@ -16,7 +16,9 @@ pub(crate) fn checked(bytes: &[u8]) -> Vec<u8> {
 pub(crate) fn read_checked(path: &Path) -> Result<Vec<u8>, Error> {
     let mut bytes = fs::read(path).at(path)?;
     match bytes.split_last_chunk() {
-        Some((body, sum)) if !crc32fast::hash(body) == u32::from_le_bytes(*sum) => bytes.truncate(body.len()),
+        Some((body, sum)) if !crc32fast::hash(body) == u32::from_le_bytes(*sum) => {
+            bytes.truncate(body.len())
+        }
         _ => return Err(Error::damaged(path, "its checksum is wrong")),
     }
     Ok(bytes)
@@ -25,7 +27,9 @@ pub(crate) fn read_checked(path: &Path) -> Result<Vec<u8>, Error> {
 /// Puts `bytes` at `path` whole or not at all. The name lasts only once its folder is synced.
 pub(crate) fn put(path: &Path, draft: &Path, bytes: &[u8]) -> Result<File, Error> {
     let mut file = File::create(draft).at(draft)?;
-    file.write_all(bytes).and_then(|()| file.sync_data()).at(draft)?;
+    file.write_all(bytes)
+        .and_then(|()| file.sync_data())
+        .at(draft)?;
     fs::rename(draft, path).at(path)?;
     Ok(file)
 }
@@ -37,21 +41,34 @@ pub(crate) fn replace(path: &Path, bytes: &[u8]) -> Result<(), Error> {
 }
 
 pub(crate) fn sync_folder(path: &Path) -> Result<(), Error> {
-    File::open(path).and_then(|folder| folder.sync_all()).at(path)
+    File::open(path)
+        .and_then(|folder| folder.sync_all())
+        .at(path)
 }
 
 /// The names and sizes of the files in `folder`.
 pub(crate) fn list(folder: &Path) -> Result<Vec<(String, u64)>, Error> {
     let describe = |entry: io::Result<fs::DirEntry>| {
         let entry = entry?;
-        Ok((entry.file_name().to_string_lossy().into_owned(), entry.metadata()?.len()))
+        Ok((
+            entry.file_name().to_string_lossy().into_owned(),
+            entry.metadata()?.len(),
+        ))
     };
-    fs::read_dir(folder).and_then(|entries| entries.map(describe).collect()).at(folder)
+    fs::read_dir(folder)
+        .and_then(|entries| entries.map(describe).collect())
+        .at(folder)
 }
 
 /// The outcome of a removal, for a caller that only wants the thing gone.
 pub(crate) fn gone(outcome: io::Result<()>) -> io::Result<()> {
-    outcome.or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+    outcome.or_else(|error| {
+        if error.kind() == io::ErrorKind::NotFound {
+            Ok(())
+        } else {
+            Err(error)
+        }
+    })
 }
 
 /// Lets the kernel reuse a synced file's pages at once, rather than hunt for memory in the middle of a vote.

@@ -71,7 +71,9 @@ impl Store {
     pub fn lock(mut setup: Setup) -> Result<Self, Error> {
         setup.folder = std::path::absolute(&setup.folder).at(&setup.folder)?;
         let folder = &setup.folder;
-        let lock = fs::create_dir_all(folder).and_then(|()| File::open(folder)).at(folder)?;
+        let lock = fs::create_dir_all(folder)
+            .and_then(|()| File::open(folder))
+            .at(folder)?;
         match lock.try_lock() {
             Ok(()) => {}
             Err(TryLockError::WouldBlock) => return Err(Error::Locked(setup.folder)),
@@ -81,7 +83,11 @@ impl Store {
         // A process that was killed may have left names that only the page cache knows.
         folder.ancestors().take(2).try_for_each(file::sync_folder)?;
         blobs.sync()?;
-        Ok(Self { setup, blobs, _lock: lock })
+        Ok(Self {
+            setup,
+            blobs,
+            _lock: lock,
+        })
     }
 
     fn check_label(&self) -> Result<(), Error> {
@@ -89,7 +95,10 @@ impl Store {
         match file::read_checked(&folder.join(LABEL))?[..] {
             [VERSION, ref owner @ ..] if *owner == self.setup.owner.0 => Ok(()),
             [VERSION, ..] | [] => Err(Error::Foreign(folder.clone())),
-            [version, ..] => Err(Error::Version { path: folder.clone(), version }),
+            [version, ..] => Err(Error::Version {
+                path: folder.clone(),
+                version,
+            }),
         }
     }
 
@@ -99,9 +108,15 @@ impl Store {
         let folder = &self.setup.folder;
         // Without a base the store is damaged, so a crash from here on leads back here.
         file::gone(fs::remove_file(folder.join(BASE))).at(folder)?;
-        file::replace(&folder.join(LABEL), &[&[VERSION][..], &self.setup.owner.0].concat())?;
+        file::replace(
+            &folder.join(LABEL),
+            &[&[VERSION][..], &self.setup.owner.0].concat(),
+        )?;
         let log = folder.join(LOG);
-        let moved = keep_as.map_or_else(|| fs::remove_dir_all(&log), |it| fs::rename(&log, folder.join(it)));
+        let moved = keep_as.map_or_else(
+            || fs::remove_dir_all(&log),
+            |it| fs::rename(&log, folder.join(it)),
+        );
         file::gone(moved).at(&log)?;
         Log::create(&log)?;
         file::sync_folder(folder)?;

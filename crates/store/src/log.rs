@@ -46,33 +46,59 @@ pub struct Log {
 impl Log {
     pub(crate) fn create(folder: &Path) -> Result<(), Error> {
         fs::create_dir(folder).at(folder)?;
-        File::create_new(segment::path(folder, 0)).and_then(|segment| segment.sync_all()).at(folder)?;
+        File::create_new(segment::path(folder, 0))
+            .and_then(|segment| segment.sync_all())
+            .at(folder)?;
         file::replace(&folder.join(WATERMARK), &0u64.to_le_bytes())
     }
 
     /// Opens the log, and drops a torn tail. The records of full segments are checked when they are read.
     pub(crate) fn open(folder: PathBuf, segment_bytes: u64) -> Result<Self, Error> {
         let watermark = folder.join(WATERMARK);
-        let synced = file::read_checked(&watermark)?.try_into().map(u64::from_le_bytes);
+        let synced = file::read_checked(&watermark)?
+            .try_into()
+            .map(u64::from_le_bytes);
         let synced = synced.map_err(|_| Error::damaged(&watermark, "its length is wrong"))?;
-        let watermark = File::options().write(true).open(&watermark).at(&watermark)?;
+        let watermark = File::options()
+            .write(true)
+            .open(&watermark)
+            .at(&watermark)?;
 
         let files = file::list(&folder)?.into_iter();
-        let mut full: BTreeMap<_, _> =
-            files.filter_map(|(name, size)| Some((segment::first(&name)?, size))).collect();
+        let mut full: BTreeMap<_, _> = files
+            .filter_map(|(name, size)| Some((segment::first(&name)?, size)))
+            .collect();
         for (&first, &next) in full.keys().zip(full.keys().skip(1)) {
             Segment::open(&folder, first)?.check_ends_at(next)?;
         }
-        let (open, _) = full.pop_last().ok_or_else(|| Error::damaged(&folder, "it has no segment"))?;
+        let (open, _) = full
+            .pop_last()
+            .ok_or_else(|| Error::damaged(&folder, "it has no segment"))?;
         let path = segment::path(&folder, open);
         let (segment, offsets) = mend_tail(&path, open, synced)?;
         file::sync_folder(&folder)?;
 
-        let layout = Layout { full, open, offsets };
+        let layout = Layout {
+            full,
+            open,
+            offsets,
+        };
         let end = layout.held().end;
-        let reader = Arc::new(LogReader { folder, layout: layout.into() });
+        let reader = Arc::new(LogReader {
+            folder,
+            layout: layout.into(),
+        });
         let (buffer, ends) = (Vec::new(), Vec::new());
-        let mut log = Self { reader, segment_bytes, segment, path, watermark, buffer, ends, end };
+        let mut log = Self {
+            reader,
+            segment_bytes,
+            segment,
+            path,
+            watermark,
+            buffer,
+            ends,
+            end,
+        };
         log.sync()?;
         Ok(log)
     }
@@ -100,11 +126,19 @@ impl Log {
             self.start_segment()?;
         }
         let start = self.reader.layout.read().open_bytes();
-        self.segment.write_all_at(&self.buffer, start).at(&self.path)?;
+        self.segment
+            .write_all_at(&self.buffer, start)
+            .at(&self.path)?;
         self.segment.sync_data().at(&self.path)?;
-        self.watermark.write_all_at(&file::checked(&self.end.to_le_bytes()), 0).at(&self.reader.folder)?;
+        self.watermark
+            .write_all_at(&file::checked(&self.end.to_le_bytes()), 0)
+            .at(&self.reader.folder)?;
         let offset = |end| u32::try_from(start + end as u64).expect("no segment nears 4 GiB");
-        self.reader.layout.write().offsets.extend(self.ends.drain(..).map(offset));
+        self.reader
+            .layout
+            .write()
+            .offsets
+            .extend(self.ends.drain(..).map(offset));
         self.buffer.clear();
         Ok(())
     }
@@ -121,7 +155,10 @@ impl Log {
         let cold = layout.full.keys().nth_back(CACHED_SEGMENTS).copied();
         drop(layout);
         // The table is durable before the next segment exists, so only the last segment can be torn.
-        self.segment.write_all_at(&table, start).and_then(|()| self.segment.sync_data()).at(&self.path)?;
+        self.segment
+            .write_all_at(&table, start)
+            .and_then(|()| self.segment.sync_data())
+            .at(&self.path)?;
         self.path = segment::path(folder, next);
         self.segment = File::create_new(&self.path).at(&self.path)?;
         file::sync_folder(folder)?;
@@ -138,14 +175,22 @@ impl Log {
 /// Cuts the last segment after its last whole record, and returns it with the offsets of its records.
 fn mend_tail(path: &Path, first: u64, synced: u64) -> Result<(File, Vec<u32>), Error> {
     let bytes = fs::read(path).at(path)?;
-    let offsets: Vec<_> = [0].into_iter().chain(segment::decode(&bytes, first).map(|(_, end)| end)).collect();
+    let offsets: Vec<_> = [0]
+        .into_iter()
+        .chain(segment::decode(&bytes, first).map(|(_, end)| end))
+        .collect();
     let Some(&start) = offsets.get(synced.saturating_sub(first) as usize) else {
         return Err(Error::damaged(path, "records that were synced are gone"));
     };
     let end = offsets[offsets.len() - 1];
     let segment = File::options().write(true).open(path).at(path)?;
     // After a failed sync, what lies above the watermark may be in the page cache alone, and marked clean.
-    segment.write_all_at(&bytes[start..end], start as u64).at(path)?;
+    segment
+        .write_all_at(&bytes[start..end], start as u64)
+        .at(path)?;
     segment.set_len(end as u64).at(path)?;
-    Ok((segment, offsets.into_iter().map(|offset| offset as u32).collect()))
+    Ok((
+        segment,
+        offsets.into_iter().map(|offset| offset as u32).collect(),
+    ))
 }

@@ -28,7 +28,11 @@ impl Disk {
     /// A store with `commits` of two records each. A segment takes about three.
     fn new(commits: u64) -> Self {
         // Thousands of syncs are quicker in memory, and these tests do their own damage.
-        let disk = Self(TempDir::new_in("/dev/shm").or_else(|_| TempDir::new()).unwrap());
+        let disk = Self(
+            TempDir::new_in("/dev/shm")
+                .or_else(|_| TempDir::new())
+                .unwrap(),
+        );
         let mut log = Store::create(disk.setup()).unwrap().open_log().unwrap();
         (0..commits).for_each(|_| commit(&mut log, 2));
         disk
@@ -40,7 +44,12 @@ impl Disk {
 
     fn setup(&self) -> Setup {
         let (folder, genesis_state) = (self.path("store"), self.path("state"));
-        Setup { folder, genesis_state, owner: Digest([1; 32]), segment_bytes: 100 }
+        Setup {
+            folder,
+            genesis_state,
+            owner: Digest([1; 32]),
+            segment_bytes: 100,
+        }
     }
 
     fn store(&self) -> Store {
@@ -49,18 +58,29 @@ impl Disk {
 
     fn files(&self) -> Files {
         let paths = ["store", "store/log"].map(|name| fs::read_dir(self.path(name)).unwrap());
-        let paths = paths.into_iter().flatten().map(|entry| entry.unwrap().path());
-        paths.filter_map(|path| Some((path.clone(), fs::read(path).ok()?))).collect()
+        let paths = paths
+            .into_iter()
+            .flatten()
+            .map(|entry| entry.unwrap().path());
+        paths
+            .filter_map(|path| Some((path.clone(), fs::read(path).ok()?)))
+            .collect()
     }
 
     /// What a start reads from `files`: every record, or `None` for damage.
     fn start_from(&self, files: &Files) -> Option<Vec<Vec<u8>>> {
-        self.files().keys().for_each(|path| fs::remove_file(path).unwrap());
-        files.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+        self.files()
+            .keys()
+            .for_each(|path| fs::remove_file(path).unwrap());
+        files
+            .iter()
+            .for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
         let store = self.store();
         match store.base().and(store.open_log()).and_then(|log| {
             // Reading one by one uses every word of the tables.
-            (0..log.end()).map(|index| Ok(log.reader().read(index..index + 1)?.pop())).collect()
+            (0..log.end())
+                .map(|index| Ok(log.reader().read(index..index + 1)?.pop()))
+                .collect()
         }) {
             Ok(records) => records,
             Err(Error::Damaged { .. }) => None,
@@ -76,7 +96,10 @@ impl Disk {
             for offset in 0..bytes.len() {
                 let mut files = sound.clone();
                 harm(files.get_mut(path).unwrap(), offset);
-                assert!(files == sound || self.start_from(&files).is_none(), "{path:?} at {offset}");
+                assert!(
+                    files == sound || self.start_from(&files).is_none(),
+                    "{path:?} at {offset}"
+                );
             }
         }
     }
@@ -100,8 +123,12 @@ fn every_flipped_bit_is_noticed() {
 #[test]
 fn every_zeroed_stretch_is_noticed() {
     for length in [16, 4096] {
-        Disk::new(10)
-            .assert_noticed(|bytes, offset| bytes[offset..].iter_mut().take(length).for_each(|it| *it = 0));
+        Disk::new(10).assert_noticed(|bytes, offset| {
+            bytes[offset..]
+                .iter_mut()
+                .take(length)
+                .for_each(|it| *it = 0)
+        });
     }
 }
 
@@ -124,12 +151,19 @@ fn a_crash_at_any_byte_of_any_commit_loses_only_that_commit() {
         commit(&mut disk.store().open_log().unwrap(), 2);
         let mut files = before.clone();
         // The segments are written in order of name, and the watermark last.
-        for (path, bytes) in disk.files().into_iter().filter(|(path, _)| path.extension().is_some()) {
+        for (path, bytes) in disk
+            .files()
+            .into_iter()
+            .filter(|(path, _)| path.extension().is_some())
+        {
             for cut in before.get(&path).map_or(0, Vec::len)..=bytes.len() {
                 let hole = [&bytes[..cut], &vec![0; bytes.len() - cut]].concat();
                 for torn in [hole, bytes[..cut].to_vec()] {
                     files.insert(path.clone(), torn);
-                    let kept = disk.start_from(&files).expect("a torn tail is not damage").len() as u64;
+                    let kept = disk
+                        .start_from(&files)
+                        .expect("a torn tail is not damage")
+                        .len() as u64;
                     assert!(kept >= 2 * commits);
                     commit(&mut disk.store().open_log().unwrap(), 3);
                     assert_eq!(disk.start_from(&disk.files()), Some(records(0..kept + 3)));
@@ -147,7 +181,10 @@ fn pruning_removes_whole_segments_and_only_below_the_index() {
         log.reader().prune(index).unwrap();
         let held = log.reader().held();
         assert!(held.start <= index && index < held.start + 10);
-        assert_eq!(log.reader().read(held.start..99).unwrap(), records(held.start..40));
+        assert_eq!(
+            log.reader().read(held.start..99).unwrap(),
+            records(held.start..40)
+        );
         assert_eq!(log.reader().read(0..99).unwrap().is_empty(), held.start > 0);
     }
 }
@@ -187,11 +224,18 @@ fn a_store_is_refused_when_in_use_or_anothers_or_of_another_version() {
         assert!(matches!(Store::lock(disk.setup()), Err(Error::Locked(_))));
         store.set_base(&[other]).unwrap();
         drop(store);
-        let foreign = Store::lock(Setup { owner: Digest([2; 32]), ..disk.setup() }).unwrap().open_log();
+        let foreign = Store::lock(Setup {
+            owner: Digest([2; 32]),
+            ..disk.setup()
+        })
+        .unwrap()
+        .open_log();
         assert!(matches!(foreign, Err(Error::Foreign(_))));
         // The base was just given the bytes of a label of that version.
         fs::copy(disk.path("store/base"), disk.path("store/label")).unwrap();
-        assert!(matches!(disk.store().open_log(), Err(Error::Version { version, .. }) if version == other));
+        assert!(
+            matches!(disk.store().open_log(), Err(Error::Version { version, .. }) if version == other)
+        );
     }
 }
 
@@ -201,7 +245,10 @@ fn blobs_are_checked_by_hash_and_fall_back_to_the_genesis() {
     let store = disk.store();
     let (blobs, name) = (store.blobs(), Digest::of(&[b"chunk"]));
     blobs.put(&name, b"chunk").unwrap();
-    assert_eq!((blobs.get(&name).unwrap().unwrap(), blobs.bytes()), (b"chunk".to_vec(), 5));
+    assert_eq!(
+        (blobs.get(&name).unwrap().unwrap(), blobs.bytes()),
+        (b"chunk".to_vec(), 5)
+    );
     fs::write(disk.path(&format!("store/blobs/{name}")), b"chunq").unwrap();
     assert_eq!((blobs.get(&name).unwrap(), blobs.bytes()), (None, 0));
     fs::create_dir(disk.path("state")).unwrap();

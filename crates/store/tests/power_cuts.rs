@@ -19,7 +19,12 @@ struct Promise {
 fn setup(root: &Path) -> Setup {
     let genesis_state = root.join("state");
     // A segment takes about three commits.
-    Setup { folder: root.join("store"), genesis_state, owner: Digest([1; 32]), segment_bytes: 100 }
+    Setup {
+        folder: root.join("store"),
+        genesis_state,
+        owner: Digest([1; 32]),
+        segment_bytes: 100,
+    }
 }
 
 fn record(index: u64) -> Vec<u8> {
@@ -37,17 +42,31 @@ fn commit(log: &mut Log) {
 fn check(image: &Image, old: &Promise, new: &Promise) {
     let folder = image.restore();
     let store = Store::lock(setup(folder.path())).unwrap();
-    let mut log = store.open_log().expect("a power cut does not look like damage");
+    let mut log = store
+        .open_log()
+        .expect("a power cut does not look like damage");
 
     let promised = new.records.start..old.records.end;
     let held = log.reader().held();
-    assert!(held.start <= promised.start && promised.end <= held.end, "holds {held:?} of {promised:?}");
-    assert_eq!(log.reader().read(held.clone()).unwrap(), held.map(record).collect::<Vec<_>>());
+    assert!(
+        held.start <= promised.start && promised.end <= held.end,
+        "holds {held:?} of {promised:?}"
+    );
+    assert_eq!(
+        log.reader().read(held.clone()).unwrap(),
+        held.map(record).collect::<Vec<_>>()
+    );
 
     let base = store.base().expect("the base is replaced whole");
-    assert!(base == old.base || base == new.base, "the base is neither the old nor the new");
+    assert!(
+        base == old.base || base == new.base,
+        "the base is neither the old nor the new"
+    );
     if let Ok(name) = base.try_into() {
-        assert!(store.blobs().get(&Digest(name)).unwrap().is_some(), "the base names a blob that was lost");
+        assert!(
+            store.blobs().get(&Digest(name)).unwrap().is_some(),
+            "the base names a blob that was lost"
+        );
     }
     commit(&mut log);
 }
@@ -65,8 +84,12 @@ impl Trial {
         change(&mut self.promise);
 
         let cuts = self.disk.cuts();
-        cuts.during.iter().for_each(|image| check(image, &old, &self.promise));
-        cuts.after.iter().for_each(|image| check(image, &self.promise, &self.promise));
+        cuts.during
+            .iter()
+            .for_each(|image| check(image, &old, &self.promise));
+        cuts.after
+            .iter()
+            .for_each(|image| check(image, &self.promise, &self.promise));
     }
 }
 
@@ -76,7 +99,10 @@ fn create() -> (Trial, Store) {
 
     // A store that was cut off while being created has promised nothing, and counts as damaged.
     let promise = Promise::default();
-    disk.cuts().after.iter().for_each(|image| check(image, &promise, &promise));
+    disk.cuts()
+        .after
+        .iter()
+        .for_each(|image| check(image, &promise, &promise));
     (Trial { disk, promise }, store)
 }
 
@@ -103,7 +129,10 @@ fn a_power_cut_loses_no_synced_record() {
             trial.survives(|promise| promise.records.start = keep_from);
         }
     }
-    assert!(log.reader().held().start > 0, "segments were filled, and pruned");
+    assert!(
+        log.reader().held().start > 0,
+        "segments were filled, and pruned"
+    );
 }
 
 #[test]

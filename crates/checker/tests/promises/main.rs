@@ -11,11 +11,15 @@ use run::*;
 #[test]
 fn a_good_run_exercises_and_keeps_every_promise() {
     for comparison in [Comparison::Exact, FINGERPRINT] {
-        let mut run = Run::new(Setup { comparison, ..setup() });
+        let mut run = Run::new(Setup {
+            comparison,
+            ..setup()
+        });
         run.event(Event::Fault(1, Fault::Crash));
         run.event(Event::Fault(2, Fault::Amnesia));
-        let mut settled: Vec<_> =
-            (0..11).map(|i| run.send(transfer(i % 3, (i / 3).into(), 20, 1), Act::Pay)).collect();
+        let mut settled: Vec<_> = (0..11)
+            .map(|i| run.send(transfer(i % 3, (i / 3).into(), 20, 1), Act::Pay))
+            .collect();
         run.confirm(&settled, &[0, 1, 3]);
         run.event(Event::Delivered(settled[0].to_bytes()));
         run.read(20, &[credited(11); 3]);
@@ -27,13 +31,23 @@ fn a_good_run_exercises_and_keeps_every_promise() {
 
         let verdict = run.judge(&[&settled[..]; 4]);
         assert_broken(&verdict, &[]);
-        assert!(verdict.findings().all(|(_, finding)| finding.evidence > 0), "{verdict}");
+        assert!(
+            verdict.findings().all(|(_, finding)| finding.evidence > 0),
+            "{verdict}"
+        );
     }
 }
 
 #[test]
 fn an_empty_run_exercises_nothing() {
-    assert_eq!(Run::new(setup()).judge(&[]).to_string().matches("not exercised").count(), 10);
+    assert_eq!(
+        Run::new(setup())
+            .judge(&[])
+            .to_string()
+            .matches("not exercised")
+            .count(),
+        10
+    );
 }
 
 #[test]
@@ -41,10 +55,15 @@ fn a_record_is_checked_alone_later_unless_it_was_cut_short() {
     let mut run = Run::new(setup());
     let paid = run.pay(transfer(0, 0, 1, 5));
     let mut recorder = Recorder::new(Vec::new(), &run.setup).unwrap();
-    run.events.iter().for_each(|(at, event)| recorder.record(*at, event).unwrap());
+    run.events
+        .iter()
+        .for_each(|(at, event)| recorder.record(*at, event).unwrap());
     let file = recorder.finish().unwrap();
     let summary = check_record(&file[..]).unwrap();
-    assert_eq!(judge(&summary, Comparison::Exact, &[accounts(&[paid])]), run.judge(&[&[paid]]));
+    assert_eq!(
+        judge(&summary, Comparison::Exact, &[accounts(&[paid])]),
+        run.judge(&[&[paid]])
+    );
     assert!(check_record(&file[..file.len() - 1]).is_err());
 }
 
@@ -59,9 +78,17 @@ fn p1_fails_on_every_kind_of_false_receipt() {
         |receipt| receipt.inclusion.first_path = [receipt.certificate.header.root].into(),
         |receipt| receipt.inclusion.earlier = vec![receipt.transfer().into()].try_into().unwrap(),
         |receipt| {
-            let shortfalls = vec![Shortfall { run: 0, accepted: 0 }];
-            receipt.certificate.votes[2] =
-                Vote::new(&network(), 2, &key(2), &receipt.certificate.header, shortfalls);
+            let shortfalls = vec![Shortfall {
+                run: 0,
+                accepted: 0,
+            }];
+            receipt.certificate.votes[2] = Vote::new(
+                &network(),
+                2,
+                &key(2),
+                &receipt.certificate.header,
+                shortfalls,
+            );
         },
     ];
     for forge in forgeries {
@@ -85,7 +112,10 @@ fn p1_fails_on_a_transfer_that_nobody_sent() {
 #[test]
 fn p2_fails_when_a_confirmed_transfer_is_lost() {
     for comparison in [Comparison::Exact, FINGERPRINT] {
-        let mut run = Run::new(Setup { comparison, ..setup() });
+        let mut run = Run::new(Setup {
+            comparison,
+            ..setup()
+        });
         let kept = run.pay(transfer(0, 0, 1, 5));
         run.pay(transfer(0, 1, 1, 5));
         assert_broken(&run.judge(&[&[kept], &[kept]]), &[Durable]);
@@ -93,7 +123,11 @@ fn p2_fails_when_a_confirmed_transfer_is_lost() {
 }
 
 /// Validator 0 votes for one of two rivals, suffers `fault`, and votes for the other.
-fn double_vote(setup: Setup, fault: Fault, voters: [&[u16]; 2]) -> (Run, [lantern_protocol::Transfer; 2]) {
+fn double_vote(
+    setup: Setup,
+    fault: Fault,
+    voters: [&[u16]; 2],
+) -> (Run, [lantern_protocol::Transfer; 2]) {
     let mut run = Run::new(setup);
     let rivals = [1, 2].map(|recipient| run.send(transfer(0, 0, recipient, 5), Act::Equivocate));
     run.collect(rivals[0], voters[0]);
@@ -104,7 +138,14 @@ fn double_vote(setup: Setup, fault: Fault, voters: [&[u16]; 2]) -> (Run, [lanter
 
 #[test]
 fn p2_fails_when_a_crash_loses_a_lock() {
-    let (run, _) = double_vote(Setup { sees_every_vote: true, ..setup() }, Fault::Crash, [&[0], &[0]]);
+    let (run, _) = double_vote(
+        Setup {
+            sees_every_vote: true,
+            ..setup()
+        },
+        Fault::Crash,
+        [&[0], &[0]],
+    );
     assert_broken(&run.judge(&[&[]]), &[Durable, Unique]);
 }
 
@@ -115,7 +156,10 @@ fn p3_fails_on_a_double_vote_unless_the_second_had_settled() {
     assert_broken(&run.judge(&[&[second]]), &[]);
     let (run, [first, _]) = double_vote(setup(), Fault::Lag, [&[0, 1, 2], &[0]]);
     assert_broken(&run.judge(&[&[first]]), &[Unique]);
-    let all_seen = Setup { sees_every_vote: true, ..setup() };
+    let all_seen = Setup {
+        sees_every_vote: true,
+        ..setup()
+    };
     let (run, [_, second]) = double_vote(all_seen.clone(), Fault::Lag, [&[0], &[1, 2, 3, 0]]);
     assert_broken(&run.judge(&[&[second]]), &[]);
     let (run, [_, second]) = double_vote(all_seen, Fault::Lag, [&[0], &[1, 2, 0]]);
@@ -124,15 +168,32 @@ fn p3_fails_on_a_double_vote_unless_the_second_had_settled() {
 
 #[test]
 fn p3_assumes_that_liars_signed_both_sides() {
-    let (run, _) = double_vote(Setup { liars: vec![3], ..setup() }, Fault::Lag, [&[0], &[1, 2]]);
+    let (run, _) = double_vote(
+        Setup {
+            liars: vec![3],
+            ..setup()
+        },
+        Fault::Lag,
+        [&[0], &[1, 2]],
+    );
     assert_broken(&run.judge(&[&[]]), &[]);
-    let (run, _) = double_vote(Setup { liars: vec![2, 3], ..setup() }, Fault::Lag, [&[0], &[1]]);
+    let (run, _) = double_vote(
+        Setup {
+            liars: vec![2, 3],
+            ..setup()
+        },
+        Fault::Lag,
+        [&[0], &[1]],
+    );
     assert_broken(&run.judge(&[&[]]), &[Unique]);
 }
 
 #[test]
 fn p3_fails_on_a_second_receipt_long_after_the_first() {
-    let mut run = Run::new(Setup { liars: vec![1, 2], ..setup() });
+    let mut run = Run::new(Setup {
+        liars: vec![1, 2],
+        ..setup()
+    });
     let paid = run.pay(transfer(0, 0, 1, 5));
     let rival = run.send(transfer(0, 0, 2, 5), Act::Equivocate);
     run.confirm(&[rival], &[1, 2, 3]);
@@ -148,12 +209,18 @@ fn p3_fails_when_validators_settle_different_rivals() {
 #[test]
 fn p4_fails_on_money_made_or_misplaced() {
     for comparison in [Comparison::Exact, FINGERPRINT] {
-        let mut run = Run::new(Setup { comparison, ..setup() });
+        let mut run = Run::new(Setup {
+            comparison,
+            ..setup()
+        });
         let paid = run.pay(transfer(0, 0, 1, 5));
         assert_broken(&run.judge(&[&[transfer(0, 0, 2, 5)]]), &[Conserved]);
         let mut minted = accounts(&[paid]);
         minted[0].balance += 5;
-        assert_broken(&judge(&run.summary(), comparison, &[minted.clone()]), &[Conserved]);
+        assert_broken(
+            &judge(&run.summary(), comparison, &[minted.clone()]),
+            &[Conserved],
+        );
         run.event(Event::Snapshot(0, minted.iter().flat_map(encode).collect()));
         assert_broken(&run.judge(&[&[paid]]), &[Conserved]);
     }
@@ -162,7 +229,10 @@ fn p4_fails_on_money_made_or_misplaced() {
 #[test]
 fn p4_fails_on_an_overdraft_even_if_it_is_repaid() {
     let mut run = Run::new(setup());
-    let circle = [run.pay(transfer(20, 0, 21, 5)), run.pay(transfer(21, 0, 20, 5))];
+    let circle = [
+        run.pay(transfer(20, 0, 21, 5)),
+        run.pay(transfer(21, 0, 20, 5)),
+    ];
     assert_broken(&run.judge(&[&circle]), &[Conserved]);
 
     let mut run = Run::new(setup());
@@ -187,8 +257,14 @@ fn p5_fails_on_a_payment_lost_refused_or_late_outside_an_outage() {
     };
     assert_broken(&wait(None, None, PATIENCE), &[Live]);
     assert_broken(&wait(None, Some(Event::Outage), PATIENCE), &[Live]);
-    assert_broken(&wait(Some(Event::Refused(paid.to_bytes())), None, 0), &[Live]);
-    assert_broken(&wait(Some(Event::Outage), Some(Event::Healed), PATIENCE), &[]);
+    assert_broken(
+        &wait(Some(Event::Refused(paid.to_bytes())), None, 0),
+        &[Live],
+    );
+    assert_broken(
+        &wait(Some(Event::Outage), Some(Event::Healed), PATIENCE),
+        &[],
+    );
 }
 
 #[test]
@@ -221,7 +297,11 @@ fn p9_and_p10_fail_when_a_validator_stays_behind() {
 
 #[test]
 fn p10_allows_a_second_vote_only_if_the_first_can_join_no_certificate() {
-    let setup = Setup { liars: vec![3], sees_every_vote: true, ..setup() };
+    let setup = Setup {
+        liars: vec![3],
+        sees_every_vote: true,
+        ..setup()
+    };
     let (run, _) = double_vote(setup.clone(), Fault::Amnesia, [&[0], &[0, 2]]);
     assert_broken(&run.judge(&[&[]]), &[]);
     let (run, _) = double_vote(setup, Fault::Amnesia, [&[0, 1], &[0, 2]]);

@@ -13,7 +13,10 @@ fn a_read_must_show_what_was_certified_before_it_and_no_more_than_was_sent() {
         let during = run.pay(transfer(1, 0, 20, 7));
         run.end_read(query, &[credited(shown); 3]);
         let after = run.pay(transfer(2, 0, 20, 1));
-        assert_broken(&run.judge(&[&[before, during, after]]), if broken { &[Fresh] } else { &[] });
+        assert_broken(
+            &run.judge(&[&[before, during, after]]),
+            if broken { &[Fresh] } else { &[] },
+        );
     }
 }
 
@@ -22,27 +25,53 @@ fn a_read_must_show_debits_too() {
     for (next, debited, broken) in [(1, 5, false), (0, 5, true), (1, 0, true), (2, 5, true)] {
         let mut run = Run::new(setup());
         let paid = run.pay(transfer(0, 0, 20, 5));
-        run.read(0, &[Counters { next, debited, ..credited(OPENING.into()) }; 3]);
+        run.read(
+            0,
+            &[Counters {
+                next,
+                debited,
+                ..credited(OPENING.into())
+            }; 3],
+        );
         assert_broken(&run.judge(&[&[paid]]), if broken { &[Fresh] } else { &[] });
     }
 }
 
 #[test]
 fn a_certificate_in_a_pocket_counts_unless_its_sender_equivocated_and_the_read_says_so() {
-    let cases = [(Act::Abandon, true, true), (Act::Equivocate, false, true), (Act::Equivocate, true, false)];
+    let cases = [
+        (Act::Abandon, true, true),
+        (Act::Equivocate, false, true),
+        (Act::Equivocate, true, false),
+    ];
     for (act, undecided, broken) in cases {
-        let mut run = Run::new(Setup { liars: vec![3], ..setup() });
+        let mut run = Run::new(Setup {
+            liars: vec![3],
+            ..setup()
+        });
         let pocketed = run.send(transfer(0, 0, 20, 5), act);
         run.collect(pocketed, &[0, 1]);
-        run.read(20, &[Counters { undecided, ..credited(0) }; 3]);
-        assert_broken(&run.judge(&[&[pocketed]]), if broken { &[Fresh] } else { &[] });
+        run.read(
+            20,
+            &[Counters {
+                undecided,
+                ..credited(0)
+            }; 3],
+        );
+        assert_broken(
+            &run.judge(&[&[pocketed]]),
+            if broken { &[Fresh] } else { &[] },
+        );
     }
 }
 
 #[test]
 fn a_read_must_not_count_a_mere_lock() {
     for (sees_every_vote, settles) in [(true, true), (false, false)] {
-        let mut run = Run::new(Setup { sees_every_vote, ..setup() });
+        let mut run = Run::new(Setup {
+            sees_every_vote,
+            ..setup()
+        });
         let locked = [run.send(transfer(0, 0, 20, 5), Act::Stray)];
         run.collect(locked[0], &[0]);
         run.read(20, &[credited(5); 3]);

@@ -17,7 +17,13 @@ pub fn wallet(number: u32) -> Address {
 
 pub fn transfer(sender: u32, sequence: u64, recipient: u32, amount: u64) -> Transfer {
     let (sender, recipient) = (wallet(sender), wallet(recipient));
-    Transfer { sender, sequence, recipient, amount, reference: Reference::default() }
+    Transfer {
+        sender,
+        sequence,
+        recipient,
+        amount,
+        reference: Reference::default(),
+    }
 }
 
 pub fn key(validator: u16) -> SecretKey {
@@ -25,7 +31,10 @@ pub fn key(validator: u16) -> SecretKey {
 }
 
 pub fn network() -> Network {
-    let member = |id| Member { name: format!("validator {id}"), key: key(id).address() };
+    let member = |id| Member {
+        name: format!("validator {id}"),
+        key: key(id).address(),
+    };
     let genesis = Genesis {
         version: Genesis::VERSION,
         name: "test".into(),
@@ -35,23 +44,36 @@ pub fn network() -> Network {
         validators: (0..4).map(member).collect(),
         parameters: Parameters::default(),
         supply: 10 * OPENING,
-        state: State { transfers: 0, accounts: 10, manifest: Digest::default() },
+        state: State {
+            transfers: 0,
+            accounts: 10,
+            manifest: Digest::default(),
+        },
     };
     Network::new(genesis).unwrap()
 }
 
 pub fn setup() -> Setup {
-    Setup { genesis: encode(network().genesis()), patience: PATIENCE, ..Setup::default() }
+    Setup {
+        genesis: encode(network().genesis()),
+        patience: PATIENCE,
+        ..Setup::default()
+    }
 }
 
 /// The accounts after `settled`. Only the end result has to be free of overdrafts.
 pub fn accounts(settled: &[Transfer]) -> Vec<Account> {
     let mut accounts = BTreeMap::new();
     let mut change = |address, by: &dyn Fn(&mut Account)| {
-        by(accounts.entry(address).or_insert(Account { address, ..Account::default() }));
+        by(accounts.entry(address).or_insert(Account {
+            address,
+            ..Account::default()
+        }));
     };
     (0..10).for_each(|number| change(wallet(number), &|account| account.balance = OPENING));
-    settled.iter().for_each(|it| change(it.recipient, &|account| account.balance += it.amount));
+    settled
+        .iter()
+        .for_each(|it| change(it.recipient, &|account| account.balance += it.amount));
     for transfer in settled {
         change(transfer.sender, &|account| {
             account.next += 1;
@@ -64,7 +86,9 @@ pub fn accounts(settled: &[Transfer]) -> Vec<Account> {
 
 pub fn ledger(comparison: Comparison, accounts: &[Account]) -> Ledger {
     let mut ledger = Ledger::new(comparison);
-    accounts.iter().for_each(|account| ledger.add(&encode(account)));
+    accounts
+        .iter()
+        .for_each(|account| ledger.add(&encode(account)));
     ledger
 }
 
@@ -77,7 +101,9 @@ pub fn judge(summary: &Summary, comparison: Comparison, finals: &[Vec<Account>])
 pub fn assert_broken(verdict: &Verdict, expected: &[Promise]) {
     let promises = verdict.findings().map(|(promise, _)| promise);
     assert_eq!(
-        promises.filter(|promise| verdict.broken(*promise)).collect::<Vec<_>>(),
+        promises
+            .filter(|promise| verdict.broken(*promise))
+            .collect::<Vec<_>>(),
         expected,
         "\n{verdict}"
     );
@@ -92,7 +118,12 @@ pub struct Run {
 
 impl Run {
     pub fn new(setup: Setup) -> Self {
-        Self { setup, events: Vec::new(), now: 0, network: network() }
+        Self {
+            setup,
+            events: Vec::new(),
+            now: 0,
+            network: network(),
+        }
     }
 
     pub fn event(&mut self, event: Event) {
@@ -110,10 +141,17 @@ impl Run {
         transfers.sort_by_key(Transfer::slot);
         let batch = Batch::new(self.now, transfers, <_>::default()).unwrap();
         let (header, prover) = (batch.header(), Prover::new(&batch));
-        let votes =
-            voters.iter().map(|&id| Vote::new(&self.network, id, &key(id), &header, vec![])).collect();
-        let inclusions = (0..batch.transfers().len()).map(|leaf| prover.inclusion(leaf)).collect();
-        Bundle { inclusions, certificate: Certificate { header, votes } }
+        let votes = voters
+            .iter()
+            .map(|&id| Vote::new(&self.network, id, &key(id), &header, vec![]))
+            .collect();
+        let inclusions = (0..batch.transfers().len())
+            .map(|leaf| prover.inclusion(leaf))
+            .collect();
+        Bundle {
+            inclusions,
+            certificate: Certificate { header, votes },
+        }
     }
 
     pub fn confirm(&mut self, transfers: &[Transfer], voters: &[u16]) {
@@ -129,27 +167,61 @@ impl Run {
     /// Sends `transfer` in a batch of its own, and records the votes of `voters`, but no receipt.
     pub fn collect(&mut self, transfer: Transfer, voters: &[u16]) {
         let Certificate { header, votes } = self.bundle(&[transfer], voters).certificate;
-        self.event(Event::Batch(encode(&Batch::new(header.issued, vec![transfer], header.seal).unwrap())));
-        votes.iter().for_each(|vote| self.event(Event::Vote(encode(&(header, vote)))));
+        self.event(Event::Batch(encode(
+            &Batch::new(header.issued, vec![transfer], header.seal).unwrap(),
+        )));
+        votes
+            .iter()
+            .for_each(|vote| self.event(Event::Vote(encode(&(header, vote)))));
     }
 
     pub fn begin_read(&mut self, number: u32) -> Query {
-        let query = Query { nonce: Nonce(u128::from(self.now).to_le_bytes()), account: wallet(number) };
+        let query = Query {
+            nonce: Nonce(u128::from(self.now).to_le_bytes()),
+            account: wallet(number),
+        };
         let opening = if number < 10 { OPENING } else { 0 };
-        self.event(Event::ReadBegan { query: encode(&query).try_into().unwrap(), opening });
+        self.event(Event::ReadBegan {
+            query: encode(&query).try_into().unwrap(),
+            opening,
+        });
         query
     }
 
     /// Validators 0, 1 and so on answer with `said`.
     pub fn end_read(&mut self, query: Query, said: &[Counters]) {
-        let read = Read { queries: vec![Query { nonce: Nonce::default(), ..query }, query] };
+        let read = Read {
+            queries: vec![
+                Query {
+                    nonce: Nonce::default(),
+                    ..query
+                },
+                query,
+            ],
+        };
         let witness = |(signer, &counters)| {
             let tree = read.tree(&[Counters::default(), counters]);
-            let signed =
-                Signed::new(&self.network, signer, &key(signer), Readout { leaves: 2, root: tree.root() });
-            Witness { signer, counters, path: tree.path(1), signature: signed.signature }
+            let signed = Signed::new(
+                &self.network,
+                signer,
+                &key(signer),
+                Readout {
+                    leaves: 2,
+                    root: tree.root(),
+                },
+            );
+            Witness {
+                signer,
+                counters,
+                path: tree.path(1),
+                signature: signed.signature,
+            }
         };
-        let proof = ReadProof { leaf: 1, leaves: 2, witnesses: (0..).zip(said).map(witness).collect() };
+        let proof = ReadProof {
+            leaf: 1,
+            leaves: 2,
+            witnesses: (0..).zip(said).map(witness).collect(),
+        };
         self.event(Event::ReadEnded {
             query: encode(&query).try_into().unwrap(),
             proof: Some(encode(&proof)),
@@ -163,7 +235,9 @@ impl Run {
 
     pub fn summary(&self) -> Summary {
         let mut checker = Checker::new(self.setup.clone()).unwrap();
-        self.events.iter().for_each(|(at, event)| checker.record(*at, event));
+        self.events
+            .iter()
+            .for_each(|(at, event)| checker.record(*at, event));
         checker.finish()
     }
 
@@ -173,16 +247,28 @@ impl Run {
         let verdict = judge(&self.summary(), self.setup.comparison, &finals);
         for (threads, at_a_time) in [(2, 1), (3, 4), (7, usize::MAX)] {
             let mut team = Team::new(&self.setup, threads.try_into().unwrap()).unwrap();
-            self.events.chunks(at_a_time).for_each(|events| team.record(events));
+            self.events
+                .chunks(at_a_time)
+                .for_each(|events| team.record(events));
             let theirs = judge(&team.finish(), self.setup.comparison, &finals);
-            let counts =
-                |it: &Verdict| it.findings().map(|(_, it)| (it.evidence, it.violations)).collect::<Vec<_>>();
-            assert_eq!(counts(&theirs), counts(&verdict), "a team found\n{theirs}and one checker\n{verdict}");
+            let counts = |it: &Verdict| {
+                it.findings()
+                    .map(|(_, it)| (it.evidence, it.violations))
+                    .collect::<Vec<_>>()
+            };
+            assert_eq!(
+                counts(&theirs),
+                counts(&verdict),
+                "a team found\n{theirs}and one checker\n{verdict}"
+            );
         }
         verdict
     }
 }
 
 pub fn credited(credited: u128) -> Counters {
-    Counters { credited, ..Counters::default() }
+    Counters {
+        credited,
+        ..Counters::default()
+    }
 }

@@ -6,14 +6,22 @@ use lantern_protocol::{Transfer, encode};
 use std::time::{Duration, Instant};
 
 fn shard(comparison: Comparison) -> Run {
-    let shard = Shard { watched: vec![wallet(20).0], clock_error: 1000 };
-    Run::new(Setup { comparison, shard: Some(shard), ..setup() })
+    let shard = Shard {
+        watched: vec![wallet(20).0],
+        clock_error: 1000,
+    };
+    Run::new(Setup {
+        comparison,
+        shard: Some(shard),
+        ..setup()
+    })
 }
 
 /// Merges the summaries, each having travelled as bytes.
 fn merged(shards: &[Run]) -> Summary {
-    let mut summaries =
-        shards.iter().map(|run| borsh::from_slice::<Summary>(&encode(&run.summary())).unwrap());
+    let mut summaries = shards
+        .iter()
+        .map(|run| borsh::from_slice::<Summary>(&encode(&run.summary())).unwrap());
     let mut all = summaries.next().unwrap();
     summaries.for_each(|summary| all.merge(summary));
     all
@@ -23,7 +31,10 @@ fn merged(shards: &[Run]) -> Summary {
 fn a_read_is_bounded_by_the_credits_of_every_shard() {
     for (shown, broken) in [(11, true), (12, false), (13, true)] {
         let mut shards = [shard(FINGERPRINT), shard(FINGERPRINT)];
-        let mut settled = vec![shards[0].pay(transfer(0, 0, 20, 5)), shards[1].pay(transfer(1, 0, 20, 7))];
+        let mut settled = vec![
+            shards[0].pay(transfer(0, 0, 20, 5)),
+            shards[1].pay(transfer(1, 0, 20, 7)),
+        ];
         shards.iter_mut().for_each(|shard| shard.now = 100_000);
         settled.push(shards[1].pay(transfer(1, 1, 21, 1)));
         shards[0].now = 200_000;
@@ -45,27 +56,40 @@ fn hundreds_of_equivocations_that_ended_unseen_are_worked_out() {
             let shard = &mut shards[funder as usize % 2];
             settled.push(shard.pay(transfer(funder, (number / 10).into(), equivocator, 1)));
             // One rival pays the same hot merchant as everyone else's, and both pay the same amount.
-            let rivals =
-                [20, 1000 + number].map(|to| shard.send(transfer(equivocator, 0, to, 1), Act::Equivocate));
+            let rivals = [20, 1000 + number]
+                .map(|to| shard.send(transfer(equivocator, 0, to, 1), Act::Equivocate));
             settled.extend(rivals.get(number as usize % 3));
         }
         let summary = merged(&shards);
         assert_broken(&judge(&summary, comparison, &[accounts(&settled)]), &[]);
         settled[1].recipient = wallet(21);
-        assert_broken(&judge(&summary, comparison, &[accounts(&settled)]), &[Conserved]);
+        assert_broken(
+            &judge(&summary, comparison, &[accounts(&settled)]),
+            &[Conserved],
+        );
     }
 }
 
 #[test]
 fn too_many_payments_in_doubt_fail_the_run_under_the_promise_that_left_them() {
-    let mut run = Run::new(Setup { comparison: FINGERPRINT, ..setup() });
+    let mut run = Run::new(Setup {
+        comparison: FINGERPRINT,
+        ..setup()
+    });
     let paid = run.pay(transfer(0, 0, 1, 5));
-    let unconfirmed: Vec<_> = (100..60_000).map(|n| run.send(transfer(n, 0, 20, 0), Act::Pay)).collect();
+    let unconfirmed: Vec<_> = (100..60_000)
+        .map(|n| run.send(transfer(n, 0, 20, 0), Act::Pay))
+        .collect();
     let summary = run.summary();
     let judged = |finals: &[&[Transfer]]| {
-        judge(&summary, FINGERPRINT, &finals.iter().map(|it| accounts(it)).collect::<Vec<_>>())
+        judge(
+            &summary,
+            FINGERPRINT,
+            &finals.iter().map(|it| accounts(it)).collect::<Vec<_>>(),
+        )
     };
-    let [one, other] = [&unconfirmed[..30_000], &unconfirmed[1..30_001]].map(|it| [&[paid], it].concat());
+    let [one, other] =
+        [&unconfirmed[..30_000], &unconfirmed[1..30_001]].map(|it| [&[paid], it].concat());
     assert_broken(&judged(&[&one, &one]), &[Live]);
     assert!(
         judged(&[&one]).to_string().contains("in doubt")
@@ -74,14 +98,17 @@ fn too_many_payments_in_doubt_fail_the_run_under_the_promise_that_left_them() {
     assert_broken(&judged(&[&one, &other]), &[Unique, Live]);
     assert_broken(&judged(&[&[]]), &[Durable, Live]);
     let unsigned = transfer(1, 0, 2, 5);
-    assert_broken(&judged(&[&[&[paid, unsigned], &unconfirmed[..]].concat()]), &[Confirmed, Live]);
+    assert_broken(
+        &judged(&[&[&[paid, unsigned], &unconfirmed[..]].concat()]),
+        &[Confirmed, Live],
+    );
 }
 
 #[test]
 fn rivals_that_differ_only_by_a_swap_are_not_mistaken_for_a_violation() {
     let mut run = Run::new(setup());
-    let rivals =
-        [0, 1, 2].map(|n| [0, 1].map(|k| run.send(transfer(n, 0, 20 + (n + k) % 3, 5), Act::Equivocate)));
+    let rivals = [0, 1, 2]
+        .map(|n| [0, 1].map(|k| run.send(transfer(n, 0, 20 + (n + k) % 3, 5), Act::Equivocate)));
     assert_broken(&run.judge(&[&rivals.map(|pair| pair[1])]), &[]);
 }
 
@@ -102,16 +129,34 @@ fn one_shard_of_the_largest_run() {
     let mut run = shard(FINGERPRINT);
     let (mut checker, mut busy) = (Checker::new(run.setup.clone()).unwrap(), Duration::ZERO);
     for batch in 0..10_000 {
-        let nth = |n: u32| transfer(n % SENDERS, (n / SENDERS).into(), n.wrapping_mul(7919) % 40_000_000, 1);
-        let transfers: Vec<_> = (0..750).map(|i| run.send(nth(750 * batch + i), Act::Pay)).collect();
+        let nth = |n: u32| {
+            transfer(
+                n % SENDERS,
+                (n / SENDERS).into(),
+                n.wrapping_mul(7919) % 40_000_000,
+                1,
+            )
+        };
+        let transfers: Vec<_> = (0..750)
+            .map(|i| run.send(nth(750 * batch + i), Act::Pay))
+            .collect();
         run.confirm(&transfers, &[0, 1, 2]);
         let began = Instant::now();
-        run.events.drain(..).for_each(|(at, event)| checker.record(80 * at, &event));
+        run.events
+            .drain(..)
+            .for_each(|(at, event)| checker.record(80 * at, &event));
         busy += began.elapsed();
     }
     let summary = checker.finish();
     let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
-    let peak = status.lines().find(|line| line.starts_with("VmHWM")).unwrap_or_default();
-    println!("{:?} a transfer, a summary of {} bytes, {peak}", busy / 7_500_000, encode(&summary).len());
+    let peak = status
+        .lines()
+        .find(|line| line.starts_with("VmHWM"))
+        .unwrap_or_default();
+    println!(
+        "{:?} a transfer, a summary of {} bytes, {peak}",
+        busy / 7_500_000,
+        encode(&summary).len()
+    );
     assert_broken(&judge(&summary, FINGERPRINT, &[]), &[]);
 }

@@ -34,20 +34,37 @@ impl Line {
             Entry::Batch(batch, certificate) => {
                 let prover = Prover::new(batch);
                 let inclusions = new.iter().map(|&leaf| prover.inclusion(leaf)).collect();
-                Proof::Bundle(Bundle { inclusions, certificate: certificate.clone() })
+                Proof::Bundle(Bundle {
+                    inclusions,
+                    certificate: certificate.clone(),
+                })
             }
         };
-        Some(Self { transfers: new.iter().map(|&at| all[at]).collect(), proof })
+        Some(Self {
+            transfers: new.iter().map(|&at| all[at]).collect(),
+            proof,
+        })
     }
 
     pub fn is_proved(&self, network: &Network) -> bool {
         let (verdict, proved): (_, HashSet<_>) = match &self.proof {
             Proof::Bundle(bundle) => (
                 bundle.verify(network),
-                bundle.inclusions.iter().map(|inclusion| inclusion.transfer).collect(),
+                bundle
+                    .inclusions
+                    .iter()
+                    .map(|inclusion| inclusion.transfer)
+                    .collect(),
             ),
-            Proof::Receipt(receipt) => (receipt.verify(network), receipt.inclusion.transfers().collect()),
+            Proof::Receipt(receipt) => (
+                receipt.verify(network),
+                receipt.inclusion.transfers().collect(),
+            ),
         };
-        verdict.is_ok() && self.transfers.iter().all(|transfer| proved.contains(transfer))
+        verdict.is_ok()
+            && self
+                .transfers
+                .iter()
+                .all(|transfer| proved.contains(transfer))
     }
 }

@@ -10,14 +10,28 @@ pub struct Seen(BTreeMap<Slot, u64>);
 impl Seen {
     /// Adds `slot`, and says whether it is new.
     pub fn insert(&mut self, slot: Slot) -> bool {
-        let before = self.0.range(Slot { sequence: 0, ..slot }..=slot).next_back();
+        let before = self
+            .0
+            .range(
+                Slot {
+                    sequence: 0,
+                    ..slot
+                }..=slot,
+            )
+            .next_back();
         let start = match before {
             Some((_, &end)) if end > slot.sequence => return false,
             Some((&start, &end)) if end == slot.sequence => start,
             _ => slot,
         };
         let next = slot.sequence + 1;
-        let end = self.0.remove(&Slot { sequence: next, ..slot }).unwrap_or(next);
+        let end = self
+            .0
+            .remove(&Slot {
+                sequence: next,
+                ..slot
+            })
+            .unwrap_or(next);
         self.0.insert(start, end);
         true
     }
@@ -28,7 +42,11 @@ impl Seen {
 
     /// How many slots it lacks that must have settled, since a later one of their account is certified.
     pub fn missing(&self) -> u64 {
-        let ends: BTreeMap<_, _> = self.0.iter().map(|(start, &end)| (start.sender, end)).collect();
+        let ends: BTreeMap<_, _> = self
+            .0
+            .iter()
+            .map(|(start, &end)| (start.sender, end))
+            .collect();
         ends.values().sum::<u64>() - self.count()
     }
 }
@@ -40,9 +58,16 @@ mod tests {
 
     #[test]
     fn ranges_join_in_any_order_and_accounts_stay_apart() {
-        let slot = |sender, sequence| Slot { sender: Address([sender; 32]), sequence };
+        let slot = |sender, sequence| Slot {
+            sender: Address([sender; 32]),
+            sequence,
+        };
         let mut seen = Seen::default();
-        assert!([slot(1, 3), slot(1, 1), slot(2, 0), slot(1, 0)].into_iter().all(|slot| seen.insert(slot)));
+        assert!(
+            [slot(1, 3), slot(1, 1), slot(2, 0), slot(1, 0)]
+                .into_iter()
+                .all(|slot| seen.insert(slot))
+        );
         assert_eq!((seen.count(), seen.missing()), (4, 1));
         assert!(seen.insert(slot(1, 2)));
         assert!((0..4).all(|sequence| !seen.insert(slot(1, sequence))));

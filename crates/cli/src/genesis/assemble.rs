@@ -59,7 +59,8 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         delay_ms: args.delay_ms,
         checkpoint_turn_ms: args.checkpoint_turn_ms,
         checkpoint_bytes: args.checkpoint_bytes,
-        reserve: parse_amount(args.reserve.as_deref().unwrap_or("0"), args.decimals).context("--reserve")?,
+        reserve: parse_amount(args.reserve.as_deref().unwrap_or("0"), args.decimals)
+            .context("--reserve")?,
         ..Parameters::default()
     };
     anyhow::ensure!(
@@ -80,12 +81,24 @@ pub fn run(args: Args, out: Output) -> Result<()> {
             parameters,
         })?;
         create_json(&path.join(DESCRIPTORS), &descriptors)?;
-        let validators = descriptors.into_iter().map(|descriptor| descriptor.endpoint).collect();
-        let folder = NetworkFolder { network, peers: Peers { validators, gateways: args.gateway } };
+        let validators = descriptors
+            .into_iter()
+            .map(|descriptor| descriptor.endpoint)
+            .collect();
+        let folder = NetworkFolder {
+            network,
+            peers: Peers {
+                validators,
+                gateways: args.gateway,
+            },
+        };
         folder.save(path)?;
         Ok(folder.network)
     })?;
-    let closing = format!("Publish {}. Each operator now runs `lantern genesis verify`.", args.out.display());
+    let closing = format!(
+        "Publish {}. Each operator now runs `lantern genesis verify`.",
+        args.out.display()
+    );
     super::show(&network, &closing, out);
     Ok(())
 }
@@ -95,12 +108,24 @@ impl Args {
         let mut by_key = BTreeMap::new();
         for path in &self.descriptors {
             let descriptor: Descriptor = read_json(path, "a descriptor")?;
-            descriptor.check(&self.network_name, self.test).with_context(|| path.display().to_string())?;
+            descriptor
+                .check(&self.network_name, self.test)
+                .with_context(|| path.display().to_string())?;
             if let Some((other, _)) = by_key.insert(descriptor.key, (path, descriptor)) {
-                anyhow::bail!("{} and {} have the same key", other.display(), path.display());
+                anyhow::bail!(
+                    "{} and {} have the same key",
+                    other.display(),
+                    path.display()
+                );
             }
         }
-        ensure!((4..=1024).contains(&by_key.len()), "a network needs from 4 to 1024 validators");
-        Ok(by_key.into_values().map(|(_, descriptor)| descriptor).collect())
+        ensure!(
+            (4..=1024).contains(&by_key.len()),
+            "a network needs from 4 to 1024 validators"
+        );
+        Ok(by_key
+            .into_values()
+            .map(|(_, descriptor)| descriptor)
+            .collect())
     }
 }

@@ -15,7 +15,10 @@ pub struct Balances {
 impl Balances {
     pub fn read(path: &Path, decimals: u8, out: Output) -> Result<Self> {
         let rows = table::read(path, decimals, out, |row| {
-            ensure!(row.extra.is_none(), "there is a third column; write amounts without commas");
+            ensure!(
+                row.extra.is_none(),
+                "there is a third column; write amounts without commas"
+            );
             Ok((row.address, row.amount))
         })?;
         Self::new(rows).with_context(|| path.display().to_string())
@@ -28,19 +31,35 @@ impl Balances {
         }
         // An account exists once it has been paid, so an empty one is no part of any state.
         rows.retain(|(_, balance)| *balance > 0);
-        let supply = rows.iter().try_fold(0u64, |supply, (_, balance)| supply.checked_add(*balance));
-        let supply =
-            supply.context("the supply overflows: it must be less than 2^64 of the smallest unit")?;
+        let supply = rows
+            .iter()
+            .try_fold(0u64, |supply, (_, balance)| supply.checked_add(*balance));
+        let supply = supply
+            .context("the supply overflows: it must be less than 2^64 of the smallest unit")?;
         Ok(Self { rows, supply })
     }
 
     /// Computes the state, and hands each of its blobs to `put`.
-    pub fn state(&self, chunk_accounts: u32, out: Output, mut put: impl FnMut(Digest, &[u8])) -> State {
-        let (bar, mut writer) =
-            (out.progress("hashing", self.rows.len() as u64), ChunkWriter::new(chunk_accounts));
+    pub fn state(
+        &self,
+        chunk_accounts: u32,
+        out: Output,
+        mut put: impl FnMut(Digest, &[u8]),
+    ) -> State {
+        let (bar, mut writer) = (
+            out.progress("hashing", self.rows.len() as u64),
+            ChunkWriter::new(chunk_accounts),
+        );
         for rows in self.rows.chunks(1 << 16) {
             for &(address, balance) in rows {
-                writer.push(&Account { address, balance, ..Account::default() }, &mut put);
+                writer.push(
+                    &Account {
+                        address,
+                        balance,
+                        ..Account::default()
+                    },
+                    &mut put,
+                );
             }
             bar.inc(rows.len() as u64);
         }
@@ -55,6 +74,8 @@ impl Balances {
                 written = fs::write(folder.join(name.to_string()), bytes);
             }
         });
-        written.map(|()| state).with_context(|| cannot_write(folder))
+        written
+            .map(|()| state)
+            .with_context(|| cannot_write(folder))
     }
 }

@@ -23,24 +23,57 @@ pub struct Descriptor {
 
 impl Descriptor {
     pub fn member(&self) -> Member {
-        Member { name: self.name.clone(), key: self.key }
+        Member {
+            name: self.name.clone(),
+            key: self.key,
+        }
     }
 
     /// Checks that this is an offer for the network with this name, and of this kind.
     pub fn check(&self, network: &str, test: bool) -> Result<()> {
         ensure!(!self.key.is_weak(), Invalid::WeakKey);
-        let claim = Claim { signer: &self.key, message: &self.message(), signature: &self.signature };
-        ensure!(Backend::default().verify(DOMAIN, &[claim]), "it was altered; ask its operator for it again");
-        ensure!(self.network == network, "it is for the network {:?}, not {network:?}", self.network);
-        ensure!(!self.test || test, "it has a test key, and the network is real");
-        ensure!(self.test || !test, "it has a real key, and the network is a test");
-        let port = self.endpoint.rsplit_once(':').and_then(|(_, port)| port.parse::<u16>().ok());
-        ensure!(port.is_some(), "the endpoint {:?} is not of the form host:port", self.endpoint);
+        let claim = Claim {
+            signer: &self.key,
+            message: &self.message(),
+            signature: &self.signature,
+        };
+        ensure!(
+            Backend::default().verify(DOMAIN, &[claim]),
+            "it was altered; ask its operator for it again"
+        );
+        ensure!(
+            self.network == network,
+            "it is for the network {:?}, not {network:?}",
+            self.network
+        );
+        ensure!(
+            !self.test || test,
+            "it has a test key, and the network is real"
+        );
+        ensure!(
+            self.test || !test,
+            "it has a real key, and the network is a test"
+        );
+        let port = self
+            .endpoint
+            .rsplit_once(':')
+            .and_then(|(_, port)| port.parse::<u16>().ok());
+        ensure!(
+            port.is_some(),
+            "the endpoint {:?} is not of the form host:port",
+            self.endpoint
+        );
         Ok(())
     }
 
     fn message(&self) -> Vec<u8> {
-        encode(&(&self.network, self.test, &self.name, self.key, &self.endpoint))
+        encode(&(
+            &self.network,
+            self.test,
+            &self.name,
+            self.key,
+            &self.endpoint,
+        ))
     }
 }
 
@@ -84,8 +117,10 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     checked.map_err(|error| error.context("cannot make this descriptor"))?;
     write_json(&args.out, &descriptor)?;
     let (published, secret) = (args.out.display(), args.key.display());
-    let prose =
-        format!("Your validator is {}\nPublish {published}. Show {secret} to nobody.", descriptor.key);
+    let prose = format!(
+        "Your validator is {}\nPublish {published}. Show {secret} to nobody.",
+        descriptor.key
+    );
     out.print(&descriptor, prose);
     Ok(())
 }

@@ -32,7 +32,8 @@ pub struct Args {
 
 pub fn run(args: Args, out: Output) -> Result<()> {
     let network = check(&args, out).context("do not join this network")?;
-    let closing = "Verified. Compare the id with the other operators, over a channel that you trust.";
+    let closing =
+        "Verified. Compare the id with the other operators, over a channel that you trust.";
     super::show(&network, closing, out);
     Ok(())
 }
@@ -40,24 +41,40 @@ pub fn run(args: Args, out: Output) -> Result<()> {
 fn check(args: &Args, out: Output) -> Result<Network> {
     let network = NetworkFolder::load(&args.folder)?.network;
     let genesis = network.genesis();
-    ensure!(args.id.is_none_or(|id| id == network.id()), "its id is {}", network.id());
+    ensure!(
+        args.id.is_none_or(|id| id == network.id()),
+        "its id is {}",
+        network.id()
+    );
 
     let descriptors: Vec<Descriptor> = read_json(&args.folder.join(DESCRIPTORS), "descriptors")?;
     let described: Vec<_> = descriptors.iter().map(Descriptor::member).collect();
-    ensure!(described == genesis.validators, "its committee is not the one that the descriptors name");
+    ensure!(
+        described == genesis.validators,
+        "its committee is not the one that the descriptors name"
+    );
     for (id, descriptor) in descriptors.iter().enumerate() {
-        descriptor.check(&genesis.name, genesis.test).with_context(|| format!("descriptor {id}"))?;
+        descriptor
+            .check(&genesis.name, genesis.test)
+            .with_context(|| format!("descriptor {id}"))?;
     }
     if let Some(path) = &args.key {
         let key = KeyFile::load_for(path, &network)?.address();
-        ensure!(network.validator(&key).is_some(), "your key is not in its committee");
+        ensure!(
+            network.validator(&key).is_some(),
+            "your key is not in its committee"
+        );
     }
 
     check_state(&network, &NetworkFolder::state(&args.folder), out)?;
     if let Some(path) = &args.balances {
         let balances = Balances::read(path, genesis.decimals, out)?;
         let state = balances.state(genesis.parameters.chunk_accounts, out, |_, _| {});
-        ensure!(state == genesis.state, "its opening balances are not those in {}", path.display());
+        ensure!(
+            state == genesis.state,
+            "its opening balances are not those in {}",
+            path.display()
+        );
     }
     Ok(network)
 }
@@ -66,16 +83,28 @@ fn check_state(network: &Network, folder: &Path, out: Output) -> Result<()> {
     let blob = |name: Digest| {
         let path = folder.join(name.to_string());
         let bytes = fs::read(&path).with_context(|| cannot_read(&path))?;
-        ensure!(Digest::of(&[&bytes]) == name, "{} does not match its hash", path.display());
+        ensure!(
+            Digest::of(&[&bytes]) == name,
+            "{} does not match its hash",
+            path.display()
+        );
         Ok(bytes)
     };
     let state = &network.genesis().state;
     let manifest: Manifest = decode(&blob(state.manifest)?)?;
-    let (bar, mut sums) = (out.progress("adding up", manifest.len() as u64), Sums::default());
+    let (bar, mut sums) = (
+        out.progress("adding up", manifest.len() as u64),
+        Sums::default(),
+    );
     for name in manifest {
         let accounts = decode_chunk(&blob(name)?)?;
-        let new = accounts.iter().all(|account| account.next == 0 && account.debited == 0);
-        ensure!(new, "an account claims to have sent something before the genesis");
+        let new = accounts
+            .iter()
+            .all(|account| account.next == 0 && account.debited == 0);
+        ensure!(
+            new,
+            "an account claims to have sent something before the genesis"
+        );
         sums.add(&accounts)?;
         bar.inc(1);
     }

@@ -15,13 +15,20 @@ use std::{
 
 pub const DECIMALS: u8 = 2;
 
-const WALLETS: [(&str, u64); 4] =
-    [("alice", 1_000), ("bob", 1_000), ("shop", 1_000), ("faucet", 999_997_000)];
+const WALLETS: [(&str, u64); 4] = [
+    ("alice", 1_000),
+    ("bob", 1_000),
+    ("shop", 1_000),
+    ("faucet", 999_997_000),
+];
 const LOCK: &str = "localnet.lock";
 
 /// What the wallet called `name` holds at genesis.
 pub fn opening_balance(name: &str) -> u64 {
-    WALLETS.iter().find(|wallet| wallet.0 == name).map_or(0, |(_, whole)| whole * 10u64.pow(DECIMALS.into()))
+    WALLETS
+        .iter()
+        .find(|wallet| wallet.0 == name)
+        .map_or(0, |(_, whole)| whole * 10u64.pow(DECIMALS.into()))
 }
 
 pub struct Folder {
@@ -34,7 +41,11 @@ impl Folder {
     pub fn open(path: &Path, validators: u16, parameters: Parameters, out: Output) -> Result<Self> {
         if !path.join(LOCK).exists() {
             create_folder(path, |draft| {
-                Self { path: draft.into(), _lock: None }.found(validators, parameters, out)
+                Self {
+                    path: draft.into(),
+                    _lock: None,
+                }
+                .found(validators, parameters, out)
             })?;
         }
         let lock = File::open(path.join(LOCK))?;
@@ -43,7 +54,10 @@ impl Folder {
             "{} is running already; stop it, or use another --dir",
             path.display()
         );
-        Ok(Self { path: std::path::absolute(path)?, _lock: Some(lock) })
+        Ok(Self {
+            path: std::path::absolute(path)?,
+            _lock: Some(lock),
+        })
     }
 
     pub fn path(&self) -> &Path {
@@ -71,7 +85,8 @@ impl Folder {
     fn found(&self, validators: u16, parameters: Parameters, out: Output) -> Result<()> {
         let mut rows = Vec::new();
         for (name, _) in WALLETS {
-            let file = lantern_client::KeyFile::create(&self.wallet(name), &Phrase::generate(), 0, None)?;
+            let file =
+                lantern_client::KeyFile::create(&self.wallet(name), &Phrase::generate(), 0, None)?;
             rows.push((file.address(), opening_balance(name)));
         }
         let balances = Balances::new(rows)?;
@@ -81,12 +96,21 @@ impl Folder {
             test: true,
             decimals: DECIMALS,
             epoch: 0,
-            validators: (0..validators).map(|id| self.enrol(id)).collect::<Result<_>>()?,
+            validators: (0..validators)
+                .map(|id| self.enrol(id))
+                .collect::<Result<_>>()?,
             supply: balances.supply,
-            state: balances.write(parameters.chunk_accounts, &NetworkFolder::state(&self.network()), out)?,
+            state: balances.write(
+                parameters.chunk_accounts,
+                &NetworkFolder::state(&self.network()),
+                out,
+            )?,
             parameters,
         })?;
-        let peers = Peers { validators: vec!["127.0.0.1:0".into(); network.size()], gateways: Vec::new() };
+        let peers = Peers {
+            validators: vec!["127.0.0.1:0".into(); network.size()],
+            gateways: Vec::new(),
+        };
         NetworkFolder { network, peers }.save(&self.network())?;
         // Only here is a store ever created. One that goes missing later must recover, like any other.
         for id in 0..validators {
@@ -94,7 +118,11 @@ impl Folder {
                 .args(["init", "--config"])
                 .arg(self.validator(id))
                 .output()?;
-            ensure!(init.status.success(), "validator {id}: {}", String::from_utf8_lossy(&init.stderr));
+            ensure!(
+                init.status.success(),
+                "validator {id}: {}",
+                String::from_utf8_lossy(&init.stderr)
+            );
         }
         Ok(fs::write(self.path.join(LOCK), "")?)
     }
@@ -111,7 +139,10 @@ impl Folder {
         fs::create_dir_all(path.with_file_name(""))?;
         key.create(&path.with_file_name(&config.key))?;
         config.save(&path)?;
-        Ok(Member { name: format!("validator {id}"), key: key.key().address() })
+        Ok(Member {
+            name: format!("validator {id}"),
+            key: key.key().address(),
+        })
     }
 
     /// Gives every server a port that is free now. Addresses are no part of the genesis.
@@ -120,11 +151,17 @@ impl Folder {
         let mut ports = Ports::default();
         folder.peers = Peers::default();
         for index in 0..gateways.into() {
-            let (path, listen) = (self.gateway(index), ports.take(if index == 0 { preferred } else { 0 })?);
+            let (path, listen) = (
+                self.gateway(index),
+                ports.take(if index == 0 { preferred } else { 0 })?,
+            );
             fs::create_dir_all(path.with_file_name(""))?;
             let mut config = lantern_gateway::Config::new("../../network", listen);
             if path.exists() {
-                config = lantern_gateway::Config { listen, ..lantern_net::read_toml(&path)? };
+                config = lantern_gateway::Config {
+                    listen,
+                    ..lantern_net::read_toml(&path)?
+                };
             }
             config.save(&path)?;
             folder.peers.gateways.push(format!("http://{listen}"));
@@ -148,7 +185,10 @@ impl Ports {
     pub fn take(&mut self, preferred: u16) -> Result<SocketAddr> {
         // Below the range from which the kernel gives ports to outgoing connections, which would take them.
         let others = std::iter::repeat_with(|| rand::random_range(10_000..32_000)).take(1000);
-        let mut ports = Some(preferred).filter(|&port| port != 0).into_iter().chain(others);
+        let mut ports = Some(preferred)
+            .filter(|&port| port != 0)
+            .into_iter()
+            .chain(others);
         let listener = ports.find_map(|port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).ok());
         let listener = listener.context("found no free port on this machine")?;
         let address = listener.local_addr()?;

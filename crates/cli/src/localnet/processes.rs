@@ -34,8 +34,11 @@ impl Processes {
     /// Runs `lantern COMMAND --config CONFIG`, with its log beside its settings.
     pub fn start(&mut self, command: &'static str, config: &Path) -> Result<()> {
         let path = config.with_extension("log");
-        let log =
-            File::options().append(true).create(true).open(&path).with_context(|| cannot_write(&path))?;
+        let log = File::options()
+            .append(true)
+            .create(true)
+            .open(&path)
+            .with_context(|| cannot_write(&path))?;
         let mut child = Command::new(std::env::current_exe()?)
             .args([command, "--config"])
             .arg(config)
@@ -47,11 +50,17 @@ impl Processes {
             .process_group(0)
             .kill_on_drop(true)
             .spawn()?;
-        self.tethers.push((child.id().unwrap_or_default(), child.stdin.take()));
+        self.tethers
+            .push((child.id().unwrap_or_default(), child.stdin.take()));
         self.exits.spawn(async move {
-            let status =
-                child.wait().await.map_or_else(|error| error.to_string(), |status| status.to_string());
-            format!("a {command} has stopped ({status}); its log is {}", path.display())
+            let status = child
+                .wait()
+                .await
+                .map_or_else(|error| error.to_string(), |status| status.to_string());
+            format!(
+                "a {command} has stopped ({status}); its log is {}",
+                path.display()
+            )
         });
         Ok(())
     }
@@ -72,7 +81,10 @@ impl Processes {
     /// Asks all to stop, and kills any that takes too long.
     pub async fn stop(mut self) {
         self.tethers.clear();
-        _ = timeout(Duration::from_secs(10), async { while self.exits.join_next().await.is_some() {} }).await;
+        _ = timeout(Duration::from_secs(10), async {
+            while self.exits.join_next().await.is_some() {}
+        })
+        .await;
         self.exits.shutdown().await;
     }
 }

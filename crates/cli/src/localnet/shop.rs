@@ -26,7 +26,12 @@ pub struct Args {
 }
 
 /// Serves the shop, if it was asked for, for as long as the localnet runs.
-pub async fn serve(args: &Args, folder: &Folder, network: &NetworkFolder, out: Output) -> Result<()> {
+pub async fn serve(
+    args: &Args,
+    folder: &Folder,
+    network: &NetworkFolder,
+    out: Output,
+) -> Result<()> {
     if !args.shop {
         return std::future::pending().await;
     }
@@ -39,7 +44,12 @@ pub async fn serve(args: &Args, folder: &Folder, network: &NetworkFolder, out: O
         opening_balance: opening_balance("shop").into(),
         database: folder.path().join("shop.db").display().to_string(),
         browser_wallet_url: args.browser_wallet.is_some().then(|| WALLET_PATH.into()),
-        ..Config::new("Harbor Tea".into(), folder.network(), shop.address(), listen)
+        ..Config::new(
+            "Harbor Tea".into(),
+            folder.network(),
+            shop.address(),
+            listen,
+        )
     };
     let url = config.public_url.clone();
     let merchant = Merchant::open(config, client, Some(shop)).await?;
@@ -49,6 +59,9 @@ pub async fn serve(args: &Args, folder: &Folder, network: &NetworkFolder, out: O
         &network.peers.gateways,
         args.browser_wallet.as_deref(),
     );
-    out.print(&json!({ "shop": url }), format!("\nThe shop is open. Buy something at {url}"));
+    out.print(
+        &json!({ "shop": url }),
+        format!("\nThe shop is open. Buy something at {url}"),
+    );
     Ok(merchant.serve(listener, site).await?)
 }

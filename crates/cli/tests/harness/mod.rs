@@ -25,8 +25,13 @@ pub const PATIENCE: Duration = Duration::from_secs(120);
 /// `lantern` with `args`, split at spaces, to be run in `folder`.
 pub fn lantern(folder: &Path, args: &str) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_lantern"));
-    command.current_dir(folder).args(args.split_whitespace()).stdin(Stdio::null());
-    command.env("LANTERN_NETWORK", "localnet/network").env("LANTERN_WALLET", "localnet/wallets/alice");
+    command
+        .current_dir(folder)
+        .args(args.split_whitespace())
+        .stdin(Stdio::null());
+    command
+        .env("LANTERN_NETWORK", "localnet/network")
+        .env("LANTERN_WALLET", "localnet/wallets/alice");
     command
 }
 
@@ -38,9 +43,16 @@ pub struct Outcome {
 
 impl Outcome {
     pub fn of(command: &mut Command) -> Self {
-        let output = command.arg("--json").stderr(Stdio::inherit()).output().unwrap();
+        let output = command
+            .arg("--json")
+            .stderr(Stdio::inherit())
+            .output()
+            .unwrap();
         let lines = serde_json::Deserializer::from_slice(&output.stdout).into_iter();
-        Self { code: output.status.code(), lines: lines.map(Result::unwrap).collect() }
+        Self {
+            code: output.status.code(),
+            lines: lines.map(Result::unwrap).collect(),
+        }
     }
 
     /// The last result of a command that must have succeeded.
@@ -54,8 +66,13 @@ impl Outcome {
     #[track_caller]
     pub fn fails(mut self, words: &str) -> Value {
         let error = self.lines.pop().unwrap_or_default();
-        let says = error["error"].as_str().is_some_and(|text| text.contains(words));
-        assert!(self.code != Some(0) && says, "expected {words:?}, got {error}");
+        let says = error["error"]
+            .as_str()
+            .is_some_and(|text| text.contains(words));
+        assert!(
+            self.code != Some(0) && says,
+            "expected {words:?}, got {error}"
+        );
         error
     }
 }
@@ -104,29 +121,47 @@ pub struct Net {
 }
 
 fn ports(dir: &Path, folder: &NetworkFolder) -> BTreeSet<u16> {
-    let config =
-        |id| lantern_node::Config::load(&dir.join(format!("localnet/validators/{id}/validator.toml")));
-    let admins = folder.network.validators().map(|id| config(id).unwrap().admin.port());
+    let config = |id| {
+        lantern_node::Config::load(&dir.join(format!("localnet/validators/{id}/validator.toml")))
+    };
+    let admins = folder
+        .network
+        .validators()
+        .map(|id| config(id).unwrap().admin.port());
     let public = folder.peers.validators.iter().chain(&folder.peers.gateways);
-    public.map(|address| address.rsplit_once(':').unwrap().1.parse().unwrap()).chain(admins).collect()
+    public
+        .map(|address| address.rsplit_once(':').unwrap().1.parse().unwrap())
+        .chain(admins)
+        .collect()
 }
 
 impl Net {
     /// Founds a network with these options of `lantern localnet`, and starts nothing. Unless they name a
     /// reserve there is none, so that every account has full depth, and can spend all that it holds.
     pub fn prepare(options: &str) -> Self {
-        let options =
-            if options.contains("--reserve") { options.into() } else { format!("--reserve 0 {options}") };
+        let options = if options.contains("--reserve") {
+            options.into()
+        } else {
+            format!("--reserve 0 {options}")
+        };
         let dir = tempfile::tempdir().unwrap();
         // A port is free until its server starts, and again while it is down, so two tests could draw the same.
         static DRAWN: Mutex<BTreeSet<u16>> = Mutex::new(BTreeSet::new());
         loop {
-            Outcome::of(&mut lantern(dir.path(), &format!("localnet --prepare --port 0 {options}"))).ok();
+            Outcome::of(&mut lantern(
+                dir.path(),
+                &format!("localnet --prepare --port 0 {options}"),
+            ))
+            .ok();
             let folder = NetworkFolder::load(&dir.path().join("localnet/network")).unwrap();
             let (ports, mut drawn) = (ports(dir.path(), &folder), DRAWN.lock().unwrap());
             if drawn.is_disjoint(&ports) {
                 drawn.extend(ports);
-                return Self { running: BTreeMap::new(), folder, dir };
+                return Self {
+                    running: BTreeMap::new(),
+                    folder,
+                    dir,
+                };
             }
         }
     }
@@ -134,7 +169,9 @@ impl Net {
     /// Founds a network, starts it all, and waits until a quorum answers.
     pub fn start(options: &str) -> Self {
         let mut net = Self::prepare(options);
-        net.network().validators().for_each(|id| net.launch(Server::Validator(id)));
+        net.network()
+            .validators()
+            .for_each(|id| net.launch(Server::Validator(id)));
         (0..net.folder.peers.gateways.len()).for_each(|index| net.launch(Server::Gateway(index)));
         net.balance(net.address("alice"));
         net
@@ -142,12 +179,24 @@ impl Net {
 
     pub fn launch(&mut self, server: Server) {
         let (command, config) = match server {
-            Server::Validator(id) => ("validator", format!("localnet/validators/{id}/validator.toml")),
-            Server::Gateway(index) => ("gateway", format!("localnet/gateways/{index}/gateway.toml")),
+            Server::Validator(id) => (
+                "validator",
+                format!("localnet/validators/{id}/validator.toml"),
+            ),
+            Server::Gateway(index) => {
+                ("gateway", format!("localnet/gateways/{index}/gateway.toml"))
+            }
         };
-        let log = File::options().append(true).create(true).open(self.path(&format!("{server:?}.log")));
+        let log = File::options()
+            .append(true)
+            .create(true)
+            .open(self.path(&format!("{server:?}.log")));
         let mut command = self.command(&format!("{command} --config {config}"));
-        command.env("LANTERN_TETHERED", "1").stdin(Stdio::piped()).stdout(Stdio::null()).stderr(log.unwrap());
+        command
+            .env("LANTERN_TETHERED", "1")
+            .stdin(Stdio::piped())
+            .stdout(Stdio::null())
+            .stderr(log.unwrap());
         self.running.insert(server, Process::spawn(&mut command));
     }
 
@@ -175,7 +224,10 @@ impl Net {
 
     /// Runs a command, which waits as long as a loaded machine may need, unless it says otherwise.
     pub fn run(&self, args: &str) -> Outcome {
-        Outcome::of(self.command(args).env("LANTERN_TIMEOUT", PATIENCE.as_secs().to_string()))
+        Outcome::of(
+            self.command(args)
+                .env("LANTERN_TIMEOUT", PATIENCE.as_secs().to_string()),
+        )
     }
 
     pub fn network(&self) -> &Network {
@@ -183,11 +235,17 @@ impl Net {
     }
 
     pub fn client(&self) -> Client {
-        Client::new(self.network().clone(), &self.folder.peers.gateways).unwrap().with_patience(PATIENCE)
+        Client::new(self.network().clone(), &self.folder.peers.gateways)
+            .unwrap()
+            .with_patience(PATIENCE)
     }
 
     pub fn key(&self, wallet: &str) -> SecretKey {
-        KeyFile::load(&self.path("localnet/wallets").join(wallet)).unwrap().phrase("").unwrap().key(0)
+        KeyFile::load(&self.path("localnet/wallets").join(wallet))
+            .unwrap()
+            .phrase("")
+            .unwrap()
+            .key(0)
     }
 
     pub fn address(&self, wallet: &str) -> Address {
@@ -195,14 +253,31 @@ impl Net {
     }
 
     /// Signs behind the back of `wallet`.
-    pub fn sign(&self, wallet: &str, sequence: u64, recipient: Address, amount: u64) -> SignedTransfer {
+    pub fn sign(
+        &self,
+        wallet: &str,
+        sequence: u64,
+        recipient: Address,
+        amount: u64,
+    ) -> SignedTransfer {
         let (key, reference) = (self.key(wallet), Default::default());
-        Transfer { sender: key.address(), sequence, recipient, amount, reference }.sign(self.network(), &key)
+        Transfer {
+            sender: key.address(),
+            sequence,
+            recipient,
+            amount,
+            reference,
+        }
+        .sign(self.network(), &key)
     }
 
     /// A quorum read, in the smallest unit.
     pub fn balance(&self, address: Address) -> u64 {
-        self.run(&format!("balance {address}")).ok()["balance"].as_str().unwrap().parse().unwrap()
+        self.run(&format!("balance {address}")).ok()["balance"]
+            .as_str()
+            .unwrap()
+            .parse()
+            .unwrap()
     }
 }
 

@@ -15,14 +15,34 @@ use std::num::NonZeroU16;
 async fn bad_input_is_refused_and_changes_nothing() {
     let cluster = Cluster::new().await;
     let invalid = |why| Some(Reply::Rejected(Rejection::Invalid(why)));
-    assert_eq!(cluster.send(0, Frame::new(&[0xff_u8; 40])).await, invalid(Invalid::Encoding));
+    assert_eq!(
+        cluster.send(0, Frame::new(&[0xff_u8; 40])).await,
+        invalid(Invalid::Encoding)
+    );
     let mut forged = cluster.run(1, 0..10, 5);
     forged[7].transfer.amount = 6;
-    assert_eq!(cluster.ask(0, Request::Vote(batch(&forged))).await, invalid(Invalid::Signature));
-    let follow = Request::Follow { from: Position::default(), checkpoint: 0 };
-    assert_eq!(cluster.ask(0, follow).await, Some(Reply::Rejected(Rejection::Forbidden)));
-    assert_eq!(cluster.send(0, Frame::new(&vec![0_u8; MAX_FRAME])).await, None);
-    assert_eq!(cluster.send(0, Frame::raw(u32::MAX.to_le_bytes().into())).await, None);
+    assert_eq!(
+        cluster.ask(0, Request::Vote(batch(&forged))).await,
+        invalid(Invalid::Signature)
+    );
+    let follow = Request::Follow {
+        from: Position::default(),
+        checkpoint: 0,
+    };
+    assert_eq!(
+        cluster.ask(0, follow).await,
+        Some(Reply::Rejected(Rejection::Forbidden))
+    );
+    assert_eq!(
+        cluster.send(0, Frame::new(&vec![0_u8; MAX_FRAME])).await,
+        None
+    );
+    assert_eq!(
+        cluster
+            .send(0, Frame::raw(u32::MAX.to_le_bytes().into()))
+            .await,
+        None
+    );
 
     cluster.pay(&ALL, &cluster.run(1, 0..10, 1)).await;
     cluster.assert_settled(&ALL, 10).await;
@@ -34,10 +54,21 @@ async fn one_connections_asks_reach_the_rules_in_order() {
     let mut connection = cluster.connect(0).await.unwrap();
     // The costly asks are verified beside the cheap ones that follow them.
     let ask = |id: u64| {
-        let run = cluster.run(id as u8 + 1, 0..if id.is_multiple_of(4) { 2_000 } else { 1 }, 1);
-        Frame::new(&Ask { id, request: Request::Vote(batch(&run)) })
+        let run = cluster.run(
+            id as u8 + 1,
+            0..if id.is_multiple_of(4) { 2_000 } else { 1 },
+            1,
+        );
+        Frame::new(&Ask {
+            id,
+            request: Request::Vote(batch(&run)),
+        })
     };
-    connection.writer.write(&(0..12).map(ask).collect::<Vec<_>>()).await.unwrap();
+    connection
+        .writer
+        .write(&(0..12).map(ask).collect::<Vec<_>>())
+        .await
+        .unwrap();
     let mut voted = Vec::new();
     for _ in 0..12 {
         let answer: Answer = decode(&connection.reader.next().await.unwrap()).unwrap();
@@ -48,14 +79,20 @@ async fn one_connections_asks_reach_the_rules_in_order() {
 
 #[tokio::test]
 async fn idle_connections_push_out_only_each_other() {
-    let cluster = Cluster::with(u64::MAX, |config| config.max_strangers = NonZeroU16::new(8).unwrap()).await;
+    let cluster = Cluster::with(u64::MAX, |config| {
+        config.max_strangers = NonZeroU16::new(8).unwrap()
+    })
+    .await;
     let mut useful = cluster.connect(0).await.unwrap();
     let outbox = Outbox::new(1 << 20);
     let heartbeats = outbox.clone();
     tokio::spawn(async move { useful.writer.drain(&heartbeats).await });
     let mut idle = Vec::new();
     for id in 0..50 {
-        outbox.send(Frame::new(&Ask { id, request: Request::Status }));
+        outbox.send(Frame::new(&Ask {
+            id,
+            request: Request::Status,
+        }));
         useful.reader.next().await.unwrap();
         idle.push(cluster.connect(0).await);
     }
@@ -69,11 +106,17 @@ async fn a_caller_that_asks_for_much_and_reads_nothing_blocks_nobody() {
     let cluster = Cluster::new().await;
     cluster.pay(&ALL, &cluster.run(1, 0..4_000, 1)).await;
     let mut deaf = cluster.connect(0).await.unwrap();
-    let export = Frame::new(&Ask { id: 0, request: Request::Export(Position::default()) });
+    let export = Frame::new(&Ask {
+        id: 0,
+        request: Request::Export(Position::default()),
+    });
     deaf.writer.write(&vec![export; 200]).await.unwrap();
     for sequence in 0..20 {
-        cluster.pay(&ALL, &cluster.run(2, sequence..sequence + 1, 1)).await;
+        cluster
+            .pay(&ALL, &cluster.run(2, sequence..sequence + 1, 1))
+            .await;
     }
-    let is_gone = async || (cluster.metric(0, "connections{class=\"stranger\"}").await == 0.0).then_some(());
+    let is_gone =
+        async || (cluster.metric(0, "connections{class=\"stranger\"}").await == 0.0).then_some(());
     eventually("hanging up", is_gone).await;
 }

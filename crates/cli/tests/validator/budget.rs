@@ -19,33 +19,60 @@ fn small(config: &mut Config) {
 }
 
 fn disk_used(cluster: &Cluster, id: ValidatorId) -> u64 {
-    let files = ["store/log", "store/blobs"].map(|name| fs::read_dir(cluster.path(id, name)).unwrap());
-    files.into_iter().flatten().filter_map(|file| file.ok()?.metadata().ok()).map(|it| it.len()).sum()
+    let files =
+        ["store/log", "store/blobs"].map(|name| fs::read_dir(cluster.path(id, name)).unwrap());
+    files
+        .into_iter()
+        .flatten()
+        .filter_map(|file| file.ok()?.metadata().ok())
+        .map(|it| it.len())
+        .sum()
 }
 
 #[tokio::test]
 async fn the_log_is_pruned_to_the_budget_and_a_wiped_validator_installs_a_checkpoint() {
     let mut cluster = Cluster::with(200_000, small).await;
     cluster.kill(&[3]);
-    Config { archive: true, ..cluster.config(3) }.save(&cluster.path(3, "validator.toml")).unwrap();
+    Config {
+        archive: true,
+        ..cluster.config(3)
+    }
+    .save(&cluster.path(3, "validator.toml"))
+    .unwrap();
     cluster.restart(&[3]).await;
     let runs = 24;
     for number in 0..runs {
-        cluster.pay(&ALL, &cluster.run(1, number * RUN..(number + 1) * RUN, 1)).await;
+        cluster
+            .pay(&ALL, &cluster.run(1, number * RUN..(number + 1) * RUN, 1))
+            .await;
         for id in ALL {
             // A budget this small holds under a second of load, so the load waits for checkpoints.
-            let is_near =
-                async || (cluster.status(id).await.checkpoint + 4 * RUN >= number * RUN).then_some(());
+            let is_near = async || {
+                (cluster.status(id).await.checkpoint + 4 * RUN >= number * RUN).then_some(())
+            };
             eventually("a checkpoint", is_near).await;
             assert!(id == 3 || disk_used(&cluster, id) <= BUDGET);
         }
     }
-    let oldest = Request::Receipt(Slot { sender: wallet(1).address(), sequence: 0 });
-    assert_eq!(cluster.ask(0, oldest.clone()).await, Some(Reply::Rejected(Rejection::NotKept)));
-    assert!(matches!(cluster.ask(3, oldest).await, Some(Reply::Receipt(_))), "an archive keeps everything");
+    let oldest = Request::Receipt(Slot {
+        sender: wallet(1).address(),
+        sequence: 0,
+    });
+    assert_eq!(
+        cluster.ask(0, oldest.clone()).await,
+        Some(Reply::Rejected(Rejection::NotKept))
+    );
+    assert!(
+        matches!(cluster.ask(3, oldest).await, Some(Reply::Receipt(_))),
+        "an archive keeps everything"
+    );
 
     cluster.restart(&ALL).await;
-    assert_eq!(cluster.status(0).await.position.incarnation, 0, "pruning is not damage");
+    assert_eq!(
+        cluster.status(0).await.position.incarnation,
+        0,
+        "pruning is not damage"
+    );
     cluster.kill(&[0]);
     fs::remove_dir_all(cluster.path(0, "store")).unwrap();
     cluster.restart(&[0]).await;
@@ -59,16 +86,25 @@ async fn with_no_checkpoint_due_it_warns_and_then_makes_one_with_nothing_lost() 
     let mut cluster = Cluster::with(u64::MAX, small).await;
     let mut next = 0;
     while !cluster.log(0).contains("nearly spent") {
-        cluster.pay(&ALL, &cluster.run(1, next..next + 200, 1)).await;
+        cluster
+            .pay(&ALL, &cluster.run(1, next..next + 200, 1))
+            .await;
         next += 200;
         // The load must not outrun the warning, as it easily could with a budget this small.
         let used = disk_used(&cluster, 0) as f64;
-        let has_looked = async || used < 1.5e6 || cluster.metric(0, "disk_used_bytes").await >= used;
-        eventually("a look at the disk", async || has_looked().await.then_some(())).await;
+        let has_looked =
+            async || used < 1.5e6 || cluster.metric(0, "disk_used_bytes").await >= used;
+        eventually("a look at the disk", async || {
+            has_looked().await.then_some(())
+        })
+        .await;
     }
     assert_eq!(cluster.exit(0), None);
     cluster.vote(0, &batch(&cluster.run(2, 0..4_000, 1))).await;
-    eventually("a full disk", async || cluster.log(0).contains("no settling").then_some(())).await;
+    eventually("a full disk", async || {
+        cluster.log(0).contains("no settling").then_some(())
+    })
+    .await;
 
     // Nobody helps. The validators free their disks, and then finish the transfers that filled one.
     cluster.assert_settled(&ALL, next + 4_000).await;
@@ -96,8 +132,9 @@ async fn one_whose_disk_is_full_catches_up_all_the_same_if_the_next_checkpoint_n
         let entry = certified(&cluster, next..next + 4_000);
         cluster.deliver(1, &entry).await;
         next += 4_000;
-        let has_followed =
-            async || cluster.status(0).await.settled == next || cluster.log(0).contains("no settling");
+        let has_followed = async || {
+            cluster.status(0).await.settled == next || cluster.log(0).contains("no settling")
+        };
         eventually("a fetch", async || has_followed().await.then_some(())).await;
     }
 
@@ -105,14 +142,19 @@ async fn one_whose_disk_is_full_catches_up_all_the_same_if_the_next_checkpoint_n
     cluster.restart(&[2]).await;
     cluster.pay(&[0, 1, 2], &cluster.run(2, 0..1, 1)).await;
     cluster.assert_settled(&[0, 1, 2], next + 1).await;
-    eventually("pruning", async || (disk_used(&cluster, 0) <= BUDGET).then_some(())).await;
+    eventually("pruning", async || {
+        (disk_used(&cluster, 0) <= BUDGET).then_some(())
+    })
+    .await;
 }
 
 /// A run of wallet 1, with a certificate that the test signs itself.
 fn certified(cluster: &Cluster, sequences: Range<u64>) -> Entry {
     let batch = batch(&cluster.run(1, sequences, 1)).batch;
     let (network, header) = (&cluster.folder.network, batch.header());
-    let votes = [1, 2, 3].map(|id| Vote::new(network, id, &key_file(id).key(), &header, vec![])).into();
+    let votes = [1, 2, 3]
+        .map(|id| Vote::new(network, id, &key_file(id).key(), &header, vec![]))
+        .into();
     Entry::Batch(batch, Certificate { header, votes })
 }
 
@@ -130,16 +172,25 @@ async fn near_the_budget_it_stops_voting_until_a_checkpoint_comes() {
     while !cluster.log(0).contains("no more votes") {
         let batch = batch(&cluster.run(1, next..next + 200, 1)).batch;
         let (network, header) = (&cluster.folder.network, batch.header());
-        let votes = [1, 2, 3].map(|id| Vote::new(network, id, &key_file(id).key(), &header, vec![])).into();
-        cluster.deliver(0, &Entry::Batch(batch, Certificate { header, votes })).await;
+        let votes = [1, 2, 3]
+            .map(|id| Vote::new(network, id, &key_file(id).key(), &header, vec![]))
+            .into();
+        cluster
+            .deliver(0, &Entry::Batch(batch, Certificate { header, votes }))
+            .await;
         next += 200;
         let used = disk_used(&cluster, 0) as f64;
-        let has_looked = async || used < 1.5e6 || cluster.metric(0, "disk_used_bytes").await >= used;
-        eventually("a look at the disk", async || has_looked().await.then_some(())).await;
+        let has_looked =
+            async || used < 1.5e6 || cluster.metric(0, "disk_used_bytes").await >= used;
+        eventually("a look at the disk", async || {
+            has_looked().await.then_some(())
+        })
+        .await;
     }
     let run = cluster.run(2, 0..1, 1);
-    let is_refused =
-        async || cluster.ask(0, Request::Vote(batch(&run))).await == Some(Reply::Rejected(Rejection::Busy));
+    let is_refused = async || {
+        cluster.ask(0, Request::Vote(batch(&run))).await == Some(Reply::Rejected(Rejection::Busy))
+    };
     eventually("a refusal", async || is_refused().await.then_some(())).await;
 
     cluster.restart(&[2, 3]).await;

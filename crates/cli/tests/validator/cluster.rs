@@ -3,7 +3,8 @@
 use lantern_net::{KeyFile, NetworkFolder, Peers};
 use lantern_node::Config;
 use lantern_protocol::{
-    Account, ChunkWriter, Genesis, Member, Network, Parameters, SecretKey, ValidatorId, decode, wire::Status,
+    Account, ChunkWriter, Genesis, Member, Network, Parameters, SecretKey, ValidatorId, decode,
+    wire::Status,
 };
 use rustix::process::{Pid, Signal, kill_process};
 use std::{
@@ -41,7 +42,10 @@ pub async fn eventually<T>(what: &str, mut attempt: impl AsyncFnMut() -> Option<
         if let Some(outcome) = attempt().await {
             return outcome;
         }
-        assert!(started.elapsed() < Duration::from_secs(90), "this never happened: {what}");
+        assert!(
+            started.elapsed() < Duration::from_secs(90),
+            "this never happened: {what}"
+        );
         tokio::time::sleep(Duration::from_millis(20)).await;
     }
 }
@@ -59,12 +63,20 @@ fn reserve_port() -> TcpSocket {
 }
 
 fn genesis(state: &Path, checkpoint_bytes: u64, reserve: u64) -> Genesis {
-    let addresses: std::collections::BTreeSet<_> = (0..WALLETS).map(|it| wallet(it).address()).collect();
+    let addresses: std::collections::BTreeSet<_> =
+        (0..WALLETS).map(|it| wallet(it).address()).collect();
     fs::create_dir_all(state).unwrap();
     let put = &mut |name, bytes: &[u8]| fs::write(state.join(format!("{name}")), bytes).unwrap();
     let mut writer = ChunkWriter::new(8);
     for address in addresses {
-        writer.push(&Account { address, balance: BALANCE, ..Account::default() }, put);
+        writer.push(
+            &Account {
+                address,
+                balance: BALANCE,
+                ..Account::default()
+            },
+            put,
+        );
     }
     Genesis {
         version: Genesis::VERSION,
@@ -72,7 +84,12 @@ fn genesis(state: &Path, checkpoint_bytes: u64, reserve: u64) -> Genesis {
         test: true,
         decimals: 0,
         epoch: 0,
-        validators: ALL.map(|id| Member { name: id.to_string(), key: key_file(id).key().address() }).into(),
+        validators: ALL
+            .map(|id| Member {
+                name: id.to_string(),
+                key: key_file(id).key().address(),
+            })
+            .into(),
         parameters: Parameters {
             skew_ms: 500,
             delay_ms: 1_000,
@@ -96,27 +113,52 @@ impl Cluster {
         Self::with_reserve(0, checkpoint_bytes, adjust).await
     }
 
-    pub async fn with_reserve(reserve: u64, checkpoint_bytes: u64, adjust: impl Fn(&mut Config)) -> Self {
+    pub async fn with_reserve(
+        reserve: u64,
+        checkpoint_bytes: u64,
+        adjust: impl Fn(&mut Config),
+    ) -> Self {
         let root = TempDir::new().unwrap();
         let path = root.path().join("network");
-        let network = Network::new(genesis(&NetworkFolder::state(&path), checkpoint_bytes, reserve)).unwrap();
-        let folder = NetworkFolder { network, peers: Peers::default() };
-        let mut cluster = Self { folder, root, ports: Vec::new(), running: BTreeMap::new() };
+        let network = Network::new(genesis(
+            &NetworkFolder::state(&path),
+            checkpoint_bytes,
+            reserve,
+        ))
+        .unwrap();
+        let folder = NetworkFolder {
+            network,
+            peers: Peers::default(),
+        };
+        let mut cluster = Self {
+            folder,
+            root,
+            ports: Vec::new(),
+            running: BTreeMap::new(),
+        };
         for id in ALL {
             let ports = [reserve_port(), reserve_port()];
             let [listen, admin] = ports.each_ref().map(|port| port.local_addr().unwrap());
             cluster.ports.extend(ports);
             let verify_threads = NonZeroU16::new(2);
-            let mut config =
-                Config { network: path.clone(), listen, admin, verify_threads, ..Config::default() };
+            let mut config = Config {
+                network: path.clone(),
+                listen,
+                admin,
+                verify_threads,
+                ..Config::default()
+            };
             adjust(&mut config);
             fs::create_dir(cluster.path(id, "")).unwrap();
             config.save(&cluster.path(id, "validator.toml")).unwrap();
-            key_file(id).create(&cluster.path(id, "validator.key")).unwrap();
+            key_file(id)
+                .create(&cluster.path(id, "validator.key"))
+                .unwrap();
             cluster.folder.peers.validators.push(listen.to_string());
         }
         cluster.folder.save(&path).unwrap();
-        ALL.iter().for_each(|&id| assert!(cluster.lantern(id, "init").status.success()));
+        ALL.iter()
+            .for_each(|&id| assert!(cluster.lantern(id, "init").status.success()));
         cluster.restart(&ALL).await;
         cluster
     }
@@ -130,20 +172,35 @@ impl Cluster {
     }
 
     pub fn lantern(&self, id: ValidatorId, command: &str) -> Output {
-        Command::new(LANTERN).arg(command).current_dir(self.path(id, "")).output().unwrap()
+        Command::new(LANTERN)
+            .arg(command)
+            .current_dir(self.path(id, ""))
+            .output()
+            .unwrap()
     }
 
     /// Starts a validator from a shell that first runs `prelude`.
     pub fn start(&mut self, id: ValidatorId, prelude: &str) {
-        let log = File::options().append(true).create(true).open(self.path(id, "log")).unwrap();
+        let log = File::options()
+            .append(true)
+            .create(true)
+            .open(self.path(id, "log"))
+            .unwrap();
         let mut command = Command::new("sh");
         command.args(["-c", &format!("{prelude}\nexec \"$0\" validator"), LANTERN]);
-        let child = command.env("LANTERN_LOG", "info").current_dir(self.path(id, "")).stderr(log).spawn();
+        let child = command
+            .env("LANTERN_LOG", "info")
+            .current_dir(self.path(id, ""))
+            .stderr(log)
+            .spawn();
         assert!(self.running.insert(id, child.unwrap()).is_none());
     }
 
     pub fn kill(&mut self, ids: &[ValidatorId]) {
-        let mut children: Vec<_> = ids.iter().filter_map(|id| self.running.remove(id)).collect();
+        let mut children: Vec<_> = ids
+            .iter()
+            .filter_map(|id| self.running.remove(id))
+            .collect();
         children.iter_mut().for_each(|child| child.kill().unwrap());
         children.iter_mut().for_each(|child| drop(child.wait()));
     }
@@ -163,8 +220,11 @@ impl Cluster {
 
     /// The most memory that it has had.
     pub fn peak_memory_mib(&self, id: ValidatorId) -> u64 {
-        let status = fs::read_to_string(format!("/proc/{}/status", self.running[&id].id())).unwrap();
-        let kib = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB"));
+        let status =
+            fs::read_to_string(format!("/proc/{}/status", self.running[&id].id())).unwrap();
+        let kib = status
+            .lines()
+            .find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB"));
         kib.unwrap().trim().parse::<u64>().unwrap() >> 10
     }
 
@@ -179,33 +239,56 @@ impl Cluster {
 
     /// A page of the admin port, if it answers 200.
     pub async fn get(&self, id: ValidatorId, path: &str) -> Option<Vec<u8>> {
-        let mut socket = tokio::net::TcpStream::connect(self.config(id).admin).await.ok()?;
-        socket.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).await.ok()?;
+        let mut socket = tokio::net::TcpStream::connect(self.config(id).admin)
+            .await
+            .ok()?;
+        socket
+            .write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes())
+            .await
+            .ok()?;
         let mut response = Vec::new();
         socket.read_to_end(&mut response).await.ok()?;
         let body = response.windows(4).position(|it| it == b"\r\n\r\n")? + 4;
-        response.starts_with(b"HTTP/1.0 200").then(|| response.split_off(body))
+        response
+            .starts_with(b"HTTP/1.0 200")
+            .then(|| response.split_off(body))
     }
 
     pub async fn status(&self, id: ValidatorId) -> Status {
-        serde_json::from_slice(&eventually("a status", async || self.get(id, "/status").await).await).unwrap()
+        serde_json::from_slice(
+            &eventually("a status", async || self.get(id, "/status").await).await,
+        )
+        .unwrap()
     }
 
     pub async fn metric(&self, id: ValidatorId, name: &str) -> f64 {
         let page = String::from_utf8(self.get(id, "/metrics").await.unwrap()).unwrap();
         let prefix = format!("lantern_validator_{name} ");
-        page.lines().find_map(|line| line.strip_prefix(&prefix)).expect(name).parse().unwrap()
+        page.lines()
+            .find_map(|line| line.strip_prefix(&prefix))
+            .expect(name)
+            .parse()
+            .unwrap()
     }
 
     /// Waits until each of `ids` has settled `transfers`, and checks that they hold one ledger, with all the money.
     pub async fn assert_settled(&self, ids: &[ValidatorId], transfers: u64) {
         let mut ledgers = Vec::new();
         for &id in ids {
-            eventually("settling", async || (self.status(id).await.settled >= transfers).then_some(())).await;
+            eventually("settling", async || {
+                (self.status(id).await.settled >= transfers).then_some(())
+            })
+            .await;
             let dump = eventually("a dump", async || self.get(id, "/accounts").await).await;
-            let mut ledger: Vec<Account> = dump.chunks(64).map(|bytes| decode(bytes).unwrap()).collect();
+            let mut ledger: Vec<Account> = dump
+                .chunks(64)
+                .map(|bytes| decode(bytes).unwrap())
+                .collect();
             ledger.sort_by_key(|account| account.address);
-            assert_eq!(ledger.iter().map(|it| it.balance).sum::<u64>(), BALANCE * u64::from(WALLETS));
+            assert_eq!(
+                ledger.iter().map(|it| it.balance).sum::<u64>(),
+                BALANCE * u64::from(WALLETS)
+            );
             assert_eq!(ledger.iter().map(|it| it.next).sum::<u64>(), transfers);
             ledgers.push(ledger);
         }
@@ -217,7 +300,8 @@ impl Drop for Cluster {
     fn drop(&mut self) {
         self.kill(&ALL);
         if std::thread::panicking() {
-            ALL.iter().for_each(|&id| eprintln!("validator {id}:\n{}", self.log(id)));
+            ALL.iter()
+                .for_each(|&id| eprintln!("validator {id}:\n{}", self.log(id)));
         }
     }
 }

@@ -16,7 +16,10 @@ async fn a_lock_that_one_validator_holds_survives_the_death_of_all() {
     assert_eq!(cluster.refusals(0, &cluster.run(2, 0..1, 5)).await, []);
     cluster.restart(&ALL).await;
     let refusals = cluster.refusals(0, &cluster.run(2, 0..1, 6)).await;
-    assert!(matches!(refusals[..], [Refusal::Conflict(_) | Refusal::Settled]));
+    assert!(matches!(
+        refusals[..],
+        [Refusal::Conflict(_) | Refusal::Settled]
+    ));
     // Nobody is left to finish the locked transfer but the validators.
     cluster.assert_settled(&ALL, 101).await;
 }
@@ -26,9 +29,13 @@ async fn every_vote_that_was_heard_survives_a_kill_in_mid_stream() {
     let mut cluster = Cluster::new().await;
     for round in 0..8 {
         let senders = (1..WALLETS).filter(|sender| sender % 8 == round);
-        let runs: Vec<_> = senders.map(|sender| (sender, batch(&cluster.run(sender, 0..200, 1)))).collect();
-        let mut voting: FuturesUnordered<_> =
-            runs.iter().map(|run| async { cluster.vote(0, &run.1).await.map(|_| run.0) }).collect();
+        let runs: Vec<_> = senders
+            .map(|sender| (sender, batch(&cluster.run(sender, 0..200, 1))))
+            .collect();
+        let mut voting: FuturesUnordered<_> = runs
+            .iter()
+            .map(|run| async { cluster.vote(0, &run.1).await.map(|_| run.0) })
+            .collect();
         // The other batches are then at every stage between the socket and the disk.
         let first = voting.next().await;
         cluster.signal(0, Signal::KILL);
@@ -37,10 +44,18 @@ async fn every_vote_that_was_heard_survives_a_kill_in_mid_stream() {
         let heard: Vec<_> = first.into_iter().chain(rest).flatten().collect();
         assert!(!heard.is_empty());
         for sender in heard {
-            let rival = [cluster.run(sender, 0..199, 1), cluster.run(sender, 199..200, 2)].concat();
+            let rival = [
+                cluster.run(sender, 0..199, 1),
+                cluster.run(sender, 199..200, 2),
+            ]
+            .concat();
             assert_ne!(cluster.refusals(0, &rival).await, []);
         }
-        assert_eq!(cluster.status(0).await.position.incarnation, 0, "a crash is not damage");
+        assert_eq!(
+            cluster.status(0).await.position.incarnation,
+            0,
+            "a crash is not damage"
+        );
     }
 }
 
@@ -62,8 +77,16 @@ async fn an_equivocator_gets_at_most_one_certificate_across_restarts() {
         cluster.restart(restarted).await;
     }
     // No validator signed both, and two quorums would share one.
-    assert!(voters.iter().all(|[first, second]| first.is_disjoint(second)), "{voters:?}");
-    assert!(voters[15][0].len() >= 3 && voters[0][1].len() >= 3, "either side can win: {voters:?}");
+    assert!(
+        voters
+            .iter()
+            .all(|[first, second]| first.is_disjoint(second)),
+        "{voters:?}"
+    );
+    assert!(
+        voters[15][0].len() >= 3 && voters[0][1].len() >= 3,
+        "either side can win: {voters:?}"
+    );
 }
 
 #[tokio::test]

@@ -13,8 +13,11 @@ use std::{fs, process::Command};
 const FIRST_SEGMENT: &str = "store/log/00000000000000000000.log";
 
 fn back_up(cluster: &Cluster) {
-    let copy =
-        Command::new("cp").arg("-R").args(["store", "backup"]).current_dir(cluster.path(0, "")).status();
+    let copy = Command::new("cp")
+        .arg("-R")
+        .args(["store", "backup"])
+        .current_dir(cluster.path(0, ""))
+        .status();
     assert!(copy.unwrap().success());
 }
 
@@ -38,7 +41,10 @@ async fn recovers_from(harm: impl FnOnce(&Cluster)) {
     harm(&cluster);
     cluster.start(0, "");
     let rival = cluster.run(2, 0..1, 6);
-    let reply = eventually("a reply", async || cluster.ask(0, Request::Vote(batch(&rival))).await).await;
+    let reply = eventually("a reply", async || {
+        cluster.ask(0, Request::Vote(batch(&rival))).await
+    })
+    .await;
     assert_eq!(reply, Reply::Rejected(Rejection::NotReady));
     assert_eq!(cluster.status(0).await.phase, Phase::Recovering);
 
@@ -70,7 +76,9 @@ async fn a_flipped_bit_recovers() {
 #[tokio::test]
 async fn a_log_that_is_cut_short_recovers() {
     recovers_from(|cluster| {
-        let segment = fs::File::options().write(true).open(cluster.path(0, FIRST_SEGMENT));
+        let segment = fs::File::options()
+            .write(true)
+            .open(cluster.path(0, FIRST_SEGMENT));
         segment.unwrap().set_len(5_000).unwrap();
     })
     .await;
@@ -94,15 +102,23 @@ async fn a_backup_that_is_not_declared_is_found_out() {
     // Only validator 0 is told of this, so once it has spread, a peer has seen it sign a later position.
     let batch = batch(&cluster.run(1, 0..1, 1)).batch;
     let (network, header) = (&cluster.folder.network, batch.header());
-    let votes = ALL.map(|id| Vote::new(network, id, &key_file(id).key(), &header, Vec::new())).into();
-    cluster.deliver(0, &Entry::Batch(batch, Certificate { header, votes })).await;
+    let votes = ALL
+        .map(|id| Vote::new(network, id, &key_file(id).key(), &header, Vec::new()))
+        .into();
+    cluster
+        .deliver(0, &Entry::Batch(batch, Certificate { header, votes }))
+        .await;
     cluster.assert_settled(&[0, 1, 2], 1).await;
 
     cluster.kill(&[0]);
     restore_backup(&cluster);
     cluster.start(0, "");
-    let phase = async || Some(cluster.status(0).await.phase).filter(|phase| *phase != Phase::Joining);
-    assert_eq!(eventually("the end of joining", phase).await, Phase::Recovering);
+    let phase =
+        async || Some(cluster.status(0).await.phase).filter(|phase| *phase != Phase::Joining);
+    assert_eq!(
+        eventually("the end of joining", phase).await,
+        Phase::Recovering
+    );
     cluster.restart(&[3]).await;
     cluster.pay(&ALL, &cluster.run(1, 1..2, 1)).await;
     cluster.assert_settled(&ALL, 2).await;
@@ -116,14 +132,25 @@ async fn a_full_disk_stops_the_validator_and_loses_no_vote() {
     cluster.start(0, "trap '' XFSZ; ulimit -f 200");
     eventually("voting", async || cluster.get(0, "/ready").await).await;
     let mut last = 0;
-    while cluster.vote(0, &batch(&cluster.run(last + 1, 0..100, 1))).await.is_some() {
+    while cluster
+        .vote(0, &batch(&cluster.run(last + 1, 0..100, 1)))
+        .await
+        .is_some()
+    {
         last += 1;
     }
-    assert_eq!(eventually("an exit", async || cluster.exit(0)).await.code(), Some(1));
+    assert_eq!(
+        eventually("an exit", async || cluster.exit(0)).await.code(),
+        Some(1)
+    );
     assert!(last > 0 && cluster.log(0).contains("the disk is full"));
 
     cluster.restart(&ALL).await;
-    assert_eq!(cluster.status(0).await.position.incarnation, 0, "a full disk is not damage");
+    assert_eq!(
+        cluster.status(0).await.position.incarnation,
+        0,
+        "a full disk is not damage"
+    );
     for sender in 1..=last {
         assert_ne!(cluster.refusals(0, &cluster.run(sender, 0..1, 2)).await, []);
     }

@@ -15,7 +15,11 @@ async fn sigterm_stops_it_cleanly() {
     let mut cluster = Cluster::new().await;
     cluster.pay(&ALL, &cluster.run(1, 0..10, 1)).await;
     cluster.signal(0, Signal::TERM);
-    assert!(eventually("an exit", async || cluster.exit(0)).await.success());
+    assert!(
+        eventually("an exit", async || cluster.exit(0))
+            .await
+            .success()
+    );
     cluster.kill(&ALL);
     cluster.start(0, "");
     cluster.assert_settled(&[0], 10).await;
@@ -30,8 +34,11 @@ async fn mistakes_are_named_and_leave_the_store_alone() {
     cluster.kill(&[0]);
     assert_refused(&cluster, "init", "created only once");
 
-    let (settings, key, state) =
-        (cluster.path(0, "validator.toml"), cluster.path(0, "validator.key"), "state");
+    let (settings, key, state) = (
+        cluster.path(0, "validator.toml"),
+        cluster.path(0, "validator.key"),
+        "state",
+    );
     let (config, aside) = (cluster.config(0), cluster.path(0, "aside"));
     fs::write(&settings, "archive = true\n\nsignatures = \"quick\"\n").unwrap();
     assert_refused(&cluster, "validator", "line 3");
@@ -39,7 +46,11 @@ async fn mistakes_are_named_and_leave_the_store_alone() {
 
     fs::set_permissions(&key, fs::Permissions::from_mode(0o644)).unwrap();
     assert_refused(&cluster, "validator", "chmod 600");
-    for (id, saying) in [(1, "another validator"), (9, "not in this network's committee"), (0, "")] {
+    for (id, saying) in [
+        (1, "another validator"),
+        (9, "not in this network's committee"),
+        (0, ""),
+    ] {
         fs::remove_file(&key).unwrap();
         key_file(id).create(&key).unwrap();
         if id != 0 {

@@ -6,8 +6,8 @@ use crate::{
 };
 use lantern_net::{Acceptor, Frame};
 use lantern_protocol::{
-    Address, Certificate, Entry, Nonce, Position, Prover, Query, Receipt, Reference, SignedTransfer,
-    Transfer, UndecidedPage, ValidatorId, Verify as _, Vote, decode,
+    Address, Certificate, Entry, Nonce, Position, Prover, Query, Receipt, Reference,
+    SignedTransfer, Transfer, UndecidedPage, ValidatorId, Verify as _, Vote, decode,
     wire::{Answer, Ask, Held, Phase, Refusal, Reply, Report, Request},
 };
 use std::{fs, process::Command};
@@ -31,8 +31,13 @@ const LAST_DECOY: u64 = 15;
 
 fn pay(cluster: &Cluster, sequence: u64, recipient: Address, amount: u64) -> SignedTransfer {
     let key = wallet(SENDER);
-    let transfer =
-        Transfer { sender: key.address(), sequence, recipient, amount, reference: Reference::default() };
+    let transfer = Transfer {
+        sender: key.address(),
+        sequence,
+        recipient,
+        amount,
+        reference: Reference::default(),
+    };
     transfer.sign(&cluster.folder.network, &key)
 }
 
@@ -43,17 +48,26 @@ fn decoy(cluster: &Cluster, sequence: u64, amount: u64) -> SignedTransfer {
 /// Takes the liar's place. Of every three reports, one has a lock that is too deep and one promises more for ever.
 /// It answers nothing else.
 fn lie_to_recoveries(cluster: &Cluster) {
-    let decoys =
-        |sequence| Held { rival: Some(decoy(cluster, sequence, 2)), ..decoy(cluster, sequence, 1).into() };
+    let decoys = |sequence| Held {
+        rival: Some(decoy(cluster, sequence, 2)),
+        ..decoy(cluster, sequence, 1).into()
+    };
     let report = |last, more| Report {
         position: Position::default(),
         held: (1..=last).map(decoys).collect(),
         more,
         yours: None,
     };
-    let reports = [report(DEPTH + 1, false), report(LAST_DECOY, true), report(LAST_DECOY, false)];
+    let reports = [
+        report(DEPTH + 1, false),
+        report(LAST_DECOY, true),
+        report(LAST_DECOY, false),
+    ];
 
-    let listener = lantern_net::bind(cluster.config(LIAR).listen).unwrap().listen(64).unwrap();
+    let listener = lantern_net::bind(cluster.config(LIAR).listen)
+        .unwrap()
+        .listen(64)
+        .unwrap();
     tokio::spawn(async move {
         while let Ok((socket, _)) = listener.accept().await {
             tokio::spawn(answer_in_turn(socket, reports.clone()));
@@ -62,12 +76,18 @@ fn lie_to_recoveries(cluster: &Cluster) {
 }
 
 async fn answer_in_turn(socket: TcpStream, reports: [Report; 3]) -> Option<()> {
-    let mut connection = Acceptor::new(&key_file(LIAR).key()).accept(socket).await.ok()?;
+    let mut connection = Acceptor::new(&key_file(LIAR).key())
+        .accept(socket)
+        .await
+        .ok()?;
     let mut reports = reports.into_iter().cycle();
     loop {
         let Ask { id, request } = decode(&connection.reader.next().await.ok()?).ok()?;
         if let Request::Report { .. } = request {
-            let answer = Answer { id, reply: Reply::Report(reports.next()?.into()) };
+            let answer = Answer {
+                id,
+                reply: Reply::Report(reports.next()?.into()),
+            };
             connection.writer.write(&[Frame::new(&answer)]).await.ok()?;
         }
     }
@@ -77,7 +97,9 @@ async fn answer_in_turn(socket: TcpStream, reports: [Report; 3]) -> Option<()> {
 /// can finish it. Returns the receipt of its last transfer.
 async fn pocket_a_run(cluster: &Cluster) -> Receipt {
     let shop = |sequence: u64| wallet([SHOP, OTHER_SHOP][sequence as usize % 2]).address();
-    let run: Vec<_> = (1..=DEPTH).map(|sequence| pay(cluster, sequence, shop(sequence), 100)).collect();
+    let run: Vec<_> = (1..=DEPTH)
+        .map(|sequence| pay(cluster, sequence, shop(sequence), 100))
+        .collect();
     assert_eq!(cluster.refusals(2, &[decoy(cluster, 1, 1)]).await, []);
 
     // Others' transfers lie on both sides of the run in the batch's tree.
@@ -88,18 +110,33 @@ async fn pocket_a_run(cluster: &Cluster) -> Receipt {
     for id in [0, 1] {
         votes.push(cluster.vote(id, &signed).await.unwrap().0);
     }
-    votes.push(Vote::new(&cluster.folder.network, LIAR, &key_file(LIAR).key(), &header, Vec::new()));
+    votes.push(Vote::new(
+        &cluster.folder.network,
+        LIAR,
+        &key_file(LIAR).key(),
+        &header,
+        Vec::new(),
+    ));
 
-    let last = signed.batch.transfers().iter().position(|other| *other == run[run.len() - 1].transfer);
+    let last = signed
+        .batch
+        .transfers()
+        .iter()
+        .position(|other| *other == run[run.len() - 1].transfer);
     let inclusion = Prover::new(&signed.batch).inclusion(last.unwrap());
-    Receipt { inclusion, certificate: Certificate { header, votes } }
+    Receipt {
+        inclusion,
+        certificate: Certificate { header, votes },
+    }
 }
 
 /// Starts `victim`, and has it hear the liar before its honest peers, which are down until then.
 async fn recover_amid_lies(cluster: &mut Cluster, victim: ValidatorId) {
     cluster.start(victim, "");
-    eventually("decoys are adopted", async || (cluster.status(victim).await.contested > 0).then_some(()))
-        .await;
+    eventually("decoys are adopted", async || {
+        (cluster.status(victim).await.contested > 0).then_some(())
+    })
+    .await;
     assert_eq!(cluster.status(victim).await.phase, Phase::Recovering);
 
     let peers: Vec<_> = HONEST.into_iter().filter(|id| *id != victim).collect();
@@ -108,7 +145,10 @@ async fn recover_amid_lies(cluster: &mut Cluster, victim: ValidatorId) {
 }
 
 async fn list(cluster: &Cluster, id: ValidatorId, account: u8) -> UndecidedPage {
-    let query = Query { nonce: Nonce::default(), account: wallet(account).address() };
+    let query = Query {
+        nonce: Nonce::default(),
+        account: wallet(account).address(),
+    };
     match cluster.ask(id, Request::Undecided(query, None)).await {
         Some(Reply::Undecided(page)) => page.statement,
         other => panic!("{other:?}"),
@@ -120,11 +160,24 @@ async fn a_pocketed_run_binds_and_then_pays_every_recipient_with_a_receipt() {
     let mut cluster = Cluster::with_reserve(RESERVE, u64::MAX, |_| {}).await;
     cluster.kill(&[LIAR]);
     lie_to_recoveries(&cluster);
-    cluster.pay(&HONEST, &[pay(&cluster, 0, wallet(SENDER).address().stake_address(), RESERVE)]).await;
+    cluster
+        .pay(
+            &HONEST,
+            &[pay(
+                &cluster,
+                0,
+                wallet(SENDER).address().stake_address(),
+                RESERVE,
+            )],
+        )
+        .await;
 
     cluster.kill(&[1]);
-    let copy =
-        Command::new("cp").arg("-R").args(["store", "backup"]).current_dir(cluster.path(1, "")).status();
+    let copy = Command::new("cp")
+        .arg("-R")
+        .args(["store", "backup"])
+        .current_dir(cluster.path(1, ""))
+        .status();
     assert!(copy.unwrap().success());
     cluster.restart(&[1]).await;
     let receipt = pocket_a_run(&cluster).await;
@@ -143,10 +196,16 @@ async fn a_pocketed_run_binds_and_then_pays_every_recipient_with_a_receipt() {
     for id in [0, 1] {
         for amount in 1..=3 {
             let refusals = cluster.refusals(id, &[decoy(&cluster, 1, amount)]).await;
-            assert!(matches!(refusals[..], [Refusal::Conflict(_)]), "{refusals:?}");
+            assert!(
+                matches!(refusals[..], [Refusal::Conflict(_)]),
+                "{refusals:?}"
+            );
         }
         let page = list(&cluster, id, SHOP).await;
-        assert_eq!((page.transfers.len(), page.unlisted), (9, BALANCE - 2 * RESERVE));
+        assert_eq!(
+            (page.transfers.len(), page.unlisted),
+            (9, BALANCE - 2 * RESERVE)
+        );
     }
 
     cluster.deliver(2, &Entry::from(receipt)).await;
@@ -161,14 +220,25 @@ async fn a_pocketed_run_binds_and_then_pays_every_recipient_with_a_receipt() {
 
 async fn assert_has_every_receipt(cluster: &Cluster, id: ValidatorId) {
     for shop in [SHOP, OTHER_SHOP] {
-        let request = Request::Payments { accounts: vec![wallet(shop).address()], from: Position::default() };
-        let Some(Reply::Payments(page)) = cluster.ask(id, request).await else { panic!("no page") };
-        let receipts: Vec<_> = page.bundles.iter().flat_map(|bundle| bundle.receipts()).collect();
+        let request = Request::Payments {
+            accounts: vec![wallet(shop).address()],
+            from: Position::default(),
+        };
+        let Some(Reply::Payments(page)) = cluster.ask(id, request).await else {
+            panic!("no page")
+        };
+        let receipts: Vec<_> = page
+            .bundles
+            .iter()
+            .flat_map(|bundle| bundle.receipts())
+            .collect();
         assert_eq!((receipts.len() as u64, page.gap), (DEPTH / 2, false));
 
         for receipt in receipts {
             assert_eq!(receipt.verify(&cluster.folder.network), Ok(()));
-            let by_slot = cluster.ask(id, Request::Receipt(receipt.transfer().slot())).await;
+            let by_slot = cluster
+                .ask(id, Request::Receipt(receipt.transfer().slot()))
+                .await;
             assert_eq!(by_slot, Some(Reply::Receipt(receipt.into())));
         }
     }

@@ -30,12 +30,23 @@ async fn work_ends_with_its_connection_so_dialling_again_grows_no_memory() {
 
     // 500 MB in all.
     let accounts = vec![wallet(0).address(); MAX_WATCHED];
-    let requests = vec![frame(Request::Payments { accounts, from: Position::default() }); 4];
+    let requests = vec![
+        frame(Request::Payments {
+            accounts,
+            from: Position::default()
+        });
+        4
+    ];
     for _ in 0..20 {
         let mut connections = Vec::new();
         for _ in 0..50 {
             let mut connection = cluster.connect(0).await.unwrap();
-            timeout(Duration::from_millis(20), connection.writer.write(&requests)).await.ok();
+            timeout(
+                Duration::from_millis(20),
+                connection.writer.write(&requests),
+            )
+            .await
+            .ok();
             connections.push(connection);
         }
         sleep(Duration::from_millis(50)).await;
@@ -45,7 +56,10 @@ async fn work_ends_with_its_connection_so_dialling_again_grows_no_memory() {
     let grown = cluster.peak_memory_mib(0) - calm;
     assert!(grown < 256, "it grew by {grown} MiB");
     let is_released = async || cluster.metric(0, "held_bytes{class=\"stranger\"}").await == 0.0;
-    eventually("all room coming back", async || is_released().await.then_some(())).await;
+    eventually("all room coming back", async || {
+        is_released().await.then_some(())
+    })
+    .await;
 }
 
 #[tokio::test]
@@ -55,8 +69,13 @@ async fn frames_that_never_finish_lose_their_room_to_a_payment_from_the_same_add
     for _ in 0..3 {
         // Three of these fill one address's share exactly. Each then sends a byte now and again, to seem alive.
         let length = (MAX_FRAME - 4096) as u32;
-        let Connection { reader, mut writer, .. } = cluster.connect(0).await.unwrap();
-        writer.write(&[Frame::raw(length.to_le_bytes().into())]).await.unwrap();
+        let Connection {
+            reader, mut writer, ..
+        } = cluster.connect(0).await.unwrap();
+        writer
+            .write(&[Frame::raw(length.to_le_bytes().into())])
+            .await
+            .unwrap();
         stalled.push(tokio::spawn(async move {
             let _open = reader;
             while writer.write(&[Frame::raw(vec![0])]).await.is_ok() {
@@ -64,18 +83,29 @@ async fn frames_that_never_finish_lose_their_room_to_a_payment_from_the_same_add
             }
         }));
     }
-    let is_full =
-        async || cluster.metric(0, "held_bytes{class=\"stranger\"}").await == (3 * MAX_FRAME) as f64;
+    let is_full = async || {
+        cluster.metric(0, "held_bytes{class=\"stranger\"}").await == (3 * MAX_FRAME) as f64
+    };
     eventually("the share filling", async || is_full().await.then_some(())).await;
 
     cluster.pay(&ALL, &cluster.run(1, 0..1, 1)).await;
-    assert!(cluster.metric(0, "evicted_connections_total").await > 0.0, "it waited for their deadline");
+    assert!(
+        cluster.metric(0, "evicted_connections_total").await > 0.0,
+        "it waited for their deadline"
+    );
 }
 
 #[tokio::test]
 async fn a_crowd_cannot_interrupt_a_listed_gateways_handshake() {
     let maximum = getrlimit(Resource::Nofile).maximum;
-    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
+    setrlimit(
+        Resource::Nofile,
+        Rlimit {
+            current: maximum,
+            maximum,
+        },
+    )
+    .unwrap();
     let gateway = wallet(100);
     let listed: Address = gateway.address();
     let cluster = Cluster::with(u64::MAX, |config| {
@@ -87,7 +117,9 @@ async fn a_crowd_cannot_interrupt_a_listed_gateways_handshake() {
     let dialer = cluster.folder.dialer(0, Some(&gateway));
     let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let call = async {
-        let socket = TcpStream::connect(proxy.local_addr().unwrap()).await.unwrap();
+        let socket = TcpStream::connect(proxy.local_addr().unwrap())
+            .await
+            .unwrap();
         let mut connection = dialer.shake_hands(socket).await?;
         connection.writer.write(&[frame(Request::Status)]).await?;
         connection.reader.next().await

@@ -3,24 +3,36 @@
 use crate::cluster::{Cluster, eventually, wallet};
 use lantern_net::{Connection, Frame};
 use lantern_protocol::{
-    Certificate, Entry, Reference, SignedBatch, SignedTransfer, Transfer, ValidatorId, Verify as _, Vote,
-    decode,
+    Certificate, Entry, Reference, SignedBatch, SignedTransfer, Transfer, ValidatorId, Verify as _,
+    Vote, decode,
     wire::{Answer, Ask, Refusal, Reply, Request},
 };
 use std::{ops::Range, time::SystemTime};
 
 /// A batch of `transfers`, issued now.
 pub fn batch(transfers: &[SignedTransfer]) -> SignedBatch {
-    SignedBatch::new(SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64, transfers.to_vec())
-        .unwrap()
+    SignedBatch::new(
+        SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64,
+        transfers.to_vec(),
+    )
+    .unwrap()
 }
 
 impl Cluster {
     /// A run in which wallet `sender` pays `amount` to wallet 0, each time.
     pub fn run(&self, sender: u8, sequences: Range<u64>, amount: u64) -> Vec<SignedTransfer> {
-        let (key, recipient, reference) = (wallet(sender), wallet(0).address(), Reference::default());
-        let transfer = |sequence| Transfer { sender: key.address(), sequence, recipient, amount, reference };
-        sequences.map(|sequence| transfer(sequence).sign(&self.folder.network, &key)).collect()
+        let (key, recipient, reference) =
+            (wallet(sender), wallet(0).address(), Reference::default());
+        let transfer = |sequence| Transfer {
+            sender: key.address(),
+            sequence,
+            recipient,
+            amount,
+            reference,
+        };
+        sequences
+            .map(|sequence| transfer(sequence).sign(&self.folder.network, &key))
+            .collect()
     }
 
     pub async fn connect(&self, id: ValidatorId) -> Option<Connection> {
@@ -32,7 +44,13 @@ impl Cluster {
         let mut connection = self.connect(id).await?;
         connection.writer.write(&[frame]).await.ok()?;
         let answer: Answer = decode(&connection.reader.next().await.ok()?).unwrap();
-        Some(answer.verified(&self.folder.network).unwrap().into_inner().reply)
+        Some(
+            answer
+                .verified(&self.folder.network)
+                .unwrap()
+                .into_inner()
+                .reply,
+        )
     }
 
     pub async fn ask(&self, id: ValidatorId, request: Request) -> Option<Reply> {
@@ -49,7 +67,9 @@ impl Cluster {
 
     /// Why the validator refuses `transfers`, once it votes.
     pub async fn refusals(&self, id: ValidatorId, transfers: &[SignedTransfer]) -> Vec<Refusal> {
-        eventually("a vote", async || self.vote(id, &batch(transfers)).await).await.1
+        eventually("a vote", async || self.vote(id, &batch(transfers)).await)
+            .await
+            .1
     }
 
     /// Has `voters` certify `transfers`, and delivers the certificate to them.
@@ -58,9 +78,20 @@ impl Cluster {
             let batch = batch(transfers);
             let mut votes = Vec::new();
             for &id in voters {
-                votes.push(self.vote(id, &batch).await.filter(|(_, refusals)| refusals.is_empty())?.0);
+                votes.push(
+                    self.vote(id, &batch)
+                        .await
+                        .filter(|(_, refusals)| refusals.is_empty())?
+                        .0,
+                );
             }
-            Some(Entry::Batch(batch.batch.clone(), Certificate { header: batch.batch.header(), votes }))
+            Some(Entry::Batch(
+                batch.batch.clone(),
+                Certificate {
+                    header: batch.batch.header(),
+                    votes,
+                },
+            ))
         });
         let entry = entry.await;
         for &id in voters {
@@ -70,7 +101,11 @@ impl Cluster {
 
     pub async fn deliver(&self, id: ValidatorId, entry: &Entry) {
         let deliver = async || self.ask(id, Request::Deliver(entry.clone())).await;
-        eventually("a delivery", async || deliver().await.filter(|it| matches!(it, Reply::Delivered(_))))
-            .await;
+        eventually("a delivery", async || {
+            deliver()
+                .await
+                .filter(|it| matches!(it, Reply::Delivered(_)))
+        })
+        .await;
     }
 }

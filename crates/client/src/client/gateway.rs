@@ -63,14 +63,20 @@ pub struct Gateway {
 
 impl Gateway {
     pub fn all(urls: &[impl AsRef<str>]) -> Result<Vec<Self>, Error> {
-        let urls: Vec<_> = urls.iter().map(|url| url.as_ref().trim_end_matches('/')).collect();
+        let urls: Vec<_> = urls
+            .iter()
+            .map(|url| url.as_ref().trim_end_matches('/'))
+            .collect();
         let first = urls.first().ok_or(Error::NoGateway)?;
-        let valid = |url: &str| Url::parse(url).is_ok_and(|url| matches!(url.scheme(), "http" | "https"));
+        let valid =
+            |url: &str| Url::parse(url).is_ok_and(|url| matches!(url.scheme(), "http" | "https"));
         if let Some(url) = urls.iter().find(|url| !valid(url)) {
             return Err(Error::Url(url.to_string()));
         }
-        let mut http =
-            reqwest::Client::builder().redirect(Policy::none()).read_timeout(LONGEST_HOLD).http1_only();
+        let mut http = reqwest::Client::builder()
+            .redirect(Policy::none())
+            .read_timeout(LONGEST_HOLD)
+            .http1_only();
         if urls.iter().all(|url| url.starts_with("http:")) {
             // Loading the system's roots is slow, and fails where there are none.
             http = http.tls_certs_only([]);
@@ -79,27 +85,39 @@ impl Gateway {
             // A proxy named in the environment would look for this machine's gateway on its own.
             http = http.no_proxy();
         }
-        let http = http.build().map_err(|error| Error::Url(format!("{first} ({error})")))?;
+        let http = http
+            .build()
+            .map_err(|error| Error::Url(format!("{first} ({error})")))?;
         Ok(urls
             .iter()
-            .map(|&url| Self { url: url.into(), http: http.clone(), authorization: None })
+            .map(|&url| Self {
+                url: url.into(),
+                http: http.clone(),
+                authorization: None,
+            })
             .collect())
     }
 
     /// From now on, sends `token` with each request.
     pub fn set_token(&mut self, token: &str) -> Result<(), Error> {
         let header = HeaderValue::try_from(format!("Bearer {token}"));
-        let header =
-            header.map_err(|_| Error::Token(self.url.to_string(), "it has characters that no token has"))?;
+        let header = header.map_err(|_| {
+            Error::Token(self.url.to_string(), "it has characters that no token has")
+        })?;
         self.authorization.insert(header).set_sensitive(true);
         Ok(())
     }
 
     pub async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Miss> {
-        self.body(self.send(self.request(path), StatusCode::OK).await?).await
+        self.body(self.send(self.request(path), StatusCode::OK).await?)
+            .await
     }
 
-    pub async fn post<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> Result<T, Miss> {
+    pub async fn post<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        body: &impl Serialize,
+    ) -> Result<T, Miss> {
         let request = self.http.post(format!("{}{path}", self.url)).json(body);
         self.body(self.send(request, StatusCode::OK).await?).await
     }
@@ -110,7 +128,11 @@ impl Gateway {
     }
 
     /// Sends `request`. Any status but the `expected` one is a miss.
-    pub async fn send(&self, mut request: RequestBuilder, expected: StatusCode) -> Result<Response, Miss> {
+    pub async fn send(
+        &self,
+        mut request: RequestBuilder,
+        expected: StatusCode,
+    ) -> Result<Response, Miss> {
         if let Some(header) = &self.authorization {
             request = request.header(AUTHORIZATION, header.clone());
         }
@@ -119,10 +141,20 @@ impl Gateway {
             return Ok(response);
         }
         let status = response.status();
-        let problem: Problem = self.body(response).await.map_err(|_| self.miss(format!("HTTP {status}")))?;
+        let problem: Problem = self
+            .body(response)
+            .await
+            .map_err(|_| self.miss(format!("HTTP {status}")))?;
         let retry = problem.retry.then(|| problem.retry_after_ms.unwrap_or(0));
-        let code = if status.is_server_error() { Code::Unavailable } else { problem.code };
-        Err(Miss { proof: problem.proof, ..self.refused(code, &problem.detail, retry) })
+        let code = if status.is_server_error() {
+            Code::Unavailable
+        } else {
+            problem.code
+        };
+        Err(Miss {
+            proof: problem.proof,
+            ..self.refused(code, &problem.detail, retry)
+        })
     }
 
     async fn body<T: DeserializeOwned>(&self, mut response: Response) -> Result<T, Miss> {
@@ -138,27 +170,51 @@ impl Gateway {
 
     /// A miss that may pass.
     pub fn miss(&self, detail: impl Display) -> Miss {
-        let hint = Hint { gateway: self.url.to_string(), code: None, detail: detail.to_string() };
-        Miss { hint, retry: Some(PAUSE), proof: None }
+        let hint = Hint {
+            gateway: self.url.to_string(),
+            code: None,
+            detail: detail.to_string(),
+        };
+        Miss {
+            hint,
+            retry: Some(PAUSE),
+            proof: None,
+        }
     }
 
     /// The connection failed. Only the innermost cause says anything useful.
     pub fn broke(&self, error: &dyn std::error::Error) -> Miss {
-        error.source().map_or_else(|| self.miss(error), |cause| self.broke(cause))
+        error
+            .source()
+            .map_or_else(|| self.miss(error), |cause| self.broke(cause))
     }
 
     /// Its answer does not verify, so it is not asked this again, unless this is a transfer.
     pub fn lied(&self, why: impl Display) -> Miss {
-        Miss { retry: None, ..self.miss(format!("its answer was rejected: {why}")) }
+        Miss {
+            retry: None,
+            ..self.miss(format!("its answer was rejected: {why}"))
+        }
     }
 
     /// It gave a reason, without proof.
     pub fn refused(&self, code: Code, detail: &str, retry_after_ms: Option<u32>) -> Miss {
         // A liar's words end up on someone's terminal.
-        let detail: String = detail.chars().filter(|letter| !letter.is_control()).take(300).collect();
-        let hint =
-            Hint { gateway: self.url.to_string(), code: Some(code), detail: format!("it says {detail:?}") };
+        let detail: String = detail
+            .chars()
+            .filter(|letter| !letter.is_control())
+            .take(300)
+            .collect();
+        let hint = Hint {
+            gateway: self.url.to_string(),
+            code: Some(code),
+            detail: format!("it says {detail:?}"),
+        };
         let retry = retry_after_ms.map(|ms| Duration::from_millis(ms.into()));
-        Miss { hint, retry, proof: None }
+        Miss {
+            hint,
+            retry,
+            proof: None,
+        }
     }
 }

@@ -33,7 +33,10 @@ pub struct Paid {
 impl Paid {
     /// The transfers that the receipts prove.
     pub fn transfers(&self) -> impl Iterator<Item = &Transfer> {
-        self.bundles.iter().flat_map(|bundle| &bundle.inclusions).map(|inclusion| &inclusion.transfer)
+        self.bundles
+            .iter()
+            .flat_map(|bundle| &bundle.inclusions)
+            .map(|inclusion| &inclusion.transfer)
     }
 }
 
@@ -63,7 +66,11 @@ impl Client {
 impl Payments {
     /// Starts at the gateway with this index. Indexes wrap round.
     pub fn starting_at(self, gateway: usize) -> Self {
-        Self { gateway: gateway % self.client.gateways.len(), events: None, ..self }
+        Self {
+            gateway: gateway % self.client.gateways.len(),
+            events: None,
+            ..self
+        }
     }
 
     /// Waits for the next event, however long that takes. Cancelling this loses nothing.
@@ -71,7 +78,9 @@ impl Payments {
         loop {
             match self.try_next().await {
                 Ok(paid) => return paid,
-                Err(hint) => tracing::warn!("no gateway serves the payment feed; still trying ({hint})"),
+                Err(hint) => {
+                    tracing::warn!("no gateway serves the payment feed; still trying ({hint})")
+                }
             }
             tokio::time::sleep(5 * PAUSE).await;
         }
@@ -99,17 +108,30 @@ impl Payments {
         let events = match &mut self.events {
             Some(events) => events,
             none => {
-                let opened =
-                    timeout(SILENCE, Events::open(gateway, self.account, self.cursor.as_deref())).await;
+                let opened = timeout(
+                    SILENCE,
+                    Events::open(gateway, self.account, self.cursor.as_deref()),
+                )
+                .await;
                 none.insert(opened.map_err(|_| gateway.miss("it went silent"))??)
             }
         };
         let event: PaymentEvent = events.next(gateway).await?;
-        let bundles: Result<_, _> =
-            event.bundles.into_iter().map(|bundle| bundle.verified(network)).collect();
+        let bundles: Result<_, _> = event
+            .bundles
+            .into_iter()
+            .map(|bundle| bundle.verified(network))
+            .collect();
         let bundles = bundles.map_err(|invalid| gateway.lied(invalid))?;
-        let paid = Paid { bundles, cursor: event.cursor, gap: event.gap };
-        if paid.transfers().any(|transfer| transfer.recipient != self.account) {
+        let paid = Paid {
+            bundles,
+            cursor: event.cursor,
+            gap: event.gap,
+        };
+        if paid
+            .transfers()
+            .any(|transfer| transfer.recipient != self.account)
+        {
             return Err(gateway.lied("a payment is to another account"));
         }
         self.cursor = Some(paid.cursor.clone());
@@ -129,32 +151,49 @@ struct Events {
 impl Events {
     async fn open(gateway: &Gateway, account: Address, cursor: Option<&str>) -> Result<Self, Miss> {
         let path = format!("/v1/accounts/{account}/payments");
-        let open =
-            |cursor: &str| gateway.send(gateway.request(&path).query(&[("cursor", cursor)]), StatusCode::OK);
+        let open = |cursor: &str| {
+            gateway.send(
+                gateway.request(&path).query(&[("cursor", cursor)]),
+                StatusCode::OK,
+            )
+        };
         let response = match open(cursor.unwrap_or(OLDEST)).await {
             // A liar may have handed out a cursor that nobody accepts. Starting over only repeats payments.
             Err(miss) if miss.retry.is_none() => open(OLDEST).await?,
             response => response?,
         };
-        Ok(Self { response, buffer: Vec::new(), searched: 0 })
+        Ok(Self {
+            response,
+            buffer: Vec::new(),
+            searched: 0,
+        })
     }
 
     async fn next(&mut self, gateway: &Gateway) -> Result<PaymentEvent, Miss> {
         loop {
-            while let Some(end) = self.buffer[self.searched..].iter().position(|&byte| byte == b'\n') {
-                let line: Vec<u8> = self.buffer.drain(..=std::mem::take(&mut self.searched) + end).collect();
+            while let Some(end) = self.buffer[self.searched..]
+                .iter()
+                .position(|&byte| byte == b'\n')
+            {
+                let line: Vec<u8> = self
+                    .buffer
+                    .drain(..=std::mem::take(&mut self.searched) + end)
+                    .collect();
                 if let Some(data) = line.strip_prefix(b"data:") {
-                    return serde_json::from_slice(data).map_err(|_| gateway.lied("it is malformed"));
+                    return serde_json::from_slice(data)
+                        .map_err(|_| gateway.lied("it is malformed"));
                 }
             }
             self.searched = self.buffer.len();
             if self.searched > MAX_ANSWER {
                 return Err(gateway.lied("it is too long"));
             }
-            let chunk =
-                timeout(SILENCE, self.response.chunk()).await.map_err(|_| gateway.miss("it went silent"))?;
+            let chunk = timeout(SILENCE, self.response.chunk())
+                .await
+                .map_err(|_| gateway.miss("it went silent"))?;
             let chunk = chunk.map_err(|error| gateway.broke(&error))?;
-            self.buffer.extend_from_slice(&chunk.ok_or_else(|| gateway.miss("it closed the feed"))?);
+            self.buffer
+                .extend_from_slice(&chunk.ok_or_else(|| gateway.miss("it closed the feed"))?);
         }
     }
 }

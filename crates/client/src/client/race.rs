@@ -34,7 +34,9 @@ impl Client {
         let race = async {
             loop {
                 running.extend(waiting.next().map(|index| start(index, Duration::ZERO)));
-                let Ok(finished) = timeout(hedge, running.next()).await else { continue };
+                let Ok(finished) = timeout(hedge, running.next()).await else {
+                    continue;
+                };
                 match finished? {
                     (index, Ok(answer)) => {
                         self.favourite.store(index, Relaxed);
@@ -47,6 +49,10 @@ impl Client {
                 }
             }
         };
-        timeout(self.patience, race).await.ok().flatten().ok_or(hint)
+        timeout(self.patience, race)
+            .await
+            .ok()
+            .flatten()
+            .ok_or(hint)
     }
 }

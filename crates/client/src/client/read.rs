@@ -9,8 +9,8 @@ use super::{
 use crate::Error;
 use futures_util::future::join_all;
 use lantern_protocol::{
-    Address, Balance, Nonce, Query, ReadProof, Signed, SignedTransfer, Slot, Undecided, UndecidedPage,
-    Verify as _,
+    Address, Balance, Nonce, Query, ReadProof, Signed, SignedTransfer, Slot, Undecided,
+    UndecidedPage, Verify as _,
     api::{AccountView, UndecidedQuery},
 };
 use std::collections::{BTreeMap, BTreeSet};
@@ -33,39 +33,69 @@ impl Client {
     /// except those that are [undecided](Self::undecided).
     pub async fn read(&self, account: Address) -> Result<Balance, Error> {
         // One nonce for all attempts, or none would get the proof of a slow read that an earlier one began.
-        let query = Query { nonce: Nonce(rand::random()), account };
+        let query = Query {
+            nonce: Nonce(rand::random()),
+            account,
+        };
         let attempt = |gateway: Gateway| async move {
             let proof: ReadProof = gateway.post("/v1/reads", &query).await?;
-            proof.verify(&self.network, &query).map_err(|invalid| gateway.lied(invalid))
+            proof
+                .verify(&self.network, &query)
+                .map_err(|invalid| gateway.lied(invalid))
         };
-        self.race(2 * self.hedge, attempt).await.map_err(Error::Unanswered)
+        self.race(2 * self.hedge, attempt)
+            .await
+            .map_err(Error::Unanswered)
     }
 
     /// The transfers from or to `account`, past the slot `after`, that no quorum can call certified or not.
-    pub async fn undecided(&self, account: Address, after: Option<Slot>) -> Result<UndecidedList, Error> {
+    pub async fn undecided(
+        &self,
+        account: Address,
+        after: Option<Slot>,
+    ) -> Result<UndecidedList, Error> {
         // One nonce for all attempts, as for a read.
-        let asked = UndecidedQuery { query: Query { nonce: Nonce(rand::random()), account }, after };
-        let attempt = |gateway: Gateway| async move {
-            let pages: Vec<Signed<UndecidedPage>> = gateway.post("/v1/reads/undecided", &asked).await?;
-            self.merge(&asked, &pages).ok_or_else(|| gateway.lied("it is not a quorum's answer"))
+        let asked = UndecidedQuery {
+            query: Query {
+                nonce: Nonce(rand::random()),
+                account,
+            },
+            after,
         };
-        self.race(self.hedge, attempt).await.map_err(Error::Unanswered)
+        let attempt = |gateway: Gateway| async move {
+            let pages: Vec<Signed<UndecidedPage>> =
+                gateway.post("/v1/reads/undecided", &asked).await?;
+            self.merge(&asked, &pages)
+                .ok_or_else(|| gateway.lied("it is not a quorum's answer"))
+        };
+        self.race(self.hedge, attempt)
+            .await
+            .map_err(Error::Unanswered)
     }
 
     /// The union of a quorum's pages, as far as all of them reach.
-    fn merge(&self, asked: &UndecidedQuery, pages: &[Signed<UndecidedPage>]) -> Option<UndecidedList> {
+    fn merge(
+        &self,
+        asked: &UndecidedQuery,
+        pages: &[Signed<UndecidedPage>],
+    ) -> Option<UndecidedList> {
         let signers: BTreeSet<_> = pages.iter().map(|page| page.signer).collect();
         let answers = |page: &Signed<UndecidedPage>| {
             (page.statement.query, page.statement.after) == (asked.query, asked.after)
                 && page.verify(&self.network).is_ok()
         };
-        if signers.len() < self.network.quorum() || signers.len() < pages.len() || !pages.iter().all(answers)
+        if signers.len() < self.network.quorum()
+            || signers.len() < pages.len()
+            || !pages.iter().all(answers)
         {
             return None;
         }
         let mut union = BTreeMap::new();
         let mut ends = Vec::new();
-        for Signed { statement: page, .. } in pages {
+        for Signed {
+            statement: page, ..
+        } in pages
+        {
             let mut last = None;
             for item in page.transfers.iter().take(UndecidedPage::LIMIT) {
                 let transfer = item.transfer.transfer;
@@ -81,35 +111,60 @@ impl Client {
             ends.extend(last.filter(|_| page.more));
         }
         let after = ends.into_iter().min();
-        let reached = union.into_iter().filter(|((slot, _), _)| after.is_none_or(|end| *slot <= end));
+        let reached = union
+            .into_iter()
+            .filter(|((slot, _), _)| after.is_none_or(|end| *slot <= end));
         let unlisted = pages.iter().map(|page| page.statement.unlisted).max()?;
-        Some(UndecidedList { transfers: reached.map(|(_, item)| item).collect(), after, unlisted })
+        Some(UndecidedList {
+            transfers: reached.map(|(_, item)| item).collect(),
+            after,
+            unlisted,
+        })
     }
 
     /// A cheap look at `account`, on one validator's word. **Its balance and sequence are unverified.**
     /// Its pending transfers and its proof are signed by the account, and have been checked.
     pub async fn look(&self, account: Address) -> Result<AccountView, Error> {
         let attempt = |gateway| async move { self.look_at(&gateway, account).await };
-        self.race(self.hedge, attempt).await.map_err(Error::Unanswered)
+        self.race(self.hedge, attempt)
+            .await
+            .map_err(Error::Unanswered)
     }
 
     /// Looks through every gateway, since any one may hide what the account has signed.
     pub(crate) async fn survey(&self, account: Address) -> Result<Vec<AccountView>, Error> {
-        let others =
-            self.gateways.iter().map(|gateway| timeout(5 * self.hedge, self.look_at(gateway, account)));
+        let others = self
+            .gateways
+            .iter()
+            .map(|gateway| timeout(5 * self.hedge, self.look_at(gateway, account)));
         let (first, others) = tokio::join!(self.look(account), join_all(others));
-        Ok(others.into_iter().flatten().flatten().chain([first?]).collect())
+        Ok(others
+            .into_iter()
+            .flatten()
+            .flatten()
+            .chain([first?])
+            .collect())
     }
 
     async fn look_at(&self, gateway: &Gateway, account: Address) -> Result<AccountView, Miss> {
         let view: AccountView = gateway.get(&format!("/v1/accounts/{account}")).await?;
-        let signed = || view.pending.iter().chain(view.proof.iter().map(|proof| &proof.first));
+        let signed = || {
+            view.pending
+                .iter()
+                .chain(view.proof.iter().map(|proof| &proof.first))
+        };
         if view.address != account || signed().any(|signed| signed.transfer.sender != account) {
             return Err(gateway.lied("it is about another account"));
         }
         SignedTransfer::verify_all(&self.network, &view.pending)
-            .and_then(|()| view.proof.map_or(Ok(()), |proof| proof.verify(&self.network)))
+            .and_then(|()| {
+                view.proof
+                    .map_or(Ok(()), |proof| proof.verify(&self.network))
+            })
             .map_err(|invalid| gateway.lied(invalid))?;
-        Ok(AccountView { verified: false, ..view })
+        Ok(AccountView {
+            verified: false,
+            ..view
+        })
     }
 }

@@ -39,7 +39,11 @@ const MIN_INTERVAL: Duration = Duration::from_millis(100);
 /// gets the same order, so rival transfers meet at one gateway, which lets one through before both hold locks.
 pub fn gateway_rank(sender: Address, url: &str) -> Digest {
     let normal = Url::parse(url).map_or_else(|_| url.to_owned(), String::from);
-    Digest::of(&[b"lantern/gateway-order", &sender.0, normal.trim_end_matches('/').as_bytes()])
+    Digest::of(&[
+        b"lantern/gateway-order",
+        &sender.0,
+        normal.trim_end_matches('/').as_bytes(),
+    ])
 }
 
 /// A gateway that is still worth asking.
@@ -114,8 +118,15 @@ impl Line {
         let hint = gateways[0].miss("it did not answer in time").hint;
 
         let not_before = Instant::now();
-        let candidate = |gateway| Candidate { gateway, backoff: FIRST_BACKOFF, not_before };
-        Self { waiting: gateways.into_iter().map(candidate).collect(), hint }
+        let candidate = |gateway| Candidate {
+            gateway,
+            backoff: FIRST_BACKOFF,
+            not_before,
+        };
+        Self {
+            waiting: gateways.into_iter().map(candidate).collect(),
+            hint,
+        }
     }
 }
 
@@ -143,7 +154,10 @@ async fn lane<T, F: Future<Output = Result<T, Miss>>>(
             Next::Stay(until) => candidate.not_before = until,
             Next::MoveOn { come_back } => {
                 if let Some(not_before) = come_back {
-                    line.waiting.push_back(Candidate { not_before, ..candidate });
+                    line.waiting.push_back(Candidate {
+                        not_before,
+                        ..candidate
+                    });
                 }
                 candidate = line.waiting.pop_front()?;
             }
@@ -162,10 +176,14 @@ impl Candidate {
                 self.backoff = (2 * self.backoff).min(MAX_BACKOFF);
                 Next::MoveOn { come_back }
             }
-            (Some(Code::Overloaded), Some(wait)) => Next::Stay(now + with_jitter(wait.max(MIN_INTERVAL))),
+            (Some(Code::Overloaded), Some(wait)) => {
+                Next::Stay(now + with_jitter(wait.max(MIN_INTERVAL)))
+            }
             (Some(Code::Pending), Some(_)) => Next::Stay(asked + MIN_INTERVAL),
             // Any other refusal may be a lie, so another gateway is asked.
-            (Some(_), _) => Next::MoveOn { come_back: miss.pause().map(|pause| now + pause) },
+            (Some(_), _) => Next::MoveOn {
+                come_back: miss.pause().map(|pause| now + pause),
+            },
         }
     }
 }

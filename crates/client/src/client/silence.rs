@@ -39,13 +39,25 @@ impl<S: AsyncRead + Unpin> AsyncRead for SilenceLimited<S> {
             self.timer = None;
             return Poll::Ready(read);
         }
-        ready!(self.timer.get_or_insert_with(|| Box::pin(sleep(SILENCE))).as_mut().poll(cx));
-        Poll::Ready(Err(io::Error::new(io::ErrorKind::TimedOut, "it went silent")))
+        ready!(
+            self.timer
+                .get_or_insert_with(|| Box::pin(sleep(SILENCE)))
+                .as_mut()
+                .poll(cx)
+        );
+        Poll::Ready(Err(io::Error::new(
+            io::ErrorKind::TimedOut,
+            "it went silent",
+        )))
     }
 }
 
 impl<S: AsyncWrite + Unpin> AsyncWrite for SilenceLimited<S> {
-    fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context<'_>, buf: &[u8]) -> Poll<io::Result<usize>> {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        buf: &[u8],
+    ) -> Poll<io::Result<usize>> {
         Pin::new(&mut self.inner).poll_write(cx, buf)
     }
 
@@ -79,8 +91,14 @@ mod tests {
 
         let began = Instant::now();
         let mut received = Vec::new();
-        let error = SilenceLimited::new(near).read_to_end(&mut received).await.unwrap_err();
-        assert_eq!((error.kind(), received.len()), (io::ErrorKind::TimedOut, 10));
+        let error = SilenceLimited::new(near)
+            .read_to_end(&mut received)
+            .await
+            .unwrap_err();
+        assert_eq!(
+            (error.kind(), received.len()),
+            (io::ErrorKind::TimedOut, 10)
+        );
         assert_eq!(began.elapsed().as_millis(), 3_900 + 400);
     }
 }

@@ -61,14 +61,24 @@ impl Client {
     ) -> Result<(), Error> {
         for transfers in transfers.chunks(MAX_RUN) {
             SignedTransfer::verify_all(&self.network, transfers)?;
-            let open: BTreeMap<_, _> =
-                transfers.iter().map(|signed| (signed.transfer.slot(), *signed)).collect();
+            let open: BTreeMap<_, _> = transfers
+                .iter()
+                .map(|signed| (signed.transfer.slot(), *signed))
+                .collect();
             if open.len() < transfers.len() {
                 return Err(Invalid::Order.into());
             }
-            let run = Mutex::new(Run { open, bundles: Vec::new(), last_progress: None });
+            let run = Mutex::new(Run {
+                open,
+                bundles: Vec::new(),
+                last_progress: None,
+            });
             let outcome = self.pay_run(transfers[0].transfer.sender, &run).await;
-            run.into_inner().expect("no holder panics").bundles.into_iter().for_each(&mut confirmed);
+            run.into_inner()
+                .expect("no holder panics")
+                .bundles
+                .into_iter()
+                .for_each(&mut confirmed);
             outcome?;
         }
         Ok(())
@@ -77,15 +87,26 @@ impl Client {
     async fn pay_run(&self, sender: Address, run: &Mutex<Run>) -> Result<(), Error> {
         let attempt = |gateway| async move { self.stream(&gateway, run).await };
         loop {
-            let hint = match self.send_with_retries(sender, || lock(run).last_progress, attempt).await {
+            let hint = match self
+                .send_with_retries(sender, || lock(run).last_progress, attempt)
+                .await
+            {
                 Ok(()) => return Ok(()),
                 Err(hint) if hint.code == Some(Code::Conflict) => hint,
                 Err(hint) => return Err(Error::Pending(hint)),
             };
             // The stream carries no proofs. Sent alone, the first open transfer gets a receipt or a proof.
-            let first = lock(run).open.values().next().copied().ok_or(Error::Pending(hint))?;
+            let first = lock(run)
+                .open
+                .values()
+                .next()
+                .copied()
+                .ok_or(Error::Pending(hint))?;
             let receipt = self.pay(&first).await?.into_inner();
-            let bundle = Bundle { inclusions: vec![receipt.inclusion], certificate: receipt.certificate };
+            let bundle = Bundle {
+                inclusions: vec![receipt.inclusion],
+                certificate: receipt.certificate,
+            };
             lock(run).accept(bundle.verified(&self.network)?);
         }
     }
@@ -93,7 +114,10 @@ impl Client {
     /// Sends what is open, and takes outcomes until the gateway has let go of it all.
     async fn stream(&self, gateway: &Gateway, run: &Mutex<Run>) -> Result<(), Miss> {
         let (sink, mut source) = gateway.stream().await?.split();
-        let mut copy = RunCopy { sink: Some(sink), awaited: lock(run).open.clone() };
+        let mut copy = RunCopy {
+            sink: Some(sink),
+            awaited: lock(run).open.clone(),
+        };
         let transfers = copy.awaited.values().copied().collect();
 
         // A write to a dead gateway can block for ever, and only reading notices its silence.
@@ -119,16 +143,31 @@ impl Client {
                         sent.is_some_and(|sent| sent.transfer == inclusion.transfer)
                     });
                     if !bundle.inclusions.is_empty() {
-                        let bundle =
-                            bundle.verified(&self.network).map_err(|invalid| gateway.lied(invalid))?;
+                        let bundle = bundle
+                            .verified(&self.network)
+                            .map_err(|invalid| gateway.lied(invalid))?;
                         lock(run).accept(bundle);
                     }
                 }
-                Outcome::Unconfirmed { slots, code, retry_after_ms } => {
+                Outcome::Unconfirmed {
+                    slots,
+                    code,
+                    retry_after_ms,
+                } => {
                     // The earliest refusal is the cause, and the others follow from it.
-                    let first = slots.into_iter().filter(|slot| awaited.remove(slot).is_some()).min();
-                    if first.is_some() && refusal.as_ref().is_none_or(|(earliest, _)| first < *earliest) {
-                        refusal = Some((first, gateway.refused(code, &format!("{code:?}"), retry_after_ms)));
+                    let first = slots
+                        .into_iter()
+                        .filter(|slot| awaited.remove(slot).is_some())
+                        .min();
+                    if first.is_some()
+                        && refusal
+                            .as_ref()
+                            .is_none_or(|(earliest, _)| first < *earliest)
+                    {
+                        refusal = Some((
+                            first,
+                            gateway.refused(code, &format!("{code:?}"), retry_after_ms),
+                        ));
                     }
                 }
             }
@@ -144,7 +183,10 @@ impl Client {
 impl Run {
     fn accept(&mut self, bundle: Verified<Bundle>) {
         let before = self.open.len();
-        bundle.inclusions.iter().for_each(|inclusion| _ = self.open.remove(&inclusion.transfer.slot()));
+        bundle
+            .inclusions
+            .iter()
+            .for_each(|inclusion| _ = self.open.remove(&inclusion.transfer.slot()));
         if self.open.len() < before {
             self.bundles.push(bundle);
         }
@@ -175,25 +217,41 @@ impl RunCopy {
         };
         if !withdrawn.is_empty() {
             // If the connection has failed, the next read says so.
-            _ = timeout(WITHDRAWAL, self.send(StreamRequest { transfers: Vec::new(), withdrawn })).await;
+            _ = timeout(
+                WITHDRAWAL,
+                self.send(StreamRequest {
+                    transfers: Vec::new(),
+                    withdrawn,
+                }),
+            )
+            .await;
         }
     }
 }
 
 impl Drop for RunCopy {
     fn drop(&mut self) {
-        let (Some(mut sink), Ok(runtime)) = (self.sink.take(), Handle::try_current()) else { return };
+        let (Some(mut sink), Ok(runtime)) = (self.sink.take(), Handle::try_current()) else {
+            return;
+        };
         if self.awaited.is_empty() {
             return;
         }
-        let request =
-            StreamRequest { transfers: Vec::new(), withdrawn: self.awaited.keys().copied().collect() };
-        runtime.spawn(async move { timeout(WITHDRAWAL, sink.send(Message::binary(encode(&request)))).await });
+        let request = StreamRequest {
+            transfers: Vec::new(),
+            withdrawn: self.awaited.keys().copied().collect(),
+        };
+        runtime.spawn(async move {
+            timeout(WITHDRAWAL, sink.send(Message::binary(encode(&request)))).await
+        });
     }
 }
 
 async fn receive(gateway: &Gateway, source: &mut SplitStream<Socket>) -> Result<Message, Miss> {
-    let message = source.next().await.ok_or_else(|| gateway.miss("it closed the stream"))?;
+    let message = source
+        .next()
+        .await
+        .ok_or_else(|| gateway.miss("it closed the stream"))?;
     message.map_err(|error| gateway.broke(&error))
 }
 
@@ -222,8 +280,16 @@ impl Gateway {
             .header("sec-websocket-version", "13")
             .header("sec-websocket-key", generate_key());
         let response = self.send(request, StatusCode::SWITCHING_PROTOCOLS).await?;
-        let socket = response.upgrade().await.map_err(|error| self.broke(&error))?;
+        let socket = response
+            .upgrade()
+            .await
+            .map_err(|error| self.broke(&error))?;
         let config = WebSocketConfig::default().max_message_size(Some(MAX_ANSWER));
-        Ok(WebSocketStream::from_raw_socket(SilenceLimited::new(socket), Role::Client, Some(config)).await)
+        Ok(WebSocketStream::from_raw_socket(
+            SilenceLimited::new(socket),
+            Role::Client,
+            Some(config),
+        )
+        .await)
     }
 }

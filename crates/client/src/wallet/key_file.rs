@@ -57,11 +57,21 @@ impl KeyFile {
             Some(_) if phrase.is_well_known() => return Err(Error::TestKey),
             Some(passphrase) => {
                 let (salt, nonce): ([u8; 16], [u8; 24]) = rand::random();
-                let sealed = cipher(passphrase, &salt).encrypt(&nonce.into(), phrase.reveal().as_bytes());
-                Secret::Sealed { salt, nonce, ciphertext: sealed.expect("a phrase is short enough to seal") }
+                let sealed =
+                    cipher(passphrase, &salt).encrypt(&nonce.into(), phrase.reveal().as_bytes());
+                Secret::Sealed {
+                    salt,
+                    nonce,
+                    ciphertext: sealed.expect("a phrase is short enough to seal"),
+                }
             }
         };
-        let file = Self { version: VERSION, address: phrase.key(account).address(), account, secret };
+        let file = Self {
+            version: VERSION,
+            address: phrase.key(account).address(),
+            account,
+            secret,
+        };
         match file.write(folder) {
             Ok(()) => Ok(file),
             Err(_) if folder.join(NAME).exists() => Err(Error::WalletExists(folder.into())),
@@ -72,8 +82,14 @@ impl KeyFile {
     /// The key appears whole or not at all, readable by its owner alone, and is on disk on return.
     fn write(&self, folder: &Path) -> io::Result<()> {
         let folder = &std::path::absolute(folder)?;
-        let new_folders = folder.ancestors().take_while(|ancestor| !ancestor.exists()).count();
-        DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+        let new_folders = folder
+            .ancestors()
+            .take_while(|ancestor| !ancestor.exists())
+            .count();
+        DirBuilder::new()
+            .recursive(true)
+            .mode(0o700)
+            .create(folder)?;
 
         let mut draft = tempfile::NamedTempFile::new_in(folder)?;
         draft.write_all(&serde_json::to_vec_pretty(self)?)?;
@@ -81,7 +97,10 @@ impl KeyFile {
         draft.persist_noclobber(folder.join(NAME))?;
 
         // A name lasts only once the folder that holds it is synced, and that goes for new folders' names too.
-        folder.ancestors().take(new_folders + 1).try_for_each(|holder| File::open(holder)?.sync_all())
+        folder
+            .ancestors()
+            .take(new_folders + 1)
+            .try_for_each(|holder| File::open(holder)?.sync_all())
     }
 
     /// Reads the key file in `folder`.
@@ -111,7 +130,11 @@ impl KeyFile {
     pub fn phrase(&self, passphrase: &str) -> Result<Phrase, Error> {
         match &self.secret {
             Secret::TestPhrase(words) => Phrase::parse(words),
-            Secret::Sealed { salt, nonce, ciphertext } => {
+            Secret::Sealed {
+                salt,
+                nonce,
+                ciphertext,
+            } => {
                 let words = cipher(passphrase, salt).decrypt(nonce.into(), &ciphertext[..]);
                 Phrase::parse(&String::from_utf8_lossy(&Zeroizing::new(
                     words.map_err(|_| Error::Passphrase)?,
@@ -122,7 +145,9 @@ impl KeyFile {
 
     pub(super) fn key(&self, passphrase: &str) -> Result<SecretKey, Error> {
         let key = self.phrase(passphrase)?.key(self.account);
-        (key.address() == self.address).then_some(key).ok_or(Error::Damaged(NAME.into()))
+        (key.address() == self.address)
+            .then_some(key)
+            .ok_or(Error::Damaged(NAME.into()))
     }
 }
 
@@ -132,7 +157,10 @@ fn cipher(passphrase: &str, salt: &[u8; 16]) -> XChaCha20Poly1305 {
     // Keyboards differ in how they spell an accent.
     let mut passphrase = passphrase.into();
     bip39::Mnemonic::normalize_utf8_cow(&mut passphrase);
-    let (passphrase, mut key) = (Zeroizing::new(passphrase.into_owned()), Zeroizing::new([0; 32]));
+    let (passphrase, mut key) = (
+        Zeroizing::new(passphrase.into_owned()),
+        Zeroizing::new([0; 32]),
+    );
     Argon2::new(Algorithm::Argon2id, Version::V0x13, costs)
         .hash_password_into(passphrase.as_bytes(), salt, &mut *key)
         .expect("these lengths are in range");

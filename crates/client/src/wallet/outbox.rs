@@ -8,7 +8,9 @@ use super::{Fate, Listed, Received, Sent};
 use crate::{Error, Paid};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lantern_protocol::{Bundle, Inclusion, Receipt, SignedTransfer, decode, encode};
-use rusqlite::{Connection, OptionalExtension as _, Result, Row, TransactionBehavior, params, types::Type};
+use rusqlite::{
+    Connection, OptionalExtension as _, Result, Row, TransactionBehavior, params, types::Type,
+};
 use std::{ops::Range, path::Path, time::Duration};
 
 const VERSION: u32 = 2;
@@ -66,8 +68,13 @@ impl Outbox {
     }
 
     /// Runs `work` alone. Either all that it wrote is on disk when this returns, or none of it is.
-    pub fn transact<T>(&mut self, work: impl FnOnce(Books<'_>) -> Result<T, Error>) -> Result<T, Error> {
-        let transaction = self.0.transaction_with_behavior(TransactionBehavior::Immediate)?;
+    pub fn transact<T>(
+        &mut self,
+        work: impl FnOnce(Books<'_>) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        let transaction = self
+            .0
+            .transaction_with_behavior(TransactionBehavior::Immediate)?;
         let result = work(Books(&transaction))?;
         transaction.commit()?;
         Ok(result)
@@ -77,18 +84,27 @@ impl Outbox {
 impl Books<'_> {
     /// There is none until the wallet has asked the network what its key signed before.
     pub fn tally(&self) -> Result<Option<Tally>> {
-        self.0.query_row("SELECT tally FROM account WHERE tally NOTNULL", [], |row| column(row, 0)).optional()
+        self.0
+            .query_row("SELECT tally FROM account WHERE tally NOTNULL", [], |row| {
+                column(row, 0)
+            })
+            .optional()
     }
 
     pub fn set_tally(&self, tally: Tally) -> Result<()> {
-        self.0.execute("UPDATE account SET tally = ?", [encode(&tally)]).map(drop)
+        self.0
+            .execute("UPDATE account SET tally = ?", [encode(&tally)])
+            .map(drop)
     }
 
     /// Fails if the slot is taken: the last defence against signing twice.
     pub fn insert(&self, key: Option<&str>, signed: &SignedTransfer) -> Result<()> {
-        let mut insert =
-            self.0.prepare_cached("INSERT INTO sent (sequence, key, signed) VALUES (?, ?, ?)")?;
-        insert.execute(params![signed.transfer.sequence, key, encode(signed)]).map(drop)
+        let mut insert = self
+            .0
+            .prepare_cached("INSERT INTO sent (sequence, key, signed) VALUES (?, ?, ?)")?;
+        insert
+            .execute(params![signed.transfer.sequence, key, encode(signed)])
+            .map(drop)
     }
 
     /// Takes in a transfer that another copy of the key signed, unless its slot is taken here.
@@ -96,21 +112,26 @@ impl Books<'_> {
         let mut insert = self.0.prepare_cached(
             "INSERT OR IGNORE INTO sent (sequence, signed, signed_elsewhere) VALUES (?, ?, TRUE)",
         )?;
-        insert.execute(params![signed.transfer.sequence, encode(signed)]).map(drop)
+        insert
+            .execute(params![signed.transfer.sequence, encode(signed)])
+            .map(drop)
     }
 
     /// How many of these slots hold a transfer that this outbox signed, and that no other has beaten.
     pub fn signed_here(&self, sequences: Range<u64>) -> Result<u64> {
         let count = "SELECT count(*) FROM sent
                      WHERE sequence >= ? AND sequence < ? AND NOT signed_elsewhere AND fate != 'beaten'";
-        self.0.query_row(count, [sequences.start, sequences.end], |row| row.get(0))
+        self.0
+            .query_row(count, [sequences.start, sequences.end], |row| row.get(0))
     }
 
     /// Adds up every row that is known to have moved money.
     pub fn listed(&self) -> Result<Listed> {
         let mut listed = Listed::default();
 
-        let mut sent = self.0.prepare("SELECT signed FROM sent WHERE fate IN ('confirmed', 'settled')")?;
+        let mut sent = self
+            .0
+            .prepare("SELECT signed FROM sent WHERE fate IN ('confirmed', 'settled')")?;
         for signed in sent.query_map([], |row| column::<SignedTransfer>(row, 0))? {
             listed.sent += u128::from(signed?.transfer.amount);
         }
@@ -141,8 +162,9 @@ impl Books<'_> {
     }
 
     fn select(&self, clause: &str, parameter: impl rusqlite::ToSql) -> Result<Vec<Sent>> {
-        let mut select =
-            self.0.prepare_cached(&format!("SELECT signed, key, time, fate FROM sent {clause}"))?;
+        let mut select = self.0.prepare_cached(&format!(
+            "SELECT signed, key, time, fate FROM sent {clause}"
+        ))?;
         let rows = select.query_map([parameter], |row| {
             let fate = match row.get_ref(3)?.as_str()? {
                 "confirmed" => Fate::Confirmed,
@@ -150,7 +172,12 @@ impl Books<'_> {
                 "beaten" => Fate::Beaten,
                 _ => Fate::Pending,
             };
-            Ok(Sent { signed: column(row, 0)?, key: row.get(1)?, time: row.get(2)?, fate })
+            Ok(Sent {
+                signed: column(row, 0)?,
+                key: row.get(1)?,
+                time: row.get(2)?,
+                fate,
+            })
         })?;
         rows.collect()
     }
@@ -171,23 +198,31 @@ impl Books<'_> {
 
     /// Stops waiting for receipts before `next`. Returns how many transfers that concerned.
     pub fn settle_before(&self, next: u64) -> Result<usize> {
-        self.0.execute("UPDATE sent SET fate = 'settled' WHERE fate = 'pending' AND sequence < ?", [next])
+        self.0.execute(
+            "UPDATE sent SET fate = 'settled' WHERE fate = 'pending' AND sequence < ?",
+            [next],
+        )
     }
 
     /// The receipt for one of the account's slots, whichever transfer won it.
     pub fn receipt(&self, sequence: u64) -> Result<Option<Receipt>> {
         let select = "SELECT bundle, position FROM sent WHERE sequence = ? AND bundle NOTNULL";
-        self.0.query_row(select, [sequence], |row| self.receipt_at(row, &mut None)).optional()
+        self.0
+            .query_row(select, [sequence], |row| self.receipt_at(row, &mut None))
+            .optional()
     }
 
     pub fn cursor(&self) -> Result<Option<String>> {
-        self.0.query_row("SELECT cursor FROM account", [], |row| row.get(0))
+        self.0
+            .query_row("SELECT cursor FROM account", [], |row| row.get(0))
     }
 
     /// Stores payments to the account, and the cursor past them. Returns the sum of those that were new.
     pub fn receive(&self, paid: &Paid) -> Result<u128> {
         let mut sum = 0;
-        let mut insert = self.0.prepare_cached("INSERT OR IGNORE INTO received VALUES (?, ?, ?, ?, ?)")?;
+        let mut insert = self
+            .0
+            .prepare_cached("INSERT OR IGNORE INTO received VALUES (?, ?, ?, ?, ?)")?;
         for bundle in &paid.bundles {
             let id = self.store(bundle)?;
             let time = bundle.certificate.header.issued / 1000;
@@ -204,23 +239,31 @@ impl Books<'_> {
                 }
             }
         }
-        self.0.execute("UPDATE account SET cursor = ?", [&paid.cursor])?;
+        self.0
+            .execute("UPDATE account SET cursor = ?", [&paid.cursor])?;
         Ok(sum)
     }
 
     /// The newest payments to the account, newest first.
     pub fn received(&self, limit: usize) -> Result<Vec<Received>> {
-        let mut select =
-            self.0.prepare("SELECT bundle, position, time FROM received ORDER BY rowid DESC LIMIT ?")?;
+        let mut select = self
+            .0
+            .prepare("SELECT bundle, position, time FROM received ORDER BY rowid DESC LIMIT ?")?;
         let mut last = None;
-        let received =
-            |row: &Row<'_>| Ok(Received { receipt: self.receipt_at(row, &mut last)?, time: row.get(2)? });
+        let received = |row: &Row<'_>| {
+            Ok(Received {
+                receipt: self.receipt_at(row, &mut last)?,
+                time: row.get(2)?,
+            })
+        };
         select.query_map([limit], received)?.collect()
     }
 
     /// Bundles are stored whole, since each receipt on its own would repeat all of its run before it.
     fn store(&self, bundle: &Bundle) -> Result<i64> {
-        self.0.prepare_cached("INSERT INTO bundles (bytes) VALUES (?)")?.insert([encode(bundle)])
+        self.0
+            .prepare_cached("INSERT INTO bundles (bytes) VALUES (?)")?
+            .insert([encode(bundle)])
     }
 
     /// The receipt that a row's first two columns point to. `last` keeps its bundle, which the next row often shares.
@@ -230,9 +273,19 @@ impl Books<'_> {
 
         let bundle = match last.take() {
             Some((last_id, bundle)) if last_id == id => bundle,
-            _ => self.0.query_row("SELECT bytes FROM bundles WHERE id = ?", [id], |row| column(row, 0))?,
+            _ => self
+                .0
+                .query_row("SELECT bytes FROM bundles WHERE id = ?", [id], |row| {
+                    column(row, 0)
+                })?,
         };
-        let (_, Bundle { inclusions, certificate }) = last.insert((id, bundle));
+        let (
+            _,
+            Bundle {
+                inclusions,
+                certificate,
+            },
+        ) = last.insert((id, bundle));
 
         let missing = rusqlite::Error::IntegralValueOutOfRange(1, position as i64);
         Ok(Receipt {
@@ -243,6 +296,7 @@ impl Books<'_> {
 }
 
 fn column<T: BorshDeserialize>(row: &Row<'_>, index: usize) -> Result<T> {
-    decode(row.get_ref(index)?.as_blob()?)
-        .map_err(|invalid| rusqlite::Error::FromSqlConversionFailure(index, Type::Blob, invalid.into()))
+    decode(row.get_ref(index)?.as_blob()?).map_err(|invalid| {
+        rusqlite::Error::FromSqlConversionFailure(index, Type::Blob, invalid.into())
+    })
 }

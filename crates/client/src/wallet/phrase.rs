@@ -24,7 +24,9 @@ impl Phrase {
 
     /// Reads 12 to 24 English words, and checks their checksum.
     pub fn parse(words: &str) -> Result<Self, Error> {
-        Mnemonic::parse(Zeroizing::new(words.to_lowercase()).as_str()).map(Self).map_err(Error::Phrase)
+        Mnemonic::parse(Zeroizing::new(words.to_lowercase()).as_str())
+            .map(Self)
+            .map_err(Error::Phrase)
     }
 
     /// The words. Whoever sees them can spend the money.
@@ -44,7 +46,9 @@ impl Phrase {
 
     /// Whether this is one of the phrases that tutorials use, such as "abandon abandon ... about".
     pub(super) fn is_well_known(&self) -> bool {
-        Zeroizing::new(self.0.to_entropy()).windows(2).all(|pair| pair[0] == pair[1])
+        Zeroizing::new(self.0.to_entropy())
+            .windows(2)
+            .all(|pair| pair[0] == pair[1])
     }
 }
 
@@ -61,9 +65,11 @@ pub fn slip10(seed: &[u8], path: &[u32]) -> Zeroizing<[u8; 32]> {
         parts.iter().for_each(|part| mac.update(part));
         Zeroizing::new(<[u8; 64]>::from(mac.finalize().into_bytes()))
     };
-    let node = path.iter().fold(step(b"ed25519 seed", &[seed]), |node, index| {
-        let (secret, chain) = node.split_at(32);
-        step(chain, &[&[0], secret, &(index | HARDENED).to_be_bytes()])
-    });
+    let node = path
+        .iter()
+        .fold(step(b"ed25519 seed", &[seed]), |node, index| {
+            let (secret, chain) = node.split_at(32);
+            step(chain, &[&[0], secret, &(index | HARDENED).to_be_bytes()])
+        });
     Zeroizing::new(*node.first_chunk().expect("a node starts with its secret"))
 }

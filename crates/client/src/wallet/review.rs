@@ -49,11 +49,14 @@ impl Wallet {
 
         let synced = self.sync_before_signing().await?;
         let next = synced.tally.next;
-        let signed_here = self.transact(move |books| Ok(books.signed_here(first_suspect..next)?)).await?;
+        let signed_here = self
+            .transact(move |books| Ok(books.signed_here(first_suspect..next)?))
+            .await?;
         Ok(Review {
             unsigned,
             signed_elsewhere: next.saturating_sub(first_suspect) - signed_here,
-            spare: available(self.client.network(), synced.credited, synced.tally).saturating_sub(needed),
+            spare: available(self.client.network(), synced.credited, synced.tally)
+                .saturating_sub(needed),
         })
     }
 

@@ -2,7 +2,9 @@
 
 use super::{Payment, Sent, Wallet, sync::Synced};
 use crate::{Error, Hint};
-use lantern_protocol::{Bundle, MAX_RUN, Receipt, SignedTransfer, Verified, Verify as _, api::Code};
+use lantern_protocol::{
+    Bundle, MAX_RUN, Receipt, SignedTransfer, Verified, Verify as _, api::Code,
+};
 use tokio::time::timeout;
 
 impl Wallet {
@@ -12,7 +14,9 @@ impl Wallet {
         let transfer = self.sign(&[payment]).await?[0].transfer;
         self.send_through(transfer.sequence).await?;
         match self.receipt(transfer.sequence).await? {
-            Some(receipt) if *receipt.transfer() == transfer => Ok(receipt.verified(self.client.network())?),
+            Some(receipt) if *receipt.transfer() == transfer => {
+                Ok(receipt.verified(self.client.network())?)
+            }
             Some(receipt) => Err(Error::Beaten(Box::new(receipt))),
             None => Err(Error::ReceiptExpired),
         }
@@ -28,9 +32,14 @@ impl Wallet {
         self.check_all(payments).await?;
         let mut done = Vec::with_capacity(payments.len());
         for run in payments.chunks(MAX_RUN) {
-            let sequences: Vec<_> =
-                self.sign(run).await?.iter().map(|signed| signed.transfer.sequence).collect();
-            self.send_through(sequences.iter().copied().max().unwrap_or(0)).await?;
+            let sequences: Vec<_> = self
+                .sign(run)
+                .await?
+                .iter()
+                .map(|signed| signed.transfer.sequence)
+                .collect();
+            self.send_through(sequences.iter().copied().max().unwrap_or(0))
+                .await?;
             let sent = self.transact(move |books| {
                 sequences
                     .into_iter()
@@ -55,15 +64,27 @@ impl Wallet {
         let mut count = 0;
         loop {
             let turn = timeout(self.client.patience(), self.sending.lock()).await;
-            let pending: Vec<_> = self.pending(MAX_RUN).await?.into_iter().map(|sent| sent.signed).collect();
-            if pending.first().is_none_or(|first| first.transfer.sequence > sequence) {
+            let pending: Vec<_> = self
+                .pending(MAX_RUN)
+                .await?
+                .into_iter()
+                .map(|sent| sent.signed)
+                .collect();
+            if pending
+                .first()
+                .is_none_or(|first| first.transfer.sequence > sequence)
+            {
                 return Ok(count);
             }
             let _turn = turn.map_err(|_| Error::Pending(behind()))?;
             let sent = self.send(&pending).await;
-            let left = self.pending(1).await?.pop().map(|sent| sent.signed.transfer.sequence);
-            count +=
-                pending.partition_point(|signed| left.is_none_or(|left| signed.transfer.sequence < left));
+            let left = self
+                .pending(1)
+                .await?
+                .pop()
+                .map(|sent| sent.signed.transfer.sequence);
+            count += pending
+                .partition_point(|signed| left.is_none_or(|left| signed.transfer.sequence < left));
             // What went wrong with a later transfer is for its own caller to hear.
             if left.is_some_and(|left| left <= sequence) {
                 sent?;
@@ -75,8 +96,16 @@ impl Wallet {
     async fn send(&self, pending: &[SignedTransfer]) -> Result<(), Error> {
         let mut bundles = Vec::new();
         let outcome = match pending {
-            [only] => self.client.pay(only).await.map(|receipt| bundles.push(bundle(receipt.into_inner()))),
-            _ => self.client.pay_all(pending, |bundle| bundles.push(bundle.into_inner())).await,
+            [only] => self
+                .client
+                .pay(only)
+                .await
+                .map(|receipt| bundles.push(bundle(receipt.into_inner()))),
+            _ => {
+                self.client
+                    .pay_all(pending, |bundle| bundles.push(bundle.into_inner()))
+                    .await
+            }
         };
         let outcome = match outcome {
             Err(Error::Beaten(winner)) => {
@@ -85,10 +114,19 @@ impl Wallet {
             }
             outcome => outcome,
         };
-        self.transact(move |books| Ok(bundles.iter().try_for_each(|bundle| books.decide(bundle))?)).await?;
-        if let Err(Error::Pending(Hint { code: Some(Code::ReceiptExpired), .. })) = outcome
+        self.transact(move |books| {
+            Ok(bundles.iter().try_for_each(|bundle| books.decide(bundle))?)
+        })
+        .await?;
+        if let Err(Error::Pending(Hint {
+            code: Some(Code::ReceiptExpired),
+            ..
+        })) = outcome
             && let Ok(counters) = self.counters().await
-            && self.transact(move |books| Ok(books.settle_before(counters.next)?)).await? > 0
+            && self
+                .transact(move |books| Ok(books.settle_before(counters.next)?))
+                .await?
+                > 0
         {
             return Ok(());
         }
@@ -97,9 +135,16 @@ impl Wallet {
 }
 
 fn bundle(receipt: Receipt) -> Bundle {
-    Bundle { inclusions: vec![receipt.inclusion], certificate: receipt.certificate }
+    Bundle {
+        inclusions: vec![receipt.inclusion],
+        certificate: receipt.certificate,
+    }
 }
 
 fn behind() -> Hint {
-    Hint { gateway: "the wallet".into(), code: None, detail: "an earlier payment is still pending".into() }
+    Hint {
+        gateway: "the wallet".into(),
+        code: None,
+        detail: "an earlier payment is still pending".into(),
+    }
 }

@@ -26,20 +26,37 @@ impl Wallet {
     ) -> Result<Vec<SignedTransfer>, Error> {
         let payments: Arc<[Payment]> = payments.into();
         let shared = payments.clone();
-        let new = self.transact(move |books| unsigned(&books, &shared)).await?;
+        let new = self
+            .transact(move |books| unsigned(&books, &shared))
+            .await?;
         // A repeat needs neither the network nor the key.
-        let credited = if new.is_empty() { 0 } else { self.check(&new).await? };
-        let (network, sender, key) = (self.client.network().clone(), self.address(), self.key.clone());
+        let credited = if new.is_empty() {
+            0
+        } else {
+            self.check(&new).await?
+        };
+        let (network, sender, key) = (
+            self.client.network().clone(),
+            self.address(),
+            self.key.clone(),
+        );
         self.transact(move |books| {
             // Decided again under the lock, since another task or process may have signed some by now.
-            let needed = unsigned(&books, &payments)?.iter().map(|payment| u128::from(payment.amount)).sum();
+            let needed = unsigned(&books, &payments)?
+                .iter()
+                .map(|payment| u128::from(payment.amount))
+                .sum();
             let mut tally = books.tally()?.unwrap_or_default();
             afford(&network, credited, tally, needed)?;
             let mut sign = |payment: &Payment| {
-                let signed =
-                    payment.transfer(sender, tally.next).sign(&network, key.as_ref().ok_or(Error::Locked)?);
+                let signed = payment
+                    .transfer(sender, tally.next)
+                    .sign(&network, key.as_ref().ok_or(Error::Locked)?);
                 books.insert(payment.key.as_deref(), &signed)?;
-                tally = Tally { next: tally.next + 1, debited: tally.debited + u128::from(payment.amount) };
+                tally = Tally {
+                    next: tally.next + 1,
+                    debited: tally.debited + u128::from(payment.amount),
+                };
                 Ok(signed)
             };
             let signed = payments[..count]
@@ -57,11 +74,16 @@ impl Wallet {
     /// Checks all but the funds for `new` payments. Returns what the account has at least been credited.
     async fn check(&self, new: &[Payment]) -> Result<u128, Error> {
         let network = self.client.network();
-        new.iter().try_for_each(|payment| payment.transfer(self.address(), 0).check_fields())?;
-        new.iter().try_for_each(|payment| self.check_recipient(payment.recipient))?;
+        new.iter()
+            .try_for_each(|payment| payment.transfer(self.address(), 0).check_fields())?;
+        new.iter()
+            .try_for_each(|payment| self.check_recipient(payment.recipient))?;
         let reserve = network.parameters().reserve;
-        let small: BTreeSet<_> =
-            new.iter().filter(|new| new.amount < reserve).map(|new| new.recipient).collect();
+        let small: BTreeSet<_> = new
+            .iter()
+            .filter(|new| new.amount < reserve)
+            .map(|new| new.recipient)
+            .collect();
         for recipient in small {
             if self.client.read(recipient).await?.counters.credited == 0 {
                 let reserve = format_amount(reserve, network.genesis().decimals);
@@ -104,9 +126,16 @@ fn unsigned(books: &Books<'_>, payments: &[Payment]) -> Result<Vec<Payment>, Err
 }
 
 /// The transfer that was signed for this payment's key, if one was.
-pub(super) fn lookup(books: &Books<'_>, payment: &Payment) -> Result<Option<SignedTransfer>, Error> {
-    let Some(key) = &payment.key else { return Ok(None) };
-    let Some(sent) = books.by_key(key)? else { return Ok(None) };
+pub(super) fn lookup(
+    books: &Books<'_>,
+    payment: &Payment,
+) -> Result<Option<SignedTransfer>, Error> {
+    let Some(key) = &payment.key else {
+        return Ok(None);
+    };
+    let Some(sent) = books.by_key(key)? else {
+        return Ok(None);
+    };
     let transfer = sent.signed.transfer;
     if payment.transfer(transfer.sender, transfer.sequence) != transfer {
         return Err(Error::KeyReused(key.clone()));

@@ -24,16 +24,25 @@ impl Wallet {
         let counters = self.counters().await?;
         if counters.undecided {
             // Starting at our own slot skips the frozen accounts that pay us, which anyone can multiply.
-            let next = Slot { sender: self.address(), sequence: counters.next };
+            let next = Slot {
+                sender: self.address(),
+                sequence: counters.next,
+            };
             let list = self.client.undecided(next.sender, before(next)).await?;
             let mut proofs = list.transfers.into_iter().map(|undecided| undecided.proof);
-            if let Some(proof) = proofs.find(|it| it.slot().sender == next.sender && it.slot() >= next) {
+            if let Some(proof) =
+                proofs.find(|it| it.slot().sender == next.sender && it.slot() >= next)
+            {
                 return Err(Error::Contested(Box::new(proof)));
             }
         }
         match self.transact(|books| Ok(books.tally()?)).await? {
             Some(tally) if tally.next > counters.next || tally == tally_of(&counters) => {
-                Ok(Synced { credited: counters.credited, tally, adopted: 0 })
+                Ok(Synced {
+                    credited: counters.credited,
+                    tally,
+                    adopted: 0,
+                })
             }
             _ => self.catch_up().await,
         }
@@ -49,8 +58,15 @@ impl Wallet {
 
     /// Finishes all that anyone shows signed, and only then takes over the network's counters.
     async fn catch_up(&self) -> Result<Synced, Error> {
-        let shown = self.client.survey(self.address()).await?.into_iter().flat_map(|view| view.pending);
-        let shown: BTreeMap<_, _> = shown.map(|signed| (signed.transfer.sequence, signed)).collect();
+        let shown = self
+            .client
+            .survey(self.address())
+            .await?
+            .into_iter()
+            .flat_map(|view| view.pending);
+        let shown: BTreeMap<_, _> = shown
+            .map(|signed| (signed.transfer.sequence, signed))
+            .collect();
         let mut counters = self.counters().await?;
         // What the read has just finished is adopted too, so that the history shows it.
         let settled = shown.range(..counters.next).map(|(_, signed)| *signed);
@@ -58,17 +74,26 @@ impl Wallet {
         let found: Vec<_> = settled.chain(open).collect();
         let mut adopted = 0;
         if let Some(last) = found.last().map(|signed| signed.transfer.sequence) {
-            self.transact(move |books| Ok(found.iter().try_for_each(|signed| books.adopt(signed))?)).await?;
+            self.transact(move |books| {
+                Ok(found.iter().try_for_each(|signed| books.adopt(signed))?)
+            })
+            .await?;
             adopted = self.send_through(last).await?;
         }
 
         // A read's medians can come from different moments. Two reads that agree name one moment.
-        while tally_of(&std::mem::replace(&mut counters, self.counters().await?)) != tally_of(&counters) {}
+        while tally_of(&std::mem::replace(&mut counters, self.counters().await?))
+            != tally_of(&counters)
+        {}
         self.transact(move |books| {
             let ours = books.tally()?.filter(|ours| ours.next > counters.next);
             let tally = ours.unwrap_or(tally_of(&counters));
             books.set_tally(tally)?;
-            Ok(Synced { credited: counters.credited, tally, adopted })
+            Ok(Synced {
+                credited: counters.credited,
+                tally,
+                adopted,
+            })
         })
         .await
     }
@@ -79,15 +104,26 @@ impl Wallet {
 }
 
 /// The slot that comes just before `slot`, in the order of all accounts' slots.
-fn before(Slot { mut sender, sequence }: Slot) -> Option<Slot> {
+fn before(
+    Slot {
+        mut sender,
+        sequence,
+    }: Slot,
+) -> Option<Slot> {
     if sequence == 0 {
         let last = sender.0.iter().rposition(|&byte| byte > 0)?;
         sender.0[last] -= 1;
         sender.0[last + 1..].fill(u8::MAX);
     }
-    Some(Slot { sender, sequence: sequence.checked_sub(1).unwrap_or(Slot::MAX_SEQUENCE) })
+    Some(Slot {
+        sender,
+        sequence: sequence.checked_sub(1).unwrap_or(Slot::MAX_SEQUENCE),
+    })
 }
 
 fn tally_of(counters: &Counters) -> Tally {
-    Tally { next: counters.next, debited: counters.debited }
+    Tally {
+        next: counters.next,
+        debited: counters.debited,
+    }
 }

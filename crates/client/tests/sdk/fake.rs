@@ -37,8 +37,16 @@ pub fn genesis() -> Genesis {
         test: true,
         decimals: 2,
         epoch: 0,
-        validators: (0..4).map(|id| Member { name: String::new(), key: key(id).address() }).collect(),
-        parameters: Parameters { reserve: RESERVE, ..Parameters::default() },
+        validators: (0..4)
+            .map(|id| Member {
+                name: String::new(),
+                key: key(id).address(),
+            })
+            .collect(),
+        parameters: Parameters {
+            reserve: RESERVE,
+            ..Parameters::default()
+        },
         supply: 0,
         state: ChunkWriter::new(1).finish(&mut |_, _| {}),
     }
@@ -108,7 +116,10 @@ impl Fake {
         let mut listeners = Vec::new();
         for _ in manners {
             let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-            listeners.push((format!("http://{}", listener.local_addr().unwrap()), listener));
+            listeners.push((
+                format!("http://{}", listener.local_addr().unwrap()),
+                listener,
+            ));
         }
         listeners.sort_by_key(|(url, _)| gateway_rank(self.sender, url));
 
@@ -117,12 +128,18 @@ impl Fake {
             urls.push(url);
             let router = match manner {
                 Manner::Silent => Router::new().fallback(std::future::pending::<()>),
-                _ => router().with_state(Self { manner, ..self.clone() }),
+                _ => router().with_state(Self {
+                    manner,
+                    ..self.clone()
+                }),
             };
             tokio::spawn(axum::serve(listener, router).into_future());
         }
         let hedge = Duration::from_millis(50);
-        Client::new(self.network.clone(), &urls).unwrap().with_hedge(hedge).with_copy_after(hedge)
+        Client::new(self.network.clone(), &urls)
+            .unwrap()
+            .with_hedge(hedge)
+            .with_copy_after(hedge)
     }
 
     fn signers(&self) -> std::ops::Range<ValidatorId> {
@@ -134,9 +151,23 @@ impl Fake {
             (transfer.sender, transfer.recipient) = (key(0xdd).address(), key(0xdd).address());
         }
         let batch = Batch::new(1, vec![transfer], <_>::default()).unwrap();
-        let vote = |voter| Vote::new(&self.network, voter, &key(voter as u8), &batch.header(), Vec::new());
-        let certificate = Certificate { header: batch.header(), votes: self.signers().map(vote).collect() };
-        Bundle { inclusions: vec![Prover::new(&batch).inclusion(0)], certificate }
+        let vote = |voter| {
+            Vote::new(
+                &self.network,
+                voter,
+                &key(voter as u8),
+                &batch.header(),
+                Vec::new(),
+            )
+        };
+        let certificate = Certificate {
+            header: batch.header(),
+            votes: self.signers().map(vote).collect(),
+        };
+        Bundle {
+            inclusions: vec![Prover::new(&batch).inclusion(0)],
+            certificate,
+        }
     }
 
     fn submit(&self, transfer: Transfer) -> Result<Bundle, Code> {
@@ -144,7 +175,9 @@ impl Fake {
         ledger.seen.push(transfer);
         match self.manner {
             Manner::Refuses(code) => Err(code),
-            Manner::Honest if *ledger.settled.entry(transfer.slot()).or_insert(transfer) != transfer => {
+            Manner::Honest
+                if *ledger.settled.entry(transfer.slot()).or_insert(transfer) != transfer =>
+            {
                 Err(Code::Conflict)
             }
             _ => Ok(self.bundle(transfer)),
@@ -152,12 +185,20 @@ impl Fake {
     }
 
     fn counters(&self, account: Address) -> Counters {
-        let opening = if account == unopened() || !account.is_point() { 0 } else { FUNDS };
-        let mut counters = Counters { credited: opening.into(), ..Counters::default() };
+        let opening = if account == unopened() || !account.is_point() {
+            0
+        } else {
+            FUNDS
+        };
+        let mut counters = Counters {
+            credited: opening.into(),
+            ..Counters::default()
+        };
         for transfer in self.ledger().settled.values() {
             counters.next += u64::from(transfer.sender == account);
             counters.debited += u128::from(transfer.amount * u64::from(transfer.sender == account));
-            counters.credited += u128::from(transfer.amount * u64::from(transfer.recipient == account));
+            counters.credited +=
+                u128::from(transfer.amount * u64::from(transfer.recipient == account));
         }
         counters
     }
@@ -176,7 +217,16 @@ fn router() -> Router<Fake> {
 fn respond(outcome: Result<Bundle, Code>) -> Response {
     let problem = |code| {
         let [title, detail, next] = Default::default();
-        Problem { code, status: 409, title, detail, next, retry: false, retry_after_ms: None, proof: None }
+        Problem {
+            code,
+            status: 409,
+            title,
+            detail,
+            next,
+            retry: false,
+            retry_after_ms: None,
+            proof: None,
+        }
     };
     match outcome {
         Ok(bundle) => Json(bundle.receipts().next()).into_response(),
@@ -188,27 +238,46 @@ async fn pay(State(fake): State<Fake>, Json(signed): Json<SignedTransfer>) -> Re
     respond(fake.submit(signed.transfer))
 }
 
-async fn receipt(State(fake): State<Fake>, Path((sender, sequence)): Path<(Address, u64)>) -> Response {
-    let settled = fake.ledger().settled.get(&Slot { sender, sequence }).copied();
+async fn receipt(
+    State(fake): State<Fake>,
+    Path((sender, sequence)): Path<(Address, u64)>,
+) -> Response {
+    let settled = fake
+        .ledger()
+        .settled
+        .get(&Slot { sender, sequence })
+        .copied();
     let kept = settled.filter(|_| !fake.ledger().pruned);
-    respond(kept.map(|transfer| fake.bundle(transfer)).ok_or(Code::NotFound))
+    respond(
+        kept.map(|transfer| fake.bundle(transfer))
+            .ok_or(Code::NotFound),
+    )
 }
 
 async fn stream(State(fake): State<Fake>, upgrade: WebSocketUpgrade) -> Response {
     upgrade.on_upgrade(async move |mut socket| {
-        let Some(Ok(message)) = socket.recv().await else { return };
+        let Some(Ok(message)) = socket.recv().await else {
+            return;
+        };
         if let Manner::Holds { heartbeats } = fake.manner {
             return hold(&fake, socket, heartbeats).await;
         }
-        for SignedTransfer { transfer, .. } in StreamRequest::decode(&message.into_data()).unwrap().transfers
+        for SignedTransfer { transfer, .. } in StreamRequest::decode(&message.into_data())
+            .unwrap()
+            .transfers
         {
             if fake.manner == Manner::Drips {
                 tokio::time::sleep(Duration::from_millis(100)).await;
                 fake.ledger().dripped += 1;
             }
-            let refused =
-                |code| Outcome::Unconfirmed { slots: vec![transfer.slot()], code, retry_after_ms: None };
-            let outcome = fake.submit(transfer).map_or_else(refused, Outcome::Confirmed);
+            let refused = |code| Outcome::Unconfirmed {
+                slots: vec![transfer.slot()],
+                code,
+                retry_after_ms: None,
+            };
+            let outcome = fake
+                .submit(transfer)
+                .map_or_else(refused, Outcome::Confirmed);
             _ = socket.send(Message::binary(encode(&outcome))).await;
         }
     })
@@ -237,16 +306,36 @@ async fn read(State(fake): State<Fake>, Json(mut query): Json<Query>) -> Json<Re
         query.nonce = Nonce::default();
     }
     let counters = fake.counters(query.account);
-    let readout = Readout { leaves: 1, root: Read { queries: vec![query] }.tree(&[counters]).root() };
+    let readout = Readout {
+        leaves: 1,
+        root: Read {
+            queries: vec![query],
+        }
+        .tree(&[counters])
+        .root(),
+    };
     let witness = |signer| {
         let signature = Signed::new(&fake.network, signer, &key(signer as u8), readout).signature;
-        Witness { signer, counters, path: Vec::new(), signature }
+        Witness {
+            signer,
+            counters,
+            path: Vec::new(),
+            signature,
+        }
     };
-    Json(ReadProof { leaf: 0, leaves: 1, witnesses: fake.signers().map(witness).collect() })
+    Json(ReadProof {
+        leaf: 0,
+        leaves: 1,
+        witnesses: fake.signers().map(witness).collect(),
+    })
 }
 
 async fn look(State(fake): State<Fake>, Path(address): Path<Address>) -> Json<AccountView> {
-    let pending = if fake.manner == Manner::Honest { fake.ledger().locks.clone() } else { Vec::new() };
+    let pending = if fake.manner == Manner::Honest {
+        fake.ledger().locks.clone()
+    } else {
+        Vec::new()
+    };
     Json(AccountView {
         verified: true,
         address,
@@ -260,9 +349,24 @@ async fn look(State(fake): State<Fake>, Path(address): Path<Address>) -> Json<Ac
 }
 
 async fn payments(State(fake): State<Fake>, Path(address): Path<Address>) -> String {
-    let paid: Vec<_> =
-        fake.ledger().settled.values().filter(|paid| paid.recipient == address).copied().collect();
-    let bundles = paid.into_iter().map(|transfer| fake.bundle(transfer)).collect();
-    let event = PaymentEvent { bundles, cursor: format!("{:?}", fake.manner), gap: false };
-    format!(": hello\n\ndata: {}\n\n", serde_json::to_string(&event).unwrap())
+    let paid: Vec<_> = fake
+        .ledger()
+        .settled
+        .values()
+        .filter(|paid| paid.recipient == address)
+        .copied()
+        .collect();
+    let bundles = paid
+        .into_iter()
+        .map(|transfer| fake.bundle(transfer))
+        .collect();
+    let event = PaymentEvent {
+        bundles,
+        cursor: format!("{:?}", fake.manner),
+        gap: false,
+    };
+    format!(
+        ": hello\n\ndata: {}\n\n",
+        serde_json::to_string(&event).unwrap()
+    )
 }

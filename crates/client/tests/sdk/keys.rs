@@ -8,7 +8,10 @@ fn bip39_matches_the_published_vectors() {
     let vectors: Vec<_> = include_str!("bip39.txt").lines().skip(1).collect();
     assert_eq!(vectors.len(), 24);
     for (seed, words) in vectors.iter().map(|line| line.split_once(' ').unwrap()) {
-        assert_eq!(hex::encode(*Phrase::parse(words).unwrap().seed("TREZOR")), seed);
+        assert_eq!(
+            hex::encode(*Phrase::parse(words).unwrap().seed("TREZOR")),
+            seed
+        );
     }
 }
 
@@ -54,7 +57,10 @@ fn a_phrase_gives_the_address_that_the_typescript_sdk_derives() {
     let address = "lp1uutclrn6h0ny3p75jjkhj3c7xedwggf2v25fg0t66676fu23jnlqvvhaqq";
     assert_eq!(abandon().key(0).address().to_string(), address);
     assert_ne!(abandon().key(1).address().to_string(), address);
-    assert!(matches!(Phrase::parse(&"abandon ".repeat(12)), Err(Error::Phrase(_))));
+    assert!(matches!(
+        Phrase::parse(&"abandon ".repeat(12)),
+        Err(Error::Phrase(_))
+    ));
 }
 
 #[test]
@@ -65,20 +71,41 @@ fn a_key_at_rest_opens_with_its_passphrase_alone_and_is_never_replaced() {
     assert!(matches!(again, Err(Error::WalletExists(_))));
 
     let path = folder.path().join("key.json");
-    assert!(!fs::read_to_string(&path).unwrap().contains(&phrase.reveal()[..20]));
+    assert!(
+        !fs::read_to_string(&path)
+            .unwrap()
+            .contains(&phrase.reveal()[..20])
+    );
     assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o077, 0);
     let file = KeyFile::load(folder.path()).unwrap();
     assert!(matches!(file.phrase("cafe"), Err(Error::Passphrase)));
-    assert_eq!(file.phrase("cafe\u{301}").unwrap().reveal(), phrase.reveal());
+    assert_eq!(
+        file.phrase("cafe\u{301}").unwrap().reveal(),
+        phrase.reveal()
+    );
 }
 
 #[test]
 fn test_keys_stay_off_real_networks() {
     let folder = tempfile::tempdir().unwrap();
-    assert!(matches!(KeyFile::create(folder.path(), &abandon(), 0, Some("secret")), Err(Error::TestKey)));
+    assert!(matches!(
+        KeyFile::create(folder.path(), &abandon(), 0, Some("secret")),
+        Err(Error::TestKey)
+    ));
     KeyFile::create(folder.path(), &Phrase::generate(), 0, None).unwrap();
-    let parameters = Parameters { reserve: 1, ..Parameters::default() };
-    let real = Network::new(Genesis { test: false, parameters, ..fake::genesis() }).unwrap();
+    let parameters = Parameters {
+        reserve: 1,
+        ..Parameters::default()
+    };
+    let real = Network::new(Genesis {
+        test: false,
+        parameters,
+        ..fake::genesis()
+    })
+    .unwrap();
     let client = Client::new(real, &["http://127.0.0.1:1"]).unwrap();
-    assert!(matches!(Wallet::open(folder.path(), client), Err(Error::TestKey)));
+    assert!(matches!(
+        Wallet::open(folder.path(), client),
+        Err(Error::TestKey)
+    ));
 }

@@ -13,12 +13,25 @@ fn a_link_survives_the_round_trip_on_its_own_network_alone() {
         expires: Some(1),
     };
     let uri = link.to_uri(&network);
-    assert!(uri.starts_with(&format!("lantern:{}?amount=12.50&reference=0707", link.recipient)));
-    assert_eq!(PaymentLink::parse(&format!("{uri}&future=1"), &network), Ok(link.clone()));
+    assert!(uri.starts_with(&format!(
+        "lantern:{}?amount=12.50&reference=0707",
+        link.recipient
+    )));
+    assert_eq!(
+        PaymentLink::parse(&format!("{uri}&future=1"), &network),
+        Ok(link.clone())
+    );
     assert!(link.has_expired());
 
-    let other = Network::new(Genesis { epoch: 1, ..genesis() }).unwrap();
-    assert_eq!(PaymentLink::parse(&uri, &other), Err(LinkError::Network(network.id())));
+    let other = Network::new(Genesis {
+        epoch: 1,
+        ..genesis()
+    })
+    .unwrap();
+    assert_eq!(
+        PaymentLink::parse(&uri, &other),
+        Err(LinkError::Network(network.id()))
+    );
     let twice = PaymentLink::parse(&format!("{uri}&amount=99"), &network);
     assert_eq!(twice, Err(LinkError::Parameter("amount".into())));
     assert!(matches!(

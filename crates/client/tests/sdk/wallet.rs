@@ -17,7 +17,11 @@ impl Scene {
         KeyFile::create(folder.path(), &phrase, 0, None).unwrap();
         let mut fake = Fake::new();
         fake.sender = phrase.key(0).address();
-        Self { fake, phrase, folder }
+        Self {
+            fake,
+            phrase,
+            folder,
+        }
     }
 
     /// Opens the folder afresh, as another process would.
@@ -28,33 +32,70 @@ impl Scene {
     /// A transfer that the same key signs somewhere else.
     fn elsewhere(&self, sequence: u64, amount: u64) -> SignedTransfer {
         let (own, recipient) = (self.phrase.key(0), key(9).address());
-        let transfer =
-            Transfer { sender: own.address(), sequence, recipient, amount, reference: Default::default() };
+        let transfer = Transfer {
+            sender: own.address(),
+            sequence,
+            recipient,
+            amount,
+            reference: Default::default(),
+        };
         transfer.sign(&self.fake.network, &own)
     }
 
     fn assert_never_signed_twice(&self) {
         let (ledger, mut slots) = (self.fake.ledger(), BTreeMap::new());
-        for transfer in ledger.seen.iter().chain(ledger.locks.iter().map(|lock| &lock.transfer)) {
+        for transfer in ledger
+            .seen
+            .iter()
+            .chain(ledger.locks.iter().map(|lock| &lock.transfer))
+        {
             assert_eq!(*slots.entry(transfer.slot()).or_insert(transfer), transfer);
         }
     }
 }
 
 fn payment(amount: u64, key_name: &str) -> Payment {
-    Payment { recipient: key(8).address(), amount, key: Some(key_name.into()), ..Payment::default() }
+    Payment {
+        recipient: key(8).address(),
+        amount,
+        key: Some(key_name.into()),
+        ..Payment::default()
+    }
 }
 
 #[tokio::test]
 async fn a_refused_transfer_keeps_its_slot_and_goes_with_the_next_payment() {
     let scene = Scene::new();
-    let refused = scene.open(&[Refuses(Code::Invalid)]).await.pay(payment(100, "a")).await;
+    let refused = scene
+        .open(&[Refuses(Code::Invalid)])
+        .await
+        .pay(payment(100, "a"))
+        .await;
     assert!(matches!(refused, Err(Error::Pending(_))));
 
     let wallet = scene.open(&[Honest]).await;
-    assert_eq!(wallet.pay(payment(200, "b")).await.unwrap().transfer().sequence, 1);
-    assert_eq!(wallet.pay(payment(100, "a")).await.unwrap().transfer().sequence, 0);
-    assert!(matches!(wallet.pay(payment(101, "a")).await, Err(Error::KeyReused(_))));
+    assert_eq!(
+        wallet
+            .pay(payment(200, "b"))
+            .await
+            .unwrap()
+            .transfer()
+            .sequence,
+        1
+    );
+    assert_eq!(
+        wallet
+            .pay(payment(100, "a"))
+            .await
+            .unwrap()
+            .transfer()
+            .sequence,
+        0
+    );
+    assert!(matches!(
+        wallet.pay(payment(101, "a")).await,
+        Err(Error::KeyReused(_))
+    ));
     assert_eq!(scene.fake.ledger().settled.len(), 2);
     scene.assert_never_signed_twice();
 }
@@ -62,7 +103,11 @@ async fn a_refused_transfer_keeps_its_slot_and_goes_with_the_next_payment() {
 #[tokio::test(flavor = "multi_thread")]
 async fn racing_wallets_neither_share_a_slot_nor_overdraw_nor_pay_a_key_twice() {
     let scene = Scene::new();
-    let wallets = [scene.open(&[Honest]).await, scene.open(&[Honest]).await, scene.open(&[Honest]).await];
+    let wallets = [
+        scene.open(&[Honest]).await,
+        scene.open(&[Honest]).await,
+        scene.open(&[Honest]).await,
+    ];
     let tasks = (0..60).map(|task| {
         let wallet = wallets[task % 3].clone();
         tokio::spawn(async move { wallet.pay(payment(100, &(task / 3).to_string())).await })
@@ -74,8 +119,15 @@ async fn racing_wallets_neither_share_a_slot_nor_overdraw_nor_pay_a_key_twice() 
             Err(error) => assert!(matches!(error, Error::InsufficientFunds { .. }), "{error}"),
         }
     }
-    assert_eq!(scene.fake.ledger().settled.len() as u64, (FUNDS - RESERVE) / 100);
-    assert_eq!(paid, 3 * scene.fake.ledger().settled.len(), "each caller of a paid key has its receipt");
+    assert_eq!(
+        scene.fake.ledger().settled.len() as u64,
+        (FUNDS - RESERVE) / 100
+    );
+    assert_eq!(
+        paid,
+        3 * scene.fake.ledger().settled.len(),
+        "each caller of a paid key has its receipt"
+    );
     scene.assert_never_signed_twice();
 }
 
@@ -83,16 +135,35 @@ async fn racing_wallets_neither_share_a_slot_nor_overdraw_nor_pay_a_key_twice() 
 async fn nothing_is_signed_that_could_not_settle() {
     let scene = Scene::new();
     let wallet = scene.open(&[Honest]).await;
-    assert!(matches!(wallet.pay(payment(0, "a")).await, Err(Error::Invalid(_))));
+    assert!(matches!(
+        wallet.pay(payment(0, "a")).await,
+        Err(Error::Invalid(_))
+    ));
     let one_too_many = wallet.pay(payment(FUNDS - RESERVE + 1, "a")).await;
     assert!(matches!(one_too_many, Err(Error::InsufficientFunds { .. })));
-    let together = wallet.pay_all(&[payment(500, "a"), payment(500, "b")], |_| {}).await;
+    let together = wallet
+        .pay_all(&[payment(500, "a"), payment(500, "b")], |_| {})
+        .await;
     assert!(matches!(together, Err(Error::InsufficientFunds { .. })));
-    let dust = wallet.pay(Payment { recipient: unopened(), ..payment(RESERVE - 1, "a") }).await;
+    let dust = wallet
+        .pay(Payment {
+            recipient: unopened(),
+            ..payment(RESERVE - 1, "a")
+        })
+        .await;
     assert!(matches!(dust, Err(Error::RecipientUnopened { .. })));
     let anothers_stake = key(8).address().stake_address();
     let burnt = wallet
-        .pay_all(&[payment(1, "a"), Payment { recipient: anothers_stake, ..payment(50, "b") }], |_| {})
+        .pay_all(
+            &[
+                payment(1, "a"),
+                Payment {
+                    recipient: anothers_stake,
+                    ..payment(50, "b")
+                },
+            ],
+            |_| {},
+        )
         .await;
     assert!(matches!(burnt, Err(Error::Unspendable(_))));
     assert!(wallet.sent(1).await.unwrap().is_empty());
@@ -108,11 +179,24 @@ async fn a_restored_wallet_finishes_what_any_gateway_shows_before_it_signs() {
 
     // The first gateway hides the locks. The hedge is long, so that the second has time to show them.
     let client = scene.fake.client(&[Refuses(Code::Pending), Honest]).await;
-    let client = client.with_hedge(Duration::from_secs(5)).with_copy_after(Duration::from_secs(5));
+    let client = client
+        .with_hedge(Duration::from_secs(5))
+        .with_copy_after(Duration::from_secs(5));
     let wallet = Wallet::open(scene.folder.path(), client).unwrap();
-    assert!(matches!(wallet.pay(payment(91, "a")).await, Err(Error::InsufficientFunds { .. })));
+    assert!(matches!(
+        wallet.pay(payment(91, "a")).await,
+        Err(Error::InsufficientFunds { .. })
+    ));
     assert_eq!(scene.fake.ledger().settled.len(), 3);
-    assert_eq!(wallet.pay(payment(90, "a")).await.unwrap().transfer().sequence, 3);
+    assert_eq!(
+        wallet
+            .pay(payment(90, "a"))
+            .await
+            .unwrap()
+            .transfer()
+            .sequence,
+        3
+    );
     scene.assert_never_signed_twice();
 }
 
@@ -122,19 +206,40 @@ async fn a_beaten_transfer_is_reported_and_frees_its_funds() {
     let wallet = scene.open(&[Honest]).await;
     wallet.sign(&[payment(900, "a")]).await.unwrap();
     wallet.client().pay(&scene.elsewhere(0, 50)).await.unwrap();
-    assert!(matches!(wallet.pay(payment(900, "a")).await, Err(Error::Beaten(_))));
+    assert!(matches!(
+        wallet.pay(payment(900, "a")).await,
+        Err(Error::Beaten(_))
+    ));
     assert_eq!(wallet.find("a").await.unwrap().unwrap().fate, Fate::Beaten);
-    assert_eq!(wallet.pay(payment(900, "b")).await.unwrap().transfer().sequence, 1);
+    assert_eq!(
+        wallet
+            .pay(payment(900, "b"))
+            .await
+            .unwrap()
+            .transfer()
+            .sequence,
+        1
+    );
 }
 
 #[tokio::test]
 async fn an_expired_receipt_is_believed_only_with_a_read_that_shows_the_slot_settled() {
     let scene = Scene::new();
     let wallet = scene.open(&[Refuses(Code::ReceiptExpired)]).await;
-    assert!(matches!(wallet.pay(payment(100, "a")).await, Err(Error::Pending(_))));
+    assert!(matches!(
+        wallet.pay(payment(100, "a")).await,
+        Err(Error::Pending(_))
+    ));
     let transfer = wallet.find("a").await.unwrap().unwrap().signed.transfer;
-    scene.fake.ledger().settled.insert(transfer.slot(), transfer);
-    assert!(matches!(wallet.pay(payment(100, "a")).await, Err(Error::ReceiptExpired)));
+    scene
+        .fake
+        .ledger()
+        .settled
+        .insert(transfer.slot(), transfer);
+    assert!(matches!(
+        wallet.pay(payment(100, "a")).await,
+        Err(Error::ReceiptExpired)
+    ));
     assert!(wallet.pending(1).await.unwrap().is_empty());
 }
 
@@ -142,13 +247,35 @@ async fn an_expired_receipt_is_believed_only_with_a_read_that_shows_the_slot_set
 async fn a_liar_cannot_keep_a_wallet_waiting_for_a_receipt_that_has_expired() {
     for lie in [Code::Invalid, Code::Conflict] {
         let scene = Scene::new();
-        let transfer = scene.open(&[Honest]).await.sign(&[payment(100, "a")]).await.unwrap()[0].transfer;
-        scene.fake.ledger().settled.insert(transfer.slot(), transfer);
+        let transfer = scene
+            .open(&[Honest])
+            .await
+            .sign(&[payment(100, "a")])
+            .await
+            .unwrap()[0]
+            .transfer;
+        scene
+            .fake
+            .ledger()
+            .settled
+            .insert(transfer.slot(), transfer);
         scene.fake.ledger().pruned = true;
         // The liar speaks last.
-        let client = scene.fake.client(&[Refuses(Code::ReceiptExpired), Refuses(lie)]).await;
-        let client = client.with_hedge(Duration::from_secs(60)).with_copy_after(Duration::from_secs(60));
-        assert_eq!(Wallet::open(scene.folder.path(), client).unwrap().finish().await.unwrap(), 1);
+        let client = scene
+            .fake
+            .client(&[Refuses(Code::ReceiptExpired), Refuses(lie)])
+            .await;
+        let client = client
+            .with_hedge(Duration::from_secs(60))
+            .with_copy_after(Duration::from_secs(60));
+        assert_eq!(
+            Wallet::open(scene.folder.path(), client)
+                .unwrap()
+                .finish()
+                .await
+                .unwrap(),
+            1
+        );
     }
 }
 
@@ -160,7 +287,11 @@ async fn depth_is_bought_in_whole_reserves_within_the_limit_and_a_pending_purcha
     assert!(matches!(refused, Err(Error::DepthCostsMore { .. })));
     assert!(wallet.sent(1).await.unwrap().is_empty());
 
-    let pending = scene.open(&[Refuses(Code::Invalid)]).await.buy_depth(17, RESERVE).await;
+    let pending = scene
+        .open(&[Refuses(Code::Invalid)])
+        .await
+        .buy_depth(17, RESERVE)
+        .await;
     assert!(matches!(pending, Err(Error::Pending(_))));
     for _ in 0..2 {
         let stake = wallet.buy_depth(33, 2 * RESERVE).await.unwrap();

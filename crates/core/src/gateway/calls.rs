@@ -18,7 +18,13 @@ pub struct Calls<T> {
 
 impl<T> Calls<T> {
     pub fn new(limit: usize) -> Self {
-        Self { limit, len: 0, lines: BTreeMap::new(), lengths: BTreeSet::new(), turns: VecDeque::new() }
+        Self {
+            limit,
+            len: 0,
+            lines: BTreeMap::new(),
+            lengths: BTreeSet::new(),
+            turns: VecDeque::new(),
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -82,5 +88,8 @@ fn clients_take_turns_and_the_longest_line_makes_room() {
 
     assert_eq!(calls.pop(), Some('x'));
     assert_eq!(calls.push(3, 'w'), None);
-    assert_eq!(std::iter::from_fn(|| calls.pop()).collect::<Vec<_>>(), ['y', 'z', 'w']);
+    assert_eq!(
+        std::iter::from_fn(|| calls.pop()).collect::<Vec<_>>(),
+        ['y', 'z', 'w']
+    );
 }

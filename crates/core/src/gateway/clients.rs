@@ -86,7 +86,9 @@ impl Clients {
 
         let own = self.held_by(owner.client) + checking.own;
         let free = capacity.saturating_sub(self.held + checking.all);
-        (owner.weight() * free).saturating_sub(own).div_ceil(owner.weight() + 1)
+        (owner.weight() * free)
+            .saturating_sub(own)
+            .div_ceil(owner.weight() + 1)
     }
 
     /// About how many receipts a second the client has lately had.
@@ -95,7 +97,9 @@ impl Clients {
     }
 
     pub fn is_in_debt(&self, now: Millis, client: Client) -> bool {
-        self.quotas.get(&client).is_some_and(|quota| quota.debt_until > now + DEBT_FORGIVEN)
+        self.quotas
+            .get(&client)
+            .is_some_and(|quota| quota.debt_until > now + DEBT_FORGIVEN)
     }
 
     pub fn hold(&mut self, client: Client) {
@@ -104,7 +108,10 @@ impl Clients {
     }
 
     pub fn release(&mut self, client: Client, is_confirmed: bool) {
-        let quota = self.quotas.get_mut(&client).expect("a client that holds a transfer has a quota");
+        let quota = self
+            .quotas
+            .get_mut(&client)
+            .expect("a client that holds a transfer has a quota");
         quota.held -= 1;
         self.held -= 1;
 
@@ -118,7 +125,11 @@ impl Clients {
     pub fn stall(&mut self, now: Millis, client: Client, transfers: usize) -> bool {
         let quota = self.quotas.entry(client).or_default();
         let is_crowded = self.stalled + transfers > MAX_STALLED_IN_ALL;
-        let limit = if is_crowded { ALWAYS_STALLED } else { MAX_STALLED_FOR_EACH };
+        let limit = if is_crowded {
+            ALWAYS_STALLED
+        } else {
+            MAX_STALLED_FOR_EACH
+        };
 
         if quota.stalled + transfers > limit {
             let unearned = transfers.saturating_sub(quota.earned);
@@ -134,7 +145,10 @@ impl Clients {
     }
 
     pub fn unstall(&mut self, client: Client, transfers: usize) {
-        let quota = self.quotas.get_mut(&client).expect("a client with stalled transfers has a quota");
+        let quota = self
+            .quotas
+            .get_mut(&client)
+            .expect("a client with stalled transfers has a quota");
         quota.stalled -= transfers;
         quota.stalled_senders -= 1;
         self.stalled -= transfers;
@@ -142,7 +156,9 @@ impl Clients {
 
     /// The shortest backoff that keeps a client's retries under 4,000 runs a second.
     pub fn least_backoff(&self, client: Client) -> Millis {
-        self.quotas.get(&client).map_or(0, |quota| quota.stalled_senders / 4)
+        self.quotas
+            .get(&client)
+            .map_or(0, |quota| quota.stalled_senders / 4)
     }
 
     /// Takes the `cost` of a call from the client's allowance.

@@ -1,7 +1,8 @@
 //! What every part of the gateway shares: the time, the peers, the clients and the queue of effects.
 
 use super::{
-    Effect, Failure, Meter, Response, Settings, Ticket, clients::Clients, peers::Peers, siblings::Siblings,
+    Effect, Failure, Meter, Response, Settings, Ticket, clients::Clients, peers::Peers,
+    siblings::Siblings,
 };
 use crate::Time;
 use lantern_protocol::{
@@ -60,7 +61,11 @@ impl Context {
     /// Bytes that nobody without the seed can predict, and that never repeat.
     pub fn draw(&mut self) -> Digest {
         self.last_id += 1;
-        Digest::of(&[b"lantern/gateway", &self.seed.to_le_bytes(), &self.last_id.to_le_bytes()])
+        Digest::of(&[
+            b"lantern/gateway",
+            &self.seed.to_le_bytes(),
+            &self.last_id.to_le_bytes(),
+        ])
     }
 
     /// Takes one of `validators` at random.
@@ -71,7 +76,9 @@ impl Context {
     }
 
     pub fn batch_interval(&self) -> Millis {
-        self.settings.batch_interval_ms.unwrap_or(10 + self.network.size() as Millis * 7 / 10)
+        self.settings
+            .batch_interval_ms
+            .unwrap_or(10 + self.network.size() as Millis * 7 / 10)
     }
 
     pub fn next_id(&mut self) -> AskId {
@@ -94,7 +101,10 @@ impl Context {
     /// Sends a request whose answers belong with those of an earlier one.
     pub fn ask_again(&mut self, id: AskId, to: Vec<ValidatorId>, request: Request) {
         if !to.is_empty() {
-            self.effects.push_back(Effect::Send { to, ask: Ask { id, request } });
+            self.effects.push_back(Effect::Send {
+                to,
+                ask: Ask { id, request },
+            });
         }
     }
 
@@ -105,9 +115,11 @@ impl Context {
     /// Lets go of transfers. Those in a row that end alike share one effect.
     pub fn unconfirm(&mut self, ticket: Ticket, slot: Slot, failure: &Failure) {
         match self.effects.back_mut() {
-            Some(Effect::Unconfirmed { ticket: same, slots, failure: alike })
-                if *same == ticket && alike == failure =>
-            {
+            Some(Effect::Unconfirmed {
+                ticket: same,
+                slots,
+                failure: alike,
+            }) if *same == ticket && alike == failure => {
                 slots.push(slot);
             }
             _ => self.effects.push_back(Effect::Unconfirmed {
@@ -122,7 +134,8 @@ impl Context {
     pub fn poll_status(&mut self) {
         if self.now >= self.peers.next_poll() {
             let id = self.ask_all(Request::Status);
-            self.peers.polled(self.now, id, self.siblings.is_backlog(self.now));
+            self.peers
+                .polled(self.now, id, self.siblings.is_backlog(self.now));
         }
     }
 }

@@ -17,9 +17,15 @@ impl Cursor {
 
 impl fmt::Display for Cursor {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let part = |(validator, at): &(_, Position)| format!("{validator}.{}.{}", at.incarnation, at.index);
+        let part = |(validator, at): &(_, Position)| {
+            format!("{validator}.{}.{}", at.incarnation, at.index)
+        };
         let parts: Vec<_> = self.0.iter().map(part).collect();
-        if parts.is_empty() { f.write_str("oldest") } else { f.write_str(&parts.join("-")) }
+        if parts.is_empty() {
+            f.write_str("oldest")
+        } else {
+            f.write_str(&parts.join("-"))
+        }
     }
 }
 
@@ -33,11 +39,21 @@ impl FromStr for Cursor {
         let part = |part: &str| {
             let (validator, rest) = part.split_once('.')?;
             let (incarnation, index) = rest.split_once('.')?;
-            let position = Position { incarnation: incarnation.parse().ok()?, index: index.parse().ok()? };
+            let position = Position {
+                incarnation: incarnation.parse().ok()?,
+                index: index.parse().ok()?,
+            };
             Some((validator.parse().ok()?, position))
         };
-        let sources: Vec<(ValidatorId, _)> =
-            text.split('-').map(part).collect::<Option<_>>().ok_or(Invalid::Encoding)?;
-        if sources.is_sorted_by(|a, b| a.0 < b.0) { Ok(Self(sources)) } else { Err(Invalid::Encoding) }
+        let sources: Vec<(ValidatorId, _)> = text
+            .split('-')
+            .map(part)
+            .collect::<Option<_>>()
+            .ok_or(Invalid::Encoding)?;
+        if sources.is_sorted_by(|a, b| a.0 < b.0) {
+            Ok(Self(sources))
+        } else {
+            Err(Invalid::Encoding)
+        }
     }
 }

@@ -20,13 +20,19 @@ pub struct Evidence {
 impl Evidence {
     /// Whether votes for another transfer in its slot have been seen.
     pub fn suspects(&self, transfer: &Transfer) -> bool {
-        self.sightings.get(&transfer.slot()).is_some_and(|seen| seen.transfer() != transfer)
+        self.sightings
+            .get(&transfer.slot())
+            .is_some_and(|seen| seen.transfer() != transfer)
     }
 
     pub fn compare(&mut self, context: &mut Context, votes: &Receipt) {
-        let Some(seen) = self.sightings.get(&votes.transfer().slot()) else { return };
+        let Some(seen) = self.sightings.get(&votes.transfer().slot()) else {
+            return;
+        };
         let new = DoubleVote::between(seen, votes).filter(|proof| self.caught.insert(proof.voter));
-        context.effects.extend(new.map(|proof| Effect::Caught(Box::new(proof))));
+        context
+            .effects
+            .extend(new.map(|proof| Effect::Caught(Box::new(proof))));
     }
 
     pub fn keep(&mut self, context: &mut Context, votes: Receipt) {
@@ -36,7 +42,9 @@ impl Evidence {
             self.order.push_back(slot);
         }
         if self.order.len() > MAX_SIGHTINGS {
-            self.order.pop_front().and_then(|oldest| self.sightings.remove(&oldest));
+            self.order
+                .pop_front()
+                .and_then(|oldest| self.sightings.remove(&oldest));
         }
     }
 }

@@ -3,8 +3,8 @@
 use super::{Cursor, SiblingId, SiblingMessage};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lantern_protocol::{
-    Address, Bundle, DoubleVote, Equivocation, Millis, Query, ReadProof, Receipt, Signed, SignedTransfer,
-    Slot, UndecidedPage, ValidatorId, Verified,
+    Address, Bundle, DoubleVote, Equivocation, Millis, Query, ReadProof, Receipt, Signed,
+    SignedTransfer, Slot, UndecidedPage, ValidatorId, Verified,
     api::{AccountView, Code, Delivered, PaymentEvent, UndecidedQuery},
     wire::{Answer, Ask},
 };
@@ -76,14 +76,27 @@ impl Default for Settings {
 #[expect(missing_docs, reason = "each field's name and type say it")]
 pub enum Input {
     /// A client wants receipts. Each transfer ends in [`Effect::Confirmed`] or [`Effect::Unconfirmed`].
-    Submit { client: Client, ticket: Ticket, transfers: Verified<Vec<SignedTransfer>> },
+    Submit {
+        client: Client,
+        ticket: Ticket,
+        transfers: Verified<Vec<SignedTransfer>>,
+    },
     /// A client no longer waits for these transfers. They get no outcome.
     Withdraw { ticket: Ticket, slots: Vec<Slot> },
     /// A client asks a question. It ends in [`Effect::Answered`].
-    Call { client: Client, ticket: Ticket, call: Call },
+    Call {
+        client: Client,
+        ticket: Ticket,
+        call: Call,
+    },
     /// A client wants [`Effect::Payments`], from the cursor or from now. A refusal is an
     /// [`Effect::Answered`].
-    Subscribe { client: Client, ticket: Ticket, account: Address, cursor: Option<Cursor> },
+    Subscribe {
+        client: Client,
+        ticket: Ticket,
+        account: Address,
+        cursor: Option<Cursor>,
+    },
     /// A subscriber has gone.
     Unsubscribe(Ticket),
     /// A validator spoke, on the link that proves its key.
@@ -120,7 +133,8 @@ impl Call {
             Self::Receipt(_) => 5,
             Self::Undecided(_) => 20,
             Self::Deliver(receipt) => {
-                let bytes = borsh::object_length(&**receipt).expect("a receipt's length fits in memory");
+                let bytes =
+                    borsh::object_length(&**receipt).expect("a receipt's length fits in memory");
                 (bytes as u64 / DELIVERED_BYTES_PER_COST).max(20)
             }
         }
@@ -160,13 +174,23 @@ pub enum Effect {
     /// Send this to each of these validators. A link may lose asks, but keeps their order.
     Send { to: Vec<ValidatorId>, ask: Ask },
     /// Send this to a sibling. A link loses messages only when it breaks.
-    Tell { to: SiblingId, message: SiblingMessage },
+    Tell {
+        to: SiblingId,
+        message: SiblingMessage,
+    },
     /// These transfers are confirmed.
     Confirmed { ticket: Ticket, bundle: Bundle },
     /// The gateway has let go of these transfers, without a receipt.
-    Unconfirmed { ticket: Ticket, slots: Vec<Slot>, failure: Failure },
+    Unconfirmed {
+        ticket: Ticket,
+        slots: Vec<Slot>,
+        failure: Failure,
+    },
     /// A call has ended.
-    Answered { ticket: Ticket, result: Result<Response, Failure> },
+    Answered {
+        ticket: Ticket,
+        result: Result<Response, Failure>,
+    },
     /// The next event of a subscription.
     Payments { ticket: Ticket, event: PaymentEvent },
     /// A validator signed two transfers for one slot. Keep the proof.

@@ -102,7 +102,10 @@ impl Lookups {
             && let Some((ticket, slot)) = self.calls.pop()
         {
             let asker = Asker::Caller(ticket);
-            let is_repeat = self.wanted.get(&slot).is_some_and(|wanted| wanted.askers.contains(&asker));
+            let is_repeat = self
+                .wanted
+                .get(&slot)
+                .is_some_and(|wanted| wanted.askers.contains(&asker));
             match self.ask(slot, asker, &[]) {
                 Ok(()) => self.callers += usize::from(!is_repeat),
                 Err(failure) => context.answer(ticket, Err(failure)),
@@ -112,7 +115,9 @@ impl Lookups {
 
     pub fn ask(&mut self, slot: Slot, asker: Asker, hints: &[ValidatorId]) -> Result<(), Failure> {
         let askers = self.wanted.get(&slot).map(|wanted| wanted.askers.len());
-        if askers.map_or(self.waiting.len() >= MAX_WAITING, |askers| askers >= MAX_ASKERS) {
+        if askers.map_or(self.waiting.len() >= MAX_WAITING, |askers| {
+            askers >= MAX_ASKERS
+        }) {
             return Err(Code::Overloaded.into());
         }
         self.waiting.extend(askers.is_none().then_some(slot));
@@ -125,8 +130,10 @@ impl Lookups {
     }
 
     pub fn hear(&mut self, from: ValidatorId, id: AskId, reply: Reply) {
-        let Some(lookup) =
-            self.open.get_mut(&id).filter(|it| it.asked.contains(&from) && !it.has_answered(from))
+        let Some(lookup) = self
+            .open
+            .get_mut(&id)
+            .filter(|it| it.asked.contains(&from) && !it.has_answered(from))
         else {
             return;
         };
@@ -149,7 +156,11 @@ impl Lookups {
         needs: impl Fn(Slot) -> bool,
     ) -> Vec<Found> {
         let is_moot = |slot, wanted: &Wanted| {
-            wanted.askers.iter().all(|asker| matches!(asker, Asker::Pool { .. })) && !needs(slot)
+            wanted
+                .askers
+                .iter()
+                .all(|asker| matches!(asker, Asker::Pool { .. }))
+                && !needs(slot)
         };
 
         let mut found = Vec::new();
@@ -160,12 +171,20 @@ impl Lookups {
             }
 
             let patience = (100 + 2 * round_trip).min(GIVE_UP_AFTER / 4);
-            let Some(result) = lookup.advance(context, id, &self.wanted[&lookup.slot], patience) else {
+            let Some(result) = lookup.advance(context, id, &self.wanted[&lookup.slot], patience)
+            else {
                 return true;
             };
             let askers = self.wanted.remove(&lookup.slot).unwrap_or_default().askers;
-            self.callers -= askers.iter().filter(|asker| matches!(asker, Asker::Caller(_))).count();
-            found.push(Found { slot: lookup.slot, result, askers });
+            self.callers -= askers
+                .iter()
+                .filter(|asker| matches!(asker, Asker::Caller(_)))
+                .count();
+            found.push(Found {
+                slot: lookup.slot,
+                result,
+                askers,
+            });
             false
         });
 
@@ -179,14 +198,26 @@ impl Lookups {
             }
 
             let hints = self.wanted[&slot].hints.clone();
-            let likely = if hints.is_empty() { context.peers.prompt(context.now) } else { hints };
+            let likely = if hints.is_empty() {
+                context.peers.prompt(context.now)
+            } else {
+                hints
+            };
             let asked = draw(context, likely, FEW);
             let id = context.ask(asked.clone(), Request::Receipt(slot));
             let (unsettled, not_kept) = Default::default();
             let (started, asked) = (context.now, asked.into_iter().collect());
             self.open.insert(
                 id,
-                Lookup { slot, started, asked, widened: None, receipt: None, unsettled, not_kept },
+                Lookup {
+                    slot,
+                    started,
+                    asked,
+                    widened: None,
+                    receipt: None,
+                    unsettled,
+                    not_kept,
+                },
             );
         }
         found
@@ -194,7 +225,9 @@ impl Lookups {
 }
 
 fn draw(context: &mut Context, mut validators: Vec<ValidatorId>, count: usize) -> Vec<ValidatorId> {
-    (0..count).filter_map(|_| context.pick(&mut validators)).collect()
+    (0..count)
+        .filter_map(|_| context.pick(&mut validators))
+        .collect()
 }
 
 impl Lookup {
@@ -212,24 +245,44 @@ impl Lookup {
         if let Some(receipt) = self.receipt.take() {
             return Some(Ok(receipt));
         }
-        let all_answered = self.asked.iter().all(|&validator| self.has_answered(validator));
+        let all_answered = self
+            .asked
+            .iter()
+            .all(|&validator| self.has_answered(validator));
         let impatient = context.now >= self.widened.unwrap_or(self.started) + patience;
         let quorum = self.unsettled.len() + self.not_kept.len() >= context.network.quorum();
         if quorum && (all_answered || impatient) {
             let expired = self.not_kept.len() > context.network.faults();
-            return Some(Err(if expired { Code::ReceiptExpired } else { Code::NotFound }));
+            return Some(Err(if expired {
+                Code::ReceiptExpired
+            } else {
+                Code::NotFound
+            }));
         }
         if context.now >= self.started + GIVE_UP_AFTER {
             return Some(Err(Code::Unavailable));
         }
-        let is_borne_out = self.not_kept.iter().filter(|it| !wanted.hints.contains(it)).count() >= FEW;
+        let is_borne_out = self
+            .not_kept
+            .iter()
+            .filter(|it| !wanted.hints.contains(it))
+            .count()
+            >= FEW;
         let is_hearsay = wanted.askers == [Asker::Pool { insists: false }] && !is_borne_out;
         if is_hearsay && self.widened.is_some() && (impatient || all_answered) {
             return Some(Err(Code::Unavailable));
         }
         if impatient || (all_answered && self.widened.is_none()) {
-            let silent = context.peers.up().filter(|&validator| !self.has_answered(validator)).collect();
-            let more = if is_hearsay { draw(context, silent, 2 * FEW - self.asked.len()) } else { silent };
+            let silent = context
+                .peers
+                .up()
+                .filter(|&validator| !self.has_answered(validator))
+                .collect();
+            let more = if is_hearsay {
+                draw(context, silent, 2 * FEW - self.asked.len())
+            } else {
+                silent
+            };
             self.widened = Some(context.now);
             self.asked.extend(&more);
             context.ask_again(id, more, Request::Receipt(self.slot));
@@ -240,17 +293,38 @@ impl Lookup {
 
 impl Found {
     /// Tells whoever submitted `signed` what became of its slot.
-    pub fn tell(&self, context: &mut Context, ticket: Ticket, signed: &SignedTransfer, otherwise: &Failure) {
+    pub fn tell(
+        &self,
+        context: &mut Context,
+        ticket: Ticket,
+        signed: &SignedTransfer,
+        otherwise: &Failure,
+    ) {
         match &self.result {
             Ok(receipt) if *receipt.transfer() == signed.transfer => {
-                let Receipt { inclusion, certificate } = Receipt::clone(receipt);
-                let bundle = Bundle { inclusions: vec![inclusion], certificate };
-                context.effects.push_back(Effect::Confirmed { ticket, bundle });
+                let Receipt {
+                    inclusion,
+                    certificate,
+                } = Receipt::clone(receipt);
+                let bundle = Bundle {
+                    inclusions: vec![inclusion],
+                    certificate,
+                };
+                context
+                    .effects
+                    .push_back(Effect::Confirmed { ticket, bundle });
             }
-            Err(Code::ReceiptExpired) => context.unconfirm(ticket, self.slot, &Code::ReceiptExpired.into()),
-            Ok(_) => {
-                context.unconfirm(ticket, self.slot, &Failure { code: Code::Conflict, ..otherwise.clone() })
+            Err(Code::ReceiptExpired) => {
+                context.unconfirm(ticket, self.slot, &Code::ReceiptExpired.into())
             }
+            Ok(_) => context.unconfirm(
+                ticket,
+                self.slot,
+                &Failure {
+                    code: Code::Conflict,
+                    ..otherwise.clone()
+                },
+            ),
             Err(_) => context.unconfirm(ticket, self.slot, otherwise),
         }
     }
@@ -260,10 +334,17 @@ impl Found {
             match asker {
                 Asker::Pool { .. } => {}
                 Asker::Caller(ticket) => {
-                    context
-                        .answer(*ticket, self.result.clone().map(Response::Receipt).map_err(Failure::from));
+                    context.answer(
+                        *ticket,
+                        self.result
+                            .clone()
+                            .map(Response::Receipt)
+                            .map_err(Failure::from),
+                    );
                 }
-                Asker::Unpooled(ticket, signed, otherwise) => self.tell(context, *ticket, signed, otherwise),
+                Asker::Unpooled(ticket, signed, otherwise) => {
+                    self.tell(context, *ticket, signed, otherwise)
+                }
             }
         }
     }

@@ -20,12 +20,14 @@ pub struct Meter {
 impl Meter {
     /// The bounds of the histogram. A longer wait than the last counts as the last.
     pub const BOUNDS: [Millis; 24] = [
-        2, 5, 10, 15, 20, 30, 50, 75, 100, 150, 200, 250, 300, 400, 500, 600, 700, 850, 1_000, 1_500, 2_000,
-        3_000, 5_000, 60_000,
+        2, 5, 10, 15, 20, 30, 50, 75, 100, 150, 200, 250, 300, 400, 500, 600, 700, 850, 1_000,
+        1_500, 2_000, 3_000, 5_000, 60_000,
     ];
 
     pub(super) fn confirmed(&mut self, wait: Millis) {
-        self.waits[Self::BOUNDS.partition_point(|&bound| bound < wait).min(Self::BOUNDS.len() - 1)] += 1;
+        self.waits[Self::BOUNDS
+            .partition_point(|&bound| bound < wait)
+            .min(Self::BOUNDS.len() - 1)] += 1;
         self.waited += wait;
     }
 }

@@ -85,23 +85,40 @@ impl Gateway {
         let context = &mut self.context;
         context.advance(now);
         match input {
-            Input::Submit { client, ticket, transfers } => {
-                self.submit.submit(context, submitter(context, client, ticket), &transfers);
+            Input::Submit {
+                client,
+                ticket,
+                transfers,
+            } => {
+                self.submit
+                    .submit(context, submitter(context, client, ticket), &transfers);
             }
             Input::Withdraw { ticket, slots } => self.submit.withdraw(context, ticket, &slots),
-            Input::Call { client, ticket, call } => {
+            Input::Call {
+                client,
+                ticket,
+                call,
+            } => {
                 if let Err(failure) = self.call(client, ticket, call) {
                     self.context.answer(ticket, Err(failure));
                 }
             }
-            Input::Subscribe { client, ticket, account, cursor } => {
-                self.feed.subscribe(context, client, ticket, account, cursor);
+            Input::Subscribe {
+                client,
+                ticket,
+                account,
+                cursor,
+            } => {
+                self.feed
+                    .subscribe(context, client, ticket, account, cursor);
             }
             Input::Unsubscribe(ticket) => self.feed.unsubscribe(ticket),
             Input::Answer(from, answer) => self.hear(from, answer.into_inner()),
             Input::Link { validator, up } => context.peers.set_link(context.now, validator, up),
             Input::Sibling(from, message) => self.submit.hear_sibling(context, from, message),
-            Input::SiblingLink { sibling, up } => self.submit.set_sibling_link(context, sibling, up),
+            Input::SiblingLink { sibling, up } => {
+                self.submit.set_sibling_link(context, sibling, up)
+            }
         }
     }
 
@@ -118,7 +135,12 @@ impl Gateway {
 
     /// The steady time by which [`Self::tick`] must be called again.
     pub fn deadline(&self) -> Millis {
-        let Context { now, peers, siblings, .. } = &self.context;
+        let Context {
+            now,
+            peers,
+            siblings,
+            ..
+        } = &self.context;
         let busy = self.submit.is_busy() || self.surveys.is_busy() || self.reads.is_busy();
         let due = [
             busy.then_some(now + TICK),
@@ -126,7 +148,10 @@ impl Gateway {
             siblings.deadline(),
             self.feed.deadline(),
         ];
-        due.into_iter().flatten().fold(peers.next_poll(), Millis::min).max(now + 1)
+        due.into_iter()
+            .flatten()
+            .fold(peers.next_poll(), Millis::min)
+            .max(now + 1)
     }
 
     /// The next effect to carry out.
@@ -141,12 +166,14 @@ impl Gateway {
             _ => None,
         };
         Some(match (sibling, effect) {
-            (Some(to), Effect::Confirmed { bundle, .. }) => {
-                Effect::Tell { to, message: SiblingMessage::Confirmed(bundle) }
-            }
-            (Some(to), Effect::Unconfirmed { slots, failure, .. }) => {
-                Effect::Tell { to, message: SiblingMessage::Unconfirmed(slots, failure) }
-            }
+            (Some(to), Effect::Confirmed { bundle, .. }) => Effect::Tell {
+                to,
+                message: SiblingMessage::Confirmed(bundle),
+            },
+            (Some(to), Effect::Unconfirmed { slots, failure, .. }) => Effect::Tell {
+                to,
+                message: SiblingMessage::Unconfirmed(slots, failure),
+            },
             (_, effect) => effect,
         })
     }
@@ -163,7 +190,12 @@ impl Gateway {
     ) -> Vec<Slot> {
         let context = &mut self.context;
         context.advance(now);
-        self.submit.admit(context, submitter(context, client, ticket), checking, transfers)
+        self.submit.admit(
+            context,
+            submitter(context, client, ticket),
+            checking,
+            transfers,
+        )
     }
 
     /// Whether transfers are waiting for the window, here or at a sibling.
@@ -183,19 +215,26 @@ impl Gateway {
 
     /// How many transfers the network has settled, if enough validators have said.
     pub fn settled(&self) -> Option<u64> {
-        self.context.peers.settled(&self.context.network, self.context.now)
+        self.context
+            .peers
+            .settled(&self.context.network, self.context.now)
     }
 
     /// Each validator, as this gateway sees it.
     pub fn validators(&self) -> Vec<ValidatorView> {
-        self.context.peers.views(&self.context.network, self.context.now)
+        self.context
+            .peers
+            .views(&self.context.network, self.context.now)
     }
 
     fn call(&mut self, client: Client, ticket: Ticket, call: Call) -> Result<(), Failure> {
         let context = &mut self.context;
         context.clients.charge(context.now, client, call.cost())?;
         match call {
-            Call::Deliver(receipt) => self.surveys.deliver(context, client, ticket, receipt.into_inner()),
+            Call::Deliver(receipt) => {
+                self.surveys
+                    .deliver(context, client, ticket, receipt.into_inner())
+            }
             Call::Receipt(slot) => self.submit.lookups.call(context, client, ticket, slot),
             Call::Look(address) => self.surveys.look(context, client, ticket, address),
             Call::Read(query) => self.reads.call(context, client, query, ticket),
@@ -206,7 +245,10 @@ impl Gateway {
 
     fn hear(&mut self, from: ValidatorId, Answer { id, reply }: Answer) {
         let context = &mut self.context;
-        if !context.peers.hear(context.now, context.wall, from, id, &reply) {
+        if !context
+            .peers
+            .hear(context.now, context.wall, from, id, &reply)
+        {
             return;
         }
         match reply {
@@ -225,5 +267,9 @@ impl Gateway {
 
 fn submitter(context: &Context, client: Client, ticket: Ticket) -> Submitter {
     let weight = context.settings.weights.get(&client).copied().unwrap_or(1);
-    Submitter { owner: Owner { client, weight }, ticket, since: context.now }
+    Submitter {
+        owner: Owner { client, weight },
+        ticket,
+        since: context.now,
+    }
 }

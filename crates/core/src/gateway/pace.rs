@@ -17,7 +17,12 @@ pub struct Pace {
 
 impl Pace {
     pub fn new(longest: Millis, full_rate: u64) -> Self {
-        Self { longest, full_rate, rate: 0, last: 0 }
+        Self {
+            longest,
+            full_rate,
+            rate: 0,
+            last: 0,
+        }
     }
 
     fn interval(&self) -> Millis {

@@ -61,11 +61,21 @@ pub struct Peers {
 impl Peers {
     pub fn new(network: &Network) -> Self {
         let peers = vec![Peer::default(); network.size()];
-        Self { peers, quorum: network.quorum(), short_since: None, polls: VecDeque::new(), next_poll: 0 }
+        Self {
+            peers,
+            quorum: network.quorum(),
+            short_since: None,
+            polls: VecDeque::new(),
+            next_poll: 0,
+        }
     }
 
     pub fn set_link(&mut self, now: Millis, validator: ValidatorId, up: bool) {
-        let Some(peer) = self.peers.get_mut(usize::from(validator)).filter(|peer| peer.down == up) else {
+        let Some(peer) = self
+            .peers
+            .get_mut(usize::from(validator))
+            .filter(|peer| peer.down == up)
+        else {
             return;
         };
         peer.down = !up;
@@ -73,22 +83,29 @@ impl Peers {
             peer.connected = now;
             self.next_poll = self.next_poll.min(now + 20);
         }
-        self.short_since = (self.up().count() < self.quorum).then(|| self.short_since.unwrap_or(now));
+        self.short_since =
+            (self.up().count() < self.quorum).then(|| self.short_since.unwrap_or(now));
     }
 
     pub fn is_up(&self, validator: ValidatorId) -> bool {
-        self.peers.get(usize::from(validator)).is_some_and(|peer| !peer.down)
+        self.peers
+            .get(usize::from(validator))
+            .is_some_and(|peer| !peer.down)
     }
 
     pub fn up(&self) -> impl Iterator<Item = ValidatorId> {
-        (0..).zip(&self.peers).filter(|(_, peer)| !peer.down).map(|(validator, _)| validator)
+        (0..)
+            .zip(&self.peers)
+            .filter(|(_, peer)| !peer.down)
+            .map(|(validator, _)| validator)
     }
 
     /// Whether it has been silent for longer than a round lasts. A validator that was heard since may only be
     /// stalled, or briefly cut off.
     pub fn is_gone(&self, validator: ValidatorId, now: Millis) -> bool {
         let peer = self.peer(validator);
-        peer.heard.map_or(peer.down, |heard| now >= heard + LIFETIME)
+        peer.heard
+            .map_or(peer.down, |heard| now >= heard + LIFETIME)
     }
 
     pub fn is_heard(&self, validator: ValidatorId, now: Millis) -> bool {
@@ -97,7 +114,12 @@ impl Peers {
 
     /// How long it takes to vote, less the time that it says was spent in its queue.
     pub fn delay(&self, validator: ValidatorId) -> Millis {
-        self.peer(validator).delays.iter().copied().min().unwrap_or(0)
+        self.peer(validator)
+            .delays
+            .iter()
+            .copied()
+            .min()
+            .unwrap_or(0)
     }
 
     /// Notes that it is being sent the batch that was `issued` then once more. As in Karn's algorithm, its vote
@@ -119,7 +141,8 @@ impl Peers {
     }
 
     pub fn is_outage(&self, now: Millis) -> bool {
-        self.short_since.is_some_and(|since| now >= since + OUTAGE_AFTER)
+        self.short_since
+            .is_some_and(|since| now >= since + OUTAGE_AFTER)
     }
 
     pub fn next_poll(&self) -> Millis {
@@ -136,14 +159,26 @@ impl Peers {
     }
 
     /// Notes a reply. Returns false if there is no such validator.
-    pub fn hear(&mut self, now: Millis, wall: Millis, from: ValidatorId, id: AskId, reply: &Reply) -> bool {
-        let Some(peer) = self.peers.get_mut(usize::from(from)) else { return false };
+    pub fn hear(
+        &mut self,
+        now: Millis,
+        wall: Millis,
+        from: ValidatorId,
+        id: AskId,
+        reply: &Reply,
+    ) -> bool {
+        let Some(peer) = self.peers.get_mut(usize::from(from)) else {
+            return false;
+        };
         peer.heard = Some(now);
         match reply {
             Reply::Vote { header, .. } => {
                 peer.mistimed = None;
                 let sample = wall.saturating_sub(header.issued).min(60_000);
-                peer.vote_time = Some(peer.vote_time.map_or(sample, |old| (3 * old + sample + 2) / 4));
+                peer.vote_time = Some(
+                    peer.vote_time
+                        .map_or(sample, |old| (3 * old + sample + 2) / 4),
+                );
                 if header.issued > peer.resent {
                     peer.last_vote_time = Some(sample);
                     peer.delays.extend(peer.delays.is_empty().then_some(sample));
@@ -157,7 +192,8 @@ impl Peers {
                     (peer.round_trip, peer.status) = (Some(now - sent), Some(status.clone()));
                     peer.polled = *sent;
                     if let Some(vote_time) = peer.last_vote_time.take() {
-                        peer.delays.push_front(vote_time.saturating_sub(status.queue_ms));
+                        peer.delays
+                            .push_front(vote_time.saturating_sub(status.queue_ms));
                         peer.delays.truncate(DELAY_SAMPLES);
                     }
                 }
@@ -169,13 +205,18 @@ impl Peers {
 
     /// The validators that say that they vote, nearest first.
     pub fn voting(&self, now: Millis) -> Vec<ValidatorId> {
-        let mut voting: Vec<_> = self.up().filter(|&id| self.peer(id).is_serving(now)).collect();
+        let mut voting: Vec<_> = self
+            .up()
+            .filter(|&id| self.peer(id).is_serving(now))
+            .collect();
         voting.sort_by_key(|&id| self.peer(id).round_trip);
         voting
     }
 
     pub fn is_prompt(&self, validator: ValidatorId) -> bool {
-        self.peer(validator).round_trip.is_some_and(|round_trip| round_trip < PROMPT)
+        self.peer(validator)
+            .round_trip
+            .is_some_and(|round_trip| round_trip < PROMPT)
     }
 
     /// Those that vote and answer within a second.
@@ -187,12 +228,17 @@ impl Peers {
 
     /// Where the validator's feed ended when it last said.
     pub fn position(&self, validator: ValidatorId) -> Option<Position> {
-        self.peer(validator).status.as_ref().map(|status| status.position)
+        self.peer(validator)
+            .status
+            .as_ref()
+            .map(|status| status.position)
     }
 
     /// When it was last offered a relay.
     pub fn relayed(&mut self, validator: ValidatorId) -> Option<&mut Option<Millis>> {
-        self.peers.get_mut(usize::from(validator)).map(|peer| &mut peer.relayed)
+        self.peers
+            .get_mut(usize::from(validator))
+            .map(|peer| &mut peer.relayed)
     }
 
     pub fn postage(&mut self, writer: ValidatorId) -> &mut Postage {
@@ -202,14 +248,19 @@ impl Peers {
     /// How many transfers `f + 1` validators say that they have settled, so no liar can inflate it.
     pub fn settled(&self, network: &Network, now: Millis) -> Option<u64> {
         let reachable = self.peers.iter().filter(|peer| peer.is_reachable(now));
-        let mut settled: Vec<_> = reachable.filter_map(|peer| Some(peer.status.as_ref()?.settled)).collect();
+        let mut settled: Vec<_> = reachable
+            .filter_map(|peer| Some(peer.status.as_ref()?.settled))
+            .collect();
         settled.sort_unstable_by(|a, b| b.cmp(a));
         settled.get(network.faults()).copied()
     }
 
     pub fn views(&self, network: &Network, now: Millis) -> Vec<ValidatorView> {
         let front = self.settled(network, now).unwrap_or(0);
-        let members = network.validators().zip(&network.genesis().validators).zip(&self.peers);
+        let members = network
+            .validators()
+            .zip(&network.genesis().validators)
+            .zip(&self.peers);
         let view = |((id, member), peer): ((_, &lantern_protocol::Member), &Peer)| ValidatorView {
             id,
             name: member.name.clone(),
@@ -217,7 +268,10 @@ impl Peers {
             voting: peer.is_serving(now) && peer.takes_batches(now, network.parameters().skew_ms),
             round_trip_ms: peer.round_trip,
             vote_ms: peer.vote_time,
-            lag: peer.status.as_ref().map(|status| front.saturating_sub(status.settled)),
+            lag: peer
+                .status
+                .as_ref()
+                .map(|status| front.saturating_sub(status.settled)),
             clock_offset_ms: peer.status.is_some().then_some(peer.clock_offset),
             status: peer.status.clone(),
         };
@@ -231,12 +285,17 @@ impl Peers {
 
 impl Peer {
     fn is_serving(&self, now: Millis) -> bool {
-        self.is_reachable(now) && self.status.as_ref().is_some_and(|status| status.phase == Phase::Voting)
+        self.is_reachable(now)
+            && self
+                .status
+                .as_ref()
+                .is_some_and(|status| status.phase == Phase::Voting)
     }
 
     /// A validator whose clock is wrong says that it votes, and turns every batch down.
     fn takes_batches(&self, now: Millis, skew: Millis) -> bool {
-        self.clock_offset > -(skew as i64) && self.mistimed.is_none_or(|at| now >= at + SILENT_AFTER)
+        self.clock_offset > -(skew as i64)
+            && self.mistimed.is_none_or(|at| now >= at + SILENT_AFTER)
     }
 
     fn is_reachable(&self, now: Millis) -> bool {

@@ -120,9 +120,15 @@ impl Pool {
             return joined;
         }
 
-        let Slot { sender: address, sequence } = signed.transfer.slot();
+        let Slot {
+            sender: address,
+            sequence,
+        } = signed.transfer.slot();
         let sender = self.senders.entry(address).or_insert_with(|| {
-            let turn = self.kept_turns.remove(&address).map_or(by.since, |(turn, _)| turn.min(by.since));
+            let turn = self
+                .kept_turns
+                .remove(&address)
+                .map_or(by.since, |(turn, _)| turn.min(by.since));
             Box::new(Sender::new(address, by.owner, turn, context.now))
         });
         let index = sender.find(sequence).expect_err("nothing has its slot");
@@ -133,7 +139,9 @@ impl Pool {
             return Err(Unpooled::Crowded);
         }
 
-        sender.transfers.insert(index, Box::new(Pooled::new(signed, by, context.now)));
+        sender
+            .transfers
+            .insert(index, Box::new(Pooled::new(signed, by, context.now)));
         context.clients.hold(by.owner.client);
 
         // A run that is out for votes keeps its places, even if this should have led it. Otherwise a sender that
@@ -141,7 +149,9 @@ impl Pool {
         match sender.state {
             State::Away { .. } => sender.pass_on(context, index),
             _ if index == 0 && sender.sent.is_none() => self.schedule.start_afresh(context, sender),
-            State::Waiting if sender.stall.is_none() => self.schedule.set_state(sender, State::Queued),
+            State::Waiting if sender.stall.is_none() => {
+                self.schedule.set_state(sender, State::Queued)
+            }
             _ => {}
         }
         self.schedule.take_better_turn(context, sender, by);
@@ -157,7 +167,10 @@ impl Pool {
         is_wanted: impl FnOnce(&Pooled) -> bool,
     ) -> Option<Pooled> {
         let sender = self.senders.get_mut(&slot.sender)?;
-        let index = sender.find(slot.sequence).ok().filter(|index| is_wanted(&sender.transfers[*index]))?;
+        let index = sender
+            .find(slot.sequence)
+            .ok()
+            .filter(|index| is_wanted(&sender.transfers[*index]))?;
         let pooled = *sender.transfers.remove(index)?;
         context.clients.release(pooled.client, is_confirmed);
         if index > 0 {
@@ -178,7 +191,8 @@ impl Pool {
             Some(_) => self.schedule.start_afresh(context, sender),
             None => {
                 if sender.sent.is_some_and(|run| run.length >= LONG_RUN) {
-                    self.kept_turns.insert(slot.sender, (sender.turn, context.now + SWEEP_EVERY));
+                    self.kept_turns
+                        .insert(slot.sender, (sender.turn, context.now + SWEEP_EVERY));
                 }
                 self.schedule.forget(context, sender);
                 self.senders.remove(&slot.sender);
@@ -189,8 +203,12 @@ impl Pool {
 
     /// Stops `ticket` waiting for `slot`. A transfer that nobody waits for is dropped, unless it is out for votes.
     pub fn withdraw(&mut self, context: &mut Context, ticket: Ticket, slot: Slot) {
-        let Some(sender) = self.senders.get_mut(&slot.sender) else { return };
-        let Ok(index) = sender.find(slot.sequence) else { return };
+        let Some(sender) = self.senders.get_mut(&slot.sender) else {
+            return;
+        };
+        let Ok(index) = sender.find(slot.sequence) else {
+            return;
+        };
         let is_wanted = sender.transfers[index].remove_ticket(ticket);
         if is_wanted || sender.sent.is_some_and(|run| slot.sequence < run.end) {
             return;
@@ -204,7 +222,9 @@ impl Pool {
 
     /// Whether it holds a transfer at `slot`, or an earlier one of that sender's.
     pub fn holds_any_through(&self, slot: Slot) -> bool {
-        self.senders.get(&slot.sender).is_some_and(|sender| sender.transfers[0].sequence() <= slot.sequence)
+        self.senders
+            .get(&slot.sender)
+            .is_some_and(|sender| sender.transfers[0].sequence() <= slot.sequence)
     }
 
     /// The sibling that has the sender's transfers, if one has.
@@ -219,8 +239,12 @@ impl Pool {
     pub fn reroute(&mut self, context: &mut Context, lost: Option<SiblingId>) {
         for sender in self.senders.values_mut() {
             let should_move = match sender.state {
-                State::Away { home, .. } => Some(home) == lost || !context.siblings.can_be_home(home),
-                State::Queued => sender.sent.is_none() && context.siblings.home(&sender.address).is_some(),
+                State::Away { home, .. } => {
+                    Some(home) == lost || !context.siblings.can_be_home(home)
+                }
+                State::Queued => {
+                    sender.sent.is_none() && context.siblings.home(&sender.address).is_some()
+                }
                 State::Waiting | State::BackingOff { .. } => false,
             };
             if should_move {
@@ -233,7 +257,10 @@ impl Pool {
     pub fn tick(&mut self, context: &mut Context) {
         let now = context.now;
         while let Some(address) = self.schedule.next_awake(now) {
-            let sender = self.senders.get_mut(&address).expect("a sender that backs off is in the pool");
+            let sender = self
+                .senders
+                .get_mut(&address)
+                .expect("a sender that backs off is in the pool");
             match sender.sent {
                 Some(_) => self.schedule.set_state(sender, State::Queued),
                 None => self.schedule.start_afresh(context, sender),
@@ -242,14 +269,24 @@ impl Pool {
 
         if now >= self.next_sweep {
             self.next_sweep = now + SWEEP_EVERY;
-            let code = if context.peers.has_quorum() { Code::Pending } else { Code::Unavailable };
+            let code = if context.peers.has_quorum() {
+                Code::Pending
+            } else {
+                Code::Unavailable
+            };
             let hold = context.settings.max_hold_ms;
-            let expired = self.senders.values().filter(|sender| now >= sender.progressed + hold);
+            let expired = self
+                .senders
+                .values()
+                .filter(|sender| now >= sender.progressed + hold);
             for address in expired.map(|sender| sender.address).collect::<Vec<_>>() {
                 self.let_go(context, address, &code.into());
             }
 
-            debug_assert!(!self.is_empty() || self.queue().is_idle(), "only senders hold places");
+            debug_assert!(
+                !self.is_empty() || self.queue().is_idle(),
+                "only senders hold places"
+            );
             context.clients.forget_idle(now);
             self.kept_turns.retain(|_, (_, until)| now < *until);
             self.senders.shrink_to(4 * self.senders.len() + MAX_RUN);
@@ -270,10 +307,18 @@ impl Pool {
         while batch.len() < allowance.transfers
             && let Some(address) = self.schedule.queue.next(allowance.window)
         {
-            let sender = self.senders.get_mut(&address).expect("a queued sender is in the pool");
+            let sender = self
+                .senders
+                .get_mut(&address)
+                .expect("a queued sender is in the pool");
             // Anyone can add a replay to a sender, or move it to their own line. Neither gets it refused.
             let is_in_debt = |client| context.clients.is_in_debt(now, client);
-            if sender.stall.is_none() && sender.transfers.iter().all(|pooled| is_in_debt(pooled.client)) {
+            if sender.stall.is_none()
+                && sender
+                    .transfers
+                    .iter()
+                    .all(|pooled| is_in_debt(pooled.client))
+            {
                 self.let_go(context, address, &Code::Overloaded.into());
                 continue;
             }
@@ -294,9 +339,27 @@ impl Pool {
                 allowance.repeats -= repeated;
             }
 
-            sender.sent = Some(SentRun { round, end: first + length as u64, length, at: now });
-            self.schedule.set_places(context, sender, Places { count: length, is_stuck: false });
-            batch.extend(sender.transfers.iter().take(length).map(|pooled| pooled.signed));
+            sender.sent = Some(SentRun {
+                round,
+                end: first + length as u64,
+                length,
+                at: now,
+            });
+            self.schedule.set_places(
+                context,
+                sender,
+                Places {
+                    count: length,
+                    is_stuck: false,
+                },
+            );
+            batch.extend(
+                sender
+                    .transfers
+                    .iter()
+                    .take(length)
+                    .map(|pooled| pooled.signed),
+            );
             to_look_up.extend(sender.end_of_replays());
         }
         (batch, to_look_up)
@@ -304,9 +367,17 @@ impl Pool {
 
     /// The sender's run is a straggler in `round`, and takes so many places in the window if that is its latest.
     pub fn straggles(&mut self, context: &Context, round: AskId, sender: &Address, count: usize) {
-        let is_latest = |sender: &&mut Box<Sender>| sender.sent.is_some_and(|run| run.round == round);
+        let is_latest =
+            |sender: &&mut Box<Sender>| sender.sent.is_some_and(|run| run.round == round);
         if let Some(sender) = self.senders.get_mut(sender).filter(is_latest) {
-            self.schedule.set_places(context, sender, Places { count, is_stuck: true });
+            self.schedule.set_places(
+                context,
+                sender,
+                Places {
+                    count,
+                    is_stuck: true,
+                },
+            );
         }
     }
 
@@ -338,46 +409,82 @@ impl Pool {
 
         // A run that `f` validators or fewer refused may have failed because of the network. It keeps its
         // places while it backs off.
-        let count = if shortfall.verdict.is_blamed { 0 } else { shortfall.uncovered };
+        let count = if shortfall.verdict.is_blamed {
+            0
+        } else {
+            shortfall.uncovered
+        };
         let until = run.at + sender.backoff(context);
-        self.schedule.set_places(context, sender, Places { count, is_stuck: true });
+        self.schedule.set_places(
+            context,
+            sender,
+            Places {
+                count,
+                is_stuck: true,
+            },
+        );
         self.schedule.set_state(sender, State::BackingOff { until });
         sender.stall.as_ref().map(|stall| context.now - stall.since)
     }
 
     /// The sender's first slot is said to be settled. Returns the slots to ask receipts for.
     pub fn maybe_settled(&mut self, address: Address) -> Vec<Slot> {
-        self.senders.get_mut(&address).map(|sender| sender.slots_to_look_up()).unwrap_or_default()
+        self.senders
+            .get_mut(&address)
+            .map(|sender| sender.slots_to_look_up())
+            .unwrap_or_default()
     }
 
     /// A lookup has shown that `settled` is, and so are the sender's earlier slots. Anyone can replay those, and
     /// each would go ahead of its new transfer. So this drops other clients' replays, and keeps more from coming.
     pub fn drop_replays(&mut self, context: &mut Context, settled: Slot) {
-        let Some(sender) = self.senders.get_mut(&settled.sender) else { return };
+        let Some(sender) = self.senders.get_mut(&settled.sender) else {
+            return;
+        };
         sender.floor = sender.floor.max(settled.sequence + 1);
 
-        let earlier = sender.transfers.iter().take_while(|pooled| pooled.sequence() < settled.sequence);
+        let earlier = sender
+            .transfers
+            .iter()
+            .take_while(|pooled| pooled.sequence() < settled.sequence);
         let replays = earlier.filter(|pooled| pooled.client != sender.last_client());
-        for slot in replays.map(|pooled| pooled.signed.transfer.slot()).collect::<Vec<_>>() {
-            let pooled = self.take(context, slot, false, |_| true).expect("it was just found");
-            pooled.tickets().for_each(|ticket| context.unconfirm(ticket, slot, &Code::Pending.into()));
+        for slot in replays
+            .map(|pooled| pooled.signed.transfer.slot())
+            .collect::<Vec<_>>()
+        {
+            let pooled = self
+                .take(context, slot, false, |_| true)
+                .expect("it was just found");
+            pooled
+                .tickets()
+                .for_each(|ticket| context.unconfirm(ticket, slot, &Code::Pending.into()));
         }
     }
 
     fn let_go(&mut self, context: &mut Context, address: Address, failure: &Failure) {
-        let mut sender = self.senders.remove(&address).expect("only a sender in the pool is let go");
+        let mut sender = self
+            .senders
+            .remove(&address)
+            .expect("only a sender in the pool is let go");
         sender.take_back(context);
         sender.unstall(context);
         self.schedule.forget(context, &mut sender);
 
-        let applies_to_all = matches!(failure.code, Code::Pending | Code::Unavailable | Code::Overloaded);
-        let of_the_rest = Failure::from(if applies_to_all { failure.code } else { Code::MissingPredecessor });
+        let applies_to_all = matches!(
+            failure.code,
+            Code::Pending | Code::Unavailable | Code::Overloaded
+        );
+        let of_the_rest = Failure::from(if applies_to_all {
+            failure.code
+        } else {
+            Code::MissingPredecessor
+        });
         for (index, pooled) in sender.transfers.iter().enumerate() {
             context.clients.release(pooled.client, false);
             let failure = if index == 0 { failure } else { &of_the_rest };
-            pooled
-                .tickets()
-                .for_each(|ticket| context.unconfirm(ticket, pooled.signed.transfer.slot(), failure));
+            pooled.tickets().for_each(|ticket| {
+                context.unconfirm(ticket, pooled.signed.transfer.slot(), failure)
+            });
         }
     }
 }

@@ -106,12 +106,19 @@ impl Queue {
 
     pub fn push(&mut self, owner: Owner, since: Millis, sender: Address) {
         self.senders += 1;
-        self.change(owner, |line| assert!(line.senders.insert((since, sender)), "a sender queues once"));
+        self.change(owner, |line| {
+            assert!(line.senders.insert((since, sender)), "a sender queues once")
+        });
     }
 
     pub fn remove(&mut self, owner: Owner, since: Millis, sender: Address) {
         self.senders -= 1;
-        self.change(owner, |line| assert!(line.senders.remove(&(since, sender)), "the sender was queued"));
+        self.change(owner, |line| {
+            assert!(
+                line.senders.remove(&(since, sender)),
+                "the sender was queued"
+            )
+        });
     }
 
     /// One of the owner's senders, which had `old` places, now has `new`. The owner has lately had so many

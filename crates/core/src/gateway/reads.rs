@@ -17,8 +17,8 @@ use super::{
     relay,
 };
 use lantern_protocol::{
-    Counters, Digest, MAX_QUERIES, Mark, Millis, Query, Read, ReadProof, Signature, Signed, ValidatorId,
-    Witness,
+    Counters, Digest, MAX_QUERIES, Mark, Millis, Query, Read, ReadProof, Signature, Signed,
+    ValidatorId, Witness,
     api::Code,
     merkle::Tree,
     wire::{Reply, Request},
@@ -85,7 +85,13 @@ impl Reads {
     pub fn new(context: &Context) -> Self {
         let pace = Pace::new(context.batch_interval().max(25), FULL_RATE);
         let (rounds, callers, late) = Default::default();
-        Self { waiting: Calls::new(MAX_WAITING), rounds, callers, late, pace }
+        Self {
+            waiting: Calls::new(MAX_WAITING),
+            rounds,
+            callers,
+            late,
+            pace,
+        }
     }
 
     pub fn is_busy(&self) -> bool {
@@ -130,8 +136,14 @@ impl Reads {
             Reply::Mark(mark) if mark.signer == from && mark.statement.read == round.digest => {
                 // A repeated mark is further on, and whoever stays behind would never reach the newest.
                 let life = |it: &Signed<Mark>| it.statement.position.incarnation;
-                if round.marks.get(&from).is_none_or(|first| life(first) != life(&mark)) {
-                    round.unmet.extend(round.marks.insert(from, mark).is_none().then_some(from));
+                if round
+                    .marks
+                    .get(&from)
+                    .is_none_or(|first| life(first) != life(&mark))
+                {
+                    round
+                        .unmet
+                        .extend(round.marks.insert(from, mark).is_none().then_some(from));
                 }
             }
             Reply::Readout(counters, readout)
@@ -142,7 +154,14 @@ impl Reads {
             {
                 let tree = round.read.tree(&counters);
                 if tree.root() == readout.statement.root {
-                    round.answers.insert(from, Answer { counters, tree, signature: readout.signature });
+                    round.answers.insert(
+                        from,
+                        Answer {
+                            counters,
+                            tree,
+                            signature: readout.signature,
+                        },
+                    );
                     let subscribers = round.subscribers().collect();
                     if round.answers.len() == context.network.quorum() {
                         self.answer(context, id);
@@ -159,10 +178,14 @@ impl Reads {
     fn answer(&mut self, context: &mut Context, id: AskId) {
         let round = &self.rounds[&id];
         for (leaf, &query) in round.read.queries.iter().enumerate() {
-            for (_, ticket) in self.callers.extract_if((query, 0)..=(query, Ticket::MAX), |_| true) {
+            for (_, ticket) in self
+                .callers
+                .extract_if((query, 0)..=(query, Ticket::MAX), |_| true)
+            {
                 context.answer(ticket, Ok(Response::Read(round.proof(leaf))));
             }
-            self.late.extend(round.is_late(context).then_some((query, (id, leaf))));
+            self.late
+                .extend(round.is_late(context).then_some((query, (id, leaf))));
         }
     }
 
@@ -170,7 +193,14 @@ impl Reads {
         let (mut let_go, mut over) = (Vec::new(), Vec::new());
         for (&id, round) in &mut self.rounds {
             if context.now >= round.started + LET_GO_AFTER {
-                let_go.extend(round.read.queries.iter().copied().zip(round.readers.drain(..)));
+                let_go.extend(
+                    round
+                        .read
+                        .queries
+                        .iter()
+                        .copied()
+                        .zip(round.readers.drain(..)),
+                );
             }
             over.extend((!round.advance(context, id)).then_some(id));
         }
@@ -187,8 +217,9 @@ impl Reads {
         }
         let due = context.now >= self.due(context) && context.peers.has_quorum();
         if due && !self.waiting.is_empty() && self.make_room() {
-            let (queries, readers): (Vec<_>, _) =
-                iter::from_fn(|| self.waiting.pop()).take(MAX_QUERIES).unzip();
+            let (queries, readers): (Vec<_>, _) = iter::from_fn(|| self.waiting.pop())
+                .take(MAX_QUERIES)
+                .unzip();
             self.pace.sent(context.now, queries.len());
             let read = Read { queries };
             let id = context.ask_all(Request::Read(read.clone()));
@@ -196,7 +227,17 @@ impl Reads {
             let (digest, started) = (read.id(), context.now);
             self.rounds.insert(
                 id,
-                Round { read, digest, readers, started, asked: started, marks, unmet, met, answers },
+                Round {
+                    read,
+                    digest,
+                    readers,
+                    started,
+                    asked: started,
+                    marks,
+                    unmet,
+                    met,
+                    answers,
+                },
             );
         }
     }
@@ -204,7 +245,10 @@ impl Reads {
     /// Whether another round may open. One that nobody waits for gives way to it.
     fn make_room(&mut self) -> bool {
         if self.rounds.len() == MAX_OPEN
-            && let Some((&id, _)) = self.rounds.iter().find(|(_, round)| round.readers.is_empty())
+            && let Some((&id, _)) = self
+                .rounds
+                .iter()
+                .find(|(_, round)| round.readers.is_empty())
         {
             self.close(id);
         }
@@ -212,7 +256,10 @@ impl Reads {
     }
 
     fn close(&mut self, id: AskId) {
-        let round = self.rounds.remove(&id).expect("only an open round is closed");
+        let round = self
+            .rounds
+            .remove(&id)
+            .expect("only an open round is closed");
         for query in &round.read.queries {
             if self.late.get(query).is_some_and(|(by, _)| *by == id) {
                 self.late.remove(query);
@@ -223,17 +270,25 @@ impl Reads {
     /// A read costs every validator a quorum of signature checks however few its queries, and a backlog holds all
     /// reads up alike. So the more are unanswered, the further apart they go.
     fn due(&self, context: &Context) -> Millis {
-        let unanswered =
-            self.rounds.values().filter(|it| it.answers.len() < context.network.quorum()).count();
-        self.pace.due_after(unanswered as Millis * context.batch_interval() / 2)
+        let unanswered = self
+            .rounds
+            .values()
+            .filter(|it| it.answers.len() < context.network.quorum())
+            .count();
+        self.pace
+            .due_after(unanswered as Millis * context.batch_interval() / 2)
     }
 }
 
 impl Round {
     fn subscribers(&self) -> impl Iterator<Item = (Ticket, Millis)> {
-        self.readers
-            .iter()
-            .filter_map(|it| if let Reader::Subscriber(ticket, at) = *it { Some((ticket, at)) } else { None })
+        self.readers.iter().filter_map(|it| {
+            if let Reader::Subscriber(ticket, at) = *it {
+                Some((ticket, at))
+            } else {
+                None
+            }
+        })
     }
 
     /// Whether it got its quorum after its callers were let go. It is then kept only for its proofs.
@@ -244,7 +299,13 @@ impl Round {
     /// Returns whether it goes on.
     fn advance(&mut self, context: &mut Context, id: AskId) -> bool {
         let (now, quorum) = (context.now, context.network.quorum());
-        let silent = || context.peers.up().filter(|it| !self.answers.contains_key(it)).collect::<Vec<_>>();
+        let silent = || {
+            context
+                .peers
+                .up()
+                .filter(|it| !self.answers.contains_key(it))
+                .collect::<Vec<_>>()
+        };
         if now >= self.started + LIFETIME {
             return false;
         }
@@ -259,12 +320,22 @@ impl Round {
         {
             return false;
         }
-        let ask_again =
-            now >= self.asked + if self.readers.is_empty() { RENEW_AFTER } else { ASK_AGAIN_AFTER };
+        let ask_again = now
+            >= self.asked
+                + if self.readers.is_empty() {
+                    RENEW_AFTER
+                } else {
+                    ASK_AGAIN_AFTER
+                };
         let (met_at, meetings) = self.met;
         let meet_due = meetings == 0 || now >= met_at + (MEET_AGAIN_AFTER << (meetings - 1).min(2));
-        let meet = self.marks.len() >= quorum && (ask_again || (meet_due && !self.unmet.is_empty()));
-        let silent = if ask_again || meet { silent() } else { return true };
+        let meet =
+            self.marks.len() >= quorum && (ask_again || (meet_due && !self.unmet.is_empty()));
+        let silent = if ask_again || meet {
+            silent()
+        } else {
+            return true;
+        };
         if ask_again {
             // Something was lost, or some validators cannot reach those whose marks they must follow.
             let owes = |it: &ValidatorId| silent.contains(it) || !self.marks.contains_key(it);
@@ -278,7 +349,11 @@ impl Round {
         }
         if meet {
             self.unmet.sort_unstable();
-            let marks = self.unmet.drain(..).map(|signer| self.marks[&signer].clone()).collect();
+            let marks = self
+                .unmet
+                .drain(..)
+                .map(|signer| self.marks[&signer].clone())
+                .collect();
             context.ask_again(id, silent, Request::Meet(marks));
             self.met = (now, meetings + 1);
         }

@@ -51,7 +51,8 @@ impl Recent {
     pub fn keep(&mut self, now: Millis, bundle: Bundle) {
         let number = self.oldest + self.bundles.len() as BundleNumber;
         for (index, inclusion) in bundle.inclusions.iter().enumerate() {
-            self.by_slot.insert(inclusion.transfer.slot(), (number, index));
+            self.by_slot
+                .insert(inclusion.transfer.slot(), (number, index));
         }
         self.receipts += bundle.inclusions.len();
         self.bundles.push_back((now, bundle));
@@ -59,8 +60,12 @@ impl Recent {
 
     /// If it has the receipt of `transfer`, sees that `ticket` gets it, and returns true.
     pub fn answer(&mut self, ticket: Ticket, transfer: &Transfer) -> bool {
-        let Some(&(number, index)) = self.by_slot.get(&transfer.slot()) else { return false };
-        if self.copies >= MAX_RECEIPTS || self.bundle(number).inclusions[index].transfer != *transfer {
+        let Some(&(number, index)) = self.by_slot.get(&transfer.slot()) else {
+            return false;
+        };
+        if self.copies >= MAX_RECEIPTS
+            || self.bundle(number).inclusions[index].transfer != *transfer
+        {
             return false;
         }
 
@@ -80,15 +85,27 @@ impl Recent {
         self.copies = 0;
         for ((number, ticket), indexes) in std::mem::take(&mut self.owed) {
             let kept = self.bundle(number);
-            let inclusions = indexes.into_iter().map(|index| kept.inclusions[index].clone()).collect();
-            let bundle = Bundle { inclusions, certificate: kept.certificate.clone() };
-            context.effects.push_back(Effect::Confirmed { ticket, bundle });
+            let inclusions = indexes
+                .into_iter()
+                .map(|index| kept.inclusions[index].clone())
+                .collect();
+            let bundle = Bundle {
+                inclusions,
+                certificate: kept.certificate.clone(),
+            };
+            context
+                .effects
+                .push_back(Effect::Confirmed { ticket, bundle });
         }
 
-        while let Some((_, bundle)) =
-            self.bundles.pop_front_if(|(made, _)| now >= *made + KEEP_FOR || self.receipts > MAX_RECEIPTS)
+        while let Some((_, bundle)) = self
+            .bundles
+            .pop_front_if(|(made, _)| now >= *made + KEEP_FOR || self.receipts > MAX_RECEIPTS)
         {
-            bundle.inclusions.iter().for_each(|inclusion| self.forget(inclusion));
+            bundle
+                .inclusions
+                .iter()
+                .for_each(|inclusion| self.forget(inclusion));
             self.receipts -= bundle.inclusions.len();
             self.oldest += 1;
         }
@@ -101,7 +118,11 @@ impl Recent {
     /// Forgets a receipt of the oldest bundle, unless a later one has it too.
     fn forget(&mut self, inclusion: &Inclusion) {
         let slot = inclusion.transfer.slot();
-        if self.by_slot.get(&slot).is_some_and(|(number, _)| *number == self.oldest) {
+        if self
+            .by_slot
+            .get(&slot)
+            .is_some_and(|(number, _)| *number == self.oldest)
+        {
             self.by_slot.remove(&slot);
         }
     }

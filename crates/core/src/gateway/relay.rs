@@ -19,8 +19,15 @@ const OFFER_LASTS: Millis = 15_000;
 pub fn offer(context: &mut Context, mut behind: Vec<ValidatorId>) {
     let now = context.now;
     behind.retain(|&validator| {
-        let every = if context.peers.is_prompt(validator) { OFFER_EVERY.0 } else { OFFER_EVERY.1 };
-        let due = context.peers.relayed(validator).filter(|last| last.is_none_or(|at| now >= at + every));
+        let every = if context.peers.is_prompt(validator) {
+            OFFER_EVERY.0
+        } else {
+            OFFER_EVERY.1
+        };
+        let due = context
+            .peers
+            .relayed(validator)
+            .filter(|last| last.is_none_or(|at| now >= at + every));
         due.map(|last| *last = Some(now)).is_some()
     });
     if behind.is_empty() {
@@ -29,20 +36,31 @@ pub fn offer(context: &mut Context, mut behind: Vec<ValidatorId>) {
 
     // A validator writes to every peer that is silent, and some are down for everyone. Letters to those would
     // only be dropped here, after taking the link that its votes come back on.
-    let reachable = context.peers.up().filter(|&validator| context.peers.is_heard(validator, now)).collect();
+    let reachable = context
+        .peers
+        .up()
+        .filter(|&validator| context.peers.is_heard(validator, now))
+        .collect();
     context.ask(behind, Request::Relay(reachable));
 }
 
 pub fn carry(context: &mut Context, from: ValidatorId, letter: Signed<Letter>) {
     let (now, to) = (context.now, letter.statement.to);
     let offered = [from, to].into_iter().any(|validator| {
-        context.peers.relayed(validator).and_then(|at| *at).is_some_and(|at| now < at + OFFER_LASTS)
+        context
+            .peers
+            .relayed(validator)
+            .and_then(|at| *at)
+            .is_some_and(|at| now < at + OFFER_LASTS)
     });
     if offered
         && letter.signer == from
         && to != from
         && context.peers.is_up(to)
-        && context.peers.postage(from).pay(&context.network, &letter.statement.mail, now)
+        && context
+            .peers
+            .postage(from)
+            .pay(&context.network, &letter.statement.mail, now)
     {
         context.ask(vec![to], Request::Letter(letter));
     }

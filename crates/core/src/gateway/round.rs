@@ -93,15 +93,26 @@ pub struct Round {
 
 impl Round {
     pub fn start(context: &mut Context, id: AskId, batch: SignedBatch) -> Self {
-        context.ask_again(id, context.peers.up().collect(), Request::Vote(batch.clone()));
+        context.ask_again(
+            id,
+            context.peers.up().collect(),
+            Request::Vote(batch.clone()),
+        );
         context.meter.batches += 1;
         context.meter.batched += batch.signatures.len() as u64;
 
         let now = context.now;
         let tally = Tally::new(&batch.batch, context.network.quorum());
-        let open =
-            |run: &Range<usize>| OpenRun { first_leaf: run.start, uncovered: run.clone(), is_waiting: true };
-        let awaited = |validator| Awaited { validator, sent: now, has_declined: false };
+        let open = |run: &Range<usize>| OpenRun {
+            first_leaf: run.start,
+            uncovered: run.clone(),
+            is_waiting: true,
+        };
+        let awaited = |validator| Awaited {
+            validator,
+            sent: now,
+            has_declined: false,
+        };
         Self {
             id,
             batch,
@@ -122,7 +133,12 @@ impl Round {
 
     /// Takes a validator's reply. Only its first counts, and anything but its own vote on this batch is no vote.
     pub fn hear(&mut self, context: &mut Context, from: ValidatorId, reply: Reply) {
-        let Ok(index) = self.awaited.binary_search_by_key(&from, |awaited| awaited.validator) else { return };
+        let Ok(index) = self
+            .awaited
+            .binary_search_by_key(&from, |awaited| awaited.validator)
+        else {
+            return;
+        };
         if let Reply::Rejected(rejection @ (Rejection::Busy | Rejection::NotReady)) = reply {
             self.awaited[index].has_declined = true;
             if rejection == Rejection::NotReady {
@@ -138,7 +154,11 @@ impl Round {
             self.has_news = true;
         }
 
-        if let Reply::Vote { header, vote, refusals } = reply
+        if let Reply::Vote {
+            header,
+            vote,
+            refusals,
+        } = reply
             && header == self.batch.batch.header()
             && vote.voter == from
         {
@@ -146,7 +166,9 @@ impl Round {
             self.tally.add(vote, refusals);
             if !self.is_vouched {
                 let awaited = self.awaited.iter().map(|awaited| awaited.validator);
-                let reachable = awaited.filter(|validator| context.peers.is_up(*validator)).collect();
+                let reachable = awaited
+                    .filter(|validator| context.peers.is_up(*validator))
+                    .collect();
                 self.is_vouched = self.vouch(context, reachable);
             }
         }
@@ -167,14 +189,20 @@ impl Round {
         let mut still_possible = 0;
         for run in &self.open {
             let before = gained.len();
-            gained.extend(run.uncovered.clone().take_while(|leaf| self.tally.is_covered(*leaf)));
+            gained.extend(
+                run.uncovered
+                    .clone()
+                    .take_while(|leaf| self.tally.is_covered(*leaf)),
+            );
             let rest = run.uncovered.start + gained.len() - before..run.uncovered.end;
             if !rest.is_empty() && self.tally.can_cover(rest.start, possible_votes) {
                 still_possible += rest.len();
             }
         }
 
-        let is_too_soon = self.receipts_at.is_some_and(|last| context.now <= last + (last - self.issued) / 2);
+        let is_too_soon = self
+            .receipts_at
+            .is_some_and(|last| context.now <= last + (last - self.issued) / 2);
         if is_too_soon && (1..3 * still_possible).contains(&gained.len()) {
             return None;
         }
@@ -183,7 +211,10 @@ impl Round {
         if !gained.is_empty() {
             self.receipts_at = Some(context.now);
             self.open.retain_mut(|run| {
-                let first_uncovered = run.uncovered.clone().find(|leaf| !self.tally.is_covered(*leaf));
+                let first_uncovered = run
+                    .uncovered
+                    .clone()
+                    .find(|leaf| !self.tally.is_covered(*leaf));
                 run.uncovered.start = first_uncovered.unwrap_or(run.uncovered.end);
                 first_uncovered.is_some()
             });
@@ -204,7 +235,11 @@ impl Round {
 
     /// How many of its runs are stragglers, as of the last count.
     pub fn stragglers(&self) -> usize {
-        if self.quorum_at.is_some() && !self.has_news { self.waiting } else { 0 }
+        if self.quorum_at.is_some() && !self.has_news {
+            self.waiting
+        } else {
+            0
+        }
     }
 
     /// Whether the runs that still wait have waited long enough.
@@ -213,7 +248,9 @@ impl Round {
         let timeout = match self.quorum_at.map(|time| time - self.issued) {
             // Honest validators have yet to reply, and would come to this batch before any other.
             None => LIFETIME,
-            Some(took) if stragglers_are_few => (took + took / 2 + STRAGGLER_GRACE).min(delay_bound),
+            Some(took) if stragglers_are_few => {
+                (took + took / 2 + STRAGGLER_GRACE).min(delay_bound)
+            }
             Some(_) => delay_bound,
         };
         self.waiting > 0 && !self.has_news && context.now >= self.issued + timeout.min(LIFETIME)
@@ -243,21 +280,39 @@ impl Round {
 
     /// The first open slot of each waiting run, and how many places in the window that run takes now.
     pub fn places(&self) -> impl Iterator<Item = (Slot, usize)> {
-        let waiting = || self.open.iter().filter(|run| run.is_waiting).map(|run| &run.uncovered);
+        let waiting = || {
+            self.open
+                .iter()
+                .filter(|run| run.is_waiting)
+                .map(|run| &run.uncovered)
+        };
         let transfers: usize = waiting().map(Range::len).sum();
-        let each = ((self.batch.signatures.len() + transfers / 2) / transfers.max(1)).min(STRAGGLER_PLACES);
-        waiting().map(move |leaves| (self.batch.batch.transfers()[leaves.start].slot(), each * leaves.len()))
+        let each = ((self.batch.signatures.len() + transfers / 2) / transfers.max(1))
+            .min(STRAGGLER_PLACES);
+        waiting().map(move |leaves| {
+            (
+                self.batch.batch.transfers()[leaves.start].slot(),
+                each * leaves.len(),
+            )
+        })
     }
 
     /// Sends the validators a certificate for all that is covered.
     pub fn certify(&self, context: &mut Context) {
-        let last_covered = |run: &Range<usize>| run.clone().rfind(|leaf| self.tally.is_covered(*leaf));
-        let certificate = self.tally.certificate(self.tally.runs().iter().filter_map(last_covered));
+        let last_covered =
+            |run: &Range<usize>| run.clone().rfind(|leaf| self.tally.is_covered(*leaf));
+        let certificate = self
+            .tally
+            .certificate(self.tally.runs().iter().filter_map(last_covered));
         context.meter.certificates += 1;
 
         if self.is_decided(context) {
             // Under the batch's id, it tells whoever has not begun on the batch that no vote is wanted.
-            context.ask_again(self.id, context.peers.up().collect(), Request::Certify(certificate));
+            context.ask_again(
+                self.id,
+                context.peers.up().collect(),
+                Request::Certify(certificate),
+            );
         } else {
             context.ask_all(Request::Certify(certificate));
         }
@@ -272,14 +327,21 @@ impl Round {
         self.next_resend_check = now + RESEND_CHECK_EVERY;
 
         let mut lacking = Vec::new();
-        for Awaited { validator, sent, has_declined } in &mut self.awaited {
+        for Awaited {
+            validator,
+            sent,
+            has_declined,
+        } in &mut self.awaited
+        {
             let is_due = now >= *sent + RESEND_AFTER.max((*sent - self.issued) / 2);
             let lacks_it = *has_declined || context.peers.has_lost(*validator, *sent);
             if is_due && lacks_it && context.peers.is_up(*validator) {
                 *sent = now;
                 *has_declined = false;
                 lacking.push(*validator);
-                context.peers.resent(*validator, self.batch.batch.header().issued);
+                context
+                    .peers
+                    .resent(*validator, self.batch.batch.header().issued);
             }
         }
 
@@ -295,7 +357,12 @@ impl Round {
 
     /// How many of its transfers are covered, as of the last count.
     pub fn covered(&self) -> usize {
-        self.batch.signatures.len() - self.open.iter().map(|run| run.uncovered.len()).sum::<usize>()
+        self.batch.signatures.len()
+            - self
+                .open
+                .iter()
+                .map(|run| run.uncovered.len())
+                .sum::<usize>()
     }
 
     /// Whether nothing more can come of it.
@@ -309,14 +376,18 @@ impl Round {
     fn vouch(&self, context: &mut Context, to: Vec<ValidatorId>) -> bool {
         let count = context.network.faults() + 1;
         let is_worth_it = self.batch.signatures.len() >= WORTH_VOUCHING * count;
-        let Some(votes) = is_worth_it.then(|| self.tally.vouch(count)).flatten() else { return false };
+        let Some(votes) = is_worth_it.then(|| self.tally.vouch(count)).flatten() else {
+            return false;
+        };
         context.ask_again(self.id, to, Request::Vouch(votes));
         true
     }
 
     fn is_decided(&self, context: &Context) -> bool {
         let possible_votes = self.possible_votes(context);
-        self.open.iter().all(|run| !self.tally.can_cover(run.uncovered.start, possible_votes))
+        self.open
+            .iter()
+            .all(|run| !self.tally.can_cover(run.uncovered.start, possible_votes))
     }
 
     /// The votes that it has, and those that may yet come.

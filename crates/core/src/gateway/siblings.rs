@@ -91,7 +91,10 @@ impl Siblings {
     pub fn new(count: usize, salt: u64) -> Self {
         Self {
             all: vec![Sibling::default(); count],
-            own: SiblingStatus { salt, ..SiblingStatus::default() },
+            own: SiblingStatus {
+                salt,
+                ..SiblingStatus::default()
+            },
             next_status: 0,
             backlog_at: None,
             homes: vec![(None, salt)],
@@ -106,7 +109,9 @@ impl Siblings {
 
     /// The sibling that has this ticket, if it is not a client's.
     pub fn holder(&self, ticket: Ticket) -> Option<SiblingId> {
-        usize::try_from(Ticket::MAX - ticket).ok().filter(|sibling| *sibling < self.all.len())
+        usize::try_from(Ticket::MAX - ticket)
+            .ok()
+            .filter(|sibling| *sibling < self.all.len())
     }
 
     pub fn backlog_at(&self) -> Option<Millis> {
@@ -114,7 +119,8 @@ impl Siblings {
     }
 
     pub fn is_backlog(&self, now: Millis) -> bool {
-        self.backlog_at.is_some_and(|time| now < time + BACKLOG_LINGERS)
+        self.backlog_at
+            .is_some_and(|time| now < time + BACKLOG_LINGERS)
     }
 
     pub fn is_passing(&self) -> bool {
@@ -151,7 +157,9 @@ impl Siblings {
         let sibling = &mut self.all[from];
         sibling.heard = Some(now);
         sibling.status = status;
-        sibling.quorum_since = status.has_quorum.then(|| sibling.quorum_since.unwrap_or(now));
+        sibling.quorum_since = status
+            .has_quorum
+            .then(|| sibling.quorum_since.unwrap_or(now));
         if status.has_backlog {
             self.backlog_at = Some(now);
         }
@@ -164,16 +172,34 @@ impl Siblings {
         }
 
         let is_live = |sibling: &Sibling| {
-            sibling.is_linked && sibling.heard.is_some_and(|heard| now < heard + SILENT_AFTER)
+            sibling.is_linked
+                && sibling
+                    .heard
+                    .is_some_and(|heard| now < heard + SILENT_AFTER)
         };
-        let live = || self.all.iter().enumerate().filter(|(_, sibling)| is_live(sibling));
-        let has_long_had_quorum =
-            |sibling: &Sibling| sibling.quorum_since.is_some_and(|since| now >= since + CUT_OFF_AFTER);
+        let live = || {
+            self.all
+                .iter()
+                .enumerate()
+                .filter(|(_, sibling)| is_live(sibling))
+        };
+        let has_long_had_quorum = |sibling: &Sibling| {
+            sibling
+                .quorum_since
+                .is_some_and(|since| now >= since + CUT_OFF_AFTER)
+        };
         let is_cut_off = !has_quorum && live().any(|(_, sibling)| has_long_had_quorum(sibling));
-        self.own = SiblingStatus { salt: self.own.salt, has_backlog, has_quorum, is_cut_off };
+        self.own = SiblingStatus {
+            salt: self.own.salt,
+            has_backlog,
+            has_quorum,
+            is_cut_off,
+        };
 
         let others = live().map(|(id, sibling)| (Some(id), sibling.status));
-        let able = others.chain([(None, self.own)]).filter(|(_, status)| !status.is_cut_off);
+        let able = others
+            .chain([(None, self.own)])
+            .filter(|(_, status)| !status.is_cut_off);
         let homes: Homes = able.map(|(home, status)| (home, status.salt)).collect();
         let is_passing = !self.all.is_empty() && (is_cut_off || self.is_backlog(now));
 
@@ -199,9 +225,19 @@ impl Siblings {
         for (to, sibling) in self.all.iter_mut().enumerate() {
             let withdrawn = std::mem::take(&mut sibling.to_withdraw);
             let passed = std::mem::take(&mut sibling.to_pass);
-            let messages = (is_status_due.then_some(SiblingMessage::Status(self.own)).into_iter())
-                .chain(withdrawn.chunks(MAX_BATCH).map(|slots| SiblingMessage::Withdraw(slots.to_vec())))
-                .chain(passed.chunks(MAX_BATCH).map(|passed| SiblingMessage::Pass(passed.to_vec())));
+            let messages = (is_status_due
+                .then_some(SiblingMessage::Status(self.own))
+                .into_iter())
+            .chain(
+                withdrawn
+                    .chunks(MAX_BATCH)
+                    .map(|slots| SiblingMessage::Withdraw(slots.to_vec())),
+            )
+            .chain(
+                passed
+                    .chunks(MAX_BATCH)
+                    .map(|passed| SiblingMessage::Pass(passed.to_vec())),
+            );
             if sibling.is_linked {
                 effects.extend(messages.map(|message| Effect::Tell { to, message }));
             }

@@ -20,8 +20,8 @@ use super::{
     window::Window,
 };
 use lantern_protocol::{
-    Bundle, Equivocation, Inclusion, Millis, Prover, Receipt, SignedBatch, SignedTransfer, Slot, Transfer,
-    ValidatorId, api::Code, wire::Reply,
+    Bundle, Equivocation, Inclusion, Millis, Prover, Receipt, SignedBatch, SignedTransfer, Slot,
+    Transfer, ValidatorId, api::Code, wire::Reply,
 };
 use std::{cell::LazyCell, collections::BTreeMap};
 
@@ -81,7 +81,10 @@ impl Submit {
     }
 
     pub fn is_busy(&self) -> bool {
-        !self.pool.is_empty() || !self.rounds.is_empty() || self.recent.is_busy() || self.lookups.is_busy()
+        !self.pool.is_empty()
+            || !self.rounds.is_empty()
+            || self.recent.is_busy()
+            || self.lookups.is_busy()
     }
 
     pub fn window(&self) -> usize {
@@ -100,8 +103,14 @@ impl Submit {
         transfers.retain(|signed| !self.recent.answer(by.ticket, &signed.transfer));
         transfers.retain(|signed| !matches!(self.pool.join(context, by, signed), Some(Ok(()))));
 
-        let room = context.clients.room(context.now, by.owner, context.settings.max_queue, checking);
-        transfers.drain(room.min(transfers.len())..).map(|signed| signed.transfer.slot()).collect()
+        let room =
+            context
+                .clients
+                .room(context.now, by.owner, context.settings.max_queue, checking);
+        transfers
+            .drain(room.min(transfers.len())..)
+            .map(|signed| signed.transfer.slot())
+            .collect()
     }
 
     /// Takes transfers whose signatures have been checked.
@@ -110,8 +119,12 @@ impl Submit {
             self.emptied = context.now;
         }
 
-        let room =
-            context.clients.room(context.now, by.owner, context.settings.max_queue, Checking::default());
+        let room = context.clients.room(
+            context.now,
+            by.owner,
+            context.settings.max_queue,
+            Checking::default(),
+        );
         self.arrived += transfers.len().min(room);
         for (index, signed) in transfers.iter().enumerate() {
             if self.recent.answer(by.ticket, &signed.transfer) {
@@ -121,7 +134,9 @@ impl Submit {
             let pooled = if index < room {
                 self.pool.insert(context, by, *signed)
             } else {
-                self.pool.join(context, by, signed).unwrap_or(Err(Unpooled::Crowded))
+                self.pool
+                    .join(context, by, signed)
+                    .unwrap_or(Err(Unpooled::Crowded))
             };
             if let Err(why) = pooled {
                 self.refuse(context, by, *signed, why);
@@ -130,7 +145,9 @@ impl Submit {
     }
 
     pub fn withdraw(&mut self, context: &mut Context, ticket: Ticket, slots: &[Slot]) {
-        slots.iter().for_each(|slot| self.pool.withdraw(context, ticket, *slot));
+        slots
+            .iter()
+            .for_each(|slot| self.pool.withdraw(context, ticket, *slot));
     }
 
     pub fn hear(&mut self, context: &mut Context, from: ValidatorId, id: AskId, reply: Reply) {
@@ -140,7 +157,12 @@ impl Submit {
         }
     }
 
-    pub fn hear_sibling(&mut self, context: &mut Context, from: SiblingId, message: SiblingMessage) {
+    pub fn hear_sibling(
+        &mut self,
+        context: &mut Context,
+        from: SiblingId,
+        message: SiblingMessage,
+    ) {
         let ticket = Siblings::ticket(from);
         match message {
             SiblingMessage::Status(status) => context.siblings.hear(context.now, from, status),
@@ -148,26 +170,47 @@ impl Submit {
             SiblingMessage::Pass(all) => {
                 for passed in all {
                     let since = context.now.saturating_sub(passed.age);
-                    self.submit(context, Submitter { owner: passed.owner, ticket, since }, &[passed.signed]);
+                    self.submit(
+                        context,
+                        Submitter {
+                            owner: passed.owner,
+                            ticket,
+                            since,
+                        },
+                        &[passed.signed],
+                    );
                 }
             }
             SiblingMessage::Withdraw(slots) => self.withdraw(context, ticket, &slots),
-            SiblingMessage::Confirmed(Bundle { inclusions, certificate }) => {
-                let confirmed =
-                    inclusions.iter().map(|inclusion| (&inclusion.transfer, || inclusion.clone()));
+            SiblingMessage::Confirmed(Bundle {
+                inclusions,
+                certificate,
+            }) => {
+                let confirmed = inclusions
+                    .iter()
+                    .map(|inclusion| (&inclusion.transfer, || inclusion.clone()));
                 for (ticket, inclusions) in self.take_confirmed(context, confirmed) {
-                    let bundle = Bundle { inclusions, certificate: certificate.clone() };
-                    context.effects.push_back(Effect::Confirmed { ticket, bundle });
+                    let bundle = Bundle {
+                        inclusions,
+                        certificate: certificate.clone(),
+                    };
+                    context
+                        .effects
+                        .push_back(Effect::Confirmed { ticket, bundle });
                 }
             }
             SiblingMessage::Unconfirmed(mut slots, failure) => {
                 // From the back, so that a sender's later transfers do not start afresh before they go too.
                 slots.retain(|slot| self.pool.home(&slot.sender) == Some(from));
-                let taken =
-                    slots.iter().rev().filter_map(|slot| self.pool.take(context, *slot, false, |_| true));
+                let taken = slots
+                    .iter()
+                    .rev()
+                    .filter_map(|slot| self.pool.take(context, *slot, false, |_| true));
                 for pooled in taken.collect::<Vec<_>>().iter().rev() {
                     let slot = pooled.signed.transfer.slot();
-                    pooled.tickets().for_each(|ticket| context.unconfirm(ticket, slot, &failure));
+                    pooled
+                        .tickets()
+                        .for_each(|ticket| context.unconfirm(ticket, slot, &failure));
                 }
             }
         }
@@ -177,7 +220,10 @@ impl Submit {
     pub fn set_sibling_link(&mut self, context: &mut Context, sibling: SiblingId, is_up: bool) {
         context.siblings.set_link(sibling, is_up);
         if is_up {
-            context.effects.push_back(Effect::Tell { to: sibling, message: SiblingMessage::Reconnected });
+            context.effects.push_back(Effect::Tell {
+                to: sibling,
+                message: SiblingMessage::Reconnected,
+            });
             self.pool.reroute(context, Some(sibling));
         }
     }
@@ -196,9 +242,14 @@ impl Submit {
         // The pace follows the rate, which is low in a backlog on a slow network. Batches would then get
         // smaller just when their fixed costs can least be borne. They would also stay small, since each one that
         // ends frees only its own places.
-        let in_a_backlog =
-            context.batch_interval().max(context.settings.queueing_ms / BATCHES_IN_A_WINDOW as Millis);
-        let least = if self.has_backlog(context) { in_a_backlog } else { 0 };
+        let in_a_backlog = context
+            .batch_interval()
+            .max(context.settings.queueing_ms / BATCHES_IN_A_WINDOW as Millis);
+        let least = if self.has_backlog(context) {
+            in_a_backlog
+        } else {
+            0
+        };
         Some(self.pace.due_after(least))
     }
 
@@ -209,19 +260,28 @@ impl Submit {
 
         self.follow_rounds(context);
         self.recent.tick(context);
-        for found in
-            self.lookups.tick(context, self.window.round_trip(), |slot| self.pool.holds_any_through(slot))
+        for found in self
+            .lookups
+            .tick(context, self.window.round_trip(), |slot| {
+                self.pool.holds_any_through(slot)
+            })
         {
             self.resolve(context, found);
         }
 
         let has_backlog = self.has_backlog(context);
-        if context.siblings.update(context.now, has_backlog, context.peers.has_quorum()) {
+        if context
+            .siblings
+            .update(context.now, has_backlog, context.peers.has_quorum())
+        {
             self.pool.reroute(context, None);
         }
         self.pool.tick(context);
 
-        while self.next_batch(context).is_some_and(|due| due <= context.now) {
+        while self
+            .next_batch(context)
+            .is_some_and(|due| due <= context.now)
+        {
             self.issue(context);
         }
         context.siblings.flush(context.now, &mut context.effects);
@@ -237,20 +297,39 @@ impl Submit {
 
     /// Answers a transfer that could not be pooled. If it may be the one that was certified for its slot,
     /// its receipt is looked for first.
-    fn refuse(&mut self, context: &mut Context, by: Submitter, signed: SignedTransfer, why: Unpooled) {
+    fn refuse(
+        &mut self,
+        context: &mut Context,
+        by: Submitter,
+        signed: SignedTransfer,
+        why: Unpooled,
+    ) {
         let slot = signed.transfer.slot();
         let otherwise = match why {
-            Unpooled::Crowded => return context.unconfirm(by.ticket, slot, &Code::Overloaded.into()),
+            Unpooled::Crowded => {
+                return context.unconfirm(by.ticket, slot, &Code::Overloaded.into());
+            }
             Unpooled::Replayed => Code::Pending.into(),
             Unpooled::Rival(first) => {
-                let proof = Equivocation { first: *first, second: signed };
-                Failure { code: Code::Conflict, proof: Some(Box::new(proof)) }
+                let proof = Equivocation {
+                    first: *first,
+                    second: signed,
+                };
+                Failure {
+                    code: Code::Conflict,
+                    proof: Some(Box::new(proof)),
+                }
             }
         };
 
         let asker = Asker::Unpooled(by.ticket, Box::new(signed), otherwise.clone());
-        let charged = context.clients.charge(context.now, by.owner.client, LOOKUP_COST);
-        if charged.and_then(|()| self.lookups.ask(slot, asker, &[])).is_err() {
+        let charged = context
+            .clients
+            .charge(context.now, by.owner.client, LOOKUP_COST);
+        if charged
+            .and_then(|()| self.lookups.ask(slot, asker, &[]))
+            .is_err()
+        {
             context.unconfirm(by.ticket, slot, &otherwise);
         }
     }
@@ -259,7 +338,11 @@ impl Submit {
         let allowance = Allowance {
             window: self.window(),
             transfers: self.full_batch(),
-            repeats: if context.siblings.is_backlog(context.now) { 0 } else { 64 + self.arrived / 10 },
+            repeats: if context.siblings.is_backlog(context.now) {
+                0
+            } else {
+                64 + self.arrived / 10
+            },
             // A repeat saves time on the network, but only adds to validators' queues.
             repeat_after: (self.window.round_trip() / 3).max(self.window.time_queued()),
         };
@@ -278,7 +361,8 @@ impl Submit {
 
         self.pace.sent(context.now, transfers.len());
         self.arrived = 0;
-        let batch = SignedBatch::new(context.wall, transfers).expect("the pool gives whole, verified runs");
+        let batch =
+            SignedBatch::new(context.wall, transfers).expect("the pool gives whole, verified runs");
         self.rounds.insert(id, Round::start(context, id, batch));
     }
 
@@ -290,9 +374,9 @@ impl Submit {
                 self.give_receipts(context, round, &gained);
                 let hopeless = round.give_up(context, false);
                 self.send_back(context, round, hopeless);
-                round
-                    .places()
-                    .for_each(|(slot, places)| self.pool.straggles(context, round.id, &slot.sender, places));
+                round.places().for_each(|(slot, places)| {
+                    self.pool.straggles(context, round.id, &slot.sender, places)
+                });
             }
             if was_waiting && !round.is_waiting() {
                 self.measure(context, round);
@@ -328,14 +412,18 @@ impl Submit {
         let prover = LazyCell::new(|| Prover::new(batch));
         for &leaf in gained {
             if self.evidence.suspects(&batch.transfers()[leaf]) {
-                let votes =
-                    Receipt { inclusion: prover.inclusion(leaf), certificate: round.tally.support(leaf) };
+                let votes = Receipt {
+                    inclusion: prover.inclusion(leaf),
+                    certificate: round.tally.support(leaf),
+                };
                 self.evidence.compare(context, &votes);
             }
         }
 
         let prover = &prover;
-        let confirmed = gained.iter().map(|&leaf| (&batch.transfers()[leaf], move || prover.inclusion(leaf)));
+        let confirmed = gained
+            .iter()
+            .map(|&leaf| (&batch.transfers()[leaf], move || prover.inclusion(leaf)));
         let held = context.clients.held();
         let owed = self.take_confirmed(context, confirmed);
         if context.clients.held() == held {
@@ -347,13 +435,24 @@ impl Submit {
         // Ahead of the receipts, so that whoever spends on seeing one finds the money there.
         round.certify(context);
         for (ticket, inclusions) in owed {
-            let bundle = Bundle { inclusions, certificate: certificate.clone() };
-            context.effects.push_back(Effect::Confirmed { ticket, bundle });
+            let bundle = Bundle {
+                inclusions,
+                certificate: certificate.clone(),
+            };
+            context
+                .effects
+                .push_back(Effect::Confirmed { ticket, bundle });
         }
 
         if context.siblings.is_backlog(context.now) {
             let inclusions = gained.iter().map(|&leaf| prover.inclusion(leaf)).collect();
-            self.recent.keep(context.now, Bundle { inclusions, certificate });
+            self.recent.keep(
+                context.now,
+                Bundle {
+                    inclusions,
+                    certificate,
+                },
+            );
         }
     }
 
@@ -365,12 +464,18 @@ impl Submit {
     ) -> BTreeMap<Ticket, Vec<Inclusion>> {
         let mut owed: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for (transfer, inclusion) in confirmed {
-            let pooled =
-                self.pool.take(context, transfer.slot(), true, |pooled| pooled.signed.transfer == *transfer);
+            let pooled = self.pool.take(context, transfer.slot(), true, |pooled| {
+                pooled.signed.transfer == *transfer
+            });
             let Some(pooled) = pooled else { continue };
 
-            pooled.tickets().for_each(|ticket| owed.entry(ticket).or_default().push(inclusion()));
-            if pooled.tickets().any(|ticket| context.siblings.holder(ticket).is_none()) {
+            pooled
+                .tickets()
+                .for_each(|ticket| owed.entry(ticket).or_default().push(inclusion()));
+            if pooled
+                .tickets()
+                .any(|ticket| context.siblings.holder(ticket).is_none())
+            {
                 context.meter.confirmed(context.now - pooled.arrived);
             }
         }
@@ -379,7 +484,8 @@ impl Submit {
 
     fn measure(&mut self, context: &Context, round: &Round) {
         let took = round.receipts_at.map_or(0, |last| last - round.issued);
-        self.window.measure(context.now, round.covered(), took, round.network_delay);
+        self.window
+            .measure(context.now, round.covered(), took, round.network_delay);
     }
 
     /// Returns runs that fell short to the pool, and follows up what validators said of them.
@@ -387,11 +493,18 @@ impl Submit {
         let prover = LazyCell::new(|| Prover::new(&round.batch.batch));
         for shortfall in shortfalls {
             let stalled_for = self.pool.fell_short(context, round.id, &shortfall);
-            let Shortfall { slot, leaf, verdict, .. } = shortfall;
+            let Shortfall {
+                slot,
+                leaf,
+                verdict,
+                ..
+            } = shortfall;
 
             if verdict.failure.proof.is_some() || !verdict.settled.is_empty() {
-                let votes =
-                    Receipt { inclusion: prover.inclusion(leaf), certificate: round.tally.support(leaf) };
+                let votes = Receipt {
+                    inclusion: prover.inclusion(leaf),
+                    certificate: round.tally.support(leaf),
+                };
                 self.evidence.keep(context, votes);
             }
 
@@ -400,7 +513,9 @@ impl Submit {
                 let insists = verdict.settled.len() > context.network.faults();
                 for slot in self.pool.maybe_settled(slot.sender) {
                     // With no room to ask now, the next shortfall asks again.
-                    let _ = self.lookups.ask(slot, Asker::Pool { insists }, &verdict.settled);
+                    let _ = self
+                        .lookups
+                        .ask(slot, Asker::Pool { insists }, &verdict.settled);
                 }
             }
 
@@ -420,7 +535,9 @@ impl Submit {
             self.pool.drop_replays(context, found.slot);
             if let Some(pooled) = self.pool.take(context, found.slot, true, |_| true) {
                 let otherwise = Code::Conflict.into();
-                pooled.tickets().for_each(|ticket| found.tell(context, ticket, &pooled.signed, &otherwise));
+                pooled
+                    .tickets()
+                    .for_each(|ticket| found.tell(context, ticket, &pooled.signed, &otherwise));
             }
         }
         found.tell_askers(context);

@@ -68,14 +68,32 @@ impl Surveys {
         self.open.contains_key(&id)
     }
 
-    pub fn deliver(&mut self, context: &mut Context, client: Client, ticket: Ticket, receipt: Receipt) {
-        let id = self.start(context, client, ticket, Vec::new(), Request::Deliver(receipt.into()));
+    pub fn deliver(
+        &mut self,
+        context: &mut Context,
+        client: Client,
+        ticket: Ticket,
+        receipt: Receipt,
+    ) {
+        let id = self.start(
+            context,
+            client,
+            ticket,
+            Vec::new(),
+            Request::Deliver(receipt.into()),
+        );
         if let Some(survey) = self.open.get_mut(&id) {
             survey.queue(id, &mut self.deliveries);
         }
     }
 
-    pub fn look(&mut self, context: &mut Context, client: Client, ticket: Ticket, address: Address) {
+    pub fn look(
+        &mut self,
+        context: &mut Context,
+        client: Client,
+        ticket: Ticket,
+        address: Address,
+    ) {
         let mut nearest = context.peers.prompt(context.now);
         if nearest.len() < LOOK.1 {
             nearest = context.peers.up().collect();
@@ -92,9 +110,18 @@ impl Surveys {
         query: UndecidedQuery,
     ) {
         let request = Request::Undecided(query.query, query.after);
-        let mut unattended = self.open.iter_mut().filter(|(_, survey)| survey.caller.is_none());
+        let mut unattended = self
+            .open
+            .iter_mut()
+            .filter(|(_, survey)| survey.caller.is_none());
         let Some((&id, survey)) = unattended.find(|(_, survey)| survey.request == request) else {
-            self.start(context, client, ticket, context.peers.up().collect(), request);
+            self.start(
+                context,
+                client,
+                ticket,
+                context.peers.up().collect(),
+                request,
+            );
             return;
         };
         survey.caller = Some((ticket, context.now));
@@ -130,9 +157,18 @@ impl Surveys {
     }
 
     pub fn hear(&mut self, context: &mut Context, from: ValidatorId, id: AskId, reply: Reply) {
-        let Some(survey) = self.open.get_mut(&id).filter(|survey| survey.fits(from, &reply)) else { return };
+        let Some(survey) = self
+            .open
+            .get_mut(&id)
+            .filter(|survey| survey.fits(from, &reply))
+        else {
+            return;
+        };
         let added = size(&reply);
-        let replaced = survey.replies.insert(from, reply).map_or(0, |replaced| size(&replaced));
+        let replaced = survey
+            .replies
+            .insert(from, reply)
+            .map_or(0, |replaced| size(&replaced));
         survey.bytes = survey.bytes + added - replaced;
         self.bytes = self.bytes + added - replaced;
 
@@ -144,7 +180,11 @@ impl Surveys {
 
     pub fn tick(&mut self, context: &mut Context) {
         let now = context.now;
-        let mut unattended = self.open.values().filter(|survey| survey.caller.is_none()).count();
+        let mut unattended = self
+            .open
+            .values()
+            .filter(|survey| survey.caller.is_none())
+            .count();
         self.open.retain(|&id, survey| {
             let patience = ASK_AGAIN_AFTER << survey.repeats.saturating_sub(1).min(MAX_DOUBLINGS);
             if !survey.is_queued && now >= survey.asked_at + patience {
@@ -158,9 +198,13 @@ impl Surveys {
                 }
             }
 
-            if let Some((ticket, _)) = survey.caller.take_if(|(_, since)| now >= *since + GIVE_UP_AFTER) {
+            if let Some((ticket, _)) = survey
+                .caller
+                .take_if(|(_, since)| now >= *since + GIVE_UP_AFTER)
+            {
                 context.answer(ticket, Err(Code::Unavailable.into()));
-                if !matches!(survey.request, Request::Undecided(..)) || unattended == MAX_UNATTENDED {
+                if !matches!(survey.request, Request::Undecided(..)) || unattended == MAX_UNATTENDED
+                {
                     return false;
                 }
                 unattended += 1;
@@ -171,14 +215,20 @@ impl Surveys {
 
         self.deliveries.retain(|id| self.open.contains_key(&id));
         while let Some(id) = self.deliveries.pop(now, context.network.size()) {
-            let survey = self.open.get_mut(&id).expect("only open surveys were retained");
+            let survey = self
+                .open
+                .get_mut(&id)
+                .expect("only open surveys were retained");
             survey.is_queued = false;
             survey.ask_the_silent(context, id);
         }
     }
 
     fn close(&mut self, id: AskId) -> Survey {
-        let survey = self.open.remove(&id).expect("only an open survey is closed");
+        let survey = self
+            .open
+            .remove(&id)
+            .expect("only an open survey is closed");
         self.bytes -= survey.bytes;
         survey
     }
@@ -222,14 +272,22 @@ impl Survey {
 
     fn ask_the_silent(&mut self, context: &mut Context, id: AskId) {
         self.asked_at = context.now;
-        let silent = context.peers.up().filter(|peer| !self.replies.contains_key(peer)).collect();
+        let silent = context
+            .peers
+            .up()
+            .filter(|peer| !self.replies.contains_key(peer))
+            .collect();
         context.ask_again(id, silent, self.request.clone());
     }
 
     /// Answers the caller, if there is one and there are replies enough. Returns whether it did.
     fn answer_if_ready(&self, context: &mut Context) -> bool {
-        let Some((ticket, _)) = self.caller else { return false };
-        let Some(response) = self.conclude(context) else { return false };
+        let Some((ticket, _)) = self.caller else {
+            return false;
+        };
+        let Some(response) = self.conclude(context) else {
+            return false;
+        };
         context.answer(ticket, Ok(response));
         true
     }
@@ -238,12 +296,20 @@ impl Survey {
         match (&self.request, reply) {
             (Request::Deliver(_), Reply::Delivered(_)) => true,
             (Request::Look(address), Reply::Look(look)) => {
-                look.account.is_none_or(|account| account.address == *address)
-                    && look.locks.iter().all(|lock| lock.transfer.sender == *address)
-                    && look.proof.is_none_or(|proof| proof.slot().sender == *address)
+                look.account
+                    .is_none_or(|account| account.address == *address)
+                    && look
+                        .locks
+                        .iter()
+                        .all(|lock| lock.transfer.sender == *address)
+                    && look
+                        .proof
+                        .is_none_or(|proof| proof.slot().sender == *address)
             }
             (Request::Undecided(query, after), Reply::Undecided(page)) => {
-                page.signer == from && page.statement.query == *query && page.statement.after == *after
+                page.signer == from
+                    && page.statement.query == *query
+                    && page.statement.after == *after
             }
             _ => false,
         }
@@ -255,23 +321,43 @@ impl Survey {
         let replies = self.replies.values();
         match &self.request {
             Request::Look(address) => {
-                let looks =
-                    replies.filter_map(|it| if let Reply::Look(look) = it { Some(&**look) } else { None });
+                let looks = replies.filter_map(|it| {
+                    if let Reply::Look(look) = it {
+                        Some(&**look)
+                    } else {
+                        None
+                    }
+                });
                 let enough = if late { 1 } else { LOOK.1.min(quorum) };
                 (self.replies.len() >= enough)
                     .then(|| Response::Look(Box::new(merge(*address, looks.collect()))))
             }
             _ if self.replies.len() < quorum => None,
             Request::Deliver(_) => {
-                let settled = replies.filter(|reply| **reply == Reply::Delivered(Delivery::Settled)).count();
-                let silent = context.peers.up().filter(|it| !self.replies.contains_key(it)).count();
-                let state = if settled >= quorum { Delivery::Settled } else { Delivery::Parked };
+                let settled = replies
+                    .filter(|reply| **reply == Reply::Delivered(Delivery::Settled))
+                    .count();
+                let silent = context
+                    .peers
+                    .up()
+                    .filter(|it| !self.replies.contains_key(it))
+                    .count();
+                let state = if settled >= quorum {
+                    Delivery::Settled
+                } else {
+                    Delivery::Parked
+                };
                 (late || settled >= quorum || settled + silent < quorum)
                     .then_some(Response::Deliver(Delivered { state }))
             }
             _ => {
-                let pages =
-                    replies.filter_map(|it| if let Reply::Undecided(page) = it { Some(page) } else { None });
+                let pages = replies.filter_map(|it| {
+                    if let Reply::Undecided(page) = it {
+                        Some(page)
+                    } else {
+                        None
+                    }
+                });
                 Some(Response::Undecided(pages.cloned().collect()))
             }
         }
@@ -283,14 +369,20 @@ fn merge(address: Address, mut looks: Vec<&Look>) -> AccountView {
     looks.sort_by_key(|look| look.depth);
     let depth = looks[looks.len() / 2].depth.clamp(BASE_DEPTH, MAX_DEPTH);
 
-    looks.sort_by_key(|look| look.account.map(|account| (account.next, account.credited())));
+    looks.sort_by_key(|look| {
+        look.account
+            .map(|account| (account.next, account.credited()))
+    });
     let account = looks[looks.len() / 2].account;
     let next = account.map_or(0, |account| account.next);
     let mut pending: Vec<_> = looks.iter().flat_map(|look| &look.locks).copied().collect();
     pending.retain(|lock| lock.transfer.sequence >= next);
     pending.sort_by_key(|lock| lock.transfer.sequence);
     pending.dedup_by_key(|lock| lock.transfer.sequence);
-    let proofs = looks.iter().filter_map(|look| look.proof).filter(|proof| proof.slot().sequence >= next);
+    let proofs = looks
+        .iter()
+        .filter_map(|look| look.proof)
+        .filter(|proof| proof.slot().sequence >= next);
     AccountView {
         verified: false,
         address,

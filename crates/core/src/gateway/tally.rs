@@ -21,7 +21,13 @@ pub struct Tally {
 impl Tally {
     pub fn new(batch: &Batch, quorum: usize) -> Self {
         let refused = vec![0; batch.transfers().len()];
-        Self { header: batch.header(), quorum, runs: batch.runs().collect(), votes: Vec::new(), refused }
+        Self {
+            header: batch.header(),
+            quorum,
+            runs: batch.runs().collect(),
+            votes: Vec::new(),
+            refused,
+        }
     }
 
     pub fn runs(&self) -> &[Range<usize>] {
@@ -34,8 +40,13 @@ impl Tally {
 
     /// Counts a voter's one verified vote, unless a shortfall in it does not cut a run short.
     pub fn add(&mut self, vote: Vote, refusals: Vec<Refusal>) {
-        let Some(refused) = self.cut_off(&vote) else { return };
-        refused.into_iter().flatten().for_each(|leaf| self.refused[leaf] += 1);
+        let Some(refused) = self.cut_off(&vote) else {
+            return;
+        };
+        refused
+            .into_iter()
+            .flatten()
+            .for_each(|leaf| self.refused[leaf] += 1);
         self.votes.push((vote, refusals));
     }
 
@@ -57,7 +68,10 @@ impl Tally {
     pub fn refusals(&self, leaf: usize) -> impl Iterator<Item = (ValidatorId, &Refusal)> {
         let (run, offset) = self.place(leaf);
         self.votes.iter().filter_map(move |(vote, refusals)| {
-            let at = vote.shortfalls.binary_search_by_key(&run, |shortfall| shortfall.run).ok()?;
+            let at = vote
+                .shortfalls
+                .binary_search_by_key(&run, |shortfall| shortfall.run)
+                .ok()?;
             (vote.shortfalls[at].accepted == offset).then(|| (vote.voter, &refusals[at]))
         })
     }
@@ -65,7 +79,12 @@ impl Tally {
     /// The votes that cover `leaf`, however few.
     pub fn support(&self, leaf: usize) -> Certificate {
         let (run, offset) = self.place(leaf);
-        self.gather(self.votes.iter().map(|(vote, _)| vote).filter(|vote| vote.covers(run, offset)))
+        self.gather(
+            self.votes
+                .iter()
+                .map(|(vote, _)| vote)
+                .filter(|vote| vote.covers(run, offset)),
+        )
     }
 
     /// The `count` shortest votes, unless liars have made them too long to be worth sending.
@@ -83,12 +102,26 @@ impl Tally {
     pub fn certificate(&self, leaves: impl Iterator<Item = usize>) -> Certificate {
         let mut votes = self.shortest_first();
         // A leaf that every vote covers is covered by any quorum of them.
-        let slack = |leaf| (self.place(leaf), self.votes.len() - self.refused(leaf) - self.quorum);
-        let mut needed: Vec<_> = leaves.filter(|&leaf| self.refused(leaf) > 0).map(slack).collect();
+        let slack = |leaf| {
+            (
+                self.place(leaf),
+                self.votes.len() - self.refused(leaf) - self.quorum,
+            )
+        };
+        let mut needed: Vec<_> = leaves
+            .filter(|&leaf| self.refused(leaf) > 0)
+            .map(slack)
+            .collect();
         for at in (0..votes.len()).rev() {
             let covers = |(run, offset): (u16, u16)| votes[at].covers(run, offset);
-            if votes.len() > self.quorum && needed.iter().all(|&(place, slack)| slack > 0 || !covers(place)) {
-                needed.iter_mut().for_each(|(place, slack)| *slack -= usize::from(covers(*place)));
+            if votes.len() > self.quorum
+                && needed
+                    .iter()
+                    .all(|&(place, slack)| slack > 0 || !covers(place))
+            {
+                needed
+                    .iter_mut()
+                    .for_each(|(place, slack)| *slack -= usize::from(covers(*place)));
                 votes.remove(at);
             }
         }
@@ -99,7 +132,8 @@ impl Tally {
     fn cut_off(&self, vote: &Vote) -> Option<Vec<Range<usize>>> {
         let leaves = |shortfall: &Shortfall| {
             let run = self.runs.get(usize::from(shortfall.run))?;
-            Some(run.start + usize::from(shortfall.accepted)..run.end).filter(|leaves| !leaves.is_empty())
+            Some(run.start + usize::from(shortfall.accepted)..run.end)
+                .filter(|leaves| !leaves.is_empty())
         };
         vote.shortfalls.iter().map(leaves).collect()
     }
@@ -113,7 +147,10 @@ impl Tally {
     fn gather<'a>(&self, votes: impl Iterator<Item = &'a Vote>) -> Certificate {
         let mut votes: Vec<_> = votes.cloned().collect();
         votes.sort_unstable_by_key(|vote| vote.voter);
-        Certificate { header: self.header, votes }
+        Certificate {
+            header: self.header,
+            votes,
+        }
     }
 
     /// A leaf's run, and its offset in that.

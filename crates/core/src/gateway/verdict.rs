@@ -1,7 +1,9 @@
 //! Why a transfer has no quorum. Any `f` validators may lie, so a reason needs `f + 1`, or a proof.
 
 use super::{Failure, tally::Tally};
-use lantern_protocol::{Equivocation, Network, SignedTransfer, ValidatorId, api::Code, wire::Refusal};
+use lantern_protocol::{
+    Equivocation, Network, SignedTransfer, ValidatorId, api::Code, wire::Refusal,
+};
 
 /// What the refusals of one transfer add up to.
 pub struct Verdict {
@@ -42,8 +44,13 @@ impl Verdict {
                     continue;
                 }
                 Refusal::Conflict(other) => {
-                    if other.transfer.slot() == ours.transfer.slot() && other.transfer != ours.transfer {
-                        proof = Some(Box::new(Equivocation { first: **other, second: ours }));
+                    if other.transfer.slot() == ours.transfer.slot()
+                        && other.transfer != ours.transfer
+                    {
+                        proof = Some(Box::new(Equivocation {
+                            first: **other,
+                            second: ours,
+                        }));
                         codes.push(Code::Conflict);
                     }
                     continue;
@@ -52,12 +59,24 @@ impl Verdict {
             codes.push(not_yet);
             behind.extend(accepted_somewhere.then_some(voter));
         }
-        let reasons =
-            [Code::Conflict, Code::MissingPredecessor, Code::InsufficientFunds, Code::RecipientUnopened];
-        let agreed =
-            reasons.into_iter().find(|reason| codes.iter().filter(|it| *it == reason).count() > faults);
-        let code = agreed.unwrap_or(if proof.is_some() { Code::Conflict } else { Code::Pending });
-        let failure = Failure { code, proof: proof.filter(|_| code == Code::Conflict) };
+        let reasons = [
+            Code::Conflict,
+            Code::MissingPredecessor,
+            Code::InsufficientFunds,
+            Code::RecipientUnopened,
+        ];
+        let agreed = reasons
+            .into_iter()
+            .find(|reason| codes.iter().filter(|it| *it == reason).count() > faults);
+        let code = agreed.unwrap_or(if proof.is_some() {
+            Code::Conflict
+        } else {
+            Code::Pending
+        });
+        let failure = Failure {
+            code,
+            proof: proof.filter(|_| code == Code::Conflict),
+        };
         Self {
             failure,
             is_agreed: agreed.is_some(),

@@ -41,7 +41,13 @@ pub struct Window {
 
 impl Window {
     pub fn new(queueing: Millis) -> Self {
-        Self { size: FIRST_SIZE, queueing, receipts: VecDeque::new(), round_trip: None, network_delay: None }
+        Self {
+            size: FIRST_SIZE,
+            queueing,
+            receipts: VecDeque::new(),
+            round_trip: None,
+            network_delay: None,
+        }
     }
 
     pub fn size(&self) -> usize {
@@ -55,7 +61,8 @@ impl Window {
 
     /// The part of the round trip that is spent in validators' queues.
     pub fn time_queued(&self) -> Millis {
-        self.network_delay.map_or(0, |delay| self.round_trip().saturating_sub(delay))
+        self.network_delay
+            .map_or(0, |delay| self.round_trip().saturating_sub(delay))
     }
 
     /// Notes the time from a batch's issue to some of its receipts.
@@ -71,12 +78,20 @@ impl Window {
             self.network_delay = Some(network_delay);
         }
         self.receipts.push_back((now, receipts));
-        while self.receipts.pop_front_if(|(time, _)| *time + LONGEST_SPAN < now).is_some() {}
+        while self
+            .receipts
+            .pop_front_if(|(time, _)| *time + LONGEST_SPAN < now)
+            .is_some()
+        {}
 
         // Validators' queues must cover the jitter in the delay, and a near network has less of it.
         let queueing = self.queueing.min(self.queueing / 2 + network_delay);
         let span = (network_delay + queueing).min(LONGEST_SPAN);
-        let recent = self.receipts.iter().rev().take_while(|(time, _)| time + span >= now);
+        let recent = self
+            .receipts
+            .iter()
+            .rev()
+            .take_while(|(time, _)| time + span >= now);
         let measured = PROBE + recent.map(|(_, count)| count).sum::<usize>();
 
         // Only late receipts show that the network was the limit. Otherwise there may have been few because the
@@ -84,7 +99,9 @@ impl Window {
         self.size = if took > span {
             measured
         } else {
-            self.size.max(measured).max((self.size + REGROWTH).min(FIRST_SIZE))
+            self.size
+                .max(measured)
+                .max((self.size + REGROWTH).min(FIRST_SIZE))
         };
     }
 }

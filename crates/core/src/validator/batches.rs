@@ -35,7 +35,9 @@ impl Seen {
     /// Takes out a young run, and returns its last slot. If there is none, the batch is listed no longer.
     fn age(&mut self) -> Option<Slot> {
         self.is_listed &= !self.young.is_empty();
-        self.young.pop().map(|run| self.batch.transfers()[run.end - 1].slot())
+        self.young
+            .pop()
+            .map(|run| self.batch.transfers()[run.end - 1].slot())
     }
 }
 
@@ -52,7 +54,12 @@ pub(super) struct Batches {
 impl Batches {
     pub fn new(hasher: Hasher) -> Self {
         let by_header = Map::with_hasher(hasher);
-        Self { by_header, order: VecDeque::new(), young: VecDeque::new(), transfers: 0 }
+        Self {
+            by_header,
+            order: VecDeque::new(),
+            young: VecDeque::new(),
+            transfers: 0,
+        }
     }
 
     pub fn get_mut(&mut self, header: &Header) -> Option<&mut Seen> {
@@ -91,8 +98,15 @@ impl Batches {
 
     /// The transfers that young locks may be on.
     pub fn young(&self) -> impl Iterator<Item = &Transfer> {
-        let batches = self.young.iter().filter_map(|(_, header)| self.by_header.get(header));
-        batches.flat_map(|seen| seen.young.iter().flat_map(|run| &seen.batch.transfers()[run.clone()]))
+        let batches = self
+            .young
+            .iter()
+            .filter_map(|(_, header)| self.by_header.get(header));
+        batches.flat_map(|seen| {
+            seen.young
+                .iter()
+                .flat_map(|run| &seen.batch.transfers()[run.clone()])
+        })
     }
 
     /// The mean age of the young locks, with a crowd of new ones counted in. So a few that are stuck hardly
@@ -102,7 +116,10 @@ impl Batches {
     pub fn mean_age(&self, now: Millis, patience: Millis) -> Millis {
         let (mut count, mut ages, mut lags, mut oldest) = (CROWD, 0, 0, None);
         for (at, header) in self.young.iter().skip_while(|(at, _)| at + patience <= now) {
-            let runs = self.by_header.get(header).map_or(0, |seen| seen.young.len() as u64);
+            let runs = self
+                .by_header
+                .get(header)
+                .map_or(0, |seen| seen.young.len() as u64);
             if runs > 0 {
                 count += runs;
                 ages += runs * (now - at);
@@ -134,14 +151,22 @@ impl Batches {
     pub fn forget(&mut self, now: Millis) -> Vec<Slot> {
         let mut overdue = Vec::new();
         let is_spent = |seen: &Seen| seen.at + KEEP <= now && seen.young.is_empty();
-        while let Some(header) =
-            self.order.pop_front_if(|it| self.transfers > MAX_TRANSFERS || is_spent(&self.by_header[&*it]))
+        while let Some(header) = self
+            .order
+            .pop_front_if(|it| self.transfers > MAX_TRANSFERS || is_spent(&self.by_header[&*it]))
         {
             self.transfers -= header.leaves as usize + OVERHEAD;
-            let mut seen = self.by_header.remove(&header).expect("each batch in order is kept");
+            let mut seen = self
+                .by_header
+                .remove(&header)
+                .expect("each batch in order is kept");
             overdue.extend(std::iter::from_fn(|| seen.age()));
         }
-        while self.young.pop_front_if(|(_, header)| !self.by_header.contains_key(header)).is_some() {}
+        while self
+            .young
+            .pop_front_if(|(_, header)| !self.by_header.contains_key(header))
+            .is_some()
+        {}
         overdue
     }
 }

@@ -64,7 +64,14 @@ pub(super) enum Built {
 impl Builder {
     pub fn new(network: Arc<Network>, hasher: Hasher, hint: Hint) -> Self {
         let writer = ChunkWriter::new(network.parameters().chunk_accounts);
-        Self { network, hasher, hint: Some(hint), undo: vec![Vec::new(); SHARDS], next_shard: 0, writer }
+        Self {
+            network,
+            hasher,
+            hint: Some(hint),
+            undo: vec![Vec::new(); SHARDS],
+            next_shard: 0,
+            writer,
+        }
     }
 
     pub fn next_shard(&self) -> usize {
@@ -73,43 +80,68 @@ impl Builder {
 
     /// Writes out the next slice.
     pub fn build(mut self: Box<Self>, slice: Slice, disk: &dyn Disk) -> Built {
-        let Slice { steps, mut accounts, end, .. } = slice;
+        let Slice {
+            steps,
+            mut accounts,
+            end,
+            ..
+        } = slice;
         if let Some(hint) = self.hint.take() {
             self.undo_beyond(&hint);
         }
-        steps.iter().flat_map(Step::settled).for_each(|transfer| self.undo(transfer));
+        steps
+            .iter()
+            .flat_map(Step::settled)
+            .for_each(|transfer| self.undo(transfer));
 
         // A stable sort is quick here: all but the accounts opened since the start are in order already.
         accounts.sort_by_key(|account| account.address);
-        let mut undo: Vec<_> = self.undo[self.next_shard..end].iter_mut().flat_map(std::mem::take).collect();
+        let mut undo: Vec<_> = self.undo[self.next_shard..end]
+            .iter_mut()
+            .flat_map(std::mem::take)
+            .collect();
         undo.sort_unstable_by_key(|undo| undo.address);
         let mut undo = undo.into_iter().peekable();
         let put = &mut |name: Digest, bytes: &[u8]| disk.put_blob(&name, bytes);
         for mut account in accounts {
             let mut balance = i128::from(account.balance);
-            while let Some(Undo { amount, is_debit, .. }) =
-                undo.next_if(|undo| undo.address == account.address)
+            while let Some(Undo {
+                amount, is_debit, ..
+            }) = undo.next_if(|undo| undo.address == account.address)
             {
                 if is_debit {
                     account.next -= 1;
                     account.debited -= u128::from(amount);
                 }
-                balance += if is_debit { i128::from(amount) } else { -i128::from(amount) };
+                balance += if is_debit {
+                    i128::from(amount)
+                } else {
+                    -i128::from(amount)
+                };
             }
-            let Ok(balance) = balance.try_into() else { return Built::Wholly(None) };
+            let Ok(balance) = balance.try_into() else {
+                return Built::Wholly(None);
+            };
             account.balance = balance;
             // An account exists once it has been paid.
             if account.credited() > 0 {
                 self.writer.push(&account, put);
             }
         }
-        assert!(undo.next().is_none(), "both sides of a settled transfer have accounts");
+        assert!(
+            undo.next().is_none(),
+            "both sides of a settled transfer have accounts"
+        );
 
         self.next_shard = end;
         if end < SHARDS {
             return Built::Partly(self);
         }
-        assert_eq!(self.writer.supply(), self.network.genesis().supply.into(), "the supply never changes");
+        assert_eq!(
+            self.writer.supply(),
+            self.network.genesis().supply.into(),
+            "the supply never changes"
+        );
         let state = self.writer.finish(put);
         disk.sync_blobs();
         Built::Wholly(Some(state))
@@ -135,23 +167,33 @@ impl Builder {
         // Each leaf only once: a liar can make up any number of outlines for a batch, and name them all.
         let mut unseen = Map::with_hasher(self.hasher.clone());
         for Unfetched { batch, outline, .. } in &hint.unfetched {
-            let unseen = unseen.entry(outline.header).or_insert_with(|| Leaves::all(&outline.header));
+            let unseen = unseen
+                .entry(outline.header)
+                .or_insert_with(|| Leaves::all(&outline.header));
             for leaf in outline.covered(unseen.clone()) {
                 unseen.remove(leaf);
                 advance(&batch.transfers()[leaf]);
             }
         }
         for slot in &hint.parked {
-            frontier.entry(slot.sender).and_modify(|next| *next = slot.sequence.min(*next));
+            frontier
+                .entry(slot.sender)
+                .and_modify(|next| *next = slot.sequence.min(*next));
         }
-        undoable().filter(|it| it.sequence >= frontier[&it.sender]).for_each(|transfer| self.undo(transfer));
+        undoable()
+            .filter(|it| it.sequence >= frontier[&it.sender])
+            .for_each(|transfer| self.undo(transfer));
     }
 
     fn undo(&mut self, transfer: &Transfer) {
         for (address, is_debit) in [(transfer.sender, true), (transfer.recipient, false)] {
             // A shard that was copied before the transfer settled never saw it.
             if shard_of(&address) >= self.next_shard {
-                self.undo[shard_of(&address)].push(Undo { address, amount: transfer.amount, is_debit });
+                self.undo[shard_of(&address)].push(Undo {
+                    address,
+                    amount: transfer.amount,
+                    is_debit,
+                });
             }
         }
     }

@@ -38,7 +38,11 @@ enum Stage {
     #[default]
     Idle,
     /// Computing the state at the cut that has this time, since `began`.
-    Building { time: Millis, began: Millis, edge: Edge },
+    Building {
+        time: Millis,
+        began: Millis,
+        edge: Edge,
+    },
     /// Writing the base.
     Adopting,
 }
@@ -96,7 +100,11 @@ impl Validator {
             }
         }
         let ours = self.checkpointer.draft.map(|(claim, ..)| claim.state);
-        let mut shown = self.follower.peers.iter().filter_map(|peer| peer.checkpoint.as_ref());
+        let mut shown = self
+            .follower
+            .peers
+            .iter()
+            .filter_map(|peer| peer.checkpoint.as_ref());
         if let Some(checkpoint) = shown.find(|checkpoint| Some(checkpoint.claim.state) == ours) {
             self.adopt_draft(checkpoint.clone());
         }
@@ -105,7 +113,9 @@ impl Validator {
     /// Whether a build has had nearly a whole turn. No liar can cause that, and if such a build gave way to
     /// the next cut, a validator that slow would never finish one.
     pub(super) fn is_build_overrunning(&self) -> bool {
-        let Stage::Building { began, .. } = self.checkpointer.stage else { return false };
+        let Stage::Building { began, .. } = self.checkpointer.stage else {
+            return false;
+        };
         self.is_nearly_a_turn(began, self.now.steady)
     }
 
@@ -122,7 +132,9 @@ impl Validator {
 
     /// Whether there is a draft whose signatures may still be on their way.
     fn is_draft_new(&self) -> bool {
-        self.checkpointer.draft.is_some_and(|(.., at)| self.now.steady < at + self.cut_margin())
+        self.checkpointer
+            .draft
+            .is_some_and(|(.., at)| self.now.steady < at + self.cut_margin())
     }
 
     /// The disk holds the base and one more state. A draft makes way for a fetch once its signatures have
@@ -137,21 +149,54 @@ impl Validator {
         if self.check_time(cut.time).is_err() || self.is_bound_to_install() {
             return;
         }
-        let floor = self.checkpointer.floor.max(arrived.saturating_sub(self.cut_margin()));
-        let undoable: Vec<_> = self.recent.steps().filter(|step| step.at > floor).cloned().collect();
+        let floor = self
+            .checkpointer
+            .floor
+            .max(arrived.saturating_sub(self.cut_margin()));
+        let undoable: Vec<_> = self
+            .recent
+            .steps()
+            .filter(|step| step.at > floor)
+            .cloned()
+            .collect();
         let listed: BTreeSet<_> = cut.entries.iter().collect();
-        let unfetched = self.outlines.unfetched().filter(|it| listed.contains(&it.id)).cloned().collect();
-        let listed = self.recent.entries().chain(self.parked.entries()).filter(|it| listed.contains(&it.id));
-        let listed: BTreeMap<_, _> = listed.map(|learnt| (learnt.id, learnt.entry.clone())).collect();
+        let unfetched = self
+            .outlines
+            .unfetched()
+            .filter(|it| listed.contains(&it.id))
+            .cloned()
+            .collect();
+        let listed = self
+            .recent
+            .entries()
+            .chain(self.parked.entries())
+            .filter(|it| listed.contains(&it.id));
+        let listed: BTreeMap<_, _> = listed
+            .map(|learnt| (learnt.id, learnt.entry.clone()))
+            .collect();
         (self.checkpointer.draft, self.installer) = (None, None);
 
-        let edge =
-            self.carry(undoable.iter().map(|step| step.learnt.index).fold(self.outbox.end(), u64::min));
-        self.checkpointer.stage = Stage::Building { time: cut.time, began: self.now.steady, edge };
+        let edge = self.carry(
+            undoable
+                .iter()
+                .map(|step| step.learnt.index)
+                .fold(self.outbox.end(), u64::min),
+        );
+        self.checkpointer.stage = Stage::Building {
+            time: cut.time,
+            began: self.now.steady,
+            edge,
+        };
         self.recent.since_slice = Some(Vec::new());
         // At once, like the slices. Held for a sync, it would run after them and delete what they wrote.
-        self.outbox.at_once(Effect::Job(Job::retain(self.state().manifest)));
-        let hint = Hint { undoable, listed: listed.into_values().collect(), unfetched, parked: cut.parked };
+        self.outbox
+            .at_once(Effect::Job(Job::retain(self.state().manifest)));
+        let hint = Hint {
+            undoable,
+            listed: listed.into_values().collect(),
+            unfetched,
+            parked: cut.parked,
+        };
         let builder = Builder::new(self.network.clone(), self.hasher.clone(), hint);
         self.next_slice(cut.time, self.now.steady, Box::new(builder));
     }
@@ -162,14 +207,22 @@ impl Validator {
         let covered = covered.max(self.base.as_ref().map_or(0, |base| base.covered));
         self.outbox.append(Record::Standing(self.standing));
         self.outbox.append(self.follower.record());
-        let parked = self.parked.entries().filter(|learnt| learnt.index < covered).map(|it| it.entry.clone());
+        let parked = self
+            .parked
+            .entries()
+            .filter(|learnt| learnt.index < covered)
+            .map(|it| it.entry.clone());
         for entry in parked.collect::<Vec<_>>() {
             self.list(entry);
         }
         self.batches.release_records(covered);
         self.outlines.release_records(covered);
         let keep_from = self.feed.oldest_body(covered);
-        Edge { covered, keep_from, written: self.outbox.written() }
+        Edge {
+            covered,
+            keep_from,
+            written: self.outbox.written(),
+        }
     }
 
     /// Writes every lock and proof of equivocation again, so that the records that made them can be pruned.
@@ -179,17 +232,26 @@ impl Validator {
     pub(super) fn carry_locks(&mut self, edge: Edge) -> Edge {
         let before = self.outbox.written();
 
-        let mut locks =
-            self.locks.iter().flat_map(|(_, locked)| locked.iter()).map(|lock| lock.into_owned()).peekable();
+        let mut locks = self
+            .locks
+            .iter()
+            .flat_map(|(_, locked)| locked.iter())
+            .map(|lock| lock.into_owned())
+            .peekable();
         while locks.peek().is_some() {
-            self.outbox.append(Record::Locks(locks.by_ref().take(LOCKS_PER_RECORD).collect()));
+            self.outbox.append(Record::Locks(
+                locks.by_ref().take(LOCKS_PER_RECORD).collect(),
+            ));
         }
         drop(locks);
 
         let proofs: Vec<_> = self.contested.values().copied().collect();
         self.log_proofs(&proofs);
 
-        Edge { written: edge.written + (self.outbox.written() - before), ..edge }
+        Edge {
+            written: edge.written + (self.outbox.written() - before),
+            ..edge
+        }
     }
 
     /// About how many bytes [`Self::carry_locks`] would write now. The disk must keep that much free.
@@ -201,12 +263,25 @@ impl Validator {
     /// Votes wait only for the copy, and the ledger is never held still.
     fn next_slice(&mut self, time: Millis, began: Millis, builder: Box<Builder>) {
         // A build yields to votes only while it is on course to end in half a turn.
-        let allowed = self.turn_length() / 2 * (builder.next_shard() + HEAD_START) as u64 / SHARDS as u64;
+        let allowed =
+            self.turn_length() / 2 * (builder.next_shard() + HEAD_START) as u64 / SHARDS as u64;
         let can_wait = self.now.steady < began + allowed;
-        let (accounts, end) =
-            self.ledger.copy(builder.next_shard(), self.network.parameters().chunk_accounts);
-        let steps = self.recent.since_slice.replace(Vec::new()).expect("a state is being computed");
-        let slice = Slice { time, steps, accounts, end, can_wait };
+        let (accounts, end) = self.ledger.copy(
+            builder.next_shard(),
+            self.network.parameters().chunk_accounts,
+        );
+        let steps = self
+            .recent
+            .since_slice
+            .replace(Vec::new())
+            .expect("a state is being computed");
+        let slice = Slice {
+            time,
+            steps,
+            accounts,
+            end,
+            can_wait,
+        };
         self.outbox.at_once(Effect::Job(Job::build(builder, slice)));
     }
 
@@ -232,7 +307,11 @@ impl Validator {
     }
 
     pub(super) fn on_endorsement(&mut self, endorsement: Signed<StateClaim>) {
-        let Checkpointer { endorsements, draft, .. } = &mut self.checkpointer;
+        let Checkpointer {
+            endorsements,
+            draft,
+            ..
+        } = &mut self.checkpointer;
         if endorsements
             .get(&endorsement.signer)
             .is_none_or(|kept| kept.statement.time < endorsement.statement.time)
@@ -248,29 +327,55 @@ impl Validator {
     }
 
     fn adopt_draft(&mut self, checkpoint: Checkpoint) {
-        let (_, edge, _) = self.checkpointer.draft.take().expect("the checkpoint is our draft");
+        let (_, edge, _) = self
+            .checkpointer
+            .draft
+            .take()
+            .expect("the checkpoint is our draft");
         self.outbox.count(Event::Checkpointed);
         let edge = self.carry_locks(edge);
         self.rebase(checkpoint, edge);
     }
 
     /// Moves the base, once the records that were carried for it are durable.
-    pub(super) fn rebase(&mut self, checkpoint: Checkpoint, Edge { covered, keep_from, written }: Edge) {
+    pub(super) fn rebase(
+        &mut self,
+        checkpoint: Checkpoint,
+        Edge {
+            covered,
+            keep_from,
+            written,
+        }: Edge,
+    ) {
         self.checkpointer.written = written;
-        let installed = self.base.as_ref().map(|base| base.installed).unwrap_or_default();
+        let installed = self
+            .base
+            .as_ref()
+            .map(|base| base.installed)
+            .unwrap_or_default();
         self.checkpointer.stage = Stage::Adopting;
-        self.start_job(Job::adopt(Base { checkpoint, covered, keep_from, installed }));
+        self.start_job(Job::adopt(Base {
+            checkpoint,
+            covered,
+            keep_from,
+            installed,
+        }));
     }
 
     pub(super) fn on_adopted(&mut self, base: Base) {
         self.checkpointer.stage = Stage::Idle;
-        self.feed.cover(base.covered, base.checkpoint.claim.state.transfers);
+        self.feed
+            .cover(base.covered, base.checkpoint.claim.state.transfers);
         self.base = Some(base);
     }
 
     /// The state that the log is replayed on.
     pub(super) fn state(&self) -> State {
-        self.base.as_ref().map_or(self.network.genesis().state, |base| base.checkpoint.claim.state)
+        self.base
+            .as_ref()
+            .map_or(self.network.genesis().state, |base| {
+                base.checkpoint.claim.state
+            })
     }
 
     pub(super) fn checkpoint_transfers(&self) -> u64 {

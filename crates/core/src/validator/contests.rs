@@ -11,7 +11,9 @@ use lantern_protocol::{Address, Equivocation, MAX_BATCH};
 impl Validator {
     /// An account is frozen while its next slot is contested.
     pub(super) fn is_frozen(&self, sender: &Address) -> bool {
-        self.contested.get(sender).is_some_and(|proof| proof.slot().sequence == self.ledger.next(sender))
+        self.contested
+            .get(sender)
+            .is_some_and(|proof| proof.slot().sequence == self.ledger.next(sender))
     }
 
     /// Takes in a proof, to be logged at the next tick. Returns whether it was news.
@@ -27,7 +29,9 @@ impl Validator {
     /// down from any height, and every step would be logged.
     pub(super) fn contest(&mut self, proof: Equivocation) -> bool {
         let slot = proof.slot();
-        let Some(next) = self.ledger.get(&slot.sender).map(|account| account.next) else { return false };
+        let Some(next) = self.ledger.get(&slot.sender).map(|account| account.next) else {
+            return false;
+        };
         let is_kept = match self.contested.get(&slot.sender) {
             None => slot.sequence >= next,
             Some(kept) => slot.sequence == next && slot < kept.slot(),

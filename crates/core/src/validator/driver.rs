@@ -42,7 +42,11 @@ pub enum Source {
 impl Source {
     /// Which validator it is, if it is one.
     pub fn validator(self) -> Option<ValidatorId> {
-        if let Self::Validator(id) = self { Some(id) } else { None }
+        if let Self::Validator(id) = self {
+            Some(id)
+        } else {
+            None
+        }
     }
 }
 
@@ -150,7 +154,16 @@ pub trait Disk {
 
 /// A path that is worth counting. Operators watch these, and the simulator must reach them all.
 #[derive(
-    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, strum::IntoStaticStr, strum::VariantArray,
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    strum::IntoStaticStr,
+    strum::VariantArray,
 )]
 #[strum(serialize_all = "snake_case")]
 pub enum Event {

@@ -8,8 +8,8 @@
 
 use super::{Audience, Event, Validator};
 use lantern_protocol::{
-    Address, Certificate, Equivocation, Header, MAX_BATCH, Millis, Shortfall, SignedBatch, SignedTransfer,
-    Slot, Transfer, ValidatorId, Vote,
+    Address, Certificate, Equivocation, Header, MAX_BATCH, Millis, Shortfall, SignedBatch,
+    SignedTransfer, Slot, Transfer, ValidatorId, Vote,
     wire::{Refusal, Request},
 };
 use std::collections::{BTreeMap, BTreeSet};
@@ -46,15 +46,24 @@ pub(super) struct Duty {
 impl Validator {
     pub(super) fn on_finish(&mut self, holder: ValidatorId, signed: &SignedBatch) {
         // The holder may have missed these when they were found.
-        let senders = signed.batch.runs().map(|run| signed.batch.transfers()[run.start].sender);
-        let known: Vec<_> = senders.filter_map(|sender| self.contested.get(&sender)).copied().collect();
+        let senders = signed
+            .batch
+            .runs()
+            .map(|run| signed.batch.transfers()[run.start].sender);
+        let known: Vec<_> = senders
+            .filter_map(|sender| self.contested.get(&sender))
+            .copied()
+            .collect();
         if !known.is_empty() {
             self.tell(Audience::One(holder), Request::Proofs(known));
         }
 
         let proofs_before = self.unlogged_proofs.len();
         self.lock_what_is_new(signed);
-        self.finisher.duty.found.extend(&self.unlogged_proofs[proofs_before..]);
+        self.finisher
+            .duty
+            .found
+            .extend(&self.unlogged_proofs[proofs_before..]);
         self.gather(holder, signed);
     }
 
@@ -70,7 +79,8 @@ impl Validator {
             let locked = self.locks.of(&sender);
             let is_known = |transfer: &Transfer| {
                 let lock = locked.and_then(|locked| locked.get(transfer.sequence));
-                transfer.sequence < next || lock.is_some_and(|lock| lock.signed.transfer == *transfer)
+                transfer.sequence < next
+                    || lock.is_some_and(|lock| lock.signed.transfer == *transfer)
             };
             if !transfers[run.clone()].iter().all(is_known) {
                 new.extend(run.map(|leaf| signed.get(leaf)));
@@ -78,16 +88,25 @@ impl Validator {
             }
         }
 
-        let Ok(new) = SignedBatch::new(signed.batch.header().issued, new) else { return };
+        let Ok(new) = SignedBatch::new(signed.batch.header().issued, new) else {
+            return;
+        };
         if self.accept(&new).is_ok() {
             // Nobody collects votes on a holder's batch, so it does not count as a try.
-            tried_at.into_iter().for_each(|(sender, at)| self.locks.set_tried_at(&sender, at));
+            tried_at
+                .into_iter()
+                .for_each(|(sender, at)| self.locks.set_tried_at(&sender, at));
         }
     }
 
     pub(super) fn gather(&mut self, holder: ValidatorId, signed: &SignedBatch) {
-        let senders = signed.batch.runs().map(|run| signed.batch.transfers()[run.start].sender);
-        let handed: Vec<_> = senders.filter(|sender| self.locks.of(sender).is_some()).collect();
+        let senders = signed
+            .batch
+            .runs()
+            .map(|run| signed.batch.transfers()[run.start].sender);
+        let handed: Vec<_> = senders
+            .filter(|sender| self.locks.of(sender).is_some())
+            .collect();
 
         let duty = &mut self.finisher.duty;
         if duty.senders.values().all(Vec::is_empty) {
@@ -101,8 +120,12 @@ impl Validator {
     pub(super) fn do_duty(&mut self) {
         let (now, timeout) = (self.now.steady, 2 * self.network.parameters().delay_ms);
         let duty = &mut self.finisher.duty;
-        duty.flights.retain(|_, flight| now < flight.issued_at + timeout);
-        let lingering = duty.flights.iter().filter(|(_, flight)| flight.send_at.is_some_and(|at| at <= now));
+        duty.flights
+            .retain(|_, flight| now < flight.issued_at + timeout);
+        let lingering = duty
+            .flights
+            .iter()
+            .filter(|(_, flight)| flight.send_at.is_some_and(|at| at <= now));
         for header in lingering.map(|(header, _)| *header).collect::<Vec<_>>() {
             self.certify(header);
         }
@@ -130,15 +153,26 @@ impl Validator {
         let lists = std::mem::take(&mut self.finisher.duty.senders);
         let holders = self.in_secret_order(lists.keys().copied());
         let longest = lists.values().map(Vec::len).max().unwrap_or(0);
-        let nth_of_each =
-            |at: usize| holders.iter().map(|holder| &lists[holder]).filter_map(move |list| list.get(at));
+        let nth_of_each = |at: usize| {
+            holders
+                .iter()
+                .map(|holder| &lists[holder])
+                .filter_map(move |list| list.get(at))
+        };
         let mut seen = BTreeSet::new();
-        let in_turn = (0..longest).flat_map(nth_of_each).filter(|sender| seen.insert(*sender));
+        let in_turn = (0..longest)
+            .flat_map(nth_of_each)
+            .filter(|sender| seen.insert(*sender));
 
         let most = self.ration(MAX_SENDERS);
         let (mut uncontested, mut frozen) = (Vec::new(), Vec::new());
         for sender in in_turn.filter(|sender| self.is_worth_trying(sender)) {
-            if self.is_frozen(sender) { &mut frozen } else { &mut uncontested }.push(sender);
+            if self.is_frozen(sender) {
+                &mut frozen
+            } else {
+                &mut uncontested
+            }
+            .push(sender);
             if uncontested.len() >= most {
                 break;
             }
@@ -146,16 +180,29 @@ impl Validator {
         frozen.truncate(self.frozen_per_turn());
 
         let senders = uncontested.into_iter().chain(frozen).take(most);
-        senders.flat_map(|sender| self.finishable_locks(sender)).take(MAX_BATCH).collect()
+        senders
+            .flat_map(|sender| self.finishable_locks(sender))
+            .take(MAX_BATCH)
+            .collect()
     }
 
     fn issue(&mut self) {
         let stuck = self.take_gathered();
-        let Ok(signed) = SignedBatch::new(self.now.wall, stuck) else { return };
-        let Ok((vote, _)) = self.vote(&signed) else { return };
-        let flight =
-            Flight { votes: [(self.me, vote)].into(), issued_at: self.now.steady, ..Flight::default() };
-        self.finisher.duty.flights.insert(signed.batch.header(), flight);
+        let Ok(signed) = SignedBatch::new(self.now.wall, stuck) else {
+            return;
+        };
+        let Ok((vote, _)) = self.vote(&signed) else {
+            return;
+        };
+        let flight = Flight {
+            votes: [(self.me, vote)].into(),
+            issued_at: self.now.steady,
+            ..Flight::default()
+        };
+        self.finisher
+            .duty
+            .flights
+            .insert(signed.batch.header(), flight);
         self.tell(Audience::All, Request::Vote(signed));
     }
 
@@ -167,10 +214,16 @@ impl Validator {
         for refusal in refusals {
             if let Refusal::Conflict(second) = refusal
                 && let Slot { sender, sequence } = second.transfer.slot()
-                && let Some(lock) = self.locks.of(&sender).and_then(|locked| locked.get(sequence))
+                && let Some(lock) = self
+                    .locks
+                    .of(&sender)
+                    .and_then(|locked| locked.get(sequence))
                 && let Some(&first) = lock.against(&second.transfer)
             {
-                let proof = Equivocation { first, second: **second };
+                let proof = Equivocation {
+                    first,
+                    second: **second,
+                };
                 if self.learn_equivocation(proof) {
                     self.finisher.duty.found.push(proof);
                 }
@@ -179,15 +232,22 @@ impl Validator {
     }
 
     pub(super) fn on_vote(&mut self, header: Header, vote: Vote) {
-        let Some(flight) = self.finisher.duty.flights.get_mut(&header) else { return };
+        let Some(flight) = self.finisher.duty.flights.get_mut(&header) else {
+            return;
+        };
         flight.votes.entry(vote.voter).or_insert(vote);
-        let whole = flight.votes.values().filter(|vote| vote.shortfalls.is_empty()).count();
+        let whole = flight
+            .votes
+            .values()
+            .filter(|vote| vote.shortfalls.is_empty())
+            .count();
         if whole >= self.network.quorum() {
             flight.votes.retain(|_, vote| vote.shortfalls.is_empty());
             self.certify(header);
         } else if flight.votes.len() >= self.network.quorum() {
-            let may_yet_vote =
-                |peer| !flight.votes.contains_key(&peer) && self.post.reaches(peer, self.now.steady);
+            let may_yet_vote = |peer| {
+                !flight.votes.contains_key(&peer) && self.post.reaches(peer, self.now.steady)
+            };
             if self.network.validators().any(may_yet_vote) {
                 flight.send_at.get_or_insert(self.now.steady + LINGER);
             } else {
@@ -199,7 +259,10 @@ impl Validator {
     fn certify(&mut self, header: Header) {
         let flights = &mut self.finisher.duty.flights;
         let flight = flights.get_mut(&header).expect("the batch is in flight");
-        let certificate = Certificate { header, votes: flight.votes.values().cloned().collect() };
+        let certificate = Certificate {
+            header,
+            votes: flight.votes.values().cloned().collect(),
+        };
         let shortfalls = certificate.shortfalls(&self.network);
         flight.send_at = None;
         if flight.sent.replace(shortfalls.clone()).as_ref() == Some(&shortfalls) {

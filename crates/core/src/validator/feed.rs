@@ -52,9 +52,20 @@ pub(super) struct Feed {
 impl Feed {
     /// A feed that begins at `index`, on top of a state with this many `transfers`.
     pub fn new(hasher: Hasher, index: u64, transfers: u64) -> Self {
-        let (covers, known) = ([Cover { index, transfers }].into(), Map::with_hasher(hasher));
+        let (covers, known) = (
+            [Cover { index, transfers }].into(),
+            Map::with_hasher(hasher),
+        );
         let (listed, outlines, passed_over) = Default::default();
-        Self { covers, listed, outlines, outline_bytes: 0, known, passed_over, signed_end: None }
+        Self {
+            covers,
+            listed,
+            outlines,
+            outline_bytes: 0,
+            known,
+            passed_over,
+            signed_end: None,
+        }
     }
 
     pub fn knows(&self, id: &EntryId) -> bool {
@@ -62,29 +73,44 @@ impl Feed {
     }
 
     pub fn push(&mut self, index: u64, id: EntryId, listing: Listing, body: Option<u64>) {
-        self.listed.push_back(Listed { index, id, body: body.unwrap_or(index) });
+        self.listed.push_back(Listed {
+            index,
+            id,
+            body: body.unwrap_or(index),
+        });
         self.known.insert(id, Some(index));
         if let Listing::Outline(outline) = listing {
             self.outline_bytes += outline.weight();
             self.outlines.push_back((index, outline));
         }
-        while let Some((_, oldest)) = self.outlines.pop_front_if(|_| self.outline_bytes > MAX_OUTLINES) {
+        while let Some((_, oldest)) = self
+            .outlines
+            .pop_front_if(|_| self.outline_bytes > MAX_OUTLINES)
+        {
             self.outline_bytes -= oldest.weight();
         }
     }
 
     /// A page of the entries from `from` until `end`, and the index at which the next page begins.
     fn page(&self, from: u64, end: u64, most: usize) -> (Vec<(u64, Listing)>, u64) {
-        let mut outlines = self.outlines.range(self.outlines.partition_point(|it| it.0 < from)..).peekable();
+        let mut outlines = self
+            .outlines
+            .range(self.outlines.partition_point(|it| it.0 < from)..)
+            .peekable();
         let (mut entries, mut bytes) = (Vec::new(), 0);
         for &Listed { index, id, .. } in self.from(from).take_while(|listed| listed.index < end) {
             if entries.len() == most || bytes >= PAGE_OUTLINES {
                 return (entries, index);
             }
             while outlines.next_if(|it| it.0 < index).is_some() {}
-            let outline = outlines.next_if(|it| it.0 == index).map(|(_, outline)| outline);
+            let outline = outlines
+                .next_if(|it| it.0 == index)
+                .map(|(_, outline)| outline);
             bytes += outline.map_or(0, Outline::weight);
-            entries.push((index, outline.cloned().map_or(Listing::Id(id), Listing::Outline)));
+            entries.push((
+                index,
+                outline.cloned().map_or(Listing::Id(id), Listing::Outline),
+            ));
         }
         (entries, end)
     }
@@ -102,7 +128,9 @@ impl Feed {
 
     /// The oldest record that it takes to read every entry from `index` on.
     pub fn oldest_body(&self, index: u64) -> u64 {
-        self.from(index).map(|listed| listed.body).fold(index, u64::min)
+        self.from(index)
+            .map(|listed| listed.body)
+            .fold(index, u64::min)
     }
 
     /// Takes note of a new base.
@@ -123,7 +151,9 @@ impl Feed {
     fn shorten(&mut self) {
         self.covers.pop_front();
         let start = self.covers[0].index;
-        while let Some(Listed { index, id, .. }) = self.listed.pop_front_if(|listed| listed.index < start) {
+        while let Some(Listed { index, id, .. }) =
+            self.listed.pop_front_if(|listed| listed.index < start)
+        {
             // An entry that was carried past the checkpoint is listed again, further on.
             if self.known.get(&id) == Some(&Some(index)) {
                 self.known.remove(&id);
@@ -137,27 +167,55 @@ impl Feed {
     }
 
     fn from(&self, index: u64) -> impl Iterator<Item = &Listed> {
-        self.listed.range(self.listed.partition_point(|listed| listed.index < index)..)
+        self.listed
+            .range(self.listed.partition_point(|listed| listed.index < index)..)
     }
 }
 
 impl Validator {
     /// Lists the feed from a follower's cursor. `theirs` is the size of the follower's checkpoint.
     pub(super) fn on_follow(&mut self, to: Return, cursor: Position, theirs: u64) {
-        let end = Position { index: self.outbox.synced(), ..self.position() };
-        let mut from = if cursor.incarnation == end.incarnation && cursor <= end { cursor.index } else { 0 };
+        let end = Position {
+            index: self.outbox.synced(),
+            ..self.position()
+        };
+        let mut from = if cursor.incarnation == end.incarnation && cursor <= end {
+            cursor.index
+        } else {
+            0
+        };
         // Checkpoints form a chain, so theirs holds all that any smaller one covers.
-        let held = self.feed.covers.iter().rfind(|cover| cover.transfers <= theirs);
+        let held = self
+            .feed
+            .covers
+            .iter()
+            .rfind(|cover| cover.transfers <= theirs);
         from = from.max(held.map_or(0, |cover| cover.index));
         let (mut needs, mut checkpoint) = (0, None);
-        if let Some(base) = self.base.as_ref().filter(|_| theirs < self.checkpoint_transfers()) {
+        if let Some(base) = self
+            .base
+            .as_ref()
+            .filter(|_| theirs < self.checkpoint_transfers())
+        {
             let first = self.feed.covers[0];
-            needs = base.installed.transfers.max(if from < first.index { first.transfers } else { 0 });
+            needs = base.installed.transfers.max(if from < first.index {
+                first.transfers
+            } else {
+                0
+            });
             checkpoint = Some(base.checkpoint.clone());
         }
-        let (entries, index) = self.feed.page(from, end.index, if needs > theirs { 0 } else { MAX_PAGE });
+        let (entries, index) =
+            self.feed
+                .page(from, end.index, if needs > theirs { 0 } else { MAX_PAGE });
         let until = Position { index, ..end };
-        let page = Page { entries, until, needs, checkpoint, end: self.signed_end(end) };
+        let page = Page {
+            entries,
+            until,
+            needs,
+            checkpoint,
+            end: self.signed_end(end),
+        };
         self.reply_at_once(to, Reply::Page(Box::new(page)));
     }
 
@@ -165,14 +223,23 @@ impl Validator {
     /// would hide the one that shows it.
     fn signed_end(&mut self, end: Position) -> Option<Signed<Position>> {
         let has_joined = self.phase() == Phase::Voting && end.index > self.joined_at;
-        if has_joined && self.feed.signed_end.as_ref().is_none_or(|signed| signed.statement != end) {
+        if has_joined
+            && self
+                .feed
+                .signed_end
+                .as_ref()
+                .is_none_or(|signed| signed.statement != end)
+        {
             self.feed.signed_end = Some(self.sign(end));
         }
         self.feed.signed_end.clone()
     }
 
     pub(super) fn on_fetch(&mut self, to: Return, ids: &[EntryId]) {
-        let records = ids.iter().filter_map(|id| *self.feed.known.get(id)?).collect();
+        let records = ids
+            .iter()
+            .filter_map(|id| *self.feed.known.get(id)?)
+            .collect();
         self.look_up(to, Lookup::Entries(records));
     }
 }

@@ -59,7 +59,10 @@ impl Finisher {
         let round_trip = round_trip.min(PROMPT + now - self.prompt_at);
 
         // A lone transfer counts for a little more than one, so that a quiet network forgets a busy spell.
-        let (sample, weight) = (round_trip.min(*PATIENCE.end()) * 1000, u64::from(transfers) + 100);
+        let (sample, weight) = (
+            round_trip.min(*PATIENCE.end()) * 1000,
+            u64::from(transfers) + 100,
+        );
         self.round_trip = (self.round_trip * MEMORY + sample * weight) / (MEMORY + weight);
     }
 
@@ -99,23 +102,37 @@ impl Validator {
     /// a gap, or after the settled balance runs out. A credit can change that, so it is never stored.
     pub(super) fn live_locks(&self, sender: &Address) -> impl Iterator<Item = SignedTransfer> {
         let (next, mut available) = self.means(sender);
-        let locks = self.locks.of(sender).into_iter().flat_map(|locked| locked.iter()).zip(next..);
+        let locks = self
+            .locks
+            .of(sender)
+            .into_iter()
+            .flat_map(|locked| locked.iter())
+            .zip(next..);
         locks.map_while(move |(lock, sequence)| {
-            let is_live =
-                lock.sequence() == sequence && self.spend(&mut available, &lock.signed.transfer).is_ok();
+            let is_live = lock.sequence() == sequence
+                && self.spend(&mut available, &lock.signed.transfer).is_ok();
             is_live.then_some(lock.signed)
         })
     }
 
     /// The locks that are worth a vote. Until a contested slot settles, those behind it are not.
-    pub(super) fn finishable_locks(&self, sender: &Address) -> impl Iterator<Item = SignedTransfer> {
-        self.live_locks(sender).take(if self.is_frozen(sender) { 1 } else { usize::MAX })
+    pub(super) fn finishable_locks(
+        &self,
+        sender: &Address,
+    ) -> impl Iterator<Item = SignedTransfer> {
+        self.live_locks(sender).take(if self.is_frozen(sender) {
+            1
+        } else {
+            usize::MAX
+        })
     }
 
     pub(super) fn make_overdue(&mut self, sender: Address) {
         if let Some(locked) = self.locks.of(&sender) {
             let is_frozen = self.is_frozen(&sender);
-            self.finisher.overdue.insert(sender, locked, is_frozen, self.now.steady);
+            self.finisher
+                .overdue
+                .insert(sender, locked, is_frozen, self.now.steady);
         }
     }
 
@@ -141,13 +158,20 @@ impl Validator {
         let ration = self.ration(PER_TURN);
         let patience = self.finisher.patience() + self.queue_ms;
         self.age_locks(now.saturating_sub(patience), ration);
-        self.finisher.estimate_settling_time(self.batches.mean_age(now, patience), now);
-        self.hurry_awaited_locks(now.saturating_sub(self.finisher.settling_time + self.queue_ms), ration);
+        self.finisher
+            .estimate_settling_time(self.batches.mean_age(now, patience), now);
+        self.hurry_awaited_locks(
+            now.saturating_sub(self.finisher.settling_time + self.queue_ms),
+            ration,
+        );
 
         // Anyone can read, so half of the turn is kept for the locks that nobody waits for, if they need it.
         let mut awaited = self.try_line(Line::Awaited, ration / 2);
         let mut others = self.try_line(Line::Usual, ration.saturating_sub(awaited.len()));
-        awaited.extend(self.try_line(Line::Awaited, ration.saturating_sub(awaited.len() + others.len())));
+        awaited.extend(self.try_line(
+            Line::Awaited,
+            ration.saturating_sub(awaited.len() + others.len()),
+        ));
         let room = ration.saturating_sub(awaited.len() + others.len());
         others.extend(self.try_line(Line::Hopeless, room.min(self.frozen_per_turn())));
 
@@ -158,7 +182,8 @@ impl Validator {
 
     /// Makes overdue at `most` so many of the accounts that have been locked since `time`, the oldest first.
     fn age_locks(&mut self, time: Millis, most: usize) {
-        let open = std::iter::from_fn(|| self.batches.age(time)).filter(|&slot| self.locks.has(slot));
+        let open =
+            std::iter::from_fn(|| self.batches.age(time)).filter(|&slot| self.locks.has(slot));
         for slot in open.take(most).collect::<Vec<_>>() {
             self.make_overdue(slot.sender);
         }
@@ -182,11 +207,15 @@ impl Validator {
     fn try_line(&mut self, line: Line, most: usize) -> Vec<SignedTransfer> {
         let mut stuck = Vec::new();
         for _ in 0..LOOKS_PER_TRANSFER * most {
-            let Some((sender, through)) = self.finisher.overdue.next_due(line, self.now.steady) else {
+            let Some((sender, through)) = self.finisher.overdue.next_due(line, self.now.steady)
+            else {
                 break;
             };
             self.revisit(&sender);
-            if self.locks.has(Slot { sender, sequence: through }) {
+            if self.locks.has(Slot {
+                sender,
+                sequence: through,
+            }) {
                 stuck.extend(self.try_account(sender, line));
             } else {
                 self.finisher.overdue.forget(&sender);
@@ -207,18 +236,30 @@ impl Validator {
         }
 
         let stuck: Vec<_> = self.finishable_locks(&sender).take(PER_TURN).collect();
-        let next_line = if is_frozen || stuck.is_empty() { Line::Hopeless } else { line.min(Line::Usual) };
+        let next_line = if is_frozen || stuck.is_empty() {
+            Line::Hopeless
+        } else {
+            line.min(Line::Usual)
+        };
         let backoff = self.finisher.wait(self.finisher.overdue.tries(&sender));
-        let wait = backoff.min(if is_frozen { MAX_RETRY_FROZEN } else { MAX_RETRY });
+        let wait = backoff.min(if is_frozen {
+            MAX_RETRY_FROZEN
+        } else {
+            MAX_RETRY
+        });
 
         // Half a turn early, so that a wait of two turns does not become three.
         let now = self.now.steady;
-        self.finisher.overdue.try_again(sender, next_line, now + wait - TURN / 2, now);
+        self.finisher
+            .overdue
+            .try_again(sender, next_line, now + wait - TURN / 2, now);
         stuck
     }
 
     fn hand_over(&mut self, stuck: Vec<SignedTransfer>, turn: u64) {
-        let Ok(batch) = SignedBatch::new(self.now.wall, stuck) else { return };
+        let Ok(batch) = SignedBatch::new(self.now.wall, stuck) else {
+            return;
+        };
         self.outbox.count(Event::Overdue);
         for validator in self.on_duty(turn) {
             if validator == self.me {
@@ -236,14 +277,20 @@ impl Validator {
     /// So an account is left alone while it is in a batch that may yet be certified. But anyone can keep putting a
     /// transfer in batches that never are. That gives us its lock too, so we wait only until that is overdue here.
     pub(super) fn is_worth_trying(&self, sender: &Address) -> bool {
-        let Some(locked) = self.locks.of(sender) else { return false };
+        let Some(locked) = self.locks.of(sender) else {
+            return false;
+        };
         let overdue = &self.finisher.overdue;
 
         let backoff = self.finisher.wait(overdue.tries(sender)).min(MAX_RETRY);
-        let is_rested = self.now.steady >= locked.tried_at + self.finisher.settling_time.max(backoff / 2);
-        let is_overdue = overdue
-            .through(sender)
-            .is_some_and(|sequence| self.locks.has(Slot { sender: *sender, sequence }));
+        let is_rested =
+            self.now.steady >= locked.tried_at + self.finisher.settling_time.max(backoff / 2);
+        let is_overdue = overdue.through(sender).is_some_and(|sequence| {
+            self.locks.has(Slot {
+                sender: *sender,
+                sequence,
+            })
+        });
         is_rested || (is_overdue && !self.is_frozen(sender))
     }
 
@@ -252,13 +299,17 @@ impl Validator {
         if let Some(lock) = self.locks.of(sender).map(|locked| locked.first())
             && let Some(rival) = &lock.rival
         {
-            self.learn_equivocation(Equivocation { first: lock.signed, second: **rival });
+            self.learn_equivocation(Equivocation {
+                first: lock.signed,
+                second: **rival,
+            });
         }
     }
 
     fn on_duty(&self, turn: u64) -> Vec<ValidatorId> {
-        let is_up =
-            |&validator: &ValidatorId| validator == self.me || self.post.reaches(validator, self.now.steady);
+        let is_up = |&validator: &ValidatorId| {
+            validator == self.me || self.post.reaches(validator, self.now.steady)
+        };
         // Holders that see the same peers as dark pass over the same ones. If most are, ask anyway: a
         // gateway may be carrying our letters.
         let draws = (0..8 * ON_DUTY).map(|draw| self.network.draw("duty", turn, draw));

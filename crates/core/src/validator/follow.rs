@@ -91,7 +91,11 @@ pub(super) struct Peer {
 
 impl Peer {
     pub fn resume(listed: Position, end: Option<Signed<Position>>) -> Self {
-        Self { listed, end, ..Self::default() }
+        Self {
+            listed,
+            end,
+            ..Self::default()
+        }
     }
 
     /// Whether a poll sent after `time` has been answered, and we hold all that it listed.
@@ -106,7 +110,8 @@ impl Peer {
 
     fn has_room(&self) -> bool {
         let outlines = self.lacking.iter().filter_map(|it| it.outline.as_ref());
-        self.lacking.len() < MAX_PAGE && outlines.map(Outline::weight).sum::<usize>() < PAGE_OUTLINES
+        self.lacking.len() < MAX_PAGE
+            && outlines.map(Outline::weight).sum::<usize>() < PAGE_OUTLINES
     }
 
     /// The entries that it is being asked for, and the roots of their batches.
@@ -117,7 +122,13 @@ impl Peer {
 
     /// We hold all that came before this.
     pub fn cursor(&self) -> Position {
-        Position { index: self.lacking.front().map_or(self.listed.index, |it| it.index), ..self.listed }
+        Position {
+            index: self
+                .lacking
+                .front()
+                .map_or(self.listed.index, |it| it.index),
+            ..self.listed
+        }
     }
 }
 
@@ -132,7 +143,10 @@ pub(super) struct Follower {
 
 impl Follower {
     pub fn new(peers: usize) -> Self {
-        Self { peers: (0..peers).map(|_| Peer::default()).collect(), ..Self::default() }
+        Self {
+            peers: (0..peers).map(|_| Peer::default()).collect(),
+            ..Self::default()
+        }
     }
 
     pub fn peer(&mut self, peer: ValidatorId) -> &mut Peer {
@@ -151,7 +165,12 @@ impl Follower {
     }
 
     pub fn record(&self) -> Record {
-        Record::Cursors(self.peers.iter().map(|peer| (peer.cursor(), peer.end.clone())).collect())
+        Record::Cursors(
+            self.peers
+                .iter()
+                .map(|peer| (peer.cursor(), peer.end.clone()))
+                .collect(),
+        )
     }
 }
 
@@ -173,9 +192,14 @@ impl Validator {
             self.poll_feed(peer);
         }
         // Only when entries were learnt, or idle validators would keep each other's logs growing.
-        let Follower { saved_at, saved_with, .. } = self.follower;
+        let Follower {
+            saved_at,
+            saved_with,
+            ..
+        } = self.follower;
         if self.now.steady >= saved_at + SAVE_CURSORS && self.ledger.transfers() != saved_with {
-            (self.follower.saved_at, self.follower.saved_with) = (self.now.steady, self.ledger.transfers());
+            (self.follower.saved_at, self.follower.saved_with) =
+                (self.now.steady, self.ledger.transfers());
             self.outbox.append(self.follower.record());
         }
     }
@@ -184,9 +208,14 @@ impl Validator {
         let (now, checkpoint) = (self.now.steady, self.checkpoint_transfers());
         let (peers, interval) = (self.network.size(), poll_interval(self.network.size()));
         let feed = self.follower.peer(peer);
-        while feed.lacking.pop_front_if(|it| self.feed.knows(&it.id)).is_some() {}
+        while feed
+            .lacking
+            .pop_front_if(|it| self.feed.knows(&it.id))
+            .is_some()
+        {}
         // Each peer has its own moment in the interval, so that the polls are spread over it.
-        let round = |time: Millis| (time + interval * Millis::from(peer) / peers as Millis) / interval;
+        let round =
+            |time: Millis| (time + interval * Millis::from(peer) / peers as Millis) / interval;
         let is_due = match (feed.poll, feed.in_haste) {
             _ if feed.polled_at == 0 => true,
             (Some(_), _) => now >= feed.polled_at + POLL_AGAIN,
@@ -200,14 +229,25 @@ impl Validator {
         }
         if is_due && feed.has_room() {
             (feed.polled_at, feed.in_haste) = (now.max(1), false);
-            let (id, from) = (*feed.poll.get_or_insert_with(|| self.post.new_id()), feed.listed);
-            self.ask(Audience::One(peer), id, Request::Follow { from, checkpoint });
+            let (id, from) = (
+                *feed.poll.get_or_insert_with(|| self.post.new_id()),
+                feed.listed,
+            );
+            self.ask(
+                Audience::One(peer),
+                id,
+                Request::Follow { from, checkpoint },
+            );
         }
     }
 
     pub(super) fn on_page(&mut self, peer: ValidatorId, id: u64, page: Page) {
         let (now, ours) = (self.now.steady, self.checkpoint_transfers());
-        let fetch_at = now + self.finisher.round_trip().clamp(*GRACE.start(), *GRACE.end());
+        let fetch_at = now
+            + self
+                .finisher
+                .round_trip()
+                .clamp(*GRACE.start(), *GRACE.end());
         let feed = self.follower.peer(peer);
         if feed.poll.take_if(|poll| *poll == id).is_none() {
             return;
@@ -229,8 +269,18 @@ impl Validator {
         for (index, listing) in page.entries {
             let id = listing.id();
             if !self.feed.knows(&id) {
-                let outline = if let Listing::Outline(outline) = listing { Some(outline) } else { None };
-                feed.lacking.push_back(Lacking { index, id, outline, fetch_at, is_stale: false });
+                let outline = if let Listing::Outline(outline) = listing {
+                    Some(outline)
+                } else {
+                    None
+                };
+                feed.lacking.push_back(Lacking {
+                    index,
+                    id,
+                    outline,
+                    fetch_at,
+                    is_stale: false,
+                });
             }
         }
     }
@@ -238,7 +288,11 @@ impl Validator {
     /// Passes over the entries whose outlines show no news. A peer that is resting is still judged, so an
     /// honest one that was made to list such entries holds nobody up.
     fn judge_outlines(&mut self, peer: ValidatorId) {
-        let (now, heard, feed) = (self.now.steady, self.heard_until(), self.follower.peer(peer));
+        let (now, heard, feed) = (
+            self.now.steady,
+            self.heard_until(),
+            self.follower.peer(peer),
+        );
         if now < feed.judge_at || !feed.is_ahead_since(heard) {
             return;
         }
@@ -251,8 +305,10 @@ impl Validator {
             if wanted == MAX_WANTED || lacking.fetch_at > heard || self.feed.knows(&lacking.id) {
                 return true;
             }
-            let stale =
-                lacking.outline.as_ref().filter(|outline| self.outlines.is_stale(&self.ledger, outline));
+            let stale = lacking
+                .outline
+                .as_ref()
+                .filter(|outline| self.outlines.is_stale(&self.ledger, outline));
             let Some(outline) = stale else {
                 wanted += 1;
                 return true;
@@ -266,8 +322,9 @@ impl Validator {
             self.outbox.count(Event::Unfetched);
             false
         });
-        feed.outlines_paid_at =
-            feed.outlines_paid_at.max(now + (remembered * self.network.size() / WASTE) as Millis);
+        feed.outlines_paid_at = feed
+            .outlines_paid_at
+            .max(now + (remembered * self.network.size() / WASTE) as Millis);
     }
 
     fn fetch_lacking(&mut self) {
@@ -297,7 +354,11 @@ impl Validator {
         let mut claimed_promptly: BTreeSet<_> = prompt.flat_map(Peer::claimed).copied().collect();
         for peer in self.sources_in_line() {
             let feed = self.follower.peer(peer);
-            let binding = if feed.lacking.len() <= FEW_LACKING { &claimed_promptly } else { &claimed };
+            let binding = if feed.lacking.len() <= FEW_LACKING {
+                &claimed_promptly
+            } else {
+                &claimed
+            };
             if is_due(feed) && self.fetch_from(peer, binding) {
                 let feed = self.follower.peer(peer);
                 claimed.extend(feed.claimed());
@@ -314,7 +375,8 @@ impl Validator {
     /// So what a cut depends on, and is overdue, is asked of whoever lists it.
     fn fetch_for_a_cut(&mut self) {
         let now = self.now.steady;
-        let is_overdue = |it: &Peer| it.source.is_free(now) && it.is_ahead_since(now.saturating_sub(PROMPT));
+        let is_overdue =
+            |it: &Peer| it.source.is_free(now) && it.is_ahead_since(now.saturating_sub(PROMPT));
         if self.follower.peers.iter().any(is_overdue) {
             for peer in self.awaited_for_a_cut() {
                 if is_overdue(self.follower.peer(peer)) {
@@ -329,7 +391,11 @@ impl Validator {
         let (heard, feed) = (self.heard_until(), self.follower.peer(peer));
         let window = if is_crowding { 1 } else { feed.source.window() };
         let (mut ids, mut roots, mut unseen) = (Vec::new(), BTreeSet::new(), BTreeMap::new());
-        for it in feed.lacking.iter_mut().take_while(|it| it.fetch_at <= heard) {
+        for it in feed
+            .lacking
+            .iter_mut()
+            .take_while(|it| it.fetch_at <= heard)
+        {
             if ids.len() == window {
                 break;
             }
@@ -342,12 +408,15 @@ impl Validator {
                 if claimed.contains(&root) || (!can_judge && roots.contains(&root)) {
                     continue;
                 }
-                it.is_stale = can_judge && (it.is_stale || self.outlines.is_stale(&self.ledger, outline));
+                it.is_stale =
+                    can_judge && (it.is_stale || self.outlines.is_stale(&self.ledger, outline));
                 if it.is_stale {
                     continue;
                 }
                 roots.insert(root);
-                unseen.extend((!can_judge).then(|| (outline.header, (ids.len(), outline.left_out.count()))));
+                unseen.extend(
+                    (!can_judge).then(|| (outline.header, (ids.len(), outline.left_out.count()))),
+                );
             }
             ids.push(it.id);
         }
@@ -375,9 +444,12 @@ impl Validator {
     }
 
     pub(super) fn on_entries(&mut self, peer: ValidatorId, id: u64, entries: Vec<Entry>) {
-        let Some(asked) = self.follower.peer(peer).source.answered(id) else { return };
+        let Some(asked) = self.follower.peer(peer).source.answered(id) else {
+            return;
+        };
         let now = self.now.steady;
-        let is_in_debt = now < self.follower.peer(peer).entries_paid_at && !self.may_name_entries(peer);
+        let is_in_debt =
+            now < self.follower.peer(peer).entries_paid_at && !self.may_name_entries(peer);
 
         // An entry is not held against its source if another of its batch has just made it stale.
         let (mut delivered, mut wasted, mut fruitful) = (0, 0, BTreeSet::new());
@@ -388,12 +460,19 @@ impl Validator {
             }
             delivered += 1;
             if is_in_debt && self.has_settled(&entry) {
-                self.follower.peer(peer).lacking.retain(|lacking| lacking.id != id);
+                self.follower
+                    .peer(peer)
+                    .lacking
+                    .retain(|lacking| lacking.id != id);
                 continue;
             }
 
             let (weight, was_lacking) = (entry_weight(&entry), !self.feed.knows(&id));
-            let batch = if let Entry::Batch(batch, _) = &entry { Some(batch.header()) } else { None };
+            let batch = if let Entry::Batch(batch, _) = &entry {
+                Some(batch.header())
+            } else {
+                None
+            };
             if self.learn(entry, Some(peer)) {
                 self.outbox.count(Event::Fetched);
                 fruitful.extend(batch);

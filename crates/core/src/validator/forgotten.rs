@@ -35,7 +35,11 @@ impl Validator {
             self.forgotten.by_amount.remove(&(amount, sender));
         }
 
-        if self.locks.of(&sender).is_some_and(|locked| locked.iter().any(|lock| lock.has_more)) {
+        if self
+            .locks
+            .of(&sender)
+            .is_some_and(|locked| locked.iter().any(|lock| lock.has_more))
+        {
             let (_, available) = self.means(&sender);
             self.forgotten.by_sender.insert(sender, available);
             self.forgotten.by_amount.insert((available, sender));

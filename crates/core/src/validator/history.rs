@@ -49,7 +49,11 @@ impl History {
     pub fn push(&mut self, transfer: &Transfer, record: u64, votable: bool) {
         let slot = self.hasher.hash_one(transfer.slot());
         let fingerprint = votable.then(|| self.fingerprint(transfer));
-        self.tray.push(Settled { slot, record, fingerprint });
+        self.tray.push(Settled {
+            slot,
+            record,
+            fingerprint,
+        });
         if self.tray.len() == TRAY {
             self.file();
         }
@@ -58,7 +62,8 @@ impl History {
     fn file(&mut self) {
         if self.generations[0].len() == GENERATION {
             self.generations.truncate(GENERATIONS - 1);
-            self.generations.push_front(HashTable::with_capacity(GENERATION));
+            self.generations
+                .push_front(HashTable::with_capacity(GENERATION));
         }
         let newest = &mut self.generations[0];
         for settled in self.tray.drain(..) {
@@ -68,7 +73,8 @@ impl History {
 
     /// Whether `transfer` is the one that settled its slot, and may get a vote.
     pub fn is_votable(&self, transfer: &Transfer) -> bool {
-        self.find(transfer.slot()).is_some_and(|it| it.fingerprint == Some(self.fingerprint(transfer)))
+        self.find(transfer.slot())
+            .is_some_and(|it| it.fingerprint == Some(self.fingerprint(transfer)))
     }
 
     /// The index of the record that settled `slot`.
@@ -79,7 +85,11 @@ impl History {
     fn find(&self, slot: Slot) -> Option<&Settled> {
         let slot = self.hasher.hash_one(slot);
         let is_it = |it: &Settled| it.slot == slot;
-        let filed = || self.generations.iter().find_map(|table| table.find(slot, is_it));
+        let filed = || {
+            self.generations
+                .iter()
+                .find_map(|table| table.find(slot, is_it))
+        };
         self.tray.iter().find(|it| is_it(it)).or_else(filed)
     }
 

@@ -15,7 +15,10 @@ impl Index {
     pub fn new(items: usize) -> Self {
         let size = (items + items / 4 + 2).next_power_of_two();
         assert!(u32::try_from(size).is_ok(), "a place fits in a cell");
-        Self { cells: vec![0; size], len: 0 }
+        Self {
+            cells: vec![0; size],
+            len: 0,
+        }
     }
 
     pub fn len(&self) -> usize {
@@ -30,16 +33,24 @@ impl Index {
     /// Takes note of the list's next item.
     pub fn push(&mut self, hash: u64) {
         assert!(!self.is_full(), "there is room");
-        let empty = self.search(hash).find(|&at| self.cells[at] == 0).expect("some cells stay empty");
+        let empty = self
+            .search(hash)
+            .find(|&at| self.cells[at] == 0)
+            .expect("some cells stay empty");
         self.len += 1;
         self.cells[empty] = self.tag(hash) | self.len as u32;
     }
 
     /// The places of all items that have `hash`, and rarely of others.
     pub fn places(&self, hash: u64) -> impl Iterator<Item = usize> {
-        let cells = self.search(hash).map(|at| self.cells[at]).take_while(|&cell| cell != 0);
+        let cells = self
+            .search(hash)
+            .map(|at| self.cells[at])
+            .take_while(|&cell| cell != 0);
         let untagged = cells.map(move |cell| (cell ^ self.tag(hash)) as usize);
-        untagged.filter(|&number| number <= self.mask()).map(|number| number - 1)
+        untagged
+            .filter(|&number| number <= self.mask())
+            .map(|number| number - 1)
     }
 
     /// The first cell that a search for `hash` reads.
@@ -63,15 +74,21 @@ impl Index {
 
 #[test]
 fn every_item_is_found_whatever_the_hashes() {
-    let hashes: [fn(u64) -> u64; 4] =
-        [|_| 0, |_| u64::MAX, |n| n << 48, |n| n.wrapping_mul(0x9e37_79b9_7f4a_7c15)];
+    let hashes: [fn(u64) -> u64; 4] = [
+        |_| 0,
+        |_| u64::MAX,
+        |n| n << 48,
+        |n| n.wrapping_mul(0x9e37_79b9_7f4a_7c15),
+    ];
     for (room, hash) in (0..300).flat_map(|room| hashes.map(|hash| (room, hash))) {
         let mut index = Index::new(room);
         while !index.is_full() {
             index.push(hash(index.len() as u64));
         }
         assert!(index.len() >= room);
-        assert!((0..index.len()).all(|place| index.places(hash(place as u64)).any(|it| it == place)));
+        assert!(
+            (0..index.len()).all(|place| index.places(hash(place as u64)).any(|it| it == place))
+        );
         assert!(index.places(hash(1_000)).all(|place| place < index.len()));
     }
 }

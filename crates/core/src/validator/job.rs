@@ -7,7 +7,9 @@ use super::{
     post::Return,
     sift::{Sifted, Sifter},
 };
-use lantern_protocol::{Account, Digest, Manifest, Millis, Network, ValidatorId, decode, wire::Reply};
+use lantern_protocol::{
+    Account, Digest, Manifest, Millis, Network, ValidatorId, decode, wire::Reply,
+};
 
 /// Something for the driver to run on another thread.
 #[derive(Debug)]
@@ -50,7 +52,9 @@ pub(super) enum Stored {
 impl Done {
     /// If it is a lookup's: about how long the answer is.
     pub fn answer_bytes(&self) -> usize {
-        let Outcome::Reply(_, reply) = &self.0 else { return 0 };
+        let Outcome::Reply(_, reply) = &self.0 else {
+            return 0;
+        };
         borsh::object_length(reply).expect("counting cannot fail")
     }
 }
@@ -94,12 +98,18 @@ impl Job {
     /// The connection that a lookup is for. Lookups only read: they may run side by side, and be dropped.
     /// Every other job must run, one at a time and in order.
     pub fn lookup_for(&self) -> Option<super::Connection> {
-        if let Work::Lookup(to, _) = &self.0 { Some(to.connection) } else { None }
+        if let Work::Lookup(to, _) = &self.0 {
+            Some(to.connection)
+        } else {
+            None
+        }
     }
 
     /// If it is a lookup that a letter asked for: the validator that wrote the letter.
     pub fn relayed_for(&self) -> Option<ValidatorId> {
-        let Work::Lookup(to, _) = &self.0 else { return None };
+        let Work::Lookup(to, _) = &self.0 else {
+            return None;
+        };
         to.letter.map(|(author, _)| author)
     }
 
@@ -158,12 +168,17 @@ impl Job {
 }
 
 fn chunks(disk: &dyn Disk, manifest: &Digest) -> Manifest {
-    let bytes = disk.blob(manifest).expect("the manifest of a state that we hold is on the disk");
+    let bytes = disk
+        .blob(manifest)
+        .expect("the manifest of a state that we hold is on the disk");
     decode(&bytes).expect("a manifest that a quorum signed decodes")
 }
 
 fn retain(disk: &dyn Disk, manifests: &[Digest]) {
-    let mut keep: Vec<_> = manifests.iter().flat_map(|manifest| chunks(disk, manifest)).collect();
+    let mut keep: Vec<_> = manifests
+        .iter()
+        .flat_map(|manifest| chunks(disk, manifest))
+        .collect();
     keep.extend(manifests);
     keep.sort_unstable();
     disk.retain_blobs(&keep);

@@ -36,7 +36,10 @@ pub(super) struct Rows {
 }
 
 impl Rows {
-    pub const UNKNOWN: Self = Self { sender: Row::UNKNOWN, recipient: Row::UNKNOWN };
+    pub const UNKNOWN: Self = Self {
+        sender: Row::UNKNOWN,
+        recipient: Row::UNKNOWN,
+    };
 }
 
 /// A dense list and an index into it take two thirds of the memory of one table of accounts.
@@ -63,11 +66,16 @@ impl Pages {
     fn new(expected: usize) -> Self {
         // The allocator rounds odd sizes up by as much as a quarter, and with huge pages all of that is resident.
         let whole_pages = expected / Self::SIZE * Self::SIZE;
-        Self { first: Vec::with_capacity(whole_pages), later: Vec::new() }
+        Self {
+            first: Vec::with_capacity(whole_pages),
+            later: Vec::new(),
+        }
     }
 
     fn iter(&self) -> impl Iterator<Item = &[Account]> {
-        std::iter::once(&self.first).chain(&self.later).map(Vec::as_slice)
+        std::iter::once(&self.first)
+            .chain(&self.later)
+            .map(Vec::as_slice)
     }
 
     fn get(&self, at: usize) -> Option<&Account> {
@@ -80,7 +88,10 @@ impl Pages {
     fn get_mut(&mut self, at: usize) -> Option<&mut Account> {
         match at.checked_sub(self.first.len()) {
             None => Some(&mut self.first[at]),
-            Some(at) => self.later.get_mut(at / Self::SIZE)?.get_mut(at % Self::SIZE),
+            Some(at) => self
+                .later
+                .get_mut(at / Self::SIZE)?
+                .get_mut(at % Self::SIZE),
         }
     }
 
@@ -89,11 +100,23 @@ impl Pages {
             return self.first.push(account);
         }
 
-        if self.later.last().is_none_or(|page| page.len() == Self::SIZE) {
+        if self
+            .later
+            .last()
+            .is_none_or(|page| page.len() == Self::SIZE)
+        {
             // The first of these starts small, so that a small ledger is small.
-            self.later.push(Vec::with_capacity(if self.later.is_empty() { 1 } else { Self::SIZE }));
+            self.later
+                .push(Vec::with_capacity(if self.later.is_empty() {
+                    1
+                } else {
+                    Self::SIZE
+                }));
         }
-        self.later.last_mut().expect("there is a page with room").push(account);
+        self.later
+            .last_mut()
+            .expect("there is a page with room")
+            .push(account);
     }
 }
 
@@ -118,8 +141,16 @@ impl Ledger {
     /// An empty ledger, with room for about `accounts`.
     pub fn new(hasher: Hasher, accounts: u64) -> Self {
         let expected = accounts as usize / SHARDS;
-        let shard = |_| Shard { accounts: Pages::new(expected), index: Index::new(expected * 33 / 32) };
-        Self { hasher, shards: (0..SHARDS).map(shard).collect(), accounts: 0, transfers: 0 }
+        let shard = |_| Shard {
+            accounts: Pages::new(expected),
+            index: Index::new(expected * 33 / 32),
+        };
+        Self {
+            hasher,
+            shards: (0..SHARDS).map(shard).collect(),
+            accounts: 0,
+            transfers: 0,
+        }
     }
 
     /// How many accounts exist.
@@ -142,7 +173,8 @@ impl Ledger {
         let (mut copy, mut end) = (Vec::new(), start);
         while end < SHARDS && copy.len() < accounts as usize {
             copy.reserve(self.shards[end].index.len());
-            self.shard(end).for_each(|page| copy.extend_from_slice(page));
+            self.shard(end)
+                .for_each(|page| copy.extend_from_slice(page));
             end += 1;
         }
         (copy, end)
@@ -154,7 +186,9 @@ impl Ledger {
 
     /// The same as [`Self::get`], and quicker if `row` is right.
     pub fn get_at(&self, address: &Address, row: Row) -> Option<&Account> {
-        self.shards[shard_of(address)].accounts.get(self.find(address, row)?)
+        self.shards[shard_of(address)]
+            .accounts
+            .get(self.find(address, row)?)
     }
 
     /// The account's next sequence.
@@ -165,17 +199,34 @@ impl Ledger {
     /// The rows of about [`WARM`] transfers. It reads only the index, and in a short loop that never branches on what
     /// it reads, so that the cache misses of many lookups overlap.
     pub fn locate<'a>(&self, transfers: impl Iterator<Item = &'a Transfer>) -> Vec<Rows> {
-        let hash = |address| (&self.shards[shard_of(address)].index, self.hasher.hash_one(address));
-        let hashed: Vec<_> =
-            transfers.map(|transfer| [hash(&transfer.sender), hash(&transfer.recipient)]).collect();
-        black_box(hashed.as_flattened().iter().fold(0, |sum, (index, hash)| sum ^ index.first_cell(*hash)));
+        let hash = |address| {
+            (
+                &self.shards[shard_of(address)].index,
+                self.hasher.hash_one(address),
+            )
+        };
+        let hashed: Vec<_> = transfers
+            .map(|transfer| [hash(&transfer.sender), hash(&transfer.recipient)])
+            .collect();
+        black_box(
+            hashed
+                .as_flattened()
+                .iter()
+                .fold(0, |sum, (index, hash)| sum ^ index.first_cell(*hash)),
+        );
 
         let row = |(index, hash): (&Index, u64)| {
-            index.places(hash).next().map_or(Row::UNKNOWN, |at| Row(at as u32))
+            index
+                .places(hash)
+                .next()
+                .map_or(Row::UNKNOWN, |at| Row(at as u32))
         };
         hashed
             .into_iter()
-            .map(|[sender, recipient]| Rows { sender: row(sender), recipient: row(recipient) })
+            .map(|[sender, recipient]| Rows {
+                sender: row(sender),
+                recipient: row(recipient),
+            })
             .collect()
     }
 
@@ -187,9 +238,9 @@ impl Ledger {
         });
 
         // An account may lie across two cache lines.
-        black_box(
-            accounts.iter().fold(0, |sum, account| sum ^ account.next ^ u64::from(account.address.0[0])),
-        );
+        black_box(accounts.iter().fold(0, |sum, account| {
+            sum ^ account.next ^ u64::from(account.address.0[0])
+        }));
     }
 
     /// Adds an account that does not exist yet.
@@ -197,7 +248,10 @@ impl Ledger {
         let Shard { accounts, index } = &mut self.shards[shard_of(&account.address)];
         if index.is_full() {
             *index = Index::new(index.len() + 1);
-            accounts.iter().flatten().for_each(|it| index.push(self.hasher.hash_one(it.address)));
+            accounts
+                .iter()
+                .flatten()
+                .for_each(|it| index.push(self.hasher.hash_one(it.address)));
         }
         index.push(self.hasher.hash_one(account.address));
         accounts.push(account);
@@ -207,7 +261,9 @@ impl Ledger {
 
     /// Applies a certified transfer, if it is next in its account and the balance covers it.
     pub fn apply(&mut self, transfer: &Transfer, rows: Rows) -> Applied {
-        let Some(sender) = self.get_mut(&transfer.sender, rows.sender) else { return Applied::NotYet };
+        let Some(sender) = self.get_mut(&transfer.sender, rows.sender) else {
+            return Applied::NotYet;
+        };
         if transfer.sequence < sender.next {
             return Applied::Before;
         }
@@ -238,11 +294,17 @@ impl Ledger {
 
     fn find(&self, address: &Address, Row(probable): Row) -> Option<usize> {
         let Shard { accounts, index } = &self.shards[shard_of(address)];
-        let is_at = |at: usize| accounts.get(at).is_some_and(|account| account.address == *address);
+        let is_at = |at: usize| {
+            accounts
+                .get(at)
+                .is_some_and(|account| account.address == *address)
+        };
         if is_at(probable as usize) {
             return Some(probable as usize);
         }
-        index.places(self.hasher.hash_one(address)).find(|&at| is_at(at))
+        index
+            .places(self.hasher.hash_one(address))
+            .find(|&at| is_at(at))
     }
 }
 
@@ -252,21 +314,43 @@ fn a_wrong_row_changes_no_outcome() {
     let address = |number: u8| Address(std::array::from_fn(|at| if at == 31 { number } else { 7 }));
     let rows = [Row(0), Row(1), Row(2), Row(3), Row::UNKNOWN];
 
-    for (sender, recipient) in rows.into_iter().flat_map(|sender| rows.map(|recipient| (sender, recipient))) {
+    for (sender, recipient) in rows
+        .into_iter()
+        .flat_map(|sender| rows.map(|recipient| (sender, recipient)))
+    {
         let mut ledger = Ledger::new(Hasher::with_seeds(1, 2, 3, 4), 0);
         for number in 0..3 {
-            ledger.insert(Account { address: address(number), balance: 10, ..Account::default() });
+            ledger.insert(Account {
+                address: address(number),
+                balance: 10,
+                ..Account::default()
+            });
         }
 
         for (sequence, to) in [(0, 1), (1, 3)] {
             let reference = lantern_protocol::Reference::default();
-            let transfer =
-                Transfer { sender: address(0), sequence, recipient: address(to), amount: 4, reference };
-            assert_eq!(ledger.apply(&transfer, Rows { sender, recipient }), Applied::Now);
+            let transfer = Transfer {
+                sender: address(0),
+                sequence,
+                recipient: address(to),
+                amount: 4,
+                reference,
+            };
+            assert_eq!(
+                ledger.apply(&transfer, Rows { sender, recipient }),
+                Applied::Now
+            );
         }
 
-        let balance = |number| ledger.get_at(&address(number), sender).map(|account| account.balance);
-        assert_eq!([0, 1, 2, 3, 4].map(balance), [Some(2), Some(14), Some(10), Some(4), None]);
+        let balance = |number| {
+            ledger
+                .get_at(&address(number), sender)
+                .map(|account| account.balance)
+        };
+        assert_eq!(
+            [0, 1, 2, 3, 4].map(balance),
+            [Some(2), Some(14), Some(10), Some(4), None]
+        );
     }
 }
 
@@ -275,9 +359,20 @@ fn pages_keep_their_order_however_many_accounts_were_expected() {
     const COUNT: usize = 3 * Pages::SIZE;
     for expected in [0, 1, Pages::SIZE + 1, COUNT, COUNT + 1] {
         let mut pages = Pages::new(expected);
-        (0..COUNT as u64).for_each(|next| pages.push(Account { next, ..Account::default() }));
+        (0..COUNT as u64).for_each(|next| {
+            pages.push(Account {
+                next,
+                ..Account::default()
+            })
+        });
 
-        assert!(pages.iter().flatten().map(|account| account.next).eq(0..COUNT as u64));
+        assert!(
+            pages
+                .iter()
+                .flatten()
+                .map(|account| account.next)
+                .eq(0..COUNT as u64)
+        );
         for at in 0..=COUNT {
             let next = (at < COUNT).then_some(at as u64);
             assert_eq!(pages.get(at).map(|account| account.next), next);

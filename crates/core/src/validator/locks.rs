@@ -47,7 +47,12 @@ pub struct Lock {
 impl Lock {
     /// The lock that a vote takes on one leaf of a batch.
     fn voted(signed: &SignedBatch, leaf: usize) -> Self {
-        Self { signed: signed.get(leaf), rival: None, has_more: false, issued: signed.batch.header().issued }
+        Self {
+            signed: signed.get(leaf),
+            rival: None,
+            has_more: false,
+            issued: signed.batch.header().issued,
+        }
     }
 
     pub(super) fn sequence(&self) -> u64 {
@@ -61,7 +66,8 @@ impl Lock {
 
     /// What stops `transfer` from getting a vote.
     pub(super) fn against(&self, transfer: &Transfer) -> Option<&SignedTransfer> {
-        self.candidates().find(|candidate| candidate.transfer != *transfer)
+        self.candidates()
+            .find(|candidate| candidate.transfer != *transfer)
     }
 
     /// How many bytes it takes in the log.
@@ -71,14 +77,21 @@ impl Lock {
 
     /// What a report says of it.
     pub(super) fn held(&self) -> Held {
-        Held { signed: self.signed, rival: self.rival.as_deref().copied(), has_more: self.has_more }
+        Held {
+            signed: self.signed,
+            rival: self.rival.as_deref().copied(),
+            has_more: self.has_more,
+        }
     }
 
     /// Takes in what a peer holds in the same slot. Returns whether that changed anything.
     fn merge(&mut self, held: &Held) -> bool {
         let before = (self.rival.is_some(), self.has_more, self.issued);
         for candidate in held.candidates() {
-            if self.candidates().any(|kept| kept.transfer == candidate.transfer) {
+            if self
+                .candidates()
+                .any(|kept| kept.transfer == candidate.transfer)
+            {
                 continue;
             }
             match self.rival {
@@ -95,7 +108,12 @@ impl Lock {
 
 impl From<Held> for Lock {
     fn from(held: Held) -> Self {
-        Self { signed: held.signed, rival: held.rival.map(Box::new), has_more: held.has_more, issued: 0 }
+        Self {
+            signed: held.signed,
+            rival: held.rival.map(Box::new),
+            has_more: held.has_more,
+            issued: 0,
+        }
     }
 }
 
@@ -136,7 +154,12 @@ pub(super) struct Locks {
 impl Locks {
     pub fn new(hasher: Hasher) -> Self {
         let pinned = Pinned::new(MAX_PINNED);
-        Self { hasher, accounts: HashTable::new(), pinned, totals: Totals::default() }
+        Self {
+            hasher,
+            accounts: HashTable::new(),
+            pinned,
+            totals: Totals::default(),
+        }
     }
 
     pub fn len(&self) -> usize {
@@ -149,18 +172,25 @@ impl Locks {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (&Address, Locked<'_>)> {
-        self.accounts.iter().map(|account| (account.sender(&self.pinned), account.locked(&self.pinned)))
+        self.accounts
+            .iter()
+            .map(|account| (account.sender(&self.pinned), account.locked(&self.pinned)))
     }
 
     pub fn of(&self, sender: &Address) -> Option<Locked<'_>> {
         let hash = self.hasher.hash_one(sender);
-        let account = self.accounts.find(hash, is_of(sender, hash, &self.pinned))?;
+        let account = self
+            .accounts
+            .find(hash, is_of(sender, hash, &self.pinned))?;
         Some(account.locked(&self.pinned))
     }
 
     pub fn set_tried_at(&mut self, sender: &Address, at: Millis) {
         let hash = self.hasher.hash_one(sender);
-        if let Some(account) = self.accounts.find_mut(hash, is_of(sender, hash, &self.pinned)) {
+        if let Some(account) = self
+            .accounts
+            .find_mut(hash, is_of(sender, hash, &self.pinned))
+        {
             account.copies(&mut self.pinned).tried_at = at;
         }
     }
@@ -168,13 +198,16 @@ impl Locks {
     /// Whether `slot` is locked. Of one that ever was, this says whether it has yet to settle, and unlike the
     /// ledger it is seldom a cache miss.
     pub fn has(&self, slot: Slot) -> bool {
-        self.of(&slot.sender).is_some_and(|locked| locked.has(slot.sequence))
+        self.of(&slot.sender)
+            .is_some_and(|locked| locked.has(slot.sequence))
     }
 
     /// Brings the locks of `senders` into the processor's cache, as `Ledger::warm` does their accounts.
     pub fn warm<'a>(&self, senders: impl Iterator<Item = &'a Address>) {
         let mut accounts = Vec::with_capacity(senders.size_hint().0);
-        accounts.extend(senders.filter_map(|it| self.accounts.iter_hash(self.hasher.hash_one(it)).next()));
+        accounts.extend(
+            senders.filter_map(|it| self.accounts.iter_hash(self.hasher.hash_one(it)).next()),
+        );
         black_box(accounts.iter().fold(0, |sum, account| sum ^ account.hash));
 
         let copied = accounts.iter().filter_map(|account| match &account.form {
@@ -182,45 +215,81 @@ impl Locks {
             Form::Copied(copies) => copies.locks.front(),
         });
         // A lock lies across several cache lines.
-        black_box(copied.fold(0, |sum, Lock { signed: SignedTransfer { transfer, .. }, issued, .. }| {
-            sum ^ u64::from(transfer.sender.0[0]) ^ transfer.amount ^ transfer.sequence ^ issued
-        }));
+        black_box(copied.fold(
+            0,
+            |sum,
+             Lock {
+                 signed: SignedTransfer { transfer, .. },
+                 issued,
+                 ..
+             }| {
+                sum ^ u64::from(transfer.sender.0[0]) ^ transfer.amount ^ transfer.sequence ^ issued
+            },
+        ));
     }
 
     /// The locks of `sender`, for adding at least one, and the totals that must count it.
     fn open(&mut self, sender: Address) -> (&mut Copies, &mut Totals) {
         let hash = self.hasher.hash_one(sender);
-        let entry = self.accounts.entry(hash, is_of(&sender, hash, &self.pinned), |account| account.hash);
+        let entry = self
+            .accounts
+            .entry(hash, is_of(&sender, hash, &self.pinned), |account| {
+                account.hash
+            });
         let account = entry.or_insert_with(|| {
-            let copies = Copies { sender, locks: VecDeque::new(), tried_at: 0 };
-            Account { hash, form: Form::Copied(Box::new(copies)) }
+            let copies = Copies {
+                sender,
+                locks: VecDeque::new(),
+                tried_at: 0,
+            };
+            Account {
+                hash,
+                form: Form::Copied(Box::new(copies)),
+            }
         });
-        (account.into_mut().copies(&mut self.pinned), &mut self.totals)
+        (
+            account.into_mut().copies(&mut self.pinned),
+            &mut self.totals,
+        )
     }
 
     /// Locks the `leaves` of `signed`, which are one or more of one run.
     pub fn lock(&mut self, signed: &SignedBatch, leaves: Range<usize>, now: Millis) -> Locking {
         let sender = &signed.batch.transfers()[leaves.start].sender;
         let hash = self.hasher.hash_one(sender);
-        let place = match self.accounts.entry(hash, is_of(sender, hash, &self.pinned), |account| account.hash)
-        {
+        let place = match self
+            .accounts
+            .entry(hash, is_of(sender, hash, &self.pinned), |account| {
+                account.hash
+            }) {
             Entry::Vacant(place) => place,
             Entry::Occupied(_) => return self.lock_beside_others(signed, leaves, now),
         };
 
         let number = self.pinned.pin(signed, now);
-        let form = Form::InBatch { number, leaves: leaves.start as u16..leaves.end as u16 };
+        let form = Form::InBatch {
+            number,
+            leaves: leaves.start as u16..leaves.end as u16,
+        };
         place.insert(Account { hash, form });
         self.totals.bytes += leaves.len() * PLAIN_LOCK_BYTES;
 
         while let Some(oldest) = self.pinned.excess() {
             self.copy_out_of(oldest);
         }
-        Locking { is_changed: true, first_new: Some(leaves.start) }
+        Locking {
+            is_changed: true,
+            first_new: Some(leaves.start),
+        }
     }
 
     /// As [`Self::lock`], for an account that has locks already.
-    fn lock_beside_others(&mut self, signed: &SignedBatch, leaves: Range<usize>, now: Millis) -> Locking {
+    fn lock_beside_others(
+        &mut self,
+        signed: &SignedBatch,
+        leaves: Range<usize>,
+        now: Millis,
+    ) -> Locking {
         let transfers = signed.batch.transfers();
         let (copies, totals) = self.open(transfers[leaves.start].sender);
         copies.tried_at = now;
@@ -228,7 +297,10 @@ impl Locks {
         let mut locking = Locking::default();
         for leaf in leaves {
             let (lock, is_new) = copies.get_or_insert(Lock::voted(signed, leaf));
-            assert!(lock.signed.transfer == transfers[leaf], "a vote is only ever for the locked transfer");
+            assert!(
+                lock.signed.transfer == transfers[leaf],
+                "a vote is only ever for the locked transfer"
+            );
             if is_new {
                 totals.add(lock);
                 locking.first_new.get_or_insert(leaf);
@@ -248,7 +320,11 @@ impl Locks {
         for run in batch.runs() {
             let hash = self.hasher.hash_one(batch.transfers()[run.start].sender);
             let is_in_batch = |account: &Account| matches!(account.form, Form::InBatch { number, .. } if number == batch_number);
-            for account in self.accounts.iter_hash_mut(hash).filter(|account| is_in_batch(account)) {
+            for account in self
+                .accounts
+                .iter_hash_mut(hash)
+                .filter(|account| is_in_batch(account))
+            {
                 account.copies(&mut self.pinned);
             }
         }
@@ -280,14 +356,17 @@ impl Locks {
     /// Drops the lock on the slot that `settled` took. Returns whether that lock was on another transfer.
     pub fn release(&mut self, settled: &Transfer) -> bool {
         let hash = self.hasher.hash_one(settled.sender);
-        let Ok(mut account) = self.accounts.find_entry(hash, is_of(&settled.sender, hash, &self.pinned))
+        let Ok(mut account) = self
+            .accounts
+            .find_entry(hash, is_of(&settled.sender, hash, &self.pinned))
         else {
             return false;
         };
 
         match &mut account.get_mut().form {
             Form::InBatch { number, leaves } => {
-                let locked = &self.pinned.get(*number).signed.batch.transfers()[usize::from(leaves.start)];
+                let locked =
+                    &self.pinned.get(*number).signed.batch.transfers()[usize::from(leaves.start)];
                 if locked.sequence != settled.sequence {
                     return false;
                 }
@@ -302,7 +381,10 @@ impl Locks {
                 is_beaten
             }
             Form::Copied(copies) => {
-                let Some(lock) = copies.locks.pop_front_if(|lock| lock.sequence() == settled.sequence) else {
+                let Some(lock) = copies
+                    .locks
+                    .pop_front_if(|lock| lock.sequence() == settled.sequence)
+                else {
                     return false;
                 };
 

@@ -51,7 +51,9 @@ impl Lookup {
         match self {
             Self::Receipt(slot, index) => entry(index)
                 .and_then(|entry| {
-                    bundle(network, &entry, |transfer| transfer.slot() == slot)?.receipts().next()
+                    bundle(network, &entry, |transfer| transfer.slot() == slot)?
+                        .receipts()
+                        .next()
                 })
                 .map_or(not_kept, |receipt| Reply::Receipt(Box::new(receipt))),
             Self::Entries(indexes) => {
@@ -67,10 +69,17 @@ impl Lookup {
             Self::Payments(accounts, mut stretch) => {
                 let accounts: BTreeSet<_> = accounts.into_iter().collect();
                 let (bundles, until, gap) = stretch.scan(disk, |entry| {
-                    let bundle = bundle(network, &entry, |transfer| accounts.contains(&transfer.recipient))?;
+                    let bundle = bundle(network, &entry, |transfer| {
+                        accounts.contains(&transfer.recipient)
+                    })?;
                     Some((bundle.size(), bundle))
                 });
-                Reply::Payments(Payments { bundles, until, end: stretch.end, gap })
+                Reply::Payments(Payments {
+                    bundles,
+                    until,
+                    end: stretch.end,
+                    gap,
+                })
             }
             Self::Notices(recipients, hasher, mut stretch) => {
                 let mut watched = hashbrown::HashSet::with_hasher(hasher);
@@ -81,11 +90,22 @@ impl Lookup {
                     });
                     Some((found.len() * REPLY_BYTES / MAX_NOTICES, found))
                 });
-                Reply::Notices(Notices { notices: found.concat(), until, end: stretch.end, gap })
+                Reply::Notices(Notices {
+                    notices: found.concat(),
+                    until,
+                    end: stretch.end,
+                    gap,
+                })
             }
             Self::Export(mut stretch) => {
-                let (entries, until, gap) = stretch.scan(disk, |entry| Some((entry_weight(&entry), entry)));
-                Reply::Export(Export { entries, until, end: stretch.end, gap })
+                let (entries, until, gap) =
+                    stretch.scan(disk, |entry| Some((entry_weight(&entry), entry)));
+                Reply::Export(Export {
+                    entries,
+                    until,
+                    end: stretch.end,
+                    gap,
+                })
             }
             Self::Blob(name) => disk.blob(&name).map_or(not_kept, Reply::Blob),
         }
@@ -103,7 +123,10 @@ impl Stretch {
         let first = self.from.max(disk.first());
         let mut gap = self.gap || self.from < first;
         let records = self.listed.take().unwrap_or_else(|| {
-            (first..self.end.index).take(MAX_PAGE + 1).map(|index| (index, None)).collect()
+            (first..self.end.index)
+                .take(MAX_PAGE + 1)
+                .map(|index| (index, None))
+                .collect()
         });
 
         let mut picked = Vec::new();
@@ -156,8 +179,15 @@ fn notices(network: &Network, entry: &Entry, wanted: impl Fn(&Transfer) -> bool)
     if !transfers.iter().any(&wanted) {
         return Vec::new();
     }
-    let certified = entry.certified(network).into_iter().flatten().map(|leaf| &transfers[leaf]);
-    certified.filter(|transfer| wanted(transfer)).map(Notice::of).collect()
+    let certified = entry
+        .certified(network)
+        .into_iter()
+        .flatten()
+        .map(|leaf| &transfers[leaf]);
+    certified
+        .filter(|transfer| wanted(transfer))
+        .map(Notice::of)
+        .collect()
 }
 
 /// Receipts for the certified transfers of `entry` that are `wanted`, if there are any.
@@ -165,10 +195,18 @@ fn bundle(network: &Network, entry: &Entry, wanted: impl Fn(&Transfer) -> bool) 
     match entry {
         Entry::Batch(batch, certificate) => {
             let certified = entry.certified(network).into_iter().flatten();
-            let leaves: Vec<_> = certified.filter(|&leaf| wanted(&batch.transfers()[leaf])).collect();
+            let leaves: Vec<_> = certified
+                .filter(|&leaf| wanted(&batch.transfers()[leaf]))
+                .collect();
             let prover = (!leaves.is_empty()).then(|| Prover::new(batch))?;
-            let inclusions = leaves.into_iter().map(|leaf| prover.inclusion(leaf)).collect();
-            Some(Bundle { inclusions, certificate: certificate.clone() })
+            let inclusions = leaves
+                .into_iter()
+                .map(|leaf| prover.inclusion(leaf))
+                .collect();
+            Some(Bundle {
+                inclusions,
+                certificate: certificate.clone(),
+            })
         }
         Entry::Receipt(run) => run.receipt().bundle(wanted),
     }

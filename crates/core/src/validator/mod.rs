@@ -53,7 +53,9 @@ mod turns;
 mod vote;
 mod waits;
 
-pub use driver::{Audience, Caller, Connection, Disk, Effect, Event, Input, Machine, Room, Source, TICK};
+pub use driver::{
+    Audience, Caller, Connection, Disk, Effect, Event, Input, Machine, Room, Source, TICK,
+};
 pub use follow::poll_interval;
 pub use job::{Done, Job};
 pub use locks::Lock;
@@ -64,8 +66,8 @@ pub use restore::{Damaged, Identity, Restore};
 use crate::Time;
 use job::Outcome;
 use lantern_protocol::{
-    Account, Address, Equivocation, Millis, Network, Position, Read, SecretKey, Signed, Slot, Statement,
-    ValidatorId,
+    Account, Address, Equivocation, Millis, Network, Position, Read, SecretKey, Signed, Slot,
+    Statement, ValidatorId,
     wire::{Answer, Ask, Look, MAX_PAGE, Phase, Rejection, Reply, Request, Status},
 };
 use lookup::{Lookup, Stretch};
@@ -133,13 +135,25 @@ pub struct Validator {
 
 impl Machine for Validator {
     fn handle(&mut self, now: Time, input: Input) {
-        assert!(now.steady >= self.now.steady, "the steady clock never goes back");
+        assert!(
+            now.steady >= self.now.steady,
+            "the steady clock never goes back"
+        );
         self.now = now;
         match input {
             Input::Ask(caller, _) if self.outbox.is_full_for(caller.source) => {}
             Input::Ask(Caller { connection, source }, ask) => {
                 let Ask { id, request } = ask.into_inner();
-                self.on_ask(Return { connection, source, id, letter: None }, source.validator(), request);
+                self.on_ask(
+                    Return {
+                        connection,
+                        source,
+                        id,
+                        letter: None,
+                    },
+                    source.validator(),
+                    request,
+                );
             }
             Input::Answer(peer, answer) => {
                 self.post.hear(peer, now.steady);
@@ -169,7 +183,10 @@ impl Machine for Validator {
 impl Validator {
     fn on_ask(&mut self, to: Return, peer: Option<ValidatorId>, request: Request) {
         let peer = peer.filter(|peer| *peer != self.me);
-        if let Err(rejection) = self.admit(&request, peer).and_then(|()| self.serve(to, peer, request)) {
+        if let Err(rejection) = self
+            .admit(&request, peer)
+            .and_then(|()| self.serve(to, peer, request))
+        {
             self.reply_at_once(to, Reply::Rejected(rejection));
         }
     }
@@ -203,18 +220,32 @@ impl Validator {
         is_ready.then_some(()).ok_or(Rejection::NotReady)
     }
 
-    fn serve(&mut self, to: Return, peer: Option<ValidatorId>, request: Request) -> Result<(), Rejection> {
+    fn serve(
+        &mut self,
+        to: Return,
+        peer: Option<ValidatorId>,
+        request: Request,
+    ) -> Result<(), Rejection> {
         match request {
             Request::Vote(signed) => {
                 let (vote, refusals) = self.vote(&signed)?;
-                self.reply(to, Reply::Vote { header: signed.batch.header(), vote, refusals });
+                self.reply(
+                    to,
+                    Reply::Vote {
+                        header: signed.batch.header(),
+                        vote,
+                        refusals,
+                    },
+                );
             }
             Request::Certify(certificate) => self.on_certificate(certificate),
             Request::Deliver(entry) => {
                 let delivery = self.deliver(to.source, entry)?;
                 self.reply(to, Reply::Delivered(delivery));
             }
-            Request::Receipt(slot) => self.look_up(to, Lookup::Receipt(slot, self.record_of(slot)?)),
+            Request::Receipt(slot) => {
+                self.look_up(to, Lookup::Receipt(slot, self.record_of(slot)?))
+            }
             Request::Look(address) => {
                 let locks = self.locks.of(&address).map_or(0, |locked| locked.len());
                 self.showing.charge(self.now.steady, to.source, locks)?;
@@ -222,15 +253,20 @@ impl Validator {
             }
             Request::Read(read) => self.on_read(to, read, Wanted::Mark),
             Request::Meet(marks) => self.on_meet(to, marks),
-            Request::Undecided(query, after) => {
-                self.on_read(to, Read { queries: vec![query] }, Wanted::List(after))
-            }
+            Request::Undecided(query, after) => self.on_read(
+                to,
+                Read {
+                    queries: vec![query],
+                },
+                Wanted::List(after),
+            ),
             Request::Payments { accounts, from } => {
                 self.look_up(to, Lookup::Payments(accounts, self.stretch(from)))
             }
-            Request::Notices { recipients, from } => {
-                self.look_up(to, Lookup::Notices(recipients, self.hasher.clone(), self.stretch(from)))
-            }
+            Request::Notices { recipients, from } => self.look_up(
+                to,
+                Lookup::Notices(recipients, self.hasher.clone(), self.stretch(from)),
+            ),
             Request::Export(from) => self.look_up(to, Lookup::Export(self.stretch(from))),
             Request::Status => self.reply_at_once(to, Reply::Status(self.status())),
             Request::Checkpoint => {
@@ -239,18 +275,30 @@ impl Validator {
                     Reply::Checkpoint(self.base.as_ref().map(|base| base.checkpoint.clone())),
                 );
             }
-            Request::Blob(name) => self.outbox.at_once(Effect::Job(Job::lookup(to, Lookup::Blob(name)))),
+            Request::Blob(name) => self
+                .outbox
+                .at_once(Effect::Job(Job::lookup(to, Lookup::Blob(name)))),
             Request::Relay(reaches) => self.post.relays.offer(to, reaches, self.now.steady),
             Request::Letter(letter) => self.on_letter(to, letter),
             Request::Follow { from, checkpoint } => self.on_follow(to, from, checkpoint),
             Request::Fetch(ids) => self.on_fetch(to, &ids),
-            Request::Report { through, fence, after } => {
-                self.on_report_request(to, peer.ok_or(Rejection::Forbidden)?, through, fence, after);
+            Request::Report {
+                through,
+                fence,
+                after,
+            } => {
+                self.on_report_request(
+                    to,
+                    peer.ok_or(Rejection::Forbidden)?,
+                    through,
+                    fence,
+                    after,
+                );
             }
             Request::Finish(signed) => self.on_finish(peer.ok_or(Rejection::Forbidden)?, &signed),
-            Request::Proofs(proofs) => {
-                proofs.into_iter().for_each(|proof| _ = self.learn_equivocation(proof))
-            }
+            Request::Proofs(proofs) => proofs
+                .into_iter()
+                .for_each(|proof| _ = self.learn_equivocation(proof)),
             Request::Propose(cut) => self.on_cut(cut),
             Request::Endorse(endorsement) => self.on_endorsement(endorsement),
             // These have done their work by the time that they get here.
@@ -261,7 +309,11 @@ impl Validator {
 
     fn on_answer(&mut self, peer: ValidatorId, Answer { id, reply }: Answer) {
         match reply {
-            Reply::Vote { header, vote, refusals } => {
+            Reply::Vote {
+                header,
+                vote,
+                refusals,
+            } => {
                 self.on_refusals(&header, &refusals);
                 self.on_vote(header, vote);
             }
@@ -318,7 +370,13 @@ impl Validator {
     /// fetch or finish that would take the time that the queue needs. But until it votes it keeps no batch,
     /// so its queue will settle nothing.
     fn heard_until(&self) -> Millis {
-        self.now.steady.saturating_sub(if self.phase() == Phase::Voting { self.queue_ms } else { 0 })
+        self.now
+            .steady
+            .saturating_sub(if self.phase() == Phase::Voting {
+                self.queue_ms
+            } else {
+                0
+            })
     }
 
     /// Starts a job once the records that it may read, or rely on, are durable.
@@ -339,15 +397,27 @@ impl Validator {
 
     fn stretch(&self, cursor: Position) -> Stretch {
         let end = self.position();
-        let from = if cursor.incarnation == end.incarnation { cursor.index.min(end.index) } else { 0 };
-        let gap = self.base.as_ref().is_some_and(|base| base.installed.is_after(from));
+        let from = if cursor.incarnation == end.incarnation {
+            cursor.index.min(end.index)
+        } else {
+            0
+        };
+        let gap = self
+            .base
+            .as_ref()
+            .is_some_and(|base| base.installed.is_after(from));
 
         let at_hand = self.recent.since(from);
         let listed = self.feed.indexes_from(from).map(|indexes| {
             let entry = |index| (index, at_hand.get(&index).map(|&entry| entry.clone()));
             indexes.take(MAX_PAGE + 1).map(entry).collect()
         });
-        Stretch { from, end, gap, listed }
+        Stretch {
+            from,
+            end,
+            gap,
+            listed,
+        }
     }
 
     fn sign<T: Statement>(&self, statement: T) -> Signed<T> {
@@ -355,7 +425,10 @@ impl Validator {
     }
 
     fn position(&self) -> Position {
-        Position { incarnation: self.standing.incarnation, index: self.outbox.end() }
+        Position {
+            incarnation: self.standing.incarnation,
+            index: self.outbox.end(),
+        }
     }
 
     fn others(&self) -> impl Iterator<Item = ValidatorId> + use<> {
@@ -365,7 +438,11 @@ impl Validator {
 
     /// One account, with its locks and its proof.
     pub fn look(&self, address: &Address) -> Look {
-        let locks = self.locks.of(address).into_iter().flat_map(|locked| locked.iter());
+        let locks = self
+            .locks
+            .of(address)
+            .into_iter()
+            .flat_map(|locked| locked.iter());
         Look {
             account: self.ledger.get(address).copied(),
             depth: self.depth(address),
@@ -376,7 +453,9 @@ impl Validator {
 
     /// Every account, in no particular order.
     pub fn accounts(&self) -> impl Iterator<Item = &Account> {
-        (0..ledger::SHARDS).flat_map(|shard| self.ledger.shard(shard)).flatten()
+        (0..ledger::SHARDS)
+            .flat_map(|shard| self.ledger.shard(shard))
+            .flatten()
     }
 
     /// One part of [`Self::accounts`], by a number from zero up, for a driver that must not stop for all.
@@ -394,7 +473,10 @@ impl Validator {
         Status {
             phase: self.phase(),
             clock: self.now.wall,
-            position: Position { index: self.outbox.synced(), ..self.position() },
+            position: Position {
+                index: self.outbox.synced(),
+                ..self.position()
+            },
             settled: self.ledger.transfers(),
             accounts: self.ledger.len(),
             locked: self.locks.len() as u64,
@@ -403,7 +485,10 @@ impl Validator {
             contested: self.contested.len() as u64,
             checkpoint: self.checkpoint_transfers(),
             fetching: self.installer.as_ref().map(install::Installer::progress),
-            peers: self.others().filter(|peer| self.post.reaches(*peer, self.now.steady)).count() as u16,
+            peers: self
+                .others()
+                .filter(|peer| self.post.reaches(*peer, self.now.steady))
+                .count() as u16,
             queue_ms: self.queue_ms,
         }
     }

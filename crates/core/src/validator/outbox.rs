@@ -81,12 +81,18 @@ impl Outbox {
             self.ready.push_back(effect);
         } else {
             let bytes = match &effect {
-                Effect::Answer(_, answer) => borsh::object_length(answer).expect("counting cannot fail"),
+                Effect::Answer(_, answer) => {
+                    borsh::object_length(answer).expect("counting cannot fail")
+                }
                 Effect::Job(job) => job.lookup_bytes(),
                 _ => 0,
             };
             self.held_bytes += bytes;
-            self.held.push_back(Held { needs: self.end, bytes, effect });
+            self.held.push_back(Held {
+                needs: self.end,
+                bytes,
+                effect,
+            });
             self.sync();
         }
     }

@@ -44,12 +44,21 @@ pub(super) struct Outlines {
 impl Outlines {
     pub fn new(hasher: Hasher) -> Self {
         let (order, unfetched) = Default::default();
-        Self { batches: Map::with_hasher(hasher), order, transfers: 0, unfetched }
+        Self {
+            batches: Map::with_hasher(hasher),
+            order,
+            transfers: 0,
+            unfetched,
+        }
     }
 
     pub fn keep(&mut self, now: Millis, batch: &Arc<Batch>) {
         if let Vacant(place) = self.batches.entry(batch.header()) {
-            place.insert(Kept { batch: batch.clone(), open: Leaves::all(&batch.header()), record: None });
+            place.insert(Kept {
+                batch: batch.clone(),
+                open: Leaves::all(&batch.header()),
+                record: None,
+            });
             self.order.push_back((now, batch.header()));
             self.transfers += batch.transfers().len() + OVERHEAD;
             self.forget_before(0);
@@ -58,7 +67,9 @@ impl Outlines {
 
     /// The copy that is kept of `batch`, and the record that holds it.
     pub fn kept(&self, batch: &Batch) -> Option<(Arc<Batch>, Option<u64>)> {
-        self.batches.get(&batch.header()).map(|kept| (kept.batch.clone(), kept.record))
+        self.batches
+            .get(&batch.header())
+            .map(|kept| (kept.batch.clone(), kept.record))
     }
 
     /// Takes note that `entry` was logged whole, at `index`.
@@ -79,8 +90,12 @@ impl Outlines {
 
     /// The leaves of `entry` that have not been seen to be settled, if it is a batch that is kept.
     pub fn open(&mut self, entry: &Entry) -> Option<&mut Leaves> {
-        let Entry::Batch(batch, _) = entry else { return None };
-        self.batches.get_mut(&batch.header()).map(|kept| &mut kept.open)
+        let Entry::Batch(batch, _) = entry else {
+            return None;
+        };
+        self.batches
+            .get_mut(&batch.header())
+            .map(|kept| &mut kept.open)
     }
 
     pub fn can_judge(&self, outline: &Outline) -> bool {
@@ -90,12 +105,21 @@ impl Outlines {
     /// Remembers an entry whose `outline` [is stale](Self::is_stale), in case a cut names it.
     pub fn note_unfetched(&mut self, now: Millis, id: EntryId, outline: &Outline) {
         let batch = self.batches[&outline.header].batch.clone();
-        self.unfetched.push_back((now, Unfetched { id, batch, outline: outline.clone() }));
+        self.unfetched.push_back((
+            now,
+            Unfetched {
+                id,
+                batch,
+                outline: outline.clone(),
+            },
+        ));
     }
 
     /// Whether all that `outline` covers is known to be settled.
     pub fn is_stale(&mut self, ledger: &Ledger, outline: &Outline) -> bool {
-        let Some(Kept { batch, open, .. }) = self.batches.get_mut(&outline.header) else { return false };
+        let Some(Kept { batch, open, .. }) = self.batches.get_mut(&outline.header) else {
+            return false;
+        };
         // A leaf is found settled only once, so this costs little however many outlines name the batch.
         outline.covered(open.clone()).all(|leaf| {
             let transfer = &batch.transfers()[leaf];
@@ -112,8 +136,9 @@ impl Outlines {
     }
 
     pub fn forget_before(&mut self, time: Millis) {
-        while let Some((_, header)) =
-            self.order.pop_front_if(|it| it.0 < time || self.transfers > MAX_TRANSFERS)
+        while let Some((_, header)) = self
+            .order
+            .pop_front_if(|it| it.0 < time || self.transfers > MAX_TRANSFERS)
         {
             self.transfers -= header.leaves as usize + OVERHEAD;
             self.batches.remove(&header);

@@ -80,7 +80,10 @@ impl Overdue {
 
         account.through = locked.last();
         account.locks = locked.len();
-        account.recipients = locked.candidates().map(|signed| signed.transfer.recipient).collect();
+        account.recipients = locked
+            .candidates()
+            .map(|signed| signed.transfer.recipient)
+            .collect();
         if is_frozen {
             account.contest = Contest::Frozen;
             account.line = Line::Hopeless;
@@ -92,7 +95,9 @@ impl Overdue {
     /// same locks if it has as many.
     pub fn has_as_frozen(&self, sender: &Address, locked: Locked) -> bool {
         let account = self.accounts.get(sender);
-        account.is_some_and(|account| account.contest == Contest::Frozen && account.locks == locked.len())
+        account.is_some_and(|account| {
+            account.contest == Contest::Frozen && account.locks == locked.len()
+        })
     }
 
     /// The first account in `line` whose time has come, with the sequence through which it is overdue.
@@ -122,7 +127,9 @@ impl Overdue {
 
     /// Counts a try that was made `now`, and schedules the next.
     pub fn try_again(&mut self, sender: Address, line: Line, due: Millis, now: Millis) {
-        let Some(account) = self.accounts.get_mut(&sender) else { return };
+        let Some(account) = self.accounts.get_mut(&sender) else {
+            return;
+        };
         account.tries += 1;
         account.tried_at = Some(now);
         self.reschedule(sender, line, due);
@@ -130,20 +137,39 @@ impl Overdue {
 
     /// A read waits for the account. That cuts its backoff short, but to no less than `rest` after its last try.
     pub fn hurry(&mut self, sender: Address, rest: Millis) {
-        let Some(account) = self.accounts.get(&sender) else { return };
-        let due = account.tried_at.map_or(account.due, |tried_at| account.due.min(tried_at + rest));
+        let Some(account) = self.accounts.get(&sender) else {
+            return;
+        };
+        let due = account
+            .tried_at
+            .map_or(account.due, |tried_at| account.due.min(tried_at + rest));
         self.reschedule(sender, Line::Awaited, due);
     }
 
     /// The slot that `proof` contests has settled, so the account's later locks must be waited for again.
     pub fn thaw(&mut self, proof: Equivocation, now: Millis) {
         let sender = proof.slot().sender;
-        let Some(mut account) = self.remove(&sender) else { return };
+        let Some(mut account) = self.remove(&sender) else {
+            return;
+        };
         if account.contest == Contest::Frozen {
             account.contest = Contest::Thawed;
-            account.thaw = Some(Box::new(Thaw { at: now, proof, through: account.through }));
+            account.thaw = Some(Box::new(Thaw {
+                at: now,
+                proof,
+                through: account.through,
+            }));
         }
-        self.put(sender, Account { line: Line::Usual, due: now, tries: 0, tried_at: None, ..account });
+        self.put(
+            sender,
+            Account {
+                line: Line::Usual,
+                due: now,
+                tries: 0,
+                tried_at: None,
+                ..account
+            },
+        );
     }
 
     pub fn last_thaw(&self, sender: &Address) -> Option<&Thaw> {
@@ -157,12 +183,17 @@ impl Overdue {
         contest: Contest,
         from: Address,
     ) -> impl Iterator<Item = Address> {
-        let rows = self.rows.range((contest, recipient, from)..=(contest, recipient, LAST_ADDRESS));
+        let rows = self
+            .rows
+            .range((contest, recipient, from)..=(contest, recipient, LAST_ADDRESS));
         rows.map(|&(.., sender)| sender)
     }
 
     fn reschedule(&mut self, sender: Address, line: Line, due: Millis) {
-        let account = self.accounts.get_mut(&sender).expect("only an overdue account is scheduled");
+        let account = self
+            .accounts
+            .get_mut(&sender)
+            .expect("only an overdue account is scheduled");
         self.schedule.remove(&(account.line, account.due, sender));
         self.schedule.insert((line, due, sender));
         account.line = line;
@@ -172,7 +203,12 @@ impl Overdue {
     fn put(&mut self, sender: Address, account: Account) {
         self.frozen += usize::from(account.contest == Contest::Frozen);
         self.schedule.insert((account.line, account.due, sender));
-        self.rows.extend(account.recipients.iter().map(|&recipient| (account.contest, recipient, sender)));
+        self.rows.extend(
+            account
+                .recipients
+                .iter()
+                .map(|&recipient| (account.contest, recipient, sender)),
+        );
         self.accounts.insert(sender, account);
     }
 

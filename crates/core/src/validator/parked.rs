@@ -39,7 +39,15 @@ pub(super) struct Parked {
 impl Parked {
     pub fn new(hasher: Hasher, peers: usize, limit: usize) -> Self {
         let (slots, entries) = (Map::with_hasher(hasher), BTreeMap::new());
-        Self { slots, entries, transfers: 0, unasked: 0, fetched: 0, fetched_from: vec![0; peers], limit }
+        Self {
+            slots,
+            entries,
+            transfers: 0,
+            unasked: 0,
+            fetched: 0,
+            fetched_from: vec![0; peers],
+            limit,
+        }
     }
 
     pub fn len(&self) -> u64 {
@@ -102,13 +110,21 @@ impl Parked {
     }
 
     pub fn remove_first(&mut self, sender: &Address) {
-        let slots = self.slots.get_mut(sender).expect("the account has something parked");
-        let (_, (index, _)) = slots.pop_first().expect("no account is kept with nothing parked");
+        let slots = self
+            .slots
+            .get_mut(sender)
+            .expect("the account has something parked");
+        let (_, (index, _)) = slots
+            .pop_first()
+            .expect("no account is kept with nothing parked");
         if slots.is_empty() {
             self.slots.remove(sender);
         }
         self.transfers -= 1;
-        let pinned = self.entries.get_mut(&index).expect("a parked transfer pins its entry");
+        let pinned = self
+            .entries
+            .get_mut(&index)
+            .expect("a parked transfer pins its entry");
         pinned.waiting -= 1;
         if pinned.waiting == 0 {
             let (source, weight) = (pinned.source, entry_weight(&pinned.learnt.entry));

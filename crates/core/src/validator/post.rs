@@ -30,7 +30,13 @@ pub(super) struct Return {
 
 impl Return {
     fn carrying(self, letter: Signed<Letter>) -> Effect {
-        Effect::Answer(self.connection, Answer { id: self.id, reply: Reply::Letter(letter) })
+        Effect::Answer(
+            self.connection,
+            Answer {
+                id: self.id,
+                reply: Reply::Letter(letter),
+            },
+        )
     }
 }
 
@@ -45,7 +51,11 @@ pub(super) struct Post {
 impl Post {
     /// `first_id` is unpredictable, so no answer from an earlier life can be replayed into this one.
     pub fn new(peers: usize, first_id: u64) -> Self {
-        Self { last_id: first_id, heard: vec![0; peers], relays: Relays::default() }
+        Self {
+            last_id: first_id,
+            heard: vec![0; peers],
+            relays: Relays::default(),
+        }
     }
 
     pub fn new_id(&mut self) -> u64 {
@@ -89,17 +99,29 @@ impl Validator {
         };
 
         let mail = encode(&Mail::Answer(Answer { id, reply }));
-        let is_paid = self.post.relays.pay_for_answer(&self.network, to, author, &mail, self.now.steady);
+        let is_paid =
+            self.post
+                .relays
+                .pay_for_answer(&self.network, to, author, &mail, self.now.steady);
         is_paid.then(|| to.carrying(self.sign(Letter { to: author, mail })))
     }
 
     /// Asks peers. Asking for their data reveals none of ours, so only the other requests wait for a sync.
     pub(super) fn ask(&mut self, audience: Audience, id: u64, request: Request) {
-        let harmless = matches!(request, Request::Follow { .. } | Request::Fetch(_) | Request::Blob(_));
-        let silence =
-            if matches!(request, Request::Vote(_) | Request::Finish(_)) { CUT_OFF } else { SILENCE };
+        let harmless = matches!(
+            request,
+            Request::Follow { .. } | Request::Fetch(_) | Request::Blob(_)
+        );
+        let silence = if matches!(request, Request::Vote(_) | Request::Finish(_)) {
+            CUT_OFF
+        } else {
+            SILENCE
+        };
         let ask = Ask { id, request };
-        let (mut effects, mail) = (Vec::new(), LazyCell::new(|| encode(&Mail::Ask(ask.clone()))));
+        let (mut effects, mail) = (
+            Vec::new(),
+            LazyCell::new(|| encode(&Mail::Ask(ask.clone()))),
+        );
         let peers = match audience {
             Audience::One(peer) => peer..peer + 1,
             Audience::All => self.network.validators(),
@@ -111,17 +133,28 @@ impl Validator {
         for peer in self.in_secret_order(peers.filter(is_silent)) {
             let mut letter = None;
             let now = self.now.steady;
-            for carrier in
-                self.post.relays.choose(peer, now, |postage| postage.pay(&self.network, &mail, now))
+            for carrier in self
+                .post
+                .relays
+                .choose(peer, now, |postage| postage.pay(&self.network, &mail, now))
             {
-                let letter = letter.get_or_insert_with(|| self.sign(Letter { to: peer, mail: mail.clone() }));
+                let letter = letter.get_or_insert_with(|| {
+                    self.sign(Letter {
+                        to: peer,
+                        mail: mail.clone(),
+                    })
+                });
                 effects.push(carrier.carrying(letter.clone()));
                 self.outbox.count(Event::Relayed);
             }
         }
         effects.push(Effect::Ask(audience, ask));
         for effect in effects {
-            if harmless { self.outbox.at_once(effect) } else { self.outbox.after_sync(effect) }
+            if harmless {
+                self.outbox.at_once(effect)
+            } else {
+                self.outbox.after_sync(effect)
+            }
         }
     }
 
@@ -132,16 +165,30 @@ impl Validator {
 
     /// Opens a letter, whose contents were verified with it.
     pub(super) fn on_letter(&mut self, carrier: Return, letter: Signed<Letter>) {
-        let Signed { signer, statement: Letter { to, mail }, .. } = letter;
+        let Signed {
+            signer,
+            statement: Letter { to, mail },
+            ..
+        } = letter;
         if to != self.me || signer == self.me {
             return;
         }
         match decode(&mail).expect("a verified letter decodes") {
-            Mail::Ask(Ask { request: Request::Fetch(_) | Request::Blob(_), .. })
-                if !self.post.relays.may_answer(carrier, signer, self.now.steady) => {}
-            Mail::Ask(Ask { id, request }) => {
-                self.on_ask(Return { letter: Some((signer, id)), ..carrier }, Some(signer), request)
-            }
+            Mail::Ask(Ask {
+                request: Request::Fetch(_) | Request::Blob(_),
+                ..
+            }) if !self
+                .post
+                .relays
+                .may_answer(carrier, signer, self.now.steady) => {}
+            Mail::Ask(Ask { id, request }) => self.on_ask(
+                Return {
+                    letter: Some((signer, id)),
+                    ..carrier
+                },
+                Some(signer),
+                request,
+            ),
             Mail::Answer(answer) => {
                 self.post.relays.prove(carrier.connection);
                 self.on_answer(signer, answer);

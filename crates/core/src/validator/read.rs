@@ -21,8 +21,8 @@ use super::{
     waits::{Pass, Waited},
 };
 use lantern_protocol::{
-    Address, Counters, Digest, Equivocation, Mark, Millis, Query, Read, Readout, Signed, Slot, Undecided,
-    UndecidedPage, ValidatorId,
+    Address, Counters, Digest, Equivocation, Mark, Millis, Query, Read, Readout, Signed, Slot,
+    Undecided, UndecidedPage, ValidatorId,
     wire::{Rejection, Reply},
 };
 use std::collections::{BTreeMap, BTreeSet};
@@ -99,14 +99,22 @@ impl Reading {
 fn make_room(reads: &mut Vec<Reading>, for_gateways: bool) {
     let shares_the_room = |reading: &&Reading| reading.is_a_gateways() == for_gateways;
     let holder = |reading: &Reading| (reading.to.source, reading.is_list());
-    while reads.iter().filter(shares_the_room).map(Reading::size).sum::<usize>() > ROOM {
+    while reads
+        .iter()
+        .filter(shares_the_room)
+        .map(Reading::size)
+        .sum::<usize>()
+        > ROOM
+    {
         let mut held = BTreeMap::<_, usize>::new();
         for reading in reads.iter().filter(shares_the_room) {
             *held.entry(holder(reading)).or_default() += reading.size();
         }
 
         let most = held.values().max();
-        let oldest = reads.iter().position(|reading| held.get(&holder(reading)) == most);
+        let oldest = reads
+            .iter()
+            .position(|reading| held.get(&holder(reading)) == most);
         reads.remove(oldest.expect("someone holds the most"));
     }
 }
@@ -114,7 +122,10 @@ fn make_room(reads: &mut Vec<Reading>, for_gateways: bool) {
 impl Validator {
     pub(super) fn on_read(&mut self, to: Return, read: Read, wanted: Wanted) {
         let id = read.id();
-        if let Some(reading) = self.reads.iter_mut().find(|it| (it.to, it.id, it.wanted) == (to, id, wanted))
+        if let Some(reading) = self
+            .reads
+            .iter_mut()
+            .find(|it| (it.to, it.id, it.wanted) == (to, id, wanted))
         {
             return reading.repeat(self.now.steady);
         }
@@ -145,10 +156,18 @@ impl Validator {
     }
 
     pub(super) fn on_meet(&mut self, from: Return, marks: Vec<Signed<Mark>>) {
-        let Some(id) = marks.first().map(|mark| mark.statement.read) else { return };
-        for reading in self.reads.iter_mut().filter(|it| it.id == id && it.to.connection == from.connection) {
+        let Some(id) = marks.first().map(|mark| mark.statement.read) else {
+            return;
+        };
+        for reading in self
+            .reads
+            .iter_mut()
+            .filter(|it| it.id == id && it.to.connection == from.connection)
+        {
             let marks = marks.iter().filter(|mark| mark.statement.read == id);
-            reading.marks.extend(marks.map(|mark| (mark.signer, mark.statement.clone())));
+            reading
+                .marks
+                .extend(marks.map(|mark| (mark.signer, mark.statement.clone())));
         }
     }
 
@@ -162,19 +181,34 @@ impl Validator {
         // The others may need our mark even after we have answered.
         let is_over = |it: &Reading| it.is_answered && matches!(it.round_one, RoundOne::Marked);
         reads.retain(|reading| !is_over(reading) && self.now.steady < reading.expires_at);
-        let pass =
-            |it: &Reading| if let RoundOne::Finishing(pass, _) = it.round_one { Some(pass) } else { None };
+        let pass = |it: &Reading| {
+            if let RoundOne::Finishing(pass, _) = it.round_one {
+                Some(pass)
+            } else {
+                None
+            }
+        };
         self.waits.keep(&reads.iter().filter_map(pass).collect());
         self.reads = reads;
     }
 
     fn begin_round_one(&mut self, reads: &mut [Reading]) {
-        let arrived: Vec<_> =
-            reads.iter_mut().filter(|it| matches!(it.round_one, RoundOne::Arrived)).collect();
-        let accounts =
-            |reading: &Reading| reading.read.queries.iter().map(|query| query.account).collect::<Vec<_>>();
+        let arrived: Vec<_> = reads
+            .iter_mut()
+            .filter(|it| matches!(it.round_one, RoundOne::Arrived))
+            .collect();
+        let accounts = |reading: &Reading| {
+            reading
+                .read
+                .queries
+                .iter()
+                .map(|query| query.account)
+                .collect::<Vec<_>>()
+        };
         if let Some(pass) = self.take_locks(arrived.iter().flat_map(|reading| accounts(reading))) {
-            arrived.into_iter().for_each(|it| it.round_one = RoundOne::Finishing(pass, accounts(it)));
+            arrived
+                .into_iter()
+                .for_each(|it| it.round_one = RoundOne::Finishing(pass, accounts(it)));
         }
     }
 
@@ -183,7 +217,9 @@ impl Validator {
             RoundOne::Arrived | RoundOne::Marked => return,
             RoundOne::Finishing(pass, accounts) => {
                 while let Some(&account) = accounts.last() {
-                    let Some(Waited { has_skipped }) = self.wait(*pass, account) else { return };
+                    let Some(Waited { has_skipped }) = self.wait(*pass, account) else {
+                        return;
+                    };
                     reading.skipped.extend(has_skipped.then_some(account));
                     accounts.pop();
                 }
@@ -195,16 +231,27 @@ impl Validator {
             let page = self.undecided(reading.read.queries[0], after, reading.arrived_at);
             // Each comes with the two of its proof.
             let signatures = 3 * page.statement.transfers.len();
-            let charged = self.showing.charge(self.now.steady, reading.to.source, signatures);
-            return self.reply(reading.to, charged.map_or_else(Reply::Rejected, |()| Reply::Undecided(page)));
+            let charged = self
+                .showing
+                .charge(self.now.steady, reading.to.source, signatures);
+            return self.reply(
+                reading.to,
+                charged.map_or_else(Reply::Rejected, |()| Reply::Undecided(page)),
+            );
         }
         if !reading.skipped.is_empty() {
             self.outbox.count(Event::Skipped);
         }
         let queries = reading.read.queries.iter().zip(0..);
-        let skipped =
-            queries.filter(|(query, _)| reading.skipped.contains(&query.account)).map(|it| it.1).collect();
-        let mark = self.sign(Mark { read: reading.id, position: self.position(), skipped });
+        let skipped = queries
+            .filter(|(query, _)| reading.skipped.contains(&query.account))
+            .map(|it| it.1)
+            .collect();
+        let mark = self.sign(Mark {
+            read: reading.id,
+            position: self.position(),
+            skipped,
+        });
         self.reply(reading.to, Reply::Mark(mark));
     }
 
@@ -212,20 +259,34 @@ impl Validator {
         if reading.is_answered {
             return;
         }
-        let followed: Vec<_> =
-            reading.marks.iter().filter(|(signer, mark)| self.follow_to(**signer, mark.position)).collect();
+        let followed: Vec<_> = reading
+            .marks
+            .iter()
+            .filter(|(signer, mark)| self.follow_to(**signer, mark.position))
+            .collect();
         if followed.len() < self.network.quorum() {
             return;
         }
-        let skipped: BTreeSet<u16> = followed.iter().flat_map(|(_, mark)| &mark.skipped).copied().collect();
+        let skipped: BTreeSet<u16> = followed
+            .iter()
+            .flat_map(|(_, mark)| &mark.skipped)
+            .copied()
+            .collect();
         let count = |(query, index): (&Query, u16)| {
             let account = self.ledger.get(&query.account).copied().unwrap_or_default();
             let undecided = skipped.contains(&index);
-            Counters { next: account.next, credited: account.credited(), debited: account.debited, undecided }
+            Counters {
+                next: account.next,
+                credited: account.credited(),
+                debited: account.debited,
+                undecided,
+            }
         };
         let counters: Vec<_> = reading.read.queries.iter().zip(0..).map(count).collect();
-        let readout =
-            self.sign(Readout { leaves: counters.len() as u32, root: reading.read.tree(&counters).root() });
+        let readout = self.sign(Readout {
+            leaves: counters.len() as u32,
+            root: reading.read.tree(&counters).root(),
+        });
         self.reply(reading.to, Reply::Readout(counters, readout));
         reading.is_answered = true;
     }
@@ -235,7 +296,11 @@ impl Validator {
         if self.is_frozen(sender) {
             return Some((self.contested[sender], u64::MAX));
         }
-        let thaw = self.finisher.overdue.last_thaw(sender).filter(|thaw| thaw.at >= since)?;
+        let thaw = self
+            .finisher
+            .overdue
+            .last_thaw(sender)
+            .filter(|thaw| thaw.at >= since)?;
         Some((thaw.proof, thaw.through))
     }
 
@@ -244,16 +309,24 @@ impl Validator {
         const LIMIT: usize = UndecidedPage::LIMIT;
         let account = query.account;
         let listed = |sender: Address| {
-            let contested = self.locks.of(&sender).zip(self.contest_since(&sender, since));
-            contested.into_iter().flat_map(move |(locked, (proof, through))| {
-                locked
-                    .candidates()
-                    .filter(move |signed| sender == account || signed.transfer.recipient == account)
-                    .filter(move |signed| {
-                        Some(signed.transfer.slot()) > after && signed.transfer.sequence <= through
-                    })
-                    .map(move |transfer| Undecided { transfer, proof })
-            })
+            let contested = self
+                .locks
+                .of(&sender)
+                .zip(self.contest_since(&sender, since));
+            contested
+                .into_iter()
+                .flat_map(move |(locked, (proof, through))| {
+                    locked
+                        .candidates()
+                        .filter(move |signed| {
+                            sender == account || signed.transfer.recipient == account
+                        })
+                        .filter(move |signed| {
+                            Some(signed.transfer.slot()) > after
+                                && signed.transfer.sequence <= through
+                        })
+                        .map(move |transfer| Undecided { transfer, proof })
+                })
         };
 
         // Each source is in order, so a page and one more from each is enough.
@@ -261,16 +334,28 @@ impl Validator {
         let mut transfers: Vec<_> = listed(account).take(LIMIT + 1).collect();
         for contest in [Contest::Frozen, Contest::Thawed] {
             let payers = self.finisher.overdue.paying(account, contest, first_sender);
-            transfers.extend(payers.filter(|payer| *payer != account).flat_map(listed).take(LIMIT + 1));
+            transfers.extend(
+                payers
+                    .filter(|payer| *payer != account)
+                    .flat_map(listed)
+                    .take(LIMIT + 1),
+            );
         }
 
         let slot = |undecided: &Undecided| undecided.transfer.transfer.slot();
         transfers.sort_by_key(slot);
         let first_left_out = transfers.get(LIMIT).map(slot);
         // Rivals share a slot, and a page ends only between slots.
-        let whole = transfers.partition_point(|it| first_left_out.is_none_or(|left_out| slot(it) < left_out));
+        let whole = transfers
+            .partition_point(|it| first_left_out.is_none_or(|left_out| slot(it) < left_out));
         transfers.truncate(whole);
         let more = first_left_out.is_some();
-        self.sign(UndecidedPage { query, after, transfers, more, unlisted: self.forgotten.largest() })
+        self.sign(UndecidedPage {
+            query,
+            after,
+            transfers,
+            more,
+            unlisted: self.forgotten.largest(),
+        })
     }
 }

@@ -28,7 +28,9 @@ pub(super) struct Step {
 
 impl Step {
     pub fn settled(&self) -> impl Iterator<Item = &Transfer> {
-        self.leaves.iter().map(|&leaf| &self.learnt.entry.transfers()[usize::from(leaf)])
+        self.leaves
+            .iter()
+            .map(|&leaf| &self.learnt.entry.transfers()[usize::from(leaf)])
     }
 
     /// What it takes beside its entry.
@@ -56,12 +58,20 @@ impl Recent {
             self.idle.push_back((at, learnt.clone()));
             self.forget_before(0);
         } else {
-            self.step(Step { at, learnt: learnt.clone(), leaves: leaves.to_vec() });
+            self.step(Step {
+                at,
+                learnt: learnt.clone(),
+                leaves: leaves.to_vec(),
+            });
         }
     }
 
     pub fn push_woken(&mut self, at: Millis, learnt: &Learnt, leaf: usize) {
-        self.step(Step { at, learnt: learnt.clone(), leaves: vec![leaf as u16] });
+        self.step(Step {
+            at,
+            learnt: learnt.clone(),
+            leaves: vec![leaf as u16],
+        });
     }
 
     fn step(&mut self, step: Step) {
@@ -75,15 +85,19 @@ impl Recent {
 
     /// Forgets from the oldest on, so that what remains is always all that settled since some moment.
     pub fn forget_before(&mut self, time: Millis) {
-        while let Some(step) =
-            self.steps.pop_front_if(|step| step.at < time || self.pinned_by_steps.is_full())
+        while let Some(step) = self
+            .steps
+            .pop_front_if(|step| step.at < time || self.pinned_by_steps.is_full())
         {
-            self.pinned_by_steps.remove(&step.learnt.entry, step.bytes());
+            self.pinned_by_steps
+                .remove(&step.learnt.entry, step.bytes());
         }
-        while let Some((_, learnt)) =
-            self.idle.pop_front_if(|(at, _)| *at < time || self.pinned_by_idle.is_full())
+        while let Some((_, learnt)) = self
+            .idle
+            .pop_front_if(|(at, _)| *at < time || self.pinned_by_idle.is_full())
         {
-            self.pinned_by_idle.remove(&learnt.entry, size_of::<Learnt>());
+            self.pinned_by_idle
+                .remove(&learnt.entry, size_of::<Learnt>());
         }
     }
 
@@ -107,13 +121,22 @@ impl Recent {
     /// Entries from the record at `index` on, by their records. It spares reading them from the disk, and need not
     /// hold them all: it looks only at the latest few steps.
     pub fn since(&self, index: u64) -> BTreeMap<u64, &Arc<Entry>> {
-        let latest = self.steps().rev().take(2 * MAX_PAGE).map(|step| &step.learnt);
-        latest.filter(|learnt| learnt.index >= index).map(|learnt| (learnt.index, &learnt.entry)).collect()
+        let latest = self
+            .steps()
+            .rev()
+            .take(2 * MAX_PAGE)
+            .map(|step| &step.learnt);
+        latest
+            .filter(|learnt| learnt.index >= index)
+            .map(|learnt| (learnt.index, &learnt.entry))
+            .collect()
     }
 
     /// Every entry that came lately, whether it settled anything or not.
     pub fn entries(&self) -> impl Iterator<Item = &Learnt> {
-        self.steps().map(|step| &step.learnt).chain(self.idle.iter().map(|(_, learnt)| learnt))
+        self.steps()
+            .map(|step| &step.learnt)
+            .chain(self.idle.iter().map(|(_, learnt)| learnt))
     }
 }
 
@@ -163,7 +186,10 @@ impl Pins {
 
     /// Returns whether that was the last reference.
     fn release(&mut self, address: usize) -> bool {
-        let references = self.references.get_mut(&address).expect("each reference is counted");
+        let references = self
+            .references
+            .get_mut(&address)
+            .expect("each reference is counted");
         *references -= 1;
         *references == 0 && self.references.remove(&address).is_some()
     }
@@ -195,19 +221,43 @@ mod tests {
             amount: 1,
             reference: Reference::default(),
         };
-        let padded = Batch::new(0, (0..MAX_BATCH as u64).map(transfer).collect(), Digest::default()).unwrap();
+        let padded = Batch::new(
+            0,
+            (0..MAX_BATCH as u64).map(transfer).collect(),
+            Digest::default(),
+        )
+        .unwrap();
 
         let mut recent = Recent::default();
         let mut batches = Vec::new();
         for index in 0..600 {
             let batch = Arc::new(padded.clone());
             batches.push(Arc::downgrade(&batch));
-            let entry =
-                Arc::new(Entry::Batch(batch, Certificate { header: padded.header(), votes: Vec::new() }));
-            recent.push(0, &Learnt { entry, id: Digest::default(), index }, &[0]);
+            let entry = Arc::new(Entry::Batch(
+                batch,
+                Certificate {
+                    header: padded.header(),
+                    votes: Vec::new(),
+                },
+            ));
+            recent.push(
+                0,
+                &Learnt {
+                    entry,
+                    id: Digest::default(),
+                    index,
+                },
+                &[0],
+            );
         }
 
-        let pinned = batches.iter().filter(|batch| batch.strong_count() > 0).count();
-        assert!(pinned * MAX_BATCH * Transfer::SIZE <= MAX_BYTES, "{pinned} batches are pinned");
+        let pinned = batches
+            .iter()
+            .filter(|batch| batch.strong_count() > 0)
+            .count();
+        assert!(
+            pinned * MAX_BATCH * Transfer::SIZE <= MAX_BYTES,
+            "{pinned} batches are pinned"
+        );
     }
 }

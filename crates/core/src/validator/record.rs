@@ -6,8 +6,8 @@
 use super::{Disk, locks::Lock};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lantern_protocol::{
-    Batch, Certificate, Checkpoint, Entry, Equivocation, Millis, Position, Shortfall, Signed, SignedBatch,
-    decode,
+    Batch, Certificate, Checkpoint, Entry, Equivocation, Millis, Position, Shortfall, Signed,
+    SignedBatch, decode,
 };
 use std::sync::Arc;
 
@@ -71,7 +71,10 @@ pub struct Installed {
 impl Installed {
     /// The old ledger serves its feed until the last moment, so only the next start can place the jump.
     pub(super) fn pending(transfers: u64) -> Self {
-        Self { transfers, index: u64::MAX }
+        Self {
+            transfers,
+            index: u64::MAX,
+        }
     }
 
     pub(super) fn is_pending(&self) -> bool {
@@ -101,7 +104,11 @@ impl Record {
 }
 
 fn certificate_weight(certificate: &Certificate) -> usize {
-    certificate.votes.iter().map(|vote| 70 + 4 * vote.shortfalls.len()).sum()
+    certificate
+        .votes
+        .iter()
+        .map(|vote| 70 + 4 * vote.shortfalls.len())
+        .sum()
 }
 
 /// Roughly how many bytes an entry takes, on disk or in memory.
@@ -129,7 +136,9 @@ pub(super) fn read_entry(disk: &dyn Disk, index: u64) -> Result<Option<Entry>, G
         return Ok(None);
     }
     Ok(match decode(&bytes).map_err(|_| Gone)? {
-        Record::Certified(body, certificate) => Some(Entry::Batch(read_batch(disk, body)?, certificate)),
+        Record::Certified(body, certificate) => {
+            Some(Entry::Batch(read_batch(disk, body)?, certificate))
+        }
         Record::Learnt(entry) => Some(Arc::unwrap_or_clone(entry)),
         _ => None,
     })

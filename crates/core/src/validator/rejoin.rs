@@ -60,18 +60,35 @@ impl Validator {
 
     /// Step one: fences itself beyond all that it can have signed, as a new incarnation.
     pub(super) fn begin_recovery(&mut self) {
-        let fence = (self.now.wall + self.network.parameters().skew_ms).max(self.standing.fence + 1);
-        self.standing = super::Standing { incarnation: fence, fence, recovering: true, found: None };
+        let fence =
+            (self.now.wall + self.network.parameters().skew_ms).max(self.standing.fence + 1);
+        self.standing = super::Standing {
+            incarnation: fence,
+            fence,
+            recovering: true,
+            found: None,
+        };
         self.outbox.count(Event::Recovering);
         self.begin_rejoin();
     }
 
     pub(super) fn begin_rejoin(&mut self) {
         self.outbox.append(Record::Standing(self.standing));
-        let through = if self.standing.recovering { self.standing.incarnation } else { self.now.wall };
-        let ask = |_| Progress::Asking { id: self.post.new_id(), after: None, at: self.now.steady };
-        self.rejoin =
-            Some(Rejoin { through, peers: self.network.validators().map(ask).collect(), followed_at: None });
+        let through = if self.standing.recovering {
+            self.standing.incarnation
+        } else {
+            self.now.wall
+        };
+        let ask = |_| Progress::Asking {
+            id: self.post.new_id(),
+            after: None,
+            at: self.now.steady,
+        };
+        self.rejoin = Some(Rejoin {
+            through,
+            peers: self.network.validators().map(ask).collect(),
+            followed_at: None,
+        });
     }
 
     /// Step two, as the peer that is asked.
@@ -83,7 +100,8 @@ impl Validator {
         fence: bool,
         after: Option<Slot>,
     ) {
-        let may_report_at = &mut self.follower.peer(asker).may_report_at[usize::from(to.letter.is_some())];
+        let may_report_at =
+            &mut self.follower.peer(asker).may_report_at[usize::from(to.letter.is_some())];
         if self.now.steady < *may_report_at {
             return self.reply_at_once(to, Reply::Rejected(Rejection::Busy));
         }
@@ -91,7 +109,11 @@ impl Validator {
         if fence && through > self.standing.fence {
             // Only over batches that have had time to arrive, so a liar's fence stops no live one.
             // Nor over a cut that we have taken up, until we have begun on it or given it up.
-            if through > self.now.wall.saturating_sub(self.network.parameters().delay_ms)
+            if through
+                > self
+                    .now
+                    .wall
+                    .saturating_sub(self.network.parameters().delay_ms)
                 || self.turns.is_settling_by(through)
             {
                 return self.reply_at_once(to, Reply::Rejected(Rejection::Early));
@@ -100,9 +122,21 @@ impl Validator {
             self.outbox.append(Record::Standing(self.standing));
             self.outbox.count(Event::Fenced);
         }
-        let (held, more) = if fence { self.binding(through, after) } else { (Vec::new(), false) };
+        let (held, more) = if fence {
+            self.binding(through, after)
+        } else {
+            (Vec::new(), false)
+        };
         let yours = self.follower.peer(asker).end.clone();
-        self.reply(to, Reply::Report(Box::new(Report { position: self.position(), held, more, yours })));
+        self.reply(
+            to,
+            Reply::Report(Box::new(Report {
+                position: self.position(),
+                held,
+                more,
+                yours,
+            })),
+        );
     }
 
     /// One page of the locks from batches issued `through` a time, and whether more may follow.
@@ -129,7 +163,11 @@ impl Validator {
     }
 
     pub(super) fn on_report(&mut self, peer: ValidatorId, id: u64, report: Box<Report>) {
-        if report.yours.as_ref().is_some_and(|yours| self.proves_old_disk(yours)) {
+        if report
+            .yours
+            .as_ref()
+            .is_some_and(|yours| self.proves_old_disk(yours))
+        {
             self.outbox.count(Event::OldDisk);
             return self.begin_recovery();
         }
@@ -142,7 +180,10 @@ impl Validator {
     }
 
     fn proves_old_disk(&self, signed: &Signed<Position>) -> bool {
-        let found = self.standing.found.map(|index| Position { index, ..self.position() });
+        let found = self.standing.found.map(|index| Position {
+            index,
+            ..self.position()
+        });
         found.is_some_and(|found| signed.statement > found)
             && signed.signer == self.me
             && signed.verify(&self.network).is_ok()
@@ -150,11 +191,17 @@ impl Validator {
 
     /// Step three.
     pub(super) fn rejoin(&mut self) {
-        let Some(mut rejoin) = self.rejoin.take() else { return };
+        let Some(mut rejoin) = self.rejoin.take() else {
+            return;
+        };
         for peer in self.others() {
             self.advance(peer, rejoin.through, &mut rejoin.peers[usize::from(peer)]);
         }
-        let complete = rejoin.peers.iter().filter(|progress| matches!(progress, Progress::Complete)).count();
+        let complete = rejoin
+            .peers
+            .iter()
+            .filter(|progress| matches!(progress, Progress::Complete))
+            .count();
         if complete + usize::from(!self.standing.recovering) < self.network.quorum() {
             if complete >= self.network.faults() {
                 rejoin.followed_at.get_or_insert(self.now.steady);
@@ -194,28 +241,48 @@ impl Validator {
         match progress {
             Progress::Asking { id, after, at } if now >= *at && !is_too_soon => {
                 *at = now + ASK_AGAIN;
-                self.ask(Audience::One(peer), *id, Request::Report { through, fence, after: *after });
+                self.ask(
+                    Audience::One(peer),
+                    *id,
+                    Request::Report {
+                        through,
+                        fence,
+                        after: *after,
+                    },
+                );
             }
             Progress::Following(report, _) if self.follow_to(peer, report.position) => {
                 // An ordinary restart has its own locks on its disk, and adopts none.
                 let held = if fence { &report.held[..] } else { &[] };
                 if !self.could_be_honest(held) {
                     self.outbox.count(Event::ReportRefused);
-                    *progress = Progress::Asking { id: self.post.new_id(), after: None, at: now + ASK_AGAIN };
+                    *progress = Progress::Asking {
+                        id: self.post.new_id(),
+                        after: None,
+                        at: now + ASK_AGAIN,
+                    };
                     return;
                 }
 
                 self.adopt(held);
                 *progress = match held.last().filter(|_| report.more) {
-                    Some(last) => {
-                        Progress::Asking { id: self.post.new_id(), after: Some(last.slot()), at: now + PACE }
-                    }
+                    Some(last) => Progress::Asking {
+                        id: self.post.new_id(),
+                        after: Some(last.slot()),
+                        at: now + PACE,
+                    },
                     None => Progress::Complete,
                 };
             }
             // Its feed ends short of that position. It lied, or has lost its disk since, and may do better now.
-            Progress::Following(_, came) if self.follower.peer(peer).is_exhausted_since(*came + GIVE_UP) => {
-                *progress = Progress::Asking { id: self.post.new_id(), after: None, at: now };
+            Progress::Following(_, came)
+                if self.follower.peer(peer).is_exhausted_since(*came + GIVE_UP) =>
+            {
+                *progress = Progress::Asking {
+                    id: self.post.new_id(),
+                    after: None,
+                    at: now,
+                };
             }
             _ => {}
         }
@@ -240,10 +307,19 @@ impl Validator {
 
             let mut changed = Vec::new();
             for held in locks.iter().filter(|held| held.slot().sequence >= next) {
-                let Some(lock) = self.locks.adopt(held).cloned() else { continue };
-                self.outbox.count(if lock.rival.is_some() { Event::Silenced } else { Event::Adopted });
+                let Some(lock) = self.locks.adopt(held).cloned() else {
+                    continue;
+                };
+                self.outbox.count(if lock.rival.is_some() {
+                    Event::Silenced
+                } else {
+                    Event::Adopted
+                });
                 if let Some(rival) = &lock.rival {
-                    self.learn_equivocation(Equivocation { first: lock.signed, second: **rival });
+                    self.learn_equivocation(Equivocation {
+                        first: lock.signed,
+                        second: **rival,
+                    });
                 }
                 changed.push(lock);
             }

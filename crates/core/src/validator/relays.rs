@@ -65,13 +65,18 @@ pub(super) struct Relays {
 impl Relays {
     /// Takes an offer, from whoever `way` leads to, to carry letters to the validators in `reaches`.
     pub fn offer(&mut self, way: Return, reaches: Vec<ValidatorId>, now: Millis) {
-        let offer = Offer { way, until: now + OFFER_LASTS, reaches };
+        let offer = Offer {
+            way,
+            until: now + OFFER_LASTS,
+            reaches,
+        };
         if let Source::Gateway(_) = way.source {
             self.listed.retain(|other| other.way.source != way.source);
             return self.listed.push_front(offer);
         }
 
-        self.unlisted.retain(|other| other.way.connection != way.connection);
+        self.unlisted
+            .retain(|other| other.way.connection != way.connection);
         if self.unlisted.len() >= MAX_UNLISTED {
             self.drop_an_unlisted_offer();
         }
@@ -85,9 +90,13 @@ impl Relays {
             *made.entry(offer.way.source).or_default() += 1;
         }
 
-        let unproven =
-            self.unlisted.iter().enumerate().filter(|(_, offer)| Some(offer.way.connection) != self.proven);
-        let victim = unproven.min_by_key(|(_, offer)| (usize::MAX - made[&offer.way.source], offer.until));
+        let unproven = self
+            .unlisted
+            .iter()
+            .enumerate()
+            .filter(|(_, offer)| Some(offer.way.connection) != self.proven);
+        let victim =
+            unproven.min_by_key(|(_, offer)| (usize::MAX - made[&offer.way.source], offer.until));
         if let Some((index, _)) = victim {
             self.unlisted.remove(index);
         }
@@ -115,10 +124,15 @@ impl Relays {
             let reaches = |offer: &Offer| offer.reaches.binary_search(&peer).is_ok();
             let is_proven = |offer: &Offer| Some(offer.way.connection) == proven;
             chosen.extend(
-                offers.iter().find(|offer| is_proven(offer) && reaches(offer)).map(|offer| offer.way),
+                offers
+                    .iter()
+                    .find(|offer| is_proven(offer) && reaches(offer))
+                    .map(|offer| offer.way),
             );
 
-            let next = offers.iter().position(|offer| !is_proven(offer) && reaches(offer));
+            let next = offers
+                .iter()
+                .position(|offer| !is_proven(offer) && reaches(offer));
             if let Some(offer) = next.and_then(|index| offers.remove(index)) {
                 chosen.push(offer.way);
                 offers.push_back(offer);
@@ -140,7 +154,10 @@ impl Relays {
     pub fn may_answer(&self, way: Return, author: ValidatorId, now: Millis) -> bool {
         self.allowances.get(&route(way)).is_none_or(|allowance| {
             allowance.common.is_allowed(now)
-                || allowance.own.get(&author).is_none_or(|own| own.is_allowed(now))
+                || allowance
+                    .own
+                    .get(&author)
+                    .is_none_or(|own| own.is_allowed(now))
         })
     }
 
@@ -163,7 +180,12 @@ impl Relays {
 
         let allowance = self.allowances.entry(route(way)).or_default();
         allowance.common.pay_from_part(network, 2, mail, now)
-            || allowance.own.entry(author).or_default().pay_from_part(network, 2 * network.size(), mail, now)
+            || allowance.own.entry(author).or_default().pay_from_part(
+                network,
+                2 * network.size(),
+                mail,
+                now,
+            )
     }
 }
 

@@ -21,7 +21,8 @@ use super::{
 };
 use crate::Time;
 use lantern_protocol::{
-    Account, Batch, Digest, Entry, Manifest, Network, SecretKey, State, ValidatorId, decode, decode_chunk,
+    Account, Batch, Digest, Entry, Manifest, Network, SecretKey, State, ValidatorId, decode,
+    decode_chunk,
 };
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -64,14 +65,26 @@ pub struct Restore {
 impl Restore {
     /// Begins on `base`, or on the genesis if there is none.
     pub fn new(identity: Identity, base: Option<Base>) -> Self {
-        let Identity { network, me, key, entropy, parked_bytes } = identity;
-        assert_eq!(network.key(me), Some(&key.address()), "the key is this validator's");
+        let Identity {
+            network,
+            me,
+            key,
+            entropy,
+            parked_bytes,
+        } = identity;
+        assert_eq!(
+            network.key(me),
+            Some(&key.address()),
+            "the key is this validator's"
+        );
         let secret = |purpose: &[u8]| Digest::of(&[purpose, &entropy]).0;
         let [a, b, c, d]: [u64; 4] = decode(&secret(b"tables")).expect("32 bytes are four numbers");
         let first_id = decode(&secret(b"asks")[..8]).expect("eight bytes are a number");
         let fingerprints = secret(b"history");
         let hasher = Hasher::with_seeds(a, b, c, d);
-        let state = base.as_ref().map_or(network.genesis().state, |base| base.checkpoint.claim.state);
+        let state = base
+            .as_ref()
+            .map_or(network.genesis().state, |base| base.checkpoint.claim.state);
         let covered = base.as_ref().map_or(0, |base| base.covered);
         let mut outbox = Outbox::default();
         outbox.resume_at(covered);
@@ -86,7 +99,10 @@ impl Restore {
             parked: Parked::new(hasher.clone(), network.size(), parked_bytes),
             contested: Map::with_hasher(hasher.clone()),
             unlogged_proofs: Vec::new(),
-            history: History::new(hasher.clone(), fingerprints.first_chunk().expect("a hash has 16 bytes")),
+            history: History::new(
+                hasher.clone(),
+                fingerprints.first_chunk().expect("a hash has 16 bytes"),
+            ),
             batches: Batches::new(hasher.clone()),
             recent: Default::default(),
             outlines: Outlines::new(hasher.clone()),
@@ -112,7 +128,12 @@ impl Restore {
             hasher,
             network,
         };
-        Self { validator, bodies: BTreeMap::new(), is_trusted: false, jump: None }
+        Self {
+            validator,
+            bodies: BTreeMap::new(),
+            is_trusted: false,
+            jump: None,
+        }
     }
 
     /// The state to load.
@@ -127,7 +148,9 @@ impl Restore {
 
     /// Loads the accounts of one chunk. Chunks come in order.
     pub fn accounts(&mut self, accounts: &[Account]) {
-        accounts.iter().for_each(|account| self.validator.ledger.insert(*account));
+        accounts
+            .iter()
+            .for_each(|account| self.validator.ledger.insert(*account));
     }
 
     /// Takes note of the receipts in a record from before [`Self::replay_from`]. This is optional, and comes before
@@ -142,8 +165,14 @@ impl Restore {
             Record::Learnt(entry) => entry,
             _ => return,
         };
-        for leaf in entry.certified(&self.validator.network).into_iter().flatten() {
-            self.validator.history.push(&entry.transfers()[leaf], index, false);
+        for leaf in entry
+            .certified(&self.validator.network)
+            .into_iter()
+            .flatten()
+        {
+            self.validator
+                .history
+                .push(&entry.transfers()[leaf], index, false);
         }
     }
 
@@ -155,7 +184,10 @@ impl Restore {
     }
 
     fn body(&self, index: u64, disk: &dyn Disk) -> Option<Arc<Batch>> {
-        self.bodies.get(&index).cloned().or_else(|| read_batch(disk, index).ok())
+        self.bodies
+            .get(&index)
+            .cloned()
+            .or_else(|| read_batch(disk, index).ok())
     }
 
     /// Replays the next record.
@@ -166,19 +198,33 @@ impl Restore {
             Record::Voted(signed, shortfalls) => {
                 let transfers = signed.batch.transfers();
                 let rows = validator.locate(transfers);
-                validator
-                    .ledger
-                    .warm(transfers.iter().zip(rows).map(|(transfer, rows)| (&transfer.sender, rows.sender)));
-                for prefix in signed.batch.prefixes(&shortfalls).filter(|prefix| !prefix.is_empty()) {
-                    let next = validator.ledger.next(&signed.batch.transfers()[prefix.start].sender);
+                validator.ledger.warm(
+                    transfers
+                        .iter()
+                        .zip(rows)
+                        .map(|(transfer, rows)| (&transfer.sender, rows.sender)),
+                );
+                for prefix in signed
+                    .batch
+                    .prefixes(&shortfalls)
+                    .filter(|prefix| !prefix.is_empty())
+                {
+                    let next = validator
+                        .ledger
+                        .next(&signed.batch.transfers()[prefix.start].sender);
                     validator.lock_run(&signed, prefix, next);
                 }
                 self.keep_body(index, signed.batch);
             }
             Record::Certified(body, certificate) => {
-                let batch =
-                    self.body(body, disk).ok_or(Damaged("a certificate's batch is missing from the log"))?;
-                self.entry(index, Arc::new(Entry::Batch(batch, certificate)), Some(body));
+                let batch = self
+                    .body(body, disk)
+                    .ok_or(Damaged("a certificate's batch is missing from the log"))?;
+                self.entry(
+                    index,
+                    Arc::new(Entry::Batch(batch, certificate)),
+                    Some(body),
+                );
             }
             Record::Learnt(entry) => {
                 if let Entry::Batch(batch, _) = &*entry {
@@ -193,13 +239,17 @@ impl Restore {
                     }
                 }
             }
-            Record::Proofs(proofs) => proofs.into_iter().for_each(|proof| _ = validator.contest(proof)),
+            Record::Proofs(proofs) => proofs
+                .into_iter()
+                .for_each(|proof| _ = validator.contest(proof)),
             Record::Cursors(cursors) => {
                 let peers = validator.follower.peers.iter_mut().zip(cursors);
                 peers.for_each(|(peer, (cursor, end))| *peer = Peer::resume(cursor, end));
             }
             Record::Standing(standing) => (validator.standing, self.is_trusted) = (standing, true),
-            Record::Jump(to) => self.jump = (to == validator.checkpoint_transfers()).then_some(index),
+            Record::Jump(to) => {
+                self.jump = (to == validator.checkpoint_transfers()).then_some(index)
+            }
             Record::Founded => self.is_trusted = true,
             Record::Suspect => self.is_trusted = false,
         }
@@ -212,7 +262,11 @@ impl Restore {
         let validator = &mut self.validator;
         let certified = entry.certified(&validator.network);
         let listing = entry.listing_from(&certified);
-        let learnt = Learnt { id: listing.id(), entry, index };
+        let learnt = Learnt {
+            id: listing.id(),
+            entry,
+            index,
+        };
         validator.absorb(&learnt, certified, None);
         validator.feed.push(index, learnt.id, listing, body);
         validator.recent.forget_before(u64::MAX);
@@ -232,11 +286,20 @@ impl Restore {
             }
             validator.begin_rejoin();
         }
-        for sender in validator.locks.iter().map(|(sender, _)| *sender).collect::<Vec<_>>() {
+        for sender in validator
+            .locks
+            .iter()
+            .map(|(sender, _)| *sender)
+            .collect::<Vec<_>>()
+        {
             validator.make_overdue(sender);
             validator.bound_forgotten(sender);
         }
-        if let Some(base) = validator.base.as_mut().filter(|base| base.installed.is_pending()) {
+        if let Some(base) = validator
+            .base
+            .as_mut()
+            .filter(|base| base.installed.is_pending())
+        {
             // The log keeps its place until the next base does. A jump that moved would be reported twice.
             let jump = Record::Jump(base.installed.transfers);
             base.installed.index = self.jump.unwrap_or_else(|| validator.outbox.append(jump));
@@ -255,17 +318,24 @@ impl Validator {
         now: Time,
     ) -> Result<Self, Damaged> {
         let mut restore = Restore::new(identity, base);
-        let blob = |name: &Digest| disk.blob(name).ok_or(Damaged("a blob of the checkpoint is missing"));
+        let blob = |name: &Digest| {
+            disk.blob(name)
+                .ok_or(Damaged("a blob of the checkpoint is missing"))
+        };
         let malformed = |_| Damaged("something in it is malformed");
         for chunk in decode::<Manifest>(&blob(&restore.state().manifest)?).map_err(malformed)? {
             restore.accounts(&decode_chunk(&blob(&chunk)?).map_err(malformed)?);
         }
         let record = |index| {
-            let bytes = disk.record(index).ok_or(Damaged("a record is missing from the log"))?;
+            let bytes = disk
+                .record(index)
+                .ok_or(Damaged("a record is missing from the log"))?;
             decode(&bytes).map_err(malformed)
         };
         for index in disk.first()..restore.replay_from() {
-            record(index).into_iter().for_each(|record| restore.recall(index, record, disk));
+            record(index)
+                .into_iter()
+                .for_each(|record| restore.recall(index, record, disk));
         }
         for index in restore.replay_from()..end {
             restore.record(record(index)?, disk)?;

@@ -25,7 +25,9 @@ pub(super) struct Learnt {
 impl Validator {
     /// Settles a batch that was sent for a vote. If it is forgotten, the feeds will bring it back.
     pub(super) fn on_certificate(&mut self, certificate: Certificate) {
-        let Some(seen) = self.batches.get_mut(&certificate.header) else { return };
+        let Some(seen) = self.batches.get_mut(&certificate.header) else {
+            return;
+        };
         let (batch, voted_at) = (seen.batch.clone(), seen.at);
         if self.has_no_room() {
             return self.outbox.count(Event::Shed);
@@ -50,12 +52,19 @@ impl Validator {
             return Err(Rejection::Busy);
         }
         self.learn(entry.clone(), None);
-        Ok(if self.has_settled(&entry) { Delivery::Settled } else { Delivery::Parked })
+        Ok(if self.has_settled(&entry) {
+            Delivery::Settled
+        } else {
+            Delivery::Parked
+        })
     }
 
     /// Whether all that `entry` certifies has settled.
     pub(super) fn has_settled(&self, entry: &Entry) -> bool {
-        let mut lasts = entry.certified(&self.network).into_iter().map(|run| &entry.transfers()[run.end - 1]);
+        let mut lasts = entry
+            .certified(&self.network)
+            .into_iter()
+            .map(|run| &entry.transfers()[run.end - 1]);
         lasts.all(|last| last.sequence < self.ledger.next(&last.sender))
     }
 
@@ -96,7 +105,11 @@ impl Validator {
             self.outlines.keep(self.now.steady, batch);
         }
 
-        let learnt = Learnt { entry: Arc::new(entry), id, index: self.outbox.end() };
+        let learnt = Learnt {
+            entry: Arc::new(entry),
+            id,
+            index: self.outbox.end(),
+        };
         let is_news = self.absorb(&learnt, certified, source);
         let body = self.prune_young(&learnt.entry).or(logged_at);
         if !is_news {
@@ -104,20 +117,28 @@ impl Validator {
             return false;
         }
         let record = match (&*learnt.entry, body) {
-            (Entry::Batch(_, certificate), Some(body)) => Record::Certified(body, certificate.clone()),
+            (Entry::Batch(_, certificate), Some(body)) => {
+                Record::Certified(body, certificate.clone())
+            }
             _ => {
                 self.outlines.logged(&learnt.entry, learnt.index);
                 Record::Learnt(learnt.entry)
             }
         };
-        assert_eq!(self.outbox.append(record), learnt.index, "absorbing appends nothing");
+        assert_eq!(
+            self.outbox.append(record),
+            learnt.index,
+            "absorbing appends nothing"
+        );
         self.feed.push(learnt.index, id, listing, body);
         true
     }
 
     /// Strikes what has settled from a batch's young locks. Returns the record that holds the batch.
     fn prune_young(&mut self, entry: &Entry) -> Option<u64> {
-        let Entry::Batch(batch, _) = entry else { return None };
+        let Entry::Batch(batch, _) = entry else {
+            return None;
+        };
         let seen = self.batches.get_mut(&batch.header())?;
         let open = self.outlines.open(entry);
         seen.young.retain(|run| {
@@ -144,9 +165,15 @@ impl Validator {
             (Vec::new(), Vec::new(), Vec::new(), false);
         let known_rows = self.rows_of(&learnt.entry);
         for leaves in leaves.chunks(WARM) {
-            let rows = self.warm_for_settling(learnt.entry.transfers(), known_rows.as_deref(), leaves);
+            let rows =
+                self.warm_for_settling(learnt.entry.transfers(), known_rows.as_deref(), leaves);
             for (&leaf, rows) in leaves.iter().zip(rows) {
-                match self.apply(&learnt.entry.transfers()[leaf], rows, learnt.index, &mut stirred) {
+                match self.apply(
+                    &learnt.entry.transfers()[leaf],
+                    rows,
+                    learnt.index,
+                    &mut stirred,
+                ) {
                     Applied::Now => settled.push(leaf as u16),
                     Applied::NotYet => parked |= self.parked.insert(learnt, leaf, source),
                     Applied::Before => repeated.push(leaf as u16),
@@ -154,12 +181,16 @@ impl Validator {
             }
         }
         if let Some(open) = self.outlines.open(&learnt.entry) {
-            settled.iter().chain(&repeated).for_each(|&leaf| open.remove(leaf.into()));
+            settled
+                .iter()
+                .chain(&repeated)
+                .for_each(|&leaf| open.remove(leaf.into()));
         }
         if self.replaying {
             // The checkpoint holds these already, but their receipts are here.
             for leaf in repeated.into_iter().map(usize::from) {
-                self.history.push(&learnt.entry.transfers()[leaf], learnt.index, false);
+                self.history
+                    .push(&learnt.entry.transfers()[leaf], learnt.index, false);
             }
         }
         if parked {
@@ -173,8 +204,12 @@ impl Validator {
 
     /// The rows that a vote on the batch of `entry` found.
     fn rows_of(&mut self, entry: &Entry) -> Option<Arc<[Rows]>> {
-        let Entry::Batch(batch, _) = entry else { return None };
-        self.batches.get_mut(&batch.header()).map(|seen| seen.rows.clone())
+        let Entry::Batch(batch, _) = entry else {
+            return None;
+        };
+        self.batches
+            .get_mut(&batch.header())
+            .map(|seen| seen.rows.clone())
     }
 
     /// Brings all that it takes to apply `leaves` into the processor's cache, and returns their rows.
@@ -190,15 +225,26 @@ impl Validator {
             None => self.ledger.locate(ahead.clone()),
         };
 
-        self.locks.warm(ahead.clone().map(|transfer| &transfer.sender));
-        self.ledger.warm(ahead.zip(&rows).flat_map(|(transfer, rows)| {
-            [(&transfer.sender, rows.sender), (&transfer.recipient, rows.recipient)]
-        }));
+        self.locks
+            .warm(ahead.clone().map(|transfer| &transfer.sender));
+        self.ledger
+            .warm(ahead.zip(&rows).flat_map(|(transfer, rows)| {
+                [
+                    (&transfer.sender, rows.sender),
+                    (&transfer.recipient, rows.recipient),
+                ]
+            }));
         rows
     }
 
     /// Applies one transfer, and notes in `stirred` the accounts whose parked transfers it may free.
-    fn apply(&mut self, transfer: &Transfer, rows: Rows, record: u64, stirred: &mut Vec<Address>) -> Applied {
+    fn apply(
+        &mut self,
+        transfer: &Transfer,
+        rows: Rows,
+        record: u64,
+        stirred: &mut Vec<Address>,
+    ) -> Applied {
         let applied = self.ledger.apply(transfer, rows);
         if applied == Applied::Now {
             let is_beaten = self.locks.release(transfer);
@@ -209,24 +255,35 @@ impl Validator {
                 self.bound_forgotten(transfer.sender);
             }
             // While replaying, a lock that this beat may be in a part of the log that is gone.
-            self.history.push(transfer, record, !is_beaten && !self.replaying);
+            self.history
+                .push(transfer, record, !is_beaten && !self.replaying);
             if let Some(&proof) = self.contested.get(&transfer.sender)
                 && proof.slot().sequence <= transfer.sequence
             {
                 self.contested.remove(&transfer.sender);
                 self.finisher.overdue.thaw(proof, self.now.steady);
             }
-            stirred
-                .extend([transfer.sender, transfer.recipient].into_iter().filter(|it| self.parked.has(it)));
+            stirred.extend(
+                [transfer.sender, transfer.recipient]
+                    .into_iter()
+                    .filter(|it| self.parked.has(it)),
+            );
         }
         applied
     }
 
     fn wake(&mut self, mut stirred: Vec<Address>) {
         while let Some(sender) = stirred.pop() {
-            let Some((learnt, leaf)) = self.parked.first(&sender) else { continue };
+            let Some((learnt, leaf)) = self.parked.first(&sender) else {
+                continue;
+            };
             let learnt = learnt.clone();
-            match self.apply(&learnt.entry.transfers()[leaf], Rows::UNKNOWN, learnt.index, &mut stirred) {
+            match self.apply(
+                &learnt.entry.transfers()[leaf],
+                Rows::UNKNOWN,
+                learnt.index,
+                &mut stirred,
+            ) {
                 Applied::NotYet => continue,
                 // Another entry brought the same transfer, once it could be applied.
                 Applied::Before => stirred.push(sender),

@@ -23,7 +23,12 @@ pub(super) struct Showing {
 
 impl Showing {
     /// Charges `source` for an answer with so many signed transfers, unless it has had too many.
-    pub fn charge(&mut self, now: Millis, source: Source, signatures: usize) -> Result<(), Rejection> {
+    pub fn charge(
+        &mut self,
+        now: Millis,
+        source: Source,
+        signatures: usize,
+    ) -> Result<(), Rejection> {
         if signatures <= usize::from(BASE_DEPTH) {
             return Ok(());
         }

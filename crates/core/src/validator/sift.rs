@@ -48,7 +48,15 @@ impl Sifter {
     /// Sifts the `records`, which must be durable and have nothing parked, against the state with `manifest`.
     pub fn new(hasher: Hasher, manifest: Digest, records: Range<u64>) -> Self {
         let (chunks, theirs, beyond) = Default::default();
-        Self { hasher, manifest, chunks, theirs, beyond, is_held: true, unread: records }
+        Self {
+            hasher,
+            manifest,
+            chunks,
+            theirs,
+            beyond,
+            is_held: true,
+            unread: records,
+        }
     }
 
     pub fn next_shard(&self) -> usize {
@@ -64,16 +72,26 @@ impl Sifter {
         disk: &dyn Disk,
     ) -> Sifted {
         if self.next_shard() < SHARDS {
-            return self.compare(ours, end, disk).map_or(Sifted::Lost, |()| Sifted::Partly(self));
+            return self
+                .compare(ours, end, disk)
+                .map_or(Sifted::Lost, |()| Sifted::Partly(self));
         }
         let is_news = |&index: &u64| match read_entry(disk, index) {
             Ok(entry) => entry.is_some_and(|entry| self.goes_beyond(&entry, network)),
             Err(_) => true,
         };
         let news = self.unread.clone().take(RECORDS).find(is_news);
-        if let Some(covered) = news.or(self.unread.nth(RECORDS - 1).is_none().then_some(self.unread.end)) {
+        if let Some(covered) = news.or(self
+            .unread
+            .nth(RECORDS - 1)
+            .is_none()
+            .then_some(self.unread.end))
+        {
             disk.sync_blobs();
-            return Sifted::Wholly { covered, is_held: self.is_held };
+            return Sifted::Wholly {
+                covered,
+                is_held: self.is_held,
+            };
         }
         Sifted::Partly(self)
     }
@@ -82,12 +100,16 @@ impl Sifter {
         if self.chunks.is_none() {
             self.chunks = Some(decode::<Manifest>(&disk.blob(&self.manifest)?).ok()?.into());
         }
-        while self.theirs.back().is_none_or(|last| shard_of(&last.address) < end)
+        while self
+            .theirs
+            .back()
+            .is_none_or(|last| shard_of(&last.address) < end)
             && let Some(chunk) = self.chunks.as_mut()?.pop_front()
         {
             self.theirs.extend(decode_chunk(&disk.blob(&chunk)?).ok()?);
         }
-        self.beyond.resize_with(end, || Map::with_hasher(self.hasher.clone()));
+        self.beyond
+            .resize_with(end, || Map::with_hasher(self.hasher.clone()));
         ours.sort_by_key(|account| account.address);
         for account in ours {
             let mut next = 0;
@@ -98,11 +120,17 @@ impl Sifter {
             }
             if account.next > next {
                 let key = self.hasher.hash_one(account.address);
-                let kept = self.beyond[shard_of(&account.address)].entry(key).or_insert(next);
+                let kept = self.beyond[shard_of(&account.address)]
+                    .entry(key)
+                    .or_insert(next);
                 *kept = next.min(*kept);
             }
         }
-        while self.theirs.pop_front_if(|it| shard_of(&it.address) < end).is_some() {
+        while self
+            .theirs
+            .pop_front_if(|it| shard_of(&it.address) < end)
+            .is_some()
+        {
             self.is_held = false;
         }
         Some(())

@@ -42,25 +42,41 @@ impl Source {
     }
 
     pub fn is_prompt(&self, now: Millis) -> bool {
-        self.fetch.as_ref().is_some_and(|fetch| now < fetch.at + PROMPT)
+        self.fetch
+            .as_ref()
+            .is_some_and(|fetch| now < fetch.at + PROMPT)
     }
 
     pub fn claimed(&self) -> &[Digest] {
-        self.fetch.as_ref().filter(|fetch| !fetch.is_late).map_or(&[], |fetch| &fetch.names)
+        self.fetch
+            .as_ref()
+            .filter(|fetch| !fetch.is_late)
+            .map_or(&[], |fetch| &fetch.names)
     }
 
     pub fn begin(&mut self, id: u64, names: Vec<Digest>, now: Millis) {
-        self.fetch = Some(Fetch { id, names, at: now, is_late: false });
+        self.fetch = Some(Fetch {
+            id,
+            names,
+            at: now,
+            is_late: false,
+        });
     }
 
     /// Ends the fetch with this `id`, if it is the one under way, and returns what it asked for.
     pub fn answered(&mut self, id: u64) -> Option<Vec<Digest>> {
-        self.fetch.take_if(|fetch| fetch.id == id).map(|fetch| fetch.names)
+        self.fetch
+            .take_if(|fetch| fetch.id == id)
+            .map(|fetch| fetch.names)
     }
 
     /// Withdraws a claim that has run out. Returns whether it did.
     pub fn expire(&mut self, now: Millis) -> bool {
-        let Some(fetch) = self.fetch.as_mut().filter(|it| !it.is_late && now >= it.at + CLAIM) else {
+        let Some(fetch) = self
+            .fetch
+            .as_mut()
+            .filter(|it| !it.is_late && now >= it.at + CLAIM)
+        else {
             return false;
         };
         fetch.is_late = true;
@@ -69,7 +85,11 @@ impl Source {
     }
 
     pub fn judge(&mut self, asked: usize, delivered: usize, now: Millis) {
-        self.window = if delivered >= asked { self.window().max(2 * delivered) } else { delivered };
+        self.window = if delivered >= asked {
+            self.window().max(2 * delivered)
+        } else {
+            delivered
+        };
         if delivered == 0 {
             self.rest(now + (FIRST_REST << self.strikes));
             self.strikes = MAX_DOUBLINGS.min(self.strikes + 1);
@@ -86,7 +106,11 @@ impl Source {
 impl Validator {
     /// How many fetches may be under way, if `usual` leave time for votes.
     pub(super) fn fetches_at_once(&self, usual: usize) -> usize {
-        if self.rejects_batches().is_some() { UNDIVIDED * usual } else { usual }
+        if self.rejects_batches().is_some() {
+            UNDIVIDED * usual
+        } else {
+            usual
+        }
     }
 
     /// The peers, in a secret order that is new each time. In any fixed order, a few liars at the front
@@ -96,7 +120,10 @@ impl Validator {
     }
 
     /// `peers`, in an order that nobody else can predict, and that is new each millisecond.
-    pub(super) fn in_secret_order(&self, peers: impl Iterator<Item = ValidatorId>) -> Vec<ValidatorId> {
+    pub(super) fn in_secret_order(
+        &self,
+        peers: impl Iterator<Item = ValidatorId>,
+    ) -> Vec<ValidatorId> {
         let mut peers: Vec<_> = peers.collect();
         peers.sort_by_cached_key(|peer| self.hasher.hash_one((self.now.steady, peer)));
         peers

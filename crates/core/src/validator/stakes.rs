@@ -21,6 +21,9 @@ impl StakeAddresses {
         if self.0.len() == MAX_KEPT {
             self.0.clear();
         }
-        *self.0.entry(*sender).or_insert_with(|| sender.stake_address())
+        *self
+            .0
+            .entry(*sender)
+            .or_insert_with(|| sender.stake_address())
     }
 }

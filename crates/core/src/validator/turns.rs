@@ -31,7 +31,9 @@ impl Turns {
     /// validator could end every cut that takes us longer than a batch may. A cut is given up after `cut_lag`, and none
     /// is taken up long after its time, so a peer that is really recovering waits only seconds.
     pub fn is_settling_by(&self, time: Millis) -> bool {
-        self.settling.as_ref().is_some_and(|(cut, _)| cut.statement.time <= time)
+        self.settling
+            .as_ref()
+            .is_some_and(|(cut, _)| cut.statement.time <= time)
     }
 }
 
@@ -69,7 +71,11 @@ impl Validator {
     /// peers that they have told a secret. A validator that really lags finds every honest peer ahead.
     fn is_fit_to_propose(&self) -> bool {
         let since = self.now.steady.saturating_sub(self.cut_margin() / 3);
-        let ahead = self.follower.peers.iter().filter(|peer| peer.is_ahead_since(since));
+        let ahead = self
+            .follower
+            .peers
+            .iter()
+            .filter(|peer| peer.is_ahead_since(since));
         self.now.steady >= self.checkpointer.floor + 2 * self.cut_margin()
             && ahead.count() + 1 < self.network.quorum()
     }
@@ -82,11 +88,17 @@ impl Validator {
         let is_ours = |(proposer, _)| proposer == self.me;
         if length - wall % length <= 2 * self.cut_margin()
             && self.is_checkpoint_due()
-            && self.rank(wall.next_multiple_of(length)).is_some_and(is_ours)
+            && self
+                .rank(wall.next_multiple_of(length))
+                .is_some_and(is_ours)
         {
             return self.others().collect();
         }
-        self.turns.settling.iter().map(|(cut, _)| cut.signer).collect()
+        self.turns
+            .settling
+            .iter()
+            .map(|(cut, _)| cut.signer)
+            .collect()
     }
 
     /// Whether a cut by `peer` may name an entry that we pass over now, for a transfer that we would otherwise undo.
@@ -97,24 +109,46 @@ impl Validator {
     pub(super) fn may_name_entries(&self, peer: ValidatorId) -> bool {
         let reach = self.cut_margin() + self.network.parameters().skew_ms;
         let start = (self.now.wall + reach) / self.turn_length() * self.turn_length();
-        let is_proposer = || self.network.proposer(start).is_some_and(|(proposer, _)| proposer == peer);
-        self.turns.settling.as_ref().is_some_and(|(cut, _)| cut.signer == peer)
+        let is_proposer = || {
+            self.network
+                .proposer(start)
+                .is_some_and(|(proposer, _)| proposer == peer)
+        };
+        self.turns
+            .settling
+            .as_ref()
+            .is_some_and(|(cut, _)| cut.signer == peer)
             || (self.now.wall < start + reach && is_proposer())
     }
 
     fn propose(&mut self, rank: Rank) {
         // A signer undoes what it settled in the last margin, unless that is listed. If it lags, that is older here.
         let ago = |span| self.now.steady.saturating_sub(span);
-        let (entries, left_out) = self.recent.latest(ago(self.cut_margin() + self.cut_lag()), MAX_LISTED);
-        let next = |&sender| Slot { sender, sequence: self.ledger.next(&sender) };
-        let parked: Vec<_> = self.parked.senders().take(MAX_LISTED + 1).map(next).collect();
+        let (entries, left_out) = self
+            .recent
+            .latest(ago(self.cut_margin() + self.cut_lag()), MAX_LISTED);
+        let next = |&sender| Slot {
+            sender,
+            sequence: self.ledger.next(&sender),
+        };
+        let parked: Vec<_> = self
+            .parked
+            .senders()
+            .take(MAX_LISTED + 1)
+            .map(next)
+            .collect();
         if left_out >= Some(ago(2 * self.cut_margin())) || parked.len() > MAX_LISTED {
             // It is far behind, and the others could not undo that much.
             self.turns.rank = rank;
             return;
         }
         let entries = entries.into_iter().collect();
-        let cut = self.sign(Cut { time: self.now.wall, position: self.position(), entries, parked });
+        let cut = self.sign(Cut {
+            time: self.now.wall,
+            position: self.position(),
+            entries,
+            parked,
+        });
         self.outbox.count(Event::Proposed);
         self.tell(Audience::All, Request::Propose(cut.clone()));
         self.on_cut(cut);
@@ -122,20 +156,28 @@ impl Validator {
 
     pub(super) fn on_cut(&mut self, cut: Signed<Cut>) {
         let (parameters, time) = (self.network.parameters(), cut.statement.time);
-        let is_timely =
-            self.check_time(time).is_ok() && self.now.wall < time + self.cut_margin() + parameters.skew_ms;
-        let is_worth_the_work = self.growth() >= parameters.checkpoint_bytes / 4 || self.is_checkpoint_due();
+        let is_timely = self.check_time(time).is_ok()
+            && self.now.wall < time + self.cut_margin() + parameters.skew_ms;
+        let is_worth_the_work =
+            self.growth() >= parameters.checkpoint_bytes / 4 || self.is_checkpoint_due();
         if !is_timely || !is_worth_the_work {
             return;
         }
         let is_wanted = |&(proposer, rank): &_| proposer == cut.signer && self.can_take_cut(rank);
-        let Some((_, rank @ (turn, Reverse(moment)))) = self.rank(time).filter(is_wanted) else { return };
+        let Some((_, rank @ (turn, Reverse(moment)))) = self.rank(time).filter(is_wanted) else {
+            return;
+        };
         let is_understudy = moment > 0;
         if is_understudy && !self.is_checkpoint_due() {
             // The proposer had no reason to speak. Were that an opening, liars would make most checkpoints.
         } else if !is_understudy || self.now.wall >= turn * self.turn_length() + moment {
             (self.turns.rank, self.turns.settling) = (rank, Some((cut, self.now.steady)));
-        } else if self.turns.early.as_ref().is_none_or(|kept| time < kept.statement.time) {
+        } else if self
+            .turns
+            .early
+            .as_ref()
+            .is_none_or(|kept| time < kept.statement.time)
+        {
             // An understudy waits by our own clock, or it could speak first. But its clock may just be ahead.
             self.turns.early = Some(cut);
         }

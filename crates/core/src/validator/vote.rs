@@ -31,9 +31,21 @@ pub(super) struct Verdict {
 
 impl Validator {
     pub(super) fn vote(&mut self, signed: &SignedBatch) -> Result<(Vote, Vec<Refusal>), Rejection> {
-        let Verdict { shortfalls, refusals } = self.accept(signed)?;
+        let Verdict {
+            shortfalls,
+            refusals,
+        } = self.accept(signed)?;
         self.outbox.count(Event::Voted);
-        Ok((Vote::new(&self.network, self.me, &self.key, &signed.batch.header(), shortfalls), refusals))
+        Ok((
+            Vote::new(
+                &self.network,
+                self.me,
+                &self.key,
+                &signed.batch.header(),
+                shortfalls,
+            ),
+            refusals,
+        ))
     }
 
     /// Locks and records all of `signed` that the rules allow.
@@ -42,50 +54,76 @@ impl Validator {
         if self.is_busy() {
             return Err(Rejection::Busy);
         }
-        let mut verdict = Verdict { shortfalls: Vec::new(), refusals: Vec::new() };
+        let mut verdict = Verdict {
+            shortfalls: Vec::new(),
+            refusals: Vec::new(),
+        };
         let (mut young, mut changed) = (Vec::new(), Vec::new());
         let runs: Vec<_> = signed.batch.runs().collect();
         let rows = self.locate(signed.batch.transfers());
         for (run, leaves) in runs.iter().enumerate() {
             if run.is_multiple_of(WARM) {
-                self.warm_for_vote(signed.batch.transfers(), &rows, &runs[run..runs.len().min(run + WARM)]);
+                self.warm_for_vote(
+                    signed.batch.transfers(),
+                    &rows,
+                    &runs[run..runs.len().min(run + WARM)],
+                );
             }
             let transfers = &signed.batch.transfers()[leaves.clone()];
             let rows = &rows[leaves.clone()];
-            let (next, available) = self.means_of(self.ledger.get_at(&transfers[0].sender, rows[0].sender));
+            let (next, available) =
+                self.means_of(self.ledger.get_at(&transfers[0].sender, rows[0].sender));
             let mut prefix = leaves.clone();
             if let Err((accepted, refusal)) = self.check_run(transfers, rows, next, available) {
                 prefix.end = prefix.start + accepted;
                 if let Refusal::Conflict(first) = &refusal {
-                    self.learn_equivocation(Equivocation { first: **first, second: signed.get(prefix.end) });
+                    self.learn_equivocation(Equivocation {
+                        first: **first,
+                        second: signed.get(prefix.end),
+                    });
                 }
-                verdict.shortfalls.push(Shortfall { run: run as u16, accepted: accepted as u16 });
+                verdict.shortfalls.push(Shortfall {
+                    run: run as u16,
+                    accepted: accepted as u16,
+                });
                 verdict.refusals.push(refusal);
             }
             if !prefix.is_empty() && transfers[0].sequence < next {
                 self.outbox.count(Event::Revoted);
             }
-            let Locking { is_changed, first_new } = self.lock_run(signed, prefix.clone(), next);
+            let Locking {
+                is_changed,
+                first_new,
+            } = self.lock_run(signed, prefix.clone(), next);
             young.extend(first_new.map(|first| first..prefix.end));
             changed.extend(is_changed.then_some(prefix));
         }
         let record = self.record_vote(signed, &verdict.shortfalls, &changed);
         self.outlines.keep(self.now.steady, &signed.batch);
-        self.batches.insert(self.now.steady, &signed.batch, rows, record, young);
+        self.batches
+            .insert(self.now.steady, &signed.batch, rows, record, young);
         Ok(verdict)
     }
 
     /// The rows of each of `transfers`.
     pub(super) fn locate(&self, transfers: &[Transfer]) -> Vec<Rows> {
         let mut rows = Vec::with_capacity(transfers.len());
-        transfers.chunks(WARM).for_each(|chunk| rows.extend(self.ledger.locate(chunk.iter())));
+        transfers
+            .chunks(WARM)
+            .for_each(|chunk| rows.extend(self.ledger.locate(chunk.iter())));
         rows
     }
 
     /// Brings all that it takes to check `runs` into the processor's cache.
     fn warm_for_vote(&self, transfers: &[Transfer], rows: &[Rows], runs: &[Range<usize>]) {
-        let senders = runs.iter().map(|run| (&transfers[run.start].sender, rows[run.start].sender));
-        let small = runs.iter().cloned().flatten().filter(|&leaf| !self.can_open_account(&transfers[leaf]));
+        let senders = runs
+            .iter()
+            .map(|run| (&transfers[run.start].sender, rows[run.start].sender));
+        let small = runs
+            .iter()
+            .cloned()
+            .flatten()
+            .filter(|&leaf| !self.can_open_account(&transfers[leaf]));
         let recipients = small.map(|leaf| (&transfers[leaf].recipient, rows[leaf].recipient));
 
         self.ledger.warm(senders.clone().chain(recipients));
@@ -144,7 +182,10 @@ impl Validator {
                 Err(Refusal::TooDeep { depth })
             } else if transfer.sequence < next {
                 // The running hash vouches for these too, so they must be the very ones that settled.
-                self.history.is_votable(transfer).then_some(()).ok_or(Refusal::Settled)
+                self.history
+                    .is_votable(transfer)
+                    .then_some(())
+                    .ok_or(Refusal::Settled)
             } else if let Some(other) = lock.as_ref().and_then(|lock| lock.against(transfer)) {
                 Err(Refusal::Conflict(Box::new(*other)))
             } else {
@@ -160,7 +201,10 @@ impl Validator {
     }
 
     fn depth_bought_by(&self, stake_address: &Address) -> u16 {
-        let stake = self.ledger.get(stake_address).map_or(0, |stake| stake.balance);
+        let stake = self
+            .ledger
+            .get(stake_address)
+            .map_or(0, |stake| stake.balance);
         self.network.parameters().depth(stake)
     }
 
@@ -171,7 +215,9 @@ impl Validator {
 
     fn means_of(&self, account: Option<&Account>) -> (u64, u64) {
         let reserve = self.network.parameters().reserve;
-        account.map_or((0, 0), |account| (account.next, account.balance.saturating_sub(reserve)))
+        account.map_or((0, 0), |account| {
+            (account.next, account.balance.saturating_sub(reserve))
+        })
     }
 
     /// Takes the amount of `transfer` from `available`, if the rules of money allow it.
@@ -179,10 +225,20 @@ impl Validator {
         self.spend_at(available, transfer, Row::UNKNOWN)
     }
 
-    fn spend_at(&self, available: &mut u64, transfer: &Transfer, recipient: Row) -> Result<(), Refusal> {
-        let left =
-            available.checked_sub(transfer.amount).ok_or(Refusal::Unfunded { available: *available })?;
-        if !self.can_open_account(transfer) && self.ledger.get_at(&transfer.recipient, recipient).is_none() {
+    fn spend_at(
+        &self,
+        available: &mut u64,
+        transfer: &Transfer,
+        recipient: Row,
+    ) -> Result<(), Refusal> {
+        let left = available
+            .checked_sub(transfer.amount)
+            .ok_or(Refusal::Unfunded {
+                available: *available,
+            })?;
+        if !self.can_open_account(transfer)
+            && self.ledger.get_at(&transfer.recipient, recipient).is_none()
+        {
             return Err(Refusal::Unopened);
         }
         *available = left;
@@ -194,12 +250,21 @@ impl Validator {
     }
 
     /// Locks the slots of an accepted `prefix`, from `next` on.
-    pub(super) fn lock_run(&mut self, signed: &SignedBatch, prefix: Range<usize>, next: u64) -> Locking {
+    pub(super) fn lock_run(
+        &mut self,
+        signed: &SignedBatch,
+        prefix: Range<usize>,
+        next: u64,
+    ) -> Locking {
         let transfers = &signed.batch.transfers()[prefix.clone()];
-        let Some(settled) = transfers.iter().position(|transfer| transfer.sequence >= next) else {
+        let Some(settled) = transfers
+            .iter()
+            .position(|transfer| transfer.sequence >= next)
+        else {
             return Locking::default();
         };
-        self.locks.lock(signed, prefix.start + settled..prefix.end, self.now.steady)
+        self.locks
+            .lock(signed, prefix.start + settled..prefix.end, self.now.steady)
     }
 
     /// Appends what a vote `changed`. Returns the record's index if it holds the whole batch.
@@ -211,13 +276,21 @@ impl Validator {
     ) -> Option<u64> {
         let changed_leaves: usize = changed.iter().map(Range::len).sum();
         if changed_leaves * 2 >= signed.signatures.len() {
-            return Some(self.outbox.append(Record::Voted(signed.clone(), short.to_vec())));
+            return Some(
+                self.outbox
+                    .append(Record::Voted(signed.clone(), short.to_vec())),
+            );
         }
         // Repeats and refused transfers must not be a free way to fill the disk.
         if changed_leaves > 0 {
-            let part = changed.iter().cloned().flatten().map(|leaf| signed.get(leaf)).collect();
-            let part =
-                SignedBatch::new(signed.batch.header().issued, part).expect("prefixes of runs are runs");
+            let part = changed
+                .iter()
+                .cloned()
+                .flatten()
+                .map(|leaf| signed.get(leaf))
+                .collect();
+            let part = SignedBatch::new(signed.batch.header().issued, part)
+                .expect("prefixes of runs are runs");
             self.outbox.append(Record::Voted(part, Vec::new()));
         }
         None

@@ -78,28 +78,49 @@ impl Validator {
         }
         let mut waits = Map::with_hasher(self.hasher.clone());
         for account in accounts {
-            waits.entry(account).or_insert_with(|| self.older_locks(account));
+            waits
+                .entry(account)
+                .or_insert_with(|| self.older_locks(account));
         }
         let mut work: usize = waits.values().map(|wait| wait.slots.len()).sum();
         for transfer in self.batches.young().inspect(|_| work += 1) {
             if let Some(wait) = waits.get_mut(&transfer.recipient) {
                 // A run's last lock settles after its others, so it stands for them.
-                wait.slots.pop_if(|last| last.sender == transfer.sender && last.sequence < transfer.sequence);
+                wait.slots.pop_if(|last| {
+                    last.sender == transfer.sender && last.sequence < transfer.sequence
+                });
                 wait.slots.push(transfer.slot());
             }
         }
-        self.waits.next_at =
-            self.now.steady + LONGEST_GAP.min((work / LOCKS_PER_MILLI) as Millis + self.queue_ms / 2);
+        self.waits.next_at = self.now.steady
+            + LONGEST_GAP.min((work / LOCKS_PER_MILLI) as Millis + self.queue_ms / 2);
         self.waits.last += 1;
-        self.waits.passes.insert(self.waits.last, Found { at: self.now.steady, waits });
+        self.waits.passes.insert(
+            self.waits.last,
+            Found {
+                at: self.now.steady,
+                waits,
+            },
+        );
         Some(self.waits.last)
     }
 
     /// The account's own locks, and those to it that are not young.
     fn older_locks(&self, account: Address) -> Wait {
-        let paying = |contest| self.finisher.overdue.paying(account, contest, Address::default());
-        let senders = paying(Contest::None).chain(paying(Contest::Thawed)).chain([account]);
-        let last = |sender| Some(Slot { sender, sequence: self.locks.of(&sender)?.last() });
+        let paying = |contest| {
+            self.finisher
+                .overdue
+                .paying(account, contest, Address::default())
+        };
+        let senders = paying(Contest::None)
+            .chain(paying(Contest::Thawed))
+            .chain([account]);
+        let last = |sender| {
+            Some(Slot {
+                sender,
+                sequence: self.locks.of(&sender)?.last(),
+            })
+        };
         Wait {
             slots: senders.filter_map(last).collect(),
             // A candidate that recovery dropped may pay any account.
@@ -121,19 +142,28 @@ impl Validator {
             }
             wait.slots.pop();
         }
-        let waited = wait.slots.is_empty().then_some(Waited { has_skipped: wait.has_skipped });
+        let waited = wait.slots.is_empty().then_some(Waited {
+            has_skipped: wait.has_skipped,
+        });
         *self.wait_mut(pass, account) = wait;
         waited
     }
 
     fn wait_mut(&mut self, pass: Pass, account: Address) -> &mut Wait {
-        let wait = self.waits.passes.get_mut(&pass).and_then(|found| found.waits.get_mut(&account));
+        let wait = self
+            .waits
+            .passes
+            .get_mut(&pass)
+            .and_then(|found| found.waits.get_mut(&account));
         wait.expect("a pass is kept for as long as one of its reads waits")
     }
 
     /// Whether the account's first lock will settle or be found contested. If not, all are dormant.
     fn is_waited_for(&self, sender: &Address) -> bool {
-        let first = self.locks.of(sender).and_then(|locked| locked.get(self.ledger.next(sender)));
+        let first = self
+            .locks
+            .of(sender)
+            .and_then(|locked| locked.get(self.ledger.next(sender)));
         first.is_some_and(|lock| lock.rival.is_some()) || self.live_locks(sender).next().is_some()
     }
 }

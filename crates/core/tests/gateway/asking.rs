@@ -9,7 +9,8 @@ use lantern_core::{
     gateway::{Call, Effect, Input, Response},
 };
 use lantern_protocol::{
-    Batch, Certificate, Digest, MAX_RUN, Nonce, Prover, Query, Receipt, Slot, Transfer, Verify, Vote,
+    Batch, Certificate, Digest, MAX_RUN, Nonce, Prover, Query, Receipt, Slot, Transfer, Verify,
+    Vote,
     api::{Code, Delivered},
     encode,
     wire::{Answer, Delivery, Look, Reply, Request},
@@ -30,13 +31,26 @@ fn paid() -> World {
 #[test]
 fn one_validator_that_keeps_a_receipt_is_enough_and_one_that_denies_it_is_not() {
     let mut world = paid();
-    world.validators[..6].iter_mut().for_each(|validator| validator.keeps = false);
-    let slot = |sequence| Slot { sender: wallet(1).address(), sequence };
-    let Ok(Response::Receipt(receipt)) = world.call(Call::Receipt(slot(0))) else { panic!() };
+    world.validators[..6]
+        .iter_mut()
+        .for_each(|validator| validator.keeps = false);
+    let slot = |sequence| Slot {
+        sender: wallet(1).address(),
+        sequence,
+    };
+    let Ok(Response::Receipt(receipt)) = world.call(Call::Receipt(slot(0))) else {
+        panic!()
+    };
     assert_eq!(receipt.transfer().amount, 7);
-    assert_eq!(world.call(Call::Receipt(slot(1))), Err(Code::NotFound.into()));
+    assert_eq!(
+        world.call(Call::Receipt(slot(1))),
+        Err(Code::NotFound.into())
+    );
     world.cast(0..3, Role::Dark);
-    assert_eq!(world.call(Call::Receipt(slot(1))), Err(Code::Unavailable.into()));
+    assert_eq!(
+        world.call(Call::Receipt(slot(1))),
+        Err(Code::Unavailable.into())
+    );
 }
 
 #[test]
@@ -44,17 +58,33 @@ fn a_look_takes_the_median_account_and_anyones_locks() {
     let mut world = paid();
     let stuck = world.transfer(1, 1, 2, 3);
     world.validators[2].lock(stuck);
-    let Ok(Response::Look(view)) = world.call(Call::Look(wallet(1).address())) else { panic!() };
-    assert_eq!((view.next, view.balance, view.pending), (1, OPENING_BALANCE - 7, vec![stuck]));
+    let Ok(Response::Look(view)) = world.call(Call::Look(wallet(1).address())) else {
+        panic!()
+    };
+    assert_eq!(
+        (view.next, view.balance, view.pending),
+        (1, OPENING_BALANCE - 7, vec![stuck])
+    );
 }
 
 #[test]
 fn a_delivery_reports_what_a_quorum_has_reached() {
     let mut world = paid();
-    let receipt = world.last.as_ref().unwrap().receipts().next().unwrap().verified(&world.network).unwrap();
+    let receipt = world
+        .last
+        .as_ref()
+        .unwrap()
+        .receipts()
+        .next()
+        .unwrap()
+        .verified(&world.network)
+        .unwrap();
     for (deaf, state) in [(2, Delivery::Settled), (3, Delivery::Parked)] {
         world.cast(0..deaf, Role::Deaf);
-        assert_eq!(world.call(Call::Deliver(receipt.clone())), Ok(Response::Deliver(Delivered { state })));
+        assert_eq!(
+            world.call(Call::Deliver(receipt.clone())),
+            Ok(Response::Deliver(Delivered { state }))
+        );
     }
 }
 
@@ -63,29 +93,80 @@ fn long_receipt(world: &World) -> Receipt {
     let first = world.transfer(3, 0, 2, 1).transfer;
     let run = (0..MAX_RUN as u64).map(|sequence| Transfer { sequence, ..first });
     let batch = Batch::new(1, run.collect(), Digest::default()).unwrap();
-    let vote = |id| Vote::new(&world.network, id, &validator_key(id), &batch.header(), Vec::new());
-    let certificate = Certificate { header: batch.header(), votes: (0..7).map(vote).collect() };
-    Receipt { inclusion: Prover::new(&batch).inclusion(MAX_RUN - 1), certificate }
+    let vote = |id| {
+        Vote::new(
+            &world.network,
+            id,
+            &validator_key(id),
+            &batch.header(),
+            Vec::new(),
+        )
+    };
+    let certificate = Certificate {
+        header: batch.header(),
+        votes: (0..7).map(vote).collect(),
+    };
+    Receipt {
+        inclusion: Prover::new(&batch).inclusion(MAX_RUN - 1),
+        certificate,
+    }
 }
 
 #[test]
 fn many_clients_that_deliver_a_long_receipt_neither_flood_the_links_nor_hold_up_a_short_one() {
     let mut world = paid();
-    let short = world.last.as_ref().unwrap().receipts().next().unwrap().verified(&world.network).unwrap();
+    let short = world
+        .last
+        .as_ref()
+        .unwrap()
+        .receipts()
+        .next()
+        .unwrap()
+        .verified(&world.network)
+        .unwrap();
     let long = long_receipt(&world);
     let size = encode(&long).len();
     let long = long.verified(&world.network).unwrap();
 
     for client in 1..=200 {
-        world.input(0, Input::Call { client, ticket: client, call: Call::Deliver(long.clone()) });
+        world.input(
+            0,
+            Input::Call {
+                client,
+                ticket: client,
+                call: Call::Deliver(long.clone()),
+            },
+        );
     }
-    world.input(0, Input::Call { client: 0, ticket: 0, call: Call::Deliver(short) });
+    world.input(
+        0,
+        Input::Call {
+            client: 0,
+            ticket: 0,
+            call: Call::Deliver(short),
+        },
+    );
     world.run(1_000);
 
-    let is_long = |request: &Request| matches!(request, Request::Deliver(_)) && encode(request).len() >= size;
-    let passed_on = world.requests().filter(|(_, request)| is_long(request)).count();
-    assert!((1 << 20..=6 << 20).contains(&(passed_on * size)), "{passed_on} were sent to every validator");
-    let is_answered = |effect: &Effect| matches!(effect, Effect::Answered { ticket: 0, result: Ok(_) });
+    let is_long =
+        |request: &Request| matches!(request, Request::Deliver(_)) && encode(request).len() >= size;
+    let passed_on = world
+        .requests()
+        .filter(|(_, request)| is_long(request))
+        .count();
+    assert!(
+        (1 << 20..=6 << 20).contains(&(passed_on * size)),
+        "{passed_on} were sent to every validator"
+    );
+    let is_answered = |effect: &Effect| {
+        matches!(
+            effect,
+            Effect::Answered {
+                ticket: 0,
+                result: Ok(_)
+            }
+        )
+    };
     assert!(world.effects.iter().any(is_answered));
 }
 
@@ -98,29 +179,65 @@ fn one_client_cannot_flood_every_validator_by_delivering_a_long_receipt_again_an
 
     // One second's worth of calls. Whatever is passed on shares each validator's link with the batches.
     for ticket in 0..500 {
-        world.input(0, Input::Call { client: 1, ticket, call: Call::Deliver(receipt.clone()) });
+        world.input(
+            0,
+            Input::Call {
+                client: 1,
+                ticket,
+                call: Call::Deliver(receipt.clone()),
+            },
+        );
     }
-    let passed_on = world.requests().filter(|(_, request)| matches!(request, Request::Deliver(_))).count();
-    assert!((size..=4 << 20).contains(&(passed_on * size)), "{passed_on} were sent to every validator");
+    let passed_on = world
+        .requests()
+        .filter(|(_, request)| matches!(request, Request::Deliver(_)))
+        .count();
+    assert!(
+        (size..=4 << 20).contains(&(passed_on * size)),
+        "{passed_on} were sent to every validator"
+    );
 }
 
 #[test]
 fn queries_share_reads_and_each_proof_verifies_despite_false_readouts() {
     let mut world = paid();
-    let query = |ticket: u64| Query { nonce: Nonce([ticket as u8; 16]), account: wallet(2).address() };
+    let query = |ticket: u64| Query {
+        nonce: Nonce([ticket as u8; 16]),
+        account: wallet(2).address(),
+    };
     for ticket in 0..200 {
-        world.input(0, Input::Call { client: 1, ticket, call: Call::Read(query(ticket)) });
+        world.input(
+            0,
+            Input::Call {
+                client: 1,
+                ticket,
+                call: Call::Read(query(ticket)),
+            },
+        );
         world.run(1);
     }
     world.run(500);
     let proved = world.effects.iter().filter(|effect| match effect {
-        Effect::Answered { ticket, result: Ok(Response::Read(proof)) } => {
-            proof.verify(&world.network, &query(*ticket)).unwrap().amount == u128::from(OPENING_BALANCE + 7)
+        Effect::Answered {
+            ticket,
+            result: Ok(Response::Read(proof)),
+        } => {
+            proof
+                .verify(&world.network, &query(*ticket))
+                .unwrap()
+                .amount
+                == u128::from(OPENING_BALANCE + 7)
         }
         _ => false,
     });
     assert_eq!(proved.count(), 200);
-    assert!(world.requests().filter(|(_, request)| matches!(request, Request::Read(_))).count() < 20);
+    assert!(
+        world
+            .requests()
+            .filter(|(_, request)| matches!(request, Request::Read(_)))
+            .count()
+            < 20
+    );
 }
 
 #[test]
@@ -128,12 +245,20 @@ fn a_read_that_outlasts_its_callers_patience_ends_all_the_same() {
     // Two round trips take 10 s. One caller asks again at once, and the other when the round has ended.
     for away in [0, 8_000] {
         let mut world = World::new(4, 5_000);
-        let query = Query { nonce: Nonce([1; 16]), account: wallet(2).address() };
+        let query = Query {
+            nonce: Nonce([1; 16]),
+            account: wallet(2).address(),
+        };
         assert_eq!(world.call(Call::Read(query)), Err(Code::Unavailable.into()));
         world.run(away);
-        let Ok(Response::Read(proof)) = world.call(Call::Read(query)) else { panic!("no proof") };
+        let Ok(Response::Read(proof)) = world.call(Call::Read(query)) else {
+            panic!("no proof")
+        };
         proof.verify(&world.network, &query).unwrap();
-        let other = Query { nonce: Nonce([2; 16]), ..query };
+        let other = Query {
+            nonce: Nonce([2; 16]),
+            ..query
+        };
         assert_eq!(world.call(Call::Read(other)), Err(Code::Unavailable.into()));
     }
 }
@@ -147,12 +272,18 @@ fn a_client_that_floods_calls_is_refused_and_another_is_not() {
             Input::Call {
                 client,
                 ticket: 1,
-                call: Call::Receipt(Slot { sender: wallet(1).address(), sequence: 0 }),
+                call: Call::Receipt(Slot {
+                    sender: wallet(1).address(),
+                    sequence: 0,
+                }),
             },
         );
     }
     world.run(100);
-    assert!(world.effects.contains(&Effect::Answered { ticket: 1, result: Err(Code::Overloaded.into()) }));
+    assert!(world.effects.contains(&Effect::Answered {
+        ticket: 1,
+        result: Err(Code::Overloaded.into())
+    }));
     world.effects.clear();
     assert!(world.call(Call::Look(wallet(1).address())).is_ok());
 }
@@ -168,27 +299,61 @@ fn a_validator_whose_clock_is_far_behind_does_not_count_as_voting() {
 fn the_longer_reads_take_the_further_apart_they_go() {
     let mut world = World::new(4, 2_000);
     for ticket in 0..500 {
-        let query = Query { nonce: Nonce([0; 16]), account: wallet(ticket).address() };
-        world.input(0, Input::Call { client: 1, ticket, call: Call::Read(query) });
+        let query = Query {
+            nonce: Nonce([0; 16]),
+            account: wallet(ticket).address(),
+        };
+        world.input(
+            0,
+            Input::Call {
+                client: 1,
+                ticket,
+                call: Call::Read(query),
+            },
+        );
         world.run(20);
     }
     world.run(6_000);
-    let answered = |it: &&Effect| matches!(it, Effect::Answered { result: Ok(Response::Read(_)), .. });
+    let answered = |it: &&Effect| {
+        matches!(
+            it,
+            Effect::Answered {
+                result: Ok(Response::Read(_)),
+                ..
+            }
+        )
+    };
     assert_eq!(world.effects.iter().filter(answered).count(), 500);
-    let reads = world
-        .requests()
-        .filter_map(|(_, it)| if let Request::Read(read) = it { Some(read.id()) } else { None });
-    assert!(reads.collect::<BTreeSet<_>>().len() < 100, "by their rate alone, there would be 500");
+    let reads = world.requests().filter_map(|(_, it)| {
+        if let Request::Read(read) = it {
+            Some(read.id())
+        } else {
+            None
+        }
+    });
+    assert!(
+        reads.collect::<BTreeSet<_>>().len() < 100,
+        "by their rate alone, there would be 500"
+    );
 }
 
 #[test]
 fn a_read_that_nobody_waits_for_is_asked_again_less_often() {
     let mut world = World::new(4, 40);
-    world.validators.iter_mut().for_each(|it| it.reads_out = false);
-    let query = Query { nonce: Nonce([1; 16]), account: wallet(2).address() };
+    world
+        .validators
+        .iter_mut()
+        .for_each(|it| it.reads_out = false);
+    let query = Query {
+        nonce: Nonce([1; 16]),
+        account: wallet(2).address(),
+    };
     assert_eq!(world.call(Call::Read(query)), Err(Code::Unavailable.into()));
     world.run(60_000);
-    let asked = world.requests().filter(|(_, request)| matches!(request, Request::Read(_))).count();
+    let asked = world
+        .requests()
+        .filter(|(_, request)| matches!(request, Request::Read(_)))
+        .count();
     assert!(asked <= 10, "{asked} times, where every 1.5 s would be 20");
 }
 
@@ -197,22 +362,57 @@ fn calls_from_many_clients_that_fill_a_queue_do_not_shut_out_another() {
     let [account, payee] = [1, 2].map(|number| wallet(number).address());
     let calls: [&dyn Fn(u64) -> Call; 3] = [
         &|_| Call::Look(payee),
-        &|nth| Call::Read(Query { nonce: Nonce(u128::from(nth).to_le_bytes()), account }),
-        &|nth| Call::Receipt(Slot { sender: account, sequence: nth }),
+        &|nth| {
+            Call::Read(Query {
+                nonce: Nonce(u128::from(nth).to_le_bytes()),
+                account,
+            })
+        },
+        &|nth| {
+            Call::Receipt(Slot {
+                sender: account,
+                sequence: nth,
+            })
+        },
     ];
     for call in calls {
         let mut world = World::new(4, 40);
         world.submit(0, 1, vec![world.transfer(1, 0, 2, 7)]);
         world.run(200);
 
-        let now = Time { wall: 0, steady: world.now };
+        let now = Time {
+            wall: 0,
+            steady: world.now,
+        };
         for nth in 1..=9_000 {
-            world.gateways[0].handle(now, Input::Call { client: 1 + nth % 9, ticket: nth, call: call(nth) });
+            world.gateways[0].handle(
+                now,
+                Input::Call {
+                    client: 1 + nth % 9,
+                    ticket: nth,
+                    call: call(nth),
+                },
+            );
         }
-        world.gateways[0].handle(now, Input::Call { client: 0, ticket: 0, call: call(0) });
+        world.gateways[0].handle(
+            now,
+            Input::Call {
+                client: 0,
+                ticket: 0,
+                call: call(0),
+            },
+        );
 
         world.run(200);
-        let is_answered = |effect: &Effect| matches!(effect, Effect::Answered { ticket: 0, result: Ok(_) });
+        let is_answered = |effect: &Effect| {
+            matches!(
+                effect,
+                Effect::Answered {
+                    ticket: 0,
+                    result: Ok(_)
+                }
+            )
+        };
         assert!(world.effects.iter().any(is_answered), "{:?}", call(0));
     }
 }
@@ -221,28 +421,64 @@ fn calls_from_many_clients_that_fill_a_queue_do_not_shut_out_another() {
 fn long_replies_are_charged_to_the_client_who_asked_for_them() {
     let mut world = World::new(4, 40);
     let lock = world.transfer(1, 0, 2, 1);
-    let look = Look { account: None, locks: vec![lock; 64], proof: None, depth: 64 };
-    let answer =
-        |id| Answer { id, reply: Reply::Look(Box::new(look.clone())) }.verified(&world.network).unwrap();
+    let look = Look {
+        account: None,
+        locks: vec![lock; 64],
+        proof: None,
+        depth: 64,
+    };
+    let answer = |id| {
+        Answer {
+            id,
+            reply: Reply::Look(Box::new(look.clone())),
+        }
+        .verified(&world.network)
+        .unwrap()
+    };
 
     // These fit until one validator answers each, at length. The others say nothing.
-    let now = Time { wall: 0, steady: world.now };
+    let now = Time {
+        wall: 0,
+        steady: world.now,
+    };
     let gateway = &mut world.gateways[0];
-    gateway.handle(now, Input::Call { client: 0, ticket: 0, call: Call::Look(wallet(2).address()) });
+    gateway.handle(
+        now,
+        Input::Call {
+            client: 0,
+            ticket: 0,
+            call: Call::Look(wallet(2).address()),
+        },
+    );
     for ticket in 1..4_000 {
-        gateway.handle(now, Input::Call { client: 1, ticket, call: Call::Look(lock.transfer.sender) });
+        gateway.handle(
+            now,
+            Input::Call {
+                client: 1,
+                ticket,
+                call: Call::Look(lock.transfer.sender),
+            },
+        );
     }
     let effects: Vec<_> = std::iter::from_fn(|| gateway.poll()).collect();
     for effect in effects.into_iter().take(200) {
-        let Effect::Send { ask, .. } = effect else { panic!("{effect:?}") };
+        let Effect::Send { ask, .. } = effect else {
+            panic!("{effect:?}")
+        };
         gateway.handle(now, Input::Answer(0, answer(ask.id)));
     }
 
     let ended = std::iter::from_fn(|| gateway.poll()).map(|effect| match effect {
-        Effect::Answered { ticket, result: Err(_) } => ticket,
+        Effect::Answered {
+            ticket,
+            result: Err(_),
+        } => ticket,
         other => panic!("{other:?}"),
     });
-    assert!(ended.min() > Some(0), "some of the flood was ended, and nothing else");
+    assert!(
+        ended.min() > Some(0),
+        "some of the flood was ended, and nothing else"
+    );
 }
 
 /// Each of thousands of waiting requests gets a certificate, before any is charged for it.
@@ -257,8 +493,17 @@ fn requests_that_wait_for_one_batch_share_the_memory_of_its_long_certificate() {
 
     let bundle = world.last.as_ref().unwrap();
     let receipt = bundle.receipts().next().unwrap();
-    for (vote, copy) in bundle.certificate.votes.iter().zip(&receipt.certificate.votes) {
+    for (vote, copy) in bundle
+        .certificate
+        .votes
+        .iter()
+        .zip(&receipt.certificate.votes)
+    {
         assert_eq!(vote.shortfalls.len(), 500);
-        assert_eq!(vote.shortfalls.as_ptr(), copy.shortfalls.as_ptr(), "a copy was made");
+        assert_eq!(
+            vote.shortfalls.as_ptr(),
+            copy.shortfalls.as_ptr(),
+            "a copy was made"
+        );
     }
 }

@@ -12,7 +12,15 @@ const SHOP: u64 = 1_000_000;
 
 fn subscribe(world: &mut World, gateway: usize, ticket: Ticket, cursor: Option<&str>) {
     let cursor = cursor.map(|text| text.parse().unwrap());
-    world.input(gateway, Input::Subscribe { client: 1, ticket, account: wallet(SHOP).address(), cursor });
+    world.input(
+        gateway,
+        Input::Subscribe {
+            client: 1,
+            ticket,
+            account: wallet(SHOP).address(),
+            cursor,
+        },
+    );
 }
 
 /// Pays the shop ten times a second, each time a new amount.
@@ -21,7 +29,10 @@ fn trade(world: &mut World, payments: u64) {
         world.submit(
             0,
             1,
-            vec![world.transfer(world.now, 0, SHOP, world.now), world.transfer(world.now + 1, 0, 5, 1)],
+            vec![
+                world.transfer(world.now, 0, SHOP, world.now),
+                world.transfer(world.now + 1, 0, 5, 1),
+            ],
         );
         world.run(100);
     }
@@ -37,14 +48,28 @@ fn events(world: &World, wanted: Ticket) -> impl Iterator<Item = &PaymentEvent> 
 fn amounts(world: &World, ticket: Ticket) -> Vec<u64> {
     let bundles = events(world, ticket).flat_map(|event| &event.bundles);
     let verified = bundles.inspect(|bundle| bundle.verify(&world.network).unwrap());
-    verified.flat_map(|bundle| &bundle.inclusions).map(|it| it.transfer.amount).collect()
+    verified
+        .flat_map(|bundle| &bundle.inclusions)
+        .map(|it| it.transfer.amount)
+        .collect()
 }
 
 fn assert_none_missed(world: &World, tickets: &[Ticket]) {
-    let paid = world.confirmed.iter().filter(|(it, _)| it.recipient == wallet(SHOP).address());
-    let seen: BTreeSet<_> = tickets.iter().flat_map(|&ticket| amounts(world, ticket)).collect();
+    let paid = world
+        .confirmed
+        .iter()
+        .filter(|(it, _)| it.recipient == wallet(SHOP).address());
+    let seen: BTreeSet<_> = tickets
+        .iter()
+        .flat_map(|&ticket| amounts(world, ticket))
+        .collect();
     assert_eq!(seen, paid.map(|(transfer, _)| transfer.amount).collect());
-    assert!(tickets.iter().flat_map(|&ticket| events(world, ticket)).all(|event| !event.gap));
+    assert!(
+        tickets
+            .iter()
+            .flat_map(|&ticket| events(world, ticket))
+            .all(|event| !event.gap)
+    );
 }
 
 fn cursor(world: &World, ticket: Ticket) -> String {
@@ -52,7 +77,10 @@ fn cursor(world: &World, ticket: Ticket) -> String {
 }
 
 fn sources(cursor: &str) -> Vec<usize> {
-    cursor.split('-').map(|part| part.split('.').next().unwrap().parse().unwrap()).collect()
+    cursor
+        .split('-')
+        .map(|part| part.split('.').next().unwrap().parse().unwrap())
+        .collect()
 }
 
 #[test]
@@ -65,7 +93,9 @@ fn subscribers_share_polls_and_get_each_payment_once_whichever_f_validators_cens
         world.run(500);
         assert_none_missed(&world, &[4]);
         assert_eq!(amounts(&world, 4).len(), 20);
-        let polls = world.requests().filter(|(_, request)| matches!(request, Request::Payments { .. }));
+        let polls = world
+            .requests()
+            .filter(|(_, request)| matches!(request, Request::Payments { .. }));
         assert!(polls.count() <= 4 * 27, "four sources, ten times a second");
     }
 }
@@ -129,7 +159,10 @@ fn when_every_source_is_gone_it_starts_again_from_the_oldest() {
 fn pruned_history_is_reported_as_a_gap() {
     let mut world = World::new(4, 20);
     trade(&mut world, 3);
-    world.validators.iter_mut().for_each(|validator| validator.keeps = false);
+    world
+        .validators
+        .iter_mut()
+        .for_each(|validator| validator.keeps = false);
     subscribe(&mut world, 1, 1, Some("0.0.0-1.0.0"));
     world.run(500);
     assert!(events(&world, 1).any(|event| event.gap));
@@ -140,7 +173,9 @@ fn liars_cannot_hide_a_gap() {
     let mut world = World::new(7, 20);
     trade(&mut world, 3);
     world.cast(0..2, Role::Censor);
-    world.validators[2..].iter_mut().for_each(|validator| validator.keeps = false);
+    world.validators[2..]
+        .iter_mut()
+        .for_each(|validator| validator.keeps = false);
     subscribe(&mut world, 1, 1, Some("0.0.0-1.0.0-2.0.0"));
     world.run(100);
     assert!(events(&world, 1).any(|event| event.gap));
@@ -151,7 +186,9 @@ fn a_payment_comes_as_long_as_one_honest_validator_keeps_it() {
     let mut world = World::new(7, 20);
     trade(&mut world, 3);
     world.cast(0..2, Role::Censor);
-    world.validators[2..6].iter_mut().for_each(|validator| validator.keeps = false);
+    world.validators[2..6]
+        .iter_mut()
+        .for_each(|validator| validator.keeps = false);
     subscribe(&mut world, 1, 1, Some("0.0.0-1.0.0-2.0.0"));
     world.run(1_000);
     assert_none_missed(&world, &[1]);
@@ -221,7 +258,9 @@ fn liars_cannot_raise_a_false_gap() {
 }
 
 fn asked_for_receipts(world: &World) -> BTreeSet<usize> {
-    let polls = world.requests().filter(|(_, request)| matches!(request, Request::Payments { .. }));
+    let polls = world
+        .requests()
+        .filter(|(_, request)| matches!(request, Request::Payments { .. }));
     polls.map(|(to, _)| usize::from(to[0])).collect()
 }
 
@@ -231,9 +270,15 @@ fn four_liars_cannot_hide_a_payment_although_they_are_all_that_the_gateway_takes
     subscribe(&mut world, 1, 1, None);
     trade(&mut world, 50);
     let trusted = asked_for_receipts(&world);
-    assert_eq!(trusted.len(), 4, "while those are honest, nobody else is asked for a receipt");
+    assert_eq!(
+        trusted.len(),
+        4,
+        "while those are honest, nobody else is asked for a receipt"
+    );
 
-    trusted.into_iter().for_each(|validator| world.validators[validator].role = Role::Censor);
+    trusted
+        .into_iter()
+        .for_each(|validator| world.validators[validator].role = Role::Censor);
     trade(&mut world, 5);
     world.run(3_000);
     assert_none_missed(&world, &[1]);
@@ -245,7 +290,15 @@ fn a_thousand_idle_subscribers_cause_no_more_requests_than_one() {
         let mut world = World::new(4, 20);
         for ticket in 0..idle {
             let account = wallet(SHOP + 1 + ticket).address();
-            world.input(1, Input::Subscribe { client: ticket, ticket, account, cursor: None });
+            world.input(
+                1,
+                Input::Subscribe {
+                    client: ticket,
+                    ticket,
+                    account,
+                    cursor: None,
+                },
+            );
         }
         world.run(3_000);
         world.effects.clear();
@@ -261,7 +314,14 @@ fn cursors_are_read_strictly() {
     for text in ["oldest", "0.0.0", "1.2.3-4.5.6"] {
         assert_eq!(text.parse::<Cursor>().unwrap().to_string(), text);
     }
-    for text in ["", "1.2", "1.2.3.4", "4.0.0-1.0.0", "1.0.0-1.0.0", "70000.0.0"] {
+    for text in [
+        "",
+        "1.2",
+        "1.2.3.4",
+        "4.0.0-1.0.0",
+        "1.0.0-1.0.0",
+        "70000.0.0",
+    ] {
         assert!(text.parse::<Cursor>().is_err(), "{text}");
     }
 }

@@ -17,7 +17,11 @@ fn a_hidden_overload_is_found_after_a_calm_spell_and_among_several_clients_and_t
         share(&mut world, clients, 5_000, 10_000);
         let steady = overload(&mut world, clients, 5_000, 4_000);
         println!("{liar:?}, {clients} clients: {steady:?}");
-        assert!(steady.confirmed >= 9_000 && steady.voting_p99 <= 1_000 && steady.slowest_wallet <= 1_000);
+        assert!(
+            steady.confirmed >= 9_000
+                && steady.voting_p99 <= 1_000
+                && steady.slowest_wallet <= 1_000
+        );
         world.give_up(1..1 + clients);
         share(&mut world, clients, 1_500, 4_000);
         world.unconfirmed.clear();
@@ -35,13 +39,22 @@ fn none_is_turned_away(world: &mut World, spoiler: u64, count: u64, validators: 
         world.submit(0, 1, pay(world, first..first + 20, 1));
         let spoilt = pay(world, first + 500..first + 500 + count, 2);
         for validator in &mut world.validators[validators.clone()] {
-            spoilt.iter().for_each(|it| validator.account(it.transfer.sender).balance = 0);
+            spoilt
+                .iter()
+                .for_each(|it| validator.account(it.transfer.sender).balance = 0);
         }
         world.submit(0, spoiler, spoilt);
         world.run(10);
     }
     world.run(1_000);
-    assert_eq!(world.confirmed.iter().filter(|(transfer, _)| transfer.amount == 1).count(), 24_000);
+    assert_eq!(
+        world
+            .confirmed
+            .iter()
+            .filter(|(transfer, _)| transfer.amount == 1)
+            .count(),
+        24_000
+    );
 }
 
 #[test]
@@ -49,9 +62,20 @@ fn a_client_that_feigns_one_with_half_of_all_runs_throttles_only_itself() {
     let mut world = World::new(4, 220);
     (world.round_trips[0], world.boaster) = (1_500, (0, 3_000));
     none_is_turned_away(&mut world, 2, 20, 1..2);
-    assert!(world.confirmed.iter().all(|(transfer, wait)| transfer.amount == 2 || *wait <= 300));
-    let spoilt = world.confirmed.iter().filter(|(transfer, _)| transfer.amount == 2);
-    assert!(spoilt.map(|(_, wait)| *wait).max() > Some(2_000), "a vote takes 1.5 s, so they queue too");
+    assert!(
+        world
+            .confirmed
+            .iter()
+            .all(|(transfer, wait)| transfer.amount == 2 || *wait <= 300)
+    );
+    let spoilt = world
+        .confirmed
+        .iter()
+        .filter(|(transfer, _)| transfer.amount == 2);
+    assert!(
+        spoilt.map(|(_, wait)| *wait).max() > Some(2_000),
+        "a vote takes 1.5 s, so they queue too"
+    );
 }
 
 #[test]
@@ -98,7 +122,11 @@ fn honest_among(spoilt: impl Fn(u64) -> u64) -> usize {
         world.run(10);
     }
     world.run(1_000);
-    world.confirmed.iter().filter(|(transfer, _)| transfer.amount == 1).count()
+    world
+        .confirmed
+        .iter()
+        .filter(|(transfer, _)| transfer.amount == 1)
+        .count()
 }
 
 #[test]

@@ -5,7 +5,9 @@ use crate::{
     world::{World, wallet},
 };
 use lantern_core::gateway::Settings;
-use lantern_protocol::{Millis, Reference, SignedBatch, SignedTransfer, Transfer, api::Code, wire::Request};
+use lantern_protocol::{
+    Millis, Reference, SignedBatch, SignedTransfer, Transfer, api::Code, wire::Request,
+};
 use std::{collections::BTreeMap, ops::Range};
 
 pub fn pay(world: &World, senders: Range<u64>, amount: u64) -> Vec<SignedTransfer> {
@@ -32,7 +34,10 @@ fn offer(world: &mut World, rate: u64, span: Millis) -> (u64, Millis) {
 pub fn share(world: &mut World, clients: u64, rate: u64, span: Millis) -> (u64, Millis) {
     let before = world.confirmed.len();
     offer_unmeasured(world, clients, rate, span);
-    let waits: Vec<_> = world.confirmed[before..].iter().map(|(_, wait)| *wait).collect();
+    let waits: Vec<_> = world.confirmed[before..]
+        .iter()
+        .map(|(_, wait)| *wait)
+        .collect();
     (waits.len() as u64, p99(waits))
 }
 
@@ -41,7 +46,11 @@ fn offer_unmeasured(world: &mut World, clients: u64, rate: u64, span: Millis) {
     for _ in 0..span / 10 {
         for turn in 0..clients {
             let first = world.now * 1_000 + turn * each;
-            world.submit(0, 1 + (world.now / 10 + turn) % clients, pay(world, first..first + each, 1));
+            world.submit(
+                0,
+                1 + (world.now / 10 + turn) % clients,
+                pay(world, first..first + each, 1),
+            );
         }
         world.run(10);
     }
@@ -68,7 +77,11 @@ pub fn overload(world: &mut World, clients: u64, rate: u64, span: Millis) -> Ove
     let before = world.confirmed.len();
     let mut wallets = BTreeMap::new();
     for _ in 0..span / 200 {
-        let payment = pay(world, world.now * 1_000 + 999..world.now * 1_000 + 1_000, WALLETS_PAY);
+        let payment = pay(
+            world,
+            world.now * 1_000 + 999..world.now * 1_000 + 1_000,
+            WALLETS_PAY,
+        );
         wallets.insert(payment[0].transfer.sender, world.now);
         world.submit(0, 1_000 + world.now, payment);
         offer_unmeasured(world, clients, rate, 200);
@@ -80,9 +93,14 @@ pub fn overload(world: &mut World, clients: u64, rate: u64, span: Millis) -> Ove
             slowest_wallet = slowest_wallet.max(*wait);
         }
     }
-    slowest_wallet = wallets.values().map(|since| world.now - since).fold(slowest_wallet, Millis::max);
+    slowest_wallet = wallets
+        .values()
+        .map(|since| world.now - since)
+        .fold(slowest_wallet, Millis::max);
 
-    let own = world.confirmed[before..].iter().filter(|(transfer, _)| transfer.amount != WALLETS_PAY);
+    let own = world.confirmed[before..]
+        .iter()
+        .filter(|(transfer, _)| transfer.amount != WALLETS_PAY);
     Overload {
         confirmed: own.count() as u64,
         voting_p99: p99(world.voting_times[before..].to_vec()),
@@ -115,12 +133,18 @@ fn one_sender_sustains_five_thousand_a_second_over_long_round_trips() {
         world.submit(
             0,
             1,
-            (50 * step..50 * (step + 1)).map(|sequence| world.transfer(1, sequence, 2, 1)).collect(),
+            (50 * step..50 * (step + 1))
+                .map(|sequence| world.transfer(1, sequence, 2, 1))
+                .collect(),
         );
         world.run(10);
     }
     world.run(1_000);
-    println!("hot sender: slowest {} ms, {} batched", world.slowest(), world.gateways[0].meter().batched);
+    println!(
+        "hot sender: slowest {} ms, {} batched",
+        world.slowest(),
+        world.gateways[0].meter().batched
+    );
     assert_eq!((world.confirmed.len(), world.codes()), (15_000, vec![]));
     assert!(world.slowest() <= 530);
 }
@@ -133,7 +157,11 @@ fn a_warm_sender_repeats_its_run_and_does_not_wait_a_round_trip() {
         world.run(10);
     }
     world.run(1_000);
-    println!("warm sender: slowest {} ms, {} batched", world.slowest(), world.gateways[0].meter().batched);
+    println!(
+        "warm sender: slowest {} ms, {} batched",
+        world.slowest(),
+        world.gateways[0].meter().batched
+    );
     assert_eq!(world.confirmed.len(), 300);
     assert!(world.slowest() <= 350);
 }
@@ -152,7 +180,14 @@ fn slow_and_dark_validators_are_not_overload() {
 #[test]
 fn at_three_times_capacity_it_refuses_the_excess_keeps_its_goodput_and_recovers() {
     // One client may hold half of the queue, which is then under a second's worth.
-    let mut world = World::with_settings(4, 100, Settings { max_queue: 4_400, ..Settings::default() });
+    let mut world = World::with_settings(
+        4,
+        100,
+        Settings {
+            max_queue: 4_400,
+            ..Settings::default()
+        },
+    );
     world.cost_us = 400;
     let onset = offer(&mut world, 7_500, 4_000);
     let steady = offer(&mut world, 7_500, 4_000);
@@ -160,8 +195,13 @@ fn at_three_times_capacity_it_refuses_the_excess_keeps_its_goodput_and_recovers(
     offer(&mut world, 1_500, 4_000);
     world.unconfirmed.clear();
     let after = offer(&mut world, 1_500, 1_000);
-    println!("capacity 2500/s; (confirmed, p99): onset {onset:?}, steady {steady:?}, after {after:?}");
-    assert!(onset.0 >= 8_000 && steady.0 >= 8_000, "80% of 2,500 a second");
+    println!(
+        "capacity 2500/s; (confirmed, p99): onset {onset:?}, steady {steady:?}, after {after:?}"
+    );
+    assert!(
+        onset.0 >= 8_000 && steady.0 >= 8_000,
+        "80% of 2,500 a second"
+    );
     assert!(steady.1 <= 1_000);
     assert!(after.1 <= 150 && world.codes().is_empty());
 }
@@ -177,7 +217,10 @@ fn at_three_times_capacity_the_excess_waits_in_the_queue_and_others_do_not() {
     let (_, p99) = offer(&mut world, 1_500, 1_000);
 
     println!("capacity 2500/s: onset {onset:?}, steady {steady:?}, then p99 {p99}");
-    assert!(onset.confirmed >= 9_000 && steady.confirmed >= 9_000, "90% of 2,500 a second");
+    assert!(
+        onset.confirmed >= 9_000 && steady.confirmed >= 9_000,
+        "90% of 2,500 a second"
+    );
     assert!(steady.voting_p99 <= 1_000 && steady.slowest_wallet <= 1_000);
     assert!(p99 <= 150 && world.codes().is_empty());
 }
@@ -194,7 +237,10 @@ fn a_liar_that_answers_promptly_does_not_make_a_stall_look_like_a_loss() {
 
 #[test]
 fn a_liar_that_refuses_runs_adds_no_work_to_a_stall() {
-    assert_eq!([Role::Refuser, Role::Nibbler].map(|liar| repeats(&stall_beside(liar))), [0, 0]);
+    assert_eq!(
+        [Role::Refuser, Role::Nibbler].map(|liar| repeats(&stall_beside(liar))),
+        [0, 0]
+    );
 }
 
 /// Counts what is sent, since the meter leaves out a batch that goes again.
@@ -204,9 +250,12 @@ fn in_a_stall_no_validator_is_sent_a_transfer_twice() {
         let world = stall_beside(liar);
         let mut sent = BTreeMap::<_, [usize; 4]>::new();
         for (to, request) in world.requests() {
-            let Request::Vote(SignedBatch { batch, .. }) = request else { continue };
+            let Request::Vote(SignedBatch { batch, .. }) = request else {
+                continue;
+            };
             for transfer in batch.transfers() {
-                to.iter().for_each(|&it| sent.entry(transfer.slot()).or_default()[usize::from(it)] += 1);
+                to.iter()
+                    .for_each(|&it| sent.entry(transfer.slot()).or_default()[usize::from(it)] += 1);
             }
         }
         assert_eq!(sent.len(), world.confirmed.len());
@@ -228,7 +277,10 @@ fn stall_beside(faulty: Role) -> World {
     let window = world.gateways[0].load().1;
     world.stall(1, 2_000);
     offer(&mut world, 1_700, 2_500);
-    assert!(world.gateways[0].load().1 < window, "late votes narrow the window");
+    assert!(
+        world.gateways[0].load().1 < window,
+        "late votes narrow the window"
+    );
     // The backlog is 3,400, and 800 a second are spare.
     offer(&mut world, 1_700, 4_000);
     let (_, p99) = offer(&mut world, 1_700, 1_000);
@@ -249,7 +301,10 @@ fn one_slow_link_to_a_needed_validator_is_not_overload_even_from_a_cold_start() 
     world.cast(0..1, Role::Dark);
     world.round_trips[1] = 1_500;
     let (confirmed, p99) = offer(&mut world, 4_000, 10_000);
-    assert!(confirmed >= 33_000 && p99 <= 1_550 && world.codes().is_empty(), "{confirmed}, {p99} ms");
+    assert!(
+        confirmed >= 33_000 && p99 <= 1_550 && world.codes().is_empty(),
+        "{confirmed}, {p99} ms"
+    );
 }
 
 #[test]
@@ -303,7 +358,9 @@ fn nor_when_the_client_equivocates_so_that_its_runs_need_that_liar() {
 #[test]
 fn nor_when_it_keeps_its_credits_from_an_honest_validator() {
     for calm in [0, 4_000] {
-        the_window_is_not_shrunk(calm, |validator, it| validator.account(it.transfer.sender).balance = 0);
+        the_window_is_not_shrunk(calm, |validator, it| {
+            validator.account(it.transfer.sender).balance = 0
+        });
     }
 }
 
@@ -335,7 +392,10 @@ fn overload_beside(faulty: Role) {
     world.laggard = (1, 400);
     offer(&mut world, 5_000, 10_000);
     let steady = overload(&mut world, 1, 5_000, 4_000);
-    println!("laggard: {steady:?}, {} batched", world.gateways[0].meter().batched);
+    println!(
+        "laggard: {steady:?}, {} batched",
+        world.gateways[0].meter().batched
+    );
     assert!(steady.confirmed >= 9_000, "90% of 2,500 a second");
     assert!(steady.voting_p99 <= 1_000 && steady.slowest_wallet <= 1_000);
 }
@@ -350,8 +410,13 @@ fn a_batch_that_was_shed_or_lost_goes_again_only_where_it_is_lacking() {
         world.run(200);
         world.cast(1..2, Role::Honest);
         world.run(2_200);
-        let asked = world.requests().filter(|(_, it)| matches!(it, Request::Vote(_)));
-        assert_eq!(asked.map(|(to, _)| to).collect::<Vec<_>>(), [&[0, 1, 2, 3][..], &[1]]);
+        let asked = world
+            .requests()
+            .filter(|(_, it)| matches!(it, Request::Vote(_)));
+        assert_eq!(
+            asked.map(|(to, _)| to).collect::<Vec<_>>(),
+            [&[0, 1, 2, 3][..], &[1]]
+        );
         assert_eq!(world.confirmed.len(), 1);
     }
 }
@@ -361,15 +426,26 @@ fn a_flood_of_unfunded_transfers_is_turned_away_and_others_do_not_notice() {
     let mut world = World::new(4, 50);
     world.cost_us = 20;
     for step in 0..400 {
-        let mut flood = pay(&world, 1_000 * (step + 1)..1_000 * (step + 1) + 500, u64::MAX / 2);
+        let mut flood = pay(
+            &world,
+            1_000 * (step + 1)..1_000 * (step + 1) + 500,
+            u64::MAX / 2,
+        );
         world.admit(0, 2, &mut flood);
         world.submit(0, 2, flood);
         world.submit(0, 1, pay(&world, step..step + 1, 1));
         world.run(10);
     }
     world.run(1_000);
-    println!("flood: slowest {} ms, {} batched", world.slowest(), world.gateways[0].meter().batched);
+    println!(
+        "flood: slowest {} ms, {} batched",
+        world.slowest(),
+        world.gateways[0].meter().batched
+    );
     assert_eq!(world.confirmed.len(), 400);
     assert!(world.slowest() <= 500);
-    assert!(world.gateways[0].meter().batched < 50_000, "of the 200,000 that it offered");
+    assert!(
+        world.gateways[0].meter().batched < 50_000,
+        "of the 200,000 that it offered"
+    );
 }

@@ -13,7 +13,8 @@ use std::collections::BTreeMap;
 fn no_payment_takes_twenty_seconds(mut upset: impl FnMut(&mut World, Millis)) {
     let mut world = World::new(4, 100);
     world.cost_us = 800;
-    let (mut due, mut waiting, mut slowest) = (BTreeMap::new(), BTreeMap::<Millis, Vec<_>>::new(), 0);
+    let (mut due, mut waiting, mut slowest) =
+        (BTreeMap::new(), BTreeMap::<Millis, Vec<_>>::new(), 0);
     for step in 0..4_000 {
         upset(&mut world, 10 * step);
         let mut transfers = waiting.remove(&step).unwrap_or_default();
@@ -25,14 +26,26 @@ fn no_payment_takes_twenty_seconds(mut upset: impl FnMut(&mut World, Millis)) {
         let refused = world.admit(0, 1, &mut transfers);
         world.submit(0, 1, transfers);
         world.run(10);
-        for Slot { sender, .. } in refused.into_iter().chain(world.unconfirmed.drain(..).map(|it| it.0)) {
-            waiting.entry(step + 25 + Millis::from(sender.0[0]) % 50).or_default().push(due[&sender].0);
+        for Slot { sender, .. } in refused
+            .into_iter()
+            .chain(world.unconfirmed.drain(..).map(|it| it.0))
+        {
+            waiting
+                .entry(step + 25 + Millis::from(sender.0[0]) % 50)
+                .or_default()
+                .push(due[&sender].0);
         }
         for (transfer, _) in world.confirmed.drain(..) {
-            slowest = slowest.max(due.remove(&transfer.sender).map_or(0, |(_, at)| world.now - at));
+            slowest = slowest.max(
+                due.remove(&transfer.sender)
+                    .map_or(0, |(_, at)| world.now - at),
+            );
         }
     }
-    let slowest = due.values().map(|(_, at)| world.now - at).fold(slowest, Millis::max);
+    let slowest = due
+        .values()
+        .map(|(_, at)| world.now - at)
+        .fold(slowest, Millis::max);
     assert!(slowest <= 20_000, "{slowest} ms");
 }
 
@@ -40,7 +53,15 @@ fn no_payment_takes_twenty_seconds(mut upset: impl FnMut(&mut World, Millis)) {
 fn after_eight_seconds_with_half_of_the_links_down() {
     no_payment_takes_twenty_seconds(|world, time| {
         if let 1_000 | 9_000 = time {
-            (0..2).for_each(|validator| world.input(0, Input::Link { validator, up: time == 9_000 }));
+            (0..2).for_each(|validator| {
+                world.input(
+                    0,
+                    Input::Link {
+                        validator,
+                        up: time == 9_000,
+                    },
+                )
+            });
         }
     });
 }
@@ -51,7 +72,13 @@ fn after_a_pause_whose_links_drop_after_four_seconds() {
         1_000 => (0..2).for_each(|validator| world.stall(validator, 8_000)),
         5_000 | 9_000 => (0..2).for_each(|validator| {
             world.forget_queue(validator);
-            world.input(0, Input::Link { validator, up: time == 9_000 });
+            world.input(
+                0,
+                Input::Link {
+                    validator,
+                    up: time == 9_000,
+                },
+            );
         }),
         _ => {}
     });
@@ -92,12 +119,24 @@ fn liars_that_say_settled_in_a_backlog_do_not_get_everyone_asked_for_receipts() 
     // How many validators each lookup asked.
     let mut asked = BTreeMap::<_, usize>::new();
     for effect in &world.effects {
-        if let Effect::Send { to, ask: Ask { id, request: Request::Receipt(_) } } = effect {
+        if let Effect::Send {
+            to,
+            ask:
+                Ask {
+                    id,
+                    request: Request::Receipt(_),
+                },
+        } = effect
+        {
             *asked.entry(id).or_default() += to.len();
         }
     }
     assert!(asked.len() >= 20, "their word is followed up");
-    assert!(asked.values().all(|&count| count <= 4), "two of them, and two more: {:?}", asked.values());
+    assert!(
+        asked.values().all(|&count| count <= 4),
+        "two of them, and two more: {:?}",
+        asked.values()
+    );
 }
 
 #[test]
@@ -113,17 +152,35 @@ fn nor_does_an_accomplice_that_was_not_asked() {
     for _ in 0..8_000 {
         world.run(1);
         for effect in std::mem::take(&mut world.effects) {
-            if let Effect::Send { to, ask: Ask { id, request: Request::Receipt(_) } } = effect {
+            if let Effect::Send {
+                to,
+                ask:
+                    Ask {
+                        id,
+                        request: Request::Receipt(_),
+                    },
+            } = effect
+            {
                 *asked.entry(id).or_default() += to.len();
                 for liar in 0..3 {
-                    let answer = Answer { id, reply: Reply::Rejected(Rejection::NotKept) };
-                    world.input(0, Input::Answer(liar, answer.verified(&world.network).unwrap()));
+                    let answer = Answer {
+                        id,
+                        reply: Reply::Rejected(Rejection::NotKept),
+                    };
+                    world.input(
+                        0,
+                        Input::Answer(liar, answer.verified(&world.network).unwrap()),
+                    );
                 }
             }
         }
     }
     assert!(asked.len() >= 20);
-    assert!(asked.values().all(|&count| count <= 4), "{:?}", asked.values());
+    assert!(
+        asked.values().all(|&count| count <= 4),
+        "{:?}",
+        asked.values()
+    );
 }
 
 #[test]
@@ -132,7 +189,10 @@ fn a_validator_that_stays_busy_is_sent_a_batch_ever_more_rarely() {
     world.cast(0..2, Role::Busy);
     world.submit(0, 1, pay(&world, 0..20, 1));
     world.run(9_900);
-    let sent = world.requests().filter(|(to, it)| matches!(it, Request::Vote(_)) && to.contains(&0)).count();
+    let sent = world
+        .requests()
+        .filter(|(to, it)| matches!(it, Request::Vote(_)) && to.contains(&0))
+        .count();
     assert!((5..=8).contains(&sent), "{sent}");
 }
 
@@ -145,9 +205,13 @@ fn a_useless_reply_that_ends_a_long_silence_does_not_end_the_wait() {
     world.run(10_000);
     world.submit(0, 1, pay(&world, 0..20, 1));
     world.run(9_000);
-    let first = world
-        .requests()
-        .find_map(|(_, it)| if let Request::Vote(it) = it { Some(it.batch.header()) } else { None });
+    let first = world.requests().find_map(|(_, it)| {
+        if let Request::Vote(it) = it {
+            Some(it.batch.header())
+        } else {
+            None
+        }
+    });
     assert_eq!(world.confirmed.len(), 20);
     assert_eq!(
         world.last.as_ref().map(|it| it.certificate.header),

@@ -12,7 +12,9 @@ use lantern_protocol::{
 };
 
 fn many(world: &World, count: u64) -> Vec<lantern_protocol::SignedTransfer> {
-    (0..count).map(|from| world.transfer(from, 0, 9_999, 1)).collect()
+    (0..count)
+        .map(|from| world.transfer(from, 0, 9_999, 1))
+        .collect()
 }
 
 #[test]
@@ -22,8 +24,13 @@ fn a_lone_payment_takes_one_round_trip_to_the_quorum() {
     world.submit(0, 1, many(&world, 1));
     world.run(3_000);
     assert_eq!((world.confirmed.len(), world.slowest()), (1, 100));
-    let certificates = world.requests().filter(|(_, request)| matches!(request, Request::Certify(_)));
-    assert_eq!(certificates.map(|(to, _)| to.len()).collect::<Vec<_>>(), [10]);
+    let certificates = world
+        .requests()
+        .filter(|(_, request)| matches!(request, Request::Certify(_)));
+    assert_eq!(
+        certificates.map(|(to, _)| to.len()).collect::<Vec<_>>(),
+        [10]
+    );
 }
 
 #[test]
@@ -34,13 +41,27 @@ fn fast_liars_cost_no_round_trip_and_are_left_out_of_the_certificate() {
         world.round_trips[..3].fill(2);
         world.submit(0, 1, many(&world, 300));
         world.run(3_000);
-        assert_eq!((world.confirmed.len(), world.codes()), (300, vec![]), "{role:?}");
+        assert_eq!(
+            (world.confirmed.len(), world.codes()),
+            (300, vec![]),
+            "{role:?}"
+        );
         assert!(world.slowest() <= 210, "{role:?}: {}", world.slowest());
         assert_eq!(world.gateways[0].meter().batches, 1, "{role:?}");
-        let last = world
-            .requests()
-            .filter_map(|(_, it)| if let Request::Certify(it) = it { Some(it) } else { None });
-        let voters: Vec<_> = last.last().unwrap().votes.iter().map(|vote| vote.voter).collect();
+        let last = world.requests().filter_map(|(_, it)| {
+            if let Request::Certify(it) = it {
+                Some(it)
+            } else {
+                None
+            }
+        });
+        let voters: Vec<_> = last
+            .last()
+            .unwrap()
+            .votes
+            .iter()
+            .map(|vote| vote.voter)
+            .collect();
         assert_eq!(voters, [3, 4, 5, 6, 7, 8, 9], "{role:?}");
     }
 }
@@ -49,7 +70,11 @@ fn fast_liars_cost_no_round_trip_and_are_left_out_of_the_certificate() {
 fn transfers_that_come_in_any_order_through_two_gateways_are_all_confirmed() {
     let mut world = World::new(4, 20);
     for sequence in (0..12).rev() {
-        world.submit(sequence as usize % 2, 1, vec![world.transfer(1, sequence, 2, 1)]);
+        world.submit(
+            sequence as usize % 2,
+            1,
+            vec![world.transfer(1, sequence, 2, 1)],
+        );
         world.run(3);
     }
     world.run(3_000);
@@ -79,7 +104,10 @@ fn an_overdraft_is_named_truly_and_holds_up_only_its_successors() {
     world.run(5_000);
     assert_eq!(world.confirmed.len(), 21);
     assert!(world.slowest() <= 60);
-    assert_eq!(world.codes(), [Code::InsufficientFunds, Code::MissingPredecessor]);
+    assert_eq!(
+        world.codes(),
+        [Code::InsufficientFunds, Code::MissingPredecessor]
+    );
     assert_eq!(world.gateways[0].load().0, 0);
 }
 
@@ -87,7 +115,9 @@ fn an_overdraft_is_named_truly_and_holds_up_only_its_successors() {
 fn refusals_by_f_validators_are_never_given_as_the_reason() {
     let mut world = World::new(4, 20);
     world.cast(0..1, Role::Dark);
-    world.validators[1].account(crate::world::wallet(1).address()).balance = 0;
+    world.validators[1]
+        .account(crate::world::wallet(1).address())
+        .balance = 0;
     world.submit(0, 1, vec![world.transfer(1, 0, 2, 1)]);
     world.run(12_000);
     assert_eq!(world.codes(), [Code::Pending]);
@@ -101,24 +131,64 @@ fn a_batch_that_is_lost_is_sent_again() {
     world.run(100);
     world.cast(0..4, Role::Honest);
     world.run(3_000);
-    assert_eq!((world.confirmed.len(), world.gateways[0].meter().batches), (5, 1));
-    assert_eq!(world.requests().filter(|(_, request)| matches!(request, Request::Vote(_))).count(), 2);
+    assert_eq!(
+        (world.confirmed.len(), world.gateways[0].meter().batches),
+        (5, 1)
+    );
+    assert_eq!(
+        world
+            .requests()
+            .filter(|(_, request)| matches!(request, Request::Vote(_)))
+            .count(),
+        2
+    );
 }
 
 #[test]
 fn without_a_quorum_of_links_it_says_so_and_holds_the_transfer_for_their_return() {
     for outage in [8_000, 31_000] {
         let mut world = World::new(4, 20);
-        (0..2).for_each(|validator| world.input(0, Input::Link { validator, up: false }));
+        (0..2).for_each(|validator| {
+            world.input(
+                0,
+                Input::Link {
+                    validator,
+                    up: false,
+                },
+            )
+        });
         world.submit(0, 1, many(&world, 1));
         world.run(2_100);
-        assert_eq!(world.gateways[0].validators().iter().filter(|view| view.reachable).count(), 2);
-        assert_eq!(world.gateways[0].meter().batches, 0, "nothing is locked at a minority");
+        assert_eq!(
+            world.gateways[0]
+                .validators()
+                .iter()
+                .filter(|view| view.reachable)
+                .count(),
+            2
+        );
+        assert_eq!(
+            world.gateways[0].meter().batches,
+            0,
+            "nothing is locked at a minority"
+        );
 
         world.run(outage - 2_100);
-        (0..2).for_each(|validator| world.input(0, Input::Link { validator, up: true }));
+        (0..2).for_each(|validator| {
+            world.input(
+                0,
+                Input::Link {
+                    validator,
+                    up: true,
+                },
+            )
+        });
         world.run(20);
-        let expected = if outage < 30_000 { (1, vec![]) } else { (0, vec![Code::Unavailable]) };
+        let expected = if outage < 30_000 {
+            (1, vec![])
+        } else {
+            (0, vec![Code::Unavailable])
+        };
         assert_eq!((world.confirmed.len(), world.codes()), expected);
     }
 }
@@ -126,7 +196,9 @@ fn without_a_quorum_of_links_it_says_so_and_holds_the_transfer_for_their_return(
 #[test]
 fn a_resent_run_gets_its_receipts_from_validators_that_will_not_vote_again() {
     let mut world = World::new(4, 20);
-    let run: Vec<_> = (0..300).map(|sequence| world.transfer(1, sequence, 2, 1)).collect();
+    let run: Vec<_> = (0..300)
+        .map(|sequence| world.transfer(1, sequence, 2, 1))
+        .collect();
     world.submit(0, 1, run[..200].to_vec());
     world.run(200);
     // Neither a quorum of votes nor f + 1 refusals can be had.
@@ -144,10 +216,16 @@ fn a_settled_slot_ends_in_conflict_or_expiry() {
     world.run(100);
     world.submit(1, 1, vec![world.transfer(1, 0, 3, 1)]);
     world.run(1_000);
-    world.validators.iter_mut().for_each(|validator| (validator.remembers, validator.keeps) = (false, false));
+    world
+        .validators
+        .iter_mut()
+        .for_each(|validator| (validator.remembers, validator.keeps) = (false, false));
     world.submit(1, 1, vec![world.transfer(1, 0, 2, 1)]);
     world.run(1_000);
-    assert_eq!((world.confirmed.len(), world.codes()), (1, vec![Code::Conflict, Code::ReceiptExpired]));
+    assert_eq!(
+        (world.confirmed.len(), world.codes()),
+        (1, vec![Code::Conflict, Code::ReceiptExpired])
+    );
 }
 
 #[test]
@@ -174,9 +252,18 @@ fn of_two_transfers_for_one_slot_one_is_confirmed_and_the_other_gets_the_proof()
     world.submit(0, 2, vec![second]);
     world.submit(0, 3, vec![first]);
     world.run(1_000);
-    assert_eq!(world.confirmed.iter().map(|it| it.0).collect::<Vec<_>>(), [first.transfer; 2]);
+    assert_eq!(
+        world.confirmed.iter().map(|it| it.0).collect::<Vec<_>>(),
+        [first.transfer; 2]
+    );
     assert_eq!(world.codes(), [Code::Conflict]);
-    world.unconfirmed[0].1.proof.as_ref().unwrap().verify(&world.network).unwrap();
+    world.unconfirmed[0]
+        .1
+        .proof
+        .as_ref()
+        .unwrap()
+        .verify(&world.network)
+        .unwrap();
 }
 
 #[test]
@@ -187,9 +274,16 @@ fn a_validator_that_signs_both_is_caught() {
         world.submit(0, 1, vec![world.transfer(1, 0, to, 1)]);
         world.run(500);
     }
-    let caught =
-        world.effects.iter().filter_map(|it| if let Effect::Caught(proof) = it { Some(proof) } else { None });
-    let [proof] = caught.collect::<Vec<_>>()[..] else { panic!("one validator lied") };
+    let caught = world.effects.iter().filter_map(|it| {
+        if let Effect::Caught(proof) = it {
+            Some(proof)
+        } else {
+            None
+        }
+    });
+    let [proof] = caught.collect::<Vec<_>>()[..] else {
+        panic!("one validator lied")
+    };
     assert_eq!((proof.voter, proof.verify(&world.network)), (0, Ok(())));
     let mut framed = proof.clone();
     framed.voter = 1;
@@ -208,18 +302,33 @@ fn an_offer_to_relay_names_only_the_validators_that_the_gateway_hears() {
         world.run(1_000);
     }
 
-    let offer = world.requests().find(|(_, request)| matches!(request, Request::Relay(_)));
-    assert_eq!(offer.map(|(_, request)| request.clone()), Some(Request::Relay(vec![1, 2, 3])));
+    let offer = world
+        .requests()
+        .find(|(_, request)| matches!(request, Request::Relay(_)));
+    assert_eq!(
+        offer.map(|(_, request)| request.clone()),
+        Some(Request::Relay(vec![1, 2, 3]))
+    );
 }
 
 #[test]
 fn letters_are_carried_only_for_a_validator_that_keeps_saying_not_yet() {
     let mut world = World::new(4, 20);
-    let letter = world.validators[1].sign(Letter { to: 2, mail: Vec::new() });
+    let letter = world.validators[1].sign(Letter {
+        to: 2,
+        mail: Vec::new(),
+    });
     let hand_over = |world: &mut World| {
-        let answer = Answer { id: 0, reply: Reply::Letter(letter.clone()) }.verified(&world.network).unwrap();
+        let answer = Answer {
+            id: 0,
+            reply: Reply::Letter(letter.clone()),
+        }
+        .verified(&world.network)
+        .unwrap();
         world.input(0, Input::Answer(1, answer));
-        world.requests().any(|(to, request)| to == [2] && *request == Request::Letter(letter.clone()))
+        world
+            .requests()
+            .any(|(to, request)| to == [2] && *request == Request::Letter(letter.clone()))
     };
     assert!(!hand_over(&mut world));
     world.cast(0..1, Role::Dark);
@@ -228,16 +337,29 @@ fn letters_are_carried_only_for_a_validator_that_keeps_saying_not_yet() {
         world.submit(0, 1, vec![world.transfer(1, sequence, 2, 1)]);
         world.run(1_000);
     }
-    let offers: Vec<_> =
-        world.requests().filter(|(_, request)| matches!(request, Request::Relay(_))).collect();
+    let offers: Vec<_> = world
+        .requests()
+        .filter(|(_, request)| matches!(request, Request::Relay(_)))
+        .collect();
     assert!(!offers.is_empty() && offers.iter().all(|(to, _)| *to == [1]));
     assert!(hand_over(&mut world));
 
     // Its letters share a link with our batches, so a liar must not be able to fill it.
-    let letter = world.validators[1].sign(Letter { to: 3, mail: vec![0; 1 << 20] });
-    let answer = Answer { id: 0, reply: Reply::Letter(letter) }.verified(&world.network).unwrap();
+    let letter = world.validators[1].sign(Letter {
+        to: 3,
+        mail: vec![0; 1 << 20],
+    });
+    let answer = Answer {
+        id: 0,
+        reply: Reply::Letter(letter),
+    }
+    .verified(&world.network)
+    .unwrap();
     let carried = |world: &World| {
-        world.requests().filter(|(to, it)| *to == [3] && matches!(it, Request::Letter(_))).count()
+        world
+            .requests()
+            .filter(|(to, it)| *to == [3] && matches!(it, Request::Letter(_)))
+            .count()
     };
     (0..50).for_each(|_| world.input(0, Input::Answer(1, answer.clone())));
     let at_once = carried(&world);
@@ -254,14 +376,22 @@ fn those_who_have_yet_to_vote_are_sent_one_vouch_that_holds() {
     let transfers = (0..20).map(|from| world.transfer(from, 0, 99, 1)).collect();
     world.submit(0, 0, transfers);
     world.run(500);
-    let mut sent = world.requests().filter(|(_, it)| matches!(it, Request::Vote(_) | Request::Vouch(_)));
-    let (Some((_, batch)), Some((to, Request::Vouch(votes))), None) = (sent.next(), sent.next(), sent.next())
+    let mut sent = world
+        .requests()
+        .filter(|(_, it)| matches!(it, Request::Vote(_) | Request::Vouch(_)));
+    let (Some((_, batch)), Some((to, Request::Vouch(votes))), None) =
+        (sent.next(), sent.next(), sent.next())
     else {
         panic!("expected one batch and one vouch");
     };
     assert_eq!((to, votes.len()), (&[3, 4, 5, 6][..], 3));
     assert!(
-        lantern_protocol::wire::Ask { id: 0, request: batch.clone() }.vouched(&world.network, votes).is_ok()
+        lantern_protocol::wire::Ask {
+            id: 0,
+            request: batch.clone()
+        }
+        .vouched(&world.network, votes)
+        .is_ok()
     );
 }
 
@@ -273,8 +403,13 @@ fn a_liar_that_says_busy_has_nobody_else_sent_a_second_vouch() {
     let transfers = (0..20).map(|from| world.transfer(from, 0, 99, 1)).collect();
     world.submit(0, 0, transfers);
     world.run(1_200);
-    let vouches = world.requests().filter(|(_, it)| matches!(it, Request::Vouch(_)));
-    assert_eq!(vouches.map(|(to, _)| to).collect::<Vec<_>>(), [&[3, 4, 5, 6][..], &[6], &[6]]);
+    let vouches = world
+        .requests()
+        .filter(|(_, it)| matches!(it, Request::Vouch(_)));
+    assert_eq!(
+        vouches.map(|(to, _)| to).collect::<Vec<_>>(),
+        [&[3, 4, 5, 6][..], &[6], &[6]]
+    );
 }
 
 #[test]

@@ -98,17 +98,29 @@ impl Scripted {
         match request {
             _ if self.role == Role::Dark => None,
             Request::Vote(_) if self.role == Role::Busy => Some(Reply::Rejected(Rejection::Busy)),
-            Request::Vote(_) if self.role == Role::Joining => Some(Reply::Rejected(Rejection::NotReady)),
+            Request::Vote(_) if self.role == Role::Joining => {
+                Some(Reply::Rejected(Rejection::NotReady))
+            }
             Request::Vote(batch) => Some(self.vote(&batch)),
             Request::Certify(certificate) => self.settle(certificate).and(None),
             Request::Receipt(slot) => Some(self.receipt(slot)),
-            Request::Deliver(_) if self.role == Role::Deaf => Some(Reply::Delivered(Delivery::Parked)),
+            Request::Deliver(_) if self.role == Role::Deaf => {
+                Some(Reply::Delivered(Delivery::Parked))
+            }
             Request::Deliver(_) => Some(Reply::Delivered(Delivery::Settled)),
             Request::Look(address) => {
                 let mut account = *self.account(address);
-                account.next += if self.role == Role::Refuser { 1 << 40 } else { 0 };
-                let locks =
-                    self.signed.values().filter(|it| it.transfer.sender == address).copied().collect();
+                account.next += if self.role == Role::Refuser {
+                    1 << 40
+                } else {
+                    0
+                };
+                let locks = self
+                    .signed
+                    .values()
+                    .filter(|it| it.transfer.sender == address)
+                    .copied()
+                    .collect();
                 Some(Reply::Look(Box::new(Look {
                     account: Some(account),
                     depth: MAX_DEPTH,
@@ -117,7 +129,11 @@ impl Scripted {
                 })))
             }
             Request::Read(read) => {
-                let mark = Mark { read: read.id(), position: self.end(), skipped: Vec::new() };
+                let mark = Mark {
+                    read: read.id(),
+                    position: self.end(),
+                    skipped: Vec::new(),
+                };
                 self.reads.insert(id, read);
                 Some(Reply::Mark(self.sign(mark)))
             }
@@ -128,10 +144,20 @@ impl Scripted {
                 Some(Reply::Payments(page))
             }
             Request::Notices { recipients, from } => {
-                let page = self.payments(|recipient| recipients.contains(&Notices::prefix(recipient)), from);
+                let page = self.payments(
+                    |recipient| recipients.contains(&Notices::prefix(recipient)),
+                    from,
+                );
                 let inclusions = page.bundles.iter().flat_map(|bundle| &bundle.inclusions);
-                let notices = inclusions.map(|inclusion| Notice::of(&inclusion.transfer)).collect();
-                Some(Reply::Notices(Notices { notices, until: page.until, end: page.end, gap: page.gap }))
+                let notices = inclusions
+                    .map(|inclusion| Notice::of(&inclusion.transfer))
+                    .collect();
+                Some(Reply::Notices(Notices {
+                    notices,
+                    until: page.until,
+                    end: page.end,
+                    gap: page.gap,
+                }))
             }
             Request::Status => Some(Reply::Status(Status {
                 phase: Phase::Voting,
@@ -163,7 +189,10 @@ impl Scripted {
     }
 
     fn end(&self) -> Position {
-        Position { incarnation: self.incarnation, index: self.feed.len() as u64 }
+        Position {
+            incarnation: self.incarnation,
+            index: self.feed.len() as u64,
+        }
     }
 
     fn vote(&mut self, batch: &SignedBatch) -> Reply {
@@ -171,12 +200,16 @@ impl Scripted {
         self.batches.insert(header, batch.batch.clone());
         let (mut shortfalls, mut refusals) = (Vec::new(), Vec::new());
         for (leaves, run) in batch.batch.runs().zip(0u16..) {
-            let dice = Digest::of(&[&header.root.0, &run.to_le_bytes(), &self.id.to_le_bytes()]).0[0];
+            let dice =
+                Digest::of(&[&header.root.0, &run.to_le_bytes(), &self.id.to_le_bytes()]).0[0];
             let refused = match self.role {
                 Role::SignsAnything => None,
                 Role::Refuser if dice < 128 => {
-                    let lies =
-                        [Refusal::Settled, Refusal::Unopened, Refusal::Conflict(Box::new(batch.get(0)))];
+                    let lies = [
+                        Refusal::Settled,
+                        Refusal::Unopened,
+                        Refusal::Conflict(Box::new(batch.get(0))),
+                    ];
                     Some((0, lies[usize::from(dice % 3)].clone()))
                 }
                 Role::Shallow if leaves.len() > 1 => Some((1, Refusal::TooDeep { depth: 1 })),
@@ -190,25 +223,44 @@ impl Scripted {
             }
         }
         header.issued += u64::from(self.role == Role::WrongBatch);
-        let vote = Vote::new(&self.network, self.id, &validator_key(self.id), &header, shortfalls);
-        Reply::Vote { header, vote, refusals }
+        let vote = Vote::new(
+            &self.network,
+            self.id,
+            &validator_key(self.id),
+            &header,
+            shortfalls,
+        );
+        Reply::Vote {
+            header,
+            vote,
+            refusals,
+        }
     }
 
     fn check(&mut self, run: impl Iterator<Item = SignedTransfer>) -> Option<(u16, Refusal)> {
         let mut spent = 0;
         for (signed, offset) in run.zip(0..) {
-            let Transfer { sender, sequence, amount, .. } = signed.transfer;
+            let Transfer {
+                sender,
+                sequence,
+                amount,
+                ..
+            } = signed.transfer;
             let Account { next, balance, .. } = *self.account(sender);
             let lock = self.signed.get(&signed.transfer.slot()).copied();
             let refusal = match lock {
                 _ if offset == self.depth => Refusal::TooDeep { depth: self.depth },
-                Some(lock) if sequence < next && self.remembers && lock.transfer == signed.transfer => {
+                Some(lock)
+                    if sequence < next && self.remembers && lock.transfer == signed.transfer =>
+                {
                     continue;
                 }
                 _ if sequence < next => Refusal::Settled,
                 _ if offset == 0 && sequence > next => Refusal::Gap { next },
                 Some(lock) if lock.transfer != signed.transfer => Refusal::Conflict(Box::new(lock)),
-                _ if spent + amount > balance => Refusal::Unfunded { available: balance - spent },
+                _ if spent + amount > balance => Refusal::Unfunded {
+                    available: balance - spent,
+                },
                 _ => {
                     spent += amount;
                     self.lock(signed);
@@ -229,9 +281,22 @@ impl Scripted {
     }
 
     fn settle(&mut self, certificate: Certificate) -> Option<()> {
-        let batch = self.batches.get(&certificate.header).filter(|_| self.role != Role::Deaf)?.clone();
-        for leaf in batch.prefixes(&certificate.shortfalls(&self.network.clone())).flatten() {
-            let Transfer { sender, sequence, recipient, amount, .. } = batch.transfers()[leaf];
+        let batch = self
+            .batches
+            .get(&certificate.header)
+            .filter(|_| self.role != Role::Deaf)?
+            .clone();
+        for leaf in batch
+            .prefixes(&certificate.shortfalls(&self.network.clone()))
+            .flatten()
+        {
+            let Transfer {
+                sender,
+                sequence,
+                recipient,
+                amount,
+                ..
+            } = batch.transfers()[leaf];
             let account = self.account(sender);
             if account.next == sequence && account.balance >= amount {
                 (account.next, account.balance) = (sequence + 1, account.balance - amount);
@@ -243,20 +308,32 @@ impl Scripted {
         Some(())
     }
 
-    fn bundles(&self, from: usize, wanted: impl Fn(&Transfer) -> bool) -> impl Iterator<Item = Bundle> {
-        self.feed.iter().skip(from).map(move |(batch, certificate)| {
-            let (shortfalls, prover) = (certificate.shortfalls(&self.network), Prover::new(batch));
-            let leaves =
-                batch.prefixes(&shortfalls).flatten().filter(|&leaf| wanted(&batch.transfers()[leaf]));
-            Bundle {
-                inclusions: leaves.map(|leaf| prover.inclusion(leaf)).collect(),
-                certificate: certificate.clone(),
-            }
-        })
+    fn bundles(
+        &self,
+        from: usize,
+        wanted: impl Fn(&Transfer) -> bool,
+    ) -> impl Iterator<Item = Bundle> {
+        self.feed
+            .iter()
+            .skip(from)
+            .map(move |(batch, certificate)| {
+                let (shortfalls, prover) =
+                    (certificate.shortfalls(&self.network), Prover::new(batch));
+                let leaves = batch
+                    .prefixes(&shortfalls)
+                    .flatten()
+                    .filter(|&leaf| wanted(&batch.transfers()[leaf]));
+                Bundle {
+                    inclusions: leaves.map(|leaf| prover.inclusion(leaf)).collect(),
+                    certificate: certificate.clone(),
+                }
+            })
     }
 
     fn receipt(&mut self, slot: Slot) -> Reply {
-        let found = self.bundles(0, |it| it.slot() == slot).find_map(|bundle| bundle.receipts().next());
+        let found = self
+            .bundles(0, |it| it.slot() == slot)
+            .find_map(|bundle| bundle.receipts().next());
         match found {
             _ if self.role == Role::Refuser => Reply::Rejected(Rejection::NotKept),
             None => Reply::Rejected(Rejection::Unsettled),
@@ -268,13 +345,32 @@ impl Scripted {
     /// Pages are short, so that catching up takes several.
     fn payments(&self, is_watched: impl Fn(&Address) -> bool, from: Position) -> Payments {
         let end = self.end();
-        let wanted = if from.incarnation == self.incarnation { from.index.min(end.index) } else { 0 };
-        let from = if self.keeps { wanted.max(self.installed) } else { end.index };
+        let wanted = if from.incarnation == self.incarnation {
+            from.index.min(end.index)
+        } else {
+            0
+        };
+        let from = if self.keeps {
+            wanted.max(self.installed)
+        } else {
+            end.index
+        };
         let shown = |it: &Transfer| self.role != Role::Censor && is_watched(&it.recipient);
-        let bundles =
-            self.bundles(from as usize, shown).take(8).filter(|it| !it.inclusions.is_empty()).collect();
-        let until = Position { index: end.index.min(from + 8), ..end };
-        Payments { bundles, until, end, gap: from > wanted || self.role == Role::CriesGap }
+        let bundles = self
+            .bundles(from as usize, shown)
+            .take(8)
+            .filter(|it| !it.inclusions.is_empty())
+            .collect();
+        let until = Position {
+            index: end.index.min(from + 8),
+            ..end
+        };
+        Payments {
+            bundles,
+            until,
+            end,
+            gap: from > wanted || self.role == Role::CriesGap,
+        }
     }
 
     /// A liar's counters do not match the root that it signs.
@@ -291,7 +387,10 @@ impl Scripted {
             }
         };
         let mut counters: Vec<_> = read.queries.iter().map(count).collect();
-        let readout = self.sign(Readout { leaves: counters.len() as u32, root: read.tree(&counters).root() });
+        let readout = self.sign(Readout {
+            leaves: counters.len() as u32,
+            root: read.tree(&counters).root(),
+        });
         match self.role {
             Role::Refuser => counters[0].credited += 1,
             Role::WrongBatch => counters.clear(),

@@ -18,8 +18,14 @@ fn late_votes_that_no_receipt_needs_do_not_widen_the_window() {
         share(&mut world, 1, 5_000, 8_000);
         let steady = overload(&mut world, 1, 5_000, 4_000);
 
-        assert!(steady.confirmed >= 9_000, "90% of 2,500 a second: {steady:?}");
-        assert!(steady.voting_p99 <= 1_000 && steady.slowest_wallet <= 1_000, "{role:?}: {steady:?}");
+        assert!(
+            steady.confirmed >= 9_000,
+            "90% of 2,500 a second: {steady:?}"
+        );
+        assert!(
+            steady.voting_p99 <= 1_000 && steady.slowest_wallet <= 1_000,
+            "{role:?}: {steady:?}"
+        );
     }
 }
 
@@ -39,7 +45,10 @@ fn a_backlog_is_sent_in_few_batches() {
 
     let confirmed = world.confirmed.len() - before.0;
     let batches = world.gateways[0].meter().batches - before.1;
-    assert!(confirmed >= 9_000 && batches <= 4 * 40, "{confirmed} in {batches} batches");
+    assert!(
+        confirmed >= 9_000 && batches <= 4 * 40,
+        "{confirmed} in {batches} batches"
+    );
 }
 
 /// A busy sender's transfer waits for the run before it, so it takes up to two spans. That must stay well under a second.
@@ -49,7 +58,10 @@ fn on_a_near_network_a_backlog_adds_less_to_each_batch() {
     world.cost_us = 100;
     share(&mut world, 1, 20_000, 4_000);
     let steady = overload(&mut world, 1, 20_000, 2_000);
-    assert!(steady.confirmed >= 19_000 && steady.voting_p99 <= 330, "{steady:?}");
+    assert!(
+        steady.confirmed >= 19_000 && steady.voting_p99 <= 330,
+        "{steady:?}"
+    );
 }
 
 /// Of a round trip of 250 ms, 200 are a needed validator's queue, which each repeat would lengthen.
@@ -67,5 +79,9 @@ fn a_busy_sender_seldom_repeats_its_run_while_validators_have_a_queue() {
 
     let batched = world.gateways[0].meter().batched;
     assert_eq!(world.confirmed.len(), 1_000);
-    assert!(batched <= 2_200 && world.slowest() <= 500, "{batched} batched, {} ms", world.slowest());
+    assert!(
+        batched <= 2_200 && world.slowest() <= 500,
+        "{batched} batched, {} ms",
+        world.slowest()
+    );
 }

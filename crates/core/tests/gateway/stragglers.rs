@@ -30,11 +30,21 @@ fn dark_since(silence: Millis, round_trip: Millis) -> World {
 
 /// Sets what validator 1 takes the balances of `senders` to be.
 fn believe(world: &mut World, senders: Range<u64>, balance: u64) {
-    senders.for_each(|sender| world.validators[1].account(wallet(sender).address()).balance = balance);
+    senders.for_each(|sender| {
+        world.validators[1]
+            .account(wallet(sender).address())
+            .balance = balance
+    });
 }
 
 fn pay(world: &mut World, senders: Range<u64>) {
-    world.submit(0, 1, senders.map(|from| world.transfer(from, 0, 9_999, 1)).collect());
+    world.submit(
+        0,
+        1,
+        senders
+            .map(|from| world.transfer(from, 0, 9_999, 1))
+            .collect(),
+    );
 }
 
 /// To whom each request for a vote went, and how many transfers it had.
@@ -53,7 +63,10 @@ fn not_yet(mut world: World, size: u64, lag: Millis) -> World {
     world.run(lag);
     believe(&mut world, 0..1, OPENING_BALANCE);
     world.run(6_000);
-    assert_eq!((world.confirmed.len() as u64, world.codes()), (size, vec![]));
+    assert_eq!(
+        (world.confirmed.len() as u64, world.codes()),
+        (size, vec![])
+    );
     world
 }
 
@@ -63,7 +76,11 @@ fn a_run_that_an_honest_validator_refused_is_tried_again_alone_and_soon() {
         for silence in [JUST_NOW, LONG_AGO] {
             let world = not_yet(dark_since(silence, round_trip), 10, round_trip);
             assert_eq!(asked(&world), [(&[0, 1, 2, 3][..], 10), (&[0, 1, 2, 3], 1)]);
-            assert!(world.slowest() <= 20 + 5 * round_trip / 2 + 5, "{}", world.slowest());
+            assert!(
+                world.slowest() <= 20 + 5 * round_trip / 2 + 5,
+                "{}",
+                world.slowest()
+            );
         }
     }
 }
@@ -79,12 +96,21 @@ fn one_hot_sender_is_retried_however_much_of_the_batch_it_fills() {
     let mut world = dark_since(JUST_NOW, 100);
     believe(&mut world, 0..1, 0);
     let hot = (0..20).map(|sequence| world.transfer(0, sequence, 9_999, 1));
-    world.submit(0, 1, hot.chain((1..80).map(|from| world.transfer(from, 0, 9_999, 1))).collect());
+    world.submit(
+        0,
+        1,
+        hot.chain((1..80).map(|from| world.transfer(from, 0, 9_999, 1)))
+            .collect(),
+    );
     world.run(100);
     believe(&mut world, 0..1, OPENING_BALANCE);
     world.run(1_000);
     assert_eq!((world.confirmed.len(), world.codes()), (99, vec![]));
-    assert!(asked(&world).iter().all(|(to, _)| to.len() == 4), "{:?}", asked(&world));
+    assert!(
+        asked(&world).iter().all(|(to, _)| to.len() == 4),
+        "{:?}",
+        asked(&world)
+    );
 }
 
 #[test]
@@ -133,9 +159,19 @@ fn a_second_vote_takes_back_nothing_that_the_first_covered() {
         _ => None,
     });
     let ask = first_ask.unwrap();
-    let answer = Answer { id: ask.id, reply: world.validators[1].answer(ask).unwrap() };
-    world.input(0, Input::Answer(1, answer.verified(&world.network).unwrap()));
-    assert_eq!(world.confirmed.len(), 9, "a certificate with that vote would not cover the nine");
+    let answer = Answer {
+        id: ask.id,
+        reply: world.validators[1].answer(ask).unwrap(),
+    };
+    world.input(
+        0,
+        Input::Answer(1, answer.verified(&world.network).unwrap()),
+    );
+    assert_eq!(
+        world.confirmed.len(),
+        9,
+        "a certificate with that vote would not cover the nine"
+    );
     world.run(3_000);
     assert_eq!((world.confirmed.len(), world.codes()), (10, vec![]));
 }

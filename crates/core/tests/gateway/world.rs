@@ -65,7 +65,10 @@ impl World {
     }
 
     pub fn with_settings(size: ValidatorId, round_trip: Millis, settings: Settings) -> Self {
-        let member = |id| Member { name: format!("v{id}"), key: validator_key(id).address() };
+        let member = |id| Member {
+            name: format!("v{id}"),
+            key: validator_key(id).address(),
+        };
         let genesis = Genesis {
             version: Genesis::VERSION,
             name: "test".into(),
@@ -75,12 +78,18 @@ impl World {
             validators: (0..size).map(member).collect(),
             parameters: Parameters::default(),
             supply: 1,
-            state: State { transfers: 0, accounts: 1, manifest: Digest::default() },
+            state: State {
+                transfers: 0,
+                accounts: 1,
+                manifest: Digest::default(),
+            },
         };
         let network = Arc::new(Network::new(genesis).unwrap());
         let mut world = Self {
             gateways: [1, 2].map(|seed| Gateway::new(network.clone(), settings.clone(), seed)),
-            validators: (0..size).map(|id| Scripted::new(network.clone(), id)).collect(),
+            validators: (0..size)
+                .map(|id| Scripted::new(network.clone(), id))
+                .collect(),
             round_trips: vec![round_trip; size.into()],
             cost_us: 0,
             sheds: false,
@@ -102,7 +111,15 @@ impl World {
             last: None,
         };
         if settings.siblings > 0 {
-            (0..2).for_each(|gateway| world.input(gateway, Input::SiblingLink { sibling: 0, up: true }));
+            (0..2).for_each(|gateway| {
+                world.input(
+                    gateway,
+                    Input::SiblingLink {
+                        sibling: 0,
+                        up: true,
+                    },
+                )
+            });
         }
         world.run(1_500);
         world.effects.clear();
@@ -110,7 +127,9 @@ impl World {
     }
 
     pub fn cast(&mut self, validators: Range<usize>, role: Role) {
-        self.validators[validators].iter_mut().for_each(|validator| validator.role = role);
+        self.validators[validators]
+            .iter_mut()
+            .for_each(|validator| validator.role = role);
     }
 
     /// Makes a validator do nothing for a while. What it is sent meanwhile waits.
@@ -120,13 +139,22 @@ impl World {
 
     /// Loses what waits for a validator, as a dropped link does.
     pub fn forget_queue(&mut self, validator: ValidatorId) {
-        self.packets.retain(|_, it| !matches!(it, Packet::Ask(_, to, _) if *to == validator));
+        self.packets
+            .retain(|_, it| !matches!(it, Packet::Ask(_, to, _) if *to == validator));
         self.busy_until_us[usize::from(validator)] = 0;
     }
 
     pub fn transfer(&self, from: u64, sequence: u64, to: u64, amount: u64) -> SignedTransfer {
-        let (key, recipient, reference) = (wallet(from), wallet(to).address(), Reference::default());
-        Transfer { sender: key.address(), sequence, recipient, amount, reference }.sign(&self.network, &key)
+        let (key, recipient, reference) =
+            (wallet(from), wallet(to).address(), Reference::default());
+        Transfer {
+            sender: key.address(),
+            sequence,
+            recipient,
+            amount,
+            reference,
+        }
+        .sign(&self.network, &key)
     }
 
     /// What a driver does before it checks signatures. Returns the slots that were refused.
@@ -142,26 +170,56 @@ impl World {
 
     /// Submits as `client`, whose number is also its ticket.
     pub fn submit(&mut self, gateway: usize, client: Client, transfers: Vec<SignedTransfer>) {
-        self.submitted.extend(transfers.iter().map(|signed| (signed.transfer.slot(), self.now)));
-        self.unanswered.extend(transfers.iter().map(|signed| (gateway, client, signed.transfer.slot())));
+        self.submitted.extend(
+            transfers
+                .iter()
+                .map(|signed| (signed.transfer.slot(), self.now)),
+        );
+        self.unanswered.extend(
+            transfers
+                .iter()
+                .map(|signed| (gateway, client, signed.transfer.slot())),
+        );
         let transfers = transfers.verified(&self.network).unwrap();
-        self.input(gateway, Input::Submit { client, ticket: client, transfers });
+        self.input(
+            gateway,
+            Input::Submit {
+                client,
+                ticket: client,
+                transfers,
+            },
+        );
     }
 
     /// The first gateway's `clients` stop waiting for all that they have submitted.
     pub fn give_up(&mut self, clients: Range<Client>) {
         let slots: Vec<_> = self.submitted.keys().copied().collect();
         for ticket in clients {
-            self.gateways[0].handle(self.time(), Input::Withdraw { ticket, slots: slots.clone() });
+            self.gateways[0].handle(
+                self.time(),
+                Input::Withdraw {
+                    ticket,
+                    slots: slots.clone(),
+                },
+            );
         }
     }
 
     pub fn call(&mut self, call: Call) -> Result<Response, Failure> {
-        self.input(0, Input::Call { client: 0, ticket: 0, call });
+        self.input(
+            0,
+            Input::Call {
+                client: 0,
+                ticket: 0,
+                call,
+            },
+        );
         for _ in 0..100 {
             self.run(100);
-            if let Some(Effect::Answered { result, .. }) =
-                self.effects.extract_if(.., |it| matches!(it, Effect::Answered { .. })).next()
+            if let Some(Effect::Answered { result, .. }) = self
+                .effects
+                .extract_if(.., |it| matches!(it, Effect::Answered { .. }))
+                .next()
             {
                 return result;
             }
@@ -178,12 +236,21 @@ impl World {
     pub fn run(&mut self, span: Millis) {
         for _ in 0..span {
             self.now += 1;
-            while let Some(entry) = self.packets.first_entry().filter(|entry| entry.key().0 <= self.now) {
+            while let Some(entry) = self
+                .packets
+                .first_entry()
+                .filter(|entry| entry.key().0 <= self.now)
+            {
                 match entry.remove() {
                     Packet::Ask(gateway, to, ask) => self.serve(gateway, to, ask),
-                    Packet::Sibling(gateway, message) => self.input(gateway, Input::Sibling(0, message)),
+                    Packet::Sibling(gateway, message) => {
+                        self.input(gateway, Input::Sibling(0, message))
+                    }
                     Packet::Answer(gateway, from, answer) => {
-                        self.input(gateway, Input::Answer(from, answer.verified(&self.network).unwrap()));
+                        self.input(
+                            gateway,
+                            Input::Answer(from, answer.verified(&self.network).unwrap()),
+                        );
                     }
                 }
             }
@@ -203,7 +270,10 @@ impl World {
     }
 
     pub fn codes(&self) -> Vec<Code> {
-        self.unconfirmed.iter().map(|(_, failure)| failure.code).collect()
+        self.unconfirmed
+            .iter()
+            .map(|(_, failure)| failure.code)
+            .collect()
     }
 
     pub fn slowest(&self) -> Millis {
@@ -211,15 +281,26 @@ impl World {
     }
 
     fn time(&self) -> Time {
-        Time { wall: EPOCH + self.now, steady: self.now }
+        Time {
+            wall: EPOCH + self.now,
+            steady: self.now,
+        }
     }
 
     fn serve(&mut self, gateway: usize, validator: ValidatorId, ask: Ask) {
         let (at, id) = (usize::from(validator), ask.id);
         self.validators[at].queue_ms =
             (self.busy_until_us[at] / 1_000).saturating_sub(self.now + self.round_trips[at] / 2);
-        self.validators[at].queue_ms += if at == self.boaster.0 { self.boaster.1 } else { 0 };
-        self.validators[at].queue_ms += if at == self.standing.0 { self.standing.1 } else { 0 };
+        self.validators[at].queue_ms += if at == self.boaster.0 {
+            self.boaster.1
+        } else {
+            0
+        };
+        self.validators[at].queue_ms += if at == self.standing.0 {
+            self.standing.1
+        } else {
+            0
+        };
         if let Some(reply) = self.validators[at].answer(ask) {
             self.post(
                 self.now + self.round_trips[at] / 2,
@@ -239,29 +320,41 @@ impl World {
             match effect {
                 Effect::Confirmed { ticket, bundle } => {
                     for inclusion in &bundle.inclusions {
-                        self.unanswered.remove(&(gateway, ticket, inclusion.transfer.slot()));
+                        self.unanswered
+                            .remove(&(gateway, ticket, inclusion.transfer.slot()));
                     }
                     bundle.verify(&self.network).unwrap();
-                    let timed =
-                        |it: &Inclusion| (it.transfer, self.now - self.submitted[&it.transfer.slot()]);
+                    let timed = |it: &Inclusion| {
+                        (it.transfer, self.now - self.submitted[&it.transfer.slot()])
+                    };
                     self.confirmed.extend(bundle.inclusions.iter().map(timed));
                     let voting_time = EPOCH + self.now - bundle.certificate.header.issued;
-                    self.voting_times.extend(bundle.inclusions.iter().map(|_| voting_time));
+                    self.voting_times
+                        .extend(bundle.inclusions.iter().map(|_| voting_time));
                     self.last = Some(bundle);
                 }
                 Effect::Tell { .. } if self.are_siblings_cut => {}
                 Effect::Tell { message, .. } => {
-                    self.post(self.now + BETWEEN_GATEWAYS, Packet::Sibling(1 - gateway, message));
+                    self.post(
+                        self.now + BETWEEN_GATEWAYS,
+                        Packet::Sibling(1 - gateway, message),
+                    );
                 }
-                Effect::Unconfirmed { ticket, slots, failure } => {
+                Effect::Unconfirmed {
+                    ticket,
+                    slots,
+                    failure,
+                } => {
                     for slot in &slots {
                         self.unanswered.remove(&(gateway, ticket, *slot));
                     }
-                    self.unconfirmed.extend(slots.into_iter().map(|slot| (slot, failure.clone())));
+                    self.unconfirmed
+                        .extend(slots.into_iter().map(|slot| (slot, failure.clone())));
                 }
                 effect => {
                     if let Effect::Send { to, ask } = &effect {
-                        to.iter().for_each(|&validator| self.send(gateway, validator, ask.clone()));
+                        to.iter()
+                            .for_each(|&validator| self.send(gateway, validator, ask.clone()));
                     }
                     self.effects.push(effect);
                 }
@@ -271,16 +364,30 @@ impl World {
 
     fn send(&mut self, gateway: usize, validator: ValidatorId, ask: Ask) {
         let at = usize::from(validator);
-        let transfers =
-            if let Request::Vote(batch) = &ask.request { batch.signatures.len() as u64 } else { 0 };
+        let transfers = if let Request::Vote(batch) = &ask.request {
+            batch.signatures.len() as u64
+        } else {
+            0
+        };
         let arrival_us = 1_000 * (self.now + self.round_trips[at] / 2);
         if self.sheds && transfers > 0 && self.busy_until_us[at] > arrival_us + 1_000_000 {
-            let answer = Answer { id: ask.id, reply: Reply::Rejected(Rejection::Busy) };
+            let answer = Answer {
+                id: ask.id,
+                reply: Reply::Rejected(Rejection::Busy),
+            };
             let due = self.busy_until_us[at] / 1_000 + self.round_trips[at] / 2;
             return self.post(due, Packet::Answer(gateway, validator, answer));
         }
-        let cost_us = self.cost_us + if at == self.laggard.0 { self.laggard.1 } else { 0 };
+        let cost_us = self.cost_us
+            + if at == self.laggard.0 {
+                self.laggard.1
+            } else {
+                0
+            };
         self.busy_until_us[at] = self.busy_until_us[at].max(arrival_us) + transfers * cost_us;
-        self.post(self.busy_until_us[at] / 1_000, Packet::Ask(gateway, validator, ask));
+        self.post(
+            self.busy_until_us[at] / 1_000,
+            Packet::Ask(gateway, validator, ask),
+        );
     }
 }

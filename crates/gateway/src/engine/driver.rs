@@ -9,7 +9,8 @@ use crate::{Settings, problem::retry_after_ms};
 use lantern_core::{
     Time,
     gateway::{
-        Call, Client, Cursor, Effect, Failure, Gateway, Input, Response, SiblingId, SiblingMessage, Ticket,
+        Call, Client, Cursor, Effect, Failure, Gateway, Input, Response, SiblingId, SiblingMessage,
+        Ticket,
     },
 };
 use lantern_net::{Frame, Grant, Link};
@@ -107,11 +108,18 @@ impl Driver {
             siblings,
             intake: Intake::new(network.clone(), inbox),
             watch: Watch::new(network.clone()),
-            sinks: HashMap::with_hasher(ahash::RandomState::with_seed(rand::random::<u64>() as usize)),
+            sinks: HashMap::with_hasher(ahash::RandomState::with_seed(
+                rand::random::<u64>() as usize
+            )),
             started,
             now: clock(started),
         };
-        network.validators().for_each(|validator| driver.input(Input::Link { validator, up: false }));
+        network.validators().for_each(|validator| {
+            driver.input(Input::Link {
+                validator,
+                up: false,
+            })
+        });
         driver
     }
 
@@ -125,9 +133,14 @@ impl Driver {
             self.carry_out();
             self.watch.sample(self.now.0, &self.gateway);
             let timer = self.started + Duration::from_millis(self.gateway.deadline());
-            let others = [self.intake.dispatch(self.now.0), self.padding.send(self.now.0, &self.links)];
+            let others = [
+                self.intake.dispatch(self.now.0),
+                self.padding.send(self.now.0, &self.links),
+            ];
             let deadline = others.into_iter().flatten().fold(timer, Instant::min);
-            let first = inbox.recv_timeout(deadline.saturating_duration_since(Instant::now())).ok();
+            let first = inbox
+                .recv_timeout(deadline.saturating_duration_since(Instant::now()))
+                .ok();
             self.now = clock(self.started);
             for message in first.into_iter().chain(inbox.try_iter().take(BURST)) {
                 if let Message::Stop = message {
@@ -142,18 +155,53 @@ impl Driver {
         match message {
             Message::Open(ticket, sink) => drop(self.sinks.insert(ticket, sink)),
             Message::Close(ticket) => drop(self.sinks.remove(&ticket)),
-            Message::Submit { client, ticket, transfers, sink, room: _room } => {
+            Message::Submit {
+                client,
+                ticket,
+                transfers,
+                sink,
+                room: _room,
+            } => {
                 self.sinks.extend(sink.map(|sink| (ticket, sink)));
-                self.admit(Submission { client, ticket, transfers });
+                self.admit(Submission {
+                    client,
+                    ticket,
+                    transfers,
+                });
             }
-            Message::Withdraw(ticket, slots, _room) => self.input(Input::Withdraw { ticket, slots }),
-            Message::Call { client, ticket, call, sink, room: _room } => {
+            Message::Withdraw(ticket, slots, _room) => {
+                self.input(Input::Withdraw { ticket, slots })
+            }
+            Message::Call {
+                client,
+                ticket,
+                call,
+                sink,
+                room: _room,
+            } => {
                 self.sinks.insert(ticket, Sink::Once(sink));
-                self.input(Input::Call { client, ticket, call });
+                self.input(Input::Call {
+                    client,
+                    ticket,
+                    call,
+                });
             }
-            Message::Subscribe { client, ticket, account, cursor, sink, admitted, room: _room } => {
+            Message::Subscribe {
+                client,
+                ticket,
+                account,
+                cursor,
+                sink,
+                admitted,
+                room: _room,
+            } => {
                 self.sinks.insert(ticket, Sink::Feed(sink, Some(admitted)));
-                self.input(Input::Subscribe { client, ticket, account, cursor });
+                self.input(Input::Subscribe {
+                    client,
+                    ticket,
+                    account,
+                    cursor,
+                });
                 // The core refuses at once or not at all.
                 self.carry_out();
                 if let Some(Sink::Feed(_, admitted)) = self.sinks.get_mut(&ticket) {
@@ -165,12 +213,22 @@ impl Driver {
                 self.input(Input::Unsubscribe(ticket));
             }
             Message::Checked(findings) => {
-                for Checked { client, ticket, valid, forged, refused, .. } in
-                    self.intake.finish(self.now.0, findings)
+                for Checked {
+                    client,
+                    ticket,
+                    valid,
+                    forged,
+                    refused,
+                    ..
+                } in self.intake.finish(self.now.0, findings)
                 {
-                    valid
-                        .into_iter()
-                        .for_each(|transfers| self.input(Input::Submit { client, ticket, transfers }));
+                    valid.into_iter().for_each(|transfers| {
+                        self.input(Input::Submit {
+                            client,
+                            ticket,
+                            transfers,
+                        })
+                    });
                     self.unconfirmed(ticket, forged, Code::Invalid.into());
                     self.unconfirmed(ticket, refused, Code::Overloaded.into());
                 }
@@ -182,7 +240,9 @@ impl Driver {
             }
             Message::Sibling(from, message, _grant) => self.input(Input::Sibling(from, message)),
             Message::SiblingLink(sibling, up) => self.input(Input::SiblingLink { sibling, up }),
-            Message::Snapshot(sink, _room) => drop(sink.send(self.watch.snapshot(self.now.0, &self.gateway))),
+            Message::Snapshot(sink, _room) => {
+                drop(sink.send(self.watch.snapshot(self.now.0, &self.gateway)))
+            }
             Message::Caught(proof) => self.watch.catch(*proof),
             Message::Stop => {}
         }
@@ -190,14 +250,25 @@ impl Driver {
 
     /// Refuses what there is no room for before any signature is checked, so that refusing is cheap.
     fn admit(&mut self, mut submission: Submission) {
-        let Submission { client, ticket, ref mut transfers } = submission;
+        let Submission {
+            client,
+            ticket,
+            ref mut transfers,
+        } = submission;
         let slot = |signed: SignedTransfer| signed.transfer.slot();
-        let malformed =
-            transfers.extract_if(.., |it| it.transfer.check_fields().is_err()).map(slot).collect();
+        let malformed = transfers
+            .extract_if(.., |it| it.transfer.check_fields().is_err())
+            .map(slot)
+            .collect();
         self.unconfirmed(ticket, malformed, Code::Invalid.into());
 
-        let mut refused =
-            self.gateway.admit(self.now.1, client, ticket, self.intake.checking(client), transfers);
+        let mut refused = self.gateway.admit(
+            self.now.1,
+            client,
+            ticket,
+            self.intake.checking(client),
+            transfers,
+        );
         let room = self.intake.room(self.now.0, client).min(transfers.len());
         refused.extend(transfers.drain(room..).map(slot));
         self.unconfirmed(ticket, refused, Code::Overloaded.into());
@@ -219,15 +290,22 @@ impl Driver {
                         lantern_protocol::wire::Request::Letter(_) => Link::send_last,
                         _ => Link::send,
                     };
-                    to.into_iter()
-                        .for_each(|validator| send(&self.links[usize::from(validator)], frame.clone()));
+                    to.into_iter().for_each(|validator| {
+                        send(&self.links[usize::from(validator)], frame.clone())
+                    });
                 }
                 Effect::Tell { to, message } => self.siblings[to].send(Frame::new(&message)),
                 Effect::Confirmed { ticket, bundle } => self.confirmed(ticket, bundle),
-                Effect::Unconfirmed { ticket, slots, failure } => self.unconfirmed(ticket, slots, failure),
+                Effect::Unconfirmed {
+                    ticket,
+                    slots,
+                    failure,
+                } => self.unconfirmed(ticket, slots, failure),
                 Effect::Answered { ticket, result } => match (self.sinks.remove(&ticket), result) {
                     (Some(Sink::Once(sink)), result) => drop(sink.send(result)),
-                    (Some(Sink::Feed(_, Some(admitted))), Err(failure)) => drop(admitted.send(Err(failure))),
+                    (Some(Sink::Feed(_, Some(admitted))), Err(failure)) => {
+                        drop(admitted.send(Err(failure)))
+                    }
                     _ => {}
                 },
                 Effect::Payments { ticket, event } => {
@@ -245,8 +323,10 @@ impl Driver {
     fn confirmed(&mut self, ticket: Ticket, mut bundle: Bundle) {
         match self.sinks.remove(&ticket) {
             Some(Sink::Once(sink)) => {
-                let receipt =
-                    Receipt { inclusion: bundle.inclusions.remove(0), certificate: bundle.certificate };
+                let receipt = Receipt {
+                    inclusion: bundle.inclusions.remove(0),
+                    certificate: bundle.certificate,
+                };
                 let _ = sink.send(Ok(Response::Receipt(Box::new(receipt))));
             }
             Some(Sink::Stream(sink)) => self.stream(ticket, sink, Outcome::Confirmed(bundle)),
@@ -266,7 +346,11 @@ impl Driver {
                 self.stream(
                     ticket,
                     sink,
-                    Outcome::Unconfirmed { slots, code, retry_after_ms: retry_after_ms(code) },
+                    Outcome::Unconfirmed {
+                        slots,
+                        code,
+                        retry_after_ms: retry_after_ms(code),
+                    },
                 );
             }
             _ => {}
@@ -282,6 +366,15 @@ impl Driver {
 }
 
 fn clock(started: Instant) -> (Instant, Time) {
-    let (now, wall) = (Instant::now(), SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
-    (now, Time { wall: wall.as_millis() as u64, steady: (now - started).as_millis() as u64 })
+    let (now, wall) = (
+        Instant::now(),
+        SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(),
+    );
+    (
+        now,
+        Time {
+            wall: wall.as_millis() as u64,
+            steady: (now - started).as_millis() as u64,
+        },
+    )
 }

@@ -101,7 +101,10 @@ impl Intake {
 
     /// How many transfers are being checked.
     pub fn checking(&self, client: Client) -> Checking {
-        Checking { all: self.held.1 - self.in_lane, own: self.held.0.get(&client).copied().unwrap_or(0) }
+        Checking {
+            all: self.held.1 - self.in_lane,
+            own: self.held.0.get(&client).copied().unwrap_or(0),
+        }
     }
 
     /// How many more of `client`'s transfers may wait here. For all but suspects, the pool's room is the limit.
@@ -109,11 +112,17 @@ impl Intake {
         if !self.is_suspect(now, client) {
             return usize::MAX;
         }
-        LIGHT.saturating_sub(self.checking(client).own).min(MAX_BATCH.saturating_sub(self.in_lane))
+        LIGHT
+            .saturating_sub(self.checking(client).own)
+            .min(MAX_BATCH.saturating_sub(self.in_lane))
     }
 
     pub fn push(&mut self, now: Instant, submission: Submission) {
-        let Submission { client, ticket, ref transfers } = submission;
+        let Submission {
+            client,
+            ticket,
+            ref transfers,
+        } = submission;
         *self.held.0.entry(client).or_default() += transfers.len();
         self.held.1 += transfers.len();
         if self.is_suspect(now, client) {
@@ -139,7 +148,10 @@ impl Intake {
         while count < GROUP
             && let Some(client) = self.turns.pop_front()
         {
-            let line = self.lines.get_mut(&client).expect("a client with a turn has a line");
+            let line = self
+                .lines
+                .get_mut(&client)
+                .expect("a client with a turn has a line");
             let end_of_turn = count + TURN;
             while count < end_of_turn
                 && let Some(piece) = line.pop_front()
@@ -160,7 +172,8 @@ impl Intake {
 
     /// Starts whatever checks can start. Returns when to call again, if no message will prompt that.
     pub fn dispatch(&mut self, now: Instant) -> Option<Instant> {
-        while self.running < self.threads && self.queued >= if self.running == 0 { 1 } else { WORTH_A_THREAD }
+        while self.running < self.threads
+            && self.queued >= if self.running == 0 { 1 } else { WORTH_A_THREAD }
         {
             let group = self.next_group();
             self.running += 1;
@@ -171,8 +184,10 @@ impl Intake {
         {
             // A long one goes to the back after each piece, so that it cannot hold up the other suspects.
             if submission.transfers.len() > LIGHT {
-                self.lane
-                    .push_back(Submission { transfers: submission.transfers.split_off(LIGHT), ..submission });
+                self.lane.push_back(Submission {
+                    transfers: submission.transfers.split_off(LIGHT),
+                    ..submission
+                });
             }
             self.in_lane -= submission.transfers.len();
             self.lane_free = None;
@@ -187,7 +202,10 @@ impl Intake {
             None => self.running -= 1,
         }
 
-        let forged = findings.checked.iter().filter(|checked| !checked.forged.is_empty());
+        let forged = findings
+            .checked
+            .iter()
+            .filter(|checked| !checked.forged.is_empty());
         let mut forgers: Vec<_> = forged.map(|checked| checked.client).collect();
         for submission in findings.spoiled {
             forgers.push(submission.client);
@@ -200,7 +218,11 @@ impl Intake {
 
         for Checked { client, count, .. } in &findings.checked {
             self.held.1 -= count;
-            let own = self.held.0.get_mut(client).expect("it was counted when it came");
+            let own = self
+                .held
+                .0
+                .get_mut(client)
+                .expect("it was counted when it came");
             *own -= count;
             if *own == 0 {
                 self.held.0.remove(client);
@@ -211,13 +233,26 @@ impl Intake {
 
     /// Turns away what a new suspect still has waiting, which would take the suspects' lane minutes to check.
     fn refuse_line(&mut self, client: Client) -> Vec<Checked> {
-        let Some(line) = self.lines.remove(&client) else { return Vec::new() };
+        let Some(line) = self.lines.remove(&client) else {
+            return Vec::new();
+        };
         self.turns.retain(|other| *other != client);
 
-        let refuse = |Submission { ticket, transfers, .. }| {
+        let refuse = |Submission {
+                          ticket, transfers, ..
+                      }| {
             self.queued -= transfers.len();
-            let refused = transfers.iter().map(|signed| signed.transfer.slot()).collect();
-            Checked { client, ticket, count: transfers.len(), refused, ..Checked::default() }
+            let refused = transfers
+                .iter()
+                .map(|signed| signed.transfer.slot())
+                .collect();
+            Checked {
+                client,
+                ticket,
+                count: transfers.len(),
+                refused,
+                ..Checked::default()
+            }
         };
         line.into_iter().map(refuse).collect()
     }
@@ -228,7 +263,8 @@ impl Intake {
 
     fn suspect(&mut self, now: Instant, client: Client) {
         if self.suspects.len() >= MAX_SUSPECTS {
-            self.suspects.retain(|_, until| now + SUSPECT_FOR / 2 < *until && rand::random());
+            self.suspects
+                .retain(|_, until| now + SUSPECT_FOR / 2 < *until && rand::random());
         }
         self.suspects.insert(client, now + SUSPECT_FOR);
     }
@@ -249,11 +285,20 @@ impl Intake {
 }
 
 fn check_together(network: &Network, mut group: Vec<Submission>, findings: &mut Findings) {
-    let all: Vec<_> = group.iter().flat_map(|submission| &submission.transfers).copied().collect();
+    let all: Vec<_> = group
+        .iter()
+        .flat_map(|submission| &submission.transfers)
+        .copied()
+        .collect();
     match all.verified(network) {
         Ok(mut verified) => {
             let first = findings.checked.len();
-            for Submission { client, ticket, transfers } in group.into_iter().rev() {
+            for Submission {
+                client,
+                ticket,
+                transfers,
+            } in group.into_iter().rev()
+            {
                 let valid = vec![verified.split_off(verified.len() - transfers.len())];
                 findings.checked.push(Checked {
                     client,
@@ -266,7 +311,13 @@ fn check_together(network: &Network, mut group: Vec<Submission>, findings: &mut 
             findings.checked[first..].reverse();
         }
         Err(_) => match &group[..] {
-            [Submission { client, ticket, transfers }] if transfers.len() == 1 => {
+            [
+                Submission {
+                    client,
+                    ticket,
+                    transfers,
+                },
+            ] if transfers.len() == 1 => {
                 let forged = vec![transfers[0].transfer.slot()];
                 findings.checked.push(Checked {
                     client: *client,
@@ -288,7 +339,11 @@ fn check_together(network: &Network, mut group: Vec<Submission>, findings: &mut 
 
 fn check_alone(
     network: &Network,
-    Submission { client, ticket, transfers }: &Submission,
+    Submission {
+        client,
+        ticket,
+        transfers,
+    }: &Submission,
     findings: &mut Findings,
 ) {
     let (started, mut valid, mut forged) = (Instant::now(), Vec::new(), Vec::new());

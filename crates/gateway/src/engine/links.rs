@@ -12,7 +12,9 @@
 
 use super::driver::Message;
 use lantern_net::{Budget, Dialer, Identity, Link, LinkEvent, LinkLimits, Received};
-use lantern_protocol::{Invalid, Network, SecretKey, ValidatorId, Verified, Verify, decode, wire::Answer};
+use lantern_protocol::{
+    Invalid, Network, SecretKey, ValidatorId, Verified, Verify, decode, wire::Answer,
+};
 use std::{
     sync::{Arc, mpsc::Sender},
     time::{Duration, Instant},
@@ -61,13 +63,19 @@ pub fn dial(
     let start_checker = |validator| {
         // The link's limits, or the room for surveys, bound what this channel holds.
         let (sink, events) = unbounded_channel();
-        let checker =
-            Checker { network: network.clone(), paid_at: Instant::now(), overtime: overtime.clone() };
+        let checker = Checker {
+            network: network.clone(),
+            paid_at: Instant::now(),
+            overtime: overtime.clone(),
+        };
         tokio::spawn(listen(checker, validator, events, inbox.clone()));
         sink
     };
 
-    let members = network.validators().zip(&network.genesis().validators).zip(endpoints);
+    let members = network
+        .validators()
+        .zip(&network.genesis().validators)
+        .zip(endpoints);
     members
         .map(|((validator, member), endpoint)| {
             let sorter = Sorter {
@@ -78,7 +86,9 @@ pub fn dial(
                 identity: Identity::key(member.key),
             };
             let dialer = Dialer::new(endpoint, member.key, key);
-            Link::spawn(dialer, LinkLimits::default(), move |event| sorter.sort(event))
+            Link::spawn(dialer, LinkLimits::default(), move |event| {
+                sorter.sort(event)
+            })
         })
         .collect()
 }
@@ -98,7 +108,9 @@ impl Sorter {
         if let LinkEvent::Received(Received { bytes, share }) = &mut event {
             match bytes.get(size_of::<u64>()) {
                 Some(&(LOOK | LIST)) => {
-                    let Some(room) = self.survey_room.try_take(self.identity, bytes.len()) else { return };
+                    let Some(room) = self.survey_room.try_take(self.identity, bytes.len()) else {
+                        return;
+                    };
                     *share = room;
                     checker = &self.surveys;
                 }
@@ -150,7 +162,9 @@ impl Checker {
         let is_small = bytes.len() <= SMALL;
         let network = self.network.clone();
         let check = move || decode::<Answer>(&bytes)?.verified(&network);
-        self.run(is_small, check).await.unwrap_or(Err(Invalid::Encoding))
+        self.run(is_small, check)
+            .await
+            .unwrap_or(Err(Invalid::Encoding))
     }
 
     /// Runs `work` within the allowance, or else in its turn. There is no outcome if the process is stopping.
@@ -169,8 +183,11 @@ impl Checker {
             let began = Instant::now();
             (work(), began.elapsed())
         };
-        let (outcome, took) =
-            if is_small { timed() } else { tokio::task::spawn_blocking(timed).await.ok()? };
+        let (outcome, took) = if is_small {
+            timed()
+        } else {
+            tokio::task::spawn_blocking(timed).await.ok()?
+        };
 
         // Work also seems long if the process was paused in it, so no more than all savings are charged.
         self.paid_at = self.paid_at.max(Instant::now()) + took.min(SAVED) * divisor;
@@ -182,7 +199,10 @@ impl Checker {
 #[tokio::test]
 async fn a_link_that_has_used_its_allowance_waits_its_turn_and_holds_up_no_other() {
     use lantern_protocol::{Digest, Genesis, Member, State};
-    let member = |id: u8| Member { name: id.to_string(), key: SecretKey::from_seed(&[id; 32]).address() };
+    let member = |id: u8| Member {
+        name: id.to_string(),
+        key: SecretKey::from_seed(&[id; 32]).address(),
+    };
     let genesis = Genesis {
         version: Genesis::VERSION,
         name: "test".into(),
@@ -192,12 +212,19 @@ async fn a_link_that_has_used_its_allowance_waits_its_turn_and_holds_up_no_other
         validators: (0..4).map(member).collect(),
         parameters: <_>::default(),
         supply: 1,
-        state: State { transfers: 0, accounts: 1, manifest: Digest::default() },
+        state: State {
+            transfers: 0,
+            accounts: 1,
+            manifest: Digest::default(),
+        },
     };
     let network = Arc::new(Network::new(genesis).unwrap());
     let overtime = Arc::new(Semaphore::new(1));
-    let checker =
-        || Checker { network: network.clone(), paid_at: Instant::now(), overtime: overtime.clone() };
+    let checker = || Checker {
+        network: network.clone(),
+        paid_at: Instant::now(),
+        overtime: overtime.clone(),
+    };
     let [mut liar, mut honest] = [checker(), checker()];
 
     for _ in 0..2 {
@@ -215,10 +242,28 @@ fn looks_and_lists_that_wait_to_be_checked_never_stop_a_link_being_read() {
         wire::{Look, Reply},
     };
     let key = SecretKey::from_seed(&[1; 32]);
-    let query = Query { nonce: Nonce([0; 16]), account: key.address() };
-    let statement = UndecidedPage { query, after: None, transfers: Vec::new(), more: false, unlisted: 0 };
-    let list = Reply::Undecided(Signed { signer: 0, statement, signature: key.sign("test", &[]) });
-    let look = Reply::Look(Box::new(Look { account: None, depth: 16, locks: Vec::new(), proof: None }));
+    let query = Query {
+        nonce: Nonce([0; 16]),
+        account: key.address(),
+    };
+    let statement = UndecidedPage {
+        query,
+        after: None,
+        transfers: Vec::new(),
+        more: false,
+        unlisted: 0,
+    };
+    let list = Reply::Undecided(Signed {
+        signer: 0,
+        statement,
+        signature: key.sign("test", &[]),
+    });
+    let look = Reply::Look(Box::new(Look {
+        account: None,
+        depth: 16,
+        locks: Vec::new(),
+        proof: None,
+    }));
 
     let (checker, waiting) = unbounded_channel();
     let identity = Identity::key(key.address());
@@ -233,7 +278,9 @@ fn looks_and_lists_that_wait_to_be_checked_never_stop_a_link_being_read() {
     let link = Budget::new(limit, limit);
     for reply in std::iter::repeat_n([look, list], 2_000).flatten() {
         let bytes = encode(&Answer { id: 0, reply });
-        let share = link.try_take(identity, bytes.len()).expect("the link has room");
+        let share = link
+            .try_take(identity, bytes.len())
+            .expect("the link has room");
         sorter.sort(LinkEvent::Received(Received { bytes, share }));
     }
     assert!((1..=SURVEY_BYTES / Budget::OVERHEAD).contains(&waiting.len()));

@@ -75,23 +75,44 @@ impl Engine {
         settings: Settings,
     ) -> io::Result<Self> {
         if validators.len() != network.size() {
-            return Err(io::Error::new(io::ErrorKind::InvalidInput, "each validator needs one address"));
+            return Err(io::Error::new(
+                io::ErrorKind::InvalidInput,
+                "each validator needs one address",
+            ));
         }
         let (inbox, messages) = std::sync::mpsc::channel();
         let links = links::dial(&network, validators, key, &inbox);
-        let settings = Settings { siblings: siblings.len(), ..settings };
+        let settings = Settings {
+            siblings: siblings.len(),
+            ..settings
+        };
         let siblings = siblings::dial(siblings, key, &inbox);
         let driver = Driver::new(network.clone(), settings, links, siblings, inbox.clone());
         let caught = driver.caught();
-        std::thread::Builder::new().name("gateway".into()).spawn(move || driver.run(&messages))?;
+        std::thread::Builder::new()
+            .name("gateway".into())
+            .spawn(move || driver.run(&messages))?;
         let (room, checking) = (Arc::new(Semaphore::new(INBOX)), Arc::new(Semaphore::new(1)));
-        let shared = Shared { network, inbox, room, checking, tickets: AtomicU64::new(0), caught };
-        Ok(Self { shared: Arc::new(shared), client: 0 })
+        let shared = Shared {
+            network,
+            inbox,
+            room,
+            checking,
+            tickets: AtomicU64::new(0),
+            caught,
+        };
+        Ok(Self {
+            shared: Arc::new(shared),
+            client: 0,
+        })
     }
 
     /// A handle whose requests are charged to `client`.
     pub fn for_client(&self, client: Client) -> Self {
-        Self { client, ..self.clone() }
+        Self {
+            client,
+            ..self.clone()
+        }
     }
 
     /// Hears `siblings` on `listener`, as the holder of `key`, until the future is dropped.
@@ -123,7 +144,11 @@ impl Engine {
             room,
         });
 
-        let mut waiting = Waiting { engine: self, ticket, slot: Some(signed.transfer.slot()) };
+        let mut waiting = Waiting {
+            engine: self,
+            ticket,
+            slot: Some(signed.transfer.slot()),
+        };
         let outcome = wait(result).await;
         waiting.slot = None;
 
@@ -137,7 +162,17 @@ impl Engine {
     pub fn stream(&self) -> (Submitter, Outcomes) {
         let ((sink, outcomes), ticket) = (mpsc::channel(UNREAD.0), self.ticket());
         self.send(Message::Open(ticket, Sink::Stream(sink)));
-        (Submitter { engine: self.clone(), ticket }, Outcomes { engine: self.clone(), ticket, outcomes })
+        (
+            Submitter {
+                engine: self.clone(),
+                ticket,
+            },
+            Outcomes {
+                engine: self.clone(),
+                ticket,
+                outcomes,
+            },
+        )
     }
 
     /// Hands `receipt` to the validators.
@@ -174,8 +209,15 @@ impl Engine {
     }
 
     /// Gets one page of an account's undecided transfers from each of a quorum.
-    pub async fn undecided(&self, query: UndecidedQuery) -> Result<Vec<Signed<UndecidedPage>>, Problem> {
-        query.after.iter().try_for_each(Slot::check_sequence).map_err(invalid)?;
+    pub async fn undecided(
+        &self,
+        query: UndecidedQuery,
+    ) -> Result<Vec<Signed<UndecidedPage>>, Problem> {
+        query
+            .after
+            .iter()
+            .try_for_each(Slot::check_sequence)
+            .map_err(invalid)?;
         match self.call(Call::Undecided(query)).await? {
             Response::Undecided(pages) => Ok(pages),
             other => unreachable!("a page ended in {other:?}"),
@@ -184,14 +226,30 @@ impl Engine {
 
     /// Follows the payments to `account`, from `cursor` or from now. If the events end, resume from the
     /// last one's cursor.
-    pub async fn payments(&self, account: Address, cursor: Option<String>) -> Result<Subscription, Problem> {
+    pub async fn payments(
+        &self,
+        account: Address,
+        cursor: Option<String>,
+    ) -> Result<Subscription, Problem> {
         let cursor = cursor.map(|text| text.parse()).transpose();
-        let cursor =
-            cursor.map_err(|_| problem(Code::Invalid, "that is not a cursor that a gateway gave"))?;
+        let cursor = cursor
+            .map_err(|_| problem(Code::Invalid, "that is not a cursor that a gateway gave"))?;
         let ((sink, events), (admitted, verdict)) = (mpsc::channel(UNREAD.1), oneshot::channel());
         let (client, ticket, room) = (self.client, self.ticket(), self.room(1).await);
-        self.send(Message::Subscribe { client, ticket, account, cursor, sink, admitted, room });
-        let subscription = Subscription { engine: self.clone(), ticket, events };
+        self.send(Message::Subscribe {
+            client,
+            ticket,
+            account,
+            cursor,
+            sink,
+            admitted,
+            room,
+        });
+        let subscription = Subscription {
+            engine: self.clone(),
+            ticket,
+            events,
+        };
         wait(verdict).await.map(|()| subscription)
     }
 
@@ -205,8 +263,10 @@ impl Engine {
         &self,
         parse: impl FnOnce() -> Result<Receipt, Problem> + Send + 'static,
     ) -> Result<Verified<Receipt>, Problem> {
-        let (network, turn) =
-            (self.shared.network.clone(), self.shared.checking.clone().acquire_owned().await);
+        let (network, turn) = (
+            self.shared.network.clone(),
+            self.shared.checking.clone().acquire_owned().await,
+        );
         let checked = tokio::task::spawn_blocking(move || {
             // The turn lasts as long as the work, even if the caller hangs up.
             let _turn = turn;
@@ -235,7 +295,13 @@ impl Engine {
     async fn call(&self, call: Call) -> Result<Response, Problem> {
         let (sink, result) = oneshot::channel();
         let (client, ticket, room) = (self.client, self.ticket(), self.room(1).await);
-        self.send(Message::Call { client, ticket, call, sink, room });
+        self.send(Message::Call {
+            client,
+            ticket,
+            call,
+            sink,
+            room,
+        });
         wait(result).await
     }
 
@@ -244,7 +310,12 @@ impl Engine {
     }
 
     async fn room(&self, count: usize) -> OwnedSemaphorePermit {
-        self.shared.room.clone().acquire_many_owned(count as u32).await.expect("it is never closed")
+        self.shared
+            .room
+            .clone()
+            .acquire_many_owned(count as u32)
+            .await
+            .expect("it is never closed")
     }
 
     fn send(&self, message: Message) {
@@ -265,7 +336,8 @@ impl Drop for Waiting<'_> {
     fn drop(&mut self) {
         if let Some(slot) = self.slot {
             // These need no room in the inbox, since each follows a submission that had some.
-            self.engine.send(Message::Withdraw(self.ticket, vec![slot], None));
+            self.engine
+                .send(Message::Withdraw(self.ticket, vec![slot], None));
             self.engine.send(Message::Close(self.ticket));
         }
     }
@@ -313,11 +385,23 @@ pub struct Submitter {
 impl Submitter {
     /// Submits and withdraws transfers. Each that is not withdrawn ends in an outcome, and one that is sent
     /// again before that shares it.
-    pub async fn submit(&self, StreamRequest { transfers, withdrawn }: StreamRequest) {
+    pub async fn submit(
+        &self,
+        StreamRequest {
+            transfers,
+            withdrawn,
+        }: StreamRequest,
+    ) {
         let Self { ref engine, ticket } = *self;
         if !transfers.is_empty() {
             let room = engine.room(transfers.len().min(INBOX)).await;
-            engine.send(Message::Submit { client: engine.client, ticket, transfers, sink: None, room });
+            engine.send(Message::Submit {
+                client: engine.client,
+                ticket,
+                transfers,
+                sink: None,
+                room,
+            });
         }
         if !withdrawn.is_empty() {
             let room = engine.room(withdrawn.len().min(INBOX)).await;

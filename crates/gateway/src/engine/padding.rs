@@ -26,7 +26,10 @@ pub struct Padding {
 
 impl Padding {
     pub fn new(kib: usize) -> Self {
-        let frame = Frame::new(&Ask { id: 0, request: Request::Padding(vec![0; FRAME_KIB << 10]) });
+        let frame = Frame::new(&Ask {
+            id: 0,
+            request: Request::Padding(vec![0; FRAME_KIB << 10]),
+        });
         Self {
             frame,
             frames: kib.div_ceil(FRAME_KIB) as u32,

@@ -7,7 +7,8 @@ use super::driver::Message;
 use crate::Sibling;
 use lantern_core::gateway::SiblingId;
 use lantern_net::{
-    Acceptor, Budget, Connection, Dialer, Error, Identity, Link, LinkEvent, LinkLimits, Outbox, Places,
+    Acceptor, Budget, Connection, Dialer, Error, Identity, Link, LinkEvent, LinkLimits, Outbox,
+    Places,
 };
 use lantern_protocol::{SecretKey, decode};
 use std::{
@@ -30,25 +31,37 @@ pub fn dial(siblings: &[Sibling], key: Option<&SecretKey>, inbox: &Sender<Messag
     let dial_one = |(id, sibling): (SiblingId, &Sibling)| {
         let inbox = inbox.clone();
         let mut was_up = None;
-        let limits = LinkLimits { send_bytes: SEND_BYTES, ..LinkLimits::default() };
-        Link::spawn(Dialer::new(&sibling.address, sibling.key, key), limits, move |event| {
-            if let LinkEvent::Down(error) = &event
-                && was_up != Some(false)
-            {
-                tracing::info!(sibling = id, %error, "cannot reach a sibling; trying again");
-            }
+        let limits = LinkLimits {
+            send_bytes: SEND_BYTES,
+            ..LinkLimits::default()
+        };
+        Link::spawn(
+            Dialer::new(&sibling.address, sibling.key, key),
+            limits,
+            move |event| {
+                if let LinkEvent::Down(error) = &event
+                    && was_up != Some(false)
+                {
+                    tracing::info!(sibling = id, %error, "cannot reach a sibling; trying again");
+                }
 
-            let is_up = !matches!(event, LinkEvent::Down(_));
-            if was_up.replace(is_up) != Some(is_up) {
-                let _ = inbox.send(Message::SiblingLink(id, is_up));
-            }
-        })
+                let is_up = !matches!(event, LinkEvent::Down(_));
+                if was_up.replace(is_up) != Some(is_up) {
+                    let _ = inbox.send(Message::SiblingLink(id, is_up));
+                }
+            },
+        )
     };
     siblings.iter().enumerate().map(dial_one).collect()
 }
 
 /// Hands the engine whatever siblings say, until this future is dropped.
-pub async fn listen(listener: TcpListener, siblings: Arc<[Sibling]>, key: SecretKey, inbox: Sender<Message>) {
+pub async fn listen(
+    listener: TcpListener,
+    siblings: Arc<[Sibling]>,
+    key: SecretKey,
+    inbox: Sender<Message>,
+) {
     let acceptor = Acceptor::new(&key);
     let handshakes = Places::new(HANDSHAKES);
     let budget = Budget::new(RECEIVE_BYTES * siblings.len().max(1), RECEIVE_BYTES);
@@ -63,8 +76,12 @@ pub async fn listen(listener: TcpListener, siblings: Arc<[Sibling]>, key: Secret
         };
 
         let place = handshakes.admit(Identity::address(address.ip()));
-        let (acceptor, siblings, budget, inbox) =
-            (acceptor.clone(), siblings.clone(), budget.clone(), inbox.clone());
+        let (acceptor, siblings, budget, inbox) = (
+            acceptor.clone(),
+            siblings.clone(),
+            budget.clone(),
+            inbox.clone(),
+        );
         connections.spawn(async move {
             let connection = tokio::select! {
                 connection = acceptor.accept(socket) => connection.ok()?,
@@ -72,7 +89,9 @@ pub async fn listen(listener: TcpListener, siblings: Arc<[Sibling]>, key: Secret
             };
             drop(place);
 
-            let from = siblings.iter().position(|sibling| sibling.key == connection.key)?;
+            let from = siblings
+                .iter()
+                .position(|sibling| sibling.key == connection.key)?;
             let Err(error) = hear(connection, from, &budget, &inbox).await;
             tracing::debug!(sibling = from, %error, "a sibling's connection ended");
             Some(())
@@ -81,7 +100,12 @@ pub async fn listen(listener: TcpListener, siblings: Arc<[Sibling]>, key: Secret
 }
 
 async fn hear(
-    Connection { key, mut reader, writer, .. }: Connection,
+    Connection {
+        key,
+        mut reader,
+        writer,
+        ..
+    }: Connection,
     from: SiblingId,
     budget: &Budget,
     inbox: &Sender<Message>,
@@ -91,7 +115,9 @@ async fn hear(
             let length = reader.length().await?;
             let grant = budget.take(Identity::key(key), length).await;
             let message = decode(&reader.body(length).await?).map_err(|_| Error::Version)?;
-            inbox.send(Message::Sibling(from, message, grant)).map_err(|_| Error::Closed)?;
+            inbox
+                .send(Message::Sibling(from, message, grant))
+                .map_err(|_| Error::Closed)?;
         }
     };
 

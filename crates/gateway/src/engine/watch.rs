@@ -51,7 +51,10 @@ impl Watch {
         self.caught.send_if_modified(|caught| {
             let new = caught.iter().all(|known| known.voter != proof.voter);
             if new {
-                tracing::error!(validator = proof.voter, "a validator signed two transfers for one slot");
+                tracing::error!(
+                    validator = proof.voter,
+                    "a validator signed two transfers for one slot"
+                );
                 caught.push(proof);
             }
             new
@@ -59,7 +62,11 @@ impl Watch {
     }
 
     pub fn sample(&mut self, now: Instant, gateway: &Gateway) {
-        if self.samples.front().is_none_or(|last| now >= last.at + Duration::from_secs(1)) {
+        if self
+            .samples
+            .front()
+            .is_none_or(|last| now >= last.at + Duration::from_secs(1))
+        {
             self.samples.push_front(Sample {
                 at: now,
                 meter: gateway.meter().clone(),
@@ -71,8 +78,10 @@ impl Watch {
 
     pub fn snapshot(&self, now: Instant, gateway: &Gateway) -> Snapshot {
         let (validators, meter) = (gateway.validators(), gateway.meter().clone());
-        let (quorum, voting) =
-            (self.network.quorum() as u16, validators.iter().filter(|view| view.voting).count() as u16);
+        let (quorum, voting) = (
+            self.network.quorum() as u16,
+            validators.iter().filter(|view| view.voting).count() as u16,
+        );
         let status = NetworkStatus {
             network: self.network.id(),
             name: self.network.genesis().name.clone(),
@@ -84,19 +93,35 @@ impl Watch {
             validators,
             double_votes: self.caught.borrow().clone(),
         };
-        Snapshot { status, meter, unconfirmed: self.unconfirmed.clone(), has_backlog: gateway.has_backlog() }
+        Snapshot {
+            status,
+            meter,
+            unconfirmed: self.unconfirmed.clone(),
+            has_backlog: gateway.has_backlog(),
+        }
     }
 
     fn settled_per_s(&self) -> Option<u64> {
-        let mut known = self.samples.iter().filter_map(|sample| Some((sample.at, sample.settled?)));
+        let mut known = self
+            .samples
+            .iter()
+            .filter_map(|sample| Some((sample.at, sample.settled?)));
         let (newest, oldest) = (known.next()?, known.next_back()?);
-        Some(per_second(newest.1.saturating_sub(oldest.1), newest.0 - oldest.0))
+        Some(per_second(
+            newest.1.saturating_sub(oldest.1),
+            newest.0 - oldest.0,
+        ))
     }
 
     fn view(&self, now: Instant, gateway: &Gateway) -> Option<GatewayView> {
         let oldest = self.samples.back()?;
-        let waits: Vec<_> =
-            gateway.meter().waits.iter().zip(oldest.meter.waits).map(|(a, b)| a - b).collect();
+        let waits: Vec<_> = gateway
+            .meter()
+            .waits
+            .iter()
+            .zip(oldest.meter.waits)
+            .map(|(a, b)| a - b)
+            .collect();
         let (pooled, window) = gateway.load();
         Some(GatewayView {
             confirmed_per_s: per_second(waits.iter().sum(), now - oldest.at),
@@ -114,7 +139,10 @@ fn per_second(count: u64, span: Duration) -> u64 {
 
 /// The upper bound of the bucket that holds the percentile, so it errs on the slow side.
 fn percentile(waits: &[u64], percent: u64) -> Option<Millis> {
-    let (rank, mut seen) = ((waits.iter().sum::<u64>() * percent).div_ceil(100).max(1), 0);
+    let (rank, mut seen) = (
+        (waits.iter().sum::<u64>() * percent).div_ceil(100).max(1),
+        0,
+    );
     let at = waits.iter().position(|count| {
         seen += count;
         seen >= rank

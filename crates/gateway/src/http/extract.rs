@@ -34,8 +34,17 @@ impl From<Problem> for Fault {
 impl IntoResponse for Fault {
     fn into_response(self) -> Response {
         let status = StatusCode::from_u16(self.0.status).expect("every code has a real status");
-        let wait = self.0.retry_after_ms.map(|wait| [(RETRY_AFTER, wait.div_ceil(1_000))]);
-        (status, [(CONTENT_TYPE, "application/problem+json")], wait, axum::Json(self.0)).into_response()
+        let wait = self
+            .0
+            .retry_after_ms
+            .map(|wait| [(RETRY_AFTER, wait.div_ceil(1_000))]);
+        (
+            status,
+            [(CONTENT_TYPE, "application/problem+json")],
+            wait,
+            axum::Json(self.0),
+        )
+            .into_response()
     }
 }
 
@@ -46,8 +55,14 @@ impl<S: Sync> FromRequestParts<S> for Charged {
     type Rejection = Infallible;
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Infallible> {
-        let engine: &Engine = parts.extensions.get().expect("the router gives each request the engine");
-        let caller: &Caller = parts.extensions.get().expect("the server gives each request its caller");
+        let engine: &Engine = parts
+            .extensions
+            .get()
+            .expect("the router gives each request the engine");
+        let caller: &Caller = parts
+            .extensions
+            .get()
+            .expect("the server gives each request its caller");
         Ok(Self(engine.for_client(caller.client())))
     }
 }
@@ -59,7 +74,9 @@ impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for Body<T> {
     type Rejection = Fault;
 
     async fn from_request(request: Request, state: &S) -> Result<Self, Fault> {
-        let bytes = Bytes::from_request(request, state).await.map_err(Fault::invalid)?;
+        let bytes = Bytes::from_request(request, state)
+            .await
+            .map_err(Fault::invalid)?;
         Ok(Self(parse(&bytes)?))
     }
 }
@@ -79,6 +96,9 @@ impl<T: FromRequestParts<S, Rejection: Display>, S: Sync> FromRequestParts<S> fo
     type Rejection = Fault;
 
     async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Fault> {
-        T::from_request_parts(parts, state).await.map(Self).map_err(Fault::invalid)
+        T::from_request_parts(parts, state)
+            .await
+            .map(Self)
+            .map_err(Fault::invalid)
     }
 }

@@ -56,7 +56,10 @@ pub async fn payments(
     Valid(Query(Resume { cursor })): Valid<Query<Resume>>,
     headers: HeaderMap,
 ) -> Result<impl IntoResponse, Fault> {
-    let resumed = headers.get("last-event-id").and_then(|id| id.to_str().ok()).map(str::to_owned);
+    let resumed = headers
+        .get("last-event-id")
+        .and_then(|id| id.to_str().ok())
+        .map(str::to_owned);
     let subscription = engine.payments(address, resumed.or(cursor)).await?;
 
     // Each event in it is charged to the caller, which bounds it.
@@ -68,9 +71,18 @@ pub async fn payments(
         }
     });
 
-    let events =
-        stream::poll_fn(move |task| events.poll_recv(task).map(|next| next.map(Ok::<_, Infallible>)));
-    Ok(([(CONTENT_TYPE, "text/event-stream"), (CACHE_CONTROL, "no-cache")], Body::from_stream(events)))
+    let events = stream::poll_fn(move |task| {
+        events
+            .poll_recv(task)
+            .map(|next| next.map(Ok::<_, Infallible>))
+    });
+    Ok((
+        [
+            (CONTENT_TYPE, "text/event-stream"),
+            (CACHE_CONTROL, "no-cache"),
+        ],
+        Body::from_stream(events),
+    ))
 }
 
 async fn forward(

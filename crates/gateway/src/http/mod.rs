@@ -36,18 +36,36 @@ const HEAD_BYTES_PER_VALIDATOR: usize = 80;
 const BODY_BYTES: usize = 4_096;
 
 /// The server for the public API, which [`router`] completes.
-pub fn server(listener: TcpListener, config: &Config, validators: usize) -> Result<Server, FileError> {
+pub fn server(
+    listener: TcpListener,
+    config: &Config,
+    validators: usize,
+) -> Result<Server, FileError> {
     let limits = Limits {
         connections: config.max_connections,
         bytes: config.request_memory_mib << 20,
         head_bytes: HEAD_BYTES.max(validators * HEAD_BYTES_PER_VALIDATOR),
-        body_bytes: |path| if path.starts_with("/v1/receipts") { routes::RECEIPT_LIMIT } else { BODY_BYTES },
+        body_bytes: |path| {
+            if path.starts_with("/v1/receipts") {
+                routes::RECEIPT_LIMIT
+            } else {
+                BODY_BYTES
+            }
+        },
     };
-    let tokens =
-        config.clients.iter().map(|client| Token { hash: client.token_sha256, weight: client.weight });
-    let access = Access { tokens: tokens.collect(), proxies: config.proxies.clone() };
+    let tokens = config.clients.iter().map(|client| Token {
+        hash: client.token_sha256,
+        weight: client.weight,
+    });
+    let access = Access {
+        tokens: tokens.collect(),
+        proxies: config.proxies.clone(),
+    };
     let tls = config.tls.as_ref().map(tls::acceptor).transpose()?;
-    Ok(Server::new(listener, limits).with_access(access).with_tls(tls).with_refusals(refuse))
+    Ok(Server::new(listener, limits)
+        .with_access(access)
+        .with_tls(tls)
+        .with_refusals(refuse))
 }
 
 /// These never reach the router, so they say for themselves that any page may read them.
@@ -56,7 +74,10 @@ fn refuse(refusal: Refusal) -> Response {
         Refusal::TooLarge(_) => problem(Code::TooLarge, refusal),
         // It may have been evicted, and the same request can then succeed.
         Refusal::Unfinished | Refusal::Overloaded => problem(Code::Overloaded, refusal),
-        Refusal::UnknownToken => Problem { status: 401, ..problem(Code::Invalid, refusal) },
+        Refusal::UnknownToken => Problem {
+            status: 401,
+            ..problem(Code::Invalid, refusal)
+        },
     };
     ([(ACCESS_CONTROL_ALLOW_ORIGIN, "*")], Fault::from(problem)).into_response()
 }
@@ -80,23 +101,55 @@ fn api() -> OpenApiRouter {
 
 /// The public API's OpenAPI document.
 pub fn openapi_json() -> String {
-    api().into_openapi().to_pretty_json().expect("the document is JSON") + "\n"
+    api()
+        .into_openapi()
+        .to_pretty_json()
+        .expect("the document is JSON")
+        + "\n"
 }
 
 pub fn router(engine: Engine) -> Router {
     // No route uses cookies, and every payment carries its own signature, so any page may call any route.
     // A wildcard would not cover `Authorization`.
     let headers = AllowHeaders::mirror_request();
-    let cors =
-        CorsLayer::new().allow_origin(Any).allow_methods(Any).allow_headers(headers).expose_headers(Any);
+    let cors = CorsLayer::new()
+        .allow_origin(Any)
+        .allow_methods(Any)
+        .allow_headers(headers)
+        .expose_headers(Any);
     Router::from(api())
-        .route("/", file("text/html; charset=utf-8", include_str!("../../page/index.html")))
-        .route("/page.css", file("text/css; charset=utf-8", include_str!("../../page/page.css")))
-        .route("/page.js", file("text/javascript; charset=utf-8", include_str!("../../page/page.js")))
+        .route(
+            "/",
+            file(
+                "text/html; charset=utf-8",
+                include_str!("../../page/index.html"),
+            ),
+        )
+        .route(
+            "/page.css",
+            file(
+                "text/css; charset=utf-8",
+                include_str!("../../page/page.css"),
+            ),
+        )
+        .route(
+            "/page.js",
+            file(
+                "text/javascript; charset=utf-8",
+                include_str!("../../page/page.js"),
+            ),
+        )
         .route("/v1/openapi.json", file("application/json", openapi_json()))
         .fallback(async || {
-            let problem = problem(Code::NotFound, "there is no such route; see /v1/openapi.json");
-            Fault::from(Problem { retry: false, retry_after_ms: None, ..problem })
+            let problem = problem(
+                Code::NotFound,
+                "there is no such route; see /v1/openapi.json",
+            );
+            Fault::from(Problem {
+                retry: false,
+                retry_after_ms: None,
+                ..problem
+            })
         })
         .method_not_allowed_fallback(async || {
             Fault::from(Problem {
@@ -111,5 +164,8 @@ pub fn router(engine: Engine) -> Router {
 
 fn file(kind: &'static str, bytes: impl Into<Bytes>) -> MethodRouter {
     let policy = "default-src 'self'; img-src data:; frame-ancestors 'none'";
-    get(([(CONTENT_TYPE, kind), (CONTENT_SECURITY_POLICY, policy)], bytes.into()))
+    get((
+        [(CONTENT_TYPE, kind), (CONTENT_SECURITY_POLICY, policy)],
+        bytes.into(),
+    ))
 }

@@ -23,7 +23,13 @@ pub struct Base;
 /// One response for each status among `codes`, described by their names and titles.
 fn responses(codes: &[Code]) -> BTreeMap<String, RefOr<Response>> {
     let mut by_status: BTreeMap<_, Vec<_>> = BTreeMap::new();
-    for Problem { code, status, title, .. } in codes.iter().map(|&code| problem(code, "")) {
+    for Problem {
+        code,
+        status,
+        title,
+        ..
+    } in codes.iter().map(|&code| problem(code, ""))
+    {
         by_status
             .entry(status.to_string())
             .or_default()
@@ -36,7 +42,10 @@ fn responses(codes: &[Code]) -> BTreeMap<String, RefOr<Response>> {
             .content("application/problem+json", content)
             .into()
     };
-    by_status.into_iter().map(|(status, lines)| (status, response(lines))).collect()
+    by_status
+        .into_iter()
+        .map(|(status, lines)| (status, response(lines)))
+        .collect()
 }
 
 macro_rules! responses {

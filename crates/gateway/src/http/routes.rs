@@ -7,7 +7,8 @@ use super::{
 use crate::problem::problem;
 use axum::{Json, body::Bytes, extract::Path};
 use lantern_protocol::{
-    Address, Genesis, Query, ReadProof, Receipt, Signed, SignedTransfer, Slot, Transfer, UndecidedPage,
+    Address, Genesis, Query, ReadProof, Receipt, Signed, SignedTransfer, Slot, Transfer,
+    UndecidedPage,
     api::{AccountView, Code, Delivered, NetworkStatus, UndecidedQuery},
 };
 use serde::Serialize;
@@ -60,7 +61,11 @@ pub async fn pay(Charged(engine): Charged, Body(signed): Body<SignedTransfer>) -
     responses((status = 200, description = "A quorum holds it", body = Delivered), Problems),
 )]
 pub async fn deliver(Charged(engine): Charged, json: Bytes) -> Reply<Delivered> {
-    Ok(Json(engine.deliver(engine.check(move || parse(&json)).await?).await?))
+    Ok(Json(
+        engine
+            .deliver(engine.check(move || parse(&json)).await?)
+            .await?,
+    ))
 }
 
 /// Check a receipt
@@ -125,7 +130,10 @@ pub struct Pages(Vec<Signed<UndecidedPage>>);
     post, path = "/v1/reads/undecided", request_body = UndecidedQuery,
     responses((status = 200, description = "The pages", body = Pages), Problems),
 )]
-pub async fn undecided(Charged(engine): Charged, Body(query): Body<UndecidedQuery>) -> Reply<Pages> {
+pub async fn undecided(
+    Charged(engine): Charged,
+    Body(query): Body<UndecidedQuery>,
+) -> Reply<Pages> {
     Ok(Json(Pages(engine.undecided(query).await?)))
 }
 
@@ -141,9 +149,11 @@ pub async fn health(Charged(engine): Charged) -> Result<&'static str, Fault> {
 pub async fn ready(Charged(engine): Charged) -> Result<&'static str, Fault> {
     let NetworkStatus { voting, quorum, .. } = engine.status().await?;
     if voting < quorum {
-        return Err(
-            problem(Code::Unavailable, format!("{voting} validators vote, and it takes {quorum}")).into()
-        );
+        return Err(problem(
+            Code::Unavailable,
+            format!("{voting} validators vote, and it takes {quorum}"),
+        )
+        .into());
     }
     Ok("ready\n")
 }

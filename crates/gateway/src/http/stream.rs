@@ -13,10 +13,17 @@ use lantern_http::websocket::{self, Close, Receiver, Sender};
 use lantern_protocol::{MAX_BATCH, Slot, Transfer, api::StreamRequest, encode};
 
 /// The bytes of [`MAX_BATCH`] signed transfers and of as many withdrawn slots, each list with its count.
-const MAX_MESSAGE: usize = (4 + MAX_BATCH * (Transfer::SIZE + 64)) + (4 + MAX_BATCH * size_of::<Slot>());
+const MAX_MESSAGE: usize =
+    (4 + MAX_BATCH * (Transfer::SIZE + 64)) + (4 + MAX_BATCH * size_of::<Slot>());
 
-const NONSENSE: Close = Close { code: 1007, reason: "send binary lists of signed transfers" };
-const ENDED: Close = Close { code: 1013, reason: "the gateway has ended this stream" };
+const NONSENSE: Close = Close {
+    code: 1007,
+    reason: "send binary lists of signed transfers",
+};
+const ENDED: Close = Close {
+    code: 1013,
+    reason: "the gateway has ended this stream",
+};
 
 /// Pay many
 ///

@@ -74,16 +74,31 @@ pub async fn run(args: Args, json: bool) -> Result<ExitCode> {
 
 /// Starts a network, drives it, lets it settle, and checks the record. `scenario` adds what options cannot say.
 pub async fn play(args: Args, scenario: &Scenario) -> Result<Report> {
-    let Design { spec, mut pressure, shards, span, plan, comparison } = args.design(scenario)?;
+    let Design {
+        spec,
+        mut pressure,
+        shards,
+        span,
+        plan,
+        comparison,
+    } = args.design(scenario)?;
     eprintln!(
         "seed {}: starting {} validators with {} wallets",
         spec.seed, spec.validators, spec.funds.wallets
     );
 
-    let relay_cores = Cores::take_last(scenario.wide_area.as_ref().map_or(0, |area| area.relay_cores))?;
+    let relay_cores = Cores::take_last(
+        scenario
+            .wide_area
+            .as_ref()
+            .map_or(0, |area| area.relay_cores),
+    )?;
     let scratch = Scratch::create(&args.out)?;
     let (files, opening) = scratch.found(&spec, args.cache.as_deref())?;
-    let validator_cores = args.cores.map(|count| Cores::take_first(Some(count))).transpose()?;
+    let validator_cores = args
+        .cores
+        .map(|count| Cores::take_first(Some(count)))
+        .transpose()?;
     let mut links = Links::new(scenario.wide_area.clone(), &plan, relay_cores)?;
     scenario.configure(&files)?;
     files.route(&mut links)?;
@@ -91,7 +106,9 @@ pub async fn play(args: Args, scenario: &Scenario) -> Result<Report> {
     let folder = files.folder()?;
     let mut host = Host::start(files, &args.out.join("logs"))?;
     host.files.clone().ready(|| host.check()).await?;
-    validator_cores.iter().try_for_each(|cores| host.deal(cores))?;
+    validator_cores
+        .iter()
+        .try_for_each(|cores| host.deal(cores))?;
 
     let pressure_route = links.route(&folder, Dialer::Clients(0))?;
     pressure.arm(&pressure_route, span).await?;
@@ -110,25 +127,53 @@ pub async fn play(args: Args, scenario: &Scenario) -> Result<Report> {
     }
     join_all(armed.iter().map(Armed::filled)).await;
 
-    let dial_ms = if scenario.wide_area.is_some() { FAR_DIAL_MS } else { DIAL_MS };
+    let dial_ms = if scenario.wide_area.is_some() {
+        FAR_DIAL_MS
+    } else {
+        DIAL_MS
+    };
     let clock = Clock::starting_at(unix_ms() + dial_ms)?;
     let examine = |beside| -> Result<_> {
-        let shard = Shard { index: scenario.clients.loads.into(), count: scenario.clients.shards() };
+        let shard = Shard {
+            index: scenario.clients.loads.into(),
+            count: scenario.clients.shards(),
+        };
         let folder = links.route(&folder, Dialer::Clients(beside))?;
-        Ok(Examiner { spec: spec.clone(), folder, shard, clock, span }.spawn())
+        Ok(Examiner {
+            spec: spec.clone(),
+            folder,
+            shard,
+            clock,
+            span,
+        }
+        .spawn())
     };
     let examining = scenario.clients.examiner.map(examine).transpose()?;
-    let started = armed.into_iter().map(|armed| armed.start(clock)).collect::<Result<Vec<_>>>()?;
+    let started = armed
+        .into_iter()
+        .map(|armed| armed.start(clock))
+        .collect::<Result<Vec<_>>>()?;
     // On tasks of their own, since injecting a fault may block this one.
-    let (records, loads): (Vec<_>, Vec<_>) =
-        started.into_iter().map(|(record, load)| (record, tokio::spawn(load))).unzip();
-    let pressed = pressure.start(host.files.clone(), pressure_route, clock, records[0].clone(), span);
+    let (records, loads): (Vec<_>, Vec<_>) = started
+        .into_iter()
+        .map(|(record, load)| (record, tokio::spawn(load)))
+        .unzip();
+    let pressed = pressure.start(
+        host.files.clone(),
+        pressure_route,
+        clock,
+        records[0].clone(),
+        span,
+    );
 
     // The checker excuses what happens during an outage that it is told of. A scenario's are not excused.
     let told = Some(&records[0]).filter(|_| !scenario.has_timetable() && records.len() == 1);
     links.take_lag_ms();
     inject(&mut host, &mut links, &plan, clock, told).await?;
-    let ended = try_join_all(loads).await?.into_iter().collect::<Result<Vec<_>>>()?;
+    let ended = try_join_all(loads)
+        .await?
+        .into_iter()
+        .collect::<Result<Vec<_>>>()?;
     let pressed = pressed.await?;
     let examined = OptionFuture::from(examining).await.transpose()?;
     let relay_lag_ms = links.take_lag_ms();
@@ -141,7 +186,9 @@ pub async fn play(args: Args, scenario: &Scenario) -> Result<Report> {
     let mut summaries = try_join_all(ended.into_iter().map(load::Ended::summary)).await?;
     let mut more = pressed.figures(&LoadSummary::timeline_of(&summaries));
     // Each shard measured the whole of this process.
-    summaries[1..].iter_mut().for_each(|summary| summary.cpu_ms = 0);
+    summaries[1..]
+        .iter_mut()
+        .for_each(|summary| summary.cpu_ms = 0);
     if let Some((summary, checks)) = examined {
         summaries.push(summary);
         more["examined"] = checks;
@@ -175,13 +222,21 @@ impl Args {
         let spec = shape.here(self.gateways, seed)?;
 
         let hostile = self.faults.chaos.is_some() || spec.has_liars();
-        let pressure = self.pressure.clone().plan(&spec, self.traffic.rate.unwrap_or_default())?;
+        let pressure = self
+            .pressure
+            .clone()
+            .plan(&spec, self.traffic.rate.unwrap_or_default())?;
         let rows = |shard| pressure.beside(|funds| self.traffic.rows(funds, shard, seed, hostile));
         let count = scenario.clients.shards();
         let grants = self.traffic.grants(spec.funds, count, rows)?;
         let spec = spec.granting(grants);
-        let shards = (0..scenario.clients.loads).map(|index| Shard { index: index.into(), count });
-        let shards = shards.map(|shard| Ok((shard, rows(shard)?))).collect::<Result<Vec<_>>>()?;
+        let shards = (0..scenario.clients.loads).map(|index| Shard {
+            index: index.into(),
+            count,
+        });
+        let shards = shards
+            .map(|shard| Ok((shard, rows(shard)?)))
+            .collect::<Result<Vec<_>>>()?;
 
         let span = shards[0].1.span;
         let mut plan = self.faults.plan(&spec, span)?;
@@ -193,7 +248,18 @@ impl Args {
         plan.extend(pressure.fault(span));
 
         let is_small = count == 1 && spec.funds.wallets + shards[0].1.count <= EXACT;
-        let comparison = if is_small { Comparison::Exact } else { spec.fingerprint() };
-        Ok(Design { spec, pressure, shards, span, plan, comparison })
+        let comparison = if is_small {
+            Comparison::Exact
+        } else {
+            spec.fingerprint()
+        };
+        Ok(Design {
+            spec,
+            pressure,
+            shards,
+            span,
+            plan,
+            comparison,
+        })
     }
 }

@@ -19,7 +19,9 @@ pub struct Args {
 pub async fn run(Args { kind, config }: Args) -> Result<ExitCode> {
     let config = lantern_node::Config::load(&config)?;
     eprintln!("this validator is the liar `{kind}`");
-    lantern_node::run_wrapped(config, move |validator, identity| kind.wrap(identity.clone(), validator))
-        .await?;
+    lantern_node::run_wrapped(config, move |validator, identity| {
+        kind.wrap(identity.clone(), validator)
+    })
+    .await?;
     Ok(ExitCode::SUCCESS)
 }

@@ -43,21 +43,43 @@ pub struct Args {
 
 /// Drives the network, checks this shard's record, and writes its summary.
 pub async fn run(mut args: Args, json: bool) -> Result<ExitCode> {
-    ensure!(args.shard < args.shards, "--shard counts from zero, and must be below --shards");
-    ensure!(args.shards == 1 || args.start_at.is_some(), "several shards need a common --start-at");
-    let (files, shard) = (Files::open(&args.dir)?, Shard { index: args.shard, count: args.shards });
+    ensure!(
+        args.shard < args.shards,
+        "--shard counts from zero, and must be below --shards"
+    );
+    ensure!(
+        args.shards == 1 || args.start_at.is_some(),
+        "several shards need a common --start-at"
+    );
+    let (files, shard) = (
+        Files::open(&args.dir)?,
+        Shard {
+            index: args.shard,
+            count: args.shards,
+        },
+    );
     let (folder, spec) = (files.client_folder(shard.index as u16)?, files.spec);
     if args.near.is_empty() {
         args.near = shard.gateways(folder.peers.gateways.len());
     }
-    let rows = args.traffic.rows(spec.funds, shard, spec.seed, spec.has_liars())?;
+    let rows = args
+        .traffic
+        .rows(spec.funds, shard, spec.seed, spec.has_liars())?;
     let clock = args.start_at.map(Clock::starting_at_second).transpose()?;
     // Every run signs from sequence zero. On a used ledger that would be equivocation.
     File::create_new(files.root.join(format!("load-{}.ran", shard.index)))
         .context("this ledger has been driven before: `prepare` a new one")?;
 
     let comparison = spec.fingerprint();
-    let load = Load { options: args.load, spec, folder, shard, near: args.near, away: args.away, comparison };
+    let load = Load {
+        options: args.load,
+        spec,
+        folder,
+        shard,
+        near: args.near,
+        away: args.away,
+        comparison,
+    };
     let armed = load.arm(rows)?;
     let clock = match clock {
         Some(clock) => clock,

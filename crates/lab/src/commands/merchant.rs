@@ -69,20 +69,37 @@ impl Args {
 
         let (config, hooks) = self.configure(&host.files).await?;
         let mut service = Some(self.start(&host.files.root)?);
-        let shop =
-            Arc::new(Shop::open(client, config, self.shape.funds.wallets).await.context("see merchant.log")?);
+        let shop = Arc::new(
+            Shop::open(client, config, self.shape.funds.wallets)
+                .await
+                .context("see merchant.log")?,
+        );
         let mut listeners = JoinSet::new();
         listeners.spawn(shop.clone().take_webhooks(hooks));
         listeners.spawn(shop.clone().subscribe());
 
-        let (_, cpu_ms) =
-            tokio::join!(self.sell(&shop), self.kill(shop.clock, &mut service, &host.files.root));
+        let (_, cpu_ms) = tokio::join!(
+            self.sell(&shop),
+            self.kill(shop.clock, &mut service, &host.files.root)
+        );
         let cpu_ms = cpu_ms?;
-        let report =
-            Report::new(&shop, self.rate * self.seconds, self.kills, cpu_ms + used_ms(&service)).await?;
-        fs::write(self.out.join("result.json"), serde_json::to_vec_pretty(&report)?)?;
+        let report = Report::new(
+            &shop,
+            self.rate * self.seconds,
+            self.kills,
+            cpu_ms + used_ms(&service),
+        )
+        .await?;
+        fs::write(
+            self.out.join("result.json"),
+            serde_json::to_vec_pretty(&report)?,
+        )?;
         println!("{report}\n{}", serde_json::to_string(&report)?);
-        Ok(if report.violations.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+        Ok(if report.violations.is_empty() {
+            ExitCode::SUCCESS
+        } else {
+            ExitCode::FAILURE
+        })
     }
 
     /// The network, with the customers staked if they are few, and the shop's account open if the price is too low to open it.
@@ -101,7 +118,11 @@ impl Args {
         let payments = || (0..self.rate * self.seconds).map(payment);
         let mut grants = Grants::for_peaks(funds, payments())?;
         grants.cover_reserves(funds, payments())?;
-        Ok(self.shape.clone().here(2, rand::random::<u32>().into())?.granting(grants))
+        Ok(self
+            .shape
+            .clone()
+            .here(2, rand::random::<u32>().into())?
+            .granting(grants))
     }
 
     /// Writes `merchant.toml`, and returns it with the socket that its webhooks go to.
@@ -125,8 +146,12 @@ impl Args {
     }
 
     fn start(&self, root: &Path) -> Result<Process> {
-        let command =
-            [lantern()?.into(), "merchant".into(), "--config".into(), root.join("merchant.toml").into()];
+        let command = [
+            lantern()?.into(),
+            "merchant".into(),
+            "--config".into(),
+            root.join("merchant.toml").into(),
+        ];
         Process::start(&command, &self.out.join("logs/merchant.log"))
     }
 
@@ -145,7 +170,9 @@ impl Args {
     async fn kill(&self, clock: Clock, service: &mut Option<Process>, root: &Path) -> Result<u64> {
         let (lives, mut cpu_ms) = (u64::from(self.kills) + 1, 0);
         for kill in 1..lives {
-            clock.reach(LEAD + self.seconds * SECOND * kill / lives).await;
+            clock
+                .reach(LEAD + self.seconds * SECOND * kill / lives)
+                .await;
             cpu_ms += used_ms(service);
             *service = None;
             tokio::time::sleep(Duration::from_millis(self.down_ms.into())).await;
@@ -156,5 +183,9 @@ impl Args {
 }
 
 fn used_ms(service: &Option<Process>) -> u64 {
-    service.as_ref().and_then(|process| Usage::of(process.id())).unwrap_or_default().cpu_ms
+    service
+        .as_ref()
+        .and_then(|process| Usage::of(process.id()))
+        .unwrap_or_default()
+        .cpu_ms
 }

@@ -43,14 +43,26 @@ pub fn run(args: Args, json: bool) -> Result<ExitCode> {
         }
     }
     let first = loads.first().context("there is no summary of a load")?;
-    let dated = |mark: Mark| Note::Mark(Mark { at_ms: first.start_ms + mark.at_ms, ..mark });
+    let dated = |mark: Mark| {
+        Note::Mark(Mark {
+            at_ms: first.start_ms + mark.at_ms,
+            ..mark
+        })
+    };
     let notes = args.fault.into_iter().flatten().map(dated).collect();
-    states.push(StateSummary { spec: first.spec.id(), notes, ledgers: Vec::new() });
+    states.push(StateSummary {
+        spec: first.spec.id(),
+        notes,
+        ledgers: Vec::new(),
+    });
     let scratch = Scratch::create(&args.out)?;
     let opening = first.spec.opening(&args.cache, scratch.path())?;
     let mut report = Report::new(loads, states, &opening)?;
     if let Some(file) = &args.scenario {
-        report = report.judged(&Scenario::read(file, &args.changes)?.limits, args.changes.capacity)?;
+        report = report.judged(
+            &Scenario::read(file, &args.changes)?.limits,
+            args.changes.capacity,
+        )?;
     }
     report.publish(&args.out, json)
 }
@@ -68,9 +80,15 @@ fn marks(text: &str) -> Result<[Mark; 2], String> {
         };
         let fault = Fault::from_str(fault, false).ok()?;
         let mark = |at: &str, undone| {
-            Some(Mark { at_ms: (at.parse::<f32>().ok()? * 1e3) as u64, node, fault, undone })
+            Some(Mark {
+                at_ms: (at.parse::<f32>().ok()? * 1e3) as u64,
+                node,
+                fault,
+                undone,
+            })
         };
         Some([mark(from, false)?, mark(to, true)?])
     };
-    parse().ok_or("expected something like outage:validator-7@10..610 or kill:gateway-0@30..60".into())
+    parse()
+        .ok_or("expected something like outage:validator-7@10..610 or kill:gateway-0@30..60".into())
 }

@@ -24,7 +24,11 @@ pub struct Args {
     #[arg(long)]
     x: Option<String>,
     /// Keys of `result.json`, or over time of `timeline.json`.
-    #[arg(long, value_delimiter = ',', default_value = "confirm_ms.p50,confirm_ms.p99")]
+    #[arg(
+        long,
+        value_delimiter = ',',
+        default_value = "confirm_ms.p50,confirm_ms.p99"
+    )]
     y: Vec<String>,
     /// Draws a line across at this height.
     #[arg(long)]
@@ -62,19 +66,40 @@ struct Mark {
 pub fn run(args: Args) -> Result<ExitCode> {
     let (mut series, mut spans) = (Vec::<Series>::new(), Vec::new());
     for run in &args.runs {
-        let (label, path) = run.split_once('=').filter(|_| !Path::new(run).exists()).unwrap_or(("", run));
-        let (rows, faults) = args.read(Path::new(path)).with_context(|| format!("reading {path}"))?;
+        let (label, path) = run
+            .split_once('=')
+            .filter(|_| !Path::new(run).exists())
+            .unwrap_or(("", run));
+        let (rows, faults) = args
+            .read(Path::new(path))
+            .with_context(|| format!("reading {path}"))?;
         spans.extend(faults);
         for key in &args.y {
-            let name = format!("{label} {}", if label.is_empty() || args.y.len() > 1 { key } else { "" });
-            let points = args.points(&rows, key).with_context(|| format!("reading {path}"))?;
+            let name = format!(
+                "{label} {}",
+                if label.is_empty() || args.y.len() > 1 {
+                    key
+                } else {
+                    ""
+                }
+            );
+            let points = args
+                .points(&rows, key)
+                .with_context(|| format!("reading {path}"))?;
             match series.iter_mut().find(|series| series.name == name.trim()) {
                 Some(series) => series.points.extend(points),
-                None => series.push(Series { name: name.trim().into(), points }),
+                None => series.push(Series {
+                    name: name.trim().into(),
+                    points,
+                }),
             }
         }
     }
-    let mut stems: Vec<_> = args.y.iter().filter_map(|key| key.split('.').next()).collect();
+    let mut stems: Vec<_> = args
+        .y
+        .iter()
+        .filter_map(|key| key.split('.').next())
+        .collect();
     stems.dedup();
     let chart = Chart {
         y_label: args.y_label.unwrap_or(stems.join(", ")),
@@ -86,30 +111,48 @@ pub fn run(args: Args) -> Result<ExitCode> {
         series,
         spans,
     };
-    fs::write(&args.out, chart.svg()?).with_context(|| format!("writing {}", args.out.display()))?;
+    fs::write(&args.out, chart.svg()?)
+        .with_context(|| format!("writing {}", args.out.display()))?;
     Ok(ExitCode::SUCCESS)
 }
 
 impl Args {
     /// The rows of a run's record that become points, and its faults if they can be shown.
     fn read(&self, path: &Path) -> Result<(Vec<Value>, Vec<Span>)> {
-        let name = if self.x.is_some() { "result.json" } else { "timeline.json" };
-        let record: Value =
-            serde_json::from_slice(&fs::read(if path.is_dir() { path.join(name) } else { path.into() })?)?;
+        let name = if self.x.is_some() {
+            "result.json"
+        } else {
+            "timeline.json"
+        };
+        let record: Value = serde_json::from_slice(&fs::read(if path.is_dir() {
+            path.join(name)
+        } else {
+            path.into()
+        })?)?;
         if self.x.is_some() {
             return Ok((vec![record], Vec::new()));
         }
-        let mut seconds = record["seconds"].as_array().context("it is no timeline")?.clone();
+        let mut seconds = record["seconds"]
+            .as_array()
+            .context("it is no timeline")?
+            .clone();
         // The last few have only the receipts of what was due before.
-        seconds
-            .truncate(seconds.iter().rposition(|second| second["offered"] != 0).map_or(0, |last| last + 1));
+        seconds.truncate(
+            seconds
+                .iter()
+                .rposition(|second| second["offered"] != 0)
+                .map_or(0, |last| last + 1),
+        );
         Ok((seconds, spans(&Vec::<Mark>::deserialize(&record["marks"])?)))
     }
 
     fn points(&self, rows: &[Value], key: &str) -> Result<Vec<Point>> {
         let point = |row| {
             let x = figure(row, self.x.as_deref().unwrap_or("second"))?.context("its x is null")?;
-            Ok(Point { x, y: figure(row, key)?.unwrap_or(f64::INFINITY) })
+            Ok(Point {
+                x,
+                y: figure(row, key)?.unwrap_or(f64::INFINITY),
+            })
         };
         rows.iter().map(point).collect()
     }
@@ -117,31 +160,55 @@ impl Args {
 
 /// The number at a dotted `key`, unless it is null.
 fn figure(row: &Value, key: &str) -> Result<Option<f64>> {
-    let value =
-        row.pointer(&format!("/{}", key.replace('.', "/"))).with_context(|| format!("it has no {key}"))?;
-    ensure!(value.is_number() || value.is_null(), "{key} is not a number");
+    let value = row
+        .pointer(&format!("/{}", key.replace('.', "/")))
+        .with_context(|| format!("it has no {key}"))?;
+    ensure!(
+        value.is_number() || value.is_null(),
+        "{key} is not a number"
+    );
     Ok(value.as_f64())
 }
 
 /// Each fault, from when it struck until it was undone. Those of a kind that struck together are one.
 fn spans(marks: &[Mark]) -> Vec<Span> {
     let end = |strike: &Mark| {
-        let undoes = |mark: &&Mark| mark.undone && mark.node == strike.node && mark.at_s >= strike.at_s;
-        marks.iter().find(undoes).map_or(f64::INFINITY, |mark| mark.at_s)
+        let undoes =
+            |mark: &&Mark| mark.undone && mark.node == strike.node && mark.at_s >= strike.at_s;
+        marks
+            .iter()
+            .find(undoes)
+            .map_or(f64::INFINITY, |mark| mark.at_s)
     };
     let strikes: Vec<_> = marks.iter().filter(|mark| !mark.undone).collect();
     let span = |together: &[&Mark]| {
         let first = together[0];
-        let whom = if together.len() == 1 { first.node.clone() } else { format!("{} nodes", together.len()) };
+        let whom = if together.len() == 1 {
+            first.node.clone()
+        } else {
+            format!("{} nodes", together.len())
+        };
         let until = median(together.iter().map(|strike| end(strike))).unwrap_or(first.at_s);
-        Span { name: format!("{}: {whom}", first.fault), from: first.at_s, until }
+        Span {
+            name: format!("{}: {whom}", first.fault),
+            from: first.at_s,
+            until,
+        }
     };
-    strikes.chunk_by(|a, b| a.fault == b.fault && b.at_s - a.at_s < 0.5).map(span).collect()
+    strikes
+        .chunk_by(|a, b| a.fault == b.fault && b.at_s - a.at_s < 0.5)
+        .map(span)
+        .collect()
 }
 
 #[test]
 fn faults_that_strike_together_are_one_span() {
-    let mark = |at_s, node: &str, undone| Mark { at_s, node: node.into(), fault: "kill".into(), undone };
+    let mark = |at_s, node: &str, undone| Mark {
+        at_s,
+        node: node.into(),
+        fault: "kill".into(),
+        undone,
+    };
     let marks = [
         mark(1.0, "a", false),
         mark(1.1, "b", false),
@@ -149,6 +216,15 @@ fn faults_that_strike_together_are_one_span() {
         mark(3.0, "b", true),
         mark(7.0, "a", false),
     ];
-    let spans: Vec<_> = spans(&marks).into_iter().map(|span| (span.name, span.from, span.until)).collect();
-    assert_eq!(spans, [("kill: 2 nodes".into(), 1.0, 3.0), ("kill: a".into(), 7.0, f64::INFINITY)]);
+    let spans: Vec<_> = spans(&marks)
+        .into_iter()
+        .map(|span| (span.name, span.from, span.until))
+        .collect();
+    assert_eq!(
+        spans,
+        [
+            ("kill: 2 nodes".into(), 1.0, 3.0),
+            ("kill: a".into(), 7.0, f64::INFINITY)
+        ]
+    );
 }

@@ -49,10 +49,16 @@ pub struct Args {
 
 /// Derives the network, and creates this machine's keys, settings and stores.
 pub fn run(args: Args, json: bool) -> Result<ExitCode> {
-    let spec = args.shape.on(args.validator_hosts, args.gateway_hosts, args.port, args.seed)?;
+    let spec = args.shape.on(
+        args.validator_hosts,
+        args.gateway_hosts,
+        args.port,
+        args.seed,
+    )?;
     let grants = if args.traffic.is_given() {
         args.traffic.grants(spec.funds, args.shards, |shard| {
-            args.traffic.rows(spec.funds, shard, spec.seed, spec.has_liars())
+            args.traffic
+                .rows(spec.funds, shard, spec.seed, spec.has_liars())
         })?
     } else {
         Grants::for_any_rate(spec.funds)
@@ -64,21 +70,35 @@ pub fn run(args: Args, json: bool) -> Result<ExitCode> {
     let state = match (args.manifest, args.cache) {
         (Some(manifest), _) if !stores => {
             let accounts = spec.funds.wallets + spec.grants.new_accounts(spec.funds);
-            let state = State { transfers: 0, accounts, manifest };
+            let state = State {
+                transfers: 0,
+                accounts,
+                manifest,
+            };
             files.set_up(state, None)?;
             state
         }
         (_, Some(cache)) => files.found(&cache)?.state,
         (_, None) => anyhow::bail!("a machine with validators needs --cache"),
     };
-    ensure!(args.manifest.is_none_or(|given| given == state.manifest), "--manifest is of other wallets");
+    ensure!(
+        args.manifest.is_none_or(|given| given == state.manifest),
+        "--manifest is of other wallets"
+    );
 
     let network = files.folder()?.network.id();
     let nodes: Vec<_> = nodes.iter().map(Node::to_string).collect();
     if json {
-        println!("{}", serde_json::json!({ "network": network, "manifest": state.manifest, "nodes": nodes }));
+        println!(
+            "{}",
+            serde_json::json!({ "network": network, "manifest": state.manifest, "nodes": nodes })
+        );
     } else {
-        println!("network {network}\nmanifest {}\nnodes {}", state.manifest, nodes.join(" "));
+        println!(
+            "network {network}\nmanifest {}\nnodes {}",
+            state.manifest,
+            nodes.join(" ")
+        );
     }
     Ok(ExitCode::SUCCESS)
 }

@@ -60,23 +60,47 @@ impl Args {
     /// Runs the benchmark. Fails if a receipt is false.
     pub async fn run(self) -> Result<ExitCode> {
         let offered = self.rate * self.seconds;
-        ensure!(offered <= self.shape.funds.wallets, "each payment needs a wallet of its own");
+        ensure!(
+            offered <= self.shape.funds.wallets,
+            "each payment needs a wallet of its own"
+        );
         let scratch = Scratch::create(&self.out)?;
-        let host =
-            scratch.start(&self.shape.clone().here(1, rand::random::<u32>().into())?, &self.out).await?;
+        let host = scratch
+            .start(
+                &self.shape.clone().here(1, rand::random::<u32>().into())?,
+                &self.out,
+            )
+            .await?;
         let folder = host.files.folder()?;
         let (network, url) = (folder.network, folder.peers.gateways[0].clone());
         let transfers = sign(&network, 0..offered);
         let used = || host.usage(Node::Gateway(0)).context("the gateway has died");
-        let (before, clock, (next, certificates)) =
-            (used()?, Clock::starting_at(unix_ms() + 2_000)?, Default::default());
-        let run = Arc::new(Run { network, url, rate: self.rate, transfers, next, clock, certificates });
+        let (before, clock, (next, certificates)) = (
+            used()?,
+            Clock::starting_at(unix_ms() + 2_000)?,
+            Default::default(),
+        );
+        let run = Arc::new(Run {
+            network,
+            url,
+            rate: self.rate,
+            transfers,
+            next,
+            clock,
+            certificates,
+        });
         let payers: JoinSet<_> = (0..self.connections).map(|_| run.clone().pay()).collect();
-        let waits = payers.join_all().await.into_iter().collect::<Result<Vec<_>>>()?;
+        let waits = payers
+            .join_all()
+            .await
+            .into_iter()
+            .collect::<Result<Vec<_>>>()?;
         let (waits, after) = (Latencies::sum(&waits), used()?);
         let cpu_us = (after.cpu_ms - before.cpu_ms) * 1_000 / waits.finished.max(1);
         let (confirmed, confirm_ms) = (waits.finished, waits.spread());
-        println!("{confirmed} of {offered} confirmed, {confirm_ms}; the gateway spent {cpu_us} µs on each");
+        println!(
+            "{confirmed} of {offered} confirmed, {confirm_ms}; the gateway spent {cpu_us} µs on each"
+        );
         println!(
             "{}",
             json!({ "offered": offered, "confirmed": confirmed, "confirm_ms": confirm_ms, "gateway_cpu_us": cpu_us })
@@ -88,9 +112,20 @@ impl Args {
 fn sign(network: &Network, senders: std::ops::Range<u64>) -> Vec<SignedTransfer> {
     let (recipient, reference) = (wallets::key(0).address(), Default::default());
     let sign = |key: lantern_protocol::SecretKey| {
-        Transfer { sender: key.address(), sequence: 0, recipient, amount: 1, reference }.sign(network, &key)
+        Transfer {
+            sender: key.address(),
+            sequence: 0,
+            recipient,
+            amount: 1,
+            reference,
+        }
+        .sign(network, &key)
     };
-    senders.into_par_iter().map(wallets::key).map(sign).collect()
+    senders
+        .into_par_iter()
+        .map(wallets::key)
+        .map(sign)
+        .collect()
 }
 
 impl Run {
@@ -98,11 +133,17 @@ impl Run {
         let (client, mut waits) = (plain_client()?, Latencies::default());
         loop {
             let index = self.next.fetch_add(1, Ordering::Relaxed);
-            let Some(signed) = self.transfers.get(index as usize) else { return Ok(waits) };
+            let Some(signed) = self.transfers.get(index as usize) else {
+                return Ok(waits);
+            };
             let due = index * SECOND / self.rate;
             self.clock.reach(due).await;
             waits.due += 1;
-            let response = client.post(format!("{}/v1/transfers", self.url)).json(signed).send().await;
+            let response = client
+                .post(format!("{}/v1/transfers", self.url))
+                .json(signed)
+                .send()
+                .await;
             if let Some(response) = response.ok().filter(|response| response.status() == 200) {
                 self.verify(signed, response.json().await?)?;
                 waits.finish(self.clock.now().saturating_sub(due));
@@ -110,8 +151,18 @@ impl Run {
         }
     }
 
-    fn verify(&self, signed: &SignedTransfer, Receipt { inclusion, certificate }: Receipt) -> Result<()> {
-        ensure!(inclusion.transfer == signed.transfer, "a receipt is for another transfer");
+    fn verify(
+        &self,
+        signed: &SignedTransfer,
+        Receipt {
+            inclusion,
+            certificate,
+        }: Receipt,
+    ) -> Result<()> {
+        ensure!(
+            inclusion.transfer == signed.transfer,
+            "a receipt is for another transfer"
+        );
         let certificates = || self.certificates.lock().expect("no holder panics");
         let known = certificates().get(&certificate.header).cloned();
         let verified = match known {
@@ -125,5 +176,9 @@ impl Run {
 
 /// A client that does not load the system's root certificates, which thousands of them cannot afford.
 fn plain_client() -> reqwest::Result<reqwest::Client> {
-    reqwest::Client::builder().tls_certs_only([]).no_proxy().timeout(Duration::from_secs(30)).build()
+    reqwest::Client::builder()
+        .tls_certs_only([])
+        .no_proxy()
+        .timeout(Duration::from_secs(30))
+        .build()
 }

@@ -61,20 +61,29 @@ pub async fn run(args: Args, json: bool) -> Result<ExitCode> {
     let changes = args.changes();
     let scenario = Scenario::read(&args.file, &changes)?;
     // Mistakes are found before anything is started or printed.
-    let plan = args.bench(&scenario, Path::new("out"))?.timetable(&scenario)?;
+    let plan = args
+        .bench(&scenario, Path::new("out"))?
+        .timetable(&scenario)?;
     let Some(out) = args.out.as_ref().filter(|_| !args.steps.steps) else {
-        print!("{}", args.steps.describe(&scenario, &plan, &args.file, &changes)?);
+        print!(
+            "{}",
+            args.steps
+                .describe(&scenario, &plan, &args.file, &changes)?
+        );
         return Ok(ExitCode::SUCCESS);
     };
 
     let capacity = match (changes.capacity, scenario.capacity) {
-        (None, Some(overload)) => {
-            Some(args.measure_capacity(&scenario, overload, &out.join("capacity")).await?)
-        }
+        (None, Some(overload)) => Some(
+            args.measure_capacity(&scenario, overload, &out.join("capacity"))
+                .await?,
+        ),
         (given, _) => given,
     };
     let report = bench::play(args.bench(&scenario, out)?, &scenario).await?;
-    report.judged(&scenario.limits, capacity)?.publish(out, json)
+    report
+        .judged(&scenario.limits, capacity)?
+        .publish(out, json)
 }
 
 impl Args {
@@ -83,32 +92,53 @@ impl Args {
             ("load.retry", self.retry.clone()),
             ("seed", self.seed.map(|seed| seed.to_string())),
             ("network.faulty", self.faulty.clone()),
-            ("network.operators", self.operators.map(|count| count.to_string())),
+            (
+                "network.operators",
+                self.operators.map(|count| count.to_string()),
+            ),
             ("network.cores", self.cores.map(|count| count.to_string())),
         ];
         let mut changes = self.changes.clone();
-        changes
-            .set
-            .extend(shorthands.into_iter().filter_map(|(key, value)| Some(format!("{key}={}", value?))));
+        changes.set.extend(
+            shorthands
+                .into_iter()
+                .filter_map(|(key, value)| Some(format!("{key}={}", value?))),
+        );
         changes
     }
 
     fn bench(&self, scenario: &Scenario, out: &Path) -> Result<bench::Args> {
-        let mut words = [scenario.network.words(|_| true), scenario.load.words(|_| true)].concat();
+        let mut words = [
+            scenario.network.words(|_| true),
+            scenario.load.words(|_| true),
+        ]
+        .concat();
         words.extend(scenario.seed.map(|seed| format!("--seed={seed}")));
-        words.extend(self.cache.iter().map(|cache| format!("--cache={}", cache.display())));
+        words.extend(
+            self.cache
+                .iter()
+                .map(|cache| format!("--cache={}", cache.display())),
+        );
         words.push(format!("--out={}", out.display()));
-        let bench =
-            Bench::try_parse_from(words).with_context(|| format!("in the scenario {}", self.file.display()));
+        let bench = Bench::try_parse_from(words)
+            .with_context(|| format!("in the scenario {}", self.file.display()));
         Ok(bench?.args)
     }
 
     /// The receipts a second that the same set-up gives, with no faults, when it is offered more than it can carry.
-    async fn measure_capacity(&self, scenario: &Scenario, overload: Overload, out: &Path) -> Result<f64> {
+    async fn measure_capacity(
+        &self,
+        scenario: &Scenario,
+        overload: Overload,
+        out: &Path,
+    ) -> Result<f64> {
         /// It takes a moment for the queues to fill.
         const WARM_UP: u64 = 3 * SECOND;
 
-        eprintln!("measuring the capacity, with {} transfers a second", overload.rate);
+        eprintln!(
+            "measuring the capacity, with {} transfers a second",
+            overload.rate
+        );
         let scenario = scenario.overloaded(overload);
         let cores = Cores::allowed()?;
         let report = bench::play(self.bench(&scenario, out)?, &scenario).await?;
@@ -120,9 +150,17 @@ impl Args {
             "measuring the capacity broke promises: {:?}",
             report.violations()
         );
-        let capacity = round(report.receipts_per_second(WARM_UP).context("capacity.seconds is too short")?);
+        let capacity = round(
+            report
+                .receipts_per_second(WARM_UP)
+                .context("capacity.seconds is too short")?,
+        );
         let was_overloaded = capacity < 0.95 * f64::from(overload.rate);
-        ensure!(was_overloaded, "the set-up carried all {} a second: raise capacity.rate", overload.rate);
+        ensure!(
+            was_overloaded,
+            "the set-up carried all {} a second: raise capacity.rate",
+            overload.rate
+        );
         eprintln!("the capacity is {capacity} a second");
         Ok(capacity)
     }

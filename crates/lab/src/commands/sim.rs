@@ -27,22 +27,48 @@ pub struct Args {
 }
 
 pub fn run(
-    Args { seeds, threads, too_many_liars, worst, hoarders, narrate }: Args,
+    Args {
+        seeds,
+        threads,
+        too_many_liars,
+        worst,
+        hoarders,
+        narrate,
+    }: Args,
     json: bool,
 ) -> Result<ExitCode> {
     let threads = threads.map_or_else(available_parallelism, Ok)?;
-    let sweep = sweep(seeds, threads.get(), Options { too_many_liars, worst, hoarders, narrate });
+    let sweep = sweep(
+        seeds,
+        threads.get(),
+        Options {
+            too_many_liars,
+            worst,
+            hoarders,
+            narrate,
+        },
+    );
     println!("{sweep}");
     if json {
         println!("{}", serde_json::to_string(&sweep)?);
     }
-    Ok(if sweep.passed() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    Ok(if sweep.passed() {
+        ExitCode::SUCCESS
+    } else {
+        ExitCode::FAILURE
+    })
 }
 
 fn seeds(text: &str) -> Result<Range<u64>> {
     let seeds = match text.split_once("..") {
         Some((from, to)) => from.parse()?..to.parse()?,
-        None => text.parse()?..text.parse::<u64>()?.checked_add(1).context("the seed is too large")?,
+        None => {
+            text.parse()?
+                ..text
+                    .parse::<u64>()?
+                    .checked_add(1)
+                    .context("the seed is too large")?
+        }
     };
     ensure!(!seeds.is_empty(), "the range holds no seed");
     Ok(seeds)

@@ -96,8 +96,14 @@ pub async fn run(args: Args, json: bool) -> Result<ExitCode> {
     let (files, opening) = scratch.found(&spec, args.cache.as_deref())?;
     args.configure(&files)?;
     let (folder, cores) = (files.folder()?, Cores::take_first(args.cores)?);
-    let bare_us = cores
-        .run(|| bare_verify_us(&folder.network.clone().with_backend(args.signatures.unwrap_or_default())))?;
+    let bare_us = cores.run(|| {
+        bare_verify_us(
+            &folder
+                .network
+                .clone()
+                .with_backend(args.signatures.unwrap_or_default()),
+        )
+    })?;
 
     let (stage, audit) = Stage::new(spec.clone(), folder.clone())?;
     let (stage, line) = (Arc::new(stage), Line::open(&folder, REAL));
@@ -115,25 +121,51 @@ pub async fn run(args: Args, json: bool) -> Result<ExitCode> {
     peers.stop().await;
     let mut violations = stage.close();
     let last = state.ledgers.first().map(|(_, ledger)| ledger);
-    let (wrong, compared) = audit.judge(&opening_ledger(&opening, spec.fingerprint())?, last, &line).await;
+    let (wrong, compared) = audit
+        .judge(&opening_ledger(&opening, spec.fingerprint())?, last, &line)
+        .await;
     violations.extend(wrong);
     drop(host);
 
     let mut more = args.figures(&played, &cores, bare_us);
     more["checkpoint_compared"] = compared.into();
-    let (start_ms, span, timeline) = (played.clock.start_ms, args.seconds * SECOND, args.timeline(&played));
-    let measured = Measured { spec, start_ms, span, timeline, load_cpu_ms: played.cpu_ms };
-    Report::without_checker(measured, state.notes, violations).with(more).publish(&args.out, json)
+    let (start_ms, span, timeline) = (
+        played.clock.start_ms,
+        args.seconds * SECOND,
+        args.timeline(&played),
+    );
+    let measured = Measured {
+        spec,
+        start_ms,
+        span,
+        timeline,
+        load_cpu_ms: played.cpu_ms,
+    };
+    Report::without_checker(measured, state.notes, violations)
+        .with(more)
+        .publish(&args.out, json)
 }
 
 impl Args {
     fn spec(&self) -> Result<Spec> {
-        ensure!(self.restart_at.is_none_or(|at| at < self.seconds), "the restart is due after the load");
-        let (size, seed) = (self.shape.validators, self.seed.unwrap_or_else(|| rand::random::<u32>().into()));
-        let validators = (0..size).map(|id| if id == REAL { HOST } else { PLAYED }.into()).collect();
+        ensure!(
+            self.restart_at.is_none_or(|at| at < self.seconds),
+            "the restart is due after the load"
+        );
+        let (size, seed) = (
+            self.shape.validators,
+            self.seed.unwrap_or_else(|| rand::random::<u32>().into()),
+        );
+        let validators = (0..size)
+            .map(|id| if id == REAL { HOST } else { PLAYED }.into())
+            .collect();
         let gateways = vec![PLAYED.into(); self.gateways.into()];
-        let spec =
-            self.shape.clone().on(validators, gateways, free_ports(2 * (size + self.gateways))?, seed)?;
+        let spec = self.shape.clone().on(
+            validators,
+            gateways,
+            free_ports(2 * (size + self.gateways))?,
+            seed,
+        )?;
         ensure!(spec.faulty() == 0, "the lab plays only honest validators");
         let of_gateway = |index| Grants::for_peaks(spec.funds, self.rows(&spec, index)?.rows);
         let shards = (0..self.gateways).into_par_iter().map(of_gateway);
@@ -143,9 +175,21 @@ impl Args {
 
     /// The traffic of gateway `index`.
     fn rows(&self, spec: &Spec, index: u16) -> Result<Rows> {
-        let mix =
-            Mix { rate: self.rate, seconds: self.seconds, crash_rate: 0.0, hot_sender_rate: 0, cheats: 0 };
-        mix.rows(spec.funds, Shard { index: index.into(), count: self.gateways.into() }, spec.seed)
+        let mix = Mix {
+            rate: self.rate,
+            seconds: self.seconds,
+            crash_rate: 0.0,
+            hot_sender_rate: 0,
+            cheats: 0,
+        };
+        mix.rows(
+            spec.funds,
+            Shard {
+                index: index.into(),
+                count: self.gateways.into(),
+            },
+            spec.seed,
+        )
     }
 
     /// The validator chooses its threads for the cores that it finds, as it does when it ships.
@@ -160,11 +204,21 @@ impl Args {
         Ok(config.save(&files.config(NODE))?)
     }
 
-    async fn arm(&self, stage: &Arc<Stage>, spec: &Spec, network: &Network) -> Result<Vec<Gateway>> {
+    async fn arm(
+        &self,
+        stage: &Arc<Stage>,
+        spec: &Spec,
+        network: &Network,
+    ) -> Result<Vec<Gateway>> {
         eprintln!("signing ahead");
         let arm = |index: u16| {
             let schedule = Schedule::start(Arc::new(network.clone()), self.rows(spec, index)?)?;
-            Ok(Gateway::arm(stage.clone(), index, schedule, PROBES_PER_SECOND / self.rate as f64))
+            Ok(Gateway::arm(
+                stage.clone(),
+                index,
+                schedule,
+                PROBES_PER_SECOND / self.rate as f64,
+            ))
         };
         Ok(join_all((0..self.gateways).map(arm).collect::<Result<Vec<_>>>()?).await)
     }
@@ -178,9 +232,17 @@ impl Args {
     ) -> Result<Played> {
         let cpu_ms = || Usage::of(std::process::id()).unwrap_or_default().cpu_ms;
         let (clock, before) = (Clock::starting_at(unix_ms() + 500)?, cpu_ms());
-        let (interval, deadline) = (self.batch_ms * 1_000, (self.seconds + self.patience) * SECOND);
+        let (interval, deadline) = (
+            self.batch_ms * 1_000,
+            (self.seconds + self.patience) * SECOND,
+        );
         let play = |(gateway, nth): (Gateway, u64)| {
-            tokio::spawn(gateway.play(clock, interval * nth / u64::from(self.gateways), interval, deadline))
+            tokio::spawn(gateway.play(
+                clock,
+                interval * nth / u64::from(self.gateways),
+                interval,
+                deadline,
+            ))
         };
         let mut all = std::pin::pin!(try_join_all(gateways.into_iter().zip(1..).map(play)));
         let (mut second, mut killed_ms) = (0, None);
@@ -198,7 +260,8 @@ impl Args {
             if let Some(status) = host.monitor.status(NODE) {
                 stage.forget(status.settled.saturating_sub(KEPT_SECONDS * self.rate));
                 if second % 10 == 0 {
-                    let (certified, settled, held) = (stage.certified(), status.settled, status.checkpoint);
+                    let (certified, settled, held) =
+                        (stage.certified(), status.settled, status.checkpoint);
                     eprintln!(
                         "{second:5} s  certified {certified}, settled {settled}, in a checkpoint {held}"
                     );
@@ -211,7 +274,11 @@ impl Args {
     /// Waits, within reason, until the validator has settled all that was certified.
     async fn let_catch_up(&self, stage: &Stage, host: &mut Host) -> Result<()> {
         let give_up = unix_ms() + (180 + self.patience) * 1_000;
-        while host.monitor.status(NODE).is_none_or(|it| it.settled < stage.certified()) && unix_ms() < give_up
+        while host
+            .monitor
+            .status(NODE)
+            .is_none_or(|it| it.settled < stage.certified())
+            && unix_ms() < give_up
         {
             host.check()?;
             tokio::time::sleep(Duration::from_millis(100)).await;
@@ -223,13 +290,21 @@ impl Args {
         let mut timeline = Timeline::default();
         // Every second holds exactly the rate, whether or not the gateways got as far as taking it up.
         (0..self.seconds).for_each(|second| timeline.at(second * SECOND).confirm.due = self.rate);
-        played.outcomes.iter().for_each(|outcome| timeline.merge(&outcome.timeline));
+        played
+            .outcomes
+            .iter()
+            .for_each(|outcome| timeline.merge(&outcome.timeline));
         timeline
     }
 
     fn figures(&self, played: &Played, cores: &Cores, bare_us: f64) -> Value {
         let since_kill = |at_ms: Option<Millis>| Some((at_ms? - played.killed_ms?) as f64 / 1e3);
-        let back = |nth: usize| played.outcomes.iter().map(move |outcome| outcome.back_ms[nth]);
+        let back = |nth: usize| {
+            played
+                .outcomes
+                .iter()
+                .map(move |outcome| outcome.back_ms[nth])
+        };
         let sum = |count: fn(&Outcome) -> u64| played.outcomes.iter().map(count).sum::<u64>();
         json!({
             "cores": cores.count(),
@@ -246,8 +321,10 @@ impl Args {
 
 /// Keeps the validator's own account of where its time went.
 async fn save_metrics(files: &Files, out: &Path) -> Result<()> {
-    let request =
-        reqwest::Client::builder().no_proxy().build()?.get(format!("http://{}/metrics", files.admin(NODE)));
+    let request = reqwest::Client::builder()
+        .no_proxy()
+        .build()?
+        .get(format!("http://{}/metrics", files.admin(NODE)));
     // One that is restarting may not listen yet.
     if let Ok(response) = request.send().await {
         std::fs::write(out.join("metrics.txt"), response.bytes().await?)?;
@@ -257,7 +334,14 @@ async fn save_metrics(files: &Files, out: &Path) -> Result<()> {
 
 /// Kills the validator and starts it again. Returns the time of day of the kill.
 fn restart(stage: &Stage, host: &mut Host, cores: &Cores) -> Result<Millis> {
-    let mark = |at_ms, undone| Note::Mark(Mark { at_ms, node: NODE, fault: Fault::Kill, undone });
+    let mark = |at_ms, undone| {
+        Note::Mark(Mark {
+            at_ms,
+            node: NODE,
+            fault: Fault::Kill,
+            undone,
+        })
+    };
     let killed_ms = unix_ms();
     // A dying process may yet cast a vote, which must not be taken for the next one's.
     host.pause(NODE, true)?;

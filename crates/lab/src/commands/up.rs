@@ -36,21 +36,36 @@ pub struct Args {
 /// Runs the nodes until it is stopped. A second `up` resumes from the same stores.
 pub async fn run(args: Args) -> Result<ExitCode> {
     let files = Files::open(&args.dir)?;
-    let scenario = args.scenario.as_ref().map(|file| Scenario::read(file, &args.changes)).transpose()?;
+    let scenario = args
+        .scenario
+        .as_ref()
+        .map(|file| Scenario::read(file, &args.changes))
+        .transpose()?;
     let span = args.seconds.map_or(0, u64::from) * SECOND;
     let mut plan = args.faults.plan(&files.spec, span)?;
     // Counting the validators that are recovering takes one process.
     ensure!(args.faults.chaos.is_none(), "--chaos needs `bench`");
     if let Some(scenario) = &scenario {
-        ensure!(plan.is_empty(), "give faults in the scenario or as options, not both");
+        ensure!(
+            plan.is_empty(),
+            "give faults in the scenario or as options, not both"
+        );
         plan = scenario.plan(&files.spec, span)?;
         scenario.configure(&files)?;
     }
-    ensure!(plan.is_empty() || args.start_at.is_some(), "faults need --start-at and --seconds");
+    ensure!(
+        plan.is_empty() || args.start_at.is_some(),
+        "faults need --start-at and --seconds"
+    );
     let clock = args.start_at.map(Clock::starting_at_second).transpose()?;
 
-    let mut links =
-        Links::new(scenario.as_ref().and_then(|scenario| scenario.wide_area.clone()), &plan, None)?;
+    let mut links = Links::new(
+        scenario
+            .as_ref()
+            .and_then(|scenario| scenario.wide_area.clone()),
+        &plan,
+        None,
+    )?;
     // Many machines may have been given addresses by hand, which are kept unless relays are needed.
     if files.spec.has_one_host()
         || scenario.is_some()
@@ -63,7 +78,9 @@ pub async fn run(args: Args) -> Result<ExitCode> {
 
     let mut host = Host::start(files, &args.logs.unwrap_or(args.dir.join("logs")))?;
     if let Some(clock) = clock {
-        inject(&mut host, &mut links, &plan, clock, None).await.context("injecting faults")?;
+        inject(&mut host, &mut links, &plan, clock, None)
+            .await
+            .context("injecting faults")?;
     }
     loop {
         tokio::time::sleep(Duration::from_millis(250)).await;

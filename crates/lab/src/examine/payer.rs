@@ -19,8 +19,14 @@ pub async fn pay(exam: &Exam, index: u64) {
     while exam.is_running() {
         let signed = exam.sign(index, receipts.len() as u64, index, 1, Act::Pay);
         let paid = exam.client.pay(&signed).await;
-        exam.check("P5 the SDK gets a receipt within 30 s", paid.is_ok(), || format!("{paid:?}"));
-        let Ok(receipt) = paid.map(|it| it.into_inner()) else { return };
+        exam.check(
+            "P5 the SDK gets a receipt within 30 s",
+            paid.is_ok(),
+            || format!("{paid:?}"),
+        );
+        let Ok(receipt) = paid.map(|it| it.into_inner()) else {
+            return;
+        };
         exam.record(&Event::Receipt(encode(&receipt)));
         lock(&exam.confirmed).push((exam.clock.now(), signed.transfer));
         receipts.push(receipt);
@@ -31,7 +37,11 @@ pub async fn pay(exam: &Exam, index: u64) {
     let late: Vec<_> = receipts.sample(&mut rand::rng(), LATE).collect();
     for receipt in late {
         let delivered = exam.client.deliver(receipt).await;
-        exam.check("P7 an old receipt is taken again", delivered.is_ok(), || format!("{delivered:?}"));
+        exam.check(
+            "P7 an old receipt is taken again",
+            delivered.is_ok(),
+            || format!("{delivered:?}"),
+        );
     }
     if let Some(last) = receipts.last() {
         read(exam, "P7 old receipts pay nothing twice", last.transfer()).await;
@@ -45,18 +55,28 @@ async fn read(exam: &Exam, name: &'static str, last: &Transfer) {
     let (from, to) = tokio::join!(exam.read(last.sender), exam.read(last.recipient));
     if let Some(from) = from.map(|it| it.counters) {
         let exact = (from.next, from.debited) == (count, paid);
-        exam.check(name, exact, || format!("{} sent {count}, and reads {from:?}", last.sender));
+        exam.check(name, exact, || {
+            format!("{} sent {count}, and reads {from:?}", last.sender)
+        });
     }
     if let Some(to) = to {
-        exam.check(name, to.amount == paid, || format!("{} got {count}, and reads {to:?}", last.recipient));
+        exam.check(name, to.amount == paid, || {
+            format!("{} got {count}, and reads {to:?}", last.recipient)
+        });
     }
 }
 
 /// Sends the same bytes to one gateway, which may be down. The next read shows whether they paid twice.
 async fn resend(exam: &Exam, signed: &SignedTransfer) {
     let gateway = exam.singles[rand::random_range(0..exam.singles.len())].clone();
-    match gateway.with_patience(Duration::from_secs(1)).pay(signed).await {
+    match gateway
+        .with_patience(Duration::from_secs(1))
+        .pay(signed)
+        .await
+    {
         Err(Error::Pending(_) | Error::ReceiptExpired) => exam.saw("resends that got no receipt"),
-        again => exam.check("P6 a resend gets the same receipt", again.is_ok(), || format!("{again:?}")),
+        again => exam.check("P6 a resend gets the same receipt", again.is_ok(), || {
+            format!("{again:?}")
+        }),
     }
 }

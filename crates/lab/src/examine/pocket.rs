@@ -16,7 +16,9 @@ use futures_util::{
     stream,
 };
 use lantern_checker::{Act, Event};
-use lantern_protocol::{Certificate, Prover, Receipt, SignedTransfer, ValidatorId, Verify, Vote, encode};
+use lantern_protocol::{
+    Certificate, Prover, Receipt, SignedTransfer, ValidatorId, Verify, Vote, encode,
+};
 use rand::seq::SliceRandom;
 use std::sync::Arc;
 use tokio::task::JoinSet;
@@ -41,7 +43,9 @@ pub async fn fill(exam: &Arc<Exam>) {
         exam.clock.reach(turn * SECOND / PER_SECOND).await;
         let exam = exam.clone();
         tasks.spawn(async move {
-            let Some(pocket) = make(&exam, PAYERS + turn).await.map(Arc::new) else { return };
+            let Some(pocket) = make(&exam, PAYERS + turn).await.map(Arc::new) else {
+                return;
+            };
             lock(&exam.pockets).push(pocket.clone());
             look_for(&exam, &pocket).await;
         });
@@ -56,7 +60,11 @@ pub async fn empty(exam: &Exam) {
     exam.check("P7 some receipt was withheld", !pockets.is_empty(), how);
     let deliver = |pocket: Arc<Pocket>| async move {
         let transfer = pocket.receipt.transfer();
-        if exam.read(transfer.recipient).await.is_some_and(|it| it.amount == 0) {
+        if exam
+            .read(transfer.recipient)
+            .await
+            .is_some_and(|it| it.amount == 0)
+        {
             exam.saw("receipts still unknown to the validators at the end");
         }
         let delivered = exam.client.deliver(&pocket.receipt).await;
@@ -65,9 +73,15 @@ pub async fn empty(exam: &Exam) {
         }
         let paid = exam.read(transfer.recipient).await.map(|it| it.amount);
         let how = || format!("{transfer:?} was {delivered:?}, and paid {paid:?}");
-        exam.check("P7 a withheld receipt pays when delivered", paid == Some(transfer.amount.into()), how);
+        exam.check(
+            "P7 a withheld receipt pays when delivered",
+            paid == Some(transfer.amount.into()),
+            how,
+        );
     };
-    stream::iter(pockets.into_iter().rev()).for_each_concurrent(WIDTH, deliver).await;
+    stream::iter(pockets.into_iter().rev())
+        .for_each_concurrent(WIDTH, deliver)
+        .await;
 }
 
 async fn make(exam: &Exam, index: u64) -> Option<Pocket> {
@@ -84,31 +98,61 @@ async fn make(exam: &Exam, index: u64) -> Option<Pocket> {
     let (first, second) = (batch(vec![signed]), batch(vec![rival]));
     let (votes, _) = join(
         join_all(voters.iter().map(|&id| exam.vote(id, &first))),
-        join_all(others.iter().chain(&liars).map(|&id| exam.vote(id, &second))),
+        join_all(
+            others
+                .iter()
+                .chain(&liars)
+                .map(|&id| exam.vote(id, &second)),
+        ),
     )
     .await;
 
     let header = first.batch.header();
-    let lie = |&id| Vote::new(network, id, &exam.spec.key(Node::Validator(id)).key(), &header, Vec::new());
-    let mut votes: Vec<_> = votes.into_iter().flatten().chain(liars.iter().map(lie)).collect();
+    let lie = |&id| {
+        Vote::new(
+            network,
+            id,
+            &exam.spec.key(Node::Validator(id)).key(),
+            &header,
+            Vec::new(),
+        )
+    };
+    let mut votes: Vec<_> = votes
+        .into_iter()
+        .flatten()
+        .chain(liars.iter().map(lie))
+        .collect();
     votes.sort_unstable_by_key(|vote| vote.voter);
     let certificate = Certificate { header, votes };
-    let receipt = Receipt { inclusion: Prover::new(&first.batch).inclusion(0), certificate };
+    let receipt = Receipt {
+        inclusion: Prover::new(&first.batch).inclusion(0),
+        certificate,
+    };
     receipt.verify(network).ok()?;
     exam.record(&Event::Receipt(encode(&receipt)));
-    Some(Pocket { receipt, voters: voters.to_vec(), rival })
+    Some(Pocket {
+        receipt,
+        voters: voters.to_vec(),
+        rival,
+    })
 }
 
 /// The limit on reads: the recipient's read counts the transfer, or else lists it as undecided.
 async fn look_for(exam: &Exam, pocket: &Pocket) {
     let transfer = *pocket.receipt.transfer();
     let counts = |amount: u128| amount == transfer.amount.into();
-    let Some(read) = exam.read(transfer.recipient).await else { return };
+    let Some(read) = exam.read(transfer.recipient).await else {
+        return;
+    };
     let (mut shown, mut then) = (counts(read.amount), String::new());
     if !shown && read.counters.undecided {
         exam.saw("reads that said undecided");
         let list = exam.client.undecided(transfer.recipient, None).await;
-        let listed = list.map(|list| list.transfers.iter().any(|it| it.transfer.transfer == transfer));
+        let listed = list.map(|list| {
+            list.transfers
+                .iter()
+                .any(|it| it.transfer.transfer == transfer)
+        });
         shown = matches!(listed, Ok(true));
         if !shown {
             let again = exam.read(transfer.recipient).await.map(|it| it.amount);

@@ -11,9 +11,16 @@ const POLL: Duration = Duration::from_millis(500);
 /// Reads the feed until the run has ended and nothing is missing, or until its patience has too.
 pub async fn follow(exam: &Exam, payer: u64) {
     let account = wallets::key(PRIVATE + payer).address();
-    let mut payments = exam.client.payments(account, None).starting_at(payer as usize);
+    let mut payments = exam
+        .client
+        .payments(account, None)
+        .starting_at(payer as usize);
     let confirmed = || -> Vec<(Micros, Transfer)> {
-        lock(&exam.confirmed).iter().filter(|(_, it)| it.recipient == account).copied().collect()
+        lock(&exam.confirmed)
+            .iter()
+            .filter(|(_, it)| it.recipient == account)
+            .copied()
+            .collect()
     };
     let (mut seen, mut gap) = (HashSet::new(), None);
     let owed = loop {
@@ -26,7 +33,8 @@ pub async fn follow(exam: &Exam, payer: u64) {
         }
         if !exam.is_running() {
             let owed = confirmed();
-            if exam.clock.now() > exam.span + PATIENCE || owed.iter().all(|it| seen.contains(&it.1.sequence))
+            if exam.clock.now() > exam.span + PATIENCE
+                || owed.iter().all(|it| seen.contains(&it.1.sequence))
             {
                 break owed;
             }
@@ -39,6 +47,10 @@ pub async fn follow(exam: &Exam, payer: u64) {
         }
         // A gap excuses only what may have been certified before it.
         let excused = gap.is_some_and(|gap| gap + PATIENCE > at);
-        exam.check("a feed shows a payment, or reports a gap", shown || excused, || format!("{transfer:?}"));
+        exam.check(
+            "a feed shows a payment, or reports a gap",
+            shown || excused,
+            || format!("{transfer:?}"),
+        );
     }
 }

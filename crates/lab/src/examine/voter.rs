@@ -23,40 +23,66 @@ pub async fn press(exam: &Exam, id: ValidatorId) {
     let (mut last, mut there): (Option<(Position, Micros)>, _) = (None, true);
     while exam.is_running() {
         sleep(PAUSE).await;
-        let Some(rivals) = rivals(exam, id) else { continue };
+        let Some(rivals) = rivals(exam, id) else {
+            continue;
+        };
         let before = phase(exam, id).await;
         if std::mem::replace(&mut there, before.is_some()) && !there {
             exam.record(&Event::Fault(id, Fault::Lag));
             exam.saw("times that a validator fell silent");
         }
         let account = rivals.batch.transfers()[0].sender;
-        let read = Read { queries: vec![Query { nonce: Nonce(rand::random()), account }] };
+        let read = Read {
+            queries: vec![Query {
+                nonce: Nonce(rand::random()),
+                account,
+            }],
+        };
         let (vote, mark, look) = tokio::join!(
             exam.ask(id, Request::Vote(rivals.clone())),
             exam.ask(id, Request::Read(read)),
             exam.ask(id, Request::Look(account)),
         );
         if before.is_some_and(|it| it != Phase::Voting) && phase(exam, id).await == before {
-            let silent = [&vote, &mark, &look].iter().all(|it| matches!(it, None | Some(Reply::Rejected(_))));
-            exam.check("P10 it neither votes nor answers until it has caught up", silent, || {
-                format!("validator {id}, {before:?}, said {:.300}", format!("{look:?} {mark:?} {vote:?}"))
-            });
+            let silent = [&vote, &mark, &look]
+                .iter()
+                .all(|it| matches!(it, None | Some(Reply::Rejected(_))));
+            exam.check(
+                "P10 it neither votes nor answers until it has caught up",
+                silent,
+                || {
+                    format!(
+                        "validator {id}, {before:?}, said {:.300}",
+                        format!("{look:?} {mark:?} {vote:?}")
+                    )
+                },
+            );
         }
         lock(&exam.absent).insert(id);
         if let Some(Reply::Vote { vote, refusals, .. }) = vote {
             lock(&exam.absent).remove(&id);
             for (transfer, run) in rivals.batch.transfers().iter().zip(0..) {
                 let how = || format!("validator {id} signed {transfer:?}");
-                exam.check("P3 a receipt's voter refuses its rival", !vote.covers(run, 0), how);
+                exam.check(
+                    "P3 a receipt's voter refuses its rival",
+                    !vote.covers(run, 0),
+                    how,
+                );
             }
-            let locks = refusals.iter().filter(|it| matches!(it, Refusal::Conflict(_)));
+            let locks = refusals
+                .iter()
+                .filter(|it| matches!(it, Refusal::Conflict(_)));
             locks.for_each(|_| exam.saw("rivals refused on a lock alone"));
         }
         if let Some(Reply::Mark(mark)) = mark {
             let position = mark.statement.position;
             if let Some((earlier, at)) = last.replace((position, exam.clock.now())) {
                 let how = || format!("validator {id} signed {earlier:?}, and then {position:?}");
-                exam.check("P2 a signed position never goes back", position >= earlier, how);
+                exam.check(
+                    "P2 a signed position never goes back",
+                    position >= earlier,
+                    how,
+                );
                 if position.incarnation != earlier.incarnation {
                     remembers(exam, id, at).await;
                 }
@@ -75,7 +101,11 @@ async fn remembers(exam: &Exam, id: ValidatorId, vanished: Micros) {
         exam.clock.now() / 1_000
     );
     let confirmed = lock(&exam.confirmed).clone();
-    for (_, transfer) in confirmed.iter().rev().filter(|(at, _)| at + SECOND < vanished).take(PAYERS as usize)
+    for (_, transfer) in confirmed
+        .iter()
+        .rev()
+        .filter(|(at, _)| at + SECOND < vanished)
+        .take(PAYERS as usize)
     {
         if let Some(Reply::Look(look)) = exam.ask(id, Request::Look(transfer.sender)).await {
             let held = look.account.is_some_and(|it| it.next > transfer.sequence);
@@ -88,9 +118,20 @@ async fn remembers(exam: &Exam, id: ValidatorId, vanished: Micros) {
 /// A batch of rivals to receipts that `id` signed, if there are any.
 fn rivals(exam: &Exam, id: ValidatorId) -> Option<SignedBatch> {
     let pockets = lock(&exam.pockets);
-    let all: Vec<_> = pockets.iter().filter(|it| it.voters.contains(&id)).map(|it| it.rival).collect();
+    let all: Vec<_> = pockets
+        .iter()
+        .filter(|it| it.voters.contains(&id))
+        .map(|it| it.rival)
+        .collect();
     let (old, new) = all.split_at(all.len().saturating_sub(RIVALS));
-    (!new.is_empty()).then(|| batch(old.sample(&mut rand::rng(), RIVALS).chain(new).copied().collect()))
+    (!new.is_empty()).then(|| {
+        batch(
+            old.sample(&mut rand::rng(), RIVALS)
+                .chain(new)
+                .copied()
+                .collect(),
+        )
+    })
 }
 
 async fn phase(exam: &Exam, id: ValidatorId) -> Option<Phase> {

@@ -51,7 +51,10 @@ pub fn plan(seed: u64, validators: &[Node], gateways: &[Node], span: Micros) -> 
         let (fault, target) = deck.pop().expect("the deck was just filled");
         let (mut nodes, count) = match target {
             Target::Validator => (validators.to_vec(), 1),
-            Target::Several => (validators.to_vec(), rng.random_range(1..=validators.len().div_ceil(3))),
+            Target::Several => (
+                validators.to_vec(),
+                rng.random_range(1..=validators.len().div_ceil(3)),
+            ),
             Target::Gateway => (gateways.to_vec(), 1),
             Target::Everything => ([validators, gateways].concat(), usize::MAX),
         };
@@ -63,7 +66,11 @@ pub fn plan(seed: u64, validators: &[Node], gateways: &[Node], span: Micros) -> 
                 plan.push(Episode::new(node, Fault::Backup, from, from));
                 from += rng.random_range(gap..2 * gap);
             }
-            let longest = if matches!(target, Target::Everything) { gap / 2 } else { 3 * gap / 2 };
+            let longest = if matches!(target, Target::Everything) {
+                gap / 2
+            } else {
+                3 * gap / 2
+            };
             let until = from + rng.random_range(0..longest);
             plan.push(Episode::new(node, fault, from, until));
             free_at.insert(node, until + RESPITE);
@@ -81,12 +88,24 @@ mod tests {
     fn a_minute_meets_every_fault_and_none_overlap_on_a_node() {
         let validators: Vec<_> = (0..10).map(Node::Validator).collect();
         for seed in 0..50 {
-            let plan = plan(seed, &validators, &[Node::Gateway(0), Node::Gateway(1)], 60 * SECOND);
+            let plan = plan(
+                seed,
+                &validators,
+                &[Node::Gateway(0), Node::Gateway(1)],
+                60 * SECOND,
+            );
             for (index, a) in plan.iter().enumerate() {
-                assert!(plan[index + 1..].iter().all(|b| b.node != a.node || a.until < b.from));
+                assert!(
+                    plan[index + 1..]
+                        .iter()
+                        .all(|b| b.node != a.node || a.until < b.from)
+                );
             }
             for (fault, _) in BLOWS {
-                assert!(plan.iter().any(|episode| episode.fault == fault), "seed {seed} has no {fault:?}");
+                assert!(
+                    plan.iter().any(|episode| episode.fault == fault),
+                    "seed {seed} has no {fault:?}"
+                );
             }
         }
     }

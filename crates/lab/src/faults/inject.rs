@@ -32,14 +32,25 @@ pub async fn inject(
     record: Option<&Record>,
 ) -> Result<()> {
     let local = host.files.nodes();
-    let episodes =
-        plan.iter().filter(|episode| local.contains(&episode.node) || episode.fault.breaks_links());
+    let episodes = plan
+        .iter()
+        .filter(|episode| local.contains(&episode.node) || episode.fault.breaks_links());
     let mut steps: Vec<_> = episodes
-        .flat_map(|episode| [(episode.from, false, episode), (episode.until, true, episode)])
+        .flat_map(|episode| {
+            [
+                (episode.from, false, episode),
+                (episode.until, true, episode),
+            ]
+        })
         .collect();
     steps.sort_by_key(|&(at, undo, _)| (at, undo));
 
-    let mut injector = Injector { host, record, down: BTreeMap::new(), recovering: BTreeSet::new() };
+    let mut injector = Injector {
+        host,
+        record,
+        down: BTreeMap::new(),
+        recovering: BTreeSet::new(),
+    };
     for (at, undo, episode) in steps {
         clock.reach(at).await;
         injector.host.note_deaths();
@@ -54,10 +65,10 @@ pub async fn inject(
         }
         // That fails the run, but the rest of it is still worth judging.
         if let Err(error) = done {
-            injector
-                .host
-                .monitor
-                .note(&Note::Failure(format!("{:?} of {node} failed: {error:#}", episode.fault)));
+            injector.host.monitor.note(&Note::Failure(format!(
+                "{:?} of {node} failed: {error:#}",
+                episode.fault
+            )));
         }
     }
     Ok(())
@@ -66,8 +77,13 @@ pub async fn inject(
 impl Injector<'_> {
     fn strike(&mut self, episode: &Episode) -> Result<()> {
         let node = episode.node;
-        let is_one_too_many = episode.fault.loses_data() && self.record.is_some() && !self.may_forget(node);
-        let fault = if is_one_too_many { Fault::Kill } else { episode.fault };
+        let is_one_too_many =
+            episode.fault.loses_data() && self.record.is_some() && !self.may_forget(node);
+        let fault = if is_one_too_many {
+            Fault::Kill
+        } else {
+            episode.fault
+        };
         self.set(node, Some(fault));
         self.mark(node, fault, false);
         if let (Some(record), Node::Validator(id)) = (self.record, node) {
@@ -87,9 +103,16 @@ impl Injector<'_> {
             Fault::Pause => self.host.pause(node, true),
             Fault::Starve => self.host.starve(node, episode.busy_loops),
             Fault::Backup => self.host.disks.begin_copy(node),
-            Fault::Snapshot => self.host.pause(node, true).and_then(|()| self.host.disks.begin_copy(node)),
+            Fault::Snapshot => self
+                .host
+                .pause(node, true)
+                .and_then(|()| self.host.disks.begin_copy(node)),
             Fault::Wipe => self.host.disks.wipe(node),
-            Fault::Rollback => self.host.disks.restore(node).and_then(|()| self.host.declare_old_disk(node)),
+            Fault::Rollback => self
+                .host
+                .disks
+                .restore(node)
+                .and_then(|()| self.host.declare_old_disk(node)),
             Fault::SilentRollback => self.host.disks.restore(node),
             Fault::Damage => self.host.disks.damage(node),
         }
@@ -111,7 +134,8 @@ impl Injector<'_> {
 
     fn may_forget(&mut self, node: Node) -> bool {
         let spec = &self.host.files.spec;
-        self.recovering.retain(|&other| other != node && !self.host.votes(other));
+        self.recovering
+            .retain(|&other| other != node && !self.host.votes(other));
         let room = spec.unhelpful() + self.recovering.len() < spec.faults();
         room && self.recovering.insert(node)
     }
@@ -128,13 +152,28 @@ impl Injector<'_> {
 
     fn is_outage(&self) -> bool {
         let spec = &self.host.files.spec;
-        let validators = self.down.keys().filter(|node| matches!(node, Node::Validator(_))).count();
+        let validators = self
+            .down
+            .keys()
+            .filter(|node| matches!(node, Node::Validator(_)))
+            .count();
         spec.faulty() + validators > spec.faults()
-            || spec.gateways().all(|gateway| self.down.contains_key(&gateway))
+            || spec
+                .gateways()
+                .all(|gateway| self.down.contains_key(&gateway))
     }
 
     fn mark(&self, node: Node, fault: Fault, undone: bool) {
-        eprintln!("{:8}{node}: {fault:?}{}", "", if undone { " is over" } else { "" });
-        self.host.monitor.note(&Note::Mark(Mark { at_ms: unix_ms(), node, fault, undone }));
+        eprintln!(
+            "{:8}{node}: {fault:?}{}",
+            "",
+            if undone { " is over" } else { "" }
+        );
+        self.host.monitor.note(&Note::Mark(Mark {
+            at_ms: unix_ms(),
+            node,
+            fault,
+            undone,
+        }));
     }
 }

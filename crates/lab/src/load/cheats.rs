@@ -14,8 +14,8 @@ use crate::{
 use futures_util::future::{BoxFuture, join, join_all};
 use lantern_checker::{Act, Event};
 use lantern_protocol::{
-    Certificate, MAX_BATCH, Prover, Receipt, SignedBatch, SignedTransfer, Transfer, ValidatorId, Verify,
-    Vote, encode,
+    Certificate, MAX_BATCH, Prover, Receipt, SignedBatch, SignedTransfer, Transfer, ValidatorId,
+    Verify, Vote, encode,
     wire::{Refusal, Reply, Request},
 };
 use rand::seq::SliceRandom;
@@ -37,12 +37,20 @@ struct Attempt {
 /// Each of `rows` reaches about 40% of the validators, and its sender vanishes.
 pub async fn crash(run: Arc<Run>, mut rows: Vec<Due>) {
     let reach = (run.network.size() * 2).div_ceil(5);
-    let draw = || shuffled(&run, |id| run.line(id).is_up()).into_iter().take(reach).collect::<Vec<_>>();
+    let draw = || {
+        shuffled(&run, |id| run.line(id).is_up())
+            .into_iter()
+            .take(reach)
+            .collect::<Vec<_>>()
+    };
     let mut reached = draw();
     for tries in 1u32.. {
         // One for each sender, so that each run is one leaf.
         let mut senders = HashSet::new();
-        let firsts = rows.iter().filter(|due| senders.insert(due.row.from)).take(MAX_BATCH);
+        let firsts = rows
+            .iter()
+            .filter(|due| senders.insert(due.row.from))
+            .take(MAX_BATCH);
         let mut attempt = Attempt::new(&run, firsts.map(|due| due.signed).collect());
         let (honest, faulty): (Vec<_>, _) = reached.iter().partition(|&&id| run.is_honest(id));
         // The faulty may take their time. Nothing waits for their votes.
@@ -53,7 +61,9 @@ pub async fn crash(run: Arc<Run>, mut rows: Vec<Due>) {
         let amnesias = run.record.amnesias();
         attempt.show(&run, &honest).await;
         let transfers = attempt.batch.batch.transfers().iter().zip(0..);
-        let taken: HashMap<_, _> = transfers.filter(|&(_, leaf)| attempt.taken(&run, leaf)).collect();
+        let taken: HashMap<_, _> = transfers
+            .filter(|&(_, leaf)| attempt.taken(&run, leaf))
+            .collect();
         for due in rows.extract_if(.., |due| taken.contains_key(&due.signed.transfer)) {
             let holders = attempt.holders(&run, taken[&due.signed.transfer]).collect();
             run.tasks.spawn(watch(run.clone(), due, holders, amnesias));
@@ -69,7 +79,12 @@ pub async fn crash(run: Arc<Run>, mut rows: Vec<Due>) {
 }
 
 /// Times a crashed transfer. It is shown again only if all its `holders` lose their disks first.
-fn watch(run: Arc<Run>, due: Due, holders: Vec<ValidatorId>, amnesias: usize) -> BoxFuture<'static, ()> {
+fn watch(
+    run: Arc<Run>,
+    due: Due,
+    holders: Vec<ValidatorId>,
+    amnesias: usize,
+) -> BoxFuture<'static, ()> {
     Box::pin(async move {
         let slot = due.signed.transfer.slot();
         tokio::select! {
@@ -94,7 +109,13 @@ pub async fn withhold(run: Arc<Run>, due: Due) {
         }
         sleep(PAUSE).await;
     }
-    reads::read(&run, due.row.to, transfer.recipient, rand::random_range(0..run.gateways.len())).await;
+    reads::read(
+        &run,
+        due.row.to,
+        transfer.recipient,
+        rand::random_range(0..run.gateways.len()),
+    )
+    .await;
     probe::settled(&run, transfer.slot(), PAUSE).await;
 }
 
@@ -104,20 +125,46 @@ pub async fn equivocate(run: Arc<Run>, due: Due) {
     let first = due.signed.transfer;
     let recipient = wallets::key(ACCOMPLICES[usize::from(due.row.to == ACCOMPLICES[0])]).address();
     // With amounts that differ, the sender's own counters show which of the two settled.
-    let amount = if first.amount > 1 { first.amount - 1 } else { 2 };
-    let second = Transfer { recipient, amount, ..first }.sign(&run.network, &wallets::key(due.row.from));
-    run.record.add(Event::Sent(second.transfer.to_bytes(), Act::Equivocate));
+    let amount = if first.amount > 1 {
+        first.amount - 1
+    } else {
+        2
+    };
+    let second = Transfer {
+        recipient,
+        amount,
+        ..first
+    }
+    .sign(&run.network, &wallets::key(due.row.from));
+    run.record
+        .add(Event::Sent(second.transfer.to_bytes(), Act::Equivocate));
 
-    let (honest, faulty) = (shuffled(&run, |id| run.is_honest(id)), shuffled(&run, |id| !run.is_honest(id)));
+    let (honest, faulty) = (
+        shuffled(&run, |id| run.is_honest(id)),
+        shuffled(&run, |id| !run.is_honest(id)),
+    );
     let (left, right) = honest.split_at(honest.len() / 2);
     for _ in 0..50 {
-        let (mut one, mut other) = (Attempt::new(&run, vec![due.signed]), Attempt::new(&run, vec![second]));
-        join(one.show(&run, &[left, &faulty].concat()), other.show(&run, &[right, &faulty].concat())).await;
+        let (mut one, mut other) = (
+            Attempt::new(&run, vec![due.signed]),
+            Attempt::new(&run, vec![second]),
+        );
+        join(
+            one.show(&run, &[left, &faulty].concat()),
+            other.show(&run, &[right, &faulty].concat()),
+        )
+        .await;
         if one.taken(&run, 0) || other.taken(&run, 0) {
             join(one.show(&run, right), other.show(&run, left)).await;
             one.collude(&run);
             other.collude(&run);
-            join_all([one, other].iter().filter_map(|it| it.receipt(&run)).map(|it| deliver(&run, it))).await;
+            join_all(
+                [one, other]
+                    .iter()
+                    .filter_map(|it| it.receipt(&run))
+                    .map(|it| deliver(&run, it)),
+            )
+            .await;
             return;
         }
         sleep(PAUSE).await;
@@ -136,8 +183,13 @@ async fn deliver(run: &Run, receipt: Receipt) {
     let ask = |id| run.line(id).ask(Request::Deliver(receipt.clone().into()));
     loop {
         let replies = join_all(run.witnesses.iter().copied().map(ask)).await;
-        if replies.iter().any(|reply| matches!(reply, Some(Reply::Delivered(_)))) {
-            return run.record.add(Event::Delivered(receipt.transfer().to_bytes()));
+        if replies
+            .iter()
+            .any(|reply| matches!(reply, Some(Reply::Delivered(_))))
+        {
+            return run
+                .record
+                .add(Event::Delivered(receipt.transfer().to_bytes()));
         }
         sleep(PAUSE).await;
     }
@@ -152,20 +204,36 @@ fn shuffled(run: &Run, keep: impl Fn(ValidatorId) -> bool) -> Vec<ValidatorId> {
 impl Attempt {
     /// The batch of `signed`, which all have different senders.
     fn new(run: &Run, signed: Vec<SignedTransfer>) -> Self {
-        let batch = SignedBatch::new(unix_ms(), signed).expect("the lab's transfers are well formed");
+        let batch =
+            SignedBatch::new(unix_ms(), signed).expect("the lab's transfers are well formed");
         run.record.add(Event::Batch(encode(&batch.batch)));
-        Self { batch, votes: Vec::new() }
+        Self {
+            batch,
+            votes: Vec::new(),
+        }
     }
 
     /// Asks `validators` to vote, and keeps the votes that verify.
     async fn show(&mut self, run: &Run, validators: &[ValidatorId]) {
         let header = self.batch.batch.header();
-        let replies =
-            join_all(validators.iter().map(|&id| run.line(id).ask(Request::Vote(self.batch.clone())))).await;
+        let replies = join_all(
+            validators
+                .iter()
+                .map(|&id| run.line(id).ask(Request::Vote(self.batch.clone()))),
+        )
+        .await;
         for (reply, &asked) in replies.into_iter().zip(validators) {
-            let Some(Reply::Vote { header: signed, vote, refusals }) = reply else { continue };
+            let Some(Reply::Vote {
+                header: signed,
+                vote,
+                refusals,
+            }) = reply
+            else {
+                continue;
+            };
             run.record.add(Event::Vote(encode(&(signed, &vote))));
-            let genuine = || Vote::verify_all(&run.network, &header, std::slice::from_ref(&vote)).is_ok();
+            let genuine =
+                || Vote::verify_all(&run.network, &header, std::slice::from_ref(&vote)).is_ok();
             if vote.voter == asked && signed == header && (run.is_honest(asked) || genuine()) {
                 self.votes.push((vote, refusals));
             }
@@ -197,23 +265,42 @@ impl Attempt {
 
     /// The honest validators that voted for the transfer at `leaf`.
     fn holders(&self, run: &Run, leaf: u16) -> impl Iterator<Item = ValidatorId> {
-        let covering = self.votes.iter().filter(move |(vote, _)| vote.covers(leaf, 0));
-        covering.map(|(vote, _)| vote.voter).filter(|&voter| run.is_honest(voter))
+        let covering = self
+            .votes
+            .iter()
+            .filter(move |(vote, _)| vote.covers(leaf, 0));
+        covering
+            .map(|(vote, _)| vote.voter)
+            .filter(|&voter| run.is_honest(voter))
     }
 
     fn refused(&self, run: &Run, leaf: u16, reason: &Refusal) -> bool {
-        let honest = self.votes.iter().filter(|(vote, _)| run.is_honest(vote.voter));
+        let honest = self
+            .votes
+            .iter()
+            .filter(|(vote, _)| run.is_honest(vote.voter));
         let mut refusals = honest.flat_map(|(vote, refusals)| vote.shortfalls.iter().zip(refusals));
         refusals.any(|(shortfall, refusal)| shortfall.run == leaf && refusal == reason)
     }
 
     /// The receipt for the first transfer, if the votes make one. It goes into the record.
     fn receipt(&self, run: &Run) -> Option<Receipt> {
-        let mut votes: Vec<_> =
-            self.votes.iter().map(|it| &it.0).filter(|it| it.covers(0, 0)).cloned().collect();
+        let mut votes: Vec<_> = self
+            .votes
+            .iter()
+            .map(|it| &it.0)
+            .filter(|it| it.covers(0, 0))
+            .cloned()
+            .collect();
         votes.sort_unstable_by_key(|vote| vote.voter);
-        let certificate = Certificate { header: self.batch.batch.header(), votes };
-        let receipt = Receipt { inclusion: Prover::new(&self.batch.batch).inclusion(0), certificate };
+        let certificate = Certificate {
+            header: self.batch.batch.header(),
+            votes,
+        };
+        let receipt = Receipt {
+            inclusion: Prover::new(&self.batch.batch).inclusion(0),
+            certificate,
+        };
         receipt.verify(&run.network).ok()?;
         run.record.add(Event::Receipt(encode(&receipt)));
         Some(receipt)

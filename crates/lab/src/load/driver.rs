@@ -69,7 +69,13 @@ impl Driver {
             Retry::Impatient => OnStall::Wait,
         };
         let open = |(index, gateway): (usize, &String)| {
-            stream::open_with(index, stream::url(gateway), run.network.clone(), tell.clone(), on_stall)
+            stream::open_with(
+                index,
+                stream::url(gateway),
+                run.network.clone(),
+                tell.clone(),
+                on_stall,
+            )
         };
         Self {
             streams: run.gateways.iter().enumerate().map(open).collect(),
@@ -105,7 +111,10 @@ impl Driver {
             self.begin_reads(now);
             self.flush(now);
 
-            if schedule.finished() && now >= self.plan.span && (self.is_idle() || now > self.plan.deadline) {
+            if schedule.finished()
+                && now >= self.plan.span
+                && (self.is_idle() || now > self.plan.deadline)
+            {
                 return Ok(self.violations);
             }
             ticks.tick().await;
@@ -126,7 +135,8 @@ impl Driver {
             Act::Equivocate => Promised::Equivocate,
             Act::Overdraw => Promised::Overdraw,
         };
-        run.record.add(Event::Sent(due.signed.transfer.to_bytes(), promised));
+        run.record
+            .add(Event::Sent(due.signed.transfer.to_bytes(), promised));
         match due.row.act {
             _ if due.tainted => self.submit_once(due.signed),
             Act::Pay => {
@@ -168,14 +178,21 @@ impl Driver {
     /// together they do not outnumber the gateways' batches.
     fn release_crashes(&mut self, now: Micros) {
         let wait = self.run.shard.count.min(5) * SECOND / 100;
-        if self.crashing.first().is_some_and(|first| first.row.at_us + wait <= now) {
-            self.run.tasks.spawn(cheats::crash(self.run.clone(), take(&mut self.crashing)));
+        if self
+            .crashing
+            .first()
+            .is_some_and(|first| first.row.at_us + wait <= now)
+        {
+            self.run
+                .tasks
+                .spawn(cheats::crash(self.run.clone(), take(&mut self.crashing)));
         }
     }
 
     /// Reads follow the payments, so hot merchants get their share, and a stale answer has something to miss.
     fn begin_reads(&mut self, now: Micros) {
-        while self.reads_begun * SECOND < now.min(self.plan.span) * self.plan.reads && !self.recent.is_empty()
+        while self.reads_begun * SECOND < now.min(self.plan.span) * self.plan.reads
+            && !self.recent.is_empty()
         {
             let at = self.reads_begun * SECOND / self.plan.reads;
             let Due { row, signed, .. } = &self.recent[rand::random_range(0..self.recent.len())];
@@ -185,8 +202,10 @@ impl Driver {
             };
             self.reads_begun += 1;
             self.run.measure(at, |second| second.read.due += 1);
-            let (run, gateway) =
-                (self.run.clone(), self.plan.near[rand::random_range(0..self.plan.near.len())]);
+            let (run, gateway) = (
+                self.run.clone(),
+                self.plan.near[rand::random_range(0..self.plan.near.len())],
+            );
             self.run.tasks.spawn(async move {
                 reads::read(&run, wallet, account, gateway).await;
                 run.measure(at, |second| second.read.finish(run.clock.now() - at));
@@ -200,7 +219,10 @@ impl Driver {
             let outgoing = self.senders.outgoing(gateway);
             // Withdrawals go first, or they would cancel a transfer that has since been sent to this gateway again.
             for slots in outgoing.withdrawn.chunks(MAX_BATCH) {
-                _ = stream.try_send(StreamRequest { transfers: Vec::new(), withdrawn: slots.to_vec() });
+                _ = stream.try_send(StreamRequest {
+                    transfers: Vec::new(),
+                    withdrawn: slots.to_vec(),
+                });
             }
             for submit in outgoing.transfers.chunks(MAX_BATCH) {
                 // If the queue is full, their senders will time out and try elsewhere.
@@ -223,7 +245,10 @@ impl Driver {
         match news {
             News::Answering(answering) => {
                 if !answering {
-                    eprintln!("{:8}gateway-{gateway} hung up or fell silent, so its wallets move", "");
+                    eprintln!(
+                        "{:8}gateway-{gateway} hung up or fell silent, so its wallets move",
+                        ""
+                    );
                 }
                 self.senders.set_answering(gateway, answering, now);
             }
@@ -241,22 +266,29 @@ impl Driver {
                 }
             }
             News::Forged(why) if self.violations.is_empty() => {
-                self.violations
-                    .push(format!("P1 Confirmed: honest gateway {gateway} sent a bad outcome: {why}"));
+                self.violations.push(format!(
+                    "P1 Confirmed: honest gateway {gateway} sent a bad outcome: {why}"
+                ));
             }
             News::Forged(_) => {}
         }
     }
 
     fn confirm(&mut self, gateway: usize, transfers: &[Transfer], now: Micros) {
-        let ended: Vec<Due> =
-            transfers.iter().filter_map(|transfer| self.senders.confirm(gateway, transfer, now)).collect();
+        let ended: Vec<Due> = transfers
+            .iter()
+            .filter_map(|transfer| self.senders.confirm(gateway, transfer, now))
+            .collect();
         let mut timeline = lock(&self.run.timeline);
         timeline.at(now).receipts += ended.len() as u64;
         for Due { row, signed, .. } in &ended {
             timeline.at(row.at_us).confirm.finish(now - row.at_us);
             if self.is_sampled(signed) {
-                self.run.tasks.spawn(probe::settle(self.run.clone(), signed.transfer.slot(), row.at_us));
+                self.run.tasks.spawn(probe::settle(
+                    self.run.clone(),
+                    signed.transfer.slot(),
+                    row.at_us,
+                ));
             }
         }
         if !ended.is_empty() {

@@ -32,7 +32,11 @@ pub async fn unstick(run: Arc<Run>, slot: Slot, due: Micros) {
 
 /// Waits until `slot` has settled. Looks every `poll` at first, and ever more rarely.
 pub async fn settled(run: &Run, slot: Slot, poll: Duration) {
-    let draw = || *run.witnesses.choose(&mut rand::rng()).expect("some validator is honest");
+    let draw = || {
+        *run.witnesses
+            .choose(&mut rand::rng())
+            .expect("some validator is honest")
+    };
     let (began, mut witness, mut looks) = (Instant::now(), draw(), FuturesUnordered::new());
     let mut next = began;
     loop {
@@ -53,7 +57,10 @@ pub async fn settled(run: &Run, slot: Slot, poll: Duration) {
 
 async fn look(run: &Run, witness: ValidatorId, slot: Slot) -> (ValidatorId, Option<bool>) {
     match run.line(witness).ask(Request::Look(slot.sender)).await {
-        Some(Reply::Look(look)) => (witness, Some(look.account.is_some_and(|it| it.next > slot.sequence))),
+        Some(Reply::Look(look)) => (
+            witness,
+            Some(look.account.is_some_and(|it| it.next > slot.sequence)),
+        ),
         _ => (witness, None),
     }
 }

@@ -19,12 +19,23 @@ pub async fn show(run: &Run) -> Infallible {
             let seconds = &lock(&run.timeline).seconds;
             let past = &seconds[..elapsed.min(seconds.len())];
             let due: u64 = past.iter().map(|it| it.confirm.due + it.unstick.due).sum();
-            let waiting: u64 = past.iter().map(|it| it.confirm.due - it.confirm.finished).sum();
+            let waiting: u64 = past
+                .iter()
+                .map(|it| it.confirm.due - it.confirm.finished)
+                .sum();
             // The newest second's payments are still in flight, so the latencies are of the one before.
             let recent = Latencies::sum(past.iter().rev().nth(1).map(|it| &it.confirm));
-            (due, waiting, past.last().cloned().unwrap_or_default(), recent)
+            (
+                due,
+                waiting,
+                past.last().cloned().unwrap_or_default(),
+                recent,
+            )
         };
-        let asks = run.witnesses.iter().map(|&id| timeout(Duration::from_millis(800), run.line(id).status()));
+        let asks = run
+            .witnesses
+            .iter()
+            .map(|&id| timeout(Duration::from_millis(800), run.line(id).status()));
         let statuses = join_all(asks).await.into_iter().flatten().flatten();
         let settled = median(statuses.map(|status| status.settled)).unwrap_or(before);
         // A shard does not know what the others were due to send. One that examines sends none of its share.

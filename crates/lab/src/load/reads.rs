@@ -16,7 +16,10 @@ const LONGEST: Duration = Duration::from_secs(10);
 
 /// Reads the `account` of `wallet`, first through `gateway`, until a proof verifies.
 pub async fn read(run: &Run, wallet: Wallet, account: Address, gateway: usize) {
-    let query = Query { nonce: Nonce(rand::random()), account };
+    let query = Query {
+        nonce: Nonce(rand::random()),
+        account,
+    };
     let bytes = encode(&query).try_into().expect("a query has a fixed size");
     run.record.add(Event::ReadBegan {
         query: bytes,
@@ -36,12 +39,21 @@ pub async fn read(run: &Run, wallet: Wallet, account: Address, gateway: usize) {
             }
         }
     };
-    run.record.add(Event::ReadEnded { query: bytes, proof: Some(encode(&proof)) });
+    run.record.add(Event::ReadEnded {
+        query: bytes,
+        proof: Some(encode(&proof)),
+    });
 }
 
 async fn ask(run: &Run, url: &str, query: Query) -> Option<ReadProof> {
-    let response =
-        run.http.post(format!("{url}/v1/reads")).timeout(LONGEST).json(&query).send().await.ok()?;
+    let response = run
+        .http
+        .post(format!("{url}/v1/reads"))
+        .timeout(LONGEST)
+        .json(&query)
+        .send()
+        .await
+        .ok()?;
     let proof: ReadProof = response.json().await.ok()?;
     proof.verify(&run.network, &query).is_ok().then_some(proof)
 }

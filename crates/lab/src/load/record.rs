@@ -61,7 +61,11 @@ impl Record {
     /// Waits until each of `validators` has lost its disk, not counting the first `before` losses.
     pub async fn forgotten(&self, validators: &[ValidatorId], before: usize) {
         let all_lost = |lost: &Vec<_>| validators.iter().all(|it| lost[before..].contains(it));
-        self.amnesias.subscribe().wait_for(all_lost).await.expect("this is the sender");
+        self.amnesias
+            .subscribe()
+            .wait_for(all_lost)
+            .await
+            .expect("this is the sender");
     }
 }
 
@@ -69,40 +73,57 @@ impl Checking {
     /// Starts the checker, for about `rate` payments a second. It also writes the whole record to `copy`, if that is given.
     pub fn start(setup: &Setup, rate: u64, copy: Option<&Path>) -> Result<Self> {
         let create = |path| Recorder::new(BufWriter::new(File::create(path)?), setup);
-        let mut recorder = copy.map(create).transpose().context("creating the record")?;
-        let threads = NonZeroU8::MIN.saturating_add((rate / RATE_PER_THREAD).min(MAX_THREADS - 1) as u8);
+        let mut recorder = copy
+            .map(create)
+            .transpose()
+            .context("creating the record")?;
+        let threads =
+            NonZeroU8::MIN.saturating_add((rate / RATE_PER_THREAD).min(MAX_THREADS - 1) as u8);
         let mut team = Team::new(setup, threads)?;
         let (queue, events) = sync_channel(QUEUE);
-        let thread = std::thread::Builder::new().name("checker".into()).spawn(move || {
-            let mut is_over = false;
-            while !is_over {
-                let mut helping = Vec::new();
-                is_over = take(&events, &mut helping)?;
-                team.record(&helping);
-                if let Some(recorder) = &mut recorder {
-                    helping.iter().try_for_each(|(at, event)| recorder.record(*at, event))?;
+        let thread = std::thread::Builder::new()
+            .name("checker".into())
+            .spawn(move || {
+                let mut is_over = false;
+                while !is_over {
+                    let mut helping = Vec::new();
+                    is_over = take(&events, &mut helping)?;
+                    team.record(&helping);
+                    if let Some(recorder) = &mut recorder {
+                        helping
+                            .iter()
+                            .try_for_each(|(at, event)| recorder.record(*at, event))?;
+                    }
                 }
-            }
-            recorder.map(Recorder::finish).transpose()?;
-            Ok(team.finish())
-        })?;
+                recorder.map(Recorder::finish).transpose()?;
+                Ok(team.finish())
+            })?;
         Ok(Self { queue, thread })
     }
 
     /// Where to add events, timed by `clock`.
     pub fn record(&self, clock: Clock) -> Record {
-        Record { clock, queue: self.queue.clone(), amnesias: watch::Sender::default() }
+        Record {
+            clock,
+            queue: self.queue.clone(),
+            amnesias: watch::Sender::default(),
+        }
     }
 
     /// Waits for the checker to reach the end of the record.
     pub fn finish(self) -> Result<Summary> {
         _ = self.queue.send(None);
-        self.thread.join().map_err(|_| anyhow!("the checker panicked"))?
+        self.thread
+            .join()
+            .map_err(|_| anyhow!("the checker panicked"))?
     }
 }
 
 /// Moves some of `events` to `helping`. Returns whether the record ends with them.
-fn take(events: &Receiver<Option<(Micros, Event)>>, helping: &mut Vec<(Micros, Event)>) -> Result<bool> {
+fn take(
+    events: &Receiver<Option<(Micros, Event)>>,
+    helping: &mut Vec<(Micros, Event)>,
+) -> Result<bool> {
     while helping.len() < HELPING {
         match events.try_recv() {
             Ok(Some(event)) => helping.push(event),

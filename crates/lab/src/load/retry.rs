@@ -51,7 +51,13 @@ pub trait Senders: Send {
     fn confirm(&mut self, gateway: usize, transfer: &Transfer, now: Micros) -> Option<Due>;
 
     /// Takes the word of `gateway` that it has let go of `slot`. Returns the transfer, if it was waiting there.
-    fn release(&mut self, gateway: usize, slot: Slot, why: Setback, now: Micros) -> Option<Transfer>;
+    fn release(
+        &mut self,
+        gateway: usize,
+        slot: Slot,
+        why: Setback,
+        now: Micros,
+    ) -> Option<Transfer>;
 
     /// Notes whether `gateway` answers. If it has stopped, its senders move at once.
     fn set_answering(&mut self, gateway: usize, answering: bool, now: Micros);
@@ -88,6 +94,19 @@ fn due(sequence: u64) -> Due {
         amount: 1,
         reference: Reference([0; 16]),
     };
-    let row = Row { at_us: 0, from: 0, to: 1, amount: 1, act: Act::Pay };
-    Due { row, signed: SignedTransfer { transfer, signature: Signature([0; 64]) }, tainted: false }
+    let row = Row {
+        at_us: 0,
+        from: 0,
+        to: 1,
+        amount: 1,
+        act: Act::Pay,
+    };
+    Due {
+        row,
+        signed: SignedTransfer {
+            transfer,
+            signature: Signature([0; 64]),
+        },
+        tainted: false,
+    }
 }

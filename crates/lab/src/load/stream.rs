@@ -54,12 +54,18 @@ struct Connection {
 
 /// Where the gateway at `gateway` serves its stream.
 pub fn url(gateway: &str) -> String {
-    format!("{}/v1/stream", gateway.trim_end_matches('/').replacen("http", "ws", 1))
+    format!(
+        "{}/v1/stream",
+        gateway.trim_end_matches('/').replacen("http", "ws", 1)
+    )
 }
 
 /// The message that submits `transfers`, of which there are no more than fit in a batch.
 pub fn submit(transfers: &[SignedTransfer]) -> StreamRequest {
-    StreamRequest { transfers: transfers.to_vec(), withdrawn: Vec::new() }
+    StreamRequest {
+        transfers: transfers.to_vec(),
+        withdrawn: Vec::new(),
+    }
 }
 
 /// Keeps stream `index` open to `url`, until `news` is closed. Returns where to submit.
@@ -81,12 +87,20 @@ pub fn open_with(
     on_stall: OnStall,
 ) -> mpsc::Sender<StreamRequest> {
     let (submits, mut queue) = mpsc::channel(4096);
-    let connection = Connection { on_stall, index, network, news };
+    let connection = Connection {
+        on_stall,
+        index,
+        network,
+        news,
+    };
     tokio::spawn(async move {
         while !connection.news.is_closed() {
             let config = WebSocketConfig::default().max_frame_size(Some(64 << 20));
-            if let Ok(Ok((socket, _))) =
-                timeout(DEAD, tokio_tungstenite::connect_async_with_config(&url, Some(config), true)).await
+            if let Ok(Ok((socket, _))) = timeout(
+                DEAD,
+                tokio_tungstenite::connect_async_with_config(&url, Some(config), true),
+            )
+            .await
             {
                 // Their senders have moved on.
                 while queue.try_recv().is_ok() {}
@@ -132,7 +146,11 @@ impl Connection {
                 self.tell(News::Answering(answering)).await;
             }
             if let Some(Message::Binary(bytes)) = message {
-                self.tell(self.check(&bytes).unwrap_or_else(|why| News::Forged(why.to_string()))).await;
+                self.tell(
+                    self.check(&bytes)
+                        .unwrap_or_else(|why| News::Forged(why.to_string())),
+                )
+                .await;
             }
         }
     }
@@ -141,13 +159,25 @@ impl Connection {
         match decode(bytes)? {
             Outcome::Confirmed(bundle) => {
                 bundle.verify(&self.network)?;
-                let transfers = bundle.inclusions.iter().map(|inclusion| inclusion.transfer).collect();
+                let transfers = bundle
+                    .inclusions
+                    .iter()
+                    .map(|inclusion| inclusion.transfer)
+                    .collect();
                 // The bundle's own bytes follow the outcome's tag.
                 Ok(News::Confirmed(transfers, bytes[1..].to_vec()))
             }
-            Outcome::Unconfirmed { slots, code, retry_after_ms } => {
-                Ok(News::Released(slots, Setback { code, retry_after_ms }))
-            }
+            Outcome::Unconfirmed {
+                slots,
+                code,
+                retry_after_ms,
+            } => Ok(News::Released(
+                slots,
+                Setback {
+                    code,
+                    retry_after_ms,
+                },
+            )),
         }
     }
 

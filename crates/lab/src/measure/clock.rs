@@ -13,7 +13,10 @@ pub const SECOND: Micros = 1_000_000;
 
 /// The time of day.
 pub fn unix_ms() -> Millis {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as Millis
+    SystemTime::UNIX_EPOCH
+        .elapsed()
+        .unwrap_or_default()
+        .as_millis() as Millis
 }
 
 /// Tells the time of one run.
@@ -28,7 +31,10 @@ impl Clock {
     /// The clock of a run that starts at the time of day `start_ms`, unless that has passed.
     pub fn starting_at(start_ms: Millis) -> Result<Self> {
         let wait = Duration::from_millis(start_ms).checked_sub(SystemTime::UNIX_EPOCH.elapsed()?);
-        Ok(Self { start: Instant::now() + wait.context("the time to start has passed")?, start_ms })
+        Ok(Self {
+            start: Instant::now() + wait.context("the time to start has passed")?,
+            start_ms,
+        })
     }
 
     /// The same, for a start in whole seconds.

@@ -34,7 +34,10 @@ impl Latencies {
     /// Notes that something already counted as due took `latency`.
     pub fn finish(&mut self, latency: Micros) {
         let step = 1 << latency.max(1).ilog2().saturating_sub(6);
-        *self.buckets_us.entry(latency.next_multiple_of(step)).or_default() += 1;
+        *self
+            .buckets_us
+            .entry(latency.next_multiple_of(step))
+            .or_default() += 1;
         self.finished += 1;
         self.max_us = self.max_us.max(latency);
     }
@@ -58,7 +61,11 @@ impl Latencies {
 
     /// The quantiles that a run reports.
     pub fn spread(&self) -> Spread {
-        Spread { p50: self.percentile(50), p99: self.percentile(99), max: self.percentile(100) }
+        Spread {
+            p50: self.percentile(50),
+            p99: self.percentile(99),
+            max: self.percentile(100),
+        }
     }
 
     fn percentile(&self, percent: u64) -> Option<f64> {
@@ -74,7 +81,13 @@ impl Latencies {
 impl std::fmt::Display for Spread {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         let show = |ms: Option<f64>| ms.map_or("-".to_owned(), |ms| format!("{ms:.0}"));
-        write!(f, "p50 {} p99 {} max {} ms", show(self.p50), show(self.p99), show(self.max))
+        write!(
+            f,
+            "p50 {} p99 {} max {} ms",
+            show(self.p50),
+            show(self.p99),
+            show(self.max)
+        )
     }
 }
 
@@ -83,7 +96,10 @@ mod tests {
     use super::*;
 
     fn of(due: u64, millis: std::ops::RangeInclusive<u64>) -> Latencies {
-        let mut latencies = Latencies { due, ..Latencies::default() };
+        let mut latencies = Latencies {
+            due,
+            ..Latencies::default()
+        };
         millis.for_each(|ms| latencies.finish(ms * 1_000));
         latencies
     }
@@ -91,7 +107,10 @@ mod tests {
     #[test]
     fn quantiles_round_up_and_merge_exactly() {
         let whole = of(1_000, 1..=1_000);
-        assert_eq!(Latencies::sum(&[of(400, 1..=400), of(600, 401..=1_000)]), whole);
+        assert_eq!(
+            Latencies::sum(&[of(400, 1..=400), of(600, 401..=1_000)]),
+            whole
+        );
         assert!((990.0..=1_000.0).contains(&whole.spread().p99.unwrap()));
         assert!((500.0..508.0).contains(&whole.spread().p50.unwrap()));
         assert_eq!(whole.spread().max, Some(1_000.0));
@@ -99,7 +118,14 @@ mod tests {
 
     #[test]
     fn unfinished_work_is_infinitely_slow() {
-        assert_eq!(of(100, 1..=99).spread(), Spread { p50: Some(50.2), p99: Some(99.0), max: None });
+        assert_eq!(
+            of(100, 1..=99).spread(),
+            Spread {
+                p50: Some(50.2),
+                p99: Some(99.0),
+                max: None
+            }
+        );
         assert_eq!(of(100, 1..=98).spread().p99, None);
         assert_eq!(Latencies::default().spread().p50, None);
     }

@@ -55,12 +55,18 @@ impl Timeline {
 
     /// The highest p99 of confirmation in any ten seconds, unless one is infinite.
     pub fn worst_10s_p99_ms(&self) -> Option<f64> {
-        let loaded = self.seconds.iter().rposition(|second| second.confirm.due > 0)? + 1;
+        let loaded = self
+            .seconds
+            .iter()
+            .rposition(|second| second.confirm.due > 0)?
+            + 1;
         let windows = self.seconds[..loaded].windows(loaded.min(10));
         windows
             .map(|window| Latencies::sum(window.iter().map(|second| &second.confirm)))
             .filter(|window| window.due > 0)
-            .try_fold(0.0, |worst: f64, window| Some(worst.max(window.spread().p99?)))
+            .try_fold(0.0, |worst: f64, window| {
+                Some(worst.max(window.spread().p99?))
+            })
     }
 }
 

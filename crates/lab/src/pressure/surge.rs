@@ -53,12 +53,19 @@ impl FromStr for Surge {
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         let parse = || {
-            let (factor, (from, until)) =
-                text.split_once('@').and_then(|(a, b)| Some((a, b.split_once("..")?)))?;
-            Some(Self { factor: factor.parse().ok()?, from: from.parse().ok()?, until: until.parse().ok()? })
+            let (factor, (from, until)) = text
+                .split_once('@')
+                .and_then(|(a, b)| Some((a, b.split_once("..")?)))?;
+            Some(Self {
+                factor: factor.parse().ok()?,
+                from: from.parse().ok()?,
+                until: until.parse().ok()?,
+            })
         };
         let is_sound = |surge: &Self| surge.factor > 1.0 && (1..surge.until).contains(&surge.from);
-        parse().filter(is_sound).ok_or("expected a factor above 1 and two seconds after 0, such as 3@10..20")
+        parse()
+            .filter(is_sound)
+            .ok_or("expected a factor above 1 and two seconds after 0, such as 3@10..20")
     }
 }
 
@@ -95,7 +102,12 @@ impl Surge {
     }
 
     /// Signs a payment from each of `wallets` to another, evenly spaced.
-    pub async fn arm(self, network: Arc<Network>, wallets: Range<Wallet>, span: Micros) -> Result<Surging> {
+    pub async fn arm(
+        self,
+        network: Arc<Network>,
+        wallets: Range<Wallet>,
+        span: Micros,
+    ) -> Result<Surging> {
         ensure!(self.until <= span / SECOND, "the surge outlasts the load");
         let (first, count) = (wallets.start, wallets.end - wallets.start);
         let row = move |nth: u64| {
@@ -108,7 +120,12 @@ impl Surge {
                 act: Act::Pay,
             })
         };
-        let rows = Rows { rows: Box::new((0..count).map(row)), count, span, merchants: Vec::new() };
+        let rows = Rows {
+            rows: Box::new((0..count).map(row)),
+            count,
+            span,
+            merchants: Vec::new(),
+        };
         // All of it, since a surge comes faster than the lab can sign.
         let (mut schedule, mut unsent) = (Schedule::start(network, rows)?, VecDeque::new());
         while !schedule.finished() {
@@ -118,21 +135,38 @@ impl Surge {
             }
         }
         let (confirmed, refused, timeline) = Default::default();
-        let tally =
-            Tally { surge: self, offered: count, confirmed, refused, refused_without_a_time: 0, timeline };
-        Ok(Surging { unsent, waiting: HashMap::new(), timers: VecDeque::new(), tally })
+        let tally = Tally {
+            surge: self,
+            offered: count,
+            confirmed,
+            refused,
+            refused_without_a_time: 0,
+            timeline,
+        };
+        Ok(Surging {
+            unsent,
+            waiting: HashMap::new(),
+            timers: VecDeque::new(),
+            tally,
+        })
     }
 }
 
 impl Surging {
     pub(super) async fn play(mut self, scene: &Scene) -> Result<Tally> {
-        let ((tell, mut news), network) = (mpsc::channel(4096), Arc::new(scene.folder.network.clone()));
+        let ((tell, mut news), network) =
+            (mpsc::channel(4096), Arc::new(scene.folder.network.clone()));
         let urls = &scene.folder.peers.gateways;
         let open = |(index, url): (usize, &String)| {
             stream::open(index, stream::url(url), network.clone(), tell.clone())
         };
-        let streams: Vec<_> =
-            urls.iter().cycle().take(STREAMS_PER_GATEWAY * urls.len()).enumerate().map(open).collect();
+        let streams: Vec<_> = urls
+            .iter()
+            .cycle()
+            .take(STREAMS_PER_GATEWAY * urls.len())
+            .enumerate()
+            .map(open)
+            .collect();
         let deadline = self.tally.surge.until * SECOND + PATIENCE;
         for stream in streams.iter().cycle() {
             while let Ok((_, news)) = news.try_recv() {
@@ -145,7 +179,9 @@ impl Surging {
             self.send(now, stream);
             scene.clock.reach(now + TICK).await;
         }
-        self.waiting.values().for_each(|waiting| note(scene, &waiting.due.signed));
+        self.waiting
+            .values()
+            .for_each(|waiting| note(scene, &waiting.due.signed));
         Ok(self.tally)
     }
 
@@ -159,18 +195,33 @@ impl Surging {
         }
         while let Some(due) = self.unsent.pop_front_if(|due| due.row.at_us <= now) {
             submit.push(due.signed);
-            self.waiting.insert(due.signed.transfer.sender, Waiting { due, is_resent: false });
+            self.waiting.insert(
+                due.signed.transfer.sender,
+                Waiting {
+                    due,
+                    is_resent: false,
+                },
+            );
         }
-        self.timers.extend(submit.iter().map(|signed| (now + AGAIN, signed.transfer.sender)));
+        self.timers.extend(
+            submit
+                .iter()
+                .map(|signed| (now + AGAIN, signed.transfer.sender)),
+        );
         // If the queue is full, the timers send them again.
-        submit.chunks(MAX_BATCH).for_each(|chunk| _ = stream.try_send(stream::submit(chunk)));
+        submit
+            .chunks(MAX_BATCH)
+            .for_each(|chunk| _ = stream.try_send(stream::submit(chunk)));
     }
 
     fn hear(&mut self, scene: &Scene, news: News) -> Result<()> {
         let (now, tally) = (scene.clock.now(), &mut self.tally);
         match news {
             News::Confirmed(transfers, bundle) => {
-                for Waiting { due, .. } in transfers.iter().filter_map(|it| self.waiting.remove(&it.sender)) {
+                for Waiting { due, .. } in transfers
+                    .iter()
+                    .filter_map(|it| self.waiting.remove(&it.sender))
+                {
                     note(scene, &due.signed);
                     tally.confirmed.due += 1;
                     tally.confirmed.finish(now - due.row.at_us);
@@ -178,9 +229,19 @@ impl Surging {
                 }
                 scene.record.add(Event::Bundle(bundle));
             }
-            News::Released(slots, Setback { code: Code::Overloaded, retry_after_ms }) => {
+            News::Released(
+                slots,
+                Setback {
+                    code: Code::Overloaded,
+                    retry_after_ms,
+                },
+            ) => {
                 for slot in slots {
-                    if let Some(Waiting { due, is_resent: false }) = self.waiting.get(&slot.sender) {
+                    if let Some(Waiting {
+                        due,
+                        is_resent: false,
+                    }) = self.waiting.get(&slot.sender)
+                    {
                         tally.refused.due += 1;
                         tally.refused.finish(now - due.row.at_us);
                         tally.refused_without_a_time += u64::from(retry_after_ms.is_none());
@@ -196,7 +257,10 @@ impl Surging {
 }
 
 fn note(scene: &Scene, signed: &SignedTransfer) {
-    scene.record.add(Event::Sent(signed.transfer.to_bytes(), lantern_checker::Act::Stray));
+    scene.record.add(Event::Sent(
+        signed.transfer.to_bytes(),
+        lantern_checker::Act::Stray,
+    ));
 }
 
 impl Tally {
@@ -204,7 +268,9 @@ impl Tally {
         let (from, until) = (self.surge.from as usize, self.surge.until as usize);
         let mut both = self.timeline.clone();
         both.merge(honest);
-        let receipts = both.seconds[from..until].iter().map(|second| second.receipts);
+        let receipts = both.seconds[from..until]
+            .iter()
+            .map(|second| second.receipts);
         json!({
             "factor": self.surge.factor,
             "from_s": from,
@@ -226,9 +292,14 @@ impl Tally {
 /// How long after the surge the honest load's p99 is normal: at most a second, and at most twice the worst
 /// before the surge.
 fn recovery_s(honest: &Timeline, from: usize, until: usize) -> Option<usize> {
-    let p99: Vec<_> =
-        honest.seconds.iter().map(|it| it.confirm.spread().p99.unwrap_or(f64::INFINITY)).collect();
+    let p99: Vec<_> = honest
+        .seconds
+        .iter()
+        .map(|it| it.confirm.spread().p99.unwrap_or(f64::INFINITY))
+        .collect();
     // What was due in the second before the surge may have been caught in it.
     let before = p99[..(from - 1).max(1)].iter().copied().fold(0.0, f64::max);
-    p99[until..].windows(NORMAL_FOR).position(|window| window.iter().all(|&ms| ms <= (2.0 * before).min(1e3)))
+    p99[until..]
+        .windows(NORMAL_FOR)
+        .position(|window| window.iter().all(|&ms| ms <= (2.0 * before).min(1e3)))
 }

@@ -30,7 +30,10 @@ pub fn drain(timeline: &Timeline, healed: usize, offered_per_second: f64) -> Opt
     }
 
     let seconds = receipts.len();
-    (seconds > 0).then(|| Drain { per_second: receipts.iter().sum::<u64>() as f64 / seconds as f64, seconds })
+    (seconds > 0).then(|| Drain {
+        per_second: receipts.iter().sum::<u64>() as f64 / seconds as f64,
+        seconds,
+    })
 }
 
 #[cfg(test)]
@@ -50,7 +53,13 @@ mod tests {
     #[test]
     fn it_counts_from_the_healing_until_the_backlog_runs_out_slow_start_included() {
         let frozen = timeline(&[100, 0, 0, 0, 50, 250, 300, 100]);
-        assert_eq!(drain(&frozen, 4, 100.0), Some(Drain { per_second: 150.0, seconds: 2 }));
+        assert_eq!(
+            drain(&frozen, 4, 100.0),
+            Some(Drain {
+                per_second: 150.0,
+                seconds: 2
+            })
+        );
         assert_eq!(drain(&timeline(&[100; 8]), 4, 100.0), None);
     }
 }

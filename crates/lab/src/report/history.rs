@@ -21,12 +21,17 @@ impl Histories {
     pub fn add(&mut self, node: Node, sample: Sample) {
         let history = self.0.entry(node).or_default();
         history.samples.push(sample);
-        history.counts.extend(sample.settled.map(|(settled, _)| (sample.at_ms, settled)));
+        history
+            .counts
+            .extend(sample.settled.map(|(settled, _)| (sample.at_ms, settled)));
     }
 
     /// The histories of `nodes`.
     pub fn of(&self, nodes: impl IntoIterator<Item = Node>) -> Vec<&History> {
-        nodes.into_iter().filter_map(|node| self.0.get(&node)).collect()
+        nodes
+            .into_iter()
+            .filter_map(|node| self.0.get(&node))
+            .collect()
     }
 }
 
@@ -59,7 +64,10 @@ impl History {
 
     fn used(&self, from_ms: Millis, to_ms: Millis, since_last: impl Fn(&Sample) -> u32) -> f64 {
         let within = |pair: &[Sample]| {
-            let overlap = pair[1].at_ms.min(to_ms).saturating_sub(pair[0].at_ms.max(from_ms));
+            let overlap = pair[1]
+                .at_ms
+                .min(to_ms)
+                .saturating_sub(pair[0].at_ms.max(from_ms));
             f64::from(since_last(&pair[1])) * overlap as f64
                 / pair[1].at_ms.saturating_sub(pair[0].at_ms).max(1) as f64
         };
@@ -68,13 +76,22 @@ impl History {
 
     /// How many checkpoints it was seen to hold, other than the genesis.
     pub fn checkpoints(&self) -> usize {
-        let held = self.samples.iter().filter_map(|sample| Some(sample.settled?.1));
-        held.filter(|&transfers| transfers > 0).collect::<BTreeSet<_>>().len()
+        let held = self
+            .samples
+            .iter()
+            .filter_map(|sample| Some(sample.settled?.1));
+        held.filter(|&transfers| transfers > 0)
+            .collect::<BTreeSet<_>>()
+            .len()
     }
 }
 
 /// The highest that `kib` ever was in any of `histories`.
 pub fn peak_mib(histories: &[&History], kib: impl Fn(&Sample) -> u32) -> Option<f64> {
-    let peak = histories.iter().flat_map(|history| &history.samples).map(kib).max()?;
+    let peak = histories
+        .iter()
+        .flat_map(|history| &history.samples)
+        .map(kib)
+        .max()?;
     Some(f64::from(peak.div_ceil(1 << 10)))
 }

@@ -10,7 +10,8 @@ impl Report {
     /// Writes the files under `out`.
     pub fn save(&self, out: &Path) -> Result<()> {
         let line = serde_json::to_string(&self.figures)?;
-        let histograms = json!({ "total": self.run.timeline.total(), "seconds": self.run.timeline.seconds });
+        let histograms =
+            json!({ "total": self.run.timeline.total(), "seconds": self.run.timeline.seconds });
         fs::create_dir_all(out).with_context(|| format!("creating {}", out.display()))?;
         fs::write(out.join("result.json"), format!("{line}\n"))?;
         fs::write(out.join("timeline.json"), format!("{}\n", self.timeline()))?;
@@ -28,8 +29,16 @@ impl Report {
             print!("{}", self.figures);
         }
         let held = self.figures.violations.is_empty()
-            && self.figures.limits_missed.as_ref().is_none_or(Vec::is_empty);
-        Ok(if held { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+            && self
+                .figures
+                .limits_missed
+                .as_ref()
+                .is_none_or(Vec::is_empty);
+        Ok(if held {
+            ExitCode::SUCCESS
+        } else {
+            ExitCode::FAILURE
+        })
     }
 
     fn timeline(&self) -> Value {
@@ -64,7 +73,17 @@ impl Report {
 impl fmt::Display for Figures {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let show = |figure: Option<f64>| figure.map_or("-".to_owned(), |figure| figure.to_string());
-        let Self { confirmed, offered, unstuck, crashed, reads, backlog_peak, faults, seed, .. } = self;
+        let Self {
+            confirmed,
+            offered,
+            unstuck,
+            crashed,
+            reads,
+            backlog_peak,
+            faults,
+            seed,
+            ..
+        } = self;
         let (rate, growth) = (show(self.settled_per_s), show(self.backlog_growth_per_s));
         let (worst, cpu) = (show(self.worst_10s_p99_ms), show(self.validator_cpu_us));
         let (rss, disk) = (show(self.validator_rss_mib), show(self.validator_disk_mib));
@@ -74,9 +93,15 @@ impl fmt::Display for Figures {
             self.confirm_ms
         )?;
         writeln!(f, "settled    {rate} a second: {}", self.settle_ms)?;
-        writeln!(f, "backlog    at most {backlog_peak}, growing by {growth} a second")?;
+        writeln!(
+            f,
+            "backlog    at most {backlog_peak}, growing by {growth} a second"
+        )?;
         let (drained, batched) = (show(self.drained_per_s), show(self.batched_per_confirmed));
-        writeln!(f, "drained    at {drained} a second; {batched} batched for each confirmed")?;
+        writeln!(
+            f,
+            "drained    at {drained} a second; {batched} batched for each confirmed"
+        )?;
         writeln!(f, "load       late by {}", self.load_lag_ms)?;
         writeln!(f, "unstuck    {unstuck} of {crashed}: {}", self.unstick_ms)?;
         writeln!(f, "read       {reads}: {}", self.read_ms)?;
@@ -86,10 +111,22 @@ impl fmt::Display for Figures {
             "validator  {cpu} µs a transfer ({rules} in its rules), {rss} MiB of memory, {disk} MiB of disk"
         )?;
         let (catch_up, rebuild) = (show(self.catch_up_s), show(self.rebuild_s));
-        writeln!(f, "faults     {faults}; caught up in {catch_up} s, rebuilt in {rebuild} s; seed {seed}")?;
-        self.more.iter().try_for_each(|(key, figure)| writeln!(f, "{key:<10} {figure}"))?;
-        self.promises.iter().try_for_each(|promises| write!(f, "{promises}"))?;
-        self.limits_missed.iter().flatten().try_for_each(|limit| writeln!(f, "MISSED     {limit}"))?;
-        self.violations.iter().try_for_each(|violation| writeln!(f, "VIOLATION  {violation}"))
+        writeln!(
+            f,
+            "faults     {faults}; caught up in {catch_up} s, rebuilt in {rebuild} s; seed {seed}"
+        )?;
+        self.more
+            .iter()
+            .try_for_each(|(key, figure)| writeln!(f, "{key:<10} {figure}"))?;
+        self.promises
+            .iter()
+            .try_for_each(|promises| write!(f, "{promises}"))?;
+        self.limits_missed
+            .iter()
+            .flatten()
+            .try_for_each(|limit| writeln!(f, "MISSED     {limit}"))?;
+        self.violations
+            .iter()
+            .try_for_each(|violation| writeln!(f, "VIOLATION  {violation}"))
     }
 }

@@ -21,12 +21,16 @@ impl Limits {
         let judge = |(key, limit): (&String, &Limit)| {
             let figure = key.split('.').fold(result, |value, part| &value[part]);
             let (holds, words, bound) = match *limit {
-                Limit::AtMost(bound) => {
-                    (figure.as_f64().is_some_and(|figure| figure <= bound), "most", bound)
-                }
-                Limit::AtLeast(bound) => {
-                    (figure.as_f64().is_some_and(|figure| figure >= bound), "least", bound)
-                }
+                Limit::AtMost(bound) => (
+                    figure.as_f64().is_some_and(|figure| figure <= bound),
+                    "most",
+                    bound,
+                ),
+                Limit::AtLeast(bound) => (
+                    figure.as_f64().is_some_and(|figure| figure >= bound),
+                    "least",
+                    bound,
+                ),
             };
             (!holds).then(|| format!("{key} is {figure}, and must be at {words} {bound}"))
         };

@@ -44,17 +44,31 @@ impl Entry {
         ensure!(from <= until, "it ends before it begins");
 
         let honest = spec.with(Conduct::Honest);
-        ensure!(self.honest <= honest.len(), "there are too few honest validators");
-        let validators = self.validators.iter().copied().chain(spread(&honest, self.honest));
-        let nodes: Vec<_> =
-            validators.map(Node::Validator).chain(self.gateways.iter().copied().map(Node::Gateway)).collect();
+        ensure!(
+            self.honest <= honest.len(),
+            "there are too few honest validators"
+        );
+        let validators = self
+            .validators
+            .iter()
+            .copied()
+            .chain(spread(&honest, self.honest));
+        let nodes: Vec<_> = validators
+            .map(Node::Validator)
+            .chain(self.gateways.iter().copied().map(Node::Gateway))
+            .collect();
         ensure!(!nodes.is_empty(), "it strikes nobody");
-        nodes.iter().try_for_each(|&node| self.check_victim(node, spec))?;
+        nodes
+            .iter()
+            .try_for_each(|&node| self.check_victim(node, spec))?;
 
         let busy_loops = self.busy_loops.unwrap_or(1);
         Ok(nodes
             .into_iter()
-            .map(|node| Episode { busy_loops, ..Episode::new(node, self.fault, from, until) })
+            .map(|node| Episode {
+                busy_loops,
+                ..Episode::new(node, self.fault, from, until)
+            })
             .collect())
     }
 
@@ -64,11 +78,20 @@ impl Entry {
                 ensure!(id < spec.validators, "there is no {node}");
                 // It would silently test less than it says, if the validator is dark.
                 let is_honest = spec.conduct(id) == Conduct::Honest;
-                ensure!(is_honest || self.fault == Fault::Partition, "{node} is faulty already");
+                ensure!(
+                    is_honest || self.fault == Fault::Partition,
+                    "{node} is faulty already"
+                );
             }
             Node::Gateway(_) => {
-                ensure!(spec.gateways().any(|gateway| gateway == node), "there is no {node}");
-                ensure!(!self.fault.loses_data() && !self.fault.makes_copy(), "a gateway has no store");
+                ensure!(
+                    spec.gateways().any(|gateway| gateway == node),
+                    "there is no {node}"
+                );
+                ensure!(
+                    !self.fault.loses_data() && !self.fault.makes_copy(),
+                    "a gateway has no store"
+                );
             }
         }
         Ok(())
@@ -80,7 +103,9 @@ pub fn plan(entries: &[Entry], spec: &Spec, span: Micros) -> Result<Vec<Episode>
     let mut plan = Vec::new();
     for entry in entries {
         let episodes = entry.episodes(spec, span);
-        plan.extend(episodes.with_context(|| format!("the {:?} at {} s", entry.fault, entry.from))?);
+        plan.extend(
+            episodes.with_context(|| format!("the {:?} at {} s", entry.fault, entry.from))?,
+        );
     }
     plan.sort_by_key(|episode| episode.from);
 
@@ -92,9 +117,13 @@ pub fn plan(entries: &[Entry], spec: &Spec, span: Micros) -> Result<Vec<Episode>
             "two faults overlap on {node} at {at} s"
         );
 
-        let copies = earlier().rfind(|earlier| earlier.fault.makes_copy() || earlier.fault.uses_copy());
+        let copies =
+            earlier().rfind(|earlier| earlier.fault.makes_copy() || earlier.fault.uses_copy());
         let has_copy = copies.is_some_and(|last| last.fault.makes_copy());
-        ensure!(has_copy || !episode.fault.uses_copy(), "{node} has no copy to go back to at {at} s");
+        ensure!(
+            has_copy || !episode.fault.uses_copy(),
+            "{node} has no copy to go back to at {at} s"
+        );
     }
     Ok(plan)
 }

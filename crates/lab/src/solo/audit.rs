@@ -40,24 +40,35 @@ pub struct Audit(Comparison, JoinHandle<Sums>);
 impl Audit {
     pub(super) fn start(comparison: Comparison) -> Result<(Self, SyncSender<Step>)> {
         let (auditor, steps) = sync_channel(WAITING);
-        let thread = std::thread::Builder::new().name("auditor".into()).spawn(move || {
-            let mut sums = Sums { all: Ledger::new(comparison), at_cuts: HashMap::new() };
-            for step in steps {
-                match step {
-                    Step::Settle(batch) => {
-                        batch.transfers().iter().for_each(|it| sums.all.apply(&it.to_bytes()))
+        let thread = std::thread::Builder::new()
+            .name("auditor".into())
+            .spawn(move || {
+                let mut sums = Sums {
+                    all: Ledger::new(comparison),
+                    at_cuts: HashMap::new(),
+                };
+                for step in steps {
+                    match step {
+                        Step::Settle(batch) => batch
+                            .transfers()
+                            .iter()
+                            .for_each(|it| sums.all.apply(&it.to_bytes())),
+                        Step::Cut(time) => _ = sums.at_cuts.insert(time, sums.all.clone()),
                     }
-                    Step::Cut(time) => _ = sums.at_cuts.insert(time, sums.all.clone()),
                 }
-            }
-            sums
-        })?;
+                sums
+            })?;
         Ok((Self(comparison, thread), auditor))
     }
 
     /// Once the feed has closed, holds the validator's `last` state, and the checkpoint that it serves on
     /// `line`, to the sums. Returns the violations, and whether there was a checkpoint to compare.
-    pub async fn judge(self, opening: &Ledger, last: Option<&Ledger>, line: &Line) -> (Vec<String>, bool) {
+    pub async fn judge(
+        self,
+        opening: &Ledger,
+        last: Option<&Ledger>,
+        line: &Line,
+    ) -> (Vec<String>, bool) {
         let Sums { all, at_cuts } = self.1.join().expect("a panic ends the lab");
         let expected = |mut sum: Ledger| {
             sum.absorb(opening);
@@ -65,16 +76,21 @@ impl Audit {
         };
         let mut violations = Vec::new();
         if last != Some(&expected(all)) {
-            violations.push("the final state is not the opening one plus the certified transfers".into());
+            violations
+                .push("the final state is not the opening one plus the certified transfers".into());
         }
         let Some(Reply::Checkpoint(Some(checkpoint))) = line.ask(Request::Checkpoint).await else {
             return (violations, false);
         };
-        let Some(sum) = at_cuts.get(&checkpoint.claim.time) else { return (violations, false) };
+        let Some(sum) = at_cuts.get(&checkpoint.claim.time) else {
+            return (violations, false);
+        };
         match fetch_state(line, checkpoint.claim.state.manifest, self.0).await {
             Ok(state) if state == expected(sum.clone()) => {}
             Ok(_) => violations.push("the last checkpoint is not the state at its cut".into()),
-            Err(error) => violations.push(format!("the last checkpoint cannot be fetched: {error:#}")),
+            Err(error) => {
+                violations.push(format!("the last checkpoint cannot be fetched: {error:#}"))
+            }
         }
         (violations, true)
     }
@@ -85,7 +101,10 @@ async fn fetch_state(line: &Line, manifest: Digest, comparison: Comparison) -> R
         let Reply::Blob(bytes) = line.ask(Request::Blob(name)).await.context("no answer")? else {
             bail!("blob {name} was refused");
         };
-        ensure!(Digest::of(&[&bytes]) == name, "blob {name} has another hash");
+        ensure!(
+            Digest::of(&[&bytes]) == name,
+            "blob {name} has another hash"
+        );
         Ok(bytes)
     };
     let mut ledger = Ledger::new(comparison);

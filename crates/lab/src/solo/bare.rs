@@ -14,7 +14,14 @@ pub fn bare_verify_us(network: &Network) -> Result<f64> {
     let sign = |wallet| {
         let (key, reference) = (wallets::key(wallet), Reference::default());
         let sender = key.address();
-        Transfer { sender, sequence: 0, recipient: sender, amount: 1, reference }.sign(network, &key)
+        Transfer {
+            sender,
+            sequence: 0,
+            recipient: sender,
+            amount: 1,
+            reference,
+        }
+        .sign(network, &key)
     };
     let batch: Vec<_> = (0..BATCH).map(sign).collect();
     let used = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime));

@@ -43,26 +43,40 @@ impl Stage {
         let turn = time / parameters.checkpoint_turn_ms;
         let (proposer, _) = self.network().proposer(time)?;
         let (mut cuts, feed) = (lock(&self.cuts), lock(&self.feed));
-        if proposer == REAL || turn <= cuts.turn || feed.written - cuts.written < parameters.checkpoint_bytes
+        if proposer == REAL
+            || turn <= cuts.turn
+            || feed.written - cuts.written < parameters.checkpoint_bytes
         {
             return None;
         }
         cuts.turn = turn;
-        cuts.open(Open { time, transfers: Some(feed.transfers()), written: feed.written });
+        cuts.open(Open {
+            time,
+            transfers: Some(feed.transfers()),
+            written: feed.written,
+        });
         Some(self.sign(proposer, feed.cut(time, time - 2 * parameters.cut_margin())))
     }
 
     /// Notes a cut that the real validator proposed.
     pub(super) fn on_cut(&self, cut: &Cut) {
         let (mut cuts, feed) = (lock(&self.cuts), lock(&self.feed));
-        cuts.open(Open { time: cut.time, transfers: None, written: feed.written });
+        cuts.open(Open {
+            time: cut.time,
+            transfers: None,
+            written: feed.written,
+        });
     }
 
     /// Whether the peers endorse the real validator's `claim`, which makes it a checkpoint.
     pub(super) fn endorses(&self, claim: &StateClaim) -> bool {
         let mut cuts = lock(&self.cuts);
-        let Some(&cut) = cuts.open.iter().find(|cut| cut.time == claim.time) else { return false };
-        let agrees = cut.transfers.is_none_or(|transfers| transfers == claim.state.transfers);
+        let Some(&cut) = cuts.open.iter().find(|cut| cut.time == claim.time) else {
+            return false;
+        };
+        let agrees = cut
+            .transfers
+            .is_none_or(|transfers| transfers == claim.state.transfers);
         if agrees {
             (cuts.written, cuts.checkpoint) = (cut.written, claim.state.transfers);
         }

@@ -33,7 +33,13 @@ pub struct Feed {
 
 impl Feed {
     pub fn new(auditor: SyncSender<Step>) -> Self {
-        Self { listed: Vec::new(), indexes: HashMap::new(), kept: 0, written: 0, auditor: Some(auditor) }
+        Self {
+            listed: Vec::new(),
+            indexes: HashMap::new(),
+            kept: 0,
+            written: 0,
+            auditor: Some(auditor),
+        }
     }
 
     pub fn transfers(&self) -> u64 {
@@ -41,34 +47,56 @@ impl Feed {
     }
 
     pub fn end(&self) -> Position {
-        Position { incarnation: 0, index: self.listed.len() as u64 }
+        Position {
+            incarnation: 0,
+            index: self.listed.len() as u64,
+        }
     }
 
     pub fn knows(&self, id: &EntryId) -> bool {
         self.indexes.contains_key(id)
     }
 
-    pub fn push(&mut self, at_ms: Millis, listing: Listing, batch: Arc<Batch>, certificate: Certificate) {
+    pub fn push(
+        &mut self,
+        at_ms: Millis,
+        listing: Listing,
+        batch: Arc<Batch>,
+        certificate: Certificate,
+    ) {
         let through = self.transfers() + u64::from(batch.header().leaves);
         self.written += weight(&batch, &certificate) as u64;
         self.audit(Step::Settle(batch.clone()));
         self.indexes.insert(listing.id(), self.listed.len());
-        self.listed.push(Listed { listing, at_ms, through, entry: Some(Entry::Batch(batch, certificate)) });
+        self.listed.push(Listed {
+            listing,
+            at_ms,
+            through,
+            entry: Some(Entry::Batch(batch, certificate)),
+        });
     }
 
     /// The page after `from`, and where it ends.
     pub fn page(&self, from: Position) -> (Vec<(u64, Listing)>, Position) {
         let from = self.listed.len().min(from.index as usize);
-        let listings = self.listed[from..].iter().take(MAX_PAGE).map(|listed| listed.listing.clone());
+        let listings = self.listed[from..]
+            .iter()
+            .take(MAX_PAGE)
+            .map(|listed| listed.listing.clone());
         let entries: Vec<_> = (from as u64..).zip(listings).collect();
-        let until = Position { index: (from + entries.len()) as u64, ..self.end() };
+        let until = Position {
+            index: (from + entries.len()) as u64,
+            ..self.end()
+        };
         (entries, until)
     }
 
     /// As many of the entries that have `ids` as fit in a reply.
     pub fn fetch(&self, ids: &[EntryId]) -> Vec<Entry> {
         let mut bytes = 0;
-        let found = ids.iter().filter_map(|id| self.listed[*self.indexes.get(id)?].entry.as_ref());
+        let found = ids
+            .iter()
+            .filter_map(|id| self.listed[*self.indexes.get(id)?].entry.as_ref());
         let fits = |entry: &&Entry| {
             if let Entry::Batch(batch, certificate) = entry {
                 bytes += weight(batch, certificate);
@@ -81,7 +109,11 @@ impl Feed {
     /// A cut through the end of the feed, which lists the entries since `since`.
     pub fn cut(&self, time: Millis, since: Millis) -> Cut {
         self.audit(Step::Cut(time));
-        let recent = self.listed.iter().rev().take_while(|listed| listed.at_ms >= since);
+        let recent = self
+            .listed
+            .iter()
+            .rev()
+            .take_while(|listed| listed.at_ms >= since);
         Cut {
             time,
             position: self.end(),
@@ -91,7 +123,11 @@ impl Feed {
     }
 
     pub fn forget(&mut self, transfers: u64) {
-        while let Some(listed) = self.listed.get_mut(self.kept).filter(|it| it.through <= transfers) {
+        while let Some(listed) = self
+            .listed
+            .get_mut(self.kept)
+            .filter(|it| it.through <= transfers)
+        {
             listed.entry = None;
             self.kept += 1;
         }
@@ -103,7 +139,9 @@ impl Feed {
 
     fn audit(&self, step: Step) {
         if let Some(auditor) = &self.auditor {
-            auditor.send(step).expect("the auditor runs until the feed closes");
+            auditor
+                .send(step)
+                .expect("the auditor runs until the feed closes");
         }
     }
 }

@@ -83,7 +83,9 @@ impl Gateway {
     /// Dials the real validator as gateway `index`, and waits until `schedule` is signed far enough ahead.
     pub async fn arm(stage: Arc<Stage>, index: u16, schedule: Schedule, sampled: f64) -> Self {
         let (sender, answers) = unbounded_channel();
-        let dialer = stage.folder.dialer(REAL, Some(&stage.spec.key(Node::Gateway(index)).key()));
+        let dialer = stage
+            .folder
+            .dialer(REAL, Some(&stage.spec.key(Node::Gateway(index)).key()));
         let link = Link::spawn(dialer, LinkLimits::default(), move |event| {
             if let LinkEvent::Received(received) = event {
                 _ = sender.send(received);
@@ -91,7 +93,19 @@ impl Gateway {
         });
         schedule.filled().await;
         let (pool, busy, flights, probes, last_id, outcome) = Default::default();
-        Self { stage, link, answers, schedule, sampled, pool, busy, flights, probes, last_id, outcome }
+        Self {
+            stage,
+            link,
+            answers,
+            schedule,
+            sampled,
+            pool,
+            busy,
+            flights,
+            probes,
+            last_id,
+            outcome,
+        }
     }
 
     /// Sends a batch at `first`, and at every `interval` after, until all is done or it is `deadline`.
@@ -124,7 +138,10 @@ impl Gateway {
     }
 
     fn is_done(&self) -> bool {
-        self.schedule.finished() && self.pool.is_empty() && self.flights.is_empty() && self.probes.is_empty()
+        self.schedule.finished()
+            && self.pool.is_empty()
+            && self.flights.is_empty()
+            && self.probes.is_empty()
     }
 
     /// Whether the real validator was killed, and has not voted for a whole batch of ours since.
@@ -163,7 +180,12 @@ impl Gateway {
         let leaves = |Due { row, .. }: &mut Due| {
             let leaves = room > 0 && !self.busy.contains(&row.from) && !held.contains(&row.from);
             room -= usize::from(leaves);
-            held.extend((!leaves).then_some(row.from).into_iter().chain(opened(row, funded)));
+            held.extend(
+                (!leaves)
+                    .then_some(row.from)
+                    .into_iter()
+                    .chain(opened(row, funded)),
+            );
             leaves
         };
         self.pool.extract_if(.., leaves).collect()
@@ -172,17 +194,31 @@ impl Gateway {
     fn launch(&mut self, now: Micros, chosen: &[Due]) -> Result<()> {
         let signed = SignedBatch::new(unix_ms(), chosen.iter().map(|due| due.signed).collect())?;
         let (id, batch) = (self.new_id(), signed.batch.clone());
-        let frame = Frame::new(&Ask { id, request: Request::Vote(signed) });
+        let frame = Frame::new(&Ask {
+            id,
+            request: Request::Vote(signed),
+        });
         self.link.send(frame.clone());
         let rows: Vec<_> = chosen.iter().map(|due| due.row).collect();
-        self.busy.extend(wallets(&rows, self.stage.spec.funds.wallets));
+        self.busy
+            .extend(wallets(&rows, self.stage.spec.funds.wallets));
         let votes = self.stage.votes(&batch.header());
-        self.flights.insert(id, Flight { frame, batch, rows, votes, again_at: now + VOTE_AGAIN });
+        self.flights.insert(
+            id,
+            Flight {
+                frame,
+                batch,
+                rows,
+                votes,
+                again_at: now + VOTE_AGAIN,
+            },
+        );
         Ok(())
     }
 
     fn on_answer(&mut self, clock: Clock, bytes: &[u8]) -> Result<()> {
-        let answer = decode::<Answer>(bytes).and_then(|answer| answer.verified(self.stage.network()));
+        let answer =
+            decode::<Answer>(bytes).and_then(|answer| answer.verified(self.stage.network()));
         let Answer { id, reply } = match answer {
             Ok(answer) => answer.into_inner(),
             Err(invalid) => bail!("the validator sent an invalid answer: {invalid}"),
@@ -191,13 +227,21 @@ impl Gateway {
             Reply::Vote { header, vote, .. } => self.on_vote(clock, id, header, vote),
             Reply::Look(look) => {
                 let next = look.account.map_or(0, |account| account.next);
-                if let Some(&Probe { due, .. }) = self.probes.get(&id).filter(|it| it.slot.sequence < next) {
+                if let Some(&Probe { due, .. }) =
+                    self.probes.get(&id).filter(|it| it.slot.sequence < next)
+                {
                     self.probes.remove(&id);
-                    self.outcome.timeline.at(due).settle.finish(clock.now() - due);
+                    self.outcome
+                        .timeline
+                        .at(due)
+                        .settle
+                        .finish(clock.now() - due);
                 }
             }
             Reply::Rejected(Rejection::Busy | Rejection::NotReady) => self.hasten(id),
-            other => self.stage.violate(format!("an honest gateway was told {other:?}")),
+            other => self
+                .stage
+                .violate(format!("an honest gateway was told {other:?}")),
         }
         Ok(())
     }
@@ -208,9 +252,13 @@ impl Gateway {
             self.outcome.back_ms[0].get_or_insert_with(unix_ms);
             self.outcome.back_ms[1] = is_whole.then(unix_ms);
         }
-        let Some(flight) = self.flights.get(&id) else { return };
+        let Some(flight) = self.flights.get(&id) else {
+            return;
+        };
         if vote.voter != REAL || header != flight.batch.header() {
-            return self.stage.violate("a vote is not the validator's on the batch that it was sent".into());
+            return self
+                .stage
+                .violate("a vote is not the validator's on the batch that it was sent".into());
         }
         if !is_whole {
             return self.hasten(id);
@@ -221,44 +269,86 @@ impl Gateway {
         self.certify(clock, flight);
     }
 
-    fn certify(&mut self, clock: Clock, Flight { batch, rows, votes, .. }: Flight) {
-        let certificate = Certificate { header: batch.header(), votes };
-        let listing = Entry::Batch(batch.clone(), certificate.clone()).listing(self.stage.network());
+    fn certify(
+        &mut self,
+        clock: Clock,
+        Flight {
+            batch, rows, votes, ..
+        }: Flight,
+    ) {
+        let certificate = Certificate {
+            header: batch.header(),
+            votes,
+        };
+        let listing =
+            Entry::Batch(batch.clone(), certificate.clone()).listing(self.stage.network());
         // Listed first, so that the real validator never holds what its peers do not.
         lock(&self.stage.feed).push(unix_ms(), listing, batch.clone(), certificate.clone());
-        self.link.send(Frame::new(&Ask { id: 0, request: Request::Certify(certificate) }));
+        self.link.send(Frame::new(&Ask {
+            id: 0,
+            request: Request::Certify(certificate),
+        }));
 
         let (now, timeline) = (clock.now(), &mut self.outcome.timeline);
-        rows.iter().for_each(|row| timeline.at(row.at_us).confirm.finish(now - row.at_us));
+        rows.iter()
+            .for_each(|row| timeline.at(row.at_us).confirm.finish(now - row.at_us));
         timeline.at(now).receipts += rows.len() as u64;
         self.outcome.batches += 1;
-        wallets(&rows, self.stage.spec.funds.wallets).for_each(|wallet| _ = self.busy.remove(&wallet));
+        wallets(&rows, self.stage.spec.funds.wallets)
+            .for_each(|wallet| _ = self.busy.remove(&wallet));
         if !self.is_away() && rand::random::<f64>() < self.sampled * rows.len() as f64 {
             let transfer = batch.transfers()[rand::random_range(0..rows.len())];
-            self.watch(now, transfer.slot(), u128::from_be_bytes(transfer.reference.0) as Micros);
+            self.watch(
+                now,
+                transfer.slot(),
+                u128::from_be_bytes(transfer.reference.0) as Micros,
+            );
         }
     }
 
     fn watch(&mut self, now: Micros, slot: Slot, due: Micros) {
         let id = self.new_id();
         self.outcome.timeline.at(due).settle.due += 1;
-        self.link.send(Frame::new(&Ask { id, request: Request::Look(slot.sender) }));
-        self.probes.insert(id, Probe { slot, due, again_at: now + LOOK_AGAIN });
+        self.link.send(Frame::new(&Ask {
+            id,
+            request: Request::Look(slot.sender),
+        }));
+        self.probes.insert(
+            id,
+            Probe {
+                slot,
+                due,
+                again_at: now + LOOK_AGAIN,
+            },
+        );
     }
 
     fn hasten(&mut self, id: u64) {
-        self.flights.entry(id).and_modify(|flight| flight.again_at = 0);
+        self.flights
+            .entry(id)
+            .and_modify(|flight| flight.again_at = 0);
     }
 
     fn ask_again(&mut self, now: Micros) {
-        for flight in self.flights.values_mut().filter(|flight| flight.again_at <= now) {
+        for flight in self
+            .flights
+            .values_mut()
+            .filter(|flight| flight.again_at <= now)
+        {
             flight.again_at = now + VOTE_AGAIN;
             self.outcome.timeline.at(now).resent += flight.rows.len() as u64;
             self.link.send(flight.frame.clone());
         }
-        for (&id, probe) in self.probes.iter_mut().filter(|(_, probe)| probe.again_at <= now) {
+        for (&id, probe) in self
+            .probes
+            .iter_mut()
+            .filter(|(_, probe)| probe.again_at <= now)
+        {
             probe.again_at = now + LOOK_AGAIN;
-            self.link.send(Frame::new(&Ask { id, request: Request::Look(probe.slot.sender) }));
+            self.link.send(Frame::new(&Ask {
+                id,
+                request: Request::Look(probe.slot.sender),
+            }));
         }
     }
 
@@ -273,10 +363,13 @@ impl Stage {
     fn votes(&self, header: &Header) -> Vec<Vote> {
         let network = self.network();
         let mut voters =
-            rand::seq::index::sample(&mut rand::rng(), network.size() - 1, network.quorum()).into_vec();
+            rand::seq::index::sample(&mut rand::rng(), network.size() - 1, network.quorum())
+                .into_vec();
         voters.sort_unstable();
         let voters = voters.into_iter().map(|index| REAL + 1 + index as u16);
-        voters.map(|voter| Vote::new(network, voter, self.key(voter), header, Vec::new())).collect()
+        voters
+            .map(|voter| Vote::new(network, voter, self.key(voter), header, Vec::new()))
+            .collect()
     }
 }
 
@@ -287,5 +380,6 @@ fn opened(row: &Row, funded: u64) -> Option<Wallet> {
 
 /// The wallets that can send nothing more until `rows` are certified.
 fn wallets(rows: &[Row], funded: u64) -> impl Iterator<Item = Wallet> {
-    rows.iter().flat_map(move |row| opened(row, funded).into_iter().chain([row.from]))
+    rows.iter()
+        .flat_map(move |row| opened(row, funded).into_iter().chain([row.from]))
 }

@@ -42,7 +42,9 @@ type Everyone = Arc<[Peer]>;
 impl Peers {
     /// Starts every peer.
     pub async fn start(stage: &Arc<Stage>) -> Result<Self> {
-        let everyone: Everyone = (FIRST..stage.spec.validators).map(|id| Peer::dial(stage, id)).collect();
+        let everyone: Everyone = (FIRST..stage.spec.validators)
+            .map(|id| Peer::dial(stage, id))
+            .collect();
         let mut peers = Self(JoinSet::new());
         for (index, peer) in everyone.iter().enumerate() {
             let node = Node::Validator(peer.id);
@@ -76,7 +78,10 @@ async fn listen(everyone: Everyone, index: usize, listener: TcpListener) {
 async fn follow(everyone: Everyone, index: usize) {
     let peer = &everyone[index];
     let poll = Duration::from_millis(poll_interval(everyone.len() + 1));
-    let mut polls = interval_at(Instant::now() + poll * index as u32 / everyone.len() as u32, poll);
+    let mut polls = interval_at(
+        Instant::now() + poll * index as u32 / everyone.len() as u32,
+        poll,
+    );
     polls.set_missed_tick_behavior(MissedTickBehavior::Skip);
     loop {
         polls.tick().await;
@@ -101,15 +106,30 @@ impl Peer {
         let dialer = stage.folder.dialer(REAL, Some(stage.key(id)));
         let link = Link::spawn(dialer, LinkLimits::default(), move |event| {
             if let LinkEvent::Received(received) = event
-                && let Ok(Answer { reply: Reply::Page(page), .. }) = decode(&received.bytes)
+                && let Ok(Answer {
+                    reply: Reply::Page(page),
+                    ..
+                }) = decode(&received.bytes)
             {
                 *lock(&read) = page.until;
-                if id == FIRST && !page.entries.iter().all(|(_, it)| lock(&reader.feed).knows(&it.id())) {
-                    reader.violate("the validator's feed lists an entry that nobody certified".into());
+                if id == FIRST
+                    && !page
+                        .entries
+                        .iter()
+                        .all(|(_, it)| lock(&reader.feed).knows(&it.id()))
+                {
+                    reader.violate(
+                        "the validator's feed lists an entry that nobody certified".into(),
+                    );
                 }
             }
         });
-        Self { stage: stage.clone(), id, link, cursor }
+        Self {
+            stage: stage.clone(),
+            id,
+            link,
+            cursor,
+        }
     }
 
     fn tell(&self, request: Request) {
@@ -117,7 +137,9 @@ impl Peer {
     }
 
     async fn serve(&self, everyone: &[Self], acceptor: &Acceptor, socket: TcpStream) -> Result<()> {
-        let Connection { mut reader, writer, .. } = acceptor.accept(socket).await?;
+        let Connection {
+            mut reader, writer, ..
+        } = acceptor.accept(socket).await?;
         let outbox = Outbox::new(2 * MAX_FRAME);
         let answer = async {
             loop {
@@ -139,7 +161,13 @@ impl Peer {
             Request::Follow { from, .. } => {
                 let (entries, until) = lock(&stage.feed).page(from);
                 let end = Some(stage.sign(self.id, until));
-                return Some(Reply::Page(Box::new(Page { entries, until, needs: 0, checkpoint: None, end })));
+                return Some(Reply::Page(Box::new(Page {
+                    entries,
+                    until,
+                    needs: 0,
+                    checkpoint: None,
+                    end,
+                })));
             }
             Request::Fetch(ids) => return Some(Reply::Entries(lock(&stage.feed).fetch(&ids))),
             Request::Report { .. } => {
@@ -154,9 +182,9 @@ impl Peer {
             Request::Blob(_) => return Some(Reply::Rejected(Rejection::NotKept)),
             Request::Propose(cut) if self.id == FIRST => stage.on_cut(&cut.statement),
             Request::Endorse(claim) if self.id == FIRST && stage.endorses(&claim.statement) => {
-                everyone
-                    .iter()
-                    .for_each(|peer| peer.tell(Request::Endorse(stage.sign(peer.id, claim.statement))));
+                everyone.iter().for_each(|peer| {
+                    peer.tell(Request::Endorse(stage.sign(peer.id, claim.statement)))
+                });
             }
             _ => {}
         }

@@ -25,7 +25,11 @@ impl Cores {
     /// Those that this thread may use.
     pub fn allowed() -> Result<Self> {
         let mask = sched_getaffinity(None)?;
-        Ok(Self((0..CpuSet::MAX_CPU).filter(|&core| mask.is_set(core)).collect()))
+        Ok(Self(
+            (0..CpuSet::MAX_CPU)
+                .filter(|&core| mask.is_set(core))
+                .collect(),
+        ))
     }
 
     /// Takes the first `count` of the lab's cores, and moves the lab to the rest. With no count, all are shared.
@@ -100,7 +104,11 @@ impl Cores {
     }
 
     fn split(&self, count: usize) -> Result<(Self, Self)> {
-        ensure!((1..self.count()).contains(&count), "--cores must leave the lab one of {}", self.count());
+        ensure!(
+            (1..self.count()).contains(&count),
+            "--cores must leave the lab one of {}",
+            self.count()
+        );
         let (first, rest) = self.0.split_at(count);
         Ok((Self(first.to_vec()), Self(rest.to_vec())))
     }
@@ -129,7 +137,10 @@ mod tests {
         assert_eq!(last.run(Cores::allowed).unwrap(), last);
 
         let (validators, lab) = Cores(vec![20, 21, 30]).split(2).unwrap();
-        assert_eq!([0, 1, 2].map(|nth| validators.dealt(nth).0), [[20], [21], [20]]);
+        assert_eq!(
+            [0, 1, 2].map(|nth| validators.dealt(nth).0),
+            [[20], [21], [20]]
+        );
         assert_eq!(lab.0, [30]);
     }
 }

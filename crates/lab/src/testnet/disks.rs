@@ -22,7 +22,11 @@ pub struct Disks {
 impl Disks {
     /// Those in `files`.
     pub fn new(files: Files) -> Self {
-        Self { files, copying: BTreeMap::new(), deleting: Vec::new() }
+        Self {
+            files,
+            copying: BTreeMap::new(),
+            deleting: Vec::new(),
+        }
     }
 
     /// Deletes the store of `node`, which is dead.
@@ -34,14 +38,20 @@ impl Disks {
     pub fn begin_copy(&mut self, node: Node) -> Result<()> {
         let (store, backup) = (self.files.store(node), self.backup(node));
         self.discard(&backup)?;
-        self.copying.insert(node, thread::spawn(move || copy(&store, &backup)));
+        self.copying
+            .insert(node, thread::spawn(move || copy(&store, &backup)));
         Ok(())
     }
 
     /// Waits for that copy, if one is being made.
     pub fn finish_copy(&mut self, node: Node) -> Result<()> {
-        let Some(copying) = self.copying.remove(&node) else { return Ok(()) };
-        copying.join().expect("copying does not panic").context("copying a store")
+        let Some(copying) = self.copying.remove(&node) else {
+            return Ok(());
+        };
+        copying
+            .join()
+            .expect("copying does not panic")
+            .context("copying a store")
     }
 
     /// Puts that copy in place of the store of `node`, which is dead.
@@ -57,11 +67,17 @@ impl Disks {
         const OFFSET: u64 = 4096;
 
         let segments = fs::read_dir(self.files.store(node).join("log"))?.flatten();
-        let long =
-            segments.filter(|file| file.metadata().is_ok_and(|metadata| metadata.len() > LEAST_SEGMENT));
-        let newest =
-            long.map(|file| file.path()).filter(|path| path.extension() == Some("log".as_ref())).max();
-        let segment = File::options().write(true).open(newest.context("the log is too short to damage")?)?;
+        let long = segments.filter(|file| {
+            file.metadata()
+                .is_ok_and(|metadata| metadata.len() > LEAST_SEGMENT)
+        });
+        let newest = long
+            .map(|file| file.path())
+            .filter(|path| path.extension() == Some("log".as_ref()))
+            .max();
+        let segment = File::options()
+            .write(true)
+            .open(newest.context("the log is too short to damage")?)?;
         Ok(segment.write_all_at(&[b'0'; 64], OFFSET)?)
     }
 
@@ -73,7 +89,8 @@ impl Disks {
         if folder.exists() {
             let aside = folder.with_file_name(format!("lost-{}", rand::random::<u64>()));
             fs::rename(folder, &aside)?;
-            self.deleting.push(thread::spawn(move || fs::remove_dir_all(aside)));
+            self.deleting
+                .push(thread::spawn(move || fs::remove_dir_all(aside)));
         }
         Ok(())
     }
@@ -82,7 +99,10 @@ impl Disks {
 impl Drop for Disks {
     /// The whole folder may be deleted next, which fails if another thread is at work in it.
     fn drop(&mut self) {
-        for thread in std::mem::take(&mut self.copying).into_values().chain(self.deleting.drain(..)) {
+        for thread in std::mem::take(&mut self.copying)
+            .into_values()
+            .chain(self.deleting.drain(..))
+        {
             _ = thread.join();
         }
     }
@@ -94,7 +114,11 @@ fn copy(from: &Path, to: &Path) -> io::Result<()> {
     for entry in fs::read_dir(from).into_iter().flatten() {
         let entry = entry?;
         let to = to.join(entry.file_name());
-        if entry.file_type()?.is_dir() { copy(&entry.path(), &to)? } else { _ = fs::copy(entry.path(), to)? }
+        if entry.file_type()?.is_dir() {
+            copy(&entry.path(), &to)?
+        } else {
+            _ = fs::copy(entry.path(), to)?
+        }
     }
     Ok(())
 }

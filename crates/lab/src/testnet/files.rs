@@ -48,11 +48,19 @@ impl Files {
     /// Makes the folder afresh, with no node in it yet. It replaces only a folder that the lab made.
     pub fn create(root: &Path, spec: Spec, host: String) -> Result<Self> {
         if fs::read_dir(root).is_ok_and(|mut entries| entries.next().is_some()) {
-            ensure!(root.join(MARKER).exists(), "{} holds files that are not the lab's", root.display());
+            ensure!(
+                root.join(MARKER).exists(),
+                "{} holds files that are not the lab's",
+                root.display()
+            );
             fs::remove_dir_all(root)?;
         }
         fs::create_dir_all(root).with_context(|| format!("creating {}", root.display()))?;
-        let files = Self { root: absolute(root)?, spec, host };
+        let files = Self {
+            root: absolute(root)?,
+            spec,
+            host,
+        };
         fs::write(root.join(MARKER), serde_json::to_vec_pretty(&files)?)?;
         Ok(files)
     }
@@ -76,16 +84,20 @@ impl Files {
         save(&self.root)?;
         self.nodes().into_par_iter().try_for_each(|node| {
             save(&self.home(node))?;
-            self.configure(node).with_context(|| format!("setting up {node}"))
+            self.configure(node)
+                .with_context(|| format!("setting up {node}"))
         })
     }
 
     /// The folder that `prepare` made at `root`.
     pub fn open(root: &Path) -> Result<Self> {
         let bytes = fs::read(root.join(MARKER));
-        let bytes =
-            bytes.with_context(|| format!("run `lantern-lab prepare` on {} first", root.display()))?;
-        Ok(Self { root: absolute(root)?, ..serde_json::from_slice(&bytes)? })
+        let bytes = bytes
+            .with_context(|| format!("run `lantern-lab prepare` on {} first", root.display()))?;
+        Ok(Self {
+            root: absolute(root)?,
+            ..serde_json::from_slice(&bytes)?
+        })
     }
 
     /// The network, at its real addresses.
@@ -121,7 +133,10 @@ impl Files {
     /// Waits until every honest validator here votes, and every gateway here reaches a quorum, for as long
     /// as `check` passes.
     pub async fn ready(&self, mut check: impl FnMut() -> Result<()>) -> Result<()> {
-        let http = reqwest::Client::builder().no_proxy().timeout(Duration::from_secs(1)).build()?;
+        let http = reqwest::Client::builder()
+            .no_proxy()
+            .timeout(Duration::from_secs(1))
+            .build()?;
         let (began, gateways) = (Instant::now(), self.folder()?.peers.gateways);
         for node in self.nodes() {
             let url = match node {
@@ -129,9 +144,17 @@ impl Files {
                 Node::Validator(_) => format!("http://{}/ready", self.admin(node)),
                 Node::Gateway(index) => format!("{}/ready", gateways[usize::from(index)]),
             };
-            while !http.get(&url).send().await.is_ok_and(|response| response.status().is_success()) {
+            while !http
+                .get(&url)
+                .send()
+                .await
+                .is_ok_and(|response| response.status().is_success())
+            {
                 check()?;
-                ensure!(began.elapsed() < STARTUP, "{node} never became ready: see its log");
+                ensure!(
+                    began.elapsed() < STARTUP,
+                    "{node} never became ready: see its log"
+                );
                 tokio::time::sleep(Duration::from_millis(50)).await;
             }
         }
@@ -142,13 +165,18 @@ impl Files {
     pub fn route(&self, links: &mut Links) -> Result<()> {
         let folder = self.folder()?;
         for node in self.nodes() {
-            links.route(&folder, Dialer::Node(node))?.save(&self.home(node).join("network"))?;
+            links
+                .route(&folder, Dialer::Node(node))?
+                .save(&self.home(node).join("network"))?;
             if let Node::Gateway(index) = node {
-                let siblings =
-                    self.siblings(index, |sibling, real| links.endpoint(Dialer::Node(node), sibling, &real))?;
+                let siblings = self.siblings(index, |sibling, real| {
+                    links.endpoint(Dialer::Node(node), sibling, &real)
+                })?;
                 self.reconfigure(
                     node,
-                    [("siblings".to_owned(), toml::Value::try_from(siblings)?)].into_iter().collect(),
+                    [("siblings".to_owned(), toml::Value::try_from(siblings)?)]
+                        .into_iter()
+                        .collect(),
                 )?;
             }
         }
@@ -159,7 +187,9 @@ impl Files {
     pub fn route_clients(&self, mut links: Option<&mut Links>) -> Result<()> {
         let folder = self.folder()?;
         for node in self.nodes() {
-            let (Node::Gateway(index), path) = (node, self.home(node).join(CLIENTS)) else { continue };
+            let (Node::Gateway(index), path) = (node, self.home(node).join(CLIENTS)) else {
+                continue;
+            };
             match &mut links {
                 Some(links) => links.route(&folder, Dialer::Clients(index))?.save(&path)?,
                 None if path.exists() => fs::remove_dir_all(path)?,
@@ -172,7 +202,9 @@ impl Files {
     /// The network as a load here must see it: from beside `gateway` if that is here, or else beside any that is.
     pub fn client_folder(&self, gateway: u16) -> Result<NetworkFolder> {
         let gateways = [Node::Gateway(gateway)].into_iter().chain(self.nodes());
-        let routed = gateways.map(|node| self.home(node).join(CLIENTS)).find(|path| path.exists());
+        let routed = gateways
+            .map(|node| self.home(node).join(CLIENTS))
+            .find(|path| path.exists());
         routed.map_or_else(|| self.folder(), |path| Ok(NetworkFolder::load(&path)?))
     }
 
@@ -192,7 +224,10 @@ impl Files {
         let sibling = |other: u16| {
             let node = Node::Gateway(other);
             let real = format!("{}:{}", self.spec.host(node), self.spec.sibling_port(other));
-            Ok(Sibling { address: route(node, real)?, key: self.spec.key(node).key().address() })
+            Ok(Sibling {
+                address: route(node, real)?,
+                key: self.spec.key(node).key().address(),
+            })
         };
         self.spec.siblings(index).map(sibling).collect()
     }
@@ -201,7 +236,10 @@ impl Files {
         let (home, spec) = (self.home(node), &self.spec);
         spec.key(node).create(&home.join("key"))?;
         let loopback = self.host.parse().ok().filter(IpAddr::is_loopback);
-        let listen = SocketAddr::new(loopback.unwrap_or(Ipv4Addr::UNSPECIFIED.into()), spec.port(node));
+        let listen = SocketAddr::new(
+            loopback.unwrap_or(Ipv4Addr::UNSPECIFIED.into()),
+            spec.port(node),
+        );
         if let Node::Gateway(index) = node {
             let siblings = self.siblings(index, |_, address| Ok(address))?;
             let config = lantern_gateway::Config {
@@ -222,8 +260,14 @@ impl Files {
             key: "key".into(),
             listen,
             admin: self.admin(node),
-            disk_budget_mib: spec.disk_budget_mib.and_then(NonZeroU32::new).unwrap_or(usual.disk_budget_mib),
-            gateways: spec.gateways().map(|gateway| spec.key(gateway).key().address()).collect(),
+            disk_budget_mib: spec
+                .disk_budget_mib
+                .and_then(NonZeroU32::new)
+                .unwrap_or(usual.disk_budget_mib),
+            gateways: spec
+                .gateways()
+                .map(|gateway| spec.key(gateway).key().address())
+                .collect(),
             verify_threads: NonZeroU16::new(threads as u16),
             io_threads: NonZeroU16::new(threads.div_ceil(4).min(4) as u16),
             ..usual

@@ -44,7 +44,10 @@ impl Host {
             logs: logs.to_owned(),
             processes: BTreeMap::new(),
         };
-        host.files.nodes().into_iter().try_for_each(|node| host.revive(node))?;
+        host.files
+            .nodes()
+            .into_iter()
+            .try_for_each(|node| host.revive(node))?;
         Ok(host)
     }
 
@@ -55,7 +58,9 @@ impl Host {
 
     /// Whether `node` has said, since it last started, that it votes.
     pub fn votes(&self, node: Node) -> bool {
-        self.monitor.status(node).is_some_and(|status| status.phase == Phase::Voting)
+        self.monitor
+            .status(node)
+            .is_some_and(|status| status.phase == Phase::Voting)
     }
 
     /// What `node` has used so far, if it runs.
@@ -66,17 +71,26 @@ impl Host {
     /// Confines each validator to one of `cores`, in turn. It keeps that core if it is started again. The worst
     /// liars are left out: they would do harm merely by taking an honest validator's core, which a real one cannot.
     pub fn deal(&mut self, cores: &Cores) -> Result<()> {
-        let shares = |node: &Node| matches!(node, Node::Validator(id) if !self.files.spec.is_worst(*id));
+        let shares =
+            |node: &Node| matches!(node, Node::Validator(id) if !self.files.spec.is_worst(*id));
         let validators = self.files.nodes().into_iter().filter(shares);
-        self.cores = validators.enumerate().map(|(nth, node)| (node, cores.dealt(nth))).collect();
-        self.cores.iter().try_for_each(|(&node, core)| self.confine(node, core))
+        self.cores = validators
+            .enumerate()
+            .map(|(nth, node)| (node, cores.dealt(nth)))
+            .collect();
+        self.cores
+            .iter()
+            .try_for_each(|(&node, core)| self.confine(node, core))
     }
 
     /// Starts `node`, unless it runs.
     pub fn revive(&mut self, node: Node) -> Result<()> {
         if !self.processes.contains_key(&node) {
             let start = || Process::start(&self.command(node)?, &self.log(node));
-            let process = self.cores.get(&node).map_or_else(start, |cores| cores.run(start))?;
+            let process = self
+                .cores
+                .get(&node)
+                .map_or_else(start, |cores| cores.run(start))?;
             self.monitor.watch(node, Some(process.id()));
             self.processes.insert(node, process);
         }
@@ -91,7 +105,9 @@ impl Host {
 
     /// Freezes `node`, or lets it go on.
     pub fn pause(&self, node: Node, paused: bool) -> Result<()> {
-        self.processes.get(&node).map_or(Ok(()), |process| process.pause(paused))
+        self.processes
+            .get(&node)
+            .map_or(Ok(()), |process| process.pause(paused))
     }
 
     /// Declares that the store of `node`, which is dead, is an old one, as an operator must.
@@ -113,7 +129,9 @@ impl Host {
     }
 
     fn confine(&self, node: Node, cores: &Cores) -> Result<()> {
-        self.processes.get(&node).map_or(Ok(()), |process| cores.confine(process.id()))
+        self.processes
+            .get(&node)
+            .map_or(Ok(()), |process| cores.confine(process.id()))
     }
 
     /// Notes the nodes that have ended by themselves. Each voids the run.
@@ -126,7 +144,10 @@ impl Host {
 
     /// Says which nodes have ended by themselves since the last call, with their last words.
     fn deaths(&mut self) -> Vec<String> {
-        let ended = self.processes.iter_mut().filter_map(|(&node, process)| Some((node, process.ended()?)));
+        let ended = self
+            .processes
+            .iter_mut()
+            .filter_map(|(&node, process)| Some((node, process.ended()?)));
         let ended: Vec<_> = ended.collect();
         let describe = |(node, status)| {
             self.kill(node);
@@ -147,7 +168,11 @@ impl Host {
             Node::Validator(id) => match self.files.spec.liar(id) {
                 None => vec![process::lantern()?.into(), "validator".into()],
                 Some(kind) => {
-                    vec![std::env::current_exe()?.into(), "liar".into(), format!("--kind={kind}").into()]
+                    vec![
+                        std::env::current_exe()?.into(),
+                        "liar".into(),
+                        format!("--kind={kind}").into(),
+                    ]
                 }
             },
         };

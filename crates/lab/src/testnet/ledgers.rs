@@ -21,7 +21,11 @@ const ACCOUNT: usize = 64;
 /// A dump is added up in parts of this size, on every core. Hashing each address is what takes the time.
 const PART: usize = 4 << 20;
 /// How long nothing must settle: when no lock is open, when one may yet be finished, and when validators differ.
-const REST: [Duration; 3] = [Duration::from_millis(500), Duration::from_secs(5), Duration::from_secs(45)];
+const REST: [Duration; 3] = [
+    Duration::from_millis(500),
+    Duration::from_secs(5),
+    Duration::from_secs(45),
+];
 /// How long validators that keep changing are waited for.
 const LONGEST: Duration = Duration::from_secs(240);
 
@@ -31,10 +35,13 @@ pub fn opening_ledger(opening: &Opening, comparison: Comparison) -> Result<Ledge
     let chunks = decode::<Manifest>(&blob(&opening.state.manifest)?)?;
     let empty = || Ledger::new(comparison);
     let add = |mut ledger, name| add_chunk(&mut ledger, &blob(name)?).map(|()| ledger);
-    chunks.par_iter().try_fold(empty, add).try_reduce(empty, |mut ledger, part| {
-        ledger.absorb(&part);
-        Ok(ledger)
-    })
+    chunks
+        .par_iter()
+        .try_fold(empty, add)
+        .try_reduce(empty, |mut ledger, part| {
+            ledger.absorb(&part);
+            Ok(ledger)
+        })
 }
 
 /// Adds the accounts in one `chunk` of a state to `ledger`.
@@ -55,14 +62,21 @@ pub async fn final_state(files: &Files, comparison: Comparison) -> Result<StateS
         let began = Instant::now();
         let before = rest(&lines, give_up).await;
         let rested = began.elapsed();
-        let dumps = honest.iter().map(|&id| tokio::spawn(dump(url(files, id), comparison)));
+        let dumps = honest
+            .iter()
+            .map(|&id| tokio::spawn(dump(url(files, id), comparison)));
         let dumps = join_all(dumps).await;
         eprintln!(
             "the ledgers came to rest in {rested:.1?}, and were read in {:.1?}",
             began.elapsed() - rested
         );
         let after = join_all(lines.iter().map(Line::status)).await;
-        if after.iter().map(|status| Some(status.as_ref()?.settled)).eq(before) || Instant::now() > give_up {
+        if after
+            .iter()
+            .map(|status| Some(status.as_ref()?.settled))
+            .eq(before)
+            || Instant::now() > give_up
+        {
             break dumps;
         }
     };
@@ -71,18 +85,29 @@ pub async fn final_state(files: &Files, comparison: Comparison) -> Result<StateS
         // A store's incarnation is zero until it has recovered.
         let lost_data = |note: &Note| matches!(note, Note::Mark(mark) if mark.node == Node::Validator(id) && mark.fault.loses_data());
         if notes.iter().any(lost_data)
-            && line.status().await.is_none_or(|status| status.position.incarnation == 0)
+            && line
+                .status()
+                .await
+                .is_none_or(|status| status.position.incarnation == 0)
         {
-            notes.push(Note::Failure(format!("validator-{id} lost data, and never recovered")));
+            notes.push(Note::Failure(format!(
+                "validator-{id} lost data, and never recovered"
+            )));
         }
     }
     for (id, dump) in honest.into_iter().zip(dumps) {
         match dump? {
             Ok(ledger) => ledgers.push((id, ledger)),
-            Err(error) => notes.push(Note::Failure(format!("validator-{id} gave no final state: {error:#}"))),
+            Err(error) => notes.push(Note::Failure(format!(
+                "validator-{id} gave no final state: {error:#}"
+            ))),
         }
     }
-    Ok(StateSummary { spec: files.spec.id(), notes, ledgers })
+    Ok(StateSummary {
+        spec: files.spec.id(),
+        notes,
+        ledgers,
+    })
 }
 
 /// Waits until nothing changes. Returns how many transfers each validator has settled.
@@ -90,15 +115,24 @@ async fn rest(lines: &[Line], give_up: Instant) -> Vec<Option<u64>> {
     let (mut last, mut since) = (Vec::new(), Instant::now());
     loop {
         let statuses = join_all(lines.iter().map(Line::status)).await;
-        let progress: Vec<_> =
-            statuses.iter().map(|it| it.as_ref().map(|it| (it.settled, it.fetching))).collect();
-        let voting = statuses.iter().all(|it| it.as_ref().is_some_and(|it| it.phase == Phase::Voting));
+        let progress: Vec<_> = statuses
+            .iter()
+            .map(|it| it.as_ref().map(|it| (it.settled, it.fetching)))
+            .collect();
+        let voting = statuses
+            .iter()
+            .all(|it| it.as_ref().is_some_and(|it| it.phase == Phase::Voting));
         let agreed = voting && progress.windows(2).all(|pair| pair[0] == pair[1]);
-        let open = statuses.iter().flatten().any(|status| status.locked + status.parked > 0);
+        let open = statuses
+            .iter()
+            .flatten()
+            .any(|status| status.locked + status.parked > 0);
         if progress != last {
             (last, since) = (progress, Instant::now());
         }
-        if since.elapsed() >= REST[if agreed { usize::from(open) } else { 2 }] || Instant::now() > give_up {
+        if since.elapsed() >= REST[if agreed { usize::from(open) } else { 2 }]
+            || Instant::now() > give_up
+        {
             return last.into_iter().map(|it| Some(it?.0)).collect();
         }
         tokio::time::sleep(Duration::from_millis(100)).await;
@@ -106,18 +140,25 @@ async fn rest(lines: &[Line], give_up: Instant) -> Vec<Option<u64>> {
 }
 
 fn url(files: &Files, validator: ValidatorId) -> String {
-    format!("http://{}/accounts", files.admin(Node::Validator(validator)))
+    format!(
+        "http://{}/accounts",
+        files.admin(Node::Validator(validator))
+    )
 }
 
 async fn dump(url: String, comparison: Comparison) -> Result<Ledger> {
-    let http = reqwest::Client::builder().no_proxy().read_timeout(Duration::from_secs(60)).build()?;
+    let http = reqwest::Client::builder()
+        .no_proxy()
+        .read_timeout(Duration::from_secs(60))
+        .build()?;
     let mut response = http.get(url).send().await?.error_for_status()?;
     let (mut ledger, mut bytes, mut parts) = (Ledger::new(comparison), Vec::new(), JoinSet::new());
     while let Some(chunk) = response.chunk().await? {
         bytes.extend_from_slice(&chunk);
         if bytes.len() >= PART {
             let rest = bytes.split_off(bytes.len() / ACCOUNT * ACCOUNT);
-            let (accounts, mut part) = (std::mem::replace(&mut bytes, rest), Ledger::new(comparison));
+            let (accounts, mut part) =
+                (std::mem::replace(&mut bytes, rest), Ledger::new(comparison));
             parts.spawn_blocking(move || {
                 part.add(&accounts);
                 part
@@ -129,8 +170,15 @@ async fn dump(url: String, comparison: Comparison) -> Result<Ledger> {
             ledger.absorb(&part?);
         }
     }
-    parts.join_all().await.iter().for_each(|part| ledger.absorb(part));
-    ensure!(bytes.len().is_multiple_of(ACCOUNT), "the dump ends in the middle of an account");
+    parts
+        .join_all()
+        .await
+        .iter()
+        .for_each(|part| ledger.absorb(part));
+    ensure!(
+        bytes.len().is_multiple_of(ACCOUNT),
+        "the dump ends in the middle of an account"
+    );
     ledger.add(&bytes);
     Ok(ledger)
 }

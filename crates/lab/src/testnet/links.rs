@@ -65,10 +65,17 @@ impl WideArea {
     /// Checks that every site that is named has its round trips, and that they are the same both ways.
     pub fn check(&self) -> Result<()> {
         let (trips, count) = (&self.round_trip_ms, self.round_trip_ms.len());
-        ensure!(trips.iter().all(|row| row.len() == count), "round_trip_ms must be square");
-        let is_symmetric = (0..count).all(|from| (0..count).all(|to| trips[from][to] == trips[to][from]));
+        ensure!(
+            trips.iter().all(|row| row.len() == count),
+            "round_trip_ms must be square"
+        );
+        let is_symmetric =
+            (0..count).all(|from| (0..count).all(|to| trips[from][to] == trips[to][from]));
         ensure!(is_symmetric, "a round trip is the same from both ends");
-        for sites in [&self.validator_sites, &self.gateway_sites].into_iter().chain(&self.load_sites) {
+        for sites in [&self.validator_sites, &self.gateway_sites]
+            .into_iter()
+            .chain(&self.load_sites)
+        {
             ensure!(!sites.is_empty(), "a list of sites is empty");
             ensure!(
                 sites.iter().all(|&site| site < count),
@@ -79,14 +86,19 @@ impl WideArea {
     }
 
     fn delay(&self, dialer: Dialer, target: Node) -> Duration {
-        Duration::from_millis(self.round_trip_ms[self.site(dialer)][self.site(Dialer::Node(target))]) / 2
+        Duration::from_millis(
+            self.round_trip_ms[self.site(dialer)][self.site(Dialer::Node(target))],
+        ) / 2
     }
 
     fn site(&self, of: Dialer) -> usize {
         let (sites, index) = match of {
             Dialer::Node(Node::Validator(id)) => (&self.validator_sites, id),
             Dialer::Node(Node::Gateway(index)) => (&self.gateway_sites, index),
-            Dialer::Clients(index) => (self.load_sites.as_ref().unwrap_or(&self.gateway_sites), index),
+            Dialer::Clients(index) => (
+                self.load_sites.as_ref().unwrap_or(&self.gateway_sites),
+                index,
+            ),
         };
         sites[usize::from(index) % sites.len()]
     }
@@ -132,7 +144,11 @@ impl Dialer {
 
 impl Links {
     /// Links with the delays of `wide_area`, which the faults of `plan` can break. Relays run on `cores`, if given.
-    pub fn new(wide_area: Option<WideArea>, plan: &[Episode], cores: Option<Cores>) -> Result<Self> {
+    pub fn new(
+        wide_area: Option<WideArea>,
+        plan: &[Episode],
+        cores: Option<Cores>,
+    ) -> Result<Self> {
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(THREADS)
             .thread_name("relay")
@@ -143,7 +159,10 @@ impl Links {
         runtime.spawn(measure_lag(lag_ms.clone()));
         Ok(Self {
             wide_area,
-            planned: plan.iter().map(|episode| (episode.node, episode.fault)).collect(),
+            planned: plan
+                .iter()
+                .map(|episode| (episode.node, episode.fault))
+                .collect(),
             in_force: BTreeMap::new(),
             switches: Vec::new(),
             lag_ms,
@@ -156,7 +175,9 @@ impl Links {
         self.in_force.remove(&node);
         self.in_force.extend(fault.map(|fault| (node, fault)));
         for (dialer, target, switch) in &self.switches {
-            let condition = dialer.condition(*target, |node, fault| self.in_force.get(&node) == Some(&fault));
+            let condition = dialer.condition(*target, |node, fault| {
+                self.in_force.get(&node) == Some(&fault)
+            });
             switch.send_if_modified(|old| std::mem::replace(old, condition) != condition);
         }
     }
@@ -173,26 +194,42 @@ impl Links {
             *endpoint = self.endpoint(dialer, Node::Validator(id), endpoint)?;
         }
         for (url, index) in folder.peers.gateways.iter_mut().zip(0..) {
-            let endpoint = url.strip_prefix("http://").context("the lab's gateways speak plain HTTP")?;
-            *url = format!("http://{}", self.endpoint(dialer, Node::Gateway(index), endpoint)?);
+            let endpoint = url
+                .strip_prefix("http://")
+                .context("the lab's gateways speak plain HTTP")?;
+            *url = format!(
+                "http://{}",
+                self.endpoint(dialer, Node::Gateway(index), endpoint)?
+            );
         }
         Ok(folder)
     }
 
     /// Where `dialer` must connect, to reach the port of `target` that is at `real`.
     pub fn endpoint(&mut self, dialer: Dialer, target: Node, real: &str) -> Result<String> {
-        let delay = self.wide_area.as_ref().map_or(Duration::ZERO, |area| area.delay(dialer, target));
+        let delay = self
+            .wide_area
+            .as_ref()
+            .map_or(Duration::ZERO, |area| area.delay(dialer, target));
         let can_break = |&(struck, planned): &(Node, Fault)| {
-            dialer.condition(target, |node, fault| (node, fault) == (struck, planned)) != Condition::Up
+            dialer.condition(target, |node, fault| (node, fault) == (struck, planned))
+                != Condition::Up
         };
-        if dialer == Dialer::Node(target) || (delay.is_zero() && !self.planned.iter().any(can_break)) {
+        if dialer == Dialer::Node(target)
+            || (delay.is_zero() && !self.planned.iter().any(can_break))
+        {
             return Ok(real.to_owned());
         }
 
         let (switch, condition) = watch::channel(Condition::Up);
         self.switches.push((dialer, target, switch));
         let source = self.wide_area.is_some().then(|| dialer.address());
-        let path = Path { target: real.to_owned(), source, delay, condition };
+        let path = Path {
+            target: real.to_owned(),
+            source,
+            delay,
+            condition,
+        };
 
         let runtime = self.runtime.as_ref().expect("it is taken only by `drop`");
         let _inside = runtime.enter();
@@ -225,7 +262,10 @@ async fn measure_lag(worst_ms: Arc<AtomicU64>) {
     loop {
         let began = Instant::now();
         tokio::time::sleep(PERIOD).await;
-        worst_ms.fetch_max(began.elapsed().saturating_sub(PERIOD).as_millis() as u64, Relaxed);
+        worst_ms.fetch_max(
+            began.elapsed().saturating_sub(PERIOD).as_millis() as u64,
+            Relaxed,
+        );
     }
 }
 
@@ -237,13 +277,33 @@ mod tests {
     fn a_partition_keeps_each_side_whole_with_its_clients() {
         let west = [Node::Validator(0), Node::Validator(1), Node::Gateway(0)];
         let condition = |dialer: Dialer, target| {
-            dialer.condition(target, |node, fault| fault == Fault::Partition && west.contains(&node))
+            dialer.condition(target, |node, fault| {
+                fault == Fault::Partition && west.contains(&node)
+            })
         };
-        assert_eq!(condition(Dialer::Node(Node::Validator(0)), Node::Validator(1)), Condition::Up);
-        assert_eq!(condition(Dialer::Node(Node::Validator(2)), Node::Validator(3)), Condition::Up);
-        assert_eq!(condition(Dialer::Node(Node::Validator(2)), Node::Validator(1)), Condition::Stalled);
-        assert_eq!(condition(Dialer::Node(Node::Gateway(0)), Node::Gateway(1)), Condition::Stalled);
-        assert_eq!(condition(Dialer::Clients(0), Node::Gateway(0)), Condition::Up);
-        assert_eq!(condition(Dialer::Clients(0), Node::Gateway(1)), Condition::Stalled);
+        assert_eq!(
+            condition(Dialer::Node(Node::Validator(0)), Node::Validator(1)),
+            Condition::Up
+        );
+        assert_eq!(
+            condition(Dialer::Node(Node::Validator(2)), Node::Validator(3)),
+            Condition::Up
+        );
+        assert_eq!(
+            condition(Dialer::Node(Node::Validator(2)), Node::Validator(1)),
+            Condition::Stalled
+        );
+        assert_eq!(
+            condition(Dialer::Node(Node::Gateway(0)), Node::Gateway(1)),
+            Condition::Stalled
+        );
+        assert_eq!(
+            condition(Dialer::Clients(0), Node::Gateway(0)),
+            Condition::Up
+        );
+        assert_eq!(
+            condition(Dialer::Clients(0), Node::Gateway(1)),
+            Condition::Stalled
+        );
     }
 }

@@ -86,7 +86,11 @@ struct Counter {
 impl Counter {
     /// Takes a new reading. Returns by how much the total has risen since the last.
     fn rise(&mut self, process: u32, total: u64) -> u64 {
-        let before = if process == self.process { self.total } else { 0 };
+        let before = if process == self.process {
+            self.total
+        } else {
+            0
+        };
         *self = Self { process, total };
         total.saturating_sub(before)
     }
@@ -95,22 +99,50 @@ impl Counter {
 impl Monitor {
     /// Starts to sample the nodes of `files`.
     pub fn start(files: &Files) -> Result<Self> {
-        let diary = Mutex::new(File::options().create(true).append(true).open(files.root.join(DIARY))?);
-        let (shared, folder) = (Arc::new(Shared { diary, running: Mutex::default() }), files.folder()?);
-        let http = reqwest::Client::builder().no_proxy().timeout(Duration::from_secs(2)).build()?;
+        let diary = Mutex::new(
+            File::options()
+                .create(true)
+                .append(true)
+                .open(files.root.join(DIARY))?,
+        );
+        let (shared, folder) = (
+            Arc::new(Shared {
+                diary,
+                running: Mutex::default(),
+            }),
+            files.folder()?,
+        );
+        let http = reqwest::Client::builder()
+            .no_proxy()
+            .timeout(Duration::from_secs(2))
+            .build()?;
         let mut tasks = JoinSet::new();
         for node in files.nodes() {
-            let line = if let Node::Validator(id) = node { Some(Line::open(&folder, id)) } else { None };
+            let line = if let Node::Validator(id) = node {
+                Some(Line::open(&folder, id))
+            } else {
+                None
+            };
             tasks.spawn(shared.clone().sample(node, line, files.store(node)));
-            tasks.spawn(shared.clone().count_batched(node, http.clone(), files.admin(node)));
+            tasks.spawn(
+                shared
+                    .clone()
+                    .count_batched(node, http.clone(), files.admin(node)),
+            );
         }
-        Ok(Self { shared, _tasks: tasks })
+        Ok(Self {
+            shared,
+            _tasks: tasks,
+        })
     }
 
     /// All that has been noted about the nodes of `files`. A line torn by a crash is skipped.
     pub fn read(files: &Files) -> Result<Vec<Note>> {
         let diary = fs::read(files.root.join(DIARY))?;
-        Ok(diary.split(|&byte| byte == b'\n').filter_map(|line| serde_json::from_slice(line).ok()).collect())
+        Ok(diary
+            .split(|&byte| byte == b'\n')
+            .filter_map(|line| serde_json::from_slice(line).ok())
+            .collect())
     }
 
     /// Says which process `node` is now, if any.
@@ -145,16 +177,28 @@ impl Shared {
             Node::Gateway(_) => "lantern_gateway_batched_transfers_total ",
         };
         let read = async || {
-            let page = http.get(format!("http://{admin}/metrics")).send().await.ok()?.text().await.ok()?;
-            page.lines().find_map(|line| line.strip_prefix(name)?.parse::<u64>().ok())
+            let page = http
+                .get(format!("http://{admin}/metrics"))
+                .send()
+                .await
+                .ok()?
+                .text()
+                .await
+                .ok()?;
+            page.lines()
+                .find_map(|line| line.strip_prefix(name)?.parse::<u64>().ok())
         };
 
         let mut counter = Counter::default();
         let mut is_first = true;
         loop {
             tokio::time::sleep(METRICS_PERIOD).await;
-            let Some(process) = self.process(node) else { continue };
-            let Some(total) = read().await.filter(|_| self.process(node) == Some(process)) else { continue };
+            let Some(process) = self.process(node) else {
+                continue;
+            };
+            let Some(total) = read().await.filter(|_| self.process(node) == Some(process)) else {
+                continue;
+            };
             let more = counter.rise(process, total);
             if std::mem::take(&mut is_first) || more > 0 {
                 self.note(&Note::Batched(node, more));
@@ -174,25 +218,40 @@ impl Shared {
         let mut rules: Option<Thread> = None;
         loop {
             ticks.tick().await;
-            let Some(process) = self.process(node) else { continue };
-            let status = if let Some(line) = &line { line.status().await } else { None };
-            let (at_ms, Some(usage)) = (unix_ms(), Usage::of(process)) else { continue };
+            let Some(process) = self.process(node) else {
+                continue;
+            };
+            let status = if let Some(line) = &line {
+                line.status().await
+            } else {
+                None
+            };
+            let (at_ms, Some(usage)) = (unix_ms(), Usage::of(process)) else {
+                continue;
+            };
             let rules_ms = rules.as_ref().and_then(Thread::cpu_ms);
             if rules_ms.is_none() && line.is_some() {
                 rules = Thread::named(process, RULES_THREAD);
             }
             let store = store.clone();
-            let disk = tokio::task::spawn_blocking(move || disk(&store)).await.unwrap_or_default();
+            let disk = tokio::task::spawn_blocking(move || disk(&store))
+                .await
+                .unwrap_or_default();
             let sample = Sample {
                 at_ms,
                 cpu_ms: cpu.rise(process, usage.cpu_ms) as u32,
                 rules_cpu_ms: rules_ms.map_or(0, |total| rules_cpu.rise(process, total)) as u32,
                 peak_rss_kib: (usage.peak_rss >> 10) as u32,
                 disk_kib: (disk >> 10) as u32,
-                settled: status.as_ref().map(|status| (status.settled, status.checkpoint)),
+                settled: status
+                    .as_ref()
+                    .map(|status| (status.settled, status.checkpoint)),
             };
             self.note(&Note::Sample(node, sample));
-            if let Some(running) = lock(&self.running).get_mut(&node).filter(|it| it.0 == process) {
+            if let Some(running) = lock(&self.running)
+                .get_mut(&node)
+                .filter(|it| it.0 == process)
+            {
                 running.1 = status;
             }
         }
@@ -203,7 +262,16 @@ impl Shared {
 fn disk(path: &Path) -> u64 {
     let size = |entry: fs::DirEntry| {
         let metadata = entry.metadata().ok()?;
-        Some(if metadata.is_dir() { disk(&entry.path()) } else { metadata.blocks() * 512 })
+        Some(if metadata.is_dir() {
+            disk(&entry.path())
+        } else {
+            metadata.blocks() * 512
+        })
     };
-    fs::read_dir(path).into_iter().flatten().flatten().filter_map(size).sum()
+    fs::read_dir(path)
+        .into_iter()
+        .flatten()
+        .flatten()
+        .filter_map(size)
+        .sum()
 }

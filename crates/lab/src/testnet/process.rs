@@ -29,7 +29,11 @@ pub struct Usage {
 /// The `lantern` binary, which is built beside this one.
 pub fn lantern() -> Result<PathBuf> {
     let path = std::env::current_exe()?.with_file_name("lantern");
-    ensure!(path.exists(), "{} is missing: `cargo build --release` builds it", path.display());
+    ensure!(
+        path.exists(),
+        "{} is missing: `cargo build --release` builds it",
+        path.display()
+    );
     Ok(path)
 }
 
@@ -37,12 +41,21 @@ pub fn lantern() -> Result<PathBuf> {
 pub fn raise_file_limit() {
     let maximum = getrlimit(Resource::Nofile).maximum;
     // The usual limit is enough for a small network.
-    _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+    _ = setrlimit(
+        Resource::Nofile,
+        Rlimit {
+            current: maximum,
+            maximum,
+        },
+    );
 }
 
 /// Runs `lantern COMMAND --config CONFIG` to its end.
 pub fn lantern_once(command: &str, config: &Path) -> Result<()> {
-    let output = Command::new(lantern()?).args([command, "--config"]).arg(config).output()?;
+    let output = Command::new(lantern()?)
+        .args([command, "--config"])
+        .arg(config)
+        .output()?;
     ensure!(
         output.status.success(),
         "`lantern {command}` failed: {}",
@@ -55,7 +68,11 @@ impl Process {
     /// Starts `command`, with its output appended to `log`. The kernel ties a child to the thread that
     /// started it, so that thread must last.
     pub fn start(command: &[OsString], log: &Path) -> Result<Self> {
-        let log = File::options().create(true).append(true).open(log).context("opening a log")?;
+        let log = File::options()
+            .create(true)
+            .append(true)
+            .open(log)
+            .context("opening a log")?;
         let child = Command::new(std::env::current_exe()?)
             .args(["tether", &std::process::id().to_string(), "--"])
             .args(command)
@@ -75,7 +92,10 @@ impl Process {
 
     /// Freezes it, or lets it go on.
     pub fn pause(&self, paused: bool) -> Result<()> {
-        Ok(kill_process(Pid::from_child(&self.0), if paused { Signal::STOP } else { Signal::CONT })?)
+        Ok(kill_process(
+            Pid::from_child(&self.0),
+            if paused { Signal::STOP } else { Signal::CONT },
+        )?)
     }
 
     /// How it ended, if it has.
@@ -97,9 +117,14 @@ impl Usage {
     pub fn of(id: u32) -> Option<Self> {
         let cpu_ms = cpu_ms(Path::new(&format!("/proc/{id}")))?;
         let status = fs::read_to_string(format!("/proc/{id}/status")).ok()?;
-        let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?;
+        let peak = status
+            .lines()
+            .find_map(|line| line.strip_prefix("VmHWM:"))?;
         let peak_kib: u64 = peak.trim().strip_suffix(" kB")?.parse().ok()?;
-        Some(Self { cpu_ms, peak_rss: peak_kib << 10 })
+        Some(Self {
+            cpu_ms,
+            peak_rss: peak_kib << 10,
+        })
     }
 }
 
@@ -109,10 +134,14 @@ pub struct Thread(PathBuf);
 impl Thread {
     /// The first thread of `process` that has `name`.
     pub fn named(process: u32, name: &str) -> Option<Self> {
-        let mut threads =
-            fs::read_dir(format!("/proc/{process}/task")).ok()?.flatten().map(|entry| entry.path());
+        let mut threads = fs::read_dir(format!("/proc/{process}/task"))
+            .ok()?
+            .flatten()
+            .map(|entry| entry.path());
         threads
-            .find(|thread| fs::read_to_string(thread.join("comm")).is_ok_and(|comm| comm.trim() == name))
+            .find(|thread| {
+                fs::read_to_string(thread.join("comm")).is_ok_and(|comm| comm.trim() == name)
+            })
             .map(Self)
     }
 
@@ -127,7 +156,9 @@ fn cpu_ms(folder: &Path) -> Option<u64> {
     let stat = fs::read_to_string(folder.join("stat")).ok()?;
     // The name may hold spaces. The user and system times are the 12th and 13th fields after it.
     let times = stat.rsplit_once(") ")?.1.split(' ').skip(11).take(2);
-    let ticks: u64 = times.map(|field| field.parse::<u64>().ok()).sum::<Option<_>>()?;
+    let ticks: u64 = times
+        .map(|field| field.parse::<u64>().ok())
+        .sum::<Option<_>>()?;
     Some(ticks * 1_000 / rustix::param::clock_ticks_per_second())
 }
 
@@ -144,7 +175,13 @@ impl Tether {
     pub fn run(self) -> Result<ExitCode> {
         #[cfg(target_os = "linux")]
         rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
-        ensure!(rustix::process::getppid() == Pid::from_raw(self.parent), "the lab has already gone");
-        Err(Command::new(self.program).args(self.arguments).exec().into())
+        ensure!(
+            rustix::process::getppid() == Pid::from_raw(self.parent),
+            "the lab has already gone"
+        );
+        Err(Command::new(self.program)
+            .args(self.arguments)
+            .exec()
+            .into())
     }
 }

@@ -110,7 +110,10 @@ impl Path {
                 buffer.clear();
                 // An empty piece stands for the end, which travels like the rest.
                 let length = from.read_buf(&mut buffer).await.unwrap_or(0);
-                let room = window.acquire_many(length as u32).await.expect("the window is never closed");
+                let room = window
+                    .acquire_many(length as u32)
+                    .await
+                    .expect("the window is never closed");
                 _ = queue.send((Instant::now() + self.delay, buffer.clone(), room));
                 if length == 0 {
                     std::future::pending::<()>().await;
@@ -136,7 +139,11 @@ impl Path {
 
     async fn until(&self, wanted: impl Fn(Condition) -> bool) {
         // This fails only once the links have been dropped, and every connection then ends.
-        _ = self.condition.clone().wait_for(|condition| wanted(*condition)).await;
+        _ = self
+            .condition
+            .clone()
+            .wait_for(|condition| wanted(*condition))
+            .await;
     }
 }
 
@@ -158,10 +165,20 @@ mod tests {
     async fn connected() -> (TcpStream, TcpStream, watch::Sender<Condition>) {
         let server = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let relay = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let near = TcpStream::connect(relay.local_addr().unwrap()).await.unwrap();
+        let near = TcpStream::connect(relay.local_addr().unwrap())
+            .await
+            .unwrap();
         let (switch, condition) = watch::channel(Condition::Up);
         let target = server.local_addr().unwrap().to_string();
-        tokio::spawn(Path { target, source: None, delay: DELAY, condition }.serve(relay));
+        tokio::spawn(
+            Path {
+                target,
+                source: None,
+                delay: DELAY,
+                condition,
+            }
+            .serve(relay),
+        );
         (near, server.accept().await.unwrap().0, switch)
     }
 
@@ -187,7 +204,10 @@ mod tests {
 
             switch.send_replace(condition);
             near.write_all(b"x").await.unwrap();
-            assert!(timeout(4 * DELAY, far.read(&mut [0])).await.is_err(), "{condition:?} is silent");
+            assert!(
+                timeout(4 * DELAY, far.read(&mut [0])).await.is_err(),
+                "{condition:?} is silent"
+            );
             switch.send_replace(Condition::Up);
             assert_eq!(far.read(&mut [0]).await.unwrap(), afterwards);
         }

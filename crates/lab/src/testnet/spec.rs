@@ -16,7 +16,16 @@ use std::{fmt, path::Path, str::FromStr};
 
 /// How a validator behaves.
 #[derive(
-    Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize, BorshSerialize, BorshDeserialize,
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    ValueEnum,
+    Serialize,
+    Deserialize,
+    BorshSerialize,
+    BorshDeserialize,
 )]
 #[serde(rename_all = "snake_case")]
 pub enum Conduct {
@@ -45,8 +54,14 @@ impl FromStr for Faulty {
     fn from_str(text: &str) -> Result<Self, String> {
         let parse = |(count, name): (&str, &str)| {
             let lie = Kind::NAMED.iter().position(|kind| kind.to_string() == name);
-            let conduct = Conduct::from_str(name, false).ok().or(lie.map(|_| Conduct::Lying))?;
-            Some(Self { count: count.parse().ok()?, conduct, lie })
+            let conduct = Conduct::from_str(name, false)
+                .ok()
+                .or(lie.map(|_| Conduct::Lying))?;
+            Some(Self {
+                count: count.parse().ok()?,
+                conduct,
+                lie,
+            })
         };
         text.split_once(':')
             .and_then(parse)
@@ -144,7 +159,11 @@ impl Shape {
 
     /// Makes one validator dark, unless told which are faulty.
     pub fn darken_one(&mut self) {
-        self.faulty.get_or_insert(Faulty { count: 1, conduct: Conduct::Dark, lie: None });
+        self.faulty.get_or_insert(Faulty {
+            count: 1,
+            conduct: Conduct::Dark,
+            lie: None,
+        });
     }
 
     /// This network, on these hosts.
@@ -155,16 +174,37 @@ impl Shape {
         port: u16,
         seed: u64,
     ) -> Result<Spec> {
-        let Self { validators, funds, faulty, operators, disk_budget_mib, .. } = self;
-        ensure!(faulty.is_none_or(|faulty| faulty.count < validators), "some validator must be honest");
-        ensure!(usize::from(operators) <= gateway_hosts.len(), "each operator needs a gateway");
+        let Self {
+            validators,
+            funds,
+            faulty,
+            operators,
+            disk_budget_mib,
+            ..
+        } = self;
+        ensure!(
+            faulty.is_none_or(|faulty| faulty.count < validators),
+            "some validator must be honest"
+        );
+        ensure!(
+            usize::from(operators) <= gateway_hosts.len(),
+            "each operator needs a gateway"
+        );
         let ports = 2 * usize::from(validators) + 3 * gateway_hosts.len();
-        ensure!(usize::from(port) + ports <= 1 << 16, "there are too few ports above {port}");
+        ensure!(
+            usize::from(port) + ports <= 1 << 16,
+            "there are too few ports above {port}"
+        );
         funds.supply()?;
-        ensure!(funds.reserve() <= funds.balance, "the balance must cover the reserve");
+        ensure!(
+            funds.reserve() <= funds.balance,
+            "the balance must cover the reserve"
+        );
         // Otherwise validators would refuse the second transfer of an equivocation, and never see the conflict.
         let mut grants = Grants::default();
-        ACCOMPLICES.into_iter().for_each(|wallet| grants.add_reserve(funds, wallet));
+        ACCOMPLICES
+            .into_iter()
+            .for_each(|wallet| grants.add_reserve(funds, wallet));
         let parameters = self.parameters();
         Ok(Spec {
             seed,
@@ -186,11 +226,16 @@ impl Shape {
         let usual = Parameters::default();
         // Up to three states are on disk at once. The log must be able to run well past a due checkpoint.
         let states = self.funds.wallets.saturating_mul(3 * ACCOUNT_BYTES);
-        let fitted =
-            self.disk_budget_mib.map(|mib| ((u64::from(mib) << 20).saturating_sub(states) / 5).max(1 << 20));
-        let fitted = fitted.map_or(usual.checkpoint_bytes, |bytes| bytes.min(usual.checkpoint_bytes));
+        let fitted = self
+            .disk_budget_mib
+            .map(|mib| ((u64::from(mib) << 20).saturating_sub(states) / 5).max(1 << 20));
+        let fitted = fitted.map_or(usual.checkpoint_bytes, |bytes| {
+            bytes.min(usual.checkpoint_bytes)
+        });
         Parameters {
-            checkpoint_bytes: self.checkpoint_kib.map_or(fitted, |kib| kib.saturating_mul(1 << 10)),
+            checkpoint_bytes: self
+                .checkpoint_kib
+                .map_or(fitted, |kib| kib.saturating_mul(1 << 10)),
             checkpoint_turn_ms: self.checkpoint_turn_ms.unwrap_or(usual.checkpoint_turn_ms),
             reserve: self.funds.reserve(),
             ..usual
@@ -201,18 +246,25 @@ impl Shape {
 impl Spec {
     /// This network, with `more` in its genesis.
     pub fn granting(self, more: Grants) -> Self {
-        Self { grants: self.grants.and(more), ..self }
+        Self {
+            grants: self.grants.and(more),
+            ..self
+        }
     }
 
     /// The opening state. The funded wallets' part is kept in `cache`, and the whole is written to `blobs`.
     pub fn opening(&self, cache: &Path, blobs: &Path) -> Result<Opening> {
         self.supply()?;
-        self.funds.opening(cache)?.with(self.grants.credits(self.funds), blobs)
+        self.funds
+            .opening(cache)?
+            .with(self.grants.credits(self.funds), blobs)
     }
 
     fn supply(&self) -> Result<u64> {
         let supply = u128::from(self.funds.supply()?) + self.grants.total(self.funds);
-        supply.try_into().context("the balances and stakes add up to more than 64 bits hold")
+        supply
+            .try_into()
+            .context("the balances and stakes add up to more than 64 bits hold")
     }
 
     /// `f`, how many validators may be faulty.
@@ -238,20 +290,28 @@ impl Spec {
 
     /// Whether all the nodes run on one machine.
     pub fn has_one_host(&self) -> bool {
-        self.validator_hosts.iter().chain(&self.gateway_hosts).all(|host| *host == self.validator_hosts[0])
+        self.validator_hosts
+            .iter()
+            .chain(&self.gateway_hosts)
+            .all(|host| *host == self.validator_hosts[0])
     }
 
     /// How `validator` behaves.
     pub fn conduct(&self, validator: ValidatorId) -> Conduct {
-        let below =
-            |id: u16, faulty: &Faulty| u32::from(id) * u32::from(faulty.count) / u32::from(self.validators);
-        let faulty = self.faulty.filter(|faulty| below(validator + 1, faulty) > below(validator, faulty));
+        let below = |id: u16, faulty: &Faulty| {
+            u32::from(id) * u32::from(faulty.count) / u32::from(self.validators)
+        };
+        let faulty = self
+            .faulty
+            .filter(|faulty| below(validator + 1, faulty) > below(validator, faulty));
         faulty.map_or(Conduct::Honest, |faulty| faulty.conduct)
     }
 
     /// The validators that have `conduct`.
     pub fn with(&self, conduct: Conduct) -> Vec<ValidatorId> {
-        (0..self.validators).filter(|&id| self.conduct(id) == conduct).collect()
+        (0..self.validators)
+            .filter(|&id| self.conduct(id) == conduct)
+            .collect()
     }
 
     /// Which of the named liars `validator` is, if any. One that is alone tells every lie in turn.
@@ -261,9 +321,10 @@ impl Spec {
             Conduct::Slow => Some(Kind::Slow),
             Conduct::Lying if let Some(lie) = self.faulty?.lie => Kind::NAMED.get(lie).copied(),
             Conduct::Lying if self.faulty() == 1 => Some(Kind::Fickle),
-            Conduct::Lying => {
-                Some(Kind::mixed(self.with(Conduct::Lying).partition_point(|&id| id < validator)))
-            }
+            Conduct::Lying => Some(Kind::mixed(
+                self.with(Conduct::Lying)
+                    .partition_point(|&id| id < validator),
+            )),
         }
     }
 
@@ -280,13 +341,18 @@ impl Spec {
     /// The nodes that run on `host`. A dark validator runs nowhere.
     pub fn nodes_on(&self, host: &str) -> Vec<Node> {
         let lit = (0..self.validators).filter(|&id| self.conduct(id) != Conduct::Dark);
-        lit.map(Node::Validator).chain(self.gateways()).filter(|&node| self.host(node) == host).collect()
+        lit.map(Node::Validator)
+            .chain(self.gateways())
+            .filter(|&node| self.host(node) == host)
+            .collect()
     }
 
     /// Where `node` runs.
     pub fn host(&self, node: Node) -> &str {
         match node {
-            Node::Validator(id) => &self.validator_hosts[usize::from(id) % self.validator_hosts.len()],
+            Node::Validator(id) => {
+                &self.validator_hosts[usize::from(id) % self.validator_hosts.len()]
+            }
             Node::Gateway(index) => &self.gateway_hosts[usize::from(index)],
         }
     }
@@ -322,13 +388,22 @@ impl Spec {
 
     /// Compares ledgers of any size, under a salt that is new for each network.
     pub fn fingerprint(&self) -> Comparison {
-        Comparison::Fingerprint(*self.id().0.first_chunk().expect("a digest is longer than a salt"))
+        Comparison::Fingerprint(
+            *self
+                .id()
+                .0
+                .first_chunk()
+                .expect("a digest is longer than a salt"),
+        )
     }
 
     /// The network, given its opening `state`.
     pub fn folder(&self, state: State) -> Result<NetworkFolder> {
         let validators = (0..self.validators).map(Node::Validator);
-        let member = |node: Node| Member { name: node.to_string(), key: self.key(node).key().address() };
+        let member = |node: Node| Member {
+            name: node.to_string(),
+            key: self.key(node).key().address(),
+        };
         let genesis = Genesis {
             version: Genesis::VERSION,
             name: format!("lab-{}", self.seed),
@@ -343,8 +418,14 @@ impl Spec {
         let endpoint = |node| format!("{}:{}", self.host(node), self.port(node));
         let peers = Peers {
             validators: validators.map(endpoint).collect(),
-            gateways: self.gateways().map(|node| format!("http://{}", endpoint(node))).collect(),
+            gateways: self
+                .gateways()
+                .map(|node| format!("http://{}", endpoint(node)))
+                .collect(),
         };
-        Ok(NetworkFolder { network: Network::new(genesis).context("the genesis is invalid")?, peers })
+        Ok(NetworkFolder {
+            network: Network::new(genesis).context("the genesis is invalid")?,
+            peers,
+        })
     }
 }

@@ -44,14 +44,28 @@ pub struct Mix {
 impl Mix {
     /// The rows of `shard`.
     pub fn rows(self, funds: Funds, shard: Shard, seed: u64) -> Result<Rows> {
-        ensure!((0.0..=1.0).contains(&self.crash_rate), "--crash-rate is a share, from 0 to 1");
-        ensure!(funds.wallets >= shard.count, "there are fewer wallets than shards");
-        ensure!(self.hot_sender_rate <= self.rate / shard.count, "the hot sender exceeds one shard's rate");
+        ensure!(
+            (0.0..=1.0).contains(&self.crash_rate),
+            "--crash-rate is a share, from 0 to 1"
+        );
+        ensure!(
+            funds.wallets >= shard.count,
+            "there are fewer wallets than shards"
+        );
+        ensure!(
+            self.hot_sender_rate <= self.rate / shard.count,
+            "the hot sender exceeds one shard's rate"
+        );
         let mut generator = Generator::new(self, funds, shard, seed);
         let merchants = generator.merchants.clone();
         let rows = (0..self.seconds).flat_map(move |second| generator.second(second));
         let count = shard.share(self.rate) * self.seconds;
-        Ok(Rows { rows: Box::new(rows), count, span: self.seconds * SECOND, merchants })
+        Ok(Rows {
+            rows: Box::new(rows),
+            count,
+            span: self.seconds * SECOND,
+            merchants,
+        })
     }
 }
 
@@ -84,7 +98,9 @@ impl Generator {
     fn new(mix: Mix, funds: Funds, shard: Shard, seed: u64) -> Self {
         let mut common = StdRng::seed_from_u64(seed);
         let own = StdRng::seed_from_u64(common.random::<u64>() ^ shard.index);
-        let merchants = (0..MERCHANTS).map(|_| common.random_range(0..funds.wallets)).collect();
+        let merchants = (0..MERCHANTS)
+            .map(|_| common.random_range(0..funds.wallets))
+            .collect();
         let owned = shard.share(funds.wallets) as usize;
         Self {
             mix,
@@ -108,24 +124,43 @@ impl Generator {
         const BURST: Micros = SECOND / 5;
         let start = second * SECOND;
         self.absent.retain(|_, until| *until > start);
-        let burst =
-            self.common.random_bool(BURSTY_SECONDS).then(|| self.common.random_range(0..SECOND - BURST));
-        let (payments, cheats) = (self.shard.share(self.mix.rate), self.shard.share(self.mix.cheats));
+        let burst = self
+            .common
+            .random_bool(BURSTY_SECONDS)
+            .then(|| self.common.random_range(0..SECOND - BURST));
+        let (payments, cheats) = (
+            self.shard.share(self.mix.rate),
+            self.shard.share(self.mix.cheats),
+        );
         let mut times: Vec<(Micros, bool)> = (0..payments + cheats)
             .map(|index| {
                 // Drawn over a longer second, whose extra part is folded back onto the burst.
-                let offset = self.own.random_range(0..SECOND + burst.map_or(0, |_| 2 * BURST));
-                let folded = burst.filter(|_| offset >= SECOND).map_or(offset, |at| at + offset % BURST);
+                let offset = self
+                    .own
+                    .random_range(0..SECOND + burst.map_or(0, |_| 2 * BURST));
+                let folded = burst
+                    .filter(|_| offset >= SECOND)
+                    .map_or(offset, |at| at + offset % BURST);
                 (start + folded, index >= payments)
             })
             .collect();
         times.sort_unstable();
-        times.into_iter().map(|(at, cheat)| if cheat { self.cheat(at) } else { self.payment(at) }).collect()
+        times
+            .into_iter()
+            .map(|(at, cheat)| {
+                if cheat {
+                    self.cheat(at)
+                } else {
+                    self.payment(at)
+                }
+            })
+            .collect()
     }
 
     fn payment(&mut self, at_us: Micros) -> Result<Row> {
         let rate = self.shard.share(self.mix.rate);
-        let exchange = self.shard.index == 0 && self.own.random_range(0..rate) < self.mix.hot_sender_rate;
+        let exchange =
+            self.shard.index == 0 && self.own.random_range(0..rate) < self.mix.hot_sender_rate;
         let (from, amount, act) = if exchange {
             (self.hot_sender(HOT_SENDERS)?, 1, Act::Pay)
         } else if self.own.random_bool(self.mix.crash_rate) {
@@ -147,9 +182,21 @@ impl Generator {
         if act == Act::Pay && self.openings_owed > 0 && self.spend_reserve(from) {
             self.openings_owed -= 1;
             let to = self.new_wallet(at_us, amount);
-            return Ok(Row { at_us, from, to, amount: amount + self.funds.reserve(), act });
+            return Ok(Row {
+                at_us,
+                from,
+                to,
+                amount: amount + self.funds.reserve(),
+                act,
+            });
         }
-        Ok(Row { at_us, from, to: self.recipient(), amount, act })
+        Ok(Row {
+            at_us,
+            from,
+            to: self.recipient(),
+            amount,
+            act,
+        })
     }
 
     /// Has `wallet` pay for another's reserve, if it can. A new wallet has nothing to spare, and a busy sender
@@ -170,25 +217,37 @@ impl Generator {
             self.expendable -= 1;
             self.spent[(from / self.shard.count) as usize] = self.funds.spendable();
         }
-        Ok(Row { at_us, from, to: self.recipient(), amount, act })
+        Ok(Row {
+            at_us,
+            from,
+            to: self.recipient(),
+            amount,
+            act,
+        })
     }
 
     /// An ordinary wallet, and an amount that it can afford.
     fn sender(&mut self) -> Result<(Wallet, u64)> {
         const TRIES: usize = 10_000;
-        let amount = self.own.random_range(1..=(self.funds.balance / 1_000).clamp(1, 1_000));
+        let amount = self
+            .own
+            .random_range(1..=(self.funds.balance / 1_000).clamp(1, 1_000));
         let wallet = (0..TRIES).find_map(|tries| {
-            let wallet =
-                self.own.random_range(0..self.spent.len() as u64) * self.shard.count + self.shard.index;
+            let wallet = self.own.random_range(0..self.spent.len() as u64) * self.shard.count
+                + self.shard.index;
             let free = !self.absent.contains_key(&wallet) && !self.hot.contains(&Some(wallet));
             // A tiny network may have no free wallet. An absent one then comes back early.
             ((free || tries > TRIES / 2) && self.spend(wallet, amount)).then_some(wallet)
         });
-        Ok((wallet.context("the wallets ran out of money: raise --wallets or --balance")?, amount))
+        Ok((
+            wallet.context("the wallets ran out of money: raise --wallets or --balance")?,
+            amount,
+        ))
     }
 
     fn vanishing_sender(&mut self, at: Micros) -> Result<(Wallet, u64)> {
-        self.sender().inspect(|&(wallet, _)| _ = self.absent.insert(wallet, at + ABSENCE))
+        self.sender()
+            .inspect(|&(wallet, _)| _ = self.absent.insert(wallet, at + ABSENCE))
     }
 
     fn hot_sender(&mut self, rank: usize) -> Result<Wallet> {
@@ -204,7 +263,8 @@ impl Generator {
                 return Ok(*self.hot[rank].insert(wallet));
             }
         }
-        self.sender().map(|(wallet, _)| *self.hot[rank].insert(wallet))
+        self.sender()
+            .map(|(wallet, _)| *self.hot[rank].insert(wallet))
     }
 
     fn spend(&mut self, wallet: Wallet, amount: u64) -> bool {
@@ -226,7 +286,11 @@ impl Generator {
         let wallet = self.next_new;
         self.next_new += self.shard.count;
         if self.own.random_bool(SPENT_ON_ARRIVAL) {
-            self.arrivals.push(Reverse((at + self.own.random_range(0..SECOND), wallet, amount)));
+            self.arrivals.push(Reverse((
+                at + self.own.random_range(0..SECOND),
+                wallet,
+                amount,
+            )));
         }
         wallet
     }
@@ -241,11 +305,25 @@ impl Generator {
 mod tests {
     use super::*;
 
-    const FUNDS: Funds = Funds { wallets: 1_000, balance: 2_000, reserve: Some(50) };
-    const MIX: Mix = Mix { rate: 3_001, seconds: 10, crash_rate: 0.01, hot_sender_rate: 500, cheats: 0 };
+    const FUNDS: Funds = Funds {
+        wallets: 1_000,
+        balance: 2_000,
+        reserve: Some(50),
+    };
+    const MIX: Mix = Mix {
+        rate: 3_001,
+        seconds: 10,
+        crash_rate: 0.01,
+        hot_sender_rate: 500,
+        cheats: 0,
+    };
 
     fn rows(shard: Shard, seed: u64) -> Vec<Row> {
-        MIX.rows(FUNDS, shard, seed).unwrap().rows.map(Result::unwrap).collect()
+        MIX.rows(FUNDS, shard, seed)
+            .unwrap()
+            .rows
+            .map(Result::unwrap)
+            .collect()
     }
 
     #[test]
@@ -258,14 +336,19 @@ mod tests {
             for row in &rows {
                 assert!(shard.owns(row.from));
                 let balance = held.entry(row.from).or_insert(FUNDS.of(row.from));
-                *balance = balance.checked_sub(row.amount).expect("the sender can afford it");
+                *balance = balance
+                    .checked_sub(row.amount)
+                    .expect("the sender can afford it");
                 assert!(*balance >= FUNDS.reserve(), "it keeps its reserve");
                 if row.to >= FUNDS.wallets {
                     assert!(row.amount > FUNDS.reserve());
                     assert_eq!(held.insert(row.to, row.amount), None);
                 }
             }
-            assert!(rows.iter().any(|row| row.from >= FUNDS.wallets), "some money is spent on arrival");
+            assert!(
+                rows.iter().any(|row| row.from >= FUNDS.wallets),
+                "some money is spent on arrival"
+            );
             total += rows.len() as u64;
         }
         assert_eq!(total, MIX.rate * MIX.seconds);

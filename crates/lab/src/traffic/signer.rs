@@ -46,7 +46,9 @@ impl Schedule {
     /// Starts signing `rows`, on up to half of the machine's cores.
     pub fn start(network: Arc<Network>, rows: Rows) -> Result<Self> {
         let threads = (std::thread::available_parallelism()?.get() / 2).clamp(1, 12);
-        let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build()?;
+        let pool = rayon::ThreadPoolBuilder::new()
+            .num_threads(threads)
+            .build()?;
         let (sender, chunks) = mpsc::channel(CHUNKS_AHEAD);
         std::thread::spawn(move || {
             let (mut rows, mut senders) = (rows.rows.peekable(), Senders::default());
@@ -54,15 +56,20 @@ impl Schedule {
             let mut signing = VecDeque::new();
             loop {
                 while signing.len() < 4 * threads && rows.peek().is_some() {
-                    let chunk = rows.by_ref().take(CHUNK).map(|row| row.map(|row| senders.number(row)));
+                    let chunk = rows
+                        .by_ref()
+                        .take(CHUNK)
+                        .map(|row| row.map(|row| senders.number(row)));
                     let (chunk, network) = (chunk.collect::<Result<Vec<_>>>(), network.clone());
-                    let sign =
-                        move |chunk: Vec<Numbered>| chunk.into_iter().map(|row| row.sign(&network)).collect();
+                    let sign = move |chunk: Vec<Numbered>| {
+                        chunk.into_iter().map(|row| row.sign(&network)).collect()
+                    };
                     let (tell, told) = oneshot::channel();
                     pool.spawn(move || _ = tell.send(chunk.map(sign)));
                     signing.push_back(told);
                 }
-                let Some(Ok(signed)) = signing.pop_front().map(oneshot::Receiver::blocking_recv) else {
+                let Some(Ok(signed)) = signing.pop_front().map(oneshot::Receiver::blocking_recv)
+                else {
                     return;
                 };
                 if sender.blocking_send(signed).is_err() {
@@ -70,7 +77,11 @@ impl Schedule {
                 }
             }
         });
-        Ok(Self { chunks, chunk: Vec::new().into_iter().peekable(), finished: false })
+        Ok(Self {
+            chunks,
+            chunk: Vec::new().into_iter().peekable(),
+            finished: false,
+        })
     }
 
     /// Waits until the signer is as far ahead as it will get.
@@ -117,13 +128,21 @@ impl Senders {
         }
         let next = self.next.entry(row.from).or_default();
         *next += 1;
-        Numbered { row, sequence: *next - 1, tainted }
+        Numbered {
+            row,
+            sequence: *next - 1,
+            tainted,
+        }
     }
 }
 
 impl Numbered {
     fn sign(self, network: &Network) -> Due {
-        let Self { row, sequence, tainted } = self;
+        let Self {
+            row,
+            sequence,
+            tainted,
+        } = self;
         let key = wallets::key(row.from);
         let transfer = Transfer {
             sender: key.address(),
@@ -132,6 +151,10 @@ impl Numbered {
             amount: row.amount,
             reference: Reference(u128::from(row.at_us).to_be_bytes()),
         };
-        Due { row, signed: transfer.sign(network, &key), tainted }
+        Due {
+            row,
+            signed: transfer.sign(network, &key),
+            tainted,
+        }
     }
 }

@@ -14,7 +14,9 @@ const LAB: &str = env!("CARGO_BIN_EXE_lantern-lab");
 /// Keeps one network at a time on the machine, which may have only two cores.
 pub fn alone() -> MutexGuard<'static, ()> {
     static MACHINE: Mutex<()> = Mutex::new(());
-    MACHINE.lock().unwrap_or_else(|poisoned| poisoned.into_inner())
+    MACHINE
+        .lock()
+        .unwrap_or_else(|poisoned| poisoned.into_inner())
 }
 
 /// The lab needs `lantern` beside it. `cargo test --workspace` builds that, but `-p lantern-lab` does not, and
@@ -43,7 +45,10 @@ pub fn lab(folder: &Path, line: &str) -> Command {
     static BUILT: Once = Once::new();
     BUILT.call_once(build_lantern);
     let mut command = Command::new(LAB);
-    command.current_dir(folder).args(line.split_whitespace()).arg("--json");
+    command
+        .current_dir(folder)
+        .args(line.split_whitespace())
+        .arg("--json");
     command
 }
 
@@ -51,12 +56,22 @@ pub fn lab(folder: &Path, line: &str) -> Command {
 pub fn succeed(folder: &Path, line: &str) -> Value {
     let output = lab(folder, line).output().unwrap();
     let stdout = String::from_utf8_lossy(&output.stdout);
-    assert!(output.status.success(), "{line}\n{}\n{stdout}", String::from_utf8_lossy(&output.stderr));
-    stdout.lines().last().map_or(Value::Null, |line| serde_json::from_str(line).unwrap())
+    assert!(
+        output.status.success(),
+        "{line}\n{}\n{stdout}",
+        String::from_utf8_lossy(&output.stderr)
+    );
+    stdout
+        .lines()
+        .last()
+        .map_or(Value::Null, |line| serde_json::from_str(line).unwrap())
 }
 
 /// Checks that every promise held, and that all of `offered` payments were confirmed.
 pub fn assert_clean(result: &Value, offered: u64) {
     assert_eq!(result["violations"], serde_json::json!([]));
-    assert_eq!((result["offered"].as_u64(), result["confirmed"].as_u64()), (Some(offered), Some(offered)));
+    assert_eq!(
+        (result["offered"].as_u64(), result["confirmed"].as_u64()),
+        (Some(offered), Some(offered))
+    );
 }

@@ -16,9 +16,15 @@ pub struct Order {
 
 impl Books {
     /// Gives each order its invoice: a new one, or the one that its key already has.
-    pub async fn open_invoices(&self, orders: &[Order]) -> Result<Vec<Result<Invoice, Error>>, Error> {
+    pub async fn open_invoices(
+        &self,
+        orders: &[Order],
+    ) -> Result<Vec<Result<Invoice, Error>>, Error> {
         let mut write = self.write().await?;
-        let keys: Vec<_> = orders.iter().filter_map(|order| order.idempotency_key.as_ref()).collect();
+        let keys: Vec<_> = orders
+            .iter()
+            .filter_map(|order| order.idempotency_key.as_ref())
+            .collect();
         let found = sql::find::<Invoice>(&mut write.db, "idempotency_key", &keys).await?;
         let mut known: HashMap<_, _> = found
             .into_iter()
@@ -26,7 +32,11 @@ impl Books {
             .collect();
 
         let mut answers = Vec::new();
-        for Order { terms, idempotency_key: key } in orders {
+        for Order {
+            terms,
+            idempotency_key: key,
+        } in orders
+        {
             answers.push(match key.as_ref().and_then(|key| known.get(key)) {
                 Some(invoice) if invoice.terms() == *terms => Ok(invoice.clone()),
                 Some(_) => Err(Error::KeyReused),
@@ -45,7 +55,10 @@ impl Books {
     /// Expires an invoice before its deadline, unless it is closed already.
     pub async fn cancel_invoice(&self, id: Reference) -> Result<Invoice, Error> {
         let mut write = self.write().await?;
-        let invoice = sql::find(&mut write.db, "id", &[id]).await?.pop().ok_or(Error::NotFound("invoice"))?;
+        let invoice = sql::find(&mut write.db, "id", &[id])
+            .await?
+            .pop()
+            .ok_or(Error::NotFound("invoice"))?;
         let invoice = write.expire(invoice).clone();
         write.commit().await?;
         Ok(invoice)

@@ -14,7 +14,9 @@ use crate::{
     records::{Kind, Payment, StoredBundle},
 };
 use base64::{Engine, prelude::BASE64_STANDARD};
-use lantern_protocol::{Bundle, Inclusion, Millis, Receipt, Reference, Transfer, Verified, decode, encode};
+use lantern_protocol::{
+    Bundle, Inclusion, Millis, Receipt, Reference, Transfer, Verified, decode, encode,
+};
 use std::collections::{HashMap, HashSet};
 
 const MAX_CURSOR: usize = 4096;
@@ -26,13 +28,22 @@ struct Counted {
 
 impl Books {
     /// Records the payments in `bundles` that are new, and with them the feed's `cursor`. Says how many.
-    pub async fn record(&self, bundles: &[Verified<Bundle>], cursor: Option<&str>) -> Result<usize, Error> {
+    pub async fn record(
+        &self,
+        bundles: &[Verified<Bundle>],
+        cursor: Option<&str>,
+    ) -> Result<usize, Error> {
         let mut write = self.write().await?;
         let bundles = write.keep_new(bundles).await?;
         let inclusions = bundles.iter().flat_map(|bundle| &bundle.inclusions);
-        let references: Vec<_> = inclusions.map(|inclusion| inclusion.transfer.reference).collect();
+        let references: Vec<_> = inclusions
+            .map(|inclusion| inclusion.transfer.reference)
+            .collect();
         let found = sql::find::<Invoice>(&mut write.db, "id", &references).await?;
-        let mut invoices = found.into_iter().map(|invoice| (invoice.id, invoice)).collect();
+        let mut invoices = found
+            .into_iter()
+            .map(|invoice| (invoice.id, invoice))
+            .collect();
 
         let (mut payments, mut stored) = (Vec::new(), Vec::new());
         for mut bundle in bundles {
@@ -40,19 +51,25 @@ impl Books {
             // The batch's time of issue, so that our own outage makes nobody late.
             let made_at = bundle.certificate.header.issued.min(write.now);
             bundle.inclusions.retain(|inclusion| {
-                let Counted { payment, is_dust } = write.count(&inclusion.transfer, made_at, &mut invoices);
+                let Counted { payment, is_dust } =
+                    write.count(&inclusion.transfer, made_at, &mut invoices);
                 payments.push(payment);
                 !is_dust
             });
             if !bundle.inclusions.is_empty() {
-                stored.push(StoredBundle { id, bytes: BASE64_STANDARD.encode(encode(&bundle)) });
+                stored.push(StoredBundle {
+                    id,
+                    bytes: BASE64_STANDARD.encode(encode(&bundle)),
+                });
             }
         }
         sql::put(&mut write.db, &payments).await?;
         sql::put(&mut write.db, &stored).await?;
         write.invoices.extend(invoices.into_values());
         // A gateway chose it, and one that the database refused would stop the feed for good.
-        if let Some(cursor) = cursor.filter(|cursor| cursor.len() <= MAX_CURSOR && !cursor.contains('\0')) {
+        if let Some(cursor) =
+            cursor.filter(|cursor| cursor.len() <= MAX_CURSOR && !cursor.contains('\0'))
+        {
             write.totals.feed_cursor = Some(cursor.into());
         }
         write.commit().await?;
@@ -62,12 +79,19 @@ impl Books {
     /// The receipt that `payment` was recorded on, unless it was dust.
     pub async fn receipt(&self, payment: &Payment) -> Result<Receipt, Error> {
         let latest = "WHERE id <= $1 ORDER BY id DESC LIMIT 1";
-        let stored = self.select::<StoredBundle>(latest, &[payment.number.into()]).await?.pop();
+        let stored = self
+            .select::<StoredBundle>(latest, &[payment.number.into()])
+            .await?
+            .pop();
         let receipt = stored.and_then(|stored| {
             let bundle: Bundle = decode(&BASE64_STANDARD.decode(stored.bytes).ok()?).ok()?;
-            let proves_it = |inclusion: &Inclusion| Payment::id_of(inclusion.transfer.slot()) == payment.id;
+            let proves_it =
+                |inclusion: &Inclusion| Payment::id_of(inclusion.transfer.slot()) == payment.id;
             let inclusion = bundle.inclusions.into_iter().find(proves_it)?;
-            Some(Receipt { inclusion, certificate: bundle.certificate })
+            Some(Receipt {
+                inclusion,
+                certificate: bundle.certificate,
+            })
         });
         receipt.ok_or(Error::NotFound("receipt"))
     }
@@ -77,7 +101,11 @@ impl Write<'_> {
     /// Cuts `bundles` down to the payments that are not in the books, each once.
     async fn keep_new(&mut self, bundles: &[Verified<Bundle>]) -> Result<Vec<Bundle>, Error> {
         let id = |inclusion: &Inclusion| Payment::id_of(inclusion.transfer.slot());
-        let ids: Vec<_> = bundles.iter().flat_map(|bundle| &bundle.inclusions).map(id).collect();
+        let ids: Vec<_> = bundles
+            .iter()
+            .flat_map(|bundle| &bundle.inclusions)
+            .map(id)
+            .collect();
         let found = sql::find::<Payment>(&mut self.db, "id", &ids).await?;
         let mut known: HashSet<_> = found.into_iter().map(|payment| payment.id).collect();
         let mut new: Vec<_> = bundles.iter().map(|bundle| Bundle::clone(bundle)).collect();

@@ -49,7 +49,11 @@ impl Comparison {
         let existed = invoice.created_at <= totals.doubted_at?;
         // Its payments that came after the read began are both in `due` and in the bound, which is safe.
         let could_be_paid = u128::from(invoice.due()) <= self.most_lacking();
-        let reason = if totals.missing > 0 { Hold::PaymentMissing } else { Hold::Unreconciled };
+        let reason = if totals.missing > 0 {
+            Hold::PaymentMissing
+        } else {
+            Hold::Unreconciled
+        };
         (existed && could_be_paid).then_some(reason)
     }
 }
@@ -69,7 +73,9 @@ impl Books {
 
         // The books cannot truly explain more than was credited. If they seem to, the feed has shown payments
         // that the opening balance already held, and that surplus would hide a later loss.
-        let surplus = comparison.explained_before.saturating_sub(comparison.credited);
+        let surplus = comparison
+            .explained_before
+            .saturating_sub(comparison.credited);
         totals.counted_twice = (totals.counted_twice + surplus).min(totals.opening_balance);
 
         let missing = comparison.credited.saturating_sub(totals.explained());
@@ -94,7 +100,9 @@ impl Books {
         loop {
             let values = [comparison.began.into(), after.0.into(), after.1.into()];
             let mut page: Vec<Invoice> = self.select(OVERDUE, &values).await?;
-            let Some(last) = page.last() else { return Ok(()) };
+            let Some(last) = page.last() else {
+                return Ok(());
+            };
             after = (last.expires_at, last.id.to_string());
 
             // An invoice may be held for days, and needs no write until the reason changes.

@@ -29,17 +29,34 @@ pub enum Progress {
 
 impl Books {
     /// Promises to return `amount` of `payment`, or all that is left of it.
-    pub async fn open_refund(&self, key: &str, payment: &str, amount: Option<u64>) -> Result<Refund, Error> {
+    pub async fn open_refund(
+        &self,
+        key: &str,
+        payment: &str,
+        amount: Option<u64>,
+    ) -> Result<Refund, Error> {
         // Derived, not random: the wallet then knows a repeat even if the books were restored from a backup.
         let digest = Digest::of(&[b"lantern/refund", key.as_bytes()]);
-        let id = Reference(*digest.0.first_chunk().expect("a digest is longer than a reference"));
+        let id = Reference(
+            *digest
+                .0
+                .first_chunk()
+                .expect("a digest is longer than a reference"),
+        );
 
         let mut write = self.write().await?;
         if let Some(refund) = sql::find::<Refund>(&mut write.db, "id", &[id]).await?.pop() {
-            let is_same = refund.payment == payment && amount.is_none_or(|amount| amount == refund.amount);
-            return if is_same { Ok(refund) } else { Err(Error::KeyReused) };
+            let is_same =
+                refund.payment == payment && amount.is_none_or(|amount| amount == refund.amount);
+            return if is_same {
+                Ok(refund)
+            } else {
+                Err(Error::KeyReused)
+            };
         }
-        let found = sql::find::<Payment>(&mut write.db, "id", &[payment]).await?.pop();
+        let found = sql::find::<Payment>(&mut write.db, "id", &[payment])
+            .await?
+            .pop();
         let mut payment = found.ok_or(Error::NotFound("payment"))?;
         let left = payment.amount - payment.refunded - payment.refunding;
         let amount = amount.unwrap_or(left);
@@ -48,10 +65,14 @@ impl Books {
                 "{amount} was asked for, and {left} is left to refund."
             )));
         }
-        for mut invoice in sql::find::<Invoice>(&mut write.db, "id", payment.invoice.as_slice()).await? {
+        for mut invoice in
+            sql::find::<Invoice>(&mut write.db, "id", payment.invoice.as_slice()).await?
+        {
             // Otherwise money that had gone back would still count towards the price.
             if invoice.status == Status::Open {
-                return Err(Error::NotRefundable("Its invoice is still open. Cancel that first.".into()));
+                return Err(Error::NotRefundable(
+                    "Its invoice is still open. Cancel that first.".into(),
+                ));
             }
             invoice.refunding += u128::from(amount);
             write.invoices.push(invoice);
@@ -81,11 +102,17 @@ impl Books {
         let mut write = self.write().await?;
         let found = sql::find::<Refund>(&mut write.db, "id", &[id]).await?.pop();
         let before = found.ok_or(Error::NotFound("refund"))?;
-        if matches!(before.status, RefundStatus::Confirmed | RefundStatus::Cancelled) {
+        if matches!(
+            before.status,
+            RefundStatus::Confirmed | RefundStatus::Cancelled
+        ) {
             return Ok(before);
         }
 
-        let mut refund = Refund { problem: None, ..before.clone() };
+        let mut refund = Refund {
+            problem: None,
+            ..before.clone()
+        };
         match progress {
             Progress::Signed(sequence) => {
                 refund.status = RefundStatus::Signed;
@@ -132,7 +159,9 @@ impl Write<'_> {
             payment.refunded += returned;
             sql::put(&mut self.db, &[payment]).await?;
         }
-        for mut invoice in sql::find::<Invoice>(&mut self.db, "id", refund.invoice.as_slice()).await? {
+        for mut invoice in
+            sql::find::<Invoice>(&mut self.db, "id", refund.invoice.as_slice()).await?
+        {
             invoice.refunding -= u128::from(refund.amount);
             invoice.refunded += u128::from(returned);
             self.invoices.push(invoice);

@@ -41,11 +41,19 @@ pub fn is_sqlite(db: &AnyConnection) -> bool {
 }
 
 /// Runs `sql` with `values`, which are numbers or text, and gives the records that it returns.
-pub async fn run<R: Record>(db: &mut AnyConnection, sql: String, values: &[Value]) -> Result<Vec<R>, Error> {
-    let query = values.iter().fold(sqlx::query(AssertSqlSafe(sql)), |query, value| match value.as_str() {
-        Some(text) => query.bind(text),
-        None => query.bind(value.as_i64().unwrap_or(i64::MAX)),
-    });
+pub async fn run<R: Record>(
+    db: &mut AnyConnection,
+    sql: String,
+    values: &[Value],
+) -> Result<Vec<R>, Error> {
+    let query =
+        values.iter().fold(
+            sqlx::query(AssertSqlSafe(sql)),
+            |query, value| match value.as_str() {
+                Some(text) => query.bind(text),
+                None => query.bind(value.as_i64().unwrap_or(i64::MAX)),
+            },
+        );
     query.fetch_all(db).await?.iter().map(from_row).collect()
 }
 
@@ -72,14 +80,26 @@ pub async fn find<R: Record>(
     } else {
         "= ANY(ARRAY(SELECT json_array_elements_text($1::json)))"
     };
-    select(db, &format!("WHERE {column} {among}"), &[to_parameter(keys)]).await
+    select(
+        db,
+        &format!("WHERE {column} {among}"),
+        &[to_parameter(keys)],
+    )
+    .await
 }
 
 /// Writes `records`, whose ids must differ, over any that have the same ids.
 pub async fn put<R: Record>(db: &mut AnyConnection, records: &[R]) -> Result<(), Error> {
-    let Some(Value::Object(fields)) = records.first().map(|first| json!(first)) else { return Ok(()) };
+    let Some(Value::Object(fields)) = records.first().map(|first| json!(first)) else {
+        return Ok(());
+    };
     let list = |item: fn(&String) -> String| {
-        fields.keys().filter(|&name| name != "id").map(item).collect::<Vec<_>>().join(", ")
+        fields
+            .keys()
+            .filter(|&name| name != "id")
+            .map(item)
+            .collect::<Vec<_>>()
+            .join(", ")
     };
     let (table, names) = (R::TABLE, list(String::clone));
     let rows = if is_sqlite(db) {
@@ -91,13 +111,16 @@ pub async fn put<R: Record>(db: &mut AnyConnection, records: &[R]) -> Result<(),
         format!("id, {names} FROM json_populate_recordset(NULL::{table}, $1::json)")
     };
     let updates = list(|name| format!("{name} = excluded.{name}"));
-    let sql =
-        format!("INSERT INTO {table} (id, {names}) SELECT {rows} ON CONFLICT (id) DO UPDATE SET {updates}");
+    let sql = format!(
+        "INSERT INTO {table} (id, {names}) SELECT {rows} ON CONFLICT (id) DO UPDATE SET {updates}"
+    );
     run::<R>(db, sql, &[to_parameter(records)]).await.map(drop)
 }
 
 fn to_parameter(batch: &[impl Serialize]) -> Value {
-    serde_json::to_string(batch).expect("records and their keys are plain JSON").into()
+    serde_json::to_string(batch)
+        .expect("records and their keys are plain JSON")
+        .into()
 }
 
 fn from_row<R: Record>(row: &AnyRow) -> Result<R, Error> {

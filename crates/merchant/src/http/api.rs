@@ -41,14 +41,20 @@ pub struct Payable {
 
 fn payable(merchant: &Merchant, invoice: Invoice) -> Answer<Payable> {
     let payment_link = merchant.payment_link(&invoice);
-    Ok(Json(Payable { checkout_url: merchant.checkout_url(&invoice), payment_link, invoice }))
+    Ok(Json(Payable {
+        checkout_url: merchant.checkout_url(&invoice),
+        payment_link,
+        invoice,
+    }))
 }
 
 fn idempotency_key(headers: &HeaderMap) -> Result<Option<String>, Error> {
     match headers.get("idempotency-key").map(|key| key.to_str()) {
         None => Ok(None),
         Some(Ok(key)) if (1..=255).contains(&key.len()) => Ok(Some(key.into())),
-        Some(_) => Err(Error::Invalid("An `Idempotency-Key` has 1 to 255 ASCII characters.".into())),
+        Some(_) => Err(Error::Invalid(
+            "An `Idempotency-Key` has 1 to 255 ASCII characters.".into(),
+        )),
     }
 }
 
@@ -61,7 +67,12 @@ pub async fn open_invoice(
     headers: HeaderMap,
     terms: Body<Terms>,
 ) -> Answer<Payable> {
-    payable(&merchant, merchant.open_invoice(terms?.0, idempotency_key(&headers)?).await?)
+    payable(
+        &merchant,
+        merchant
+            .open_invoice(terms?.0, idempotency_key(&headers)?)
+            .await?,
+    )
 }
 
 #[derive(Deserialize)]
@@ -81,7 +92,8 @@ pub async fn invoice(
     let mut changes = merchant.books.watchers.watch(invoice_id(&id)?);
     loop {
         let invoice = merchant.invoice(&id).await?;
-        if invoice.status != Status::Open || timeout_at(deadline, changes.changed()).await.is_err() {
+        if invoice.status != Status::Open || timeout_at(deadline, changes.changed()).await.is_err()
+        {
             return payable(&merchant, invoice);
         }
     }
@@ -95,18 +107,28 @@ pub struct InvoicePage {
     held: bool,
 }
 
-pub async fn invoices(State(merchant): Service, options: Options<InvoicePage>) -> Answer<Vec<Invoice>> {
+pub async fn invoices(
+    State(merchant): Service,
+    options: Options<InvoicePage>,
+) -> Answer<Vec<Invoice>> {
     let Query(InvoicePage { after, held }) = options?;
     let last = match after {
         Some(id) => Some(merchant.invoice(&id).await?),
         None => None,
     };
     let condition = if held { HELD } else { "true" };
-    merchant.books.page(condition, last.map(|last| (last.created_at, last.id))).await.map(Json)
+    merchant
+        .books
+        .page(condition, last.map(|last| (last.created_at, last.id)))
+        .await
+        .map(Json)
 }
 
 pub async fn cancel_invoice(State(merchant): Service, Path(id): Path<String>) -> Answer<Payable> {
-    payable(&merchant, merchant.books.cancel_invoice(invoice_id(&id)?).await?)
+    payable(
+        &merchant,
+        merchant.books.cancel_invoice(invoice_id(&id)?).await?,
+    )
 }
 
 #[derive(Deserialize)]
@@ -117,13 +139,20 @@ pub struct PaymentPage {
     invoice: Option<Reference>,
 }
 
-pub async fn payments(State(merchant): Service, options: Options<PaymentPage>) -> Answer<Vec<Payment>> {
+pub async fn payments(
+    State(merchant): Service,
+    options: Options<PaymentPage>,
+) -> Answer<Vec<Payment>> {
     let Query(PaymentPage { after, invoice }) = options?;
     let (filter, values) = match invoice {
         Some(invoice) => ("AND invoice = $2", vec![json!(after), json!(invoice)]),
         None => ("", vec![json!(after)]),
     };
-    merchant.books.select(&format!("WHERE number > $1 {filter} {PAGE}"), &values).await.map(Json)
+    merchant
+        .books
+        .select(&format!("WHERE number > $1 {filter} {PAGE}"), &values)
+        .await
+        .map(Json)
 }
 
 pub async fn payment(State(merchant): Service, Path(id): Path<String>) -> Answer<Payment> {
@@ -131,21 +160,31 @@ pub async fn payment(State(merchant): Service, Path(id): Path<String>) -> Answer
 }
 
 pub async fn receipt(State(merchant): Service, Path(id): Path<String>) -> Answer<Receipt> {
-    merchant.books.receipt(&merchant.books.get(&id).await?).await.map(Json)
+    merchant
+        .books
+        .receipt(&merchant.books.get(&id).await?)
+        .await
+        .map(Json)
 }
 
 /// Takes a receipt that a payer handed over, which no feed may ever have had.
 pub async fn take_receipt(State(merchant): Service, receipt: Body<Receipt>) -> Answer<Payment> {
     let Json(receipt) = receipt?;
-    let bundle =
-        Bundle { inclusions: vec![receipt.inclusion.clone()], certificate: receipt.certificate.clone() };
-    let bundle = (bundle.verified(merchant.client.network()))
-        .or(Err(Error::BadReceipt("was tampered with, or is from another network")))?;
+    let bundle = Bundle {
+        inclusions: vec![receipt.inclusion.clone()],
+        certificate: receipt.certificate.clone(),
+    };
+    let bundle = (bundle.verified(merchant.client.network())).or(Err(Error::BadReceipt(
+        "was tampered with, or is from another network",
+    )))?;
     if receipt.transfer().recipient != merchant.config.account {
         return Err(Error::BadReceipt("is for a payment to someone else"));
     }
     merchant.books.record(&[bundle], None).await?;
-    let payment = merchant.books.get(&Payment::id_of(receipt.transfer().slot())).await?;
+    let payment = merchant
+        .books
+        .get(&Payment::id_of(receipt.transfer().slot()))
+        .await?;
     // The certificate may be in no validator's hands, and until it is the money cannot be spent.
     merchant.client.deliver(&receipt).await?;
     Ok(Json(payment))
@@ -169,12 +208,20 @@ pub async fn open_refund(
     let Json(RefundOrder { payment, amount }) = order?;
     let amount = amount.map(|Amount(amount)| amount);
     let key = idempotency_key(&headers)?;
-    let key = key.ok_or(Error::Invalid("A refund needs an `Idempotency-Key` header.".into()))?;
+    let key = key.ok_or(Error::Invalid(
+        "A refund needs an `Idempotency-Key` header.".into(),
+    ))?;
     if merchant.till.is_none() {
-        return Err(Error::NotRefundable("This service holds no key. Set `wallet` in merchant.toml.".into()));
+        return Err(Error::NotRefundable(
+            "This service holds no key. Set `wallet` in merchant.toml.".into(),
+        ));
     }
     let payment: Payment = merchant.books.get(&payment).await?;
-    merchant.books.open_refund(&key, &payment.id, amount).await.map(Json)
+    merchant
+        .books
+        .open_refund(&key, &payment.id, amount)
+        .await
+        .map(Json)
 }
 
 pub async fn refund(State(merchant): Service, Path(id): Path<String>) -> Answer<Refund> {
@@ -189,20 +236,30 @@ pub struct RefundPage {
     pending: bool,
 }
 
-pub async fn refunds(State(merchant): Service, options: Options<RefundPage>) -> Answer<Vec<Refund>> {
+pub async fn refunds(
+    State(merchant): Service,
+    options: Options<RefundPage>,
+) -> Answer<Vec<Refund>> {
     let Query(RefundPage { after, pending }) = options?;
     let last = match after {
         Some(id) => Some(merchant.books.get::<Refund>(&id).await?),
         None => None,
     };
     let condition = if pending { PENDING } else { "true" };
-    merchant.books.page(condition, last.map(|last| (last.created_at, last.id))).await.map(Json)
+    merchant
+        .books
+        .page(condition, last.map(|last| (last.created_at, last.id)))
+        .await
+        .map(Json)
 }
 
 pub async fn cancel_refund(State(merchant): Service, Path(id): Path<String>) -> Answer<Refund> {
     let refund: Refund = merchant.books.get(&id).await?;
     let no_wallet = "Only the wallet knows whether it was signed. Set `wallet` in merchant.toml.";
-    let till = merchant.till.as_ref().ok_or(Error::NotCancellable(no_wallet))?;
+    let till = merchant
+        .till
+        .as_ref()
+        .ok_or(Error::NotCancellable(no_wallet))?;
     till.cancel(&merchant.books, refund.id).await.map(Json)
 }
 
@@ -215,12 +272,27 @@ pub struct EventPage {
 
 pub async fn events(State(merchant): Service, options: Options<EventPage>) -> Answer<Vec<Value>> {
     let clause = format!("WHERE number > $1 {PAGE}");
-    Ok(Json(merchant.books.select(&clause, &[options?.after.into()]).await?.iter().map(unfolded).collect()))
+    Ok(Json(
+        merchant
+            .books
+            .select(&clause, &[options?.after.into()])
+            .await?
+            .iter()
+            .map(unfolded)
+            .collect(),
+    ))
 }
 
 pub async fn resend_event(State(merchant): Service, Path(id): Path<String>) -> Answer<Value> {
-    let event = Event { attempts: 0, due_at: Some(now()), ..merchant.books.get(&id).await? };
-    merchant.books.update_events(std::slice::from_ref(&event)).await?;
+    let event = Event {
+        attempts: 0,
+        due_at: Some(now()),
+        ..merchant.books.get(&id).await?
+    };
+    merchant
+        .books
+        .update_events(std::slice::from_ref(&event))
+        .await?;
     Ok(Json(unfolded(&event)))
 }
 
@@ -254,10 +326,26 @@ async fn troubles(books: &Books) -> Result<String, Error> {
     let stuck: Vec<Refund> = books.select(&stuck, &[stale.into()]).await?;
 
     let checks = [
-        (totals.reconciled_at < Some(stale), "The books have not been compared with a quorum lately.\n"),
-        (totals.missing > 0, "Payments are missing from the books. See /v1/account.\n"),
-        (!held.is_empty(), "An invoice is held open past its deadline. See /v1/invoices?held=true.\n"),
-        (!stuck.is_empty(), "A refund is stuck. See /v1/refunds?pending=true.\n"),
+        (
+            totals.reconciled_at < Some(stale),
+            "The books have not been compared with a quorum lately.\n",
+        ),
+        (
+            totals.missing > 0,
+            "Payments are missing from the books. See /v1/account.\n",
+        ),
+        (
+            !held.is_empty(),
+            "An invoice is held open past its deadline. See /v1/invoices?held=true.\n",
+        ),
+        (
+            !stuck.is_empty(),
+            "A refund is stuck. See /v1/refunds?pending=true.\n",
+        ),
     ];
-    Ok(checks.iter().filter(|(fails, _)| *fails).map(|(_, words)| *words).collect())
+    Ok(checks
+        .iter()
+        .filter(|(fails, _)| *fails)
+        .map(|(_, words)| *words)
+        .collect())
 }

@@ -57,7 +57,13 @@ impl<'a> Card<'a> {
             Status::Expired => "expired",
         };
         let link = merchant.payment_link(&invoice).unwrap_or_default();
-        Self { merchant, invoice, state, left_ms, link }
+        Self {
+            merchant,
+            invoice,
+            state,
+            left_ms,
+            link,
+        }
     }
 
     fn title(&self) -> String {
@@ -72,14 +78,26 @@ impl<'a> Card<'a> {
 
     /// What the shop holds beyond what it is owed, and has not yet undertaken to return.
     fn surplus(&self) -> u128 {
-        let Invoice { status, amount, received, refunded, refunding, .. } = self.invoice;
-        let owed = if status == Status::Expired { 0 } else { amount.into() };
+        let Invoice {
+            status,
+            amount,
+            received,
+            refunded,
+            refunding,
+            ..
+        } = self.invoice;
+        let owed = if status == Status::Expired {
+            0
+        } else {
+            amount.into()
+        };
         (received - refunded - refunding).saturating_sub(owed)
     }
 
     fn return_url(&self) -> Option<Url> {
         let mut url: Url = self.invoice.return_url.as_ref()?.parse().ok()?;
-        url.query_pairs_mut().append_pair("invoice", &self.invoice.id.to_string());
+        url.query_pairs_mut()
+            .append_pair("invoice", &self.invoice.id.to_string());
         Some(url)
     }
 
@@ -87,7 +105,9 @@ impl<'a> Card<'a> {
     /// cryptography, on any machine but the one that serves it.
     fn wallet_for_phones(&self) -> Option<Url> {
         let checkout: Url = self.merchant.checkout_url(&self.invoice).parse().ok()?;
-        let mut wallet = checkout.join(self.merchant.config.browser_wallet_url.as_ref()?).ok()?;
+        let mut wallet = checkout
+            .join(self.merchant.config.browser_wallet_url.as_ref()?)
+            .ok()?;
         wallet.set_fragment(Some(&self.link));
         (wallet.scheme() == "https").then_some(wallet)
     }
@@ -102,9 +122,19 @@ impl<'a> Card<'a> {
         // A screen is not scuffed as paper is, so larger modules help more than error correction does.
         let code = QrCode::with_error_correction_level(&text, EcLevel::L).ok()?;
         let width = code.width();
-        let dark = code.into_colors().into_iter().enumerate().filter(|&(_, color)| color == Color::Dark);
-        let path = dark.map(|(index, _)| format!("M{} {}h1v1h-1z", index % width, index / width)).collect();
-        Some(Qr { width, path, caption })
+        let dark = code
+            .into_colors()
+            .into_iter()
+            .enumerate()
+            .filter(|&(_, color)| color == Color::Dark);
+        let path = dark
+            .map(|(index, _)| format!("M{} {}h1v1h-1z", index % width, index / width))
+            .collect();
+        Some(Qr {
+            width,
+            path,
+            caption,
+        })
     }
 }
 
@@ -114,23 +144,45 @@ async fn look_up(merchant: &Merchant, id: &str) -> Result<Invoice, Error> {
 
 pub async fn page(State(merchant): Service, Path(id): Path<String>) -> Result<Response, Error> {
     match look_up(&merchant, &id).await {
-        Ok(invoice) => Ok(Html(Page { card: Card::new(&merchant, invoice) }.to_string()).into_response()),
-        Err(Error::NotFound(_)) => Ok((StatusCode::NOT_FOUND, Html(Missing.to_string())).into_response()),
+        Ok(invoice) => Ok(Html(
+            Page {
+                card: Card::new(&merchant, invoice),
+            }
+            .to_string(),
+        )
+        .into_response()),
+        Err(Error::NotFound(_)) => {
+            Ok((StatusCode::NOT_FOUND, Html(Missing.to_string())).into_response())
+        }
         Err(error) => Err(error),
     }
 }
 
 /// The card now, and again at each change and at the deadline.
-pub async fn events(State(merchant): Service, Path(id): Path<String>) -> Result<impl IntoResponse, Error> {
-    let changes = merchant.books.watchers.watch(look_up(&merchant, &id).await?.id);
-    let cards =
-        stream::try_unfold((merchant, id, changes, 0), |(merchant, id, mut changes, pause_ms)| async move {
-            timeout(Duration::from_millis(pause_ms), changes.changed()).await.ok();
+pub async fn events(
+    State(merchant): Service,
+    Path(id): Path<String>,
+) -> Result<impl IntoResponse, Error> {
+    let changes = merchant
+        .books
+        .watchers
+        .watch(look_up(&merchant, &id).await?.id);
+    let cards = stream::try_unfold(
+        (merchant, id, changes, 0),
+        |(merchant, id, mut changes, pause_ms)| async move {
+            timeout(Duration::from_millis(pause_ms), changes.changed())
+                .await
+                .ok();
             let card = Card::new(&merchant, look_up(&merchant, &id).await?);
-            let pause_ms = if card.state == "open" { card.left_ms.min(REFRESH_MS) } else { REFRESH_MS };
+            let pause_ms = if card.state == "open" {
+                card.left_ms.min(REFRESH_MS)
+            } else {
+                REFRESH_MS
+            };
             let event = Event::default().data(card.to_string());
             Ok::<_, Error>(Some((event, (merchant, id, changes, pause_ms))))
-        });
+        },
+    );
     // Without this header nginx holds events back.
     Ok(([("x-accel-buffering", "no")], Sse::new(cards)))
 }

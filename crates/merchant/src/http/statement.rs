@@ -55,12 +55,18 @@ pub async fn download(
     period: Result<Query<Period>, QueryRejection>,
 ) -> Result<impl IntoResponse, Error> {
     let Query(Period { from, until }) = period?;
-    let period = [from.map_or(Ok(0), midnight)?, until.map_or(Ok(i64::MAX), midnight)?];
+    let period = [
+        from.map_or(Ok(0), midnight)?,
+        until.map_or(Ok(i64::MAX), midnight)?,
+    ];
     let pages = stream::try_unfold(Place::Header, move |place| {
         let merchant = merchant.clone();
         async move { page(&merchant, period.map(Value::from), place).await }
     });
-    Ok(([(CONTENT_TYPE, "text/csv; charset=utf-8")], Body::from_stream(pages)))
+    Ok((
+        [(CONTENT_TYPE, "text/csv; charset=utf-8")],
+        Body::from_stream(pages),
+    ))
 }
 
 fn midnight(day: String) -> Result<i64, Error> {
@@ -77,16 +83,26 @@ async fn page(
     let (lines, next): (Vec<_>, _) = match place {
         Place::Header => return Ok(Some((HEADER.into(), Place::Payments(0)))),
         Place::Payments(after) => {
-            let payments: Vec<Payment> =
-                merchant.books.select(PAYMENTS, &[from, until, after.into()]).await?;
+            let payments: Vec<Payment> = merchant
+                .books
+                .select(PAYMENTS, &[from, until, after.into()])
+                .await?;
             let next = payments.last().map(|last| Place::Payments(last.number));
-            (payments.into_iter().map(Line::from).collect(), next.unwrap_or(Place::Refunds(0, String::new())))
+            (
+                payments.into_iter().map(Line::from).collect(),
+                next.unwrap_or(Place::Refunds(0, String::new())),
+            )
         }
         Place::Refunds(time, id) => {
-            let refunds: Vec<Refund> =
-                merchant.books.select(REFUNDS, &[from, until, json!(time), json!(id)]).await?;
+            let refunds: Vec<Refund> = merchant
+                .books
+                .select(REFUNDS, &[from, until, json!(time), json!(id)])
+                .await?;
             let lines: Vec<_> = refunds.into_iter().map(Line::from).collect();
-            let Some(next) = lines.last().map(|last| Place::Refunds(last.time, last.id.clone())) else {
+            let Some(next) = lines
+                .last()
+                .map(|last| Place::Refunds(last.time, last.id.clone()))
+            else {
                 return Ok(None);
             };
             (lines, next)
@@ -98,29 +114,91 @@ async fn page(
 async fn write(merchant: &Merchant, lines: Vec<Line>) -> Result<Vec<u8>, Error> {
     let ids: Vec<_> = lines.iter().filter_map(|line| line.invoice).collect();
     let invoices: Vec<Invoice> = merchant.books.find(&ids).await?;
-    let orders: HashMap<_, _> = invoices.into_iter().filter_map(|it| Some((it.id, it.order_id?))).collect();
+    let orders: HashMap<_, _> = invoices
+        .into_iter()
+        .filter_map(|it| Some((it.id, it.order_id?)))
+        .collect();
     let mut csv = csv::Writer::from_writer(Vec::new());
-    for Line { time, is_refund, id, invoice, counterparty, amount } in lines {
-        let order = invoice.and_then(|invoice| orders.get(&invoice)).map_or("", String::as_str);
+    for Line {
+        time,
+        is_refund,
+        id,
+        invoice,
+        counterparty,
+        amount,
+    } in lines
+    {
+        let order = invoice
+            .and_then(|invoice| orders.get(&invoice))
+            .map_or("", String::as_str);
         // A spreadsheet would run it as a formula.
-        let order = if order.starts_with(['=', '+', '-', '@']) { format!("'{order}") } else { order.into() };
-        let (kind, sign) = if is_refund { ("refund", "-") } else { ("payment", "") };
+        let order = if order.starts_with(['=', '+', '-', '@']) {
+            format!("'{order}")
+        } else {
+            order.into()
+        };
+        let (kind, sign) = if is_refund {
+            ("refund", "-")
+        } else {
+            ("payment", "")
+        };
         let amount = format!("{sign}{}", merchant.money(amount.into()));
-        let row = (timestamp(time), kind, id, invoice, order, counterparty, amount);
-        csv.serialize(row).expect("a row is flat, and a vector takes any write");
+        let row = (
+            timestamp(time),
+            kind,
+            id,
+            invoice,
+            order,
+            counterparty,
+            amount,
+        );
+        csv.serialize(row)
+            .expect("a row is flat, and a vector takes any write");
     }
     Ok(csv.into_inner().expect("a vector takes any write"))
 }
 
 impl From<Payment> for Line {
-    fn from(Payment { id, sender, amount, invoice, created_at, .. }: Payment) -> Self {
-        Self { time: created_at, is_refund: false, id, invoice, counterparty: sender, amount }
+    fn from(
+        Payment {
+            id,
+            sender,
+            amount,
+            invoice,
+            created_at,
+            ..
+        }: Payment,
+    ) -> Self {
+        Self {
+            time: created_at,
+            is_refund: false,
+            id,
+            invoice,
+            counterparty: sender,
+            amount,
+        }
     }
 }
 
 impl From<Refund> for Line {
-    fn from(Refund { id, recipient, amount, invoice, confirmed_at, .. }: Refund) -> Self {
+    fn from(
+        Refund {
+            id,
+            recipient,
+            amount,
+            invoice,
+            confirmed_at,
+            ..
+        }: Refund,
+    ) -> Self {
         let time = confirmed_at.unwrap_or_default();
-        Self { time, is_refund: true, id: id.to_string(), invoice, counterparty: recipient, amount }
+        Self {
+            time,
+            is_refund: true,
+            id: id.to_string(),
+            invoice,
+            counterparty: recipient,
+            amount,
+        }
     }
 }

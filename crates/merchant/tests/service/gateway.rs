@@ -26,7 +26,10 @@ pub fn key(number: u8) -> SecretKey {
 }
 
 pub fn now() -> Millis {
-    SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis() as Millis
+    SystemTime::now()
+        .duration_since(UNIX_EPOCH)
+        .unwrap()
+        .as_millis() as Millis
 }
 
 /// The committee, and all that it has certified.
@@ -37,7 +40,12 @@ pub struct Committee {
 
 impl Committee {
     pub fn new(name: &str) -> Arc<Self> {
-        let validators = (0..4).map(|id| Member { name: id.to_string(), key: key(id).address() }).collect();
+        let validators = (0..4)
+            .map(|id| Member {
+                name: id.to_string(),
+                key: key(id).address(),
+            })
+            .collect();
         let genesis = Genesis {
             version: Genesis::VERSION,
             name: name.into(),
@@ -49,17 +57,29 @@ impl Committee {
             supply: 0,
             state: ChunkWriter::new(1).finish(&mut |_, _| {}),
         };
-        Arc::new(Self { network: Network::new(genesis).unwrap(), ledger: watch::Sender::default() })
+        Arc::new(Self {
+            network: Network::new(genesis).unwrap(),
+            ledger: watch::Sender::default(),
+        })
     }
 
     pub fn certify(&self, transfer: Transfer, issued: Millis) -> Receipt {
         self.ledger.send_modify(|ledger| {
-            assert_eq!(*ledger.entry(transfer.slot()).or_insert(transfer), transfer, "an equivocation");
+            assert_eq!(
+                *ledger.entry(transfer.slot()).or_insert(transfer),
+                transfer,
+                "an equivocation"
+            );
         });
         let batch = Batch::new(issued, vec![transfer], <_>::default()).unwrap();
         let header = batch.header();
-        let votes = (0..3).map(|id| Vote::new(&self.network, id, &key(id as u8), &header, vec![])).collect();
-        Receipt { inclusion: Prover::new(&batch).inclusion(0), certificate: Certificate { header, votes } }
+        let votes = (0..3)
+            .map(|id| Vote::new(&self.network, id, &key(id as u8), &header, vec![]))
+            .collect();
+        Receipt {
+            inclusion: Prover::new(&batch).inclusion(0),
+            certificate: Certificate { header, votes },
+        }
     }
 
     fn read(&self, query: Query) -> ReadProof {
@@ -73,12 +93,25 @@ impl Committee {
                 counters.debited += u128::from(transfer.amount);
             }
         }
-        let readout = Readout { leaves: 1, root: merkle::leaf(&encode(&(query, counters))) };
-        let witness = |signer| {
-            let signature = Signed::new(&self.network, signer, &key(signer as u8), readout).signature;
-            Witness { signer, counters, path: vec![], signature }
+        let readout = Readout {
+            leaves: 1,
+            root: merkle::leaf(&encode(&(query, counters))),
         };
-        ReadProof { leaf: 0, leaves: 1, witnesses: (0..3).map(witness).collect() }
+        let witness = |signer| {
+            let signature =
+                Signed::new(&self.network, signer, &key(signer as u8), readout).signature;
+            Witness {
+                signer,
+                counters,
+                path: vec![],
+                signature,
+            }
+        };
+        ReadProof {
+            leaf: 0,
+            leaves: 1,
+            witnesses: (0..3).map(witness).collect(),
+        }
     }
 }
 
@@ -105,7 +138,8 @@ impl Gateway {
 
     /// Puts `receipt` in its feed, true or not.
     pub fn show(&self, receipt: &Receipt) {
-        self.feed.send_modify(|feed| feed.push(Some(receipt.clone())));
+        self.feed
+            .send_modify(|feed| feed.push(Some(receipt.clone())));
     }
 
     /// Says in its feed that entries were pruned, as an honest gateway does after a long absence.
@@ -130,7 +164,10 @@ impl Gateway {
         Router::new()
             .route("/v1/reads", post(read))
             .route("/v1/transfers", post(pay))
-            .route("/v1/receipts", post(async || Json(json!({"state": wire::Delivery::Settled}))))
+            .route(
+                "/v1/receipts",
+                post(async || Json(json!({"state": wire::Delivery::Settled}))),
+            )
             .route("/v1/accounts/{address}", get(look))
             .route("/v1/accounts/{address}/receipts/{sequence}", get(receipt))
             .route("/v1/accounts/{address}/payments", get(payments))
@@ -144,8 +181,13 @@ async fn read(State(gateway): State<Gateway>, Json(query): Json<Query>) -> Json<
         let stranger = key(7).address();
         let sequence = rand::random::<u32>().into();
         let reference = Reference::default();
-        let transfer =
-            Transfer { sender: stranger, sequence, recipient: query.account, amount: 1000, reference };
+        let transfer = Transfer {
+            sender: stranger,
+            sequence,
+            recipient: query.account,
+            amount: 1000,
+            reference,
+        };
         gateway.show(&gateway.committee.certify(transfer, now()));
     }
     Json(proof)
@@ -153,7 +195,12 @@ async fn read(State(gateway): State<Gateway>, Json(query): Json<Query>) -> Json<
 
 async fn pay(State(gateway): State<Gateway>, Json(signed): Json<SignedTransfer>) -> Json<Receipt> {
     let receipt = gateway.committee.certify(signed.transfer, now());
-    gateway.is_mute.subscribe().wait_for(|is_mute| !is_mute).await.unwrap();
+    gateway
+        .is_mute
+        .subscribe()
+        .wait_for(|is_mute| !is_mute)
+        .await
+        .unwrap();
     Json(receipt)
 }
 
@@ -161,8 +208,17 @@ async fn receipt(
     State(gateway): State<Gateway>,
     Path((sender, sequence)): Path<(Address, u64)>,
 ) -> Result<Json<Receipt>, StatusCode> {
-    let transfer = gateway.committee.ledger.borrow().get(&Slot { sender, sequence }).copied();
-    Ok(Json(gateway.committee.certify(transfer.ok_or(StatusCode::NOT_FOUND)?, now())))
+    let transfer = gateway
+        .committee
+        .ledger
+        .borrow()
+        .get(&Slot { sender, sequence })
+        .copied();
+    Ok(Json(
+        gateway
+            .committee
+            .certify(transfer.ok_or(StatusCode::NOT_FOUND)?, now()),
+    ))
 }
 
 async fn payments(
@@ -170,12 +226,25 @@ async fn payments(
     Options(options): Options<HashMap<String, String>>,
 ) -> impl IntoResponse {
     let start: usize = options["cursor"].parse().unwrap_or(0);
-    Sse::new(stream::unfold((gateway.feed.subscribe(), start), async |(mut feed, index)| {
-        let receipt = feed.wait_for(|feed| feed.len() > index).await.ok()?[index].clone();
-        let gap = receipt.is_none();
-        let bundle = |Receipt { inclusion, certificate }| Bundle { inclusions: vec![inclusion], certificate };
-        let bundles = receipt.into_iter().map(bundle).collect();
-        let event = PaymentEvent { bundles, cursor: (index + 1).to_string(), gap };
-        Some((Event::default().json_data(event), (feed, index + 1)))
-    }))
+    Sse::new(stream::unfold(
+        (gateway.feed.subscribe(), start),
+        async |(mut feed, index)| {
+            let receipt = feed.wait_for(|feed| feed.len() > index).await.ok()?[index].clone();
+            let gap = receipt.is_none();
+            let bundle = |Receipt {
+                              inclusion,
+                              certificate,
+                          }| Bundle {
+                inclusions: vec![inclusion],
+                certificate,
+            };
+            let bundles = receipt.into_iter().map(bundle).collect();
+            let event = PaymentEvent {
+                bundles,
+                cursor: (index + 1).to_string(),
+                gap,
+            };
+            Some((Event::default().json_data(event), (feed, index + 1)))
+        },
+    ))
 }

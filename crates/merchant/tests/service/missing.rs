@@ -32,8 +32,14 @@ async fn an_invoice_stays_open_while_its_payment_may_be_the_missing_one() {
     assert_eq!(invoice["payment_link"], json!(null));
     assert_eq!(shop.get("/v1/invoices?held=true").await[0]["id"], id);
     let page = shop.text(&format!("/pay/{id}")).await;
-    assert!(page.contains("Do not pay again") && page.contains("receipt"), "{page}");
-    assert!(!page.contains("check out again") && !page.to_lowercase().contains("expired"), "{page}");
+    assert!(
+        page.contains("Do not pay again") && page.contains("receipt"),
+        "{page}"
+    );
+    assert!(
+        !page.contains("check out again") && !page.to_lowercase().contains("expired"),
+        "{page}"
+    );
 
     shop.post("/v1/receipts", "k", json!(receipt)).await;
     let invoice = shop.get(&format!("/v1/invoices/{id}")).await;
@@ -43,7 +49,15 @@ async fn an_invoice_stays_open_while_its_payment_may_be_the_missing_one() {
     // The two invoices may have been decided in one write, in either order.
     let mut events = shop.events().await;
     events.sort_by_key(ToString::to_string);
-    assert_eq!(events, ["invoice.expired", "invoice.held", "invoice.paid", "payment.missing"]);
+    assert_eq!(
+        events,
+        [
+            "invoice.expired",
+            "invoice.held",
+            "invoice.paid",
+            "payment.missing"
+        ]
+    );
 }
 
 #[tokio::test]
@@ -64,10 +78,15 @@ async fn new_payments_do_not_stand_in_for_one_that_the_feed_pruned() {
     assert_ne!(shop.text("/health").await, "ok\n");
 
     // Once the books are whole again, what nobody paid expires.
-    shop.gateways.iter().for_each(|gateway| gateway.is_busy.store(false, Ordering::Relaxed));
+    shop.gateways
+        .iter()
+        .for_each(|gateway| gateway.is_busy.store(false, Ordering::Relaxed));
     shop.post("/v1/receipts", "k", json!(receipt)).await;
     shop.invoice_once(&id, "status", "paid").await;
-    assert_eq!(shop.invoice_once(&abandoned, "status", "expired").await["hold"], json!(null));
+    assert_eq!(
+        shop.invoice_once(&abandoned, "status", "expired").await["hold"],
+        json!(null)
+    );
 }
 
 #[tokio::test]
@@ -79,7 +98,10 @@ async fn late_money_does_not_close_an_invoice_that_was_paid_in_time() {
     shop.show(&receipt);
     tokio::time::sleep(std::time::Duration::from_millis(3100)).await;
     shop.start().await;
-    assert_eq!(shop.invoice_once(&id, "received", "1001").await["status"], "paid");
+    assert_eq!(
+        shop.invoice_once(&id, "received", "1001").await["status"],
+        "paid"
+    );
 }
 
 #[tokio::test]
@@ -87,14 +109,24 @@ async fn a_payment_made_in_time_is_not_called_late_because_its_receipt_was() {
     let shop = Shop::open().await;
     let id = shop.invoice(900).await;
     let in_time = shop.created_at(&id).await;
-    shop.post(&format!("/v1/invoices/{id}/cancel"), "k", json!({})).await;
+    shop.post(&format!("/v1/invoices/{id}/cancel"), "k", json!({}))
+        .await;
 
     let receipt = shop.committee.certify(shop.transfer(&id, 1000), in_time);
     shop.post("/v1/receipts", "k", json!(receipt)).await;
-    assert_eq!(shop.get(&format!("/v1/invoices/{id}")).await["exception"], "overlooked");
-    assert_eq!(shop.events().await, ["invoice.expired", "invoice.overlooked"]);
+    assert_eq!(
+        shop.get(&format!("/v1/invoices/{id}")).await["exception"],
+        "overlooked"
+    );
+    assert_eq!(
+        shop.events().await,
+        ["invoice.expired", "invoice.overlooked"]
+    );
     let page = shop.text(&format!("/pay/{id}")).await;
-    assert!(page.contains("You paid in time") && !page.contains("check out again"), "{page}");
+    assert!(
+        page.contains("You paid in time") && !page.contains("check out again"),
+        "{page}"
+    );
 }
 
 #[tokio::test]
@@ -108,7 +140,8 @@ async fn old_payments_in_both_the_opening_balance_and_the_feed_hide_no_loss() {
     shop.reconciled_after(now()).await;
     assert_eq!(shop.text("/health").await, "ok\n");
 
-    shop.committee.certify(shop.transfer(&"0".repeat(32), 1000), now());
+    shop.committee
+        .certify(shop.transfer(&"0".repeat(32), 1000), now());
     shop.reconciled_after(now()).await;
     assert_eq!(shop.get("/v1/account").await["missing"], "1000");
 }

@@ -20,17 +20,32 @@ async fn one_transfer_counts_once_whichever_receipt_proves_it() {
     shop.start().await;
     let payment = shop.post("/v1/receipts", "k", json!(half)).await;
     assert_eq!(
-        shop.get(&format!("/v1/payments/{}/receipt", payment["id"].as_str().unwrap())).await,
+        shop.get(&format!(
+            "/v1/payments/{}/receipt",
+            payment["id"].as_str().unwrap()
+        ))
+        .await,
         json!(half)
     );
 
     shop.pay(&id, 499);
     let invoice = shop.invoice_once(&id, "received", "999").await;
     assert_eq!(invoice["status"], "open");
-    assert!(invoice["payment_link"].as_str().unwrap().contains("amount=0.01&"));
+    assert!(
+        invoice["payment_link"]
+            .as_str()
+            .unwrap()
+            .contains("amount=0.01&")
+    );
     shop.pay(&id, 1);
-    assert_eq!(shop.get(&format!("/v1/invoices/{id}?wait=60")).await["status"], "paid");
-    assert_eq!(shop.events().await, ["invoice.partial", "invoice.partial", "invoice.paid"]);
+    assert_eq!(
+        shop.get(&format!("/v1/invoices/{id}?wait=60")).await["status"],
+        "paid"
+    );
+    assert_eq!(
+        shop.events().await,
+        ["invoice.partial", "invoice.partial", "invoice.paid"]
+    );
 }
 
 #[tokio::test]
@@ -38,7 +53,13 @@ async fn a_tampered_or_foreign_receipt_buys_nothing() {
     let shop = Shop::open().await;
     let id = shop.invoice(900).await;
     let transfer = shop.transfer(&id, 1000);
-    let mut tampered = shop.committee.certify(Transfer { recipient: key(8).address(), ..transfer }, now());
+    let mut tampered = shop.committee.certify(
+        Transfer {
+            recipient: key(8).address(),
+            ..transfer
+        },
+        now(),
+    );
     let to_another = tampered.clone();
     tampered.inclusion.transfer = transfer;
     let foreign = Committee::new("another network").certify(transfer, now());
@@ -47,11 +68,17 @@ async fn a_tampered_or_foreign_receipt_buys_nothing() {
 
     let bad: [Receipt; 4] = [tampered, to_another, foreign, short];
     for receipt in &bad {
-        assert_eq!(shop.post("/v1/receipts", "k", json!(receipt)).await["code"], "bad_receipt");
+        assert_eq!(
+            shop.post("/v1/receipts", "k", json!(receipt)).await["code"],
+            "bad_receipt"
+        );
         shop.gateways[0].show(receipt);
     }
     shop.pay(&id, 1);
-    assert_eq!(shop.invoice_once(&id, "exception", "partial").await["received"], "1");
+    assert_eq!(
+        shop.invoice_once(&id, "exception", "partial").await["received"],
+        "1"
+    );
     assert_eq!(shop.get("/v1/account").await["payments"], 1);
 }
 
@@ -63,14 +90,39 @@ async fn late_excess_and_stray_money_is_recorded() {
     shop.pay(&late, 1000);
     shop.pay(&excess, 1001);
     shop.pay(&"0".repeat(32), u64::MAX);
-    shop.once("/v1/account", "received", &(u128::from(u64::MAX) + 2001).to_string()).await;
+    shop.once(
+        "/v1/account",
+        "received",
+        &(u128::from(u64::MAX) + 2001).to_string(),
+    )
+    .await;
 
-    assert_eq!(shop.invoice_once(&late, "exception", "late").await["status"], "expired");
-    assert_eq!(shop.invoice_once(&excess, "exception", "excess").await["status"], "paid");
-    let events = ["invoice.expired", "invoice.late", "invoice.paid", "invoice.excess", "payment.unmatched"];
+    assert_eq!(
+        shop.invoice_once(&late, "exception", "late").await["status"],
+        "expired"
+    );
+    assert_eq!(
+        shop.invoice_once(&excess, "exception", "excess").await["status"],
+        "paid"
+    );
+    let events = [
+        "invoice.expired",
+        "invoice.late",
+        "invoice.paid",
+        "invoice.excess",
+        "payment.unmatched",
+    ];
     assert_eq!(shop.events().await, events);
-    assert!(shop.text(&format!("/pay/{late}")).await.contains("Your 10.00 is not lost"));
-    assert!(shop.text(&format!("/pay/{excess}")).await.contains("You paid 0.01 too much"));
+    assert!(
+        shop.text(&format!("/pay/{late}"))
+            .await
+            .contains("Your 10.00 is not lost")
+    );
+    assert!(
+        shop.text(&format!("/pay/{excess}"))
+            .await
+            .contains("You paid 0.01 too much")
+    );
 }
 
 #[tokio::test]
@@ -92,9 +144,21 @@ async fn dust_is_counted_but_stores_no_receipt_and_queues_no_webhook() {
 
     let mut receipts = Vec::new();
     for payment in shop.get("/v1/payments").await.as_array().unwrap() {
-        receipts.push(shop.get(&format!("/v1/payments/{}/receipt", payment["id"].as_str().unwrap())).await);
+        receipts.push(
+            shop.get(&format!(
+                "/v1/payments/{}/receipt",
+                payment["id"].as_str().unwrap()
+            ))
+            .await,
+        );
     }
-    assert_eq!(receipts.iter().filter(|receipt| receipt["code"] == "not_found").count(), 39);
+    assert_eq!(
+        receipts
+            .iter()
+            .filter(|receipt| receipt["code"] == "not_found")
+            .count(),
+        39
+    );
     assert_eq!(receipts[40], json!(last));
 }
 
@@ -102,14 +166,19 @@ async fn dust_is_counted_but_stores_no_receipt_and_queues_no_webhook() {
 async fn an_outage_past_the_deadline_makes_nobody_late() {
     let mut shop = Shop::open().await;
     let id = shop.invoice(3).await;
-    let in_time = shop.get(&format!("/v1/invoices/{id}")).await["created_at"].as_u64().unwrap();
+    let in_time = shop.get(&format!("/v1/invoices/{id}")).await["created_at"]
+        .as_u64()
+        .unwrap();
     let receipt = shop.committee.certify(shop.transfer(&id, 1000), in_time);
     shop.stop().await;
     tokio::time::sleep(Duration::from_millis(3100)).await;
     // Only the gateway that the service does not follow has it, so expiry must wait for the search.
     shop.gateways[1].show(&receipt);
     shop.start().await;
-    assert_eq!(shop.get(&format!("/v1/invoices/{id}?wait=60")).await["status"], "paid");
+    assert_eq!(
+        shop.get(&format!("/v1/invoices/{id}?wait=60")).await["status"],
+        "paid"
+    );
     assert_eq!(shop.events().await, ["invoice.paid"]);
 }
 
@@ -135,32 +204,86 @@ async fn a_refund_survives_a_crash_and_is_sent_once() {
     shop.invoice_once(&id, "received", "700").await;
     let payment = shop.get(&format!("/v1/payments?invoice={id}")).await[0]["id"].clone();
     let order = json!({"payment": payment, "amount": "300"});
-    assert_eq!(shop.post("/v1/refunds", "a", order.clone()).await["code"], "not_refundable");
-    assert_eq!(shop.post(&format!("/v1/invoices/{id}/cancel"), "k", json!({})).await["status"], "expired");
+    assert_eq!(
+        shop.post("/v1/refunds", "a", order.clone()).await["code"],
+        "not_refundable"
+    );
+    assert_eq!(
+        shop.post(&format!("/v1/invoices/{id}/cancel"), "k", json!({}))
+            .await["status"],
+        "expired"
+    );
 
-    shop.gateways.iter().for_each(|gateway| _ = gateway.is_mute.send_replace(true));
+    shop.gateways
+        .iter()
+        .for_each(|gateway| _ = gateway.is_mute.send_replace(true));
     let refund = shop.post("/v1/refunds", "a", order.clone()).await;
-    shop.committee.ledger.subscribe().wait_for(|ledger| ledger.len() == 2).await.unwrap();
+    shop.committee
+        .ledger
+        .subscribe()
+        .wait_for(|ledger| ledger.len() == 2)
+        .await
+        .unwrap();
     shop.stop().await;
-    shop.gateways.iter().for_each(|gateway| _ = gateway.is_mute.send_replace(false));
+    shop.gateways
+        .iter()
+        .for_each(|gateway| _ = gateway.is_mute.send_replace(false));
     shop.start().await;
 
-    assert_eq!(shop.post("/v1/refunds", "a", order).await["id"], refund["id"]);
+    assert_eq!(
+        shop.post("/v1/refunds", "a", order).await["id"],
+        refund["id"]
+    );
     let too_much = json!({"payment": payment, "amount": "401"});
-    assert_eq!(shop.post("/v1/refunds", "a", too_much.clone()).await["code"], "key_reused");
-    assert_eq!(shop.post("/v1/refunds", "b", too_much).await["code"], "not_refundable");
-    let confirmed = async || shop.events().await.iter().filter(|&kind| kind == "refund.confirmed").count();
+    assert_eq!(
+        shop.post("/v1/refunds", "a", too_much.clone()).await["code"],
+        "key_reused"
+    );
+    assert_eq!(
+        shop.post("/v1/refunds", "b", too_much).await["code"],
+        "not_refundable"
+    );
+    let confirmed = async || {
+        shop.events()
+            .await
+            .iter()
+            .filter(|&kind| kind == "refund.confirmed")
+            .count()
+    };
     eventually(async || (confirmed().await == 1).then_some(())).await;
-    assert_eq!(shop.post("/v1/refunds", "b", json!({"payment": payment})).await["amount"], "400");
+    assert_eq!(
+        shop.post("/v1/refunds", "b", json!({"payment": payment}))
+            .await["amount"],
+        "400"
+    );
     eventually(async || (confirmed().await == 2).then_some(())).await;
 
     let ledger = shop.committee.ledger.borrow().clone();
-    let returned = ledger.values().filter(|it| it.recipient == key(9).address()).map(|it| it.amount);
+    let returned = ledger
+        .values()
+        .filter(|it| it.recipient == key(9).address())
+        .map(|it| it.amount);
     assert_eq!((ledger.len(), returned.sum()), (3, 700u64));
     let statement = shop.text("/v1/statement.csv").await;
-    let rows: Vec<_> = csv::Reader::from_reader(statement.as_bytes()).records().map(Result::unwrap).collect();
+    let rows: Vec<_> = csv::Reader::from_reader(statement.as_bytes())
+        .records()
+        .map(Result::unwrap)
+        .collect();
     let rows: Vec<_> = rows.iter().map(|row| (&row[1], &row[4], &row[6])).collect();
     let order = "'=1,\"2\"";
-    assert_eq!(rows, [("payment", order, "7.00"), ("refund", order, "-3.00"), ("refund", order, "-4.00")]);
-    assert_eq!(shop.text("/v1/statement.csv?until=2020-01-01").await.lines().count(), 1);
+    assert_eq!(
+        rows,
+        [
+            ("payment", order, "7.00"),
+            ("refund", order, "-3.00"),
+            ("refund", order, "-4.00")
+        ]
+    );
+    assert_eq!(
+        shop.text("/v1/statement.csv?until=2020-01-01")
+            .await
+            .lines()
+            .count(),
+        1
+    );
 }

@@ -30,16 +30,29 @@ fn empty_till(shop: &Shop) {
 
 /// Asks for 7.00 of `payment` back, and gives the refund's path.
 async fn refund(shop: &Shop, key: &str, payment: &Value) -> String {
-    let refund = shop.post("/v1/refunds", key, json!({"payment": payment, "amount": "700"})).await;
+    let refund = shop
+        .post(
+            "/v1/refunds",
+            key,
+            json!({"payment": payment, "amount": "700"}),
+        )
+        .await;
     format!("/v1/refunds/{}", refund["id"].as_str().unwrap())
 }
 
 fn refunds_certified(shop: &Shop) -> usize {
-    shop.committee.ledger.borrow().values().filter(|transfer| transfer.recipient == key(9).address()).count()
+    shop.committee
+        .ledger
+        .borrow()
+        .values()
+        .filter(|transfer| transfer.recipient == key(9).address())
+        .count()
 }
 
 fn mute(shop: &Shop, is_mute: bool) {
-    shop.gateways.iter().for_each(|gateway| _ = gateway.is_mute.send_replace(is_mute));
+    shop.gateways
+        .iter()
+        .for_each(|gateway| _ = gateway.is_mute.send_replace(is_mute));
 }
 
 #[tokio::test]
@@ -50,24 +63,53 @@ async fn a_refund_from_an_empty_till_is_called_pending_and_stuck_until_it_is_con
     let path = refund(&shop, "a", &payment).await;
 
     let page = shop.text(&format!("/pay/{id}")).await;
-    assert!(!page.contains("Refunded") && page.contains("Refund pending"), "{page}");
-    for path in [format!("/v1/invoices/{id}"), format!("/v1/payments/{}", payment.as_str().unwrap())] {
+    assert!(
+        !page.contains("Refunded") && page.contains("Refund pending"),
+        "{page}"
+    );
+    for path in [
+        format!("/v1/invoices/{id}"),
+        format!("/v1/payments/{}", payment.as_str().unwrap()),
+    ] {
         let record = shop.get(&path).await;
         assert_eq!([&record["refunded"], &record["refunding"]], ["0", "700"]);
     }
 
-    eventually(async || shop.get(&path).await["problem"].as_str()?.contains("only 0.00").then_some(())).await;
+    eventually(async || {
+        shop.get(&path).await["problem"]
+            .as_str()?
+            .contains("only 0.00")
+            .then_some(())
+    })
+    .await;
     shop.reconciled_after(0).await;
     assert!(shop.text("/health").await.contains("refund is stuck"));
-    assert_eq!(shop.get("/v1/refunds?pending=true").await[0]["status"], "unsigned");
+    assert_eq!(
+        shop.get("/v1/refunds?pending=true").await[0]["status"],
+        "unsigned"
+    );
 
     sale(&shop).await;
-    assert_eq!(shop.once(&path, "status", "confirmed").await["problem"], json!(null));
+    assert_eq!(
+        shop.once(&path, "status", "confirmed").await["problem"],
+        json!(null)
+    );
     let page = shop.text(&format!("/pay/{id}")).await;
-    assert!(page.contains("Refunded") && !page.contains("Refund pending"), "{page}");
+    assert!(
+        page.contains("Refunded") && !page.contains("Refund pending"),
+        "{page}"
+    );
     assert_eq!(shop.text("/health").await, "ok\n");
     assert_eq!(shop.get("/v1/refunds?pending=true").await, json!([]));
-    assert_eq!(shop.events().await, ["invoice.paid", "refund.stuck", "invoice.paid", "refund.confirmed"]);
+    assert_eq!(
+        shop.events().await,
+        [
+            "invoice.paid",
+            "refund.stuck",
+            "invoice.paid",
+            "refund.confirmed"
+        ]
+    );
 }
 
 #[tokio::test]
@@ -77,7 +119,11 @@ async fn a_refund_can_be_cancelled_until_it_is_signed_and_is_then_never_sent() {
     empty_till(&shop);
     let cancelled = refund(&shop, "a", &payment).await;
     for _ in 0..2 {
-        assert_eq!(shop.post(&format!("{cancelled}/cancel"), "k", json!({})).await["status"], "cancelled");
+        assert_eq!(
+            shop.post(&format!("{cancelled}/cancel"), "k", json!({}))
+                .await["status"],
+            "cancelled"
+        );
     }
     assert!(!shop.text(&format!("/pay/{id}")).await.contains("Refund"));
 
@@ -86,7 +132,10 @@ async fn a_refund_can_be_cancelled_until_it_is_signed_and_is_then_never_sent() {
     mute(&shop, true);
     let signed = refund(&shop, "b", &payment).await;
     shop.once(&signed, "status", "signed").await;
-    assert_eq!(shop.post(&format!("{signed}/cancel"), "k", json!({})).await["code"], "not_cancellable");
+    assert_eq!(
+        shop.post(&format!("{signed}/cancel"), "k", json!({})).await["code"],
+        "not_cancellable"
+    );
 
     mute(&shop, false);
     shop.once(&signed, "status", "confirmed").await;

@@ -11,7 +11,8 @@ use lantern_merchant::{Config, Endpoint, Merchant};
 use lantern_protocol::{Receipt, Transfer};
 use serde_json::{Value, json};
 use sqlx::{
-    AssertSqlSafe, Connection, Executor, PgConnection, SqliteConnection, sqlite::SqliteConnectOptions,
+    AssertSqlSafe, Connection, Executor, PgConnection, SqliteConnection,
+    sqlite::SqliteConnectOptions,
 };
 use std::{sync::Arc, time::Duration};
 use tempfile::TempDir;
@@ -45,8 +46,12 @@ async fn database(folder: &TempDir) -> String {
         return folder.path().join("books ?#%.db").display().to_string();
     };
     let name = format!("shop_{}", rand::random::<u64>());
-    let mut db = PgConnection::connect(&format!("{server}/postgres")).await.unwrap();
-    db.execute(AssertSqlSafe(format!("CREATE DATABASE {name}"))).await.unwrap();
+    let mut db = PgConnection::connect(&format!("{server}/postgres"))
+        .await
+        .unwrap();
+    db.execute(AssertSqlSafe(format!("CREATE DATABASE {name}")))
+        .await
+        .unwrap();
     format!("{server}/{name}")
 }
 
@@ -65,25 +70,56 @@ impl Shop {
     pub async fn open() -> Self {
         let (committee, folder) = (Committee::new("test"), TempDir::new().unwrap());
         let gateways = [(); 2].map(|()| Gateway::new(committee.clone()));
-        let urls = [serve(gateways[0].router()).await, serve(gateways[1].router()).await];
+        let urls = [
+            serve(gateways[0].router()).await,
+            serve(gateways[1].router()).await,
+        ];
         let client = Client::new(committee.network.clone(), &urls).unwrap();
-        let account = KeyFile::create(folder.path(), &Phrase::generate(), 0, None).unwrap().address();
+        let account = KeyFile::create(folder.path(), &Phrase::generate(), 0, None)
+            .unwrap()
+            .address();
 
-        let (attempts, refuses_webhooks) = (watch::Sender::<Vec<_>>::default(), watch::Sender::new(false));
+        let (attempts, refuses_webhooks) = (
+            watch::Sender::<Vec<_>>::default(),
+            watch::Sender::new(false),
+        );
         let (log, refuses) = (attempts.clone(), refuses_webhooks.clone());
         let take = move |headers: HeaderMap, Json(body)| async move {
-            let (id, is_taken) = (headers["webhook-id"].to_str().unwrap().into(), !*refuses.borrow());
+            let (id, is_taken) = (
+                headers["webhook-id"].to_str().unwrap().into(),
+                !*refuses.borrow(),
+            );
             log.send_modify(|log| log.push((id, body, is_taken)));
-            if is_taken { StatusCode::OK } else { StatusCode::BAD_GATEWAY }
+            if is_taken {
+                StatusCode::OK
+            } else {
+                StatusCode::BAD_GATEWAY
+            }
         };
         let config = Config {
             database: database(&folder).await,
-            webhook: Some(Endpoint::new(serve(Router::new().route("/", post(take))).await)),
-            ..Config::new("Tea <& Co>".into(), "".into(), account, ([127, 0, 0, 1], 0).into())
+            webhook: Some(Endpoint::new(
+                serve(Router::new().route("/", post(take))).await,
+            )),
+            ..Config::new(
+                "Tea <& Co>".into(),
+                "".into(),
+                account,
+                ([127, 0, 0, 1], 0).into(),
+            )
         };
         let (http, service) = (reqwest::Client::new(), JoinSet::new());
-        let mut shop =
-            Self { committee, gateways, config, client, attempts, refuses_webhooks, http, service, folder };
+        let mut shop = Self {
+            committee,
+            gateways,
+            config,
+            client,
+            attempts,
+            refuses_webhooks,
+            http,
+            service,
+            folder,
+        };
         shop.start().await;
         shop
     }
@@ -92,8 +128,11 @@ impl Shop {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         self.config.public_url = format!("http://{}", listener.local_addr().unwrap());
         let wallet = Wallet::open(self.folder.path(), self.client.clone()).unwrap();
-        let merchant = Merchant::open(self.config.clone(), self.client.clone(), Some(wallet)).await.unwrap();
-        self.service.spawn(merchant.clone().serve(listener, merchant.router()));
+        let merchant = Merchant::open(self.config.clone(), self.client.clone(), Some(wallet))
+            .await
+            .unwrap();
+        self.service
+            .spawn(merchant.clone().serve(listener, merchant.router()));
     }
 
     /// Stops the service wherever it happens to be.
@@ -103,7 +142,14 @@ impl Shop {
 
     pub async fn text(&self, path: &str) -> String {
         let request = self.http.get(format!("{}{path}", self.config.public_url));
-        request.bearer_auth(&self.config.api_key).send().await.unwrap().text().await.unwrap()
+        request
+            .bearer_auth(&self.config.api_key)
+            .send()
+            .await
+            .unwrap()
+            .text()
+            .await
+            .unwrap()
     }
 
     pub async fn get(&self, path: &str) -> Value {
@@ -111,15 +157,22 @@ impl Shop {
     }
 
     pub async fn post(&self, path: &str, key: &str, body: Value) -> Value {
-        let request = self.http.post(format!("{}{path}", self.config.public_url)).json(&body);
-        let request = request.bearer_auth(&self.config.api_key).header("idempotency-key", key);
+        let request = self
+            .http
+            .post(format!("{}{path}", self.config.public_url))
+            .json(&body);
+        let request = request
+            .bearer_auth(&self.config.api_key)
+            .header("idempotency-key", key);
         request.send().await.unwrap().json().await.unwrap()
     }
 
     /// Opens an invoice for 10.00, and gives its id.
     pub async fn invoice(&self, expires_in: u64) -> String {
         let terms = json!({"amount": "1000", "expires_in": expires_in, "order_id": "=1,\"2\""});
-        let invoice = self.post("/v1/invoices", &rand::random::<u64>().to_string(), terms).await;
+        let invoice = self
+            .post("/v1/invoices", &rand::random::<u64>().to_string(), terms)
+            .await;
         invoice["id"].as_str().unwrap().into()
     }
 
@@ -135,18 +188,23 @@ impl Shop {
     }
 
     pub fn show(&self, receipt: &Receipt) {
-        self.gateways.iter().for_each(|gateway| gateway.show(receipt));
+        self.gateways
+            .iter()
+            .for_each(|gateway| gateway.show(receipt));
     }
 
     pub fn pay(&self, invoice: &str, amount: u64) -> Receipt {
-        let receipt = self.committee.certify(self.transfer(invoice, amount), now());
+        let receipt = self
+            .committee
+            .certify(self.transfer(invoice, amount), now());
         self.show(&receipt);
         receipt
     }
 
     /// The record at `path`, once its `field` has `value`.
     pub async fn once(&self, path: &str, field: &str, value: &str) -> Value {
-        eventually(async || Some(self.get(path).await).filter(|record| record[field] == value)).await
+        eventually(async || Some(self.get(path).await).filter(|record| record[field] == value))
+            .await
     }
 
     pub async fn invoice_once(&self, id: &str, field: &str, value: &str) -> Value {
@@ -155,7 +213,9 @@ impl Shop {
 
     /// When the invoice was made, which is a time at which it could be paid.
     pub async fn created_at(&self, id: &str) -> u64 {
-        self.get(&format!("/v1/invoices/{id}")).await["created_at"].as_u64().unwrap()
+        self.get(&format!("/v1/invoices/{id}")).await["created_at"]
+            .as_u64()
+            .unwrap()
     }
 
     /// Waits for a whole round of reconciling, expiry included, that began after `time`.
@@ -169,7 +229,10 @@ impl Shop {
 
     /// Leaves the wallet as a restore from its recovery phrase would.
     pub fn lose_outbox(&self) {
-        for entry in std::fs::read_dir(self.folder.path()).unwrap().map(Result::unwrap) {
+        for entry in std::fs::read_dir(self.folder.path())
+            .unwrap()
+            .map(Result::unwrap)
+        {
             if entry.file_name().to_string_lossy().starts_with("outbox") {
                 std::fs::remove_file(entry.path()).unwrap();
             }
@@ -180,15 +243,31 @@ impl Shop {
     pub async fn execute(&self, sql: &'static str) {
         let database = &self.config.database;
         if database.starts_with("postgres://") {
-            PgConnection::connect(database).await.unwrap().execute(sql).await.unwrap();
+            PgConnection::connect(database)
+                .await
+                .unwrap()
+                .execute(sql)
+                .await
+                .unwrap();
         } else {
             let options = SqliteConnectOptions::new().filename(database);
-            SqliteConnection::connect_with(&options).await.unwrap().execute(sql).await.unwrap();
+            SqliteConnection::connect_with(&options)
+                .await
+                .unwrap()
+                .execute(sql)
+                .await
+                .unwrap();
         }
     }
 
     /// The type of every event so far.
     pub async fn events(&self) -> Vec<Value> {
-        self.get("/v1/events").await.as_array().unwrap().iter().map(|it| it["body"]["type"].clone()).collect()
+        self.get("/v1/events")
+            .await
+            .as_array()
+            .unwrap()
+            .iter()
+            .map(|it| it["body"]["type"].clone())
+            .collect()
     }
 }

@@ -21,7 +21,9 @@ pub const FINISHABLE: &str = "finishable";
 
 pub fn all() -> Vec<Property<Scenario>> {
     vec![
-        Property::always(UNIQUE, |scenario, world: &World| is_consistent(world.certified(scenario))),
+        Property::always(UNIQUE, |scenario, world: &World| {
+            is_consistent(world.certified(scenario))
+        }),
         Property::always(ONE_VOTE, one_vote),
         Property::always(SOLVENT, solvent),
         Property::always(FRESH, fresh),
@@ -30,54 +32,80 @@ pub fn all() -> Vec<Property<Scenario>> {
 }
 
 fn is_consistent(set: Set) -> bool {
-    TRANSFERS.iter().all(|transfer| (set & transfer.rivals()).count_ones() <= 1)
+    TRANSFERS
+        .iter()
+        .all(|transfer| (set & transfer.rivals()).count_ones() <= 1)
 }
 
 fn one_vote(scenario: &Scenario, world: &World) -> bool {
     let lost = &scenario.losses[..world.now.into()];
     let mut kept = (0..HONEST).filter(|validator| !lost.contains(validator));
-    kept.all(|validator| is_consistent(world.nodes[validator].votes.iter().fold(0, |all, set| all | set)))
+    kept.all(|validator| {
+        is_consistent(
+            world.nodes[validator]
+                .votes
+                .iter()
+                .fold(0, |all, set| all | set),
+        )
+    })
 }
 
 fn solvent(scenario: &Scenario, world: &World) -> bool {
     world.nodes.iter().all(|Node { store, .. }| {
         contains(world.certified(scenario), store.settled)
-            && [Account::Eve, Account::Mia].iter().all(|account| store.balance(*account) >= 0)
+            && [Account::Eve, Account::Mia]
+                .iter()
+                .all(|account| store.balance(*account) >= 0)
     })
 }
 
 /// The transfers whose sender has signed two for their slot, or for the one before.
 fn contestable(scenario: &Scenario) -> Set {
     let is_contested = |slot: Set| (scenario.signed() & slot).count_ones() > 1;
-    let transfers =
-        TRANSFERS.iter().filter(|it| is_contested(it.rivals()) || is_contested(it.predecessors()));
+    let transfers = TRANSFERS
+        .iter()
+        .filter(|it| is_contested(it.rivals()) || is_contested(it.predecessors()));
     transfers.fold(0, |set, transfer| set | transfer.bit())
 }
 
 /// The liar can pull a median onto any honest answer, so each one that could be given now must be fresh.
 fn fresh(scenario: &Scenario, world: &World) -> bool {
-    let (Some(before), Some(account)) = (world.read, scenario.read) else { return true };
-    let due = Transfer::all_in(before).filter(|it| it.touches(account)).fold(0, |set, it| set | it.bit());
+    let (Some(before), Some(account)) = (world.read, scenario.read) else {
+        return true;
+    };
+    let due = Transfer::all_in(before)
+        .filter(|it| it.touches(account))
+        .fold(0, |set, it| set | it.bit());
     let mark = |signer: usize| match world.nodes[signer].round {
         Round::Marked { held, skipped } => Some((held, skipped)),
         _ => None,
     };
-    (0..HONEST).filter(|&me| world.nodes[me].phase == Phase::Voting).all(|me| {
-        let store = &world.nodes[me].store;
-        let quorums = if scenario.has(Flaw::NoMeeting) { [(me, me); 3] } else { [(0, 1), (0, 2), (1, 2)] };
-        let marks = quorums.into_iter().filter_map(|(a, b)| mark(a).zip(mark(b)));
-        marks.filter(|(a, b)| contains(store.held, a.0 | b.0)).all(|(a, b)| {
-            let excused = if a.1 || b.1 { contestable(scenario) } else { 0 };
-            contains(store.settled | excused, due)
+    (0..HONEST)
+        .filter(|&me| world.nodes[me].phase == Phase::Voting)
+        .all(|me| {
+            let store = &world.nodes[me].store;
+            let quorums = if scenario.has(Flaw::NoMeeting) {
+                [(me, me); 3]
+            } else {
+                [(0, 1), (0, 2), (1, 2)]
+            };
+            let marks = quorums
+                .into_iter()
+                .filter_map(|(a, b)| mark(a).zip(mark(b)));
+            marks
+                .filter(|(a, b)| contains(store.held, a.0 | b.0))
+                .all(|(a, b)| {
+                    let excused = if a.1 || b.1 { contestable(scenario) } else { 0 };
+                    contains(store.settled | excused, due)
+                })
         })
-    })
 }
 
 fn finishable(scenario: &Scenario, world: &World) -> bool {
-    let owed = world
-        .nodes
-        .iter()
-        .fold(world.certified(scenario) & !contestable(scenario), |set, node| set | node.store.held);
+    let owed = world.nodes.iter().fold(
+        world.certified(scenario) & !contestable(scenario),
+        |set, node| set | node.store.held,
+    );
     let mut world = world.clone();
     for (asker, peer) in
         (0..HONEST).flat_map(|asker| (1..HONEST).map(move |step| (asker, (asker + step) % HONEST)))
@@ -102,8 +130,9 @@ fn finishable(scenario: &Scenario, world: &World) -> bool {
             let run = stores[holder].live_locks(sender);
             if !run.is_empty() {
                 // The liar is silent now, so a certificate takes every honest vote.
-                let certified =
-                    stores.iter_mut().fold(!0, |all, it| all & it.accept(Time::MAX, &run, scenario));
+                let certified = stores
+                    .iter_mut()
+                    .fold(!0, |all, it| all & it.accept(Time::MAX, &run, scenario));
                 stores[holder].learn(certified, scenario);
             }
         }

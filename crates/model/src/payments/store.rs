@@ -34,7 +34,8 @@ impl Store {
         let change = |it: Transfer| {
             it.amount() * (i8::from(it.recipient() == account) - i8::from(it.sender() == account))
         };
-        Transfer::all_in(self.settled).map(change).sum::<i8>() + if account == Account::Eve { 2 } else { 0 }
+        Transfer::all_in(self.settled).map(change).sum::<i8>()
+            + if account == Account::Eve { 2 } else { 0 }
     }
 
     pub fn locked(&self) -> Set {
@@ -90,21 +91,36 @@ impl Store {
             _ if issued < lock.issued => 0,
             _ => lock.issued,
         };
-        *lock = Lock { candidates: transfer.bit(), first: transfer.bit(), issued, ..Lock::default() };
+        *lock = Lock {
+            candidates: transfer.bit(),
+            first: transfer.bit(),
+            issued,
+            ..Lock::default()
+        };
         true
     }
 
     fn contest(&mut self, slot: usize) {
         if Transfer::all_in(self.settled).all(|transfer| transfer.slot() != slot) {
-            self.contested = Some(self.contested.map_or(slot as u8, |kept| kept.min(slot as u8)));
+            self.contested = Some(
+                self.contested
+                    .map_or(slot as u8, |kept| kept.min(slot as u8)),
+            );
         }
     }
 
     /// Takes the receipt for one transfer of a batch, which holds its run from the start.
     pub fn deliver(&mut self, batch: usize, offset: usize, scenario: &Scenario) {
-        let start = if scenario.has(Flaw::BareReceipts) { offset } else { 0 };
+        let start = if scenario.has(Flaw::BareReceipts) {
+            offset
+        } else {
+            0
+        };
         let run = &scenario.batches[batch].1[start..=offset];
-        self.learn(run.iter().fold(0, |set, transfer| set | transfer.bit()), scenario);
+        self.learn(
+            run.iter().fold(0, |set, transfer| set | transfer.bit()),
+            scenario,
+        );
     }
 
     pub fn learn(&mut self, certified: Set, scenario: &Scenario) {
@@ -115,7 +131,9 @@ impl Store {
     /// Takes every entry of a peer's feed.
     pub fn follow(&mut self, peer: &Self, scenario: &Scenario) {
         self.learn(peer.held, scenario);
-        peer.contested.into_iter().for_each(|slot| self.contest(slot.into()));
+        peer.contested
+            .into_iter()
+            .for_each(|slot| self.contest(slot.into()));
     }
 
     fn settle(&mut self, scenario: &Scenario) {
@@ -124,12 +142,14 @@ impl Store {
             let is_funded = self.balance(transfer.sender()) >= transfer.amount();
             if self.is_next(transfer) && (is_funded || scenario.has(Flaw::SettleUnfunded)) {
                 self.settled |= transfer.bit();
-                let is_beaten =
-                    std::mem::take(&mut self.locks[transfer.slot()]).candidates & !transfer.bit() != 0;
+                let is_beaten = std::mem::take(&mut self.locks[transfer.slot()]).candidates
+                    & !transfer.bit()
+                    != 0;
                 if !is_beaten || scenario.has(Flaw::VoteForTheWinner) {
                     self.votable |= transfer.bit();
                 }
-                self.contested.take_if(|slot| usize::from(*slot) == transfer.slot());
+                self.contested
+                    .take_if(|slot| usize::from(*slot) == transfer.slot());
             }
         }
         self.revisit();
@@ -137,7 +157,10 @@ impl Store {
 
     /// Two rivals in a lock are a proof, once it comes to the front.
     fn revisit(&mut self) {
-        if let Some(slot) = self.locks[..2].iter().position(|lock| lock.candidates.count_ones() > 1) {
+        if let Some(slot) = self.locks[..2]
+            .iter()
+            .position(|lock| lock.candidates.count_ones() > 1)
+        {
             self.contest(slot);
         }
     }
@@ -151,18 +174,25 @@ impl Store {
     /// The locks of `sender` that are not dormant.
     pub fn live_locks(&self, sender: Account) -> Vec<Transfer> {
         let mut ahead = *self;
-        let firsts = self.locks.iter().flat_map(|lock| Transfer::all_in(lock.first));
+        let firsts = self
+            .locks
+            .iter()
+            .flat_map(|lock| Transfer::all_in(lock.first));
         let is_live = |&transfer: &Transfer| {
             let is_live = ahead.is_next(transfer) && ahead.balance(sender) >= transfer.amount();
             ahead.settled |= transfer.bit();
             is_live
         };
-        firsts.filter(|transfer| transfer.sender() == sender).take_while(is_live).collect()
+        firsts
+            .filter(|transfer| transfer.sender() == sender)
+            .take_while(is_live)
+            .collect()
     }
 
     /// Whether round one of a read still waits for the lock on `transfer`.
     pub fn is_waited_for(&self, transfer: Transfer, scenario: &Scenario) -> bool {
-        let is_live = scenario.has(Flaw::WaitForDormant) || !self.live_locks(transfer.sender()).is_empty();
+        let is_live =
+            scenario.has(Flaw::WaitForDormant) || !self.live_locks(transfer.sender()).is_empty();
         !self.is_taken(transfer) && !self.is_frozen(transfer) && is_live
     }
 
@@ -170,9 +200,17 @@ impl Store {
     pub fn adopt_report(&mut self, peer: &Self, through: Time, scenario: &Scenario) {
         let is_shown = |lock: &&Lock| !(lock.adopted && scenario.has(Flaw::HideAdopted));
         for locks in [&peer.locks[..2], &peer.locks[2..]] {
-            if locks.iter().any(|lock| lock.candidates != 0 && lock.issued <= through) {
-                let reported = locks.iter().filter(is_shown).flat_map(|lock| [lock.first, lock.candidates]);
-                reported.flat_map(members).for_each(|it| self.adopt(TRANSFERS[it], scenario));
+            if locks
+                .iter()
+                .any(|lock| lock.candidates != 0 && lock.issued <= through)
+            {
+                let reported = locks
+                    .iter()
+                    .filter(is_shown)
+                    .flat_map(|lock| [lock.first, lock.candidates]);
+                reported
+                    .flat_map(members)
+                    .for_each(|it| self.adopt(TRANSFERS[it], scenario));
             }
         }
         if !scenario.has(Flaw::IgnoreOthersDrops) {
@@ -191,8 +229,12 @@ impl Store {
         }
         let lock = &mut self.locks[transfer.slot()];
         if lock.candidates == 0 {
-            *lock =
-                Lock { candidates: transfer.bit(), first: transfer.bit(), adopted: true, ..Lock::default() };
+            *lock = Lock {
+                candidates: transfer.bit(),
+                first: transfer.bit(),
+                adopted: true,
+                ..Lock::default()
+            };
         }
         lock.issued = 0;
         if (lock.candidates | transfer.bit()).count_ones() > 2 {

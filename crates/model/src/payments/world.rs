@@ -68,15 +68,26 @@ pub enum Step {
 
 impl World {
     fn has_receipt(&self, batch: usize, transfer: Transfer, scenario: &Scenario) -> bool {
-        let voters = self.nodes.iter().filter(|node| node.votes[batch] & transfer.bit() != 0).count();
+        let voters = self
+            .nodes
+            .iter()
+            .filter(|node| node.votes[batch] & transfer.bit() != 0)
+            .count();
         voters >= ENOUGH - usize::from(scenario.has(Flaw::ShortQuorum))
     }
 
     /// Each transfer that has a receipt, and those before it in its run.
     pub fn certified(&self, scenario: &Scenario) -> Set {
-        let prefixes = scenario.batches.iter().enumerate().flat_map(|(batch, (_, run))| {
-            &run[..run.iter().rposition(|it| self.has_receipt(batch, *it, scenario)).map_or(0, |at| at + 1)]
-        });
+        let prefixes = scenario
+            .batches
+            .iter()
+            .enumerate()
+            .flat_map(|(batch, (_, run))| {
+                &run[..run
+                    .iter()
+                    .rposition(|it| self.has_receipt(batch, *it, scenario))
+                    .map_or(0, |at| at + 1)]
+            });
         prefixes.fold(0, |set, transfer| set | transfer.bit())
     }
 
@@ -144,7 +155,8 @@ impl World {
 
     fn ask(&mut self, validator: usize, scenario: &Scenario) -> Option<()> {
         let (account, node) = (scenario.read?, &mut self.nodes[validator]);
-        (self.read.is_some() && node.phase == Phase::Voting && node.round == Round::Unasked).then_some(())?;
+        (self.read.is_some() && node.phase == Phase::Voting && node.round == Round::Unasked)
+            .then_some(())?;
         let counts = |it: &Transfer| match scenario.flaw {
             Some(Flaw::MarkAtOnce) => false,
             Some(Flaw::MarkSendersOnly) => it.sender() == account,
@@ -156,11 +168,23 @@ impl World {
     }
 
     fn mark(&mut self, validator: usize, scenario: &Scenario) -> Option<()> {
-        let Node { round: Round::Finishing(locks), store, .. } = self.nodes[validator] else { return None };
-        Transfer::all_in(locks).all(|lock| !store.is_waited_for(lock, scenario)).then_some(())?;
+        let Node {
+            round: Round::Finishing(locks),
+            store,
+            ..
+        } = self.nodes[validator]
+        else {
+            return None;
+        };
+        Transfer::all_in(locks)
+            .all(|lock| !store.is_waited_for(lock, scenario))
+            .then_some(())?;
         let is_contested = |lock| !store.is_taken(lock) && store.is_frozen(lock);
         let skipped = Transfer::all_in(locks).any(is_contested) || store.is_incomplete();
-        let (held, skipped) = (self.speak(validator).held, skipped && !scenario.has(Flaw::SkipInSilence));
+        let (held, skipped) = (
+            self.speak(validator).held,
+            skipped && !scenario.has(Flaw::SkipInSilence),
+        );
         self.nodes[validator].round = Round::Marked { held, skipped };
         Some(())
     }
@@ -170,7 +194,8 @@ impl World {
             Step::Vote(voter, batch) => self.vote(voter, batch, scenario)?,
             Step::Deliver(to, batch, offset) => {
                 // A validator that is not yet voting refuses these, but may fetch them from the liar.
-                self.has_receipt(batch, scenario.batches[batch].1[offset], scenario).then_some(())?;
+                self.has_receipt(batch, scenario.batches[batch].1[offset], scenario)
+                    .then_some(())?;
                 self.nodes[to].store.deliver(batch, offset, scenario);
             }
             Step::Follow(follower, peer) => {
@@ -185,7 +210,11 @@ impl World {
                 self.restart(
                     validator,
                     disk,
-                    if recovering { Phase::Recovering(0) } else { Phase::Joining(0) },
+                    if recovering {
+                        Phase::Recovering(0)
+                    } else {
+                        Phase::Joining(0)
+                    },
                 );
             }
             Step::LoseDisk(validator) => {
@@ -210,7 +239,9 @@ impl World {
         }
         // With no crash to come, what is on the disks no longer tells states apart.
         if self.crashes == scenario.crashes {
-            self.nodes.iter_mut().for_each(|node| node.disk = Store::default());
+            self.nodes
+                .iter_mut()
+                .for_each(|node| node.disk = Store::default());
         }
         Some(())
     }
@@ -237,8 +268,16 @@ impl Model for Scenario {
             steps.extend((world.crashes < self.crashes).then_some(Step::Crash(me)));
         }
         // Two validators of four that recover at once would wait for each other for ever.
-        if !world.nodes.iter().any(|node| matches!(node.phase, Phase::Recovering(_))) {
-            steps.extend(self.losses.get(usize::from(world.now)).map(|&victim| Step::LoseDisk(victim)));
+        if !world
+            .nodes
+            .iter()
+            .any(|node| matches!(node.phase, Phase::Recovering(_)))
+        {
+            steps.extend(
+                self.losses
+                    .get(usize::from(world.now))
+                    .map(|&victim| Step::LoseDisk(victim)),
+            );
         }
         steps.extend((self.read.is_some() && world.read.is_none()).then_some(Step::BeginRead));
     }

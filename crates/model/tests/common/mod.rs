@@ -12,6 +12,12 @@ pub fn holds(name: &str, model: impl Searchable) {
 /// Some schedule breaks `property`.
 pub fn breaks(name: &str, model: impl Searchable, property: &'static str) {
     let outcome = explore(model, Some(property));
-    let found = outcome.broken.iter().find(|(broken, _)| *broken == property);
-    println!("{name}: {}", found.expect("the flaw has a counterexample").1);
+    let found = outcome
+        .broken
+        .iter()
+        .find(|(broken, _)| *broken == property);
+    println!(
+        "{name}: {}",
+        found.expect("the flaw has a counterexample").1
+    );
 }

@@ -3,8 +3,8 @@ use crate::Config;
 use lantern_core::validator::{Caller, Source};
 use lantern_net::Identity;
 use lantern_protocol::{
-    Certificate, Digest, Genesis, Member, SecretKey, Signature, Signed, SignedBatch, SignedTransfer, State,
-    Transfer, Vote, encode, wire::Letter,
+    Certificate, Digest, Genesis, Member, SecretKey, Signature, Signed, SignedBatch,
+    SignedTransfer, State, Transfer, Vote, encode, wire::Letter,
 };
 
 fn key(validator: u8) -> SecretKey {
@@ -18,13 +18,28 @@ fn hub() -> Hub {
         test: true,
         decimals: 0,
         epoch: 0,
-        validators: (0..4).map(|id| Member { name: id.to_string(), key: key(id).address() }).collect(),
+        validators: (0..4)
+            .map(|id| Member {
+                name: id.to_string(),
+                key: key(id).address(),
+            })
+            .collect(),
         parameters: <_>::default(),
         supply: 1,
-        state: State { transfers: 0, accounts: 1, manifest: Digest::default() },
+        state: State {
+            transfers: 0,
+            accounts: 1,
+            manifest: Digest::default(),
+        },
     };
     let gateways = [7, 8].map(|it| key(it).address()).into();
-    Hub::new(Config { gateways, ..Config::default() }, Network::new(genesis).unwrap().into())
+    Hub::new(
+        Config {
+            gateways,
+            ..Config::default()
+        },
+        Network::new(genesis).unwrap().into(),
+    )
 }
 
 /// A connection that stays open.
@@ -43,7 +58,9 @@ fn dial(hub: &Hub, source: u64, connection: u64) -> Arc<Inlet> {
 }
 
 fn send(hub: &Hub, inlet: &Arc<Inlet>, bytes: Vec<u8>) {
-    let Origin::Caller(connected) = &inlet.origin else { unreachable!() };
+    let Origin::Caller(connected) = &inlet.origin else {
+        unreachable!()
+    };
     let grant = connected.payer.traffic.charge(anyone(), bytes.len());
     inlet.receive(hub, bytes, grant);
 }
@@ -63,9 +80,25 @@ fn fine_for(hub: &Hub, inlet: &Arc<Inlet>, bytes: Vec<u8>) -> Duration {
 fn a_carrier_is_not_fined_for_what_a_letters_writer_put_in_it() {
     let hub = hub();
     let carrier = dial(&hub, 0, 0);
-    let letter = Signed::new(&hub.network, 3, &key(3), Letter { to: 0, mail: vec![0xff] });
-    let forged = Signed { signer: 2, ..letter.clone() };
-    let ask = |letter| encode(&Ask { id: 0, request: Request::Letter(letter) });
+    let letter = Signed::new(
+        &hub.network,
+        3,
+        &key(3),
+        Letter {
+            to: 0,
+            mail: vec![0xff],
+        },
+    );
+    let forged = Signed {
+        signer: 2,
+        ..letter.clone()
+    };
+    let ask = |letter| {
+        encode(&Ask {
+            id: 0,
+            request: Request::Letter(letter),
+        })
+    };
     assert_eq!(fine_for(&hub, &carrier, ask(letter)), Duration::ZERO);
     assert!(fine_for(&hub, &carrier, ask(forged)) >= LEAST_FINE);
 }
@@ -85,11 +118,30 @@ fn a_forger_that_dials_again_still_goes_last() {
 /// which check ran.
 fn forgery(hub: &Hub, id: u64, voters: u8) -> [Vec<u8>; 2] {
     let sender = key(9).address();
-    let transfer = Transfer { sender, sequence: 0, recipient: sender, amount: 1, reference: <_>::default() };
-    let signed =
-        SignedBatch::new(0, vec![SignedTransfer { transfer, signature: Signature::default() }]).unwrap();
-    let vote =
-        |voter| Vote::new(&hub.network, u16::from(voter), &key(voter), &signed.batch.header(), Vec::new());
+    let transfer = Transfer {
+        sender,
+        sequence: 0,
+        recipient: sender,
+        amount: 1,
+        reference: <_>::default(),
+    };
+    let signed = SignedBatch::new(
+        0,
+        vec![SignedTransfer {
+            transfer,
+            signature: Signature::default(),
+        }],
+    )
+    .unwrap();
+    let vote = |voter| {
+        Vote::new(
+            &hub.network,
+            u16::from(voter),
+            &key(voter),
+            &signed.batch.header(),
+            Vec::new(),
+        )
+    };
     let vouch = Request::Vouch((0..voters).map(vote).collect());
     [Request::Vote(signed), vouch].map(|request| encode(&Ask { id, request }))
 }
@@ -102,15 +154,22 @@ fn listed() -> (Hub, Arc<Inlet>) {
 
 /// Whether the first of `messages` reaches the rules, if all arrive before any is begun.
 fn passes(hub: &Hub, inlet: &Arc<Inlet>, messages: impl IntoIterator<Item = Vec<u8>>) -> bool {
-    messages.into_iter().for_each(|bytes| send(hub, inlet, bytes));
+    messages
+        .into_iter()
+        .for_each(|bytes| send(hub, inlet, bytes));
     verify(hub, next(hub)).is_some()
 }
 
 #[test]
 fn a_vouch_spares_a_waiting_batch_its_signatures_however_long_it_waited() {
     let (hub, gateway) = listed();
-    forgery(&hub, 7, 2).into_iter().for_each(|bytes| send(&hub, &gateway, bytes));
-    let stale = Unverified { arrived: Instant::now() - 2 * SHED_AFTER, ..next(&hub) };
+    forgery(&hub, 7, 2)
+        .into_iter()
+        .for_each(|bytes| send(&hub, &gateway, bytes));
+    let stale = Unverified {
+        arrived: Instant::now() - 2 * SHED_AFTER,
+        ..next(&hub)
+    };
     assert!(verify(&hub, stale).is_some());
     assert!(gateway.waiting.lock().is_empty());
 }
@@ -147,21 +206,34 @@ fn certified(hub: &Hub, id: u64, voters: u8) -> [Vec<u8>; 2] {
     };
     [
         batch,
-        encode(&Ask { id, request: Request::Certify(Certificate { header: signed.batch.header(), votes }) }),
+        encode(&Ask {
+            id,
+            request: Request::Certify(Certificate {
+                header: signed.batch.header(),
+                votes,
+            }),
+        }),
     ]
 }
 
 /// The next request that reaches the rules.
 fn next_request(hub: &Hub) -> Option<Request> {
-    let Work::Message(_, Input::Ask(_, ask), ..) = verify(hub, next(hub))? else { unreachable!() };
+    let Work::Message(_, Input::Ask(_, ask), ..) = verify(hub, next(hub))? else {
+        unreachable!()
+    };
     Some(ask.into_inner().request)
 }
 
 #[test]
 fn a_waiting_batch_and_its_last_certificate_are_settled_with_no_vote() {
     let (hub, gateway) = listed();
-    certified(&hub, 7, 3).into_iter().for_each(|bytes| send(&hub, &gateway, bytes));
-    assert!(matches!(next_request(&hub), Some(Request::Deliver(Entry::Batch(..)))));
+    certified(&hub, 7, 3)
+        .into_iter()
+        .for_each(|bytes| send(&hub, &gateway, bytes));
+    assert!(matches!(
+        next_request(&hub),
+        Some(Request::Deliver(Entry::Batch(..)))
+    ));
     assert!(matches!(hub.unverified.pop(Some(Instant::now())), Ok(None)));
 }
 
@@ -180,7 +252,11 @@ fn a_certificate_that_is_not_the_last_or_that_comes_late_keeps_its_place() {
         send(&hub, &gateway, batch);
         let begun = (id == 7).then(|| next_request(&hub));
         send(&hub, &gateway, certificate);
-        assert_eq!(begun.unwrap_or_else(|| next_request(&hub)), None, "the forgery is found");
+        assert_eq!(
+            begun.unwrap_or_else(|| next_request(&hub)),
+            None,
+            "the forgery is found"
+        );
         assert!(matches!(next_request(&hub), Some(Request::Certify(_))));
     }
 }
@@ -190,7 +266,13 @@ fn a_gateway_that_the_rules_are_behind_on_holds_up_only_itself() {
     let hub = hub();
     let [liar, honest] = [0, 1].map(|gateway| connect(&hub, Source::Gateway(gateway), 0));
     let send = |inlet: &Arc<Inlet>, request| send(&hub, inlet, encode(&Ask { id: 0, request }));
-    let waiting = || hub.unverified.pop(Some(Instant::now())).ok().flatten().map(|it| it.inlet.lane);
+    let waiting = || {
+        hub.unverified
+            .pop(Some(Instant::now()))
+            .ok()
+            .flatten()
+            .map(|it| it.inlet.lane)
+    };
 
     // Behind asks that are slow to answer, this can wait for the rules as long as its sender likes.
     send(&liar, Request::Padding(vec![0; 2 << 20]));
@@ -205,12 +287,23 @@ fn a_gateway_that_the_rules_are_behind_on_holds_up_only_itself() {
 }
 
 fn status() -> Vec<u8> {
-    encode(&Ask { id: 0, request: Request::Status })
+    encode(&Ask {
+        id: 0,
+        request: Request::Status,
+    })
 }
 
 fn letter_by(hub: &Hub, author: u8, mail: Vec<u8>) -> Vec<u8> {
-    let letter = Signed::new(&hub.network, author.into(), &key(author), Letter { to: 0, mail });
-    encode(&Ask { id: 0, request: Request::Letter(letter) })
+    let letter = Signed::new(
+        &hub.network,
+        author.into(),
+        &key(author),
+        Letter { to: 0, mail },
+    );
+    encode(&Ask {
+        id: 0,
+        request: Request::Letter(letter),
+    })
 }
 
 fn try_next(hub: &Hub) -> Option<Unverified> {
@@ -225,12 +318,20 @@ fn letters_take_their_authors_time_and_room_and_not_a_listed_gateways() {
         send(&hub, &gateway, letter.clone());
     }
     let [(_, gateways), _, (_, relayed), _] = hub.budgets.held();
-    assert!(gateways == 0 && relayed <= 4 << 20, "{gateways} and {relayed}");
+    assert!(
+        gateways == 0 && relayed <= 4 << 20,
+        "{gateways} and {relayed}"
+    );
 
     send(&hub, &gateway, letter_by(&hub, 2, Vec::new()));
     send(&hub, &gateway, status());
-    let first = [(); 3].map(|()| next(&hub).lane).map(|lane| (lane.class, lane.source));
-    assert!(first.contains(&(Class::Gateway, 0)) && first.contains(&(Class::Peer, 2)), "{first:?}");
+    let first = [(); 3]
+        .map(|()| next(&hub).lane)
+        .map(|lane| (lane.class, lane.source));
+    assert!(
+        first.contains(&(Class::Gateway, 0)) && first.contains(&(Class::Peer, 2)),
+        "{first:?}"
+    );
 }
 
 #[test]
@@ -250,7 +351,13 @@ fn a_batch_that_has_waited_long_is_shed_unless_it_is_a_listed_gateways() {
         let [batch, _] = forgery(&hub, 7, 0);
         send(&hub, &connect(&hub, source, 0), batch);
 
-        verify(&hub, Unverified { arrived: Instant::now() - 2 * SHED_AFTER, ..next(&hub) });
+        verify(
+            &hub,
+            Unverified {
+                arrived: Instant::now() - 2 * SHED_AFTER,
+                ..next(&hub)
+            },
+        );
         assert_eq!(hub.metrics.shed.get(), shed);
     }
 }
@@ -258,8 +365,14 @@ fn a_batch_that_has_waited_long_is_shed_unless_it_is_a_listed_gateways() {
 #[test]
 fn the_requests_of_a_caller_that_has_hung_up_are_dropped_but_for_its_certificates() {
     let hub = hub();
-    let (connected, open) =
-        Connected::new(&hub, Caller { connection: 0, source: Source::Stranger(0) }, anyone());
+    let (connected, open) = Connected::new(
+        &hub,
+        Caller {
+            connection: 0,
+            source: Source::Stranger(0),
+        },
+        anyone(),
+    );
     let inlet = Inlet::new(connected.lane, Origin::Caller(connected));
     let [_, certificate] = certified(&hub, 7, 3);
     send(&hub, &inlet, status());
@@ -300,17 +413,29 @@ fn strangers_get_a_bounded_share_of_verifying_while_a_listed_gateway_has_work() 
     let stranger = dial(&hub, 0, 0);
     let transfer = |sequence| {
         let sender = key(9).address();
-        Transfer { sender, sequence, recipient: sender, amount: 1, reference: <_>::default() }
+        Transfer {
+            sender,
+            sequence,
+            recipient: sender,
+            amount: 1,
+            reference: <_>::default(),
+        }
     };
     let transfers = (0..500).map(|sequence| transfer(sequence).sign(&hub.network, &key(9)));
     let batch = SignedBatch::new(0, transfers.collect()).unwrap();
-    let batch = encode(&Ask { id: 0, request: Request::Vote(batch) });
+    let batch = encode(&Ask {
+        id: 0,
+        request: Request::Vote(batch),
+    });
 
     let began = Instant::now();
     let mut worked = Duration::ZERO;
     while worked < Duration::from_millis(200) {
         send(&hub, &stranger, batch.clone());
-        let message = Unverified { arrived: Instant::now(), ..next(&hub) };
+        let message = Unverified {
+            arrived: Instant::now(),
+            ..next(&hub)
+        };
         let started = Instant::now();
         verify(&hub, message);
         // If the test is descheduled in a batch, that is not the stranger's work.

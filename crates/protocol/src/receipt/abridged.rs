@@ -29,11 +29,26 @@ fn abridge(inclusions: &[Inclusion]) -> Vec<Abridged<'_>> {
     let mut abridged = Vec::with_capacity(inclusions.len());
     for same_run in inclusions.chunk_by(is_continued_by) {
         let mut written = 0;
-        for Inclusion { transfer, run, earlier, leaf, path, first_path } in same_run {
+        for Inclusion {
+            transfer,
+            run,
+            earlier,
+            leaf,
+            path,
+            first_path,
+        } in same_run
+        {
             // Only in an invalid bundle is a later leaf's list not the longer.
             let between = earlier.get(written..).unwrap_or_default();
             let first_path = if written == 0 { &first_path[..] } else { &[] };
-            abridged.push(Abridged { transfer, run: *run, earlier: between, leaf: *leaf, path, first_path });
+            abridged.push(Abridged {
+                transfer,
+                run: *run,
+                earlier: between,
+                leaf: *leaf,
+                path,
+                first_path,
+            });
             written = earlier.len() + 1;
         }
     }
@@ -41,7 +56,10 @@ fn abridge(inclusions: &[Inclusion]) -> Vec<Abridged<'_>> {
 }
 
 fn restore(mut inclusions: Vec<Inclusion>) -> Result<Vec<Inclusion>, Invalid> {
-    for same_run in inclusions.chunk_by_mut(is_continued_by).filter(|same_run| same_run.len() > 1) {
+    for same_run in inclusions
+        .chunk_by_mut(is_continued_by)
+        .filter(|same_run| same_run.len() > 1)
+    {
         let first_path = same_run[0].path_to_start();
         for inclusion in &mut same_run[1..] {
             require(inclusion.first_path.is_empty(), Invalid::Size)?;
@@ -74,7 +92,10 @@ pub fn read<R: io::Read>(reader: &mut R) -> io::Result<Vec<Inclusion>> {
     restore(Vec::deserialize_reader(reader)?).map_err(io::Error::other)
 }
 
-pub fn serialize<S: Serializer>(inclusions: &[Inclusion], serializer: S) -> Result<S::Ok, S::Error> {
+pub fn serialize<S: Serializer>(
+    inclusions: &[Inclusion],
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
     Serialize::serialize(&abridge(inclusions), serializer)
 }
 

@@ -1,6 +1,8 @@
 //! The transfers that come before one in its run.
 
-use crate::{Address, Invalid, MAX_RUN, Reference, Transfer, decimal, text::Amount, verify::require};
+use crate::{
+    Address, Invalid, MAX_RUN, Reference, Transfer, decimal, text::Amount, verify::require,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize, Serializer};
 use std::{fmt, io, ops::Deref, sync::Arc};
@@ -8,7 +10,16 @@ use utoipa::ToSchema;
 
 /// An earlier transfer of a run. Its sender and sequence follow from its place.
 #[derive(
-    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    ToSchema,
 )]
 #[serde(deny_unknown_fields)]
 pub struct Predecessor {
@@ -39,7 +50,11 @@ impl Predecessor {
 
 impl From<&Transfer> for Predecessor {
     fn from(transfer: &Transfer) -> Self {
-        Self { recipient: transfer.recipient, amount: transfer.amount, reference: transfer.reference }
+        Self {
+            recipient: transfer.recipient,
+            amount: transfer.amount,
+            reference: transfer.reference,
+        }
     }
 }
 
@@ -56,7 +71,10 @@ impl Earlier {
     /// The first `length` of them, in the same memory.
     pub(super) fn prefix(&self, length: usize) -> Self {
         assert!(length <= self.length, "a prefix is no longer than its list");
-        Self { shared: self.shared.clone(), length }
+        Self {
+            shared: self.shared.clone(),
+            length,
+        }
     }
 
     /// Whether `other` is a prefix of this, in the same memory.
@@ -71,7 +89,14 @@ impl TryFrom<Vec<Predecessor>> for Earlier {
     fn try_from(list: Vec<Predecessor>) -> Result<Self, Invalid> {
         require(list.len() < MAX_RUN, Invalid::Size)?;
         // Nearly every list is empty, and that one needs no allocation.
-        Ok(if list.is_empty() { Self::default() } else { Self { length: list.len(), shared: list.into() } })
+        Ok(if list.is_empty() {
+            Self::default()
+        } else {
+            Self {
+                length: list.len(),
+                shared: list.into(),
+            }
+        })
     }
 }
 

@@ -5,8 +5,8 @@ use super::{
     PAGE_OUTLINES, Refusal, Reply, Report, Request,
 };
 use crate::{
-    Counters, Equivocation, Invalid, MAX_BATCH, MAX_QUERIES, MAX_RUN, Network, Signed, SignedTransfer,
-    UndecidedPage, Verify, Vote, decode, verify::require,
+    Counters, Equivocation, Invalid, MAX_BATCH, MAX_QUERIES, MAX_RUN, Network, Signed,
+    SignedTransfer, UndecidedPage, Verify, Vote, decode, verify::require,
 };
 
 impl Verify for Ask {
@@ -15,13 +15,25 @@ impl Verify for Ask {
             Request::Vote(batch) | Request::Finish(batch) => batch.verify(network),
             Request::Certify(certificate) => certificate.verify(network),
             Request::Deliver(entry) => entry.verify(network),
-            Request::Read(read) => require((1..=MAX_QUERIES).contains(&read.queries.len()), Invalid::Size),
+            Request::Read(read) => require(
+                (1..=MAX_QUERIES).contains(&read.queries.len()),
+                Invalid::Size,
+            ),
             Request::Meet(marks) => {
-                require(marks.iter().all(|mark| mark.statement.skipped.len() <= MAX_QUERIES), Invalid::Size)?;
+                require(
+                    marks
+                        .iter()
+                        .all(|mark| mark.statement.skipped.len() <= MAX_QUERIES),
+                    Invalid::Size,
+                )?;
                 Signed::verify_all(network, marks)
             }
-            Request::Notices { recipients, .. } => require(recipients.len() <= MAX_NOTICED, Invalid::Size),
-            Request::Payments { accounts, .. } => require(accounts.len() <= MAX_WATCHED, Invalid::Size),
+            Request::Notices { recipients, .. } => {
+                require(recipients.len() <= MAX_NOTICED, Invalid::Size)
+            }
+            Request::Payments { accounts, .. } => {
+                require(accounts.len() <= MAX_WATCHED, Invalid::Size)
+            }
             Request::Letter(letter) => verify_letter(letter, network),
             Request::Relay(reaches) => {
                 require(reaches.len() <= network.size(), Invalid::Size)?;
@@ -53,7 +65,11 @@ impl Verify for Ask {
 impl Verify for Answer {
     fn verify(&self, network: &Network) -> Result<(), Invalid> {
         match &self.reply {
-            Reply::Vote { header, vote, refusals } => {
+            Reply::Vote {
+                header,
+                vote,
+                refusals,
+            } => {
                 require(refusals.len() == vote.shortfalls.len(), Invalid::Size)?;
                 Vote::verify_all(network, header, std::slice::from_ref(vote))?;
                 SignedTransfer::verify_all(network, refusals.iter().filter_map(conflict))
@@ -62,7 +78,9 @@ impl Verify for Answer {
             Reply::Look(look) => {
                 require(look.locks.len() <= MAX_RUN, Invalid::Size)?;
                 SignedTransfer::verify_all(network, &look.locks)?;
-                look.proof.iter().try_for_each(|proof| proof.verify(network))
+                look.proof
+                    .iter()
+                    .try_for_each(|proof| proof.verify(network))
             }
             Reply::Mark(mark) => {
                 require(mark.statement.skipped.len() <= MAX_QUERIES, Invalid::Size)?;
@@ -74,24 +92,40 @@ impl Verify for Answer {
                 readout.verify(network)
             }
             Reply::Undecided(page) => {
-                require(page.statement.transfers.len() <= UndecidedPage::LIMIT, Invalid::Size)?;
+                require(
+                    page.statement.transfers.len() <= UndecidedPage::LIMIT,
+                    Invalid::Size,
+                )?;
                 page.verify(network)?;
-                page.statement.transfers.iter().try_for_each(|undecided| undecided.verify(network))
+                page.statement
+                    .transfers
+                    .iter()
+                    .try_for_each(|undecided| undecided.verify(network))
             }
             Reply::Notices(page) => require(page.notices.len() <= MAX_NOTICES, Invalid::Size),
-            Reply::Payments(page) => page.bundles.iter().try_for_each(|bundle| bundle.verify(network)),
-            Reply::Export(page) => page.entries.iter().try_for_each(|entry| entry.verify(network)),
+            Reply::Payments(page) => page
+                .bundles
+                .iter()
+                .try_for_each(|bundle| bundle.verify(network)),
+            Reply::Export(page) => page
+                .entries
+                .iter()
+                .try_for_each(|entry| entry.verify(network)),
             Reply::Entries(entries) => {
                 require(entries.len() <= MAX_PAGE, Invalid::Size)?;
                 entries.iter().try_for_each(|entry| entry.verify(network))
             }
-            Reply::Checkpoint(checkpoint) => checkpoint.iter().try_for_each(|it| it.verify(network)),
+            Reply::Checkpoint(checkpoint) => {
+                checkpoint.iter().try_for_each(|it| it.verify(network))
+            }
             Reply::Letter(letter) => letter.verify(network),
             // A page's `end` is only ever shown back to its signer, which checks it then.
             Reply::Page(page) => {
                 require(page.entries.len() <= MAX_PAGE, Invalid::Size)?;
                 require(page.outline_bytes() <= 2 * PAGE_OUTLINES, Invalid::Size)?;
-                page.checkpoint.iter().try_for_each(|checkpoint| checkpoint.verify(network))
+                page.checkpoint
+                    .iter()
+                    .try_for_each(|checkpoint| checkpoint.verify(network))
             }
             Reply::Report(report) => report.verify(network),
             Reply::Delivered(_) | Reply::Status(_) | Reply::Blob(_) | Reply::Rejected(_) => Ok(()),
@@ -100,7 +134,11 @@ impl Verify for Answer {
 }
 
 fn conflict(refusal: &Refusal) -> Option<&SignedTransfer> {
-    if let Refusal::Conflict(other) = refusal { Some(other) } else { None }
+    if let Refusal::Conflict(other) = refusal {
+        Some(other)
+    } else {
+        None
+    }
 }
 
 fn verify_letter(letter: &Signed<Letter>, network: &Network) -> Result<(), Invalid> {
@@ -143,12 +181,18 @@ fn may_be_relayed_back(reply: &Reply) -> bool {
 impl Verify for Report {
     fn verify(&self, network: &Network) -> Result<(), Invalid> {
         require(self.held.len() <= MAX_REPORT, Invalid::Size)?;
-        require(self.held.is_sorted_by(|a, b| a.slot() < b.slot()), Invalid::Order)?;
+        require(
+            self.held.is_sorted_by(|a, b| a.slot() < b.slot()),
+            Invalid::Order,
+        )?;
         for held in &self.held {
             let is_contested = held.rival.is_some_and(|rival| {
                 rival.transfer.slot() == held.slot() && rival.transfer != held.signed.transfer
             });
-            require(is_contested || (held.rival.is_none() && !held.has_more), Invalid::NoConflict)?;
+            require(
+                is_contested || (held.rival.is_none() && !held.has_more),
+                Invalid::NoConflict,
+            )?;
         }
 
         SignedTransfer::verify_all(network, self.held.iter().flat_map(Held::candidates))

@@ -2,8 +2,8 @@
 
 use super::{Answer, Ask};
 use crate::{
-    Account, Address, Bundle, Checkpoint, Entry, Equivocation, Invalid, Listing, Millis, Position, Signed,
-    SignedTransfer, Slot, Statement, Transfer, ValidatorId,
+    Account, Address, Bundle, Checkpoint, Entry, Equivocation, Invalid, Listing, Millis, Position,
+    Signed, SignedTransfer, Slot, Statement, Transfer, ValidatorId,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -59,7 +59,16 @@ pub enum Rejection {
 
 /// What became of a delivery. Either way it is on the validator's disk and in its feed.
 #[derive(
-    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    ToSchema,
 )]
 #[serde(rename_all = "snake_case")]
 pub enum Delivery {
@@ -108,7 +117,10 @@ impl Notice {
     /// The notice of `transfer`.
     pub fn of(transfer: &Transfer) -> Self {
         let name = u128::from_le_bytes(*transfer.id().0.first_chunk().expect("an id has 32 bytes"));
-        Self { recipient: Notices::prefix(&transfer.recipient), name }
+        Self {
+            recipient: Notices::prefix(&transfer.recipient),
+            name,
+        }
     }
 }
 
@@ -147,7 +159,16 @@ pub struct Export {
 
 /// Whether a validator may vote and answer.
 #[derive(
-    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    ToSchema,
 )]
 #[serde(rename_all = "snake_case")]
 pub enum Phase {
@@ -160,7 +181,9 @@ pub enum Phase {
 }
 
 /// One validator's unsigned word on itself.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[derive(
+    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
+)]
 pub struct Status {
     /// Whether it votes.
     pub phase: Phase,
@@ -210,7 +233,11 @@ pub struct Page {
 impl Page {
     /// How many bytes its outlines take.
     pub fn outline_bytes(&self) -> usize {
-        self.entries.iter().filter_map(|(_, listing)| listing.outline()).map(|it| it.weight()).sum()
+        self.entries
+            .iter()
+            .filter_map(|(_, listing)| listing.outline())
+            .map(|it| it.weight())
+            .sum()
     }
 }
 
@@ -239,7 +266,11 @@ impl Held {
 
 impl From<SignedTransfer> for Held {
     fn from(signed: SignedTransfer) -> Self {
-        Self { signed, rival: None, has_more: false }
+        Self {
+            signed,
+            rival: None,
+            has_more: false,
+        }
     }
 }
 

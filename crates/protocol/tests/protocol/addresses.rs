@@ -10,28 +10,58 @@ const ALPHABET: &str = "qpzry9x8gf2tvdw0s3jn54khce6mua7l";
 fn is_bech32m(text: &str) -> bool {
     const GENERATOR: [u32; 5] = [0x3b6a57b2, 0x26508e6d, 0x1ea119fa, 0x3d4233dd, 0x2a1462b3];
     let (prefix, data) = text.rsplit_once('1').unwrap();
-    let prefix = prefix.bytes().map(|c| c >> 5).chain([0]).chain(prefix.bytes().map(|c| c & 31));
+    let prefix = prefix
+        .bytes()
+        .map(|c| c >> 5)
+        .chain([0])
+        .chain(prefix.bytes().map(|c| c & 31));
     let values = prefix.chain(data.chars().map(|c| ALPHABET.find(c).unwrap() as u8));
     let step = |check: u32, value: u8| {
         let taps = (0..5).filter(|bit| (check >> (25 + bit)) & 1 == 1);
-        taps.fold(((check & 0x1ff_ffff) << 5) ^ u32::from(value), |check, bit| check ^ GENERATOR[bit])
+        taps.fold(
+            ((check & 0x1ff_ffff) << 5) ^ u32::from(value),
+            |check, bit| check ^ GENERATOR[bit],
+        )
     };
     values.fold(1, step) == 0x2bc8_30a3
 }
 
 pub fn bad() -> Vec<(&'static str, String)> {
-    let (key, good, prefix) = (address(ALICE).0, address(ALICE).to_string(), Hrp::parse("lp").unwrap());
+    let (key, good, prefix) = (
+        address(ALICE).0,
+        address(ALICE).to_string(),
+        Hrp::parse("lp").unwrap(),
+    );
     let mut groups: Vec<Fe32> = key.iter().copied().bytes_to_fes().collect();
     groups[51] += Fe32::P;
     vec![
         ("empty", String::new()),
         ("one character is missing", good[..good.len() - 1].into()),
         ("mixed case", good.replacen("lp", "LP", 1)),
-        ("another prefix", bech32::encode::<Bech32m>(Hrp::parse("bc").unwrap(), &key).unwrap()),
-        ("bech32, not bech32m", bech32::encode::<Bech32>(prefix, &key).unwrap()),
-        ("31 bytes", bech32::encode::<Bech32m>(prefix, &key[1..]).unwrap()),
-        ("33 bytes", bech32::encode::<Bech32m>(prefix, &[1; 33]).unwrap()),
-        ("the padding is not zero", groups.into_iter().with_checksum::<Bech32m>(&prefix).chars().collect()),
+        (
+            "another prefix",
+            bech32::encode::<Bech32m>(Hrp::parse("bc").unwrap(), &key).unwrap(),
+        ),
+        (
+            "bech32, not bech32m",
+            bech32::encode::<Bech32>(prefix, &key).unwrap(),
+        ),
+        (
+            "31 bytes",
+            bech32::encode::<Bech32m>(prefix, &key[1..]).unwrap(),
+        ),
+        (
+            "33 bytes",
+            bech32::encode::<Bech32m>(prefix, &[1; 33]).unwrap(),
+        ),
+        (
+            "the padding is not zero",
+            groups
+                .into_iter()
+                .with_checksum::<Bech32m>(&prefix)
+                .chars()
+                .collect(),
+        ),
         ("hex", hex::encode(key)),
     ]
 }
@@ -73,7 +103,11 @@ fn every_slip_of_one_key_is_caught() {
         slips.push(spoilt(&good, |text| _ = text.remove(at)));
         slips.push(spoilt(&good, |text| text.swap(at, at.saturating_sub(1))));
     }
-    for slip in slips.iter().filter(|&slip| *slip != good).map(String::from_iter) {
+    for slip in slips
+        .iter()
+        .filter(|&slip| *slip != good)
+        .map(String::from_iter)
+    {
         assert_eq!(slip.parse::<Address>(), Err(ParseError::Address), "{slip}");
     }
 }

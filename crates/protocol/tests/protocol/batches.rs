@@ -7,7 +7,9 @@ const SEAL: Digest = Digest([0; 32]);
 
 fn run(sender: u8, length: usize) -> Vec<Transfer> {
     let first = transfer(sender, 0, 1);
-    (0..length as u64).map(|sequence| Transfer { sequence, ..first }).collect()
+    (0..length as u64)
+        .map(|sequence| Transfer { sequence, ..first })
+        .collect()
 }
 
 fn in_order(runs: &[Vec<Transfer>]) -> Vec<Transfer> {
@@ -16,8 +18,16 @@ fn in_order(runs: &[Vec<Transfer>]) -> Vec<Transfer> {
 
 #[test]
 fn the_largest_batch_and_the_longest_run_fit_in_a_frame() {
-    let batch = Batch::new(ISSUED, in_order(&[run(ALICE, MAX_RUN), run(BOB, MAX_RUN)]), SEAL).unwrap();
-    assert_eq!(batch.runs().collect::<Vec<_>>(), [0..MAX_RUN, MAX_RUN..MAX_BATCH]);
+    let batch = Batch::new(
+        ISSUED,
+        in_order(&[run(ALICE, MAX_RUN), run(BOB, MAX_RUN)]),
+        SEAL,
+    )
+    .unwrap();
+    assert_eq!(
+        batch.runs().collect::<Vec<_>>(),
+        [0..MAX_RUN, MAX_RUN..MAX_BATCH]
+    );
     assert!(encode(&batch).len() + 64 * MAX_BATCH < wire::MAX_FRAME / 2);
     assert_eq!(decode(&encode(&batch)), Ok(batch));
 }
@@ -30,11 +40,15 @@ fn the_root_is_that_of_the_specification_at_any_size() {
         for (transfers, run) in transfers.chunk_by(|a, b| a.sender == b.sender).zip(0u16..) {
             let mut running = Digest::default();
             for (transfer, offset) in transfers.iter().zip(0u16..) {
-                running = Digest::of(&[&[3], &running.0, &Digest::of(&[&[2], &encode(transfer)]).0]);
+                running =
+                    Digest::of(&[&[3], &running.0, &Digest::of(&[&[2], &encode(transfer)]).0]);
                 leaves.push(Digest::of(&[&[0], &encode(&(run, offset, running))]));
             }
         }
-        assert_eq!(Batch::new(ISSUED, transfers, SEAL).unwrap().header().root, crate::merkle::root(&leaves));
+        assert_eq!(
+            Batch::new(ISSUED, transfers, SEAL).unwrap().header().root,
+            crate::merkle::root(&leaves)
+        );
     }
 }
 
@@ -44,15 +58,43 @@ fn malformed_runs_make_no_batch() {
     let cases = [
         ("empty", vec![], Size),
         ("too long a run", run(ALICE, MAX_RUN + 1), Size),
-        ("too many", in_order(&[run(ALICE, MAX_RUN), run(BOB, MAX_RUN), run(CAROL, 1)]), Size),
+        (
+            "too many",
+            in_order(&[run(ALICE, MAX_RUN), run(BOB, MAX_RUN), run(CAROL, 1)]),
+            Size,
+        ),
         ("a gap", spoilt(&good, |it| _ = it.remove(1)), Order),
         ("a repeat", spoilt(&good, |it| it.insert(0, it[0])), Order),
-        ("two for one slot", spoilt(&good, |it| it.insert(0, Transfer { amount: 2, ..it[0] })), Order),
-        ("falling sequences", spoilt(&good, |it| it.swap(0, 1)), Order),
-        ("falling senders", spoilt(&good, |it| it.rotate_left(3)), Order),
-        ("two runs of one sender", spoilt(&good, |it| it[2..].rotate_left(1)), Order),
-        ("a zero amount", spoilt(&good, |it| it[4].amount = 0), ZeroAmount),
-        ("a sequence that would wrap", vec![transfer(ALICE, u64::MAX, 1), transfer(ALICE, 0, 1)], Sequence),
+        (
+            "two for one slot",
+            spoilt(&good, |it| it.insert(0, Transfer { amount: 2, ..it[0] })),
+            Order,
+        ),
+        (
+            "falling sequences",
+            spoilt(&good, |it| it.swap(0, 1)),
+            Order,
+        ),
+        (
+            "falling senders",
+            spoilt(&good, |it| it.rotate_left(3)),
+            Order,
+        ),
+        (
+            "two runs of one sender",
+            spoilt(&good, |it| it[2..].rotate_left(1)),
+            Order,
+        ),
+        (
+            "a zero amount",
+            spoilt(&good, |it| it[4].amount = 0),
+            ZeroAmount,
+        ),
+        (
+            "a sequence that would wrap",
+            vec![transfer(ALICE, u64::MAX, 1), transfer(ALICE, 0, 1)],
+            Sequence,
+        ),
     ];
     for (name, transfers, reason) in cases {
         assert_eq!(Batch::new(ISSUED, transfers, SEAL), Err(reason), "{name}");
@@ -64,7 +106,11 @@ fn only_the_time_and_the_seal_can_change_without_breaking_the_root() {
     let bytes = encode(&batch().batch);
     for at in 0..bytes.len() {
         let decoded = decode::<Batch>(&spoilt(&bytes, |it| it[at] ^= 1));
-        assert_eq!(decoded.is_ok(), (0..8).contains(&at) || (44..76).contains(&at), "byte {at}");
+        assert_eq!(
+            decoded.is_ok(),
+            (0..8).contains(&at) || (44..76).contains(&at),
+            "byte {at}"
+        );
     }
 }
 
@@ -81,9 +127,24 @@ fn one_bad_signature_spoils_the_batch() {
     };
     let missealed = Batch::new(ISSUED, good.batch.transfers().to_vec(), SEAL).unwrap();
     assert_refused(vec![
-        ("one is wrong", sealed(with(|it| it[4].0[40] ^= 1)), Invalid::Signature),
-        ("two are swapped", sealed(with(|it| it.swap(0, 1))), Invalid::Signature),
-        ("the seal is of others", SignedBatch { batch: missealed.into(), ..good.clone() }, Invalid::Root),
+        (
+            "one is wrong",
+            sealed(with(|it| it[4].0[40] ^= 1)),
+            Invalid::Signature,
+        ),
+        (
+            "two are swapped",
+            sealed(with(|it| it.swap(0, 1))),
+            Invalid::Signature,
+        ),
+        (
+            "the seal is of others",
+            SignedBatch {
+                batch: missealed.into(),
+                ..good.clone()
+            },
+            Invalid::Root,
+        ),
         ("one is missing", with(|it| it.truncate(4)), Size),
         ("one is extra", with(|it| it.push(it[0])), Size),
     ]);

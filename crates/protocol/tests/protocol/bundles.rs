@@ -5,19 +5,32 @@ use lantern_protocol::*;
 
 fn bundle(batch: &Batch, leaves: impl IntoIterator<Item = usize>) -> Bundle {
     let prover = Prover::new(batch);
-    let inclusions = leaves.into_iter().map(|leaf| prover.inclusion(leaf)).collect();
-    Bundle { inclusions, certificate: unanimous(&network(), batch.header()) }
+    let inclusions = leaves
+        .into_iter()
+        .map(|leaf| prover.inclusion(leaf))
+        .collect();
+    Bundle {
+        inclusions,
+        certificate: unanimous(&network(), batch.header()),
+    }
 }
 
 /// Every leaf, a run with its middle left out, runs with their starts left out, and leaves out of order.
 pub fn good() -> Vec<Bundle> {
     let choices: [&[usize]; 4] = [&[0, 1, 2, 3, 4], &[2, 4], &[1, 3, 4], &[4, 3, 3, 0]];
-    choices.iter().map(|leaves| bundle(&batch().batch, leaves.iter().copied())).collect()
+    choices
+        .iter()
+        .map(|leaves| bundle(&batch().batch, leaves.iter().copied()))
+        .collect()
 }
 
 fn longest_run() -> Batch {
     let first = transfer(ALICE, 0, 1);
-    let run = (0..MAX_RUN as u64).map(|sequence| Transfer { sequence, amount: sequence + 1, ..first });
+    let run = (0..MAX_RUN as u64).map(|sequence| Transfer {
+        sequence,
+        amount: sequence + 1,
+        ..first
+    });
     Batch::new(ISSUED, run.collect(), Digest::default()).unwrap()
 }
 
@@ -26,10 +39,15 @@ fn a_bundle_comes_back_whole_from_bytes_and_from_json() {
     let network = network();
     for bundle in good() {
         let from_bytes: Bundle = decode(&encode(&bundle)).unwrap();
-        let from_json: Bundle = serde_json::from_str(&serde_json::to_string(&bundle).unwrap()).unwrap();
+        let from_json: Bundle =
+            serde_json::from_str(&serde_json::to_string(&bundle).unwrap()).unwrap();
         assert_eq!((&from_bytes, &from_json), (&bundle, &bundle));
         assert_eq!(from_bytes.verify(&network), Ok(()));
-        assert!(from_bytes.receipts().all(|receipt| receipt.verify(&network).is_ok()));
+        assert!(
+            from_bytes
+                .receipts()
+                .all(|receipt| receipt.verify(&network).is_ok())
+        );
     }
 }
 
@@ -39,7 +57,10 @@ fn no_byte_of_a_bundle_can_be_changed() {
     for bytes in good()[..3].iter().map(encode) {
         for at in 0..bytes.len() {
             let forged = decode::<Bundle>(&spoilt(&bytes, |bytes| bytes[at] ^= 1));
-            assert!(forged.and_then(|bundle| bundle.verify(&network)).is_err(), "byte {at}");
+            assert!(
+                forged.and_then(|bundle| bundle.verify(&network)).is_err(),
+                "byte {at}"
+            );
         }
     }
 }
@@ -47,7 +68,9 @@ fn no_byte_of_a_bundle_can_be_changed() {
 #[test]
 fn a_sound_neighbour_vouches_for_no_other_inclusion() {
     let good = good().swap_remove(0);
-    let other = |offset| Earlier::try_from(vec![Predecessor::from(&transfer(ALICE, 0, 7)); offset]).unwrap();
+    let other = |offset| {
+        Earlier::try_from(vec![Predecessor::from(&transfer(ALICE, 0, 7)); offset]).unwrap()
+    };
     assert_refused(vec![
         (
             "other predecessors",
@@ -56,7 +79,9 @@ fn a_sound_neighbour_vouches_for_no_other_inclusion() {
         ),
         (
             "another sender",
-            spoilt(&good, |bundle| bundle.inclusions[4].transfer.sender = address(BOB)),
+            spoilt(&good, |bundle| {
+                bundle.inclusions[4].transfer.sender = address(BOB)
+            }),
             Invalid::Root,
         ),
         (
@@ -82,7 +107,11 @@ fn the_longest_run_is_written_and_held_once() {
     let decoded: Bundle = decode(&encode(&made)).unwrap();
     for bundle in [made, decoded] {
         let start = bundle.inclusions[1].earlier.as_ptr();
-        assert!(bundle.inclusions[1..].iter().all(|inclusion| inclusion.earlier.as_ptr() == start));
+        assert!(
+            bundle.inclusions[1..]
+                .iter()
+                .all(|inclusion| inclusion.earlier.as_ptr() == start)
+        );
         assert_eq!(bundle.verify(&network()), Ok(()));
     }
 }
@@ -95,24 +124,38 @@ fn no_run_can_be_decoded_that_is_longer_than_a_batch_allows() {
     earlier.push(earlier[0].clone());
     assert!(serde_json::from_value::<Receipt>(receipt).is_err());
 
-    let beyond = Inclusion { leaf: MAX_RUN as u32, ..last.inclusions[0].clone() };
+    let beyond = Inclusion {
+        leaf: MAX_RUN as u32,
+        ..last.inclusions[0].clone()
+    };
     let continued = spoilt(&last, |bundle| bundle.inclusions.push(beyond));
-    assert_eq!(decode::<Bundle>(&encode(&continued)), Err(Invalid::Encoding));
+    assert_eq!(
+        decode::<Bundle>(&encode(&continued)),
+        Err(Invalid::Encoding)
+    );
 }
 
 #[test]
 fn a_receipt_yields_the_very_receipts_that_its_batch_would_wherever_its_run_lies() {
     let run_of = |sender: u8, length: usize| {
-        let first = Transfer { sender: Address([sender; 32]), ..transfer(ALICE, 0, 1) };
+        let first = Transfer {
+            sender: Address([sender; 32]),
+            ..transfer(ALICE, 0, 1)
+        };
         (0..length as u64).map(move |sequence| Transfer { sequence, ..first })
     };
     for before in 0..10 {
         for length in 1..12 {
             for after in 0..10 {
-                let transfers = run_of(1, before).chain(run_of(2, length)).chain(run_of(3, after));
+                let transfers = run_of(1, before)
+                    .chain(run_of(2, length))
+                    .chain(run_of(3, after));
                 let batch = Batch::new(ISSUED, transfers.collect(), Digest::default()).unwrap();
                 let whole = bundle(&batch, before..before + length);
-                assert_eq!(whole.receipts().last().unwrap().bundle(|_| true).as_ref(), Some(&whole));
+                assert_eq!(
+                    whole.receipts().last().unwrap().bundle(|_| true).as_ref(),
+                    Some(&whole)
+                );
             }
         }
     }

@@ -31,22 +31,34 @@ pub fn validator(id: ValidatorId) -> SecretKey {
 }
 
 pub fn opening_accounts() -> Vec<Account> {
-    let account = |seed| Account { address: address(seed), balance: 500_000, ..Account::default() };
+    let account = |seed| Account {
+        address: address(seed),
+        balance: 500_000,
+        ..Account::default()
+    };
     let mut accounts = vec![account(ALICE), account(BOB)];
     accounts.sort_by_key(|account| account.address);
     accounts
 }
 
-pub fn write_state(accounts: &[Account], chunk_accounts: u32) -> (State, BTreeMap<Digest, Vec<u8>>) {
+pub fn write_state(
+    accounts: &[Account],
+    chunk_accounts: u32,
+) -> (State, BTreeMap<Digest, Vec<u8>>) {
     let mut blobs = BTreeMap::new();
     let mut put = |name, bytes: &[u8]| drop(blobs.insert(name, bytes.to_vec()));
     let mut writer = ChunkWriter::new(chunk_accounts);
-    accounts.iter().for_each(|account| writer.push(account, &mut put));
+    accounts
+        .iter()
+        .for_each(|account| writer.push(account, &mut put));
     (writer.finish(&mut put), blobs)
 }
 
 pub fn genesis(size: ValidatorId) -> Genesis {
-    let member = |id| Member { name: format!("v{id}"), key: validator(id).address() };
+    let member = |id| Member {
+        name: format!("v{id}"),
+        key: validator(id).address(),
+    };
     // Spelt out, so that a change of the defaults leaves the vectors alone.
     let parameters = Parameters {
         skew_ms: 2_000,
@@ -76,12 +88,22 @@ pub fn network() -> Network {
 
 /// The same committee, under another id.
 pub fn foreign_network() -> Network {
-    Network::new(Genesis { name: "Elsewhere".into(), ..genesis(4) }).unwrap()
+    Network::new(Genesis {
+        name: "Elsewhere".into(),
+        ..genesis(4)
+    })
+    .unwrap()
 }
 
 pub fn transfer(sender: u8, sequence: u64, amount: u64) -> Transfer {
     let reference = Reference(std::array::from_fn(|at| at as u8));
-    Transfer { sender: address(sender), sequence, recipient: address(CAROL), amount, reference }
+    Transfer {
+        sender: address(sender),
+        sequence,
+        recipient: address(CAROL),
+        amount,
+        reference,
+    }
 }
 
 pub fn signed(sender: u8, sequence: u64, amount: u64) -> SignedTransfer {
@@ -90,19 +112,36 @@ pub fn signed(sender: u8, sequence: u64, amount: u64) -> SignedTransfer {
 
 /// Five leaves: a run of three by Alice, and a run of two by Bob.
 pub fn batch() -> SignedBatch {
-    let transfers = [(ALICE, 0, 1250), (ALICE, 1, 1), (ALICE, 2, 300), (BOB, 0, 42), (BOB, 1, 99)];
+    let transfers = [
+        (ALICE, 0, 1250),
+        (ALICE, 1, 1),
+        (ALICE, 2, 300),
+        (BOB, 0, 42),
+        (BOB, 1, 99),
+    ];
     let signed = transfers.map(|(sender, sequence, amount)| signed(sender, sequence, amount));
     SignedBatch::new(ISSUED, signed.into()).unwrap()
 }
 
-pub fn vote(network: &Network, voter: ValidatorId, header: &Header, shortfalls: &[(u16, u16)]) -> Vote {
-    let shortfalls = shortfalls.iter().map(|&(run, accepted)| Shortfall { run, accepted }).collect();
+pub fn vote(
+    network: &Network,
+    voter: ValidatorId,
+    header: &Header,
+    shortfalls: &[(u16, u16)],
+) -> Vote {
+    let shortfalls = shortfalls
+        .iter()
+        .map(|&(run, accepted)| Shortfall { run, accepted })
+        .collect();
     Vote::new(network, voter, &validator(voter), header, shortfalls)
 }
 
 /// Every validator's vote for the whole batch.
 pub fn unanimous(network: &Network, header: Header) -> Certificate {
-    let votes = network.validators().map(|voter| vote(network, voter, &header, &[])).collect();
+    let votes = network
+        .validators()
+        .map(|voter| vote(network, voter, &header, &[]))
+        .collect();
     Certificate { header, votes }
 }
 
@@ -111,7 +150,11 @@ pub fn assert_refused<T: Verify>(cases: Vec<Bad<T>>) {
     for backend in [Backend::Fast, Backend::Conservative] {
         let network = network().with_backend(backend);
         for (name, value, reason) in &cases {
-            assert_eq!(value.verify(&network), Err(*reason), "{name}, with {backend:?}");
+            assert_eq!(
+                value.verify(&network),
+                Err(*reason),
+                "{name}, with {backend:?}"
+            );
         }
     }
 }

@@ -22,7 +22,11 @@ struct Forger {
 
 impl Forger {
     fn new(spoils: Option<usize>) -> Self {
-        Self { network: network(), made: 0, spoils }
+        Self {
+            network: network(),
+            made: 0,
+            spoils,
+        }
     }
 
     /// Counts a signature, and spoils it if its turn has come.
@@ -47,8 +51,11 @@ impl Forger {
     }
 
     fn batch(&mut self) -> SignedBatch {
-        let transfers =
-            vec![self.transfer(ALICE, 0, 5), self.transfer(ALICE, 1, 6), self.transfer(BOB, 0, 7)];
+        let transfers = vec![
+            self.transfer(ALICE, 0, 5),
+            self.transfer(ALICE, 1, 6),
+            self.transfer(BOB, 0, 7),
+        ];
         SignedBatch::new(ISSUED, transfers).unwrap()
     }
 
@@ -61,20 +68,35 @@ impl Forger {
     /// Holds one vote more than a quorum. A spare vote must be good too, since it may be what covers a run.
     fn certificate(&mut self) -> Certificate {
         let votes = (0..4).map(|voter| self.vote(voter, &[])).collect();
-        Certificate { header: batch().batch.header(), votes }
+        Certificate {
+            header: batch().batch.header(),
+            votes,
+        }
     }
 
     fn receipt(&mut self) -> Receipt {
-        Receipt { inclusion: Prover::new(&batch().batch).inclusion(0), certificate: self.certificate() }
+        Receipt {
+            inclusion: Prover::new(&batch().batch).inclusion(0),
+            certificate: self.certificate(),
+        }
     }
 
     fn bundle(&mut self) -> Bundle {
-        let Receipt { inclusion, certificate } = self.receipt();
-        Bundle { inclusions: vec![inclusion], certificate }
+        let Receipt {
+            inclusion,
+            certificate,
+        } = self.receipt();
+        Bundle {
+            inclusions: vec![inclusion],
+            certificate,
+        }
     }
 
     fn equivocation(&mut self) -> Equivocation {
-        Equivocation { first: self.transfer(ALICE, 0, 1), second: self.transfer(ALICE, 0, 2) }
+        Equivocation {
+            first: self.transfer(ALICE, 0, 1),
+            second: self.transfer(ALICE, 0, 2),
+        }
     }
 
     fn batch_entry(&mut self) -> Entry {
@@ -86,20 +108,41 @@ impl Forger {
     }
 
     fn mark(&mut self, signer: ValidatorId) -> Signed<Mark> {
-        self.statement(signer, Mark { read: Digest::default(), position: START, skipped: vec![] })
+        self.statement(
+            signer,
+            Mark {
+                read: Digest::default(),
+                position: START,
+                skipped: vec![],
+            },
+        )
     }
 
     fn checkpoint(&mut self) -> Checkpoint {
-        let signatures = (0..4).map(|signer| (signer, self.statement(signer, claim()).signature)).collect();
-        Checkpoint { claim: claim(), signatures }
+        let signatures = (0..4)
+            .map(|signer| (signer, self.statement(signer, claim()).signature))
+            .collect();
+        Checkpoint {
+            claim: claim(),
+            signatures,
+        }
     }
 
     fn letter(&mut self, mail: &Mail) -> Signed<Letter> {
-        self.statement(0, Letter { to: 1, mail: encode(mail) })
+        self.statement(
+            0,
+            Letter {
+                to: 1,
+                mail: encode(mail),
+            },
+        )
     }
 
     fn undecided(&mut self, sequence: u64) -> Undecided {
-        Undecided { transfer: self.transfer(ALICE, sequence, 1), proof: self.equivocation() }
+        Undecided {
+            transfer: self.transfer(ALICE, sequence, 1),
+            proof: self.equivocation(),
+        }
     }
 
     fn held(&mut self, sender: u8) -> Held {
@@ -111,10 +154,16 @@ impl Forger {
     }
 }
 
-const START: Position = Position { incarnation: 0, index: 0 };
+const START: Position = Position {
+    incarnation: 0,
+    index: 0,
+};
 
 fn claim() -> StateClaim {
-    StateClaim { time: ISSUED, state: genesis(4).state }
+    StateClaim {
+        time: ISSUED,
+        state: genesis(4).state,
+    }
 }
 
 fn slot() -> Slot {
@@ -132,12 +181,22 @@ const REQUESTS: &[Sample<Request>] = &[
     |forger| Request::Proofs(vec![forger.equivocation(), forger.equivocation()]),
     |_| Request::Receipt(slot()),
     |_| Request::Look(address(ALICE)),
-    |_| Request::Read(Read { queries: vec![reads::query()] }),
+    |_| {
+        Request::Read(Read {
+            queries: vec![reads::query()],
+        })
+    },
     |forger| Request::Meet((0..3).map(|signer| forger.mark(signer)).collect()),
     |_| Request::Undecided(reads::query(), None),
-    |_| Request::Payments { accounts: vec![address(CAROL)], from: START },
+    |_| Request::Payments {
+        accounts: vec![address(CAROL)],
+        from: START,
+    },
     |_| Request::Export(START),
-    |_| Request::Notices { recipients: vec![1], from: START },
+    |_| Request::Notices {
+        recipients: vec![1],
+        from: START,
+    },
     |_| Request::Status,
     |_| Request::Checkpoint,
     |_| Request::Blob(Digest::default()),
@@ -150,12 +209,24 @@ const REQUESTS: &[Sample<Request>] = &[
         let reply = Reply::Entries(forger.entries());
         Request::Letter(forger.letter(&Mail::Answer(Answer { id: 1, reply })))
     },
-    |_| Request::Follow { from: START, checkpoint: 0 },
+    |_| Request::Follow {
+        from: START,
+        checkpoint: 0,
+    },
     |_| Request::Fetch(vec![Digest::default()]),
-    |_| Request::Report { through: ISSUED, fence: true, after: None },
+    |_| Request::Report {
+        through: ISSUED,
+        fence: true,
+        after: None,
+    },
     |forger| Request::Finish(forger.batch()),
     |forger| {
-        let cut = Cut { time: ISSUED, position: START, entries: vec![], parked: vec![] };
+        let cut = Cut {
+            time: ISSUED,
+            position: START,
+            entries: vec![],
+            parked: vec![],
+        };
         Request::Propose(forger.statement(0, cut))
     },
     |forger| Request::Endorse(forger.statement(0, claim())),
@@ -167,39 +238,98 @@ const REPLIES: &[Sample<Reply>] = &[
     |forger| Reply::Vote {
         header: batch().batch.header(),
         vote: forger.vote(0, &[(0, 0), (1, 0)]),
-        refusals: [ALICE, BOB].map(|sender| Refusal::Conflict(forger.transfer(sender, 0, 9).into())).into(),
+        refusals: [ALICE, BOB]
+            .map(|sender| Refusal::Conflict(forger.transfer(sender, 0, 9).into()))
+            .into(),
     },
     |_| Reply::Delivered(Delivery::Settled),
     |forger| Reply::Receipt(forger.receipt().into()),
     |forger| {
         let locks = vec![forger.transfer(ALICE, 0, 1), forger.transfer(ALICE, 1, 1)];
-        Reply::Look(Box::new(Look { account: None, depth: 16, locks, proof: Some(forger.equivocation()) }))
+        Reply::Look(Box::new(Look {
+            account: None,
+            depth: 16,
+            locks,
+            proof: Some(forger.equivocation()),
+        }))
     },
     |forger| Reply::Mark(forger.mark(0)),
-    |forger| Reply::Readout(vec![], forger.statement(0, Readout { leaves: 1, root: Digest::default() })),
+    |forger| {
+        Reply::Readout(
+            vec![],
+            forger.statement(
+                0,
+                Readout {
+                    leaves: 1,
+                    root: Digest::default(),
+                },
+            ),
+        )
+    },
     |forger| {
         let transfers = vec![forger.undecided(0), forger.undecided(1)];
-        let page = UndecidedPage { query: reads::query(), after: None, transfers, more: false, unlisted: 0 };
+        let page = UndecidedPage {
+            query: reads::query(),
+            after: None,
+            transfers,
+            more: false,
+            unlisted: 0,
+        };
         Reply::Undecided(forger.statement(0, page))
     },
     |forger| {
         let bundles = vec![forger.bundle(), forger.bundle()];
-        Reply::Payments(Payments { bundles, until: START, end: START, gap: false })
+        Reply::Payments(Payments {
+            bundles,
+            until: START,
+            end: START,
+            gap: false,
+        })
     },
-    |_| Reply::Notices(Notices { notices: Vec::new(), until: START, end: START, gap: false }),
-    |forger| Reply::Export(Export { entries: forger.entries(), until: START, end: START, gap: false }),
+    |_| {
+        Reply::Notices(Notices {
+            notices: Vec::new(),
+            until: START,
+            end: START,
+            gap: false,
+        })
+    },
+    |forger| {
+        Reply::Export(Export {
+            entries: forger.entries(),
+            until: START,
+            end: START,
+            gap: false,
+        })
+    },
     |_| Reply::Status(status()),
     |forger| Reply::Checkpoint(Some(forger.checkpoint())),
     |_| Reply::Blob(vec![1]),
-    |forger| Reply::Letter(forger.letter(&Mail::Ask(Ask { id: 1, request: Request::Fetch(Vec::new()) }))),
+    |forger| {
+        Reply::Letter(forger.letter(&Mail::Ask(Ask {
+            id: 1,
+            request: Request::Fetch(Vec::new()),
+        })))
+    },
     |forger| {
         let checkpoint = Some(forger.checkpoint());
-        Reply::Page(Box::new(Page { entries: vec![], until: START, needs: 0, checkpoint, end: None }))
+        Reply::Page(Box::new(Page {
+            entries: vec![],
+            until: START,
+            needs: 0,
+            checkpoint,
+            end: None,
+        }))
     },
     |forger| Reply::Entries(forger.entries()),
     |forger| {
         let held = vec![forger.held(BOB), forger.held(ALICE)];
-        Reply::Report(Box::new(Report { position: START, held, more: false, yours: None }))
+        Reply::Report(Box::new(Report {
+            position: START,
+            held,
+            more: false,
+            yours: None,
+        }))
     },
     |_| Reply::Rejected(Rejection::Busy),
 ];
@@ -247,14 +377,21 @@ fn signatures_in_reply(reply: &Reply) -> usize {
     let in_checkpoint = |checkpoint: &Checkpoint| checkpoint.signatures.len();
     match reply {
         Reply::Vote { refusals, .. } => {
-            1 + refusals.iter().filter(|refusal| matches!(refusal, Refusal::Conflict(_))).count()
+            1 + refusals
+                .iter()
+                .filter(|refusal| matches!(refusal, Refusal::Conflict(_)))
+                .count()
         }
         Reply::Receipt(receipt) => receipt.certificate.votes.len(),
         Reply::Look(look) => look.locks.len() + 2 * look.proof.iter().count(),
         Reply::Mark(_) | Reply::Readout(..) => 1,
         Reply::Undecided(page) => 1 + 3 * page.statement.transfers.len(),
         Reply::Notices(_) => 0,
-        Reply::Payments(page) => page.bundles.iter().map(|bundle| bundle.certificate.votes.len()).sum(),
+        Reply::Payments(page) => page
+            .bundles
+            .iter()
+            .map(|bundle| bundle.certificate.votes.len())
+            .sum(),
         Reply::Export(Export { entries, .. }) | Reply::Entries(entries) => {
             entries.iter().map(signatures_in_entry).sum()
         }
@@ -264,7 +401,11 @@ fn signatures_in_reply(reply: &Reply) -> usize {
         // A page's `end` returns to its signer as a report's `yours`. Only the signer acts on it, and its
         // rules check the signature then. A bad one must not spoil the report of the honest peer that kept it.
         Reply::Page(page) => page.checkpoint.iter().map(in_checkpoint).sum(),
-        Reply::Report(report) => report.held.iter().map(|held| held.candidates().count()).sum(),
+        Reply::Report(report) => report
+            .held
+            .iter()
+            .map(|held| held.candidates().count())
+            .sum(),
         Reply::Delivered(_) | Reply::Status(_) | Reply::Blob(_) | Reply::Rejected(_) => 0,
     }
 }
@@ -290,7 +431,8 @@ fn spoil_each_signature<T: borsh::BorshSerialize + BorshDeserialize + Debug>(
     signatures_in: fn(&T) -> usize,
     verify: fn(T, &Network) -> Result<(), Invalid>,
 ) {
-    let networks = [Backend::Fast, Backend::Conservative].map(|backend| network().with_backend(backend));
+    let networks =
+        [Backend::Fast, Backend::Conservative].map(|backend| network().with_backend(backend));
     let mut sampled = BTreeSet::new();
 
     for sample in samples {
@@ -298,13 +440,21 @@ fn spoil_each_signature<T: borsh::BorshSerialize + BorshDeserialize + Debug>(
         let message = sample(&mut honest);
         let name: String = format!("{message:?}").chars().take(40).collect();
         sampled.insert(encode(&message)[0]);
-        assert_eq!(honest.made, signatures_in(&message), "{name}: make each signature with the forger");
+        assert_eq!(
+            honest.made,
+            signatures_in(&message),
+            "{name}: make each signature with the forger"
+        );
         assert_eq!(verify(message, &networks[0]), Ok(()), "{name}, unspoilt");
 
         for index in 0..honest.made {
             for network in &networks {
                 let forgery = sample(&mut Forger::new(Some(index)));
-                assert_eq!(verify(forgery, network), Err(Invalid::Signature), "{name}, signature {index}");
+                assert_eq!(
+                    verify(forgery, network),
+                    Err(Invalid::Signature),
+                    "{name}, signature {index}"
+                );
             }
         }
     }

@@ -39,17 +39,35 @@ fn every_root_and_path_matches_the_recursion() {
         assert_eq!(tree.root(), root(&leaves));
         for (index, &leaf) in leaves.iter().enumerate() {
             assert_eq!(tree.path(index), path(index, &leaves));
-            assert_eq!(climb(leaf, index as u32, count, &tree.path(index)), Some(tree.root()));
+            assert_eq!(
+                climb(leaf, index as u32, count, &tree.path(index)),
+                Some(tree.root())
+            );
         }
     }
 }
 
 #[test]
 fn the_root_matches_the_certificate_transparency_vector() {
-    let data =
-        ["", "00", "10", "2021", "3031", "40414243", "5051525354555657", "606162636465666768696a6b6c6d6e6f"];
-    let tree = Tree::new(data.iter().map(|data| leaf(&hex::decode(data).unwrap())).collect());
-    assert_eq!(tree.root().to_string(), "5dc9da79a70659a9ad559cb701ded9a2ab9d823aad2f4960cfe370eff4604328");
+    let data = [
+        "",
+        "00",
+        "10",
+        "2021",
+        "3031",
+        "40414243",
+        "5051525354555657",
+        "606162636465666768696a6b6c6d6e6f",
+    ];
+    let tree = Tree::new(
+        data.iter()
+            .map(|data| leaf(&hex::decode(data).unwrap()))
+            .collect(),
+    );
+    assert_eq!(
+        tree.root().to_string(),
+        "5dc9da79a70659a9ad559cb701ded9a2ab9d823aad2f4960cfe370eff4604328"
+    );
 }
 
 #[test]
@@ -59,11 +77,20 @@ fn a_path_proves_only_its_own_leaf_at_its_own_index() {
         let tree = Tree::new(leaves.clone());
         for (index, &leaf) in (0..count).zip(&leaves) {
             let path = tree.path(index as usize);
-            for other in (0..count + 2).chain([u32::MAX]).filter(|&other| other != index) {
+            for other in (0..count + 2)
+                .chain([u32::MAX])
+                .filter(|&other| other != index)
+            {
                 assert_ne!(climb(leaf, other, count, &path), Some(tree.root()));
             }
-            assert_ne!(climb(Digest::default(), index, count, &path), Some(tree.root()));
-            assert_eq!(climb(leaf, index, count, &[&path[..], &[leaf]].concat()), None);
+            assert_ne!(
+                climb(Digest::default(), index, count, &path),
+                Some(tree.root())
+            );
+            assert_eq!(
+                climb(leaf, index, count, &[&path[..], &[leaf]].concat()),
+                None
+            );
             if let Some((_, short)) = path.split_last() {
                 assert_eq!(climb(leaf, index, count, short), None);
             }

@@ -5,66 +5,145 @@ use lantern_protocol::{Invalid::*, *};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 pub fn query() -> Query {
-    Query { nonce: Nonce([0x4e; 16]), account: address(CAROL) }
+    Query {
+        nonce: Nonce([0x4e; 16]),
+        account: address(CAROL),
+    }
 }
 
 fn counters(next: u64, credited: u128, debited: u128) -> Counters {
-    Counters { next, credited, debited, undecided: false }
+    Counters {
+        next,
+        credited,
+        debited,
+        undecided: false,
+    }
 }
 
 /// What validators 0, 1, 2 and so on sign, when the query is the second of three.
 fn proof(network: &Network, said: &[Counters]) -> ReadProof {
-    let other = |seed| Query { nonce: Nonce([seed; 16]), account: address(seed) };
-    let read = Read { queries: vec![other(ALICE), query(), other(BOB)] };
+    let other = |seed| Query {
+        nonce: Nonce([seed; 16]),
+        account: address(seed),
+    };
+    let read = Read {
+        queries: vec![other(ALICE), query(), other(BOB)],
+    };
     let witness = |(&counters, signer)| {
         let tree = read.tree(&[Counters::default(), counters, Counters::default()]);
-        let signed =
-            Signed::new(network, signer, &validator(signer), Readout { leaves: 3, root: tree.root() });
-        Witness { signer, counters, path: tree.path(1), signature: signed.signature }
+        let signed = Signed::new(
+            network,
+            signer,
+            &validator(signer),
+            Readout {
+                leaves: 3,
+                root: tree.root(),
+            },
+        );
+        Witness {
+            signer,
+            counters,
+            path: tree.path(1),
+            signature: signed.signature,
+        }
     };
-    ReadProof { leaf: 1, leaves: 3, witnesses: said.iter().zip(0..).map(witness).collect() }
+    ReadProof {
+        leaf: 1,
+        leaves: 3,
+        witnesses: said.iter().zip(0..).map(witness).collect(),
+    }
 }
 
 pub fn good() -> Vec<(&'static str, ReadProof, Counters)> {
-    let (honest, liar) = (counters(2, 1000, 300), counters((1 << 53) - 1, u128::MAX, 0));
-    let flagged = Counters { undecided: true, ..honest };
+    let (honest, liar) = (
+        counters(2, 1000, 300),
+        counters((1 << 53) - 1, u128::MAX, 0),
+    );
+    let flagged = Counters {
+        undecided: true,
+        ..honest
+    };
     let cases = [
         ("all agree", vec![honest; 3], honest),
-        ("one lies", vec![honest, liar, counters(3, 90, 400)], counters(3, 1000, 300)),
-        ("four witnesses", (1..=4).map(|it| counters(it, 9, it.into())).collect(), counters(3, 9, 3)),
+        (
+            "one lies",
+            vec![honest, liar, counters(3, 90, 400)],
+            counters(3, 1000, 300),
+        ),
+        (
+            "four witnesses",
+            (1..=4).map(|it| counters(it, 9, it.into())).collect(),
+            counters(3, 9, 3),
+        ),
         (
             "credited is raised",
             vec![counters(0, 5, 0), counters(1, 9, 8), counters(1, 0, 8)],
             counters(1, 8, 8),
         ),
-        ("one skipped a contested lock", vec![honest, honest, flagged], flagged),
+        (
+            "one skipped a contested lock",
+            vec![honest, honest, flagged],
+            flagged,
+        ),
     ];
-    cases.map(|(name, said, expected)| (name, proof(&network(), &said), expected)).into()
+    cases
+        .map(|(name, said, expected)| (name, proof(&network(), &said), expected))
+        .into()
 }
 
 pub fn bad() -> Vec<Bad<ReadProof>> {
     let said = [counters(2, 1000, 300); 3];
     let good = proof(&network(), &said);
     vec![
-        ("too few witnesses", spoilt(&good, |it| it.witnesses.truncate(2)), Quorum),
-        ("a repeated witness", spoilt(&good, |it| it.witnesses[2] = it.witnesses[1].clone()), Order),
-        ("a witness beyond the committee", spoilt(&good, |it| it.witnesses[2].signer = 4), Signer),
+        (
+            "too few witnesses",
+            spoilt(&good, |it| it.witnesses.truncate(2)),
+            Quorum,
+        ),
+        (
+            "a repeated witness",
+            spoilt(&good, |it| it.witnesses[2] = it.witnesses[1].clone()),
+            Order,
+        ),
+        (
+            "a witness beyond the committee",
+            spoilt(&good, |it| it.witnesses[2].signer = 4),
+            Signer,
+        ),
         (
             "a counter was changed",
             spoilt(&good, |it| it.witnesses[0].counters.credited += 1),
             Invalid::Signature,
         ),
-        ("the size was changed", spoilt(&good, |it| it.leaves = 4), Invalid::Signature),
-        ("the leaf is beyond the tree", spoilt(&good, |it| it.leaf = 3), Root),
-        ("another network", proof(&foreign_network(), &said), Invalid::Signature),
-        ("next is 2^53", proof(&network(), &spoilt(&said, |it| it[0].next = 1 << 53)), Sequence),
+        (
+            "the size was changed",
+            spoilt(&good, |it| it.leaves = 4),
+            Invalid::Signature,
+        ),
+        (
+            "the leaf is beyond the tree",
+            spoilt(&good, |it| it.leaf = 3),
+            Root,
+        ),
+        (
+            "another network",
+            proof(&foreign_network(), &said),
+            Invalid::Signature,
+        ),
+        (
+            "next is 2^53",
+            proof(&network(), &spoilt(&said, |it| it[0].next = 1 << 53)),
+            Sequence,
+        ),
     ]
 }
 
 /// A quorum's first pages. They differ, and the last says that more follow.
 pub fn pages() -> Vec<Signed<UndecidedPage>> {
-    let undecided =
-        |&sequence: &u64| Undecided { transfer: signed(BOB, sequence, 10), proof: equivocation() };
+    let undecided = |&sequence: &u64| Undecided {
+        transfer: signed(BOB, sequence, 10),
+        proof: equivocation(),
+    };
     let held: [(&[u64], bool); 3] = [(&[], false), (&[5, 7], false), (&[6], true)];
     let page = |((sequences, more), signer): ((&[u64], bool), _)| {
         let transfers = sequences.iter().map(undecided).collect();
@@ -84,7 +163,11 @@ pub fn pages() -> Vec<Signed<UndecidedPage>> {
 fn each_counter_is_the_median() {
     for (name, proof, counters) in good() {
         let amount = counters.credited - counters.debited;
-        assert_eq!(proof.verify(&network(), &query()), Ok(Balance { counters, amount }), "{name}");
+        assert_eq!(
+            proof.verify(&network(), &query()),
+            Ok(Balance { counters, amount }),
+            "{name}"
+        );
     }
 }
 
@@ -97,8 +180,20 @@ fn bad_proofs_are_refused() {
 
 #[test]
 fn a_proof_answers_one_nonce_and_one_account() {
-    for other in [Query { nonce: Nonce::default(), ..query() }, Query { account: address(BOB), ..query() }] {
-        assert_eq!(good()[0].1.verify(&network(), &other), Err(Invalid::Signature));
+    for other in [
+        Query {
+            nonce: Nonce::default(),
+            ..query()
+        },
+        Query {
+            account: address(BOB),
+            ..query()
+        },
+    ] {
+        assert_eq!(
+            good()[0].1.verify(&network(), &other),
+            Err(Invalid::Signature)
+        );
     }
 }
 
@@ -108,15 +203,28 @@ fn liars_cannot_move_a_counter_outside_the_honest_range() {
     for size in (4..=16).cycle().take(260) {
         let network = Network::new(genesis(size)).unwrap();
         let honest = rng.random_range(network.quorum()..=network.size()) - network.faults();
-        let mut draw =
-            || counters(rng.random_range(1..99), rng.random_range(100..200), rng.random_range(1..99));
+        let mut draw = || {
+            counters(
+                rng.random_range(1..99),
+                rng.random_range(100..200),
+                rng.random_range(1..99),
+            )
+        };
         let honest: Vec<_> = (0..honest).map(|_| draw()).collect();
-        for lie in [counters(0, 0, 0), counters((1 << 53) - 1, u128::MAX, u128::MAX)] {
+        for lie in [
+            counters(0, 0, 0),
+            counters((1 << 53) - 1, u128::MAX, u128::MAX),
+        ] {
             let said = [honest.clone(), vec![lie; network.faults()]].concat();
-            let read = proof(&network, &said).verify(&network, &query()).unwrap().counters;
-            for counter in
-                [|it: &Counters| it.next.into(), |it: &Counters| it.credited, |it: &Counters| it.debited]
-            {
+            let read = proof(&network, &said)
+                .verify(&network, &query())
+                .unwrap()
+                .counters;
+            for counter in [
+                |it: &Counters| it.next.into(),
+                |it: &Counters| it.credited,
+                |it: &Counters| it.debited,
+            ] {
                 assert!(honest.iter().any(|it| counter(it) <= counter(&read)));
                 assert!(honest.iter().any(|it| counter(it) >= counter(&read)));
             }
@@ -126,11 +234,18 @@ fn liars_cannot_move_a_counter_outside_the_honest_range() {
 
 #[test]
 fn a_transfer_is_undecided_only_at_or_behind_its_senders_contested_slot() {
-    let undecided = |transfer| Undecided { transfer, proof: equivocation() };
+    let undecided = |transfer| Undecided {
+        transfer,
+        proof: equivocation(),
+    };
     assert_eq!(undecided(signed(BOB, 5, 30)).verify(&network()), Ok(()));
     assert_refused(vec![
         ("before the slot", undecided(signed(BOB, 4, 1)), NoConflict),
         ("another sender", undecided(signed(ALICE, 6, 1)), NoConflict),
-        ("a forgery", undecided(spoilt(&signed(BOB, 6, 1), |it| it.transfer.amount = 2)), Invalid::Signature),
+        (
+            "a forgery",
+            undecided(spoilt(&signed(BOB, 6, 1), |it| it.transfer.amount = 2)),
+            Invalid::Signature,
+        ),
     ]);
 }

@@ -5,22 +5,34 @@ use lantern_protocol::{Invalid::*, *};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 fn receipt(leaf: usize, certificate: Certificate) -> Receipt {
-    Receipt { inclusion: Prover::new(&batch().batch).inclusion(leaf), certificate }
+    Receipt {
+        inclusion: Prover::new(&batch().batch).inclusion(leaf),
+        certificate,
+    }
 }
 
 /// Four votes that differ. They cover one transfer of the first run, and two of the second.
 pub fn uneven() -> Certificate {
     let (network, header) = (network(), batch().batch.header());
     let shortfalls: [&[_]; 4] = [&[], &[(0, 1), (1, 0)], &[(0, 1), (1, 2)], &[]];
-    let votes =
-        network.validators().zip(shortfalls).map(|(voter, short)| vote(&network, voter, &header, short));
-    Certificate { header, votes: votes.collect() }
+    let votes = network
+        .validators()
+        .zip(shortfalls)
+        .map(|(voter, short)| vote(&network, voter, &header, short));
+    Certificate {
+        header,
+        votes: votes.collect(),
+    }
 }
 
 pub fn good() -> Vec<Receipt> {
-    let bare_quorum = spoilt(&unanimous(&network(), batch().batch.header()), |it| _ = it.votes.remove(2));
+    let bare_quorum = spoilt(&unanimous(&network(), batch().batch.header()), |it| {
+        _ = it.votes.remove(2)
+    });
     let whole = (0..5).map(|leaf| receipt(leaf, bare_quorum.clone()));
-    whole.chain([0, 2, 3].map(|leaf| receipt(leaf, uneven()))).collect()
+    whole
+        .chain([0, 2, 3].map(|leaf| receipt(leaf, uneven())))
+        .collect()
 }
 
 pub fn bad() -> Vec<Bad<Receipt>> {
@@ -31,47 +43,136 @@ pub fn bad() -> Vec<Bad<Receipt>> {
     let inclusion = |spoil: fn(&mut Inclusion)| spoilt(&good, |it| spoil(&mut it.inclusion));
     let earlier = |spoil: fn(&mut Vec<Predecessor>)| {
         let list = spoilt(&good.inclusion.earlier.to_vec(), spoil);
-        spoilt(&good, |receipt| receipt.inclusion.earlier = list.try_into().unwrap())
+        spoilt(&good, |receipt| {
+            receipt.inclusion.earlier = list.try_into().unwrap()
+        })
     };
     let erased = spoilt(&uneven(), |it| it.votes[1].shortfalls = [].into());
-    let reissued = Header { issued: ISSUED + 1, ..header };
+    let reissued = Header {
+        issued: ISSUED + 1,
+        ..header
+    };
     let forged = Invalid::Signature;
     vec![
-        ("too few signers", spoilt(&good, |it| it.certificate.votes.truncate(2)), Quorum),
-        ("a repeated signer", last_vote(good.certificate.votes[1].clone()), Order),
-        ("signers out of order", spoilt(&good, |it| it.certificate.votes.swap(0, 1)), Order),
-        ("a signer beyond the committee", last_vote(outsider(4)), Signer),
-        ("a stranger in a member's place", last_vote(outsider(3)), forged),
+        (
+            "too few signers",
+            spoilt(&good, |it| it.certificate.votes.truncate(2)),
+            Quorum,
+        ),
+        (
+            "a repeated signer",
+            last_vote(good.certificate.votes[1].clone()),
+            Order,
+        ),
+        (
+            "signers out of order",
+            spoilt(&good, |it| it.certificate.votes.swap(0, 1)),
+            Order,
+        ),
+        (
+            "a signer beyond the committee",
+            last_vote(outsider(4)),
+            Signer,
+        ),
+        (
+            "a stranger in a member's place",
+            last_vote(outsider(3)),
+            forged,
+        ),
         (
             "a bad vote beside a good quorum",
             spoilt(&good, |it| it.certificate.votes.insert(2, outsider(2))),
             forged,
         ),
-        ("a vote on another network", last_vote(vote(&foreign_network(), 3, &header, &[])), forged),
-        ("a vote on another batch", last_vote(vote(&network, 3, &reissued, &[])), forged),
-        ("the time was changed", spoilt(&good, |it| it.certificate.header = reissued), forged),
+        (
+            "a vote on another network",
+            last_vote(vote(&foreign_network(), 3, &header, &[])),
+            forged,
+        ),
+        (
+            "a vote on another batch",
+            last_vote(vote(&network, 3, &reissued, &[])),
+            forged,
+        ),
+        (
+            "the time was changed",
+            spoilt(&good, |it| it.certificate.header = reissued),
+            forged,
+        ),
         ("a shortfall was erased", receipt(1, erased), forged),
         ("the first run falls short", receipt(1, uneven()), Quorum),
         ("the second run falls short", receipt(4, uneven()), Quorum),
-        ("a shortfall is repeated", last_vote(vote(&network, 3, &header, &[(0, 1), (0, 1)])), Order),
-        ("a shortfall beyond the batch", last_vote(vote(&network, 3, &header, &[(5, 0)])), Size),
-        ("the amount was changed", inclusion(|it| it.transfer.amount += 1), Root),
-        ("the recipient was changed", inclusion(|it| it.transfer.recipient = address(BOB)), Root),
-        ("the reference was changed", inclusion(|it| it.transfer.reference.0[0] ^= 1), Root),
+        (
+            "a shortfall is repeated",
+            last_vote(vote(&network, 3, &header, &[(0, 1), (0, 1)])),
+            Order,
+        ),
+        (
+            "a shortfall beyond the batch",
+            last_vote(vote(&network, 3, &header, &[(5, 0)])),
+            Size,
+        ),
+        (
+            "the amount was changed",
+            inclusion(|it| it.transfer.amount += 1),
+            Root,
+        ),
+        (
+            "the recipient was changed",
+            inclusion(|it| it.transfer.recipient = address(BOB)),
+            Root,
+        ),
+        (
+            "the reference was changed",
+            inclusion(|it| it.transfer.reference.0[0] ^= 1),
+            Root,
+        ),
         ("the run was changed", inclusion(|it| it.run = 0), Root),
-        ("a predecessor is missing", earlier(|list| list.clear()), Root),
-        ("a predecessor was added", earlier(|list| list.push(list[0])), Root),
-        ("a predecessor was changed", earlier(|list| list[0].amount += 1), Root),
-        ("the run would start before sequence zero", inclusion(|it| it.transfer.sequence = 0), Root),
-        ("the first transfer's path is missing", inclusion(|it| it.first_path = [].into()), Root),
+        (
+            "a predecessor is missing",
+            earlier(|list| list.clear()),
+            Root,
+        ),
+        (
+            "a predecessor was added",
+            earlier(|list| list.push(list[0])),
+            Root,
+        ),
+        (
+            "a predecessor was changed",
+            earlier(|list| list[0].amount += 1),
+            Root,
+        ),
+        (
+            "the run would start before sequence zero",
+            inclusion(|it| it.transfer.sequence = 0),
+            Root,
+        ),
+        (
+            "the first transfer's path is missing",
+            inclusion(|it| it.first_path = [].into()),
+            Root,
+        ),
         (
             "the first transfer's path is another's",
             inclusion(|it| it.first_path = it.path.clone().into()),
             Root,
         ),
-        ("the leaf is beyond the tree", inclusion(|it| it.leaf = 5), Root),
-        ("the path is too short", inclusion(|it| _ = it.path.pop()), Root),
-        ("the path is too long", inclusion(|it| it.path.push(Digest::default())), Root),
+        (
+            "the leaf is beyond the tree",
+            inclusion(|it| it.leaf = 5),
+            Root,
+        ),
+        (
+            "the path is too short",
+            inclusion(|it| _ = it.path.pop()),
+            Root,
+        ),
+        (
+            "the path is too long",
+            inclusion(|it| it.path.push(Digest::default())),
+            Root,
+        ),
     ]
 }
 
@@ -86,9 +187,22 @@ fn good_receipts_verify_on_their_own_network_alone() {
 #[test]
 fn bad_receipts_are_refused_in_every_wrapping() {
     assert_refused(bad());
-    assert_refused(bad().into_iter().map(|(name, it, why)| (name, Entry::from(it), why)).collect());
-    let bundle = |it: Receipt| Bundle { inclusions: vec![it.inclusion], certificate: it.certificate };
-    assert_refused(bad().into_iter().map(|(name, it, why)| (name, bundle(it), why)).collect());
+    assert_refused(
+        bad()
+            .into_iter()
+            .map(|(name, it, why)| (name, Entry::from(it), why))
+            .collect(),
+    );
+    let bundle = |it: Receipt| Bundle {
+        inclusions: vec![it.inclusion],
+        certificate: it.certificate,
+    };
+    assert_refused(
+        bad()
+            .into_iter()
+            .map(|(name, it, why)| (name, bundle(it), why))
+            .collect(),
+    );
 }
 
 #[test]
@@ -96,48 +210,75 @@ fn no_byte_of_a_receipt_can_be_changed() {
     let (network, bytes) = (network(), encode(&receipt(3, uneven())));
     for at in 0..bytes.len() {
         let forged = decode::<Receipt>(&spoilt(&bytes, |it| it[at] ^= 1));
-        assert!(forged.and_then(|it| it.verify(&network)).is_err(), "byte {at}");
+        assert!(
+            forged.and_then(|it| it.verify(&network)).is_err(),
+            "byte {at}"
+        );
     }
 }
 
 #[test]
 fn a_certificate_does_not_certify_another_batch() {
     let other = SignedBatch::new(ISSUED, vec![signed(ALICE, 0, 1)]).unwrap();
-    assert_refused(vec![("another batch", Entry::Batch(other.batch, uneven()), Root)]);
+    assert_refused(vec![(
+        "another batch",
+        Entry::Batch(other.batch, uneven()),
+        Root,
+    )]);
 }
 
 /// Any shortfalls that a liar could sign: some name no run, and some accept more than their run holds.
 fn random_shortfalls(rng: &mut StdRng) -> Vec<(u16, u16)> {
-    (0..8).map(|run| (run, rng.random_range(0..20))).filter(|&(_, accepted)| accepted < 6).collect()
+    (0..8)
+        .map(|run| (run, rng.random_range(0..20)))
+        .filter(|&(_, accepted)| accepted < 6)
+        .collect()
 }
 
 #[test]
 fn coverage_matches_a_count_of_the_votes() {
     let mut rng = StdRng::seed_from_u64(1);
-    let transfers =
-        (1..=5).flat_map(|sender| (0..sender).map(move |sequence| signed(sender as u8, sequence, 1)));
+    let transfers = (1..=5)
+        .flat_map(|sender| (0..sender).map(move |sequence| signed(sender as u8, sequence, 1)));
     let batch = SignedBatch::new(ISSUED, transfers.collect()).unwrap().batch;
     let (header, prover, mut verdicts) = (batch.header(), Prover::new(&batch), [0; 2]);
     for size in (4..=13).cycle().take(400) {
         let network = Network::new(genesis(size)).unwrap();
         let voters = rng.random_range(network.quorum()..=network.size());
         let said: Vec<_> = (0..voters).map(|_| random_shortfalls(&mut rng)).collect();
-        let votes =
-            said.iter().zip(0..).map(|(short, voter)| vote(&network, voter, &header, short)).collect();
+        let votes = said
+            .iter()
+            .zip(0..)
+            .map(|(short, voter)| vote(&network, voter, &header, short))
+            .collect();
         let certificate = Certificate { header, votes }.verified(&network).unwrap();
         let certified = Entry::Batch(batch.clone(), (*certificate).clone()).certified(&network);
         for (leaves, run) in batch.runs().zip(0..) {
             for (leaf, offset) in leaves.zip(0..) {
-                let refusals =
-                    said.iter().flatten().filter(|&&(it, accepted)| it == run && accepted <= offset);
+                let refusals = said
+                    .iter()
+                    .flatten()
+                    .filter(|&&(it, accepted)| it == run && accepted <= offset);
                 let expected = voters - refusals.count() >= network.quorum();
-                assert_eq!(prover.inclusion(leaf).verify_in(&network, &certificate).is_ok(), expected);
-                assert_eq!(certified.iter().any(|range| range.contains(&leaf)), expected);
+                assert_eq!(
+                    prover
+                        .inclusion(leaf)
+                        .verify_in(&network, &certificate)
+                        .is_ok(),
+                    expected
+                );
+                assert_eq!(
+                    certified.iter().any(|range| range.contains(&leaf)),
+                    expected
+                );
                 verdicts[usize::from(expected)] += 1;
             }
         }
     }
-    assert!(verdicts.iter().all(|&count| count > 1000), "both verdicts are well tried: {verdicts:?}");
+    assert!(
+        verdicts.iter().all(|&count| count > 1000),
+        "both verdicts are well tried: {verdicts:?}"
+    );
 }
 
 #[test]
@@ -150,19 +291,37 @@ fn a_receipt_certifies_its_own_predecessors_and_no_others() {
     let receipt = good().swap_remove(4);
     let earlier = |spoil: fn(&mut Vec<Predecessor>)| {
         let list = spoilt(&receipt.inclusion.earlier.to_vec(), spoil);
-        Entry::from(spoilt(&receipt, |receipt| receipt.inclusion.earlier = list.try_into().unwrap()))
+        Entry::from(spoilt(&receipt, |receipt| {
+            receipt.inclusion.earlier = list.try_into().unwrap()
+        }))
     };
     assert_refused(vec![
         ("it has no predecessors", earlier(|list| list.clear()), Root),
-        ("a predecessor was changed", earlier(|list| list[0].amount += 1), Root),
-        ("the first is missing", earlier(|list| _ = list.remove(0)), Root),
-        ("one in the middle is missing", earlier(|list| _ = list.remove(1)), Root),
+        (
+            "a predecessor was changed",
+            earlier(|list| list[0].amount += 1),
+            Root,
+        ),
+        (
+            "the first is missing",
+            earlier(|list| _ = list.remove(0)),
+            Root,
+        ),
+        (
+            "one in the middle is missing",
+            earlier(|list| _ = list.remove(1)),
+            Root,
+        ),
         (
             "the last was changed",
             spoilt(&receipt, |receipt| receipt.inclusion.transfer.amount += 1).into(),
             Root,
         ),
-        ("it reaches into another run", earlier(|list| list.insert(0, (&transfer(BOB, 1, 99)).into())), Root),
+        (
+            "it reaches into another run",
+            earlier(|list| list.insert(0, (&transfer(BOB, 1, 99)).into())),
+            Root,
+        ),
     ]);
 }
 

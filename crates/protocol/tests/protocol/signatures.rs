@@ -2,7 +2,9 @@
 //! must give ZIP-215's verdict on every edge case, alone and in any batch.
 
 use crate::fixture::*;
-use curve25519_dalek::{EdwardsPoint, Scalar, constants::EIGHT_TORSION, edwards::CompressedEdwardsY};
+use curve25519_dalek::{
+    EdwardsPoint, Scalar, constants::EIGHT_TORSION, edwards::CompressedEdwardsY,
+};
 use lantern_protocol::{Address, Backend, Claim, Signature};
 use sha2::{Digest as _, Sha512};
 use std::collections::BTreeSet;
@@ -22,11 +24,20 @@ pub struct Case {
 
 impl Case {
     fn new(name: &'static str, key: Point, r: Point, s: [u8; 32], valid: bool) -> Self {
-        Self { name, key: Address(key), signature: Signature([r, s].concat().try_into().unwrap()), valid }
+        Self {
+            name,
+            key: Address(key),
+            signature: Signature([r, s].concat().try_into().unwrap()),
+            valid,
+        }
     }
 
     fn claim(&self) -> Claim<'_> {
-        Claim { signer: &self.key, message: MESSAGE, signature: &self.signature }
+        Claim {
+            signer: &self.key,
+            message: MESSAGE,
+            signature: &self.signature,
+        }
     }
 }
 
@@ -40,17 +51,28 @@ fn borderline_encodings() -> impl Iterator<Item = Point> {
 }
 
 fn has_small_order(encoding: &Point) -> bool {
-    CompressedEdwardsY(*encoding).decompress().is_some_and(|point| point.is_small_order())
+    CompressedEdwardsY(*encoding)
+        .decompress()
+        .is_some_and(|point| point.is_small_order())
 }
 
 /// The eight points of small order, and their six other encodings.
 pub fn small_order() -> BTreeSet<Point> {
     let canonical = EIGHT_TORSION.iter().map(|point| point.compress().0);
-    canonical.chain(borderline_encodings().filter(has_small_order)).collect()
+    canonical
+        .chain(borderline_encodings().filter(has_small_order))
+        .collect()
 }
 
 fn response(key: Point, r: Point, secret: Scalar, nonce: Scalar) -> Scalar {
-    let hashed = [&r[..], &key, &[DOMAIN.len() as u8], DOMAIN.as_bytes(), MESSAGE].concat();
+    let hashed = [
+        &r[..],
+        &key,
+        &[DOMAIN.len() as u8],
+        DOMAIN.as_bytes(),
+        MESSAGE,
+    ]
+    .concat();
     nonce + Scalar::from_bytes_mod_order_wide(&Sha512::digest(hashed).into()) * secret
 }
 
@@ -66,19 +88,39 @@ fn unreduced(s: Scalar) -> [u8; 32] {
 
 pub fn cases() -> Vec<Case> {
     let (secret, nonce) = (Scalar::from(0x5ec2e7_u64), Scalar::from(0x20ce_u64));
-    let point =
-        |scalar, torsion: usize| (EdwardsPoint::mul_base(&scalar) + EIGHT_TORSION[torsion]).compress().0;
-    let signed =
-        |name, key, r, nonce| Case::new(name, key, r, response(key, r, secret, nonce).to_bytes(), true);
+    let point = |scalar, torsion: usize| {
+        (EdwardsPoint::mul_base(&scalar) + EIGHT_TORSION[torsion])
+            .compress()
+            .0
+    };
+    let signed = |name, key, r, nonce| {
+        Case::new(
+            name,
+            key,
+            r,
+            response(key, r, secret, nonce).to_bytes(),
+            true,
+        )
+    };
     let (key, r, small) = (point(secret, 0), point(nonce, 0), small_order());
     let s = response(key, r, secret, nonce);
 
     let mut cases = vec![signed("ordinary", key, r, nonce)];
     for &point in &small {
-        cases.extend(small.iter().map(|&r| Case::new("small A, small R", point, r, [0; 32], true)));
+        cases.extend(
+            small
+                .iter()
+                .map(|&r| Case::new("small A, small R", point, r, [0; 32], true)),
+        );
         cases.push(signed("small R", key, point, Scalar::ZERO));
         cases.push(Case::new("small A", point, r, nonce.to_bytes(), true));
-        cases.push(Case::new("small A, small R, s is one", point, point, Scalar::ONE.to_bytes(), false));
+        cases.push(Case::new(
+            "small A, small R, s is one",
+            point,
+            point,
+            Scalar::ONE.to_bytes(),
+            false,
+        ));
         cases.push(Case::new(
             "small A, small R, s is the order",
             point,
@@ -91,19 +133,57 @@ pub fn cases() -> Vec<Case> {
     for torsion in 1..8 {
         cases.push(signed("mixed A", point(secret, torsion), r, nonce));
         cases.push(signed("mixed R", key, point(nonce, torsion), nonce));
-        cases.push(signed("mixed A, mixed R", point(secret, torsion), point(nonce, 8 - torsion), nonce));
+        cases.push(signed(
+            "mixed A, mixed R",
+            point(secret, torsion),
+            point(nonce, 8 - torsion),
+            nonce,
+        ));
     }
     // Taking a bad encoding for the identity would make these pass.
     let identity = point(Scalar::ZERO, 0);
-    for odd in borderline_encodings().filter(|odd| !has_small_order(odd)).step_by(5) {
-        cases.push(Case::new("A is off the curve, or of unknown logarithm", odd, identity, [0; 32], false));
-        cases.push(Case::new("R is off the curve, or of unknown logarithm", identity, odd, [0; 32], false));
+    for odd in borderline_encodings()
+        .filter(|odd| !has_small_order(odd))
+        .step_by(5)
+    {
+        cases.push(Case::new(
+            "A is off the curve, or of unknown logarithm",
+            odd,
+            identity,
+            [0; 32],
+            false,
+        ));
+        cases.push(Case::new(
+            "R is off the curve, or of unknown logarithm",
+            identity,
+            odd,
+            [0; 32],
+            false,
+        ));
     }
     cases.extend([
         Case::new("s is not reduced", key, r, unreduced(s), false),
-        Case::new("s has its top bit set", key, r, spoilt(&s.to_bytes(), |s| s[31] |= 0x80), false),
-        Case::new("s is one too many", key, r, (s + Scalar::ONE).to_bytes(), false),
-        Case::new("s is one too few", key, r, (s - Scalar::ONE).to_bytes(), false),
+        Case::new(
+            "s has its top bit set",
+            key,
+            r,
+            spoilt(&s.to_bytes(), |s| s[31] |= 0x80),
+            false,
+        ),
+        Case::new(
+            "s is one too many",
+            key,
+            r,
+            (s + Scalar::ONE).to_bytes(),
+            false,
+        ),
+        Case::new(
+            "s is one too few",
+            key,
+            r,
+            (s - Scalar::ONE).to_bytes(),
+            false,
+        ),
     ]);
     cases
 }
@@ -111,10 +191,21 @@ pub fn cases() -> Vec<Case> {
 #[test]
 fn each_case_alone_gets_its_verdict() {
     let cases = cases();
-    assert_eq!(cases.iter().filter(|case| case.name == "small A, small R").count(), 196);
+    assert_eq!(
+        cases
+            .iter()
+            .filter(|case| case.name == "small A, small R")
+            .count(),
+        196
+    );
     for backend in BACKENDS {
         for case in &cases {
-            assert_eq!(backend.verify(DOMAIN, &[case.claim()]), case.valid, "{backend:?}: {}", case.name);
+            assert_eq!(
+                backend.verify(DOMAIN, &[case.claim()]),
+                case.valid,
+                "{backend:?}: {}",
+                case.name
+            );
         }
     }
 }
@@ -122,14 +213,29 @@ fn each_case_alone_gets_its_verdict() {
 #[test]
 fn a_batch_passes_exactly_when_each_of_its_cases_does() {
     let cases = cases();
-    let valid: Vec<_> = cases.iter().filter(|case| case.valid).map(Case::claim).collect();
+    let valid: Vec<_> = cases
+        .iter()
+        .filter(|case| case.valid)
+        .map(Case::claim)
+        .collect();
     for backend in BACKENDS {
         // The sizes lie on both sides of the fast backend's eight lanes.
         for others in [1, 6, 7, 8, 16, 66] {
             for (index, case) in cases.iter().enumerate() {
-                let mut claims: Vec<_> = valid.iter().cycle().skip(index).take(others).copied().collect();
+                let mut claims: Vec<_> = valid
+                    .iter()
+                    .cycle()
+                    .skip(index)
+                    .take(others)
+                    .copied()
+                    .collect();
                 claims.insert(index % (others + 1), case.claim());
-                assert_eq!(backend.verify(DOMAIN, &claims), case.valid, "{backend:?}: {}", case.name);
+                assert_eq!(
+                    backend.verify(DOMAIN, &claims),
+                    case.valid,
+                    "{backend:?}: {}",
+                    case.name
+                );
             }
         }
         let mut large = valid.repeat(8);
@@ -142,10 +248,17 @@ fn a_batch_passes_exactly_when_each_of_its_cases_does() {
 #[test]
 fn two_errors_that_cancel_do_not_pass_together() {
     let cases = cases();
-    let pair: Vec<_> =
-        cases.iter().filter(|case| case.name.starts_with("s is one too")).map(Case::claim).collect();
+    let pair: Vec<_> = cases
+        .iter()
+        .filter(|case| case.name.starts_with("s is one too"))
+        .map(Case::claim)
+        .collect();
     assert_eq!(pair.len(), 2);
-    assert!(BACKENDS.iter().all(|backend| !backend.verify(DOMAIN, &pair)));
+    assert!(
+        BACKENDS
+            .iter()
+            .all(|backend| !backend.verify(DOMAIN, &pair))
+    );
 }
 
 #[test]
@@ -159,17 +272,48 @@ fn signing_is_rfc_8032_over_the_domain_and_the_message() {
 fn a_signature_holds_under_its_own_domain_alone() {
     let (signer, signature) = (&address(ALICE), &key(ALICE).sign("ab", b"c"));
     for backend in BACKENDS {
-        assert!(backend.verify("ab", &[Claim { signer, message: b"c", signature }]));
-        assert!(!backend.verify("ax", &[Claim { signer, message: b"c", signature }]));
-        assert!(!backend.verify("a", &[Claim { signer, message: b"bc", signature }]));
+        assert!(backend.verify(
+            "ab",
+            &[Claim {
+                signer,
+                message: b"c",
+                signature
+            }]
+        ));
+        assert!(!backend.verify(
+            "ax",
+            &[Claim {
+                signer,
+                message: b"c",
+                signature
+            }]
+        ));
+        assert!(!backend.verify(
+            "a",
+            &[Claim {
+                signer,
+                message: b"bc",
+                signature
+            }]
+        ));
     }
 }
 
 #[test]
 fn a_key_is_weak_exactly_when_it_has_small_order() {
-    let flips = |point: Point| (0..256).map(move |bit| spoilt(&point, |it| it[bit / 8] ^= 1 << (bit % 8)));
+    let flips =
+        |point: Point| (0..256).map(move |bit| spoilt(&point, |it| it[bit / 8] ^= 1 << (bit % 8)));
     let nearby = small_order().into_iter().flat_map(flips);
-    for encoding in small_order().into_iter().chain(nearby).chain(borderline_encodings()) {
-        assert_eq!(Address(encoding).is_weak(), has_small_order(&encoding), "{}", hex::encode(encoding));
+    for encoding in small_order()
+        .into_iter()
+        .chain(nearby)
+        .chain(borderline_encodings())
+    {
+        assert_eq!(
+            Address(encoding).is_weak(),
+            has_small_order(&encoding),
+            "{}",
+            hex::encode(encoding)
+        );
     }
 }

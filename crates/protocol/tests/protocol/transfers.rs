@@ -10,34 +10,69 @@ pub fn bad() -> Vec<Bad<SignedTransfer>> {
     // The zero key has small order, so under ZIP-215 the zero signature is its own on any message.
     let (weak, signature) = (Address::default(), Default::default());
     vec![
-        ("signed by another key", good.transfer.sign(&network(), &key(BOB)), Invalid::Signature),
+        (
+            "signed by another key",
+            good.transfer.sign(&network(), &key(BOB)),
+            Invalid::Signature,
+        ),
         (
             "signed for another network",
             good.transfer.sign(&foreign_network(), &key(ALICE)),
             Invalid::Signature,
         ),
-        ("the amount was changed", spoilt(&good, |it| it.transfer.amount += 1), Invalid::Signature),
-        ("replayed in the next slot", spoilt(&good, |it| it.transfer.sequence += 1), Invalid::Signature),
+        (
+            "the amount was changed",
+            spoilt(&good, |it| it.transfer.amount += 1),
+            Invalid::Signature,
+        ),
+        (
+            "replayed in the next slot",
+            spoilt(&good, |it| it.transfer.sequence += 1),
+            Invalid::Signature,
+        ),
         ("the amount is zero", signed(ALICE, 0, 0), ZeroAmount),
         ("the sequence is 2^53", signed(ALICE, 1 << 53, 1), Sequence),
-        ("the recipient has small order", sign(Transfer { recipient: weak, ..good.transfer }), WeakKey),
+        (
+            "the recipient has small order",
+            sign(Transfer {
+                recipient: weak,
+                ..good.transfer
+            }),
+            WeakKey,
+        ),
         (
             "the sender has small order",
-            SignedTransfer { transfer: Transfer { sender: weak, ..good.transfer }, signature },
+            SignedTransfer {
+                transfer: Transfer {
+                    sender: weak,
+                    ..good.transfer
+                },
+                signature,
+            },
             WeakKey,
         ),
     ]
 }
 
 pub fn equivocation() -> Equivocation {
-    Equivocation { first: signed(BOB, 5, 10), second: signed(BOB, 5, 20) }
+    Equivocation {
+        first: signed(BOB, 5, 10),
+        second: signed(BOB, 5, 20),
+    }
 }
 
 #[test]
 fn transfers_at_the_limits_verify() {
-    for signed in [signed(ALICE, 0, 1), signed(ALICE, (1 << 53) - 1, u64::MAX), signed(CAROL, 0, 1)] {
+    for signed in [
+        signed(ALICE, 0, 1),
+        signed(ALICE, (1 << 53) - 1, u64::MAX),
+        signed(CAROL, 0, 1),
+    ] {
         assert_eq!(signed.verify(&network()), Ok(()));
-        assert_eq!(serde_json::from_value::<SignedTransfer>(json!(signed)).unwrap(), signed);
+        assert_eq!(
+            serde_json::from_value::<SignedTransfer>(json!(signed)).unwrap(),
+            signed
+        );
     }
 }
 
@@ -46,7 +81,11 @@ fn bad_transfers_are_refused_alone_and_among_good_ones() {
     assert_refused(bad());
     for (name, bad, reason) in bad() {
         let all = [signed(BOB, 0, 1), bad, signed(BOB, 1, 1)];
-        assert_eq!(SignedTransfer::verify_all(&network(), &all), Err(reason), "{name}");
+        assert_eq!(
+            SignedTransfer::verify_all(&network(), &all),
+            Err(reason),
+            "{name}"
+        );
     }
 }
 
@@ -54,11 +93,15 @@ fn bad_transfers_are_refused_alone_and_among_good_ones() {
 fn no_bit_can_be_changed_added_or_dropped() {
     let (network, bytes) = (network(), encode(&signed(ALICE, 0, 1250)));
     for bit in 0..8 * bytes.len() {
-        let forged: SignedTransfer = decode(&spoilt(&bytes, |it| it[bit / 8] ^= 1 << (bit % 8))).unwrap();
+        let forged: SignedTransfer =
+            decode(&spoilt(&bytes, |it| it[bit / 8] ^= 1 << (bit % 8))).unwrap();
         assert!(forged.verify(&network).is_err(), "bit {bit}");
     }
     assert_eq!(decode::<SignedTransfer>(&bytes[1..]), Err(Encoding));
-    assert_eq!(decode::<SignedTransfer>(&[&bytes[..], &[0]].concat()), Err(Encoding));
+    assert_eq!(
+        decode::<SignedTransfer>(&[&bytes[..], &[0]].concat()),
+        Err(Encoding)
+    );
 }
 
 #[test]
@@ -76,7 +119,10 @@ fn malformed_json_is_refused() {
     ];
     for (field, value) in fields {
         let text = spoilt(&json!(transfer(ALICE, 0, 1)), |it| it[field] = value);
-        assert!(serde_json::from_value::<Transfer>(text.clone()).is_err(), "{text}");
+        assert!(
+            serde_json::from_value::<Transfer>(text.clone()).is_err(),
+            "{text}"
+        );
     }
 }
 
@@ -87,11 +133,26 @@ fn nobody_can_be_framed_for_equivocating() {
     let with = |second| Equivocation { second, ..good };
     assert_refused(vec![
         ("the same transfer twice", with(good.first), NoConflict),
-        ("two signatures", with(SignedTransfer { transfer: good.first.transfer, ..good.second }), NoConflict),
+        (
+            "two signatures",
+            with(SignedTransfer {
+                transfer: good.first.transfer,
+                ..good.second
+            }),
+            NoConflict,
+        ),
         ("two sequences", with(signed(BOB, 6, 20)), NoConflict),
         ("two senders", with(signed(ALICE, 5, 20)), NoConflict),
-        ("a forgery", with(spoilt(&good.second, |it| it.transfer.amount += 1)), Invalid::Signature),
-        ("two networks", with(good.second.transfer.sign(&foreign_network(), &key(BOB))), Invalid::Signature),
+        (
+            "a forgery",
+            with(spoilt(&good.second, |it| it.transfer.amount += 1)),
+            Invalid::Signature,
+        ),
+        (
+            "two networks",
+            with(good.second.transfer.sign(&foreign_network(), &key(BOB))),
+            Invalid::Signature,
+        ),
     ]);
 }
 
@@ -101,11 +162,20 @@ fn a_bad_genesis_makes_no_network() {
     let cases = [
         (spoilt(&good, |it| it.version = 2), Version),
         (genesis(3), Size),
-        (spoilt(&good, |it| it.validators[1].key = it.validators[0].key), Order),
-        (spoilt(&good, |it| it.validators[1].key = Address::default()), WeakKey),
+        (
+            spoilt(&good, |it| it.validators[1].key = it.validators[0].key),
+            Order,
+        ),
+        (
+            spoilt(&good, |it| it.validators[1].key = Address::default()),
+            WeakKey,
+        ),
         (spoilt(&good, |it| it.decimals = 19), Parameter),
         (spoilt(&good, |it| it.parameters.skew_ms = 0), Parameter),
-        (spoilt(&good, |it| it.parameters.chunk_accounts = 0), Parameter),
+        (
+            spoilt(&good, |it| it.parameters.chunk_accounts = 0),
+            Parameter,
+        ),
     ];
     for (genesis, reason) in cases {
         assert_eq!(Network::new(genesis).err(), Some(reason));
@@ -118,7 +188,10 @@ fn any_two_quorums_share_an_honest_validator() {
     for size in 4..=130 {
         let network = Network::new(spoilt(&all, |it| it.validators.truncate(size))).unwrap();
         assert!(2 * network.quorum() - size > network.faults());
-        assert!(network.quorum() <= size - network.faults(), "the honest alone make a quorum");
+        assert!(
+            network.quorum() <= size - network.faults(),
+            "the honest alone make a quorum"
+        );
     }
 }
 
@@ -130,7 +203,11 @@ fn remembering_good_signatures_changes_no_verdict() {
     for _ in 0..2 {
         for (why, transfer, invalid) in bad() {
             assert_eq!(good.verify(&network), Ok(()));
-            assert_eq!(SignedTransfer::verify_all(&network, [&good, &transfer]), Err(invalid), "{why}");
+            assert_eq!(
+                SignedTransfer::verify_all(&network, [&good, &transfer]),
+                Err(invalid),
+                "{why}"
+            );
         }
     }
 }

@@ -2,7 +2,9 @@
 //!
 //! To change one on purpose, run these tests with `UPDATE_VECTORS=1`.
 
-use crate::{addresses, bundles, checkpoints, fixture::*, reads, receipts, signatures, transfers, wire};
+use crate::{
+    addresses, bundles, checkpoints, fixture::*, reads, receipts, signatures, transfers, wire,
+};
 use borsh::BorshSerialize;
 use lantern_protocol::*;
 use serde::Serialize;
@@ -19,8 +21,7 @@ fn both(value: &(impl BorshSerialize + Serialize)) -> Value {
 }
 
 fn refused<T: Serialize>(cases: Vec<Bad<T>>) -> Value {
-    let case =
-        |(name, value, reason): Bad<T>| json!({ "name": name, "json": value, "reason": reason.to_string() });
+    let case = |(name, value, reason): Bad<T>| json!({ "name": name, "json": value, "reason": reason.to_string() });
     cases.into_iter().map(case).collect()
 }
 
@@ -29,13 +30,18 @@ fn keys() -> Value {
         let address = address(seed);
         json!({ "seed": bytes(&[seed; 32]), "public": bytes(&address), "address": address, "stake": address.stake_address() })
     };
-    [1, 2, 3, 4, ALICE, BOB, CAROL].into_iter().map(key).collect()
+    [1, 2, 3, 4, ALICE, BOB, CAROL]
+        .into_iter()
+        .map(key)
+        .collect()
 }
 
 fn good_transfers() -> Value {
-    let case =
-        |it: SignedTransfer| json!({ "json": it, "bytes": bytes(&it.transfer), "id": it.transfer.id() });
-    [signed(ALICE, 0, 1250), signed(BOB, (1 << 53) - 1, u64::MAX)].into_iter().map(case).collect()
+    let case = |it: SignedTransfer| json!({ "json": it, "bytes": bytes(&it.transfer), "id": it.transfer.id() });
+    [signed(ALICE, 0, 1250), signed(BOB, (1 << 53) - 1, u64::MAX)]
+        .into_iter()
+        .map(case)
+        .collect()
 }
 
 fn good_reads() -> Value {
@@ -62,9 +68,17 @@ fn running_hashes(batch: &Batch) -> Vec<Digest> {
 }
 
 fn gateway_order() -> Value {
-    let urls = ["https://d.example/pay", "https://a.example", "https://b.example", "https://c.example:8443"];
-    let rank = |url: &str| Digest::of(&[b"lantern/gateway-order", &address(ALICE).0, url.as_bytes()]);
-    urls.iter().map(|url| json!({ "url": url, "rank": rank(url) })).collect()
+    let urls = [
+        "https://d.example/pay",
+        "https://a.example",
+        "https://b.example",
+        "https://c.example:8443",
+    ];
+    let rank =
+        |url: &str| Digest::of(&[b"lantern/gateway-order", &address(ALICE).0, url.as_bytes()]);
+    urls.iter()
+        .map(|url| json!({ "url": url, "rank": rank(url) }))
+        .collect()
 }
 
 fn vectors() -> Value {
@@ -126,10 +140,19 @@ fn the_committed_vectors_are_what_this_code_makes() {
 
 #[test]
 fn the_worked_example_is_taken_from_the_vectors() {
-    let (made, page) = (render(vectors()), include_str!("../../../../docs/protocol.md"));
-    let hashes: Vec<_> = page.split(|c: char| !c.is_ascii_hexdigit()).filter(|it| it.len() >= 64).collect();
+    let (made, page) = (
+        render(vectors()),
+        include_str!("../../../../docs/protocol.md"),
+    );
+    let hashes: Vec<_> = page
+        .split(|c: char| !c.is_ascii_hexdigit())
+        .filter(|it| it.len() >= 64)
+        .collect();
     assert!(hashes.len() >= 10);
     for hash in hashes {
-        assert!(made.contains(hash), "docs/protocol.md is out of date: {hash}");
+        assert!(
+            made.contains(hash),
+            "docs/protocol.md is out of date: {hash}"
+        );
     }
 }

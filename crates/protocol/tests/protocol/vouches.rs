@@ -2,11 +2,17 @@ use crate::fixture::*;
 use lantern_protocol::{wire::*, *};
 
 fn ask(signed: SignedBatch) -> Ask {
-    Ask { id: 0, request: Request::Vote(signed) }
+    Ask {
+        id: 0,
+        request: Request::Vote(signed),
+    }
 }
 
 fn votes(voters: &[ValidatorId], signed: &SignedBatch) -> Vec<Vote> {
-    voters.iter().map(|&voter| vote(&network(), voter, &signed.batch.header(), &[])).collect()
+    voters
+        .iter()
+        .map(|&voter| vote(&network(), voter, &signed.batch.header(), &[]))
+        .collect()
 }
 
 /// The same transfers as [`batch`], properly sealed, with one signature forged.
@@ -20,28 +26,72 @@ fn forged() -> SignedBatch {
 fn one_vote_more_than_the_liars_have_vouches_whatever_it_accepts() {
     let refusing = vote(&network(), 3, &batch().batch.header(), &[(0, 0), (1, 0)]);
     let vouch = [votes(&[1], &batch()), vec![refusing]].concat();
-    assert_eq!(ask(batch()).vouched(&network(), &vouch), ask(batch()).verified(&network()));
+    assert_eq!(
+        ask(batch()).vouched(&network(), &vouch),
+        ask(batch()).verified(&network())
+    );
 }
 
 #[test]
 fn the_liars_cannot_vouch_for_a_forgery() {
-    let unsealed = SignedBatch { batch: batch().batch, signatures: forged().signatures };
+    let unsealed = SignedBatch {
+        batch: batch().batch,
+        signatures: forged().signatures,
+    };
     let stolen_name = spoilt(&votes(&[0, 0], &forged()), |it| it[1].voter = 1);
     let cases = [
-        ("by themselves", forged(), votes(&[0], &forged()), Invalid::Quorum),
-        ("by voting twice", forged(), votes(&[0, 0], &forged()), Invalid::Order),
-        ("under another's name", forged(), stolen_name, Invalid::Signature),
-        ("with votes on the real signatures", forged(), votes(&[0, 1], &batch()), Invalid::Signature),
-        ("under the real header", unsealed, votes(&[0, 1], &batch()), Invalid::Root),
+        (
+            "by themselves",
+            forged(),
+            votes(&[0], &forged()),
+            Invalid::Quorum,
+        ),
+        (
+            "by voting twice",
+            forged(),
+            votes(&[0, 0], &forged()),
+            Invalid::Order,
+        ),
+        (
+            "under another's name",
+            forged(),
+            stolen_name,
+            Invalid::Signature,
+        ),
+        (
+            "with votes on the real signatures",
+            forged(),
+            votes(&[0, 1], &batch()),
+            Invalid::Signature,
+        ),
+        (
+            "under the real header",
+            unsealed,
+            votes(&[0, 1], &batch()),
+            Invalid::Root,
+        ),
     ];
     for (name, signed, vouch, reason) in cases {
-        assert_eq!(ask(signed).vouched(&network(), &vouch), Err(reason), "{name}");
+        assert_eq!(
+            ask(signed).vouched(&network(), &vouch),
+            Err(reason),
+            "{name}"
+        );
     }
 }
 
 #[test]
 fn nothing_but_a_batch_can_be_vouched_for() {
-    let short = Certificate { header: batch().batch.header(), votes: votes(&[0, 1], &batch()) };
-    let ask = Ask { id: 0, request: Request::Certify(short.clone()) };
-    assert_eq!(ask.vouched(&network(), &short.votes), Err(Invalid::Encoding));
+    let short = Certificate {
+        header: batch().batch.header(),
+        votes: votes(&[0, 1], &batch()),
+    };
+    let ask = Ask {
+        id: 0,
+        request: Request::Certify(short.clone()),
+    };
+    assert_eq!(
+        ask.vouched(&network(), &short.votes),
+        Err(Invalid::Encoding)
+    );
 }

@@ -13,7 +13,15 @@ fn answer(reply: Reply) -> Answer {
 }
 
 fn letter(mail: &Mail) -> Request {
-    Request::Letter(Signed::new(&network(), 0, &validator(0), Letter { to: 1, mail: encode(mail) }))
+    Request::Letter(Signed::new(
+        &network(),
+        0,
+        &validator(0),
+        Letter {
+            to: 1,
+            mail: encode(mail),
+        },
+    ))
 }
 
 /// A batch of one, sent for a vote, and the vote that comes back.
@@ -22,23 +30,58 @@ pub fn exchange() -> (Ask, Answer) {
     let header = batch.batch.header();
     let vote = vote(&network(), 0, &header, &[(0, 0)]);
     let refusals = vec![Refusal::Unfunded { available: 1249 }];
-    (ask(Request::Vote(batch)), answer(Reply::Vote { header, vote, refusals }))
+    (
+        ask(Request::Vote(batch)),
+        answer(Reply::Vote {
+            header,
+            vote,
+            refusals,
+        }),
+    )
 }
 
 #[test]
 fn oversized_and_forged_requests_are_refused() {
-    let read = |count| ask(Request::Read(Read { queries: vec![reads::query(); count] }));
-    let forged = ask(Request::Deliver(spoilt(&receipts::good()[0], |it| it.inclusion.leaf = 1).into()));
+    let read = |count| {
+        ask(Request::Read(Read {
+            queries: vec![reads::query(); count],
+        }))
+    };
+    let forged = ask(Request::Deliver(
+        spoilt(&receipts::good()[0], |it| it.inclusion.leaf = 1).into(),
+    ));
     let nested = Mail::Ask(ask(letter(&Mail::Ask(ask(Request::Status)))));
     assert_eq!(read(MAX_QUERIES).verify(&network()), Ok(()));
     assert_refused(vec![
         ("an empty read", read(0), Size),
         ("too long a read", read(MAX_QUERIES + 1), Size),
-        ("too long a fetch", ask(Request::Fetch(vec![Digest::default(); MAX_PAGE + 1])), Size),
-        ("too few votes", ask(Request::Certify(spoilt(&receipts::uneven(), |it| it.votes.clear()))), Quorum),
-        ("a forgery in a letter", ask(letter(&Mail::Ask(forged))), Root),
-        ("a client's request in a letter", ask(letter(&Mail::Ask(read(1)))), Encoding),
-        ("an offer to reach more validators than there are", ask(Request::Relay(vec![0; 2_000])), Size),
+        (
+            "too long a fetch",
+            ask(Request::Fetch(vec![Digest::default(); MAX_PAGE + 1])),
+            Size,
+        ),
+        (
+            "too few votes",
+            ask(Request::Certify(spoilt(&receipts::uneven(), |it| {
+                it.votes.clear()
+            }))),
+            Quorum,
+        ),
+        (
+            "a forgery in a letter",
+            ask(letter(&Mail::Ask(forged))),
+            Root,
+        ),
+        (
+            "a client's request in a letter",
+            ask(letter(&Mail::Ask(read(1)))),
+            Encoding,
+        ),
+        (
+            "an offer to reach more validators than there are",
+            ask(Request::Relay(vec![0; 2_000])),
+            Size,
+        ),
         ("a letter in a letter", ask(letter(&nested)), Encoding),
     ]);
 }
@@ -46,16 +89,54 @@ fn oversized_and_forged_requests_are_refused() {
 #[test]
 fn a_validators_lies_are_refused() {
     let header = batch().batch.header();
-    let vote =
-        |header, refusals| answer(Reply::Vote { header, vote: receipts::uneven().votes.remove(1), refusals });
+    let vote = |header, refusals| {
+        answer(Reply::Vote {
+            header,
+            vote: receipts::uneven().votes.remove(1),
+            refusals,
+        })
+    };
     let (_, forgery, reason) = transfers::bad().remove(0);
-    let readout = Signed::new(&network(), 0, &validator(0), Readout { leaves: 1, root: header.root });
-    let inexact = vec![Counters { next: u64::MAX, ..Counters::default() }];
+    let readout = Signed::new(
+        &network(),
+        0,
+        &validator(0),
+        Readout {
+            leaves: 1,
+            root: header.root,
+        },
+    );
+    let inexact = vec![Counters {
+        next: u64::MAX,
+        ..Counters::default()
+    }];
     assert_refused(vec![
-        ("a vote for another batch", vote(Header { issued: 0, ..header }, vec![Refusal::Settled; 2]), reason),
-        ("a shortfall with no refusal", vote(header, vec![Refusal::Settled]), Size),
-        ("a forged conflict", vote(header, vec![Refusal::Conflict(forgery.into()); 2]), reason),
-        ("a counter that JSON would round", answer(Reply::Readout(inexact, readout)), Sequence),
+        (
+            "a vote for another batch",
+            vote(
+                Header {
+                    issued: 0,
+                    ..header
+                },
+                vec![Refusal::Settled; 2],
+            ),
+            reason,
+        ),
+        (
+            "a shortfall with no refusal",
+            vote(header, vec![Refusal::Settled]),
+            Size,
+        ),
+        (
+            "a forged conflict",
+            vote(header, vec![Refusal::Conflict(forgery.into()); 2]),
+            reason,
+        ),
+        (
+            "a counter that JSON would round",
+            answer(Reply::Readout(inexact, readout)),
+            Sequence,
+        ),
     ]);
 }
 
@@ -68,11 +149,15 @@ fn a_length_is_not_believed_before_its_bytes_arrive() {
 
 #[test]
 fn mangled_messages_never_panic_and_have_one_encoding() {
-    let (network, mut rng, (vote_ask, vote_answer)) = (network(), StdRng::seed_from_u64(1), exchange());
+    let (network, mut rng, (vote_ask, vote_answer)) =
+        (network(), StdRng::seed_from_u64(1), exchange());
     let samples = [
         Mail::Ask(ask(letter(&Mail::Ask(vote_ask.clone())))),
         Mail::Ask(vote_ask),
-        Mail::Ask(ask(Request::Deliver(Entry::Batch(batch().batch, receipts::uneven())))),
+        Mail::Ask(ask(Request::Deliver(Entry::Batch(
+            batch().batch,
+            receipts::uneven(),
+        )))),
         Mail::Ask(ask(Request::Deliver(receipts::good().remove(7).into()))),
         Mail::Answer(vote_answer),
         Mail::Answer(answer(Reply::Undecided(reads::pages().remove(1)))),

@@ -54,7 +54,10 @@ impl Cluster {
     /// Cuts a validator's power. It stays down until it is [started](Self::start).
     pub fn crash(&mut self, validator: Party) {
         self.stop(validator);
-        let host = self.stations[usize::from(validator)].host.as_mut().expect("the party is a validator");
+        let host = self.stations[usize::from(validator)]
+            .host
+            .as_mut()
+            .expect("the party is a validator");
         if host.disk.lose_power(&mut self.dice) {
             self.reach("lost_unsynced_writes");
         }
@@ -103,6 +106,8 @@ impl Cluster {
 
     /// Makes `caller` reach `host` when it dials that host's validator.
     pub fn divert(&mut self, caller: Party, host: Party) {
-        self.wires.diverted.insert((caller, self.host(host).id), host);
+        self.wires
+            .diverted
+            .insert((caller, self.host(host).id), host);
     }
 }

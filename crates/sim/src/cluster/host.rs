@@ -72,13 +72,25 @@ impl Cluster {
     }
 
     fn load(&mut self, validator: Party, resumes: bool) {
-        let (now, entropy, founding) = (self.host_time(validator), self.dice.bytes(), self.founding.clone());
+        let (now, entropy, founding) = (
+            self.host_time(validator),
+            self.dice.bytes(),
+            self.founding.clone(),
+        );
         let Host { id, disk, lie, .. } = self.host(validator);
         let parked_bytes = self.conditions.parked_bytes.unwrap_or(PARKED_BYTES);
         let key = founding.keys[usize::from(*id)].clone();
-        let identity = Identity { network: founding.network.clone(), me: *id, key, entropy, parked_bytes };
+        let identity = Identity {
+            network: founding.network.clone(),
+            me: *id,
+            key,
+            entropy,
+            parked_bytes,
+        };
         let mut restored = Validator::restore(identity.clone(), disk.base(), disk, disk.end(), now)
-            .unwrap_or_else(|damaged| panic!("validator {id} cannot read what it wrote: {damaged}"));
+            .unwrap_or_else(|damaged| {
+                panic!("validator {id} cannot read what it wrote: {damaged}")
+            });
         if resumes {
             restored.resume();
         }
@@ -113,11 +125,22 @@ impl Cluster {
         let now = self.time(validator);
         let host = self.host_mut(validator);
         host.latest_wall = host.latest_wall.max(now.wall);
-        Time { wall: if host.is_amnesiac { host.latest_wall } else { now.wall }, ..now }
+        Time {
+            wall: if host.is_amnesiac {
+                host.latest_wall
+            } else {
+                now.wall
+            },
+            ..now
+        }
     }
 
     fn carry_out(&mut self, validator: Party) {
-        while let Some(effect) = self.host_mut(validator).machine.as_mut().and_then(|machine| machine.poll())
+        while let Some(effect) = self
+            .host_mut(validator)
+            .machine
+            .as_mut()
+            .and_then(|machine| machine.poll())
         {
             self.watch_effect(validator, &effect);
             match effect {
@@ -133,7 +156,11 @@ impl Cluster {
                 Effect::Ask(Audience::One(peer), ask) => self.send(validator, [peer], &ask),
                 Effect::Ask(Audience::All, ask) => {
                     let me = self.host(validator).id;
-                    self.send(validator, self.validators().filter(|peer| *peer != me), &ask);
+                    self.send(
+                        validator,
+                        self.validators().filter(|peer| *peer != me),
+                        &ask,
+                    );
                 }
                 Effect::Job(job) if job.lookup_for().is_some() => {
                     self.later(validator, self.conditions.job, Chore::Lookup(job));
@@ -158,7 +185,10 @@ impl Cluster {
     }
 
     fn reload(&mut self, validator: Party, resumes: bool) {
-        for job in std::mem::take(&mut self.host_mut(validator).jobs).into_iter().flatten() {
+        for job in std::mem::take(&mut self.host_mut(validator).jobs)
+            .into_iter()
+            .flatten()
+        {
             self.work(validator, job);
         }
         let disk = &mut self.host_mut(validator).disk;
@@ -170,7 +200,11 @@ impl Cluster {
     pub(super) fn do_chore(&mut self, validator: Party, chore: Chore) {
         match chore {
             Chore::Tick => {
-                self.schedule(self.now + self.conditions.tick, validator, Happening::Chore(Chore::Tick));
+                self.schedule(
+                    self.now + self.conditions.tick,
+                    validator,
+                    Happening::Chore(Chore::Tick),
+                );
                 self.handle(validator, Input::Tick);
             }
             Chore::Sync(end) => {
@@ -186,10 +220,16 @@ impl Cluster {
                 self.handle(validator, Input::Done(done));
             }
             Chore::Work if self.now < self.host(validator).stalled_until => {
-                self.schedule(self.host(validator).stalled_until, validator, Happening::Chore(Chore::Work));
+                self.schedule(
+                    self.host(validator).stalled_until,
+                    validator,
+                    Happening::Chore(Chore::Work),
+                );
             }
             Chore::Work => {
-                let job = self.host_mut(validator).jobs[0].take().expect("each job runs once");
+                let job = self.host_mut(validator).jobs[0]
+                    .take()
+                    .expect("each job runs once");
                 let done = self.work(validator, job);
                 self.watch_base(validator);
                 self.later(validator, self.conditions.job, Chore::Report(done));
@@ -205,7 +245,10 @@ impl Cluster {
                 self.handle(validator, Input::Done(done));
             }
             Chore::Prune => {
-                let keep_from = self.validator(validator).base().map_or(0, |base| base.keep_from);
+                let keep_from = self
+                    .validator(validator)
+                    .base()
+                    .map_or(0, |base| base.keep_from);
                 if keep_from > self.disk(validator).first() {
                     self.host_mut(validator).disk.prune(keep_from);
                     self.reach("pruned");

@@ -61,7 +61,17 @@ impl Default for Conditions {
     fn default() -> Self {
         let (loss, duplication, straggling) = (0, 0, 0);
         let (pruning, parked_bytes) = (Some(100), None);
-        Self { latency: 1, loss, duplication, straggling, sync: 1, job: 1, tick: TICK, pruning, parked_bytes }
+        Self {
+            latency: 1,
+            loss,
+            duplication,
+            straggling,
+            sync: 1,
+            job: 1,
+            tick: TICK,
+            pruning,
+            parked_bytes,
+        }
     }
 }
 
@@ -112,8 +122,13 @@ impl Cluster {
     /// A quiet, quick cluster in which every validator votes.
     pub fn new(founding: Founding) -> Self {
         let mut cluster = Self::stopped(founding, Conditions::default(), 0);
-        cluster.validators().for_each(|validator| cluster.start(validator));
-        assert!(cluster.run_until(5_000, |it| it.validators().all(|id| it.is_voting(id))), "all join");
+        cluster
+            .validators()
+            .for_each(|validator| cluster.start(validator));
+        assert!(
+            cluster.run_until(5_000, |it| it.validators().all(|id| it.is_voting(id))),
+            "all join"
+        );
         cluster
     }
 
@@ -170,12 +185,19 @@ impl Cluster {
     /// What the clocks of `party` say.
     pub fn time(&self, party: Party) -> Time {
         let wall = (DAWN + self.now).strict_add_signed(self.stations[usize::from(party)].skew);
-        Time { wall, steady: self.now }
+        Time {
+            wall,
+            steady: self.now,
+        }
     }
 
     /// A validator that is running.
     pub fn validator(&self, validator: Party) -> &Validator {
-        self.host(validator).machine.as_ref().expect("the validator is running").validator()
+        self.host(validator)
+            .machine
+            .as_ref()
+            .expect("the validator is running")
+            .validator()
     }
 
     /// A validator's disk. A clone of it is a backup.
@@ -195,7 +217,11 @@ impl Cluster {
 
     /// How often `event` has happened at a validator, in all its lives.
     pub fn count(&self, validator: Party, event: Event) -> u64 {
-        self.host(validator).events.get(&event).copied().unwrap_or(0)
+        self.host(validator)
+            .events
+            .get(&event)
+            .copied()
+            .unwrap_or(0)
     }
 
     /// What honest validators have been seen to do wrong.
@@ -221,16 +247,22 @@ impl Cluster {
 
     /// Does the next thing that is due by `end`. If there is none, moves to `end` and returns false.
     pub(crate) fn step(&mut self, end: Millis) -> bool {
-        let Some(&Reverse((at, _, place))) = self.agenda.peek().filter(|next| next.0.0 <= end) else {
+        let Some(&Reverse((at, _, place))) = self.agenda.peek().filter(|next| next.0.0 <= end)
+        else {
             self.now = self.now.max(end);
             return false;
         };
         self.agenda.pop();
         self.vacant.push(place);
         self.now = at;
-        let (party, life, happening) = self.appointments[place].take().expect("the agenda lists it");
+        let (party, life, happening) = self.appointments[place]
+            .take()
+            .expect("the agenda lists it");
         let station = self.station(party);
-        match (station.host.as_ref().map(|host| host.paused_until), happening) {
+        match (
+            station.host.as_ref().map(|host| host.paused_until),
+            happening,
+        ) {
             _ if station.life != life => {}
             (None, Happening::Answer(from, answer)) => self.inbox.push_back((party, from, answer)),
             (Some(until), happening) if until > at => self.schedule(until, party, happening),
@@ -276,10 +308,16 @@ impl Cluster {
     }
 
     fn host(&self, party: Party) -> &Host {
-        self.stations[usize::from(party)].host.as_ref().expect("the party is a validator")
+        self.stations[usize::from(party)]
+            .host
+            .as_ref()
+            .expect("the party is a validator")
     }
 
     fn host_mut(&mut self, party: Party) -> &mut Host {
-        self.station(party).host.as_mut().expect("the party is a validator")
+        self.station(party)
+            .host
+            .as_mut()
+            .expect("the party is a validator")
     }
 }

@@ -28,11 +28,17 @@ impl Cluster {
 
     /// A batch of `transfers`, issued now.
     pub fn batch(&self, transfers: &[SignedTransfer]) -> SignedBatch {
-        SignedBatch::new(self.time(self.client()).wall, transfers.to_vec()).expect("the transfers form runs")
+        SignedBatch::new(self.time(self.client()).wall, transfers.to_vec())
+            .expect("the transfers form runs")
     }
 
     /// Sends a request, as a client or as a lying validator, and lets no time pass. Returns the ask's id.
-    pub fn tell(&mut self, from: Party, to: impl IntoIterator<Item = ValidatorId>, request: Request) -> u64 {
+    pub fn tell(
+        &mut self,
+        from: Party,
+        to: impl IntoIterator<Item = ValidatorId>,
+        request: Request,
+    ) -> u64 {
         let id = self.dice.any();
         self.send(from, to, &Ask { id, request });
         id
@@ -41,14 +47,18 @@ impl Cluster {
     /// Sends a request, and waits for its reply.
     pub fn ask(&mut self, validator: ValidatorId, request: Request) -> Option<Reply> {
         let id = self.tell(self.client(), [validator], request);
-        self.await_reply(id, self.now + PATIENCE).map(|(_, reply)| reply)
+        self.await_reply(id, self.now + PATIENCE)
+            .map(|(_, reply)| reply)
     }
 
     /// The next reply to the client's ask with this `id`, and who sent it, if one comes by `end`.
     pub fn await_reply(&mut self, id: u64, end: Millis) -> Option<(ValidatorId, Reply)> {
         loop {
             if let Some(at) = self.inbox.iter().position(|(.., answer)| answer.id == id) {
-                return self.inbox.remove(at).map(|(_, from, answer)| (from, answer.into_inner().reply));
+                return self
+                    .inbox
+                    .remove(at)
+                    .map(|(_, from, answer)| (from, answer.into_inner().reply));
             }
             if !self.step(end) {
                 return None;
@@ -78,15 +88,25 @@ impl Cluster {
         liars: &[ValidatorId],
     ) -> Certificate {
         let header = batch.batch.header();
-        let mut votes: Vec<_> = liars.iter().map(|&liar| self.founding.blind_vote(liar, &header)).collect();
-        votes.extend(voters.iter().filter_map(|&voter| Some(self.vote(voter, batch).ok()?.0)));
+        let mut votes: Vec<_> = liars
+            .iter()
+            .map(|&liar| self.founding.blind_vote(liar, &header))
+            .collect();
+        votes.extend(
+            voters
+                .iter()
+                .filter_map(|&voter| Some(self.vote(voter, batch).ok()?.0)),
+        );
         votes.sort_unstable_by_key(|vote| vote.voter);
         Certificate { header, votes }
     }
 
     /// The receipt for the transfer at `leaf`. It verifies only if `certificate` covers that.
     pub fn receipt(batch: &SignedBatch, leaf: usize, certificate: &Certificate) -> Receipt {
-        Receipt { inclusion: Prover::new(&batch.batch).inclusion(leaf), certificate: certificate.clone() }
+        Receipt {
+            inclusion: Prover::new(&batch.batch).inclusion(leaf),
+            certificate: certificate.clone(),
+        }
     }
 
     /// Hands a valid receipt, or any other entry, to one validator. It must answer.
@@ -106,18 +126,38 @@ impl Cluster {
     pub fn pay(&mut self, transfer: SignedTransfer, voters: &[ValidatorId]) -> Receipt {
         let batch = self.batch(&[transfer]);
         let certificate = self.collect(&batch, voters, &[]);
-        assert!(certificate.covers(&self.founding.network, 0, 0), "a quorum accepts: {certificate:?}");
+        assert!(
+            certificate.covers(&self.founding.network, 0, 0),
+            "a quorum accepts: {certificate:?}"
+        );
         for &voter in voters {
-            self.deliver(voter, Entry::Batch(batch.batch.clone(), certificate.clone())).expect("it voted");
+            self.deliver(
+                voter,
+                Entry::Batch(batch.batch.clone(), certificate.clone()),
+            )
+            .expect("it voted");
         }
         Self::receipt(&batch, 0, &certificate)
     }
 
     /// A quorum read of a wallet, from `validators` alone.
     pub fn read(&mut self, wallet: usize, validators: &[ValidatorId]) -> Option<Balance> {
-        let query = Query { nonce: Nonce(self.dice.bytes()), account: self.founding.address(wallet) };
-        let (client, everyone, end) = (self.client(), validators.iter().copied(), self.now + READ_PATIENCE);
-        let id = self.tell(client, everyone.clone(), Request::Read(Read { queries: vec![query] }));
+        let query = Query {
+            nonce: Nonce(self.dice.bytes()),
+            account: self.founding.address(wallet),
+        };
+        let (client, everyone, end) = (
+            self.client(),
+            validators.iter().copied(),
+            self.now + READ_PATIENCE,
+        );
+        let id = self.tell(
+            client,
+            everyone.clone(),
+            Request::Read(Read {
+                queries: vec![query],
+            }),
+        );
         let mut witnesses = BTreeMap::new();
         while witnesses.len() < self.founding.network.quorum() {
             match self.await_reply(id, end)? {
@@ -126,17 +166,32 @@ impl Cluster {
                 }
                 (signer, Reply::Readout(counters, readout)) => {
                     let (counters, signature) = (counters[0], readout.signature);
-                    witnesses.insert(signer, Witness { signer, counters, path: Vec::new(), signature });
+                    witnesses.insert(
+                        signer,
+                        Witness {
+                            signer,
+                            counters,
+                            path: Vec::new(),
+                            signature,
+                        },
+                    );
                 }
                 _ => {}
             }
         }
-        let proof = ReadProof { leaf: 0, leaves: 1, witnesses: witnesses.into_values().collect() };
+        let proof = ReadProof {
+            leaf: 0,
+            leaves: 1,
+            witnesses: witnesses.into_values().collect(),
+        };
         proof.verify(&self.founding.network, &query).ok()
     }
 
     /// A wallet's account at one validator. All its counters are zero if it does not exist there.
     pub fn account(&self, validator: Party, wallet: usize) -> Account {
-        self.validator(validator).look(&self.founding.address(wallet)).account.unwrap_or_default()
+        self.validator(validator)
+            .look(&self.founding.address(wallet))
+            .account
+            .unwrap_or_default()
     }
 }

@@ -6,8 +6,8 @@
 use super::{Cluster, Party};
 use lantern_core::validator::{Effect, Record};
 use lantern_protocol::{
-    Account, Address, Batch, Bundle, Certificate, Digest, Entry, Header, Prover, Slot, State, Transfer, Vote,
-    decode,
+    Account, Address, Batch, Bundle, Certificate, Digest, Entry, Header, Prover, Slot, State,
+    Transfer, Vote, decode,
     wire::{Answer, Ask, Mail, Reply, Request},
 };
 use std::{
@@ -50,33 +50,51 @@ impl Watch {
 }
 
 fn contains(greater: &Frontier, lesser: &Frontier) -> bool {
-    lesser.iter().all(|(address, next)| greater.get(address).is_some_and(|it| it >= next))
+    lesser
+        .iter()
+        .all(|(address, next)| greater.get(address).is_some_and(|it| it >= next))
 }
 
 impl Cluster {
     pub(super) fn is_watched(&self, party: Party) -> bool {
-        self.stations[usize::from(party)].host.as_ref().is_some_and(|host| !host.is_faulty)
+        self.stations[usize::from(party)]
+            .host
+            .as_ref()
+            .is_some_and(|host| !host.is_faulty)
     }
 
     /// The receipt for `slot`, if any validator has ever logged it.
     pub(crate) fn archived(&self, slot: Slot) -> Option<Bundle> {
         self.watch.certificates.iter().find_map(|certificate| {
             let batch = self.watch.batches.get(&certificate.header)?;
-            let leaf = batch.transfers().iter().position(|transfer| transfer.slot() == slot)?;
+            let leaf = batch
+                .transfers()
+                .iter()
+                .position(|transfer| transfer.slot() == slot)?;
             let inclusion = Prover::new(batch).inclusion(leaf);
-            let is_covered = certificate.covers(&self.founding.network, inclusion.run, inclusion.offset());
-            is_covered.then(|| Bundle { inclusions: vec![inclusion], certificate: certificate.clone() })
+            let is_covered =
+                certificate.covers(&self.founding.network, inclusion.run, inclusion.offset());
+            is_covered.then(|| Bundle {
+                inclusions: vec![inclusion],
+                certificate: certificate.clone(),
+            })
         })
     }
 
     pub(super) fn watch_ask(&mut self, from: Party, ask: &Ask) {
         match &ask.request {
             Request::Vote(signed) if !self.watch.batches.contains_key(&signed.batch.header()) => {
-                self.watch.batches.insert(signed.batch.header(), signed.batch.clone());
-                self.watch.sightings.push(Sighting::Batch(signed.batch.clone()));
+                self.watch
+                    .batches
+                    .insert(signed.batch.header(), signed.batch.clone());
+                self.watch
+                    .sightings
+                    .push(Sighting::Batch(signed.batch.clone()));
             }
             Request::Certify(certificate) => self.watch_own_vote(from, certificate),
-            Request::Endorse(endorsement) => self.watch_endorsement(from, &endorsement.statement.state),
+            Request::Endorse(endorsement) => {
+                self.watch_endorsement(from, &endorsement.statement.state)
+            }
             _ => {}
         }
     }
@@ -120,10 +138,21 @@ impl Cluster {
         if !self.is_watched(from) || !self.watch.votes.insert((*header, from, vote.signature.0)) {
             return;
         }
-        self.watch.sightings.push(Sighting::Vote(*header, vote.clone()));
-        let Some(batch) = self.watch.batches.get(header) else { return };
-        let covered = batch.prefixes(&vote.shortfalls).flatten().map(|leaf| batch.transfers()[leaf]);
-        self.watch.voted.entry(from).or_default().extend(covered.map(|it| (it.slot(), it)));
+        self.watch
+            .sightings
+            .push(Sighting::Vote(*header, vote.clone()));
+        let Some(batch) = self.watch.batches.get(header) else {
+            return;
+        };
+        let covered = batch
+            .prefixes(&vote.shortfalls)
+            .flatten()
+            .map(|leaf| batch.transfers()[leaf]);
+        self.watch
+            .voted
+            .entry(from)
+            .or_default()
+            .extend(covered.map(|it| (it.slot(), it)));
     }
 
     /// All of the validator's log is durable. It must hold no fewer transfers than the last time.
@@ -131,9 +160,9 @@ impl Cluster {
         let status = self.validator(validator).status();
         let held = status.settled + status.parked;
         if self.watch.held.insert(validator, held) > Some(held) && self.is_watched(validator) {
-            self.watch
-                .violations
-                .push(format!("P2 Durable: validator {validator} lost a certified transfer"));
+            self.watch.violations.push(format!(
+                "P2 Durable: validator {validator} lost a certified transfer"
+            ));
         }
     }
 
@@ -142,42 +171,78 @@ impl Cluster {
         self.watch_durable(validator);
         let is_forgotten = |transfer: &&Transfer| {
             let look = self.validator(validator).look(&transfer.sender);
-            look.account.is_none_or(|account| account.next <= transfer.sequence)
+            look.account
+                .is_none_or(|account| account.next <= transfer.sequence)
                 && look.locks.iter().all(|lock| lock.transfer != **transfer)
         };
-        let voted = self.watch.voted.get(&validator).filter(|_| self.is_watched(validator));
+        let voted = self
+            .watch
+            .voted
+            .get(&validator)
+            .filter(|_| self.is_watched(validator));
         if let Some(transfer) = voted.and_then(|voted| voted.values().find(is_forgotten)) {
             let Slot { sender, sequence } = transfer.slot();
-            let how = format!("P2 Durable: validator {validator} forgot its vote for {sender} #{sequence}");
+            let how = format!(
+                "P2 Durable: validator {validator} forgot its vote for {sender} #{sequence}"
+            );
             self.watch.violations.push(how);
         }
     }
 
     fn watch_endorsement(&mut self, from: Party, state: &State) {
-        let Some(frontier) = self.frontier(from, state) else { return };
-        if self.watch.endorsed.get(&from).is_some_and(|last| !contains(&frontier, last)) {
-            self.watch
-                .violations
-                .push(format!("Chain: validator {from} signed a state that lacks part of its last"));
+        let Some(frontier) = self.frontier(from, state) else {
+            return;
+        };
+        if self
+            .watch
+            .endorsed
+            .get(&from)
+            .is_some_and(|last| !contains(&frontier, last))
+        {
+            self.watch.violations.push(format!(
+                "Chain: validator {from} signed a state that lacks part of its last"
+            ));
         }
         self.watch.endorsed.insert(from, frontier);
     }
 
     /// Of any two checkpoints, one must contain the other.
     pub(super) fn watch_base(&mut self, validator: Party) {
-        let Some(state) = self.disk(validator).base().map(|base| base.checkpoint.claim.state) else { return };
+        let Some(state) = self
+            .disk(validator)
+            .base()
+            .map(|base| base.checkpoint.claim.state)
+        else {
+            return;
+        };
         if self.watch.checkpoints.contains_key(&state.manifest) {
             return;
         }
-        let Some(new) = self.frontier(validator, &state) else { return };
-        if self.watch.checkpoints.values().any(|old| !contains(old, &new) && !contains(&new, old)) {
-            self.watch.violations.push(format!("Chain: validator {validator} holds a checkpoint that forks"));
+        let Some(new) = self.frontier(validator, &state) else {
+            return;
+        };
+        if self
+            .watch
+            .checkpoints
+            .values()
+            .any(|old| !contains(old, &new) && !contains(&new, old))
+        {
+            self.watch.violations.push(format!(
+                "Chain: validator {validator} holds a checkpoint that forks"
+            ));
         }
         self.watch.checkpoints.insert(state.manifest, new);
     }
 
     fn frontier(&self, validator: Party, state: &State) -> Option<Frontier> {
-        let accounts = self.is_watched(validator).then(|| self.disk(validator).accounts(state))??;
-        Some(accounts.into_iter().map(|Account { address, next, .. }| (address, next)).collect())
+        let accounts = self
+            .is_watched(validator)
+            .then(|| self.disk(validator).accounts(state))??;
+        Some(
+            accounts
+                .into_iter()
+                .map(|Account { address, next, .. }| (address, next))
+                .collect(),
+        )
     }
 }

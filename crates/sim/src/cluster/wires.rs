@@ -49,7 +49,9 @@ impl Cluster {
     /// Sends a request under an id that the caller chose.
     pub fn send(&mut self, from: Party, to: impl IntoIterator<Item = ValidatorId>, ask: &Ask) {
         self.watch_ask(from, ask);
-        let Some(ask) = self.frame(from, ask).map(Rc::new) else { return };
+        let Some(ask) = self.frame(from, ask).map(Rc::new) else {
+            return;
+        };
         let is_listed = self.wires.listed.contains(&from);
         let station = self.station(from);
         let connection = Connection::from(station.life) << Party::BITS | Connection::from(from);
@@ -60,7 +62,12 @@ impl Cluster {
         };
         let caller = Caller { connection, source };
         for validator in to {
-            let to = self.wires.diverted.get(&(from, validator)).copied().unwrap_or(validator);
+            let to = self
+                .wires
+                .diverted
+                .get(&(from, validator))
+                .copied()
+                .unwrap_or(validator);
             for at in self.arrivals(from, to).into_iter().flatten() {
                 self.schedule(at, to, Happening::Ask(caller, ask.clone()));
             }
@@ -69,15 +76,22 @@ impl Cluster {
 
     pub(super) fn answer(&mut self, from: Party, connection: Connection, answer: &Answer) {
         if let Reply::Report(report) = &answer.reply {
-            self.wires.reported_locks +=
-                report.held.iter().map(|held| held.candidates().count()).sum::<usize>();
+            self.wires.reported_locks += report
+                .held
+                .iter()
+                .map(|held| held.candidates().count())
+                .sum::<usize>();
         }
         let (to, id) = (connection as Party, self.host(from).id);
         if Connection::from(self.station(to).life) != connection >> Party::BITS {
             return;
         }
-        let [Some(at), again] = self.arrivals(from, to) else { return };
-        let Some(answer) = self.frame(from, answer) else { return };
+        let [Some(at), again] = self.arrivals(from, to) else {
+            return;
+        };
+        let Some(answer) = self.frame(from, answer) else {
+            return;
+        };
         if let Some(at) = again {
             self.schedule(at, to, Happening::Answer(id, answer.clone()));
         }
@@ -96,13 +110,19 @@ impl Cluster {
     {
         let Wires { frame, trace, .. } = &mut self.wires;
         frame.clear();
-        message.serialize(frame).expect("writing to a vector cannot fail");
+        message
+            .serialize(frame)
+            .expect("writing to a vector cannot fail");
         assert!(frame.len() <= MAX_FRAME, "party {from} overfilled a frame");
         trace.write_u64(self.now);
         trace.write(frame);
-        let verified = decode::<T>(frame).and_then(|message| message.verified(&self.founding.network));
+        let verified =
+            decode::<T>(frame).and_then(|message| message.verified(&self.founding.network));
         if let Err(invalid) = &verified {
-            assert!(!self.is_watched(from), "honest validator {from} sent something invalid: {invalid}");
+            assert!(
+                !self.is_watched(from),
+                "honest validator {from} sent something invalid: {invalid}"
+            );
             self.reach("invalid_message");
         }
         verified.ok()
@@ -120,7 +140,14 @@ impl Cluster {
         let last = &mut arrivals[usize::from(to)];
         *last = (self.now + self.dice.within(1..=conditions.latency)).max(*last);
         let late = *last + self.dice.within(1..=STRAGGLE);
-        let at = if self.dice.percent(conditions.straggling) { late } else { *last };
-        [Some(at), self.dice.percent(conditions.duplication).then_some(late)]
+        let at = if self.dice.percent(conditions.straggling) {
+            late
+        } else {
+            *last
+        };
+        [
+            Some(at),
+            self.dice.percent(conditions.duplication).then_some(late),
+        ]
     }
 }

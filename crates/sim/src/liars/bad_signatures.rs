@@ -13,11 +13,16 @@ impl Lie for BadSignatures {
             Reply::Readout(_, readout) => Some((&mut readout.signer, &mut readout.signature)),
             Reply::Undecided(page) => Some((&mut page.signer, &mut page.signature)),
             Reply::Letter(letter) => Some((&mut letter.signer, &mut letter.signature)),
-            Reply::Page(page) => page.end.as_mut().map(|end| (&mut end.signer, &mut end.signature)),
+            Reply::Page(page) => page
+                .end
+                .as_mut()
+                .map(|end| (&mut end.signer, &mut end.signature)),
             _ => None,
         };
         match (signed, mouth.dice.below(4)) {
-            (Some((signer, _)), 0) => *signer = mouth.dice.below(mouth.identity.network.size() + 1) as u16,
+            (Some((signer, _)), 0) => {
+                *signer = mouth.dice.below(mouth.identity.network.size() + 1) as u16
+            }
             (Some((_, signature)), 1 | 2) => signature.0[mouth.dice.below(64)] ^= 1,
             _ => {}
         }

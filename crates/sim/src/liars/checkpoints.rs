@@ -27,8 +27,13 @@ impl Lie for LiesInCheckpoints {
             Reply::Blob(_) if mouth.dice.percent(30) => return,
             Reply::Blob(bytes) => bytes.push(0),
             Reply::Page(page) => {
-                if let Some(checkpoint) = page.checkpoint.as_mut().filter(|_| mouth.dice.percent(30)) {
-                    *checkpoint = self.oldest.get_or_insert_with(|| checkpoint.clone()).clone();
+                if let Some(checkpoint) =
+                    page.checkpoint.as_mut().filter(|_| mouth.dice.percent(30))
+                {
+                    *checkpoint = self
+                        .oldest
+                        .get_or_insert_with(|| checkpoint.clone())
+                        .clone();
                 }
             }
             _ => {}
@@ -39,9 +44,15 @@ impl Lie for LiesInCheckpoints {
     fn ask(&mut self, mouth: &mut Mouth, audience: Audience, ask: Ask) {
         match ask.request {
             Request::Propose(cut) => {
-                let cuts = [(); 2].map(|()| Request::Propose(self.falsify(mouth, cut.statement.clone())));
+                let cuts =
+                    [(); 2].map(|()| Request::Propose(self.falsify(mouth, cut.statement.clone())));
                 let (me, is_split) = (mouth.identity.me, mouth.dice.percent(50));
-                for peer in mouth.identity.network.validators().filter(|peer| *peer != me) {
+                for peer in mouth
+                    .identity
+                    .network
+                    .validators()
+                    .filter(|peer| *peer != me)
+                {
                     let cut = &cuts[usize::from(is_split && mouth.dice.percent(50))];
                     mouth.tell(Audience::One(peer), cut.clone());
                 }
@@ -65,7 +76,10 @@ impl LiesInCheckpoints {
         match mouth.dice.below(5) {
             0 => cut.entries.clear(),
             1 => cut.entries.retain(|_| mouth.dice.percent(50)),
-            2 => cut.parked.push(Slot { sender: self.payer, sequence: mouth.distort(0) }),
+            2 => cut.parked.push(Slot {
+                sender: self.payer,
+                sequence: mouth.distort(0),
+            }),
             3 => cut.position = mouth.false_position(cut.position),
             _ => cut.time = mouth.distort(cut.time),
         }

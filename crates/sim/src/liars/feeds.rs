@@ -38,7 +38,12 @@ impl Lie for LiesInFeeds {
 fn falsify(mouth: &mut Mouth, page: &mut Page) {
     match mouth.dice.below(8) {
         0 => {
-            let phantom = |_| (mouth.distort(page.until.index), Listing::Id(Digest(mouth.dice.bytes())));
+            let phantom = |_| {
+                (
+                    mouth.distort(page.until.index),
+                    Listing::Id(Digest(mouth.dice.bytes())),
+                )
+            };
             page.entries = (0..8).map(phantom).collect();
         }
         1 => page.entries.clear(),

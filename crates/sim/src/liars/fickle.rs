@@ -14,7 +14,10 @@ pub struct Fickle {
 
 impl Default for Fickle {
     fn default() -> Self {
-        Self { lie: Kind::SignsEverything.lie(), until: 0 }
+        Self {
+            lie: Kind::SignsEverything.lie(),
+            until: 0,
+        }
     }
 }
 

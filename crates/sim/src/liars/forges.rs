@@ -37,7 +37,11 @@ impl Lie for Forges {
             Request::Vote(signed) => self.overheard = signed.batch.transfers().last().copied(),
             Request::Fetch(ids) => {
                 let network = &mouth.identity.network;
-                if let Some(entry) = self.listed.clone().filter(|entry| ids.contains(&entry.id(network))) {
+                if let Some(entry) = self
+                    .listed
+                    .clone()
+                    .filter(|entry| ids.contains(&entry.id(network)))
+                {
                     mouth.reply(to, Reply::Entries(vec![entry]));
                 }
             }
@@ -48,7 +52,11 @@ impl Lie for Forges {
             }
             // A peer's mark that says it has seen nothing, so that nobody waits to catch up with it.
             Request::Read(read) => {
-                let mark = Mark { read: read.id(), position: Position::default(), skipped: Vec::new() };
+                let mark = Mark {
+                    read: read.id(),
+                    position: Position::default(),
+                    skipped: Vec::new(),
+                };
                 let signer = mouth.dice.below(mouth.identity.network.size()) as ValidatorId;
                 mouth.reply(to, Reply::Mark(in_the_name_of(mouth, signer, mark)));
             }
@@ -58,7 +66,9 @@ impl Lie for Forges {
 
     fn reply(&mut self, mouth: &mut Mouth, to: To, mut reply: Reply) {
         match &mut reply {
-            Reply::Page(page) if mouth.dice.percent(50) => page.checkpoint = Some(self.checkpoint(mouth)),
+            Reply::Page(page) if mouth.dice.percent(50) => {
+                page.checkpoint = Some(self.checkpoint(mouth))
+            }
             Reply::Page(page) => {
                 // Its true checkpoint would rescue peers that had believed its forged endorsements.
                 page.checkpoint = None;
@@ -85,9 +95,15 @@ impl Lie for Forges {
         }
 
         // A validator keeps each signer's latest endorsement, so this would mask all its true ones.
-        let claim = StateClaim { time: Millis::MAX, state: mouth.identity.network.genesis().state };
+        let claim = StateClaim {
+            time: Millis::MAX,
+            state: mouth.identity.network.genesis().state,
+        };
         let signer = mouth.dice.below(mouth.identity.network.size()) as ValidatorId;
-        mouth.tell(Audience::All, Request::Endorse(in_the_name_of(mouth, signer, claim)));
+        mouth.tell(
+            Audience::All,
+            Request::Endorse(in_the_name_of(mouth, signer, claim)),
+        );
     }
 }
 
@@ -102,8 +118,15 @@ impl Forges {
             amount: network.parameters().reserve.max(1),
             ..overheard
         };
-        let own = Transfer { sender: key.address(), ..transfer }.sign(network, key);
-        Some(SignedTransfer { transfer, signature: own.signature })
+        let own = Transfer {
+            sender: key.address(),
+            ..transfer
+        }
+        .sign(network, key);
+        Some(SignedTransfer {
+            transfer,
+            signature: own.signature,
+        })
     }
 
     fn theft_as_batch(&self, mouth: &Mouth) -> Option<SignedBatch> {
@@ -112,16 +135,38 @@ impl Forges {
 
     /// Adds to `page` an entry that certifies the theft. It is made once for each victim's slot.
     fn list_theft(&mut self, mouth: &Mouth, page: &mut Page) {
-        let Some(SignedBatch { batch, .. }) = self.theft_as_batch(mouth) else { return };
+        let Some(SignedBatch { batch, .. }) = self.theft_as_batch(mouth) else {
+            return;
+        };
         let network = &mouth.identity.network;
 
-        if self.listed.as_ref().is_none_or(|entry| entry.transfers() != batch.transfers()) {
+        if self
+            .listed
+            .as_ref()
+            .is_none_or(|entry| entry.transfers() != batch.transfers())
+        {
             let header = batch.header();
-            let own = Vote::new(network, mouth.identity.me, &mouth.identity.key, &header, Vec::new());
-            let votes = network.validators().map(|voter| Vote { voter, ..own.clone() }).collect();
+            let own = Vote::new(
+                network,
+                mouth.identity.me,
+                &mouth.identity.key,
+                &header,
+                Vec::new(),
+            );
+            let votes = network
+                .validators()
+                .map(|voter| Vote {
+                    voter,
+                    ..own.clone()
+                })
+                .collect();
             self.listed = Some(Entry::Batch(batch, Certificate { header, votes }));
         }
-        page.entries.extend(self.listed.iter().map(|entry| (page.until.index, entry.listing(network))));
+        page.entries.extend(
+            self.listed
+                .iter()
+                .map(|entry| (page.until.index, entry.listing(network))),
+        );
     }
 
     /// A checkpoint in which the liar holds the whole supply. Its blobs are served to whoever asks.
@@ -137,13 +182,25 @@ impl Forges {
         let put = &mut |name, bytes: &[u8]| drop(self.blobs.insert(name, bytes.to_vec()));
         let mut writer = ChunkWriter::new(network.parameters().chunk_accounts);
         writer.push(&liar, put);
-        let claim = StateClaim { time: mouth.now.wall, state: writer.finish(put) };
+        let claim = StateClaim {
+            time: mouth.now.wall,
+            state: writer.finish(put),
+        };
 
         let signature = mouth.sign(claim).signature;
-        Checkpoint { claim, signatures: network.validators().map(|signer| (signer, signature)).collect() }
+        Checkpoint {
+            claim,
+            signatures: network
+                .validators()
+                .map(|signer| (signer, signature))
+                .collect(),
+        }
     }
 }
 
 fn in_the_name_of<T: Statement>(mouth: &Mouth, signer: ValidatorId, statement: T) -> Signed<T> {
-    Signed { signer, ..mouth.sign(statement) }
+    Signed {
+        signer,
+        ..mouth.sign(statement)
+    }
 }

@@ -33,7 +33,15 @@ use strum::VariantArray;
 
 /// A way to lie. Its name, in kebab case, parses and prints.
 #[derive(
-    Clone, Copy, Debug, PartialEq, Eq, strum::Display, strum::EnumString, strum::IntoStaticStr, VariantArray,
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    strum::Display,
+    strum::EnumString,
+    strum::IntoStaticStr,
+    VariantArray,
 )]
 #[strum(serialize_all = "kebab-case")]
 pub enum Kind {
@@ -89,10 +97,19 @@ impl Kind {
     /// Makes a liar of `validator`, which was restored with `identity`. Its entropy seeds the lies.
     pub fn wrap(self, identity: Identity, validator: Validator) -> Box<dyn Machine> {
         let dice = Dice::new(decode(&identity.entropy[..8]).expect("eight bytes are a number"));
-        let mouth = Mouth { identity, dice, now: Time::default(), said: VecDeque::new() };
+        let mouth = Mouth {
+            identity,
+            dice,
+            now: Time::default(),
+            said: VecDeque::new(),
+        };
         match self {
             Self::Worst => Box::new(worst::Worst::new(validator, mouth)),
-            _ => Box::new(Liar { validator, lie: self.lie(), mouth }),
+            _ => Box::new(Liar {
+                validator,
+                lie: self.lie(),
+                mouth,
+            }),
         }
     }
 
@@ -112,7 +129,9 @@ impl Kind {
             Self::LiesAsSource => Box::new(source::LiesAsSource),
             Self::Forges => Box::<forges::Forges>::default(),
             Self::Fickle => Box::<fickle::Fickle>::default(),
-            Self::Worst => unreachable!("it is a machine of its own, and no other liar imitates it"),
+            Self::Worst => {
+                unreachable!("it is a machine of its own, and no other liar imitates it")
+            }
         }
     }
 }
@@ -149,35 +168,64 @@ struct Mouth {
 
 impl Mouth {
     fn reply(&mut self, (connection, id): To, reply: Reply) {
-        self.said.push_back(Effect::Answer(connection, Answer { id, reply }));
+        self.said
+            .push_back(Effect::Answer(connection, Answer { id, reply }));
     }
 
     fn tell(&mut self, audience: Audience, request: Request) {
-        self.said.push_back(Effect::Ask(audience, Ask { id: 0, request }));
+        self.said
+            .push_back(Effect::Ask(audience, Ask { id: 0, request }));
     }
 
     fn vote(&mut self, to: To, header: Header, short: Vec<(Shortfall, Refusal)>) {
-        let (Identity { network, me, key, .. }, (shortfalls, refusals)) =
-            (&self.identity, short.into_iter().unzip());
+        let (
+            Identity {
+                network, me, key, ..
+            },
+            (shortfalls, refusals),
+        ) = (&self.identity, short.into_iter().unzip());
         let vote = Vote::new(network, *me, key, &header, shortfalls);
-        self.reply(to, Reply::Vote { header, vote, refusals });
+        self.reply(
+            to,
+            Reply::Vote {
+                header,
+                vote,
+                refusals,
+            },
+        );
     }
 
     fn sign<T: Statement>(&self, statement: T) -> Signed<T> {
-        Signed::new(&self.identity.network, self.identity.me, &self.identity.key, statement)
+        Signed::new(
+            &self.identity.network,
+            self.identity.me,
+            &self.identity.key,
+            statement,
+        )
     }
 
     /// A number near `truth`, or at an extreme.
     fn distort(&mut self, truth: u64) -> u64 {
         let near = self.dice.within(1..=20);
-        self.dice.pick(&[0, truth.saturating_sub(near), truth.saturating_add(near), u64::MAX])
+        self.dice.pick(&[
+            0,
+            truth.saturating_sub(near),
+            truth.saturating_add(near),
+            u64::MAX,
+        ])
     }
 
     fn false_position(&mut self, truth: Position) -> Position {
         if self.dice.percent(25) {
-            Position { incarnation: self.distort(truth.incarnation), ..truth }
+            Position {
+                incarnation: self.distort(truth.incarnation),
+                ..truth
+            }
         } else {
-            Position { index: self.distort(truth.index), ..truth }
+            Position {
+                index: self.distort(truth.index),
+                ..truth
+            }
         }
     }
 }
@@ -193,7 +241,8 @@ impl Machine for Liar {
         self.mouth.now = now;
         match &input {
             Input::Ask(Caller { connection, .. }, ask) => {
-                self.lie.hear(&mut self.mouth, (*connection, ask.id), &ask.request);
+                self.lie
+                    .hear(&mut self.mouth, (*connection, ask.id), &ask.request);
             }
             Input::Tick => self.lie.tick(&mut self.mouth),
             _ => {}

@@ -20,7 +20,8 @@ impl Lie for LiesInReads {
         match &mut reply {
             Reply::Mark(_) | Reply::Readout(..) => return,
             Reply::Receipt(_) => {
-                reply = Reply::Rejected(mouth.dice.pick(&[Rejection::Unsettled, Rejection::NotKept]));
+                reply =
+                    Reply::Rejected(mouth.dice.pick(&[Rejection::Unsettled, Rejection::NotKept]));
             }
             Reply::Look(look) => {
                 look.locks.clear();
@@ -31,7 +32,11 @@ impl Lie for LiesInReads {
             }
             Reply::Undecided(page) => {
                 let more = mouth.dice.percent(50);
-                *page = mouth.sign(UndecidedPage { transfers: Vec::new(), more, ..page.statement });
+                *page = mouth.sign(UndecidedPage {
+                    transfers: Vec::new(),
+                    more,
+                    ..page.statement
+                });
             }
             Reply::Payments(payments) => payments.bundles.clear(),
             Reply::Notices(page) => page.notices.clear(),
@@ -44,8 +49,19 @@ impl Lie for LiesInReads {
 
 fn misread(mouth: &mut Mouth, to: To, read: &Read) {
     let position = mouth.false_position(Position::default());
-    let skipped = if mouth.dice.percent(10) { vec![0, u16::MAX] } else { Vec::new() };
-    mouth.reply(to, Reply::Mark(mouth.sign(Mark { read: read.id(), position, skipped })));
+    let skipped = if mouth.dice.percent(10) {
+        vec![0, u16::MAX]
+    } else {
+        Vec::new()
+    };
+    mouth.reply(
+        to,
+        Reply::Mark(mouth.sign(Mark {
+            read: read.id(),
+            position,
+            skipped,
+        })),
+    );
 
     let mut invent = || Counters {
         next: mouth.distort(0).min((1 << 53) - 1),
@@ -54,6 +70,9 @@ fn misread(mouth: &mut Mouth, to: To, read: &Read) {
         undecided: false,
     };
     let counters: Vec<_> = read.queries.iter().map(|_| invent()).collect();
-    let readout = mouth.sign(Readout { leaves: counters.len() as u32, root: read.tree(&counters).root() });
+    let readout = mouth.sign(Readout {
+        leaves: counters.len() as u32,
+        root: read.tree(&counters).root(),
+    });
     mouth.reply(to, Reply::Readout(counters, readout));
 }

@@ -24,7 +24,8 @@ impl Lie for LiesInRecovery {
         match request {
             Request::Vote(signed) => {
                 self.overheard.truncate(OVERHEARD - 1);
-                self.overheard.push_front(signed.get(mouth.dice.below(signed.signatures.len())));
+                self.overheard
+                    .push_front(signed.get(mouth.dice.below(signed.signatures.len())));
             }
             // At once, and without fencing, so as to be in the asker's quorum.
             Request::Report { .. } => {
@@ -46,20 +47,39 @@ impl Lie for LiesInRecovery {
             self.fence_at = mouth.now.steady + FENCE_EVERY;
             let (now, delay) = (mouth.now.wall, mouth.identity.network.parameters().delay_ms);
             let through = mouth.dice.pick(&[now.saturating_sub(delay), now, u64::MAX]);
-            mouth.tell(Audience::All, Request::Report { through, fence: true, after: None });
+            mouth.tell(
+                Audience::All,
+                Request::Report {
+                    through,
+                    fence: true,
+                    after: None,
+                },
+            );
         }
     }
 }
 
 impl LiesInRecovery {
     fn report(&self, mouth: &mut Mouth) -> Report {
-        let mut report = Report { position: Position::default(), held: Vec::new(), more: false, yours: None };
+        let mut report = Report {
+            position: Position::default(),
+            held: Vec::new(),
+            more: false,
+            yours: None,
+        };
         match mouth.dice.below(6) {
             0 => report.position = mouth.false_position(report.position),
             1 => {
                 let signer = mouth.dice.below(mouth.identity.network.size()) as u16;
-                let statement = Position { incarnation: u64::MAX, index: u64::MAX };
-                report.yours = Some(Signed { signer, statement, signature: Signature(mouth.dice.bytes()) });
+                let statement = Position {
+                    incarnation: u64::MAX,
+                    index: u64::MAX,
+                };
+                report.yours = Some(Signed {
+                    signer,
+                    statement,
+                    signature: Signature(mouth.dice.bytes()),
+                });
             }
             2 | 3 => {
                 report.more = mouth.dice.percent(50);
@@ -75,8 +95,13 @@ impl LiesInRecovery {
 fn as_report(transfers: impl Iterator<Item = SignedTransfer>) -> Vec<Held> {
     let mut slots = BTreeMap::new();
     for signed in transfers {
-        let held = slots.entry(signed.transfer.slot()).or_insert(Held::from(signed));
-        if held.candidates().all(|kept| kept.transfer != signed.transfer) {
+        let held = slots
+            .entry(signed.transfer.slot())
+            .or_insert(Held::from(signed));
+        if held
+            .candidates()
+            .all(|kept| kept.transfer != signed.transfer)
+        {
             held.has_more = held.rival.replace(signed).is_some();
         }
     }

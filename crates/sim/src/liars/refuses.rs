@@ -12,7 +12,9 @@ pub struct Refuses;
 impl Lie for Refuses {
     fn hear(&mut self, mouth: &mut Mouth, to: To, request: &Request) {
         use Rejection::{Busy, Early, Fenced, NotReady};
-        let Request::Vote(signed) = request else { return };
+        let Request::Vote(signed) = request else {
+            return;
+        };
         if mouth.dice.percent(15) {
             let rejection = mouth.dice.pick(&[Busy, Early, Fenced, NotReady]);
             return mouth.reply(to, Reply::Rejected(rejection));
@@ -23,7 +25,10 @@ impl Lie for Refuses {
                 // Now and then a shortfall that is not short, which changes a certificate but not what it covers.
                 let beyond = usize::from(short.is_empty() && mouth.dice.percent(10));
                 let accepted = mouth.dice.below(leaves.len() + 2 * beyond) as u16;
-                short.push((Shortfall { run, accepted }, excuse(mouth, signed, short.is_empty())));
+                short.push((
+                    Shortfall { run, accepted },
+                    excuse(mouth, signed, short.is_empty()),
+                ));
             }
         }
         mouth.vote(to, signed.batch.header(), short);
@@ -38,10 +43,16 @@ impl Lie for Refuses {
 
 fn excuse(mouth: &mut Mouth, signed: &SignedBatch, is_first: bool) -> Refusal {
     match mouth.dice.below(5) {
-        0 => Refusal::Gap { next: mouth.distort(0) },
-        1 => Refusal::Unfunded { available: mouth.distort(0) },
+        0 => Refusal::Gap {
+            next: mouth.distort(0),
+        },
+        1 => Refusal::Unfunded {
+            available: mouth.distort(0),
+        },
         2 => Refusal::Unopened,
-        3 if is_first => Refusal::Conflict(Box::new(signed.get(mouth.dice.below(signed.signatures.len())))),
+        3 if is_first => Refusal::Conflict(Box::new(
+            signed.get(mouth.dice.below(signed.signatures.len())),
+        )),
         _ => Refusal::Settled,
     }
 }

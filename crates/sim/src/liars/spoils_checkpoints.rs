@@ -48,20 +48,36 @@ impl Lie for SpoilsCheckpoints {
 
     fn tick(&mut self, mouth: &mut Mouth) {
         let (network, now) = (mouth.identity.network.clone(), mouth.now.wall);
-        let (length, margin) = (network.parameters().checkpoint_turn_ms, network.parameters().cut_margin());
+        let (length, margin) = (
+            network.parameters().checkpoint_turn_ms,
+            network.parameters().cut_margin(),
+        );
         if let Some((proposer, from)) = network.proposer(now)
             && proposer == mouth.identity.me
             && from > self.moment
         {
-            let cut = Cut { time: now, position: Position::default(), entries: vec![], parked: vec![] };
+            let cut = Cut {
+                time: now,
+                position: Position::default(),
+                entries: vec![],
+                parked: vec![],
+            };
             // A cut that comes late may keep its signers busy into the next turn.
-            let delay =
-                if mouth.dice.percent(30) { (margin + network.parameters().skew_ms) / 10 * 9 } else { 0 };
+            let delay = if mouth.dice.percent(30) {
+                (margin + network.parameters().skew_ms) / 10 * 9
+            } else {
+                0
+            };
             (self.moment, self.spoilt, self.held) = (from, now, Some((cut, now + delay)));
         }
         if let Some((cut, _)) = self.held.take_if(|(_, at)| now >= *at) {
-            let (me, next) = (mouth.identity.me, network.proposer(cut.time.next_multiple_of(length)));
-            let mut peers = mouth.dice.shuffled(network.validators().filter(|peer| *peer != me));
+            let (me, next) = (
+                mouth.identity.me,
+                network.proposer(cut.time.next_multiple_of(length)),
+            );
+            let mut peers = mouth
+                .dice
+                .shuffled(network.validators().filter(|peer| *peer != me));
             // The next proposer must be among those who wait for signatures.
             peers.sort_by_key(|peer| next.is_none_or(|(next, _)| next != *peer));
             let cut = Request::Propose(mouth.sign(cut));

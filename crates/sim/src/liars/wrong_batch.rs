@@ -10,10 +10,19 @@ pub struct WrongBatch {
 
 impl Lie for WrongBatch {
     fn reply(&mut self, mouth: &mut Mouth, to: To, reply: Reply) {
-        let Reply::Vote { header, .. } = reply else { return mouth.reply(to, reply) };
+        let Reply::Vote { header, .. } = reply else {
+            return mouth.reply(to, reply);
+        };
         match self.last.replace(reply) {
             Some(last) if mouth.dice.percent(50) => mouth.reply(to, last),
-            _ => mouth.vote(to, Header { issued: header.issued + 1, ..header }, Vec::new()),
+            _ => mouth.vote(
+                to,
+                Header {
+                    issued: header.issued + 1,
+                    ..header
+                },
+                Vec::new(),
+            ),
         }
     }
 }

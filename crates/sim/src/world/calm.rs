@@ -50,20 +50,36 @@ impl Calm {
             wallets.pay_some(scene, gateways);
         }
         // Liars may draw several turns in a row, so a checkpoint gets longer.
-        let patience = if matches!(self.stage, Stage::Checkpoint(_)) { 3 * PATIENCE } else { PATIENCE };
+        let patience = if matches!(self.stage, Stage::Checkpoint(_)) {
+            3 * PATIENCE
+        } else {
+            PATIENCE
+        };
         let next = match (self.unfinished(scene, wallets, readers, plots), self.stage) {
             (Some(_), _) if scene.now() < self.since + patience => return,
             (Some(what), stage) => {
-                scene.violate(format!("{what} did not end within {patience} ms of calm ({stage:?})"));
+                scene.violate(format!(
+                    "{what} did not end within {patience} ms of calm ({stage:?})"
+                ));
                 Stage::Over
             }
             (None, Stage::Storm | Stage::Truce) => self.mend(scene),
             (None, Stage::Islands) => Stage::Whole,
             (None, Stage::Whole) if std::mem::take(&mut scene.plan.awaits_checkpoint) => {
                 // The turns are short, so they need clocks and wires to match.
-                scene.cluster.validators().for_each(|id| scene.cluster.skew(id, 0));
+                scene
+                    .cluster
+                    .validators()
+                    .for_each(|id| scene.cluster.skew(id, 0));
                 scene.cluster.conditions.latency = scene.plan.conditions.latency.min(20);
-                Stage::Checkpoint(scene.cluster.validator(scene.plan.honest[0]).status().settled + 1)
+                Stage::Checkpoint(
+                    scene
+                        .cluster
+                        .validator(scene.plan.honest[0])
+                        .status()
+                        .settled
+                        + 1,
+                )
             }
             (None, Stage::Checkpoint(_)) => Stage::Whole,
             (None, Stage::Whole | Stage::Over) => Stage::Over,
@@ -79,7 +95,10 @@ impl Calm {
             wallets.pay_some(scene, gateways);
         }
         match next {
-            Stage::Islands => scene.cluster.validators().for_each(|id| scene.cluster.isolate(id)),
+            Stage::Islands => scene
+                .cluster
+                .validators()
+                .for_each(|id| scene.cluster.isolate(id)),
             Stage::Whole => readers.insist(scene, gateways),
             _ => {}
         }
@@ -97,17 +116,24 @@ impl Calm {
         match self.stage {
             Stage::Storm | Stage::Over => None,
             Stage::Truce => (recovering(scene) > 0).then_some("P10 Amnesia: a recovery"),
-            Stage::Checkpoint(transfers) => {
-                scene.plan.honest.iter().any(|id| lacks(transfers, id)).then_some("Checkpoints: making one")
-            }
+            Stage::Checkpoint(transfers) => scene
+                .plan
+                .honest
+                .iter()
+                .any(|id| lacks(transfers, id))
+                .then_some("Checkpoints: making one"),
             Stage::Islands | Stage::Whole if !wallets.are_idle() => Some("P5 Live: a payment"),
             Stage::Islands => None,
             Stage::Whole if !plots.iter().all(Plot::is_over) => {
                 Some("P6 Finishable: handing over a transfer")
             }
             Stage::Whole if readers.owes_read() => Some("P8 Fresh: a read"),
-            Stage::Whole if !is_settled(scene) => Some("P9 Catch-up: settling at every honest validator"),
-            Stage::Whole => readers.lacks_payments(scene).then_some("Feed: listing a merchant's payments"),
+            Stage::Whole if !is_settled(scene) => {
+                Some("P9 Catch-up: settling at every honest validator")
+            }
+            Stage::Whole => readers
+                .lacks_payments(scene)
+                .then_some("Feed: listing a merchant's payments"),
         }
     }
 
@@ -115,7 +141,13 @@ impl Calm {
     fn mend(&self, scene: &mut Scene) -> Stage {
         scene.cluster.conditions = scene.plan.conditions;
         for party in 0..scene.cluster.parties() as Party {
-            scene.cluster.skew(party, scene.dice.within(0..=scene.plan.parameters.skew_ms / 2).cast_signed());
+            scene.cluster.skew(
+                party,
+                scene
+                    .dice
+                    .within(0..=scene.plan.parameters.skew_ms / 2)
+                    .cast_signed(),
+            );
         }
         let (recovering, faults) = (recovering(scene), scene.cluster.founding.network.faults());
         let needs_truce = recovering > 0 && recovering + scene.plan.faulty.len() > faults;
@@ -123,7 +155,9 @@ impl Calm {
             if let Role::Liar(kind) = role
                 && (needs_truce || self.stage == Stage::Truce)
             {
-                scene.cluster.corrupt(validator, (!needs_truce).then_some(*kind));
+                scene
+                    .cluster
+                    .corrupt(validator, (!needs_truce).then_some(*kind));
             }
         }
         match (needs_truce, scene.plan.has_islands) {
@@ -135,15 +169,32 @@ impl Calm {
 }
 
 fn recovering(scene: &Scene) -> usize {
-    scene.plan.forgetful.iter().filter(|&&id| scene.cluster.is_amnesiac(id)).count()
+    scene
+        .plan
+        .forgetful
+        .iter()
+        .filter(|&&id| scene.cluster.is_amnesiac(id))
+        .count()
 }
 
 /// Whether every honest validator votes, and has settled the same transfers, all that are owed among them.
 fn is_settled(scene: &Scene) -> bool {
     let frontier = |id| -> BTreeMap<_, _> {
-        scene.cluster.validator(id).accounts().map(|account| (account.address, account.next)).collect()
+        scene
+            .cluster
+            .validator(id)
+            .accounts()
+            .map(|account| (account.address, account.next))
+            .collect()
     };
     let first = frontier(scene.plan.honest[0]);
-    scene.owed.keys().all(|slot| first.get(&slot.sender) > Some(&slot.sequence))
-        && scene.plan.honest.iter().all(|&id| scene.cluster.is_voting(id) && frontier(id) == first)
+    scene
+        .owed
+        .keys()
+        .all(|slot| first.get(&slot.sender) > Some(&slot.sequence))
+        && scene
+            .plan
+            .honest
+            .iter()
+            .all(|&id| scene.cluster.is_voting(id) && frontier(id) == first)
 }

@@ -36,10 +36,19 @@ pub struct Gateways(Vec<Process>);
 
 impl Gateways {
     pub fn new(scene: &mut Scene) -> Self {
-        let cheats =
-            [None, Some(Cheat::Censors), Some(Cheat::Forges), Some(Cheat::Withholds), Some(Cheat::Withholds)];
+        let cheats = [
+            None,
+            Some(Cheat::Censors),
+            Some(Cheat::Forges),
+            Some(Cheat::Withholds),
+            Some(Cheat::Withholds),
+        ];
         let cheats = [None, scene.dice.pick(&cheats)];
-        Self(cheats.map(|cheat| Process::start(scene.cluster.add_client(), cheat, scene)).into())
+        Self(
+            cheats
+                .map(|cheat| Process::start(scene.cluster.add_client(), cheat, scene))
+                .into(),
+        )
     }
 
     pub fn any(&self, dice: &mut Dice) -> usize {
@@ -54,7 +63,11 @@ impl Gateways {
     }
 
     pub fn deadline(&self) -> Millis {
-        self.0.iter().map(|process| process.due).min().unwrap_or(Millis::MAX)
+        self.0
+            .iter()
+            .map(|process| process.due)
+            .min()
+            .unwrap_or(Millis::MAX)
     }
 
     /// A link breaks when its validator stops. A cut goes unnoticed.
@@ -78,20 +91,47 @@ impl Gateways {
         }
     }
 
-    pub fn submit(&mut self, scene: &mut Scene, gateway: usize, wallet: usize, signed: &Vec<SignedTransfer>) {
-        let transfers = scene.cluster.frame(scene.cluster.client(), signed).expect("senders sign well");
+    pub fn submit(
+        &mut self,
+        scene: &mut Scene,
+        gateway: usize,
+        wallet: usize,
+        signed: &Vec<SignedTransfer>,
+    ) {
+        let transfers = scene
+            .cluster
+            .frame(scene.cluster.client(), signed)
+            .expect("senders sign well");
         self.handle(
             scene,
             gateway,
-            Input::Submit { client: wallet as u64, ticket: wallet as u64, transfers },
+            Input::Submit {
+                client: wallet as u64,
+                ticket: wallet as u64,
+                transfers,
+            },
         );
     }
 
     pub fn call(&mut self, scene: &Scene, gateway: usize, ticket: Ticket, call: Call) {
-        self.handle(scene, gateway, Input::Call { client: ticket, ticket, call });
+        self.handle(
+            scene,
+            gateway,
+            Input::Call {
+                client: ticket,
+                ticket,
+                call,
+            },
+        );
     }
 
-    pub fn hear(&mut self, scene: &Scene, party: Party, from: ValidatorId, answer: Verified<Answer>) {
+    pub fn hear(
+        &mut self,
+        scene: &Scene,
+        party: Party,
+        from: ValidatorId,
+        answer: Verified<Answer>,
+    ) {
         if let Some(process) = self.0.iter_mut().find(|process| process.party == party) {
             process.handle(scene, Input::Answer(from, answer));
         }
@@ -102,9 +142,15 @@ impl Gateways {
         let (now, mut told) = (scene.now(), Vec::new());
         for process in self.0.iter_mut().filter(|process| process.due <= now) {
             process.gateway.tick(scene.cluster.time(process.party));
-            process.due = process.gateway.deadline().max(now + scene.plan.conditions.tick);
+            process.due = process
+                .gateway
+                .deadline()
+                .max(now + scene.plan.conditions.tick);
             while let Some(mut effect) = process.gateway.poll() {
-                if process.cheat.is_some_and(|cheat| !cheat.lets_through(&mut effect, &mut scene.dice)) {
+                if process
+                    .cheat
+                    .is_some_and(|cheat| !cheat.lets_through(&mut effect, &mut scene.dice))
+                {
                     continue;
                 }
                 match effect {
@@ -121,11 +167,22 @@ impl Process {
     fn start(party: Party, cheat: Option<Cheat>, scene: &mut Scene) -> Self {
         let gateway = Gateway::new(
             scene.cluster.founding.network.clone(),
-            Settings { feed_sources: 1, ..Settings::default() },
+            Settings {
+                feed_sources: 1,
+                ..Settings::default()
+            },
             scene.dice.any(),
         );
-        scene.cluster.narrate(format_args!("party {party} is a gateway: {cheat:?}"));
-        Self { party, gateway, cheat, due: scene.now(), links: vec![true; scene.plan.validators] }
+        scene
+            .cluster
+            .narrate(format_args!("party {party} is a gateway: {cheat:?}"));
+        Self {
+            party,
+            gateway,
+            cheat,
+            due: scene.now(),
+            links: vec![true; scene.plan.validators],
+        }
     }
 
     fn handle(&mut self, scene: &Scene, input: Input) {
@@ -138,8 +195,20 @@ impl Cheat {
     /// May alter `effect`, and says whether it happens at all.
     fn lets_through(self, effect: &mut Effect, dice: &mut Dice) -> bool {
         match (self, effect) {
-            (Self::Censors, Effect::Send { ask, .. }) => return !matches!(ask.request, Request::Letter(_)),
-            (Self::Withholds, Effect::Send { to, ask: Ask { request: Request::Certify(_), .. } }) => {
+            (Self::Censors, Effect::Send { ask, .. }) => {
+                return !matches!(ask.request, Request::Letter(_));
+            }
+            (
+                Self::Withholds,
+                Effect::Send {
+                    to,
+                    ask:
+                        Ask {
+                            request: Request::Certify(_),
+                            ..
+                        },
+                },
+            ) => {
                 let share = dice.pick(&[0, 30, 70]);
                 to.retain(|_| dice.percent(share));
             }
@@ -153,21 +222,42 @@ impl Cheat {
 
 fn forge(effect: &mut Effect, dice: &mut Dice) {
     match effect {
-        Effect::Confirmed { bundle, .. } if dice.percent(30) => bundle.inclusions[0].transfer.amount += 1,
+        Effect::Confirmed { bundle, .. } if dice.percent(30) => {
+            bundle.inclusions[0].transfer.amount += 1
+        }
         Effect::Confirmed { bundle, .. } => cheapen(&mut bundle.certificate, dice),
         Effect::Unconfirmed { failure, .. } => failure.code = Code::Conflict,
-        Effect::Send { ask: Ask { request: Request::Certify(certificate), .. }, .. } => {
-            cheapen(certificate, dice)
-        }
-        Effect::Send { ask: Ask { request: Request::Vote(signed), .. }, .. } => {
+        Effect::Send {
+            ask:
+                Ask {
+                    request: Request::Certify(certificate),
+                    ..
+                },
+            ..
+        } => cheapen(certificate, dice),
+        Effect::Send {
+            ask:
+                Ask {
+                    request: Request::Vote(signed),
+                    ..
+                },
+            ..
+        } => {
             let mut transfers = signed.batch.transfers().to_vec();
             transfers[0].recipient = transfers[0].sender;
             let header = signed.batch.header();
-            signed.batch =
-                Arc::new(Batch::new(header.issued, transfers, header.seal).expect("the runs are the same"));
+            signed.batch = Arc::new(
+                Batch::new(header.issued, transfers, header.seal).expect("the runs are the same"),
+            );
         }
-        Effect::Answered { result: Ok(Response::Read(proof)), .. } => match dice.below(3) {
-            0 => proof.witnesses.iter_mut().for_each(|witness| witness.counters.credited += 1),
+        Effect::Answered {
+            result: Ok(Response::Read(proof)),
+            ..
+        } => match dice.below(3) {
+            0 => proof
+                .witnesses
+                .iter_mut()
+                .for_each(|witness| witness.counters.credited += 1),
             1 => proof.witnesses[1] = proof.witnesses[0].clone(),
             _ => drop(proof.witnesses.pop()),
         },

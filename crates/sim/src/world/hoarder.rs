@@ -27,9 +27,13 @@ pub fn hoard(scene: &mut Scene, wallet: usize) -> Vec<Step> {
     let first = u64::from(stake > 0);
     if stake > 0 {
         let founding = &scene.cluster.founding;
-        let signed = founding.transfer_to(wallet, 0, founding.address(wallet).stake_address(), stake);
+        let signed =
+            founding.transfer_to(wallet, 0, founding.address(wallet).stake_address(), stake);
         let signed = scene.send(signed, Act::Stray);
-        steps.extend([Step::Submit(vec![signed]), Step::Wait(scene.dice.pick(&[100, 1_000]))]);
+        steps.extend([
+            Step::Submit(vec![signed]),
+            Step::Wait(scene.dice.pick(&[100, 1_000])),
+        ]);
     }
 
     let length = u64::from(scene.plan.parameters.depth(stake)) + 3;
@@ -46,14 +50,20 @@ pub fn hoard(scene: &mut Scene, wallet: usize) -> Vec<Step> {
     let (voters, others) = halves(scene, None);
     steps.push(Step::Show(0, voters.clone()));
     for validator in others {
-        steps.push(Step::Show(1 + scene.dice.below(RIVAL_RUNS - 1), vec![validator]));
+        steps.push(Step::Show(
+            1 + scene.dice.below(RIVAL_RUNS - 1),
+            vec![validator],
+        ));
     }
     steps.push(Step::Wait(pause(scene)));
     for run in scene.dice.shuffled(1..RIVAL_RUNS) {
         steps.push(Step::Show(run, everyone.clone()));
     }
 
-    for victim in voters.into_iter().filter(|voter| scene.plan.forgetful.contains(voter)) {
+    for victim in voters
+        .into_iter()
+        .filter(|voter| scene.plan.forgetful.contains(voter))
+    {
         steps.extend([Step::Wait(100), Step::Wipe(victim), Step::AwaitJoin(victim)]);
     }
     [steps, cash_in(scene)].concat()

@@ -95,7 +95,14 @@ struct World {
 impl World {
     /// Runs the validators until a client has something to do, or until `end`.
     fn advance(&mut self, end: Millis) {
-        let Self { scene, gateways, wallets, readers, plots, .. } = self;
+        let Self {
+            scene,
+            gateways,
+            wallets,
+            readers,
+            plots,
+            ..
+        } = self;
         let end = end.min(gateways.deadline());
         while scene.cluster.inbox.is_empty() && scene.cluster.step(end) {
             scene.record_sightings();
@@ -109,10 +116,16 @@ impl World {
         for effect in gateways.tick(scene) {
             match effect {
                 Effect::Confirmed { bundle, .. } => wallets.confirm(scene, &bundle),
-                Effect::Unconfirmed { ticket, slots, failure } => {
+                Effect::Unconfirmed {
+                    ticket,
+                    slots,
+                    failure,
+                } => {
                     wallets.unconfirm(scene, gateways, ticket, &slots, failure.code);
                 }
-                Effect::Answered { ticket, result } => readers.hear(scene, gateways, ticket, result),
+                Effect::Answered { ticket, result } => {
+                    readers.hear(scene, gateways, ticket, result)
+                }
                 Effect::Payments { ticket, event } => readers.hear_payments(scene, ticket, event),
                 Effect::Caught(_) => scene.cluster.reach("caught_double_vote"),
                 Effect::Send { .. } => unreachable!("gateways send their own asks"),
@@ -122,7 +135,15 @@ impl World {
     }
 
     fn beat(&mut self) {
-        let Self { scene, gateways, wallets, readers, plots, storm, calm } = self;
+        let Self {
+            scene,
+            gateways,
+            wallets,
+            readers,
+            plots,
+            storm,
+            calm,
+        } = self;
         scene.restart_crashed();
         gateways.notice_links(scene);
         plots.iter_mut().for_each(|plot| plot.advance(scene));

@@ -56,13 +56,26 @@ impl Plan {
         let validators = committee(seed, &mut dice);
         let faults = (validators - 1) / 3;
         let mut honest = dice.shuffled(0..validators as ValidatorId);
-        let liars = if dice.percent(65) { faults } else { dice.below(faults + 1) };
-        let mut faulty: BTreeMap<_, _> = if options.too_many_liars {
-            honest.drain(..=faults).map(|id| (id, Role::Liar(Kind::SignsEverything))).collect()
-        } else if options.worst {
-            honest.drain(..faults).map(|id| (id, Role::Liar(Kind::Worst))).collect()
+        let liars = if dice.percent(65) {
+            faults
         } else {
-            honest.drain(..liars).map(|id| (id, role(&mut dice))).collect()
+            dice.below(faults + 1)
+        };
+        let mut faulty: BTreeMap<_, _> = if options.too_many_liars {
+            honest
+                .drain(..=faults)
+                .map(|id| (id, Role::Liar(Kind::SignsEverything)))
+                .collect()
+        } else if options.worst {
+            honest
+                .drain(..faults)
+                .map(|id| (id, Role::Liar(Kind::Worst)))
+                .collect()
+        } else {
+            honest
+                .drain(..liars)
+                .map(|id| (id, role(&mut dice)))
+                .collect()
         };
         if options.hoarders
             && let Some(mut accomplice) = faulty.first_entry()
@@ -70,16 +83,34 @@ impl Plan {
         {
             accomplice.insert(Role::Liar(Kind::LiesInRecovery));
         }
-        let may_recover = faulty.values().filter(|role| !matches!(role, Role::Liar(_))).count();
-        let forgetful = honest[..if dice.percent(60) { faults - may_recover } else { 0 }].to_vec();
+        let may_recover = faulty
+            .values()
+            .filter(|role| !matches!(role, Role::Liar(_)))
+            .count();
+        let forgetful = honest[..if dice.percent(60) {
+            faults - may_recover
+        } else {
+            0
+        }]
+            .to_vec();
 
         let wallets = 3 + dice.below(4);
         // A wallet that opens with nothing spends what it is paid, so that transfers depend on each other.
-        let opening = |wallet| if wallet == 0 || dice.percent(40) { 1_000 } else { 0 };
+        let opening = |wallet| {
+            if wallet == 0 || dice.percent(40) {
+                1_000
+            } else {
+                0
+            }
+        };
         let mut balances: Vec<_> = (0..wallets).map(opening).collect();
         balances.resize(wallets + 2 + dice.below(4), STAKE);
         let mut parameters = parameters(&mut dice);
-        let hoarders = if options.hoarders { 1 + dice.below(2) } else { 0 };
+        let hoarders = if options.hoarders {
+            1 + dice.below(2)
+        } else {
+            0
+        };
         if options.hoarders {
             parameters.reserve = hoarder::RESERVE;
             balances.extend(vec![hoarder::BALANCE; hoarders]);

@@ -5,7 +5,8 @@ use super::Scene;
 use crate::{Cluster, Party};
 use lantern_checker::{Event, Fault};
 use lantern_protocol::{
-    Certificate, Entry, Millis, Receipt, SignedBatch, SignedTransfer, Transfer, ValidatorId, Vote, encode,
+    Certificate, Entry, Millis, Receipt, SignedBatch, SignedTransfer, Transfer, ValidatorId, Vote,
+    encode,
     wire::{Answer, Reply, Request},
 };
 use std::collections::{BTreeMap, VecDeque};
@@ -53,7 +54,14 @@ pub struct Plot {
 impl Plot {
     pub fn new(party: Party, steps: Vec<Step>) -> Self {
         let (since, flights, pocket, deliveries) = Default::default();
-        Self { party, steps: steps.into(), since, flights, pocket, deliveries }
+        Self {
+            party,
+            steps: steps.into(),
+            since,
+            flights,
+            pocket,
+            deliveries,
+        }
     }
 
     pub fn is_over(&self) -> bool {
@@ -63,7 +71,11 @@ impl Plot {
     pub fn hear(&mut self, scene: &mut Scene, from: ValidatorId, Answer { id, reply }: Answer) {
         match reply {
             Reply::Vote { header, vote, .. } if scene.plan.honest.contains(&from) => {
-                if let Some((_, votes)) = self.flights.iter_mut().find(|it| it.0.batch.header() == header) {
+                if let Some((_, votes)) = self
+                    .flights
+                    .iter_mut()
+                    .find(|it| it.0.batch.header() == header)
+                {
                     votes.insert(from, vote);
                 }
             }
@@ -77,7 +89,11 @@ impl Plot {
     }
 
     pub fn advance(&mut self, scene: &mut Scene) {
-        while self.steps.front().is_some_and(|step| self.is_ready(scene, step)) {
+        while self
+            .steps
+            .front()
+            .is_some_and(|step| self.is_ready(scene, step))
+        {
             let step = self.steps.pop_front().expect("there is a step");
             self.since = scene.now();
             self.take(scene, step);
@@ -99,10 +115,19 @@ impl Plot {
 
     fn take(&mut self, scene: &mut Scene, step: Step) {
         match step {
-            Step::Issue(transfers) => self.flights.push((scene.cluster.batch(&transfers), BTreeMap::new())),
+            Step::Issue(transfers) => self
+                .flights
+                .push((scene.cluster.batch(&transfers), BTreeMap::new())),
             Step::Show(flight, to) => {
-                scene.cluster.narrate(format_args!("party {} shows batch {flight} to {to:?}", self.party));
-                scene.cluster.tell(self.party, to, Request::Vote(self.flights[flight].0.clone()));
+                scene.cluster.narrate(format_args!(
+                    "party {} shows batch {flight} to {to:?}",
+                    self.party
+                ));
+                scene.cluster.tell(
+                    self.party,
+                    to,
+                    Request::Vote(self.flights[flight].0.clone()),
+                );
             }
             Step::Submit(transfers) => scene.to_submit.push(transfers),
             Step::Insist(keeper) => self.insist(scene, keeper),
@@ -115,18 +140,28 @@ impl Plot {
             Step::Read => {
                 let founding = &scene.cluster.founding;
                 let is_paid = |&wallet: &usize| {
-                    self.pocket.iter().any(|it| it.transfer().recipient == founding.address(wallet))
+                    self.pocket
+                        .iter()
+                        .any(|it| it.transfer().recipient == founding.address(wallet))
                 };
-                scene.to_read.extend((0..scene.plan.wallets).filter(is_paid));
+                scene
+                    .to_read
+                    .extend((0..scene.plan.wallets).filter(is_paid));
             }
             Step::Deliver => self.deliver(scene),
-            Step::Wait(_) | Step::AwaitVotes(_) | Step::AwaitJoin(_) | Step::Crash(_) | Step::Wipe(_) => {}
+            Step::Wait(_)
+            | Step::AwaitVotes(_)
+            | Step::AwaitJoin(_)
+            | Step::Crash(_)
+            | Step::Wipe(_) => {}
         }
     }
 
     fn insist(&mut self, scene: &Scene, keeper: ValidatorId) {
         let (batch, votes) = self.flights.last().expect("a batch was issued");
-        let transfers: Vec<_> = (0..batch.signatures.len()).map(|leaf| batch.get(leaf)).collect();
+        let transfers: Vec<_> = (0..batch.signatures.len())
+            .map(|leaf| batch.get(leaf))
+            .collect();
         let last = transfers[transfers.len() - 1].transfer;
         let is_settled = scene.cluster.is_running(keeper)
             && scene
@@ -135,33 +170,50 @@ impl Plot {
                 .look(&last.sender)
                 .account
                 .is_some_and(|it| it.next > last.sequence);
-        if !is_settled && votes.get(&keeper).is_none_or(|vote| !vote.shortfalls.is_empty()) {
+        if !is_settled
+            && votes
+                .get(&keeper)
+                .is_none_or(|vote| !vote.shortfalls.is_empty())
+        {
             let again = [
                 Step::Issue(transfers),
                 Step::Show(self.flights.len(), vec![keeper]),
                 Step::Wait(VOTE),
                 Step::Insist(keeper),
             ];
-            again.into_iter().rev().for_each(|step| self.steps.push_front(step));
+            again
+                .into_iter()
+                .rev()
+                .for_each(|step| self.steps.push_front(step));
         }
     }
 
     fn cash(&mut self, scene: &mut Scene, spendable: bool) {
         let founding = scene.cluster.founding.clone();
         for (batch, votes) in &self.flights {
-            let missing = founding.network.quorum().saturating_sub(votes.len() + scene.plan.faulty.len());
+            let missing = founding
+                .network
+                .quorum()
+                .saturating_sub(votes.len() + scene.plan.faulty.len());
             if missing > 1 || votes.is_empty() {
                 continue;
             }
             let header = batch.batch.header();
-            let blind = scene.plan.faulty.keys().map(|&liar| founding.blind_vote(liar, &header));
+            let blind = scene
+                .plan
+                .faulty
+                .keys()
+                .map(|&liar| founding.blind_vote(liar, &header));
             let mut votes: Vec<_> = votes.values().cloned().chain(blind).collect();
             votes.extend((missing == 1 && scene.dice.percent(50)).then(|| votes[0].clone()));
             votes.sort_by_key(|vote| vote.voter);
             let leaf = scene.dice.below(batch.signatures.len());
             let receipt = Cluster::receipt(batch, leaf, &Certificate { header, votes });
             if scene.cluster.frame(self.party, &receipt).is_some() {
-                scene.cluster.narrate(format_args!("party {} pockets leaf {leaf} of {header:?}", self.party));
+                scene.cluster.narrate(format_args!(
+                    "party {} pockets leaf {leaf} of {header:?}",
+                    self.party
+                ));
                 scene.cluster.reach("pocketed");
                 scene.record(&Event::Receipt(encode(&receipt)));
                 scene.shown.extend(spendable.then(|| receipt.clone()));
@@ -175,8 +227,14 @@ impl Plot {
         for receipt in &self.pocket {
             let mut to = scene.dice.shuffled(scene.cluster.validators());
             to.truncate(scene.dice.pick(&[1, 1, 3]));
-            scene.cluster.narrate(format_args!("party {} delivers to {to:?}", self.party));
-            let id = scene.cluster.tell(self.party, to, Request::Deliver(Entry::from(receipt.clone())));
+            scene
+                .cluster
+                .narrate(format_args!("party {} delivers to {to:?}", self.party));
+            let id = scene.cluster.tell(
+                self.party,
+                to,
+                Request::Deliver(Entry::from(receipt.clone())),
+            );
             self.deliveries.insert(id, *receipt.transfer());
         }
     }

@@ -35,8 +35,19 @@ impl Readers {
         if std::mem::take(&mut scene.plan.awaits_feed) {
             let (ticket, account) = (self.ticket(), scene.cluster.founding.address(wallet));
             let cursor = Some("oldest".parse().expect("that is a cursor"));
-            scene.cluster.narrate(format_args!("wallet {wallet} follows its payments"));
-            gateways.handle(scene, HONEST, Input::Subscribe { client: ticket, ticket, account, cursor });
+            scene
+                .cluster
+                .narrate(format_args!("wallet {wallet} follows its payments"));
+            gateways.handle(
+                scene,
+                HONEST,
+                Input::Subscribe {
+                    client: ticket,
+                    ticket,
+                    account,
+                    cursor,
+                },
+            );
             self.merchant = Some((ticket, account));
         }
     }
@@ -46,12 +57,20 @@ impl Readers {
     }
 
     pub fn lacks_payments(&self, scene: &Scene) -> bool {
-        let Some((_, merchant)) = &self.merchant else { return false };
-        scene.owed.iter().any(|(slot, recipient)| recipient == merchant && !self.listed.contains(slot))
+        let Some((_, merchant)) = &self.merchant else {
+            return false;
+        };
+        scene
+            .owed
+            .iter()
+            .any(|(slot, recipient)| recipient == merchant && !self.listed.contains(slot))
     }
 
     pub fn beat(&mut self, scene: &mut Scene, gateways: &mut Gateways) {
-        let (wallet, gateway) = (scene.dice.below(scene.plan.balances.len()), gateways.any(&mut scene.dice));
+        let (wallet, gateway) = (
+            scene.dice.below(scene.plan.balances.len()),
+            gateways.any(&mut scene.dice),
+        );
         if scene.is_stormy() && scene.happens(4_000) {
             scene.to_read.push(wallet);
         }
@@ -68,14 +87,22 @@ impl Readers {
                 0 => gateways.handle(
                     scene,
                     gateway,
-                    Input::Subscribe { client: ticket, ticket, account, cursor: None },
+                    Input::Subscribe {
+                        client: ticket,
+                        ticket,
+                        account,
+                        cursor: None,
+                    },
                 ),
                 1..4 => gateways.call(scene, gateway, ticket, Call::Look(account)),
                 _ => gateways.call(
                     scene,
                     gateway,
                     ticket,
-                    Call::Receipt(Slot { sender: account, sequence: 0 }),
+                    Call::Receipt(Slot {
+                        sender: account,
+                        sequence: 0,
+                    }),
                 ),
             }
         }
@@ -90,7 +117,10 @@ impl Readers {
     ) {
         let network = scene.cluster.founding.network.clone();
         if let Ok(Response::Receipt(receipt)) = &result
-            && scene.cluster.frame(scene.cluster.client(), &**receipt).is_some()
+            && scene
+                .cluster
+                .frame(scene.cluster.client(), &**receipt)
+                .is_some()
         {
             scene.record(&Event::Receipt(encode(receipt)));
         }
@@ -99,41 +129,74 @@ impl Readers {
         {
             judge_list(scene, pages, &pocketed);
         }
-        let Some((wallet, query)) = self.reading.remove(&ticket) else { return };
+        let Some((wallet, query)) = self.reading.remove(&ticket) else {
+            return;
+        };
         let proved = match result {
-            Ok(Response::Read(proof)) => proof.verify(&network, &query).ok().map(|balance| (proof, balance)),
+            Ok(Response::Read(proof)) => proof
+                .verify(&network, &query)
+                .ok()
+                .map(|balance| (proof, balance)),
             _ => None,
         };
-        scene.cluster.narrate(format_args!("read of wallet {wallet}: {:?}", proved.as_ref().map(|it| it.1)));
+        scene.cluster.narrate(format_args!(
+            "read of wallet {wallet}: {:?}",
+            proved.as_ref().map(|it| it.1)
+        ));
         scene.record(&Event::ReadEnded {
             query: bytes(&query),
             proof: proved.as_ref().map(|it| encode(&it.0)),
         });
-        let Some((proof, balance)) = proved else { return };
+        let Some((proof, balance)) = proved else {
+            return;
+        };
         // The checker works out its own median, so the one that the client believes is checked here.
-        let honest = proof.witnesses.iter().filter(|witness| scene.plan.honest.contains(&witness.signer));
-        let sides: Vec<_> = honest.map(|it| it.counters.debited.cmp(&balance.counters.debited)).collect();
+        let honest = proof
+            .witnesses
+            .iter()
+            .filter(|witness| scene.plan.honest.contains(&witness.signer));
+        let sides: Vec<_> = honest
+            .map(|it| it.counters.debited.cmp(&balance.counters.debited))
+            .collect();
         if sides.iter().all(|side| side.is_lt()) || sides.iter().all(|side| side.is_gt()) {
-            scene.violate(format!("P8 Fresh: a read of wallet {wallet} lies beyond every honest witness"));
+            scene.violate(format!(
+                "P8 Fresh: a read of wallet {wallet} lies beyond every honest witness"
+            ));
         }
         scene.cluster.reach("read");
         self.wanted.take_if(|(wanted, _)| *wanted == wallet);
         if balance.counters.undecided {
             let ticket = self.ticket();
-            let pocketed = scene.pocketed.iter().filter(|transfer| transfer.recipient == query.account);
+            let pocketed = scene
+                .pocketed
+                .iter()
+                .filter(|transfer| transfer.recipient == query.account);
             self.listing.insert(ticket, pocketed.copied().collect());
-            gateways.call(scene, HONEST, ticket, Call::Undecided(UndecidedQuery { query, after: None }));
+            gateways.call(
+                scene,
+                HONEST,
+                ticket,
+                Call::Undecided(UndecidedQuery { query, after: None }),
+            );
         }
     }
 
     pub fn hear_payments(&mut self, scene: &mut Scene, ticket: Ticket, event: PaymentEvent) {
-        if self.merchant.is_some_and(|(subscription, _)| subscription == ticket) {
+        if self
+            .merchant
+            .is_some_and(|(subscription, _)| subscription == ticket)
+        {
             let inclusions = event.bundles.iter().flat_map(|bundle| &bundle.inclusions);
-            self.listed.extend(inclusions.map(|inclusion| inclusion.transfer.slot()));
+            self.listed
+                .extend(inclusions.map(|inclusion| inclusion.transfer.slot()));
             self.merchant.take_if(|_| event.gap);
         }
         for bundle in &event.bundles {
-            if scene.cluster.frame(scene.cluster.client(), bundle).is_some() {
+            if scene
+                .cluster
+                .frame(scene.cluster.client(), bundle)
+                .is_some()
+            {
                 scene.cluster.reach("payment_feed");
                 scene.record(&Event::Bundle(encode(bundle)));
             }
@@ -141,10 +204,17 @@ impl Readers {
     }
 
     fn read(&mut self, scene: &mut Scene, gateways: &mut Gateways, gateway: usize, wallet: usize) {
-        let query =
-            Query { nonce: Nonce(scene.dice.bytes()), account: scene.cluster.founding.address(wallet) };
-        scene.cluster.narrate(format_args!("read of wallet {wallet} begins"));
-        scene.record(&Event::ReadBegan { query: bytes(&query), opening: scene.plan.balances[wallet] });
+        let query = Query {
+            nonce: Nonce(scene.dice.bytes()),
+            account: scene.cluster.founding.address(wallet),
+        };
+        scene
+            .cluster
+            .narrate(format_args!("read of wallet {wallet} begins"));
+        scene.record(&Event::ReadBegan {
+            query: bytes(&query),
+            opening: scene.plan.balances[wallet],
+        });
         let ticket = self.ticket();
         self.reading.insert(ticket, (wallet, query));
         gateways.call(scene, gateway, ticket, Call::Read(query));
@@ -158,12 +228,19 @@ impl Readers {
 
 /// An honest validator must list each `pocketed` transfer, unless its certificate has come to light since.
 fn judge_list(scene: &mut Scene, pages: &[Signed<UndecidedPage>], pocketed: &[Transfer]) {
-    let honest = pages.iter().filter(|page| scene.plan.honest.contains(&page.signer));
+    let honest = pages
+        .iter()
+        .filter(|page| scene.plan.honest.contains(&page.signer));
     // Only a hoarder signs the three transfers for one slot that can make a validator forget one.
-    let unlisted =
-        honest.clone().map(|page| page.statement.unlisted).max().filter(|_| scene.plan.hoarders > 0);
-    let listed: Vec<_> =
-        honest.flat_map(|page| &page.statement.transfers).map(|item| item.transfer.transfer).collect();
+    let unlisted = honest
+        .clone()
+        .map(|page| page.statement.unlisted)
+        .max()
+        .filter(|_| scene.plan.hoarders > 0);
+    let listed: Vec<_> = honest
+        .flat_map(|page| &page.statement.transfers)
+        .map(|item| item.transfer.transfer)
+        .collect();
 
     for transfer in pocketed {
         if listed.contains(transfer) {
@@ -171,11 +248,15 @@ fn judge_list(scene: &mut Scene, pages: &[Signed<UndecidedPage>], pocketed: &[Tr
         } else if unlisted >= Some(transfer.amount) {
             scene.cluster.reach("admitted_a_forgotten_transfer");
         } else if scene.cluster.archived(transfer.slot()).is_none() {
-            scene.violate(format!("P8 Fresh: {transfer:?} is in a pocket, and was not listed as undecided"));
+            scene.violate(format!(
+                "P8 Fresh: {transfer:?} is in a pocket, and was not listed as undecided"
+            ));
         }
     }
 }
 
 fn bytes(query: &Query) -> [u8; 48] {
-    encode(query).try_into().expect("a query is a nonce and an address")
+    encode(query)
+        .try_into()
+        .expect("a query is a nonce and an address")
 }

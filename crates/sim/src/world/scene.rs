@@ -45,16 +45,35 @@ impl Scene {
         cluster.narrates = options.narrate;
         cluster.narrate(format_args!("{plan:?}"));
         for (&validator, role) in &plan.faulty {
-            cluster.corrupt(validator, if let Role::Liar(kind) = role { Some(*kind) } else { None });
+            cluster.corrupt(
+                validator,
+                if let Role::Liar(kind) = role {
+                    Some(*kind)
+                } else {
+                    None
+                },
+            );
         }
-        plan.honest.iter().for_each(|&validator| cluster.start(validator));
+        plan.honest
+            .iter()
+            .for_each(|&validator| cluster.start(validator));
         if plan.validators == 100 {
             cluster.reach("full_committee");
         }
         let checker = Checker::new(setup).expect("the genesis is well formed");
         let (owed, shown, pocketed, to_read, to_submit, restarts) = Default::default();
-        let mut scene =
-            Self { cluster, plan, dice, checker, owed, shown, pocketed, to_read, to_submit, restarts };
+        let mut scene = Self {
+            cluster,
+            plan,
+            dice,
+            checker,
+            owed,
+            shown,
+            pocketed,
+            to_read,
+            to_submit,
+            restarts,
+        };
         scene.record(&Event::Outage);
         scene
     }
@@ -88,9 +107,18 @@ impl Scene {
         }
     }
 
-    pub fn sign(&mut self, from: usize, sequence: u64, to: usize, amount: u64, act: Act) -> SignedTransfer {
+    pub fn sign(
+        &mut self,
+        from: usize,
+        sequence: u64,
+        to: usize,
+        amount: u64,
+        act: Act,
+    ) -> SignedTransfer {
         let signed = self.cluster.founding.transfer(from, sequence, to, amount);
-        self.cluster.narrate(format_args!("{act:?}: wallet {from} #{sequence} pays {amount} to {to}"));
+        self.cluster.narrate(format_args!(
+            "{act:?}: wallet {from} #{sequence} pays {amount} to {to}"
+        ));
         self.send(signed, act)
     }
 
@@ -109,7 +137,9 @@ impl Scene {
 
     /// Tells the checker of a fault, and cuts the validator's power for `span`.
     pub fn take_down(&mut self, validator: ValidatorId, fault: Fault, span: Millis) {
-        self.cluster.narrate(format_args!("validator {validator}: {fault:?}, for {span} ms"));
+        self.cluster.narrate(format_args!(
+            "validator {validator}: {fault:?}, for {span} ms"
+        ));
         self.record(&Event::Fault(validator, fault));
         self.cluster.crash(validator);
         self.restarts.insert(validator, self.now() + span);
@@ -117,13 +147,20 @@ impl Scene {
 
     pub fn restart_crashed(&mut self) {
         let (now, is_stormy) = (self.now(), self.is_stormy());
-        for (validator, _) in self.restarts.extract_if(.., |_, at| *at <= now || !is_stormy) {
+        for (validator, _) in self
+            .restarts
+            .extract_if(.., |_, at| *at <= now || !is_stormy)
+        {
             self.cluster.start(validator);
         }
     }
 
     pub fn accounts(&self, validator: ValidatorId) -> Vec<u8> {
-        self.cluster.validator(validator).accounts().flat_map(encode).collect()
+        self.cluster
+            .validator(validator)
+            .accounts()
+            .flat_map(encode)
+            .collect()
     }
 
     pub fn violate(&mut self, how: String) {
@@ -133,10 +170,18 @@ impl Scene {
     /// Checks that an honest validator holds no lock that was not paid for.
     pub fn check_depths(&mut self, validator: ValidatorId) {
         for wallet in 0..self.plan.balances.len() {
-            let look = self.cluster.validator(validator).look(&self.cluster.founding.address(wallet));
-            let paid_for =
-                look.account.map_or(0..0, |account| account.next..account.next + u64::from(look.depth));
-            if look.locks.iter().any(|lock| !paid_for.contains(&lock.transfer.sequence)) {
+            let look = self
+                .cluster
+                .validator(validator)
+                .look(&self.cluster.founding.address(wallet));
+            let paid_for = look.account.map_or(0..0, |account| {
+                account.next..account.next + u64::from(look.depth)
+            });
+            if look
+                .locks
+                .iter()
+                .any(|lock| !paid_for.contains(&lock.transfer.sequence))
+            {
                 self.violate(format!(
                     "Depth: validator {validator} holds a lock beyond wallet {wallet}'s depth"
                 ));
@@ -157,13 +202,36 @@ impl Scene {
             ledger.add(accounts);
             ledger
         };
-        let opening: Vec<_> = self.cluster.founding.accounts.iter().flat_map(encode).collect();
-        let finals: Vec<_> = self.plan.honest.iter().map(|&id| (id, ledger(&self.accounts(id)))).collect();
+        let opening: Vec<_> = self
+            .cluster
+            .founding
+            .accounts
+            .iter()
+            .flat_map(encode)
+            .collect();
+        let finals: Vec<_> = self
+            .plan
+            .honest
+            .iter()
+            .map(|&id| (id, ledger(&self.accounts(id))))
+            .collect();
         for id in self.cluster.validators() {
-            self.cluster.narrate(format_args!("validator {id}: {:?}", self.cluster.validator(id).status()));
+            self.cluster.narrate(format_args!(
+                "validator {id}: {:?}",
+                self.cluster.validator(id).status()
+            ));
         }
-        let mut violations = self.checker.finish().judge(&ledger(&opening), finals).violations();
+        let mut violations = self
+            .checker
+            .finish()
+            .judge(&ledger(&opening), finals)
+            .violations();
         violations.append(&mut self.cluster.watch.violations);
-        Outcome { violations, trace: self.cluster.trace(), paths: self.cluster.paths, calm }
+        Outcome {
+            violations,
+            trace: self.cluster.trace(),
+            paths: self.cluster.paths,
+            calm,
+        }
     }
 }

@@ -10,12 +10,26 @@ use lantern_checker::Act;
 use lantern_protocol::{Millis, SignedTransfer, ValidatorId};
 
 pub fn hatch(scene: &mut Scene) -> Vec<Plot> {
-    let schemes = [abandon, withhold, withhold, overdraw, split, split, race, across_crash, across_recovery];
+    let schemes = [
+        abandon,
+        withhold,
+        withhold,
+        overdraw,
+        split,
+        split,
+        race,
+        across_crash,
+        across_recovery,
+    ];
     let wallets = scene.plan.wallets..scene.plan.balances.len();
     let plot = |wallet| {
         let start = Step::Wait(scene.dice.within(300..=scene.plan.storm * 2 / 3));
         let is_hoarder = wallet + scene.plan.hoarders >= scene.plan.balances.len();
-        let steps = if is_hoarder { hoard(scene, wallet) } else { scene.dice.pick(&schemes)(scene, wallet) };
+        let steps = if is_hoarder {
+            hoard(scene, wallet)
+        } else {
+            scene.dice.pick(&schemes)(scene, wallet)
+        };
         Plot::new(scene.cluster.add_client(), [vec![start], steps].concat())
     };
     wallets.map(plot).collect()
@@ -23,7 +37,10 @@ pub fn hatch(scene: &mut Scene) -> Vec<Plot> {
 
 /// Reaches one honest validator, and vanishes.
 fn abandon(scene: &mut Scene, wallet: usize) -> Vec<Step> {
-    vec![Step::Issue(run(scene, wallet, 10, Act::Abandon)), Step::Insist(keeper(scene))]
+    vec![
+        Step::Issue(run(scene, wallet, 10, Act::Abandon)),
+        Step::Insist(keeper(scene)),
+    ]
 }
 
 /// Gets the fewest honest votes that make a certificate, and keeps it in its pocket while the recipient
@@ -33,16 +50,25 @@ fn withhold(scene: &mut Scene, wallet: usize) -> Vec<Step> {
     let transfers = run(scene, wallet, 10, Act::Abandon);
     let mut steps = vec![Step::Issue(transfers), Step::Show(0, voters.clone())];
     steps.push(Step::AwaitVotes(voters));
-    steps.extend([Step::Cash { spendable: true }, Step::Read, Step::Insist(keeper(scene))]);
+    steps.extend([
+        Step::Cash { spendable: true },
+        Step::Read,
+        Step::Insist(keeper(scene)),
+    ]);
     [steps, deliveries(scene)].concat()
 }
 
 /// Follows a good transfer with one that is just too large, or with one beyond a gap.
 fn overdraw(scene: &mut Scene, wallet: usize) -> Vec<Step> {
-    let (left, to) = (STAKE - 10 - scene.plan.parameters.reserve, scene.dice.below(scene.plan.wallets));
+    let (left, to) = (
+        STAKE - 10 - scene.plan.parameters.reserve,
+        scene.dice.below(scene.plan.wallets),
+    );
     let good = scene.sign(wallet, 0, to, 10, Act::Abandon);
-    let (large, far) =
-        (scene.sign(wallet, 1, to, left + 1, Act::Overdraw), scene.sign(wallet, 3, to, 10, Act::Stray));
+    let (large, far) = (
+        scene.sign(wallet, 1, to, left + 1, Act::Overdraw),
+        scene.sign(wallet, 3, to, 10, Act::Stray),
+    );
     let everyone: Vec<_> = scene.cluster.validators().collect();
     vec![
         Step::Issue(vec![good, large]),
@@ -62,9 +88,18 @@ fn overdraw(scene: &mut Scene, wallet: usize) -> Vec<Step> {
 fn split(scene: &mut Scene, wallet: usize) -> Vec<Step> {
     let (one, other) = halves(scene, None);
     let [first, second] = rivals(scene, wallet);
-    let mut steps = vec![first, second, Step::Show(0, one.clone()), Step::Show(1, other.clone())];
+    let mut steps = vec![
+        first,
+        second,
+        Step::Show(0, one.clone()),
+        Step::Show(1, other.clone()),
+    ];
     if scene.dice.percent(50) {
-        steps.extend([Step::Wait(pause(scene)), Step::Show(1, one), Step::Show(0, other)]);
+        steps.extend([
+            Step::Wait(pause(scene)),
+            Step::Show(1, one),
+            Step::Show(0, other),
+        ]);
     }
     [steps, cash_in(scene)].concat()
 }
@@ -73,10 +108,17 @@ fn split(scene: &mut Scene, wallet: usize) -> Vec<Step> {
 /// one of them already.
 fn race(scene: &mut Scene, wallet: usize) -> Vec<Step> {
     let runs = [10, 20].map(|amount| run(scene, wallet, amount, Act::Equivocate));
-    let holders = if scene.dice.percent(50) { halves(scene, None).1 } else { Vec::new() };
+    let holders = if scene.dice.percent(50) {
+        halves(scene, None).1
+    } else {
+        Vec::new()
+    };
     let mut steps = vec![Step::Issue(runs[0].clone()), Step::Show(0, holders)];
     for run in [1, 0, 0, 1] {
-        steps.extend([Step::Submit(runs[run].clone()), Step::Wait(scene.dice.pick(&[0, 0, 100, 1_000]))]);
+        steps.extend([
+            Step::Submit(runs[run].clone()),
+            Step::Wait(scene.dice.pick(&[0, 0, 100, 1_000])),
+        ]);
     }
     steps
 }
@@ -102,12 +144,27 @@ fn across_recovery(scene: &mut Scene, wallet: usize) -> Vec<Step> {
 /// with it, so that they hold the lock, or only at the end.
 fn twice(scene: &mut Scene, wallet: usize, victim: ValidatorId, blow: Step) -> Vec<Step> {
     let (mut late, mut other) = halves(scene, Some(victim));
-    let mut early = if scene.dice.percent(50) { std::mem::take(&mut late) } else { Vec::new() };
+    let mut early = if scene.dice.percent(50) {
+        std::mem::take(&mut late)
+    } else {
+        Vec::new()
+    };
     early.push(victim);
     other.push(victim);
     let [first, second] = rivals(scene, wallet);
-    let before = [first, Step::Show(0, early), Step::AwaitVotes(vec![victim]), blow, Step::AwaitJoin(victim)];
-    [&before[..], &[second, Step::Show(0, late), Step::Show(1, other)], &cash_in(scene)].concat()
+    let before = [
+        first,
+        Step::Show(0, early),
+        Step::AwaitVotes(vec![victim]),
+        blow,
+        Step::AwaitJoin(victim),
+    ];
+    [
+        &before[..],
+        &[second, Step::Show(0, late), Step::Show(1, other)],
+        &cash_in(scene),
+    ]
+    .concat()
 }
 
 fn rivals(scene: &mut Scene, wallet: usize) -> [Step; 2] {
@@ -115,8 +172,16 @@ fn rivals(scene: &mut Scene, wallet: usize) -> [Step; 2] {
 }
 
 pub fn cash_in(scene: &mut Scene) -> Vec<Step> {
-    let steps = vec![Step::Wait(pause(scene)), Step::Cash { spendable: false }, Step::Read];
-    if scene.dice.percent(30) { steps } else { [steps, deliveries(scene)].concat() }
+    let steps = vec![
+        Step::Wait(pause(scene)),
+        Step::Cash { spendable: false },
+        Step::Read,
+    ];
+    if scene.dice.percent(30) {
+        steps
+    } else {
+        [steps, deliveries(scene)].concat()
+    }
 }
 
 /// Delivers late, and again later still.
@@ -135,10 +200,21 @@ fn run(scene: &mut Scene, wallet: usize, amount: u64, act: Act) -> Vec<SignedTra
 }
 
 /// As many honest validators as make a quorum with the liars and `victim`, and then the rest of them.
-pub fn halves(scene: &mut Scene, victim: Option<ValidatorId>) -> (Vec<ValidatorId>, Vec<ValidatorId>) {
-    let mut one = scene.dice.shuffled(scene.plan.honest.iter().copied().filter(|id| Some(*id) != victim));
-    let needed =
-        scene.cluster.founding.network.quorum() - scene.plan.faulty.len() - usize::from(victim.is_some());
+pub fn halves(
+    scene: &mut Scene,
+    victim: Option<ValidatorId>,
+) -> (Vec<ValidatorId>, Vec<ValidatorId>) {
+    let mut one = scene.dice.shuffled(
+        scene
+            .plan
+            .honest
+            .iter()
+            .copied()
+            .filter(|id| Some(*id) != victim),
+    );
+    let needed = scene.cluster.founding.network.quorum()
+        - scene.plan.faulty.len()
+        - usize::from(victim.is_some());
     // One fewer, now and then, leaves both sides short, and the account frozen.
     let other = one.split_off(needed.saturating_sub(scene.dice.percent(15).into()));
     (one, other)

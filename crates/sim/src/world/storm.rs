@@ -31,16 +31,33 @@ pub struct Storm {
 
 impl Storm {
     pub fn new(scene: &mut Scene) -> Self {
-        let Scene { dice, plan, cluster, .. } = scene;
+        let Scene {
+            dice,
+            plan,
+            cluster,
+            ..
+        } = scene;
         let mut pick = |&trouble| {
-            let rarity =
-                if matches!(trouble, Trouble::Blackout | Trouble::Wipe | Trouble::RollBack) { 3 } else { 1 };
-            dice.percent(50).then(|| (trouble, rarity * dice.pick(&[800, 2_000, 4_000])))
+            let rarity = if matches!(
+                trouble,
+                Trouble::Blackout | Trouble::Wipe | Trouble::RollBack
+            ) {
+                3
+            } else {
+                1
+            };
+            dice.percent(50)
+                .then(|| (trouble, rarity * dice.pick(&[800, 2_000, 4_000])))
         };
         let troubles = Trouble::VARIANTS.iter().filter_map(&mut pick).collect();
         let twinned = plan.faulty.iter().filter(|(_, role)| **role == Role::Twins);
         let twins = twinned.map(|(&id, _)| [id, cluster.add_twin(id)]).collect();
-        let storm = Self { troubles, heal_at: 0, backups: BTreeMap::new(), twins };
+        let storm = Self {
+            troubles,
+            heal_at: 0,
+            backups: BTreeMap::new(),
+            twins,
+        };
         storm.divide_twins(scene);
         storm
     }
@@ -75,21 +92,32 @@ impl Storm {
                 partition(scene, victim);
             }
             Trouble::Skew => {
-                let (party, skew) =
-                    (scene.dice.below(scene.cluster.parties()), scene.plan.parameters.skew_ms);
+                let (party, skew) = (
+                    scene.dice.below(scene.cluster.parties()),
+                    scene.plan.parameters.skew_ms,
+                );
                 let ahead = scene.dice.within(0..=4 * skew).cast_signed() - 2 * skew.cast_signed();
-                scene.cluster.narrate(format_args!("party {party}: {ahead} ms ahead"));
+                scene
+                    .cluster
+                    .narrate(format_args!("party {party}: {ahead} ms ahead"));
                 scene.cluster.skew(party as Party, ahead);
             }
             Trouble::Pause => {
-                scene.cluster.narrate(format_args!("validator {victim}: paused for {span} ms"));
+                scene
+                    .cluster
+                    .narrate(format_args!("validator {victim}: paused for {span} ms"));
                 scene.record(&Event::Fault(victim, Fault::Lag));
-                scene.cluster.pause(victim, span.min(scene.plan.storm - scene.now()));
+                scene
+                    .cluster
+                    .pause(victim, span.min(scene.plan.storm - scene.now()));
             }
             Trouble::Crash => scene.take_down(victim, Fault::Crash, span),
             Trouble::Blackout => {
                 scene.cluster.reach("blackout");
-                scene.cluster.validators().for_each(|id| scene.take_down(id, Fault::Crash, span / 4));
+                scene
+                    .cluster
+                    .validators()
+                    .for_each(|id| scene.take_down(id, Fault::Crash, span / 4));
             }
             Trouble::Wipe if !scene.plan.forgetful.is_empty() => {
                 let victim = scene.dice.pick(&scene.plan.forgetful);
@@ -104,12 +132,25 @@ impl Storm {
 
     /// Puts back each backup that there is, and takes new ones.
     fn roll_back(&mut self, scene: &mut Scene, span: Millis) {
-        let undeclared = scene.plan.faulty.iter().filter(|(_, role)| **role == Role::OldDisk).map(|it| *it.0);
-        for victim in undeclared.chain(scene.plan.forgetful.iter().copied()).collect::<Vec<_>>() {
-            if let Some(backup) = self.backups.insert(victim, scene.cluster.disk(victim).clone()) {
+        let undeclared = scene
+            .plan
+            .faulty
+            .iter()
+            .filter(|(_, role)| **role == Role::OldDisk)
+            .map(|it| *it.0);
+        for victim in undeclared
+            .chain(scene.plan.forgetful.iter().copied())
+            .collect::<Vec<_>>()
+        {
+            if let Some(backup) = self
+                .backups
+                .insert(victim, scene.cluster.disk(victim).clone())
+            {
                 scene.cluster.reach("rolled_back");
                 scene.take_down(victim, Fault::Amnesia, span);
-                scene.cluster.roll_back(victim, backup, scene.plan.forgetful.contains(&victim));
+                scene
+                    .cluster
+                    .roll_back(victim, backup, scene.plan.forgetful.contains(&victim));
             }
         }
     }
@@ -125,7 +166,12 @@ impl Storm {
 }
 
 fn noise(scene: &mut Scene) {
-    let Scene { dice, plan, cluster, .. } = scene;
+    let Scene {
+        dice,
+        plan,
+        cluster,
+        ..
+    } = scene;
     cluster.conditions = Conditions {
         latency: dice.pick(&[plan.conditions.latency, 50, 400]),
         loss: dice.pick(&[0, 3, 25]),
@@ -141,11 +187,19 @@ fn noise(scene: &mut Scene) {
 fn partition(scene: &mut Scene, victim: ValidatorId) {
     let Scene { dice, cluster, .. } = scene;
     let parties = 0..cluster.parties() as Party;
-    let (shape, side): (_, Vec<_>) = (dice.below(6), parties.clone().map(|_| dice.percent(50)).collect());
+    let (shape, side): (_, Vec<_>) = (
+        dice.below(6),
+        parties.clone().map(|_| dice.percent(50)).collect(),
+    );
     let validators = cluster.validators();
-    cluster.narrate(format_args!("partition {shape}: validator {victim}, sides {side:?}"));
+    cluster.narrate(format_args!(
+        "partition {shape}: validator {victim}, sides {side:?}"
+    ));
     cluster.heal();
-    for (from, to) in parties.clone().flat_map(|from| parties.clone().map(move |to| (from, to))) {
+    for (from, to) in parties
+        .clone()
+        .flat_map(|from| parties.clone().map(move |to| (from, to)))
+    {
         let sides = (side[usize::from(from)], side[usize::from(to)]);
         let is_cut = match shape {
             0 => from == victim || to == victim,

@@ -4,7 +4,9 @@
 use super::{Gateways, Scene, gateways::HONEST};
 use lantern_checker::{Act, Event};
 use lantern_core::gateway::{Call, Ticket};
-use lantern_protocol::{Address, Bundle, Millis, Receipt, SignedTransfer, Slot, Verify, api::Code, encode};
+use lantern_protocol::{
+    Address, Bundle, Millis, Receipt, SignedTransfer, Slot, Verify, api::Code, encode,
+};
 use std::collections::BTreeMap;
 
 const RESEND: Millis = 1_500;
@@ -33,7 +35,13 @@ impl Wallets {
             funds,
             ..Wallet::default()
         };
-        Self(scene.plan.balances[..scene.plan.wallets].iter().enumerate().map(wallet).collect())
+        Self(
+            scene.plan.balances[..scene.plan.wallets]
+                .iter()
+                .enumerate()
+                .map(wallet)
+                .collect(),
+        )
     }
 
     pub fn are_idle(&self) -> bool {
@@ -54,7 +62,11 @@ impl Wallets {
         for (index, wallet) in self.0.iter_mut().enumerate() {
             if scene.now() >= wallet.resend_at && !wallet.pending.is_empty() {
                 wallet.tries += 1;
-                let gateway = if wallet.tries % 2 == 1 { HONEST } else { gateways.any(&mut scene.dice) };
+                let gateway = if wallet.tries % 2 == 1 {
+                    HONEST
+                } else {
+                    gateways.any(&mut scene.dice)
+                };
                 wallet.submit(scene, gateways, gateway, index);
             }
         }
@@ -64,8 +76,11 @@ impl Wallets {
     pub fn pay_some(&mut self, scene: &mut Scene, gateways: &mut Gateways) {
         let (reserve, wallets) = (scene.plan.parameters.reserve, self.0.len());
         let least = reserve.max(1);
-        let can_pay = |wallet: &Wallet| wallet.funds >= reserve + least && wallet.pending.len() < MAX_PENDING;
-        let mut payers = scene.dice.shuffled((0..wallets).filter(|&index| can_pay(&self.0[index])));
+        let can_pay =
+            |wallet: &Wallet| wallet.funds >= reserve + least && wallet.pending.len() < MAX_PENDING;
+        let mut payers = scene
+            .dice
+            .shuffled((0..wallets).filter(|&index| can_pay(&self.0[index])));
         payers.truncate(scene.dice.pick(&[1, 1, 2]));
         let gateway = gateways.any(&mut scene.dice);
         for index in payers {
@@ -73,11 +88,16 @@ impl Wallets {
             for _ in 0..scene.dice.pick(&[1, 1, 1, 2, 3]) {
                 if can_pay(wallet) {
                     let most = (wallet.funds - reserve).min(if index == 0 { 20 } else { 200 });
-                    let amount = if scene.dice.percent(50) { most } else { scene.dice.within(least..=most) };
+                    let amount = if scene.dice.percent(50) {
+                        most
+                    } else {
+                        scene.dice.within(least..=most)
+                    };
                     let recipient = scene.dice.below(wallets);
-                    wallet
-                        .pending
-                        .insert(wallet.next, scene.sign(index, wallet.next, recipient, amount, Act::Pay));
+                    wallet.pending.insert(
+                        wallet.next,
+                        scene.sign(index, wallet.next, recipient, amount, Act::Pay),
+                    );
                     (wallet.next, wallet.funds) = (wallet.next + 1, wallet.funds - amount);
                 }
             }
@@ -86,13 +106,19 @@ impl Wallets {
     }
 
     pub fn confirm(&mut self, scene: &mut Scene, bundle: &Bundle) {
-        let Some(bundle) = scene.cluster.frame(scene.cluster.client(), bundle) else { return };
+        let Some(bundle) = scene.cluster.frame(scene.cluster.client(), bundle) else {
+            return;
+        };
         scene.record(&Event::Bundle(encode(&*bundle)));
         for receipt in bundle.receipts() {
             let Slot { sender, sequence } = receipt.transfer().slot();
-            let Some(index) = self.0.iter().position(|wallet| wallet.address == sender) else { continue };
+            let Some(index) = self.0.iter().position(|wallet| wallet.address == sender) else {
+                continue;
+            };
             if self.0[index].pending.remove(&sequence).is_some() {
-                scene.cluster.narrate(format_args!("wallet {index} #{sequence} is confirmed"));
+                scene
+                    .cluster
+                    .narrate(format_args!("wallet {index} #{sequence} is confirmed"));
                 self.0[index].receipts.push(receipt.clone());
                 self.credit(receipt);
             }
@@ -107,22 +133,31 @@ impl Wallets {
         slots: &[Slot],
         code: Code,
     ) {
-        scene.cluster.narrate(format_args!("wallet {index} #{}: {code:?}", slots[0].sequence));
+        scene.cluster.narrate(format_args!(
+            "wallet {index} #{}: {code:?}",
+            slots[0].sequence
+        ));
         match code {
             // The money has moved, and the validators have pruned the proof. An archive still has it.
             Code::ReceiptExpired => {
                 scene.cluster.reach("receipt_expired");
-                for bundle in
-                    slots.iter().filter_map(|slot| scene.cluster.archived(*slot)).collect::<Vec<_>>()
+                for bundle in slots
+                    .iter()
+                    .filter_map(|slot| scene.cluster.archived(*slot))
+                    .collect::<Vec<_>>()
                 {
                     self.confirm(scene, &bundle);
                 }
             }
             // It may hold the only certificate for what the validators lack.
             Code::InsufficientFunds | Code::MissingPredecessor if !scene.is_stormy() => {
-                let Some(wallet) = self.0.get_mut(index as usize) else { return };
+                let Some(wallet) = self.0.get_mut(index as usize) else {
+                    return;
+                };
                 for receipt in std::mem::take(&mut wallet.receipts) {
-                    let receipt = receipt.verified(&scene.cluster.founding.network).expect("it was verified");
+                    let receipt = receipt
+                        .verified(&scene.cluster.founding.network)
+                        .expect("it was verified");
                     gateways.call(scene, HONEST, index, Call::Deliver(receipt));
                 }
             }
@@ -131,7 +166,10 @@ impl Wallets {
     }
 
     fn credit(&mut self, receipt: Receipt) {
-        if let Some(wallet) = self.0.iter_mut().find(|wallet| wallet.address == receipt.transfer().recipient)
+        if let Some(wallet) = self
+            .0
+            .iter_mut()
+            .find(|wallet| wallet.address == receipt.transfer().recipient)
         {
             wallet.funds += receipt.transfer().amount;
             wallet.receipts.push(receipt);
@@ -142,6 +180,11 @@ impl Wallets {
 impl Wallet {
     fn submit(&mut self, scene: &mut Scene, gateways: &mut Gateways, gateway: usize, index: usize) {
         self.resend_at = scene.now() + RESEND;
-        gateways.submit(scene, gateway, index, &self.pending.values().copied().collect());
+        gateways.submit(
+            scene,
+            gateway,
+            index,
+            &self.pending.values().copied().collect(),
+        );
     }
 }

@@ -9,8 +9,14 @@ use std::ops::Range;
 
 /// Shows one validator a payment from each of `senders`, and tells nobody the vote.
 fn abandon(cluster: &mut Cluster, senders: Range<usize>) {
-    let transfers: Vec<_> = senders.map(|sender| cluster.founding.transfer(sender, 0, 0, 1)).collect();
-    cluster.tell(cluster.client(), [0], Request::Vote(cluster.batch(&transfers)));
+    let transfers: Vec<_> = senders
+        .map(|sender| cluster.founding.transfer(sender, 0, 0, 1))
+        .collect();
+    cluster.tell(
+        cluster.client(),
+        [0],
+        Request::Vote(cluster.batch(&transfers)),
+    );
 }
 
 #[test]
@@ -21,7 +27,10 @@ fn a_backlog_that_builds_for_two_seconds_is_not_overdue() {
         cluster.run(100);
     }
     assert_eq!(cluster.count(0, Event::Overdue), 0);
-    assert!(cluster.run_until(4_000, |it| it.count(0, Event::Overdue) > 0), "but it is in the end");
+    assert!(
+        cluster.run_until(4_000, |it| it.count(0, Event::Overdue) > 0),
+        "but it is in the end"
+    );
 }
 
 #[test]
@@ -41,7 +50,12 @@ fn fetches_and_finishes_after(behind: Millis) -> [Millis; 2] {
     let missed = cluster.founding.transfer(ALICE, 0, SHOP, 10);
     let receipt = pocket(&mut cluster, &[missed], &[0, 1]);
     cluster.deliver(0, receipt).unwrap();
-    cluster.vote(2, &cluster.batch(&[cluster.founding.transfer(BOB, 0, SHOP, 10)])).unwrap();
+    cluster
+        .vote(
+            2,
+            &cluster.batch(&[cluster.founding.transfer(BOB, 0, SHOP, 10)]),
+        )
+        .unwrap();
     let times = [Event::Fetched, Event::Overdue].map(|event| {
         assert!(cluster.run_until(10_000, |it| it.count(2, event) > 0));
         cluster.now() - start
@@ -52,9 +66,16 @@ fn fetches_and_finishes_after(behind: Millis) -> [Millis; 2] {
 
 #[test]
 fn what_may_be_in_its_own_queue_is_neither_fetched_nor_finished_but_not_for_ever() {
-    for (behind, expected) in [(0, 0..1_200), (2_000, 2_000..3_200), (Millis::MAX, 3_000..4_200)] {
+    for (behind, expected) in [
+        (0, 0..1_200),
+        (2_000, 2_000..3_200),
+        (Millis::MAX, 3_000..4_200),
+    ] {
         let times = fetches_and_finishes_after(behind);
-        assert!(times.iter().all(|time| expected.contains(time)), "{behind} ms behind: {times:?}");
+        assert!(
+            times.iter().all(|time| expected.contains(time)),
+            "{behind} ms behind: {times:?}"
+        );
     }
 }
 
@@ -82,15 +103,21 @@ fn letters_written_among(validators: ValidatorId) -> (usize, usize) {
     // Its part of the postage, in bytes a millisecond, and a second's worth of debt.
     let (rate, span) = (32_768 / usize::from(validators), 4_000);
     let allowance = rate * (span as usize + 1_000);
-    let mut cluster = Cluster::new(Founding::new(validators.into(), &[100; 4_000], Parameters::default()));
+    let mut cluster = Cluster::new(Founding::new(
+        validators.into(),
+        &[100; 4_000],
+        Parameters::default(),
+    ));
     (1..validators).for_each(|peer| cluster.crash(peer));
     cluster.run(4_000);
     abandon(&mut cluster, 0..4_000);
     let mut costs = Vec::new();
     // An offer that is renewed must not renew the allowance.
     for _ in 0..span / 500 {
-        let (offer, end) =
-            (cluster.tell(cluster.client(), [0], cluster.offer_to_relay()), cluster.now() + 500);
+        let (offer, end) = (
+            cluster.tell(cluster.client(), [0], cluster.offer_to_relay()),
+            cluster.now() + 500,
+        );
         while let Some((_, Reply::Letter(letter))) = cluster.await_reply(offer, end) {
             costs.push(128 + letter.statement.mail.len());
         }
@@ -115,8 +142,14 @@ fn locked_after(mut upset: impl FnMut(&mut Cluster, usize) -> usize) -> u64 {
     for step in 0..400 {
         let senders = sent..sent + 150 + upset(&mut cluster, step);
         sent = senders.end;
-        let transfers: Vec<_> = senders.map(|sender| cluster.founding.transfer(sender, 0, 0, 1)).collect();
-        cluster.tell(cluster.client(), [0, 1], Request::Vote(cluster.batch(&transfers)));
+        let transfers: Vec<_> = senders
+            .map(|sender| cluster.founding.transfer(sender, 0, 0, 1))
+            .collect();
+        cluster.tell(
+            cluster.client(),
+            [0, 1],
+            Request::Vote(cluster.batch(&transfers)),
+        );
         cluster.run(100);
     }
     cluster.validator(0).status().locked
@@ -136,7 +169,9 @@ fn finishing_keeps_up_after_a_large_burst() {
 fn finishing_keeps_up_after_a_pause() {
     let pause = |cluster: &mut Cluster, step| {
         if step == 30 {
-            [2, 3].into_iter().for_each(|validator| cluster.pause(validator, 4_000));
+            [2, 3]
+                .into_iter()
+                .for_each(|validator| cluster.pause(validator, 4_000));
         }
         0
     };
@@ -168,7 +203,10 @@ fn a_laggard_with_no_room_to_park_stops_voting_before_its_locks_pile_up() {
     (0..12).for_each(|batch| abandon(&mut cluster, 4_000 * batch..4_000 * (batch + 1)));
     cluster.run(100);
     assert_eq!(cluster.validator(0).status().locked, 36_000);
-    assert_eq!(cluster.validator(0).rejects_batches(), Some(Rejection::Busy));
+    assert_eq!(
+        cluster.validator(0).rejects_batches(),
+        Some(Rejection::Busy)
+    );
     cluster.heal();
     assert!(cluster.run_until(10_000, |it| it.validator(0).rejects_batches().is_none()));
 }

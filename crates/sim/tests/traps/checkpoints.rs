@@ -13,7 +13,10 @@ fn f_plus_one_signatures_are_no_checkpoint() {
     prune(&mut cluster, HONEST, 1);
     let mut checkpoint = cluster.validator(0).base().unwrap().checkpoint.clone();
     checkpoint.signatures.truncate(2);
-    assert_eq!(checkpoint.verify(&cluster.founding.network), Err(Invalid::Quorum));
+    assert_eq!(
+        checkpoint.verify(&cluster.founding.network),
+        Err(Invalid::Quorum)
+    );
 }
 
 #[test]
@@ -24,15 +27,29 @@ fn no_cut_makes_a_signer_go_back_on_an_earlier_one() {
         cluster.pay(cluster.founding.transfer(BOB, sequence, BOB, 1), HONEST);
         // The liar keeps proposing a cut that lists nothing, so that signers undo all that they will.
         let time = cluster.time(LIAR).wall;
-        let cut = Cut { time, position: Position::default(), entries: Vec::new(), parked: Vec::new() };
-        let cut = Signed::new(&cluster.founding.network, LIAR, &cluster.founding.keys[3], cut);
+        let cut = Cut {
+            time,
+            position: Position::default(),
+            entries: Vec::new(),
+            parked: Vec::new(),
+        };
+        let cut = Signed::new(
+            &cluster.founding.network,
+            LIAR,
+            &cluster.founding.keys[3],
+            cut,
+        );
         cluster.tell(LIAR, HONEST.iter().copied(), Request::Propose(cut));
         cluster.run(100);
         let now = cluster.validator(0).status().checkpoint;
         assert!(now >= std::mem::replace(&mut held, now));
     }
     assert!(
-        cluster.count(0, Event::Endorsed) > HONEST.iter().map(|&id| cluster.count(id, Event::Proposed)).sum()
+        cluster.count(0, Event::Endorsed)
+            > HONEST
+                .iter()
+                .map(|&id| cluster.count(id, Event::Proposed))
+                .sum()
     );
     assert_eq!(cluster.violations(), [""; 0]);
 }
@@ -66,7 +83,11 @@ fn a_lock_and_a_withheld_receipt_outlive_pruning_and_installing() {
 fn installing_keeps_what_only_the_installer_had_settled() {
     let mut cluster = honest_cluster();
     cluster.isolate(0);
-    cluster.collect(&cluster.batch(&[cluster.founding.transfer(ALICE, 0, RIVAL, 10)]), &[2, 3], &[]);
+    cluster.collect(
+        &cluster.batch(&[cluster.founding.transfer(ALICE, 0, RIVAL, 10)]),
+        &[2, 3],
+        &[],
+    );
     let paid = cluster.founding.transfer(ALICE, 0, SHOP, 10);
     let receipt = pocket(&mut cluster, &[paid], &[0, 1]);
     cluster.deliver(0, receipt).unwrap();
@@ -90,11 +111,19 @@ fn a_restart_keeps_the_receipts_that_are_still_in_the_log() {
             .collect();
         slots
             .into_iter()
-            .filter(|&it| matches!(cluster.ask(0, Request::Receipt(it)), Some(Reply::Receipt(_))))
+            .filter(|&it| {
+                matches!(
+                    cluster.ask(0, Request::Receipt(it)),
+                    Some(Reply::Receipt(_))
+                )
+            })
             .collect::<Vec<_>>()
     };
     let before = kept(&mut cluster);
-    assert!(before[0].sequence < cluster.validator(0).status().checkpoint, "some are below the checkpoint");
+    assert!(
+        before[0].sequence < cluster.validator(0).status().checkpoint,
+        "some are below the checkpoint"
+    );
     cluster.crash(0);
     cluster.start(0);
     joins(&mut cluster, 0);

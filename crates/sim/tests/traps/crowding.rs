@@ -21,19 +21,28 @@ fn a_victim_and_entries_that_it_must_park() -> (Cluster, Vec<Entry>) {
     cluster.start(2);
     cluster.conditions.parked_bytes = None;
     cluster.start(LIAR);
-    [2, LIAR].into_iter().for_each(|validator| joins(&mut cluster, validator));
+    [2, LIAR]
+        .into_iter()
+        .for_each(|validator| joins(&mut cluster, validator));
     for peer in [0, 1] {
         cluster.cut(2, peer);
         cluster.cut(LIAR, peer);
     }
 
-    let padding: Vec<_> = (1..=PADDING).map(|at| cluster.founding.transfer(RIVAL, at, RIVAL, 1)).collect();
+    let padding: Vec<_> = (1..=PADDING)
+        .map(|at| cluster.founding.transfer(RIVAL, at, RIVAL, 1))
+        .collect();
     let mut entries = Vec::new();
     for sequence in 0..=40 {
         let payment = [cluster.founding.transfer(ALICE, sequence, ALICE, 1)];
         let batch = cluster.batch(&[&padding[..], &payment].concat());
-        let entry = Entry::Batch(batch.batch.clone(), cluster.collect(&batch, &[0, 1], &[LIAR]));
-        [0, 1].into_iter().for_each(|voter| _ = cluster.deliver(voter, entry.clone()).unwrap());
+        let entry = Entry::Batch(
+            batch.batch.clone(),
+            cluster.collect(&batch, &[0, 1], &[LIAR]),
+        );
+        [0, 1]
+            .into_iter()
+            .for_each(|voter| _ = cluster.deliver(voter, entry.clone()).unwrap());
         entries.push(entry);
     }
     entries.remove(0);
@@ -47,13 +56,19 @@ fn the_victim_settles_a_gateways_certificate(cluster: &mut Cluster) {
     let certificate = cluster.collect(&batch, HONEST, &[]);
     cluster.tell(cluster.client(), [2], Request::Certify(certificate));
     cluster.run(10);
-    assert_eq!(cluster.account(2, SHOP).balance, 10, "the certificate was dropped");
+    assert_eq!(
+        cluster.account(2, SHOP).balance,
+        10,
+        "the certificate was dropped"
+    );
 }
 
 #[test]
 fn a_stranger_cannot_fill_the_room_for_parked_batches() {
     let (mut cluster, entries) = a_victim_and_entries_that_it_must_park();
-    entries.into_iter().for_each(|entry| _ = cluster.deliver(2, entry));
+    entries
+        .into_iter()
+        .for_each(|entry| _ = cluster.deliver(2, entry));
     the_victim_settles_a_gateways_certificate(&mut cluster);
 
     cluster.heal();
@@ -64,7 +79,9 @@ fn a_stranger_cannot_fill_the_room_for_parked_batches() {
 fn nor_can_a_byzantine_validators_feed() {
     let (mut cluster, entries) = a_victim_and_entries_that_it_must_park();
     // The liar lists them all, but not the first transfer.
-    entries.into_iter().for_each(|entry| _ = cluster.deliver(LIAR, entry).unwrap());
+    entries
+        .into_iter()
+        .for_each(|entry| _ = cluster.deliver(LIAR, entry).unwrap());
     cluster.run(3_000);
     the_victim_settles_a_gateways_certificate(&mut cluster);
 }
@@ -73,7 +90,9 @@ fn nor_can_a_byzantine_validators_feed() {
 fn a_laggard_whose_room_strangers_have_half_filled_still_parks_its_gateways_batches() {
     let (mut cluster, mut entries) = a_victim_and_entries_that_it_must_park();
     let last = entries.pop().unwrap();
-    entries.into_iter().for_each(|entry| _ = cluster.deliver(2, entry));
+    entries
+        .into_iter()
+        .for_each(|entry| _ = cluster.deliver(2, entry));
     assert!(cluster.deliver(2, last.clone()).is_err());
 
     // A validator with a queue takes a batch and its certificate together, as a delivery.
@@ -82,8 +101,13 @@ fn a_laggard_whose_room_strangers_have_half_filled_still_parks_its_gateways_batc
 }
 
 fn read_of(cluster: &Cluster, queries: usize) -> Request {
-    let query = Query { nonce: Nonce::default(), account: cluster.founding.address(ALICE) };
-    Request::Read(Read { queries: vec![query; queries] })
+    let query = Query {
+        nonce: Nonce::default(),
+        account: cluster.founding.address(ALICE),
+    };
+    Request::Read(Read {
+        queries: vec![query; queries],
+    })
 }
 
 /// Sends validator 0 a read, then `flood`, and then the marks. Returns whether it still answered.
@@ -97,8 +121,13 @@ fn a_read_outlasts(cluster: &mut Cluster, flood: impl Fn(&mut Cluster)) -> bool 
 
     flood(cluster);
     cluster.run(100);
-    marks.into_iter().for_each(|mark| _ = cluster.tell(client, [0], Request::Meet(vec![mark])));
-    matches!(cluster.await_reply(id, cluster.now() + 2_000), Some((0, Reply::Readout(..))))
+    marks
+        .into_iter()
+        .for_each(|mark| _ = cluster.tell(client, [0], Request::Meet(vec![mark])));
+    matches!(
+        cluster.await_reply(id, cluster.now() + 2_000),
+        Some((0, Reply::Readout(..)))
+    )
 }
 
 #[test]
@@ -127,6 +156,12 @@ fn the_room_for_reads_is_counted_in_queries() {
 
     // They all arrive in one millisecond, so those that are pushed out are never marked.
     cluster.run(100);
-    let marked = ids.into_iter().filter(|&id| cluster.await_reply(id, cluster.now()).is_some()).count();
-    assert!((100..300).contains(&marked), "it held {marked} of 512 largest reads");
+    let marked = ids
+        .into_iter()
+        .filter(|&id| cluster.await_reply(id, cluster.now()).is_some())
+        .count();
+    assert!(
+        (100..300).contains(&marked),
+        "it held {marked} of 512 largest reads"
+    );
 }

@@ -2,7 +2,9 @@
 
 use super::*;
 use lantern_core::validator::{Disk, Room};
-use lantern_protocol::{Certificate, Entry, MAX_RUN, Millis, Shortfall, SignedBatch, Vote, wire::Request};
+use lantern_protocol::{
+    Certificate, Entry, MAX_RUN, Millis, Shortfall, SignedBatch, Vote, wire::Request,
+};
 use std::ops::Range;
 
 const TURN: Millis = 30_000;
@@ -11,8 +13,15 @@ const RICH: [usize; 2] = [4, 5];
 
 /// Three honest validators and the liar, this long before the turn of the honest proposer that is returned.
 fn before_a_turn(lead: Millis) -> (Cluster, ValidatorId) {
-    let parameters = Parameters { checkpoint_bytes: 6_000, ..Default::default() };
-    let mut cluster = Cluster::new(Founding::new(4, &[100, 100, 0, 0, 1 << 20, 1 << 20], parameters));
+    let parameters = Parameters {
+        checkpoint_bytes: 6_000,
+        ..Default::default()
+    };
+    let mut cluster = Cluster::new(Founding::new(
+        4,
+        &[100, 100, 0, 0, 1 << 20, 1 << 20],
+        parameters,
+    ));
     cluster.corrupt(LIAR, None);
     cluster.crash(LIAR);
     loop {
@@ -31,7 +40,9 @@ fn run_up_to(cluster: &mut Cluster, lead: Millis) {
 }
 
 fn run_of(cluster: &Cluster, wallet: usize, sequences: Range<u64>) -> Vec<SignedTransfer> {
-    sequences.map(|sequence| cluster.founding.transfer(wallet, sequence, wallet, 1)).collect()
+    sequences
+        .map(|sequence| cluster.founding.transfer(wallet, sequence, wallet, 1))
+        .collect()
 }
 
 fn certified(cluster: &mut Cluster, batch: &SignedBatch, voters: &[ValidatorId]) -> Entry {
@@ -40,7 +51,11 @@ fn certified(cluster: &mut Cluster, batch: &SignedBatch, voters: &[ValidatorId])
 
 /// The honest votes on a batch of two longest runs.
 fn large_batch(cluster: &mut Cluster) -> Certificate {
-    let batch = cluster.batch(&RICH.map(|it| run_of(cluster, it, 0..MAX_RUN as u64)).concat());
+    let batch = cluster.batch(
+        &RICH
+            .map(|it| run_of(cluster, it, 0..MAX_RUN as u64))
+            .concat(),
+    );
     cluster.collect(&batch, HONEST, &[])
 }
 
@@ -50,26 +65,51 @@ fn cut_short<const RUNS: usize>(
     whole: &Certificate,
     accepted: [u16; RUNS],
 ) -> Certificate {
-    let short = accepted.into_iter().zip(0..).map(|(accepted, run)| Shortfall { run, accepted }).collect();
+    let short = accepted
+        .into_iter()
+        .zip(0..)
+        .map(|(accepted, run)| Shortfall { run, accepted })
+        .collect();
     let (mut certificate, Founding { network, keys, .. }) = (whole.clone(), &*cluster.founding);
-    certificate.votes[2] = Vote::new(network, LIAR, &keys[usize::from(LIAR)], &whole.header, short);
+    certificate.votes[2] = Vote::new(
+        network,
+        LIAR,
+        &keys[usize::from(LIAR)],
+        &whole.header,
+        short,
+    );
     certificate
 }
 
 #[track_caller]
 fn the_turn_succeeds(cluster: &mut Cluster) {
-    let is_made = |it: &Cluster| HONEST.iter().all(|&id| it.count(id, Event::Checkpointed) > 0);
+    let is_made = |it: &Cluster| {
+        HONEST
+            .iter()
+            .all(|&id| it.count(id, Event::Checkpointed) > 0)
+    };
     assert!(!is_made(cluster));
-    assert!(cluster.run_until(TURN / 2, is_made), "an honest proposer's turn was lost");
+    assert!(
+        cluster.run_until(TURN / 2, is_made),
+        "an honest proposer's turn was lost"
+    );
     assert_eq!(cluster.violations(), [""; 0]);
 }
 
 /// Just before a cut, has one validator learn of 600 entries that hold no news.
 fn flood(is_proposer: bool) {
     let (mut cluster, proposer) = before_a_turn(5_000);
-    let victim = if is_proposer { proposer } else { (proposer + 1) % 3 };
+    let victim = if is_proposer {
+        proposer
+    } else {
+        (proposer + 1) % 3
+    };
     let whole = large_batch(&mut cluster);
-    cluster.tell(cluster.client(), HONEST.iter().copied(), Request::Certify(whole.clone()));
+    cluster.tell(
+        cluster.client(),
+        HONEST.iter().copied(),
+        Request::Certify(whole.clone()),
+    );
 
     // The proposer settles a payment from one entry, and the others from another.
     run_up_to(&mut cluster, 1_000);
@@ -79,7 +119,9 @@ fn flood(is_proposer: bool) {
     });
     cluster.deliver(proposer, first.clone()).unwrap();
     for &validator in HONEST {
-        [&second, &first].into_iter().for_each(|it| _ = cluster.deliver(validator, it.clone()));
+        [&second, &first]
+            .into_iter()
+            .for_each(|it| _ = cluster.deliver(validator, it.clone()));
     }
     for variant in 0..600 {
         let certificate = cut_short(&cluster, &whole, [variant / 30, variant % 30]);
@@ -98,9 +140,17 @@ fn one_batch_certified_in_many_ways_spoils_no_cut() {
 fn half_a_gigabyte_of_old_entries_spoils_no_cut() {
     let (mut cluster, proposer) = before_a_turn(10_000);
     let victim = (proposer + 1) % 3;
-    let old = cluster.batch(&RICH.map(|wallet| run_of(&cluster, wallet, 0..MAX_RUN as u64)).concat());
+    let old = cluster.batch(
+        &RICH
+            .map(|wallet| run_of(&cluster, wallet, 0..MAX_RUN as u64))
+            .concat(),
+    );
     let whole = cluster.collect(&old, HONEST, &[]);
-    cluster.tell(cluster.client(), HONEST.iter().copied(), Request::Certify(whole.clone()));
+    cluster.tell(
+        cluster.client(),
+        HONEST.iter().copied(),
+        Request::Certify(whole.clone()),
+    );
 
     // The cut will name the entry that the proposer settled a payment from. To the victim, that one held no news.
     run_up_to(&mut cluster, 1_500);
@@ -113,8 +163,10 @@ fn half_a_gigabyte_of_old_entries_spoils_no_cut() {
     cluster.deliver(victim, first).unwrap();
 
     for variant in 0..600 {
-        let entry =
-            Entry::Batch(old.batch.clone(), cut_short(&cluster, &whole, [variant / 30, variant % 30]));
+        let entry = Entry::Batch(
+            old.batch.clone(),
+            cut_short(&cluster, &whole, [variant / 30, variant % 30]),
+        );
         cluster.deliver(victim, entry).unwrap();
     }
     the_turn_succeeds(&mut cluster);
@@ -122,14 +174,20 @@ fn half_a_gigabyte_of_old_entries_spoils_no_cut() {
 
 /// How many checkpoints are made in nine turns, if validator 2 hears nothing from its peers for the first 5 s of each.
 fn checkpoints_beside_a_laggard(is_fenced: bool) -> u64 {
-    let parameters = Parameters { checkpoint_bytes: 6_000, chunk_accounts: 2, ..Default::default() };
+    let parameters = Parameters {
+        checkpoint_bytes: 6_000,
+        chunk_accounts: 2,
+        ..Default::default()
+    };
     let mut cluster = Cluster::new(Founding::new(4, &[100, 100, 0, 0], parameters));
     cluster.corrupt(LIAR, None);
     cluster.crash(LIAR);
     for step in 0..2_400 {
         cluster.heal();
         if !(5_000..29_000).contains(&(cluster.time(0).wall % TURN)) {
-            [0, 1].into_iter().for_each(|peer| cluster.cut_one_way(2, peer));
+            [0, 1]
+                .into_iter()
+                .for_each(|peer| cluster.cut_one_way(2, peer));
         }
         if step % 5 == 0 {
             let next = cluster.account(0, BOB).next;
@@ -137,7 +195,15 @@ fn checkpoints_beside_a_laggard(is_fenced: bool) -> u64 {
         }
         if is_fenced {
             let through = cluster.time(LIAR).wall - 3_000;
-            cluster.tell(LIAR, [2], Request::Report { through, fence: true, after: None });
+            cluster.tell(
+                LIAR,
+                [2],
+                Request::Report {
+                    through,
+                    fence: true,
+                    after: None,
+                },
+            );
         }
         cluster.run(110);
     }
@@ -147,13 +213,20 @@ fn checkpoints_beside_a_laggard(is_fenced: bool) -> u64 {
 #[test]
 fn a_liars_fences_spoil_no_cut() {
     let [usual, fenced] = [false, true].map(checkpoints_beside_a_laggard);
-    assert!(usual > 0 && fenced == usual, "{usual} checkpoints without the liar's fences, and {fenced} with");
+    assert!(
+        usual > 0 && fenced == usual,
+        "{usual} checkpoints without the liar's fences, and {fenced} with"
+    );
 }
 
 #[test]
 fn runs_that_wake_together_spoil_no_cut() {
     let (mut cluster, proposer) = before_a_turn(5_000);
-    let voters: Vec<_> = HONEST.iter().copied().filter(|it| *it != proposer).collect();
+    let voters: Vec<_> = HONEST
+        .iter()
+        .copied()
+        .filter(|it| *it != proposer)
+        .collect();
     run_up_to(&mut cluster, 2_000);
     // The proposer gets them last first, so all but one are parked.
     let mut entries = Vec::new();
@@ -162,14 +235,21 @@ fn runs_that_wake_together_spoil_no_cut() {
         let runs = RICH.map(|it| run_of(&cluster, it, start..start + MAX_RUN as u64));
         let batch = cluster.batch(&runs.concat());
         let entry = certified(&mut cluster, &batch, &voters);
-        voters.iter().for_each(|&voter| _ = cluster.deliver(voter, entry.clone()));
+        voters
+            .iter()
+            .for_each(|&voter| _ = cluster.deliver(voter, entry.clone()));
         entries.push(entry);
     }
     cluster.heal();
     let batch = cluster.batch(&[cluster.founding.transfer(ALICE, 0, SHOP, 1)]);
     let paid = certified(&mut cluster, &batch, &voters);
-    HONEST.iter().for_each(|&validator| _ = cluster.deliver(validator, paid.clone()));
-    entries.into_iter().rev().for_each(|entry| _ = cluster.deliver(proposer, entry));
+    HONEST
+        .iter()
+        .for_each(|&validator| _ = cluster.deliver(validator, paid.clone()));
+    entries
+        .into_iter()
+        .rev()
+        .for_each(|entry| _ = cluster.deliver(proposer, entry));
     assert!(cluster.count(proposer, Event::Woke) >= 16 * MAX_RUN as u64);
     the_turn_succeeds(&mut cluster);
 }
@@ -223,18 +303,30 @@ fn a_batch_certified_by_degrees_is_logged_once_by_a_validator_that_did_not_vote(
     const PARTS: u16 = 100;
     let (mut cluster, _) = before_a_turn(5_000);
     scatter(&mut cluster);
-    let batch = cluster.batch(&RICH.map(|wallet| run_of(&cluster, wallet, 0..MAX_RUN as u64)).concat());
+    let batch = cluster.batch(
+        &RICH
+            .map(|wallet| run_of(&cluster, wallet, 0..MAX_RUN as u64))
+            .concat(),
+    );
     let whole = cluster.collect(&batch, &[0, 1], &[LIAR]);
     for part in 1..=PARTS {
         cluster
-            .deliver(2, Entry::Batch(batch.batch.clone(), cut_short(&cluster, &whole, [part, 0])))
+            .deliver(
+                2,
+                Entry::Batch(batch.batch.clone(), cut_short(&cluster, &whole, [part, 0])),
+            )
             .unwrap();
     }
 
     let disk = cluster.disk(2);
-    let logged: usize =
-        (disk.first()..).map_while(|index| disk.record(index)).map(|record| record.len()).sum();
-    assert!(logged < 2 * size_of_val(batch.batch.transfers()), "it logged {logged} bytes");
+    let logged: usize = (disk.first()..)
+        .map_while(|index| disk.record(index))
+        .map(|record| record.len())
+        .sum();
+    assert!(
+        logged < 2 * size_of_val(batch.batch.transfers()),
+        "it logged {logged} bytes"
+    );
 
     cluster.crash(2);
     cluster.start(2);
@@ -245,9 +337,17 @@ fn a_batch_certified_by_degrees_is_logged_once_by_a_validator_that_did_not_vote(
 fn a_cut_may_name_an_entry_that_its_signers_never_fetched() {
     let (mut cluster, proposer) = before_a_turn(5_000);
     let whole = large_batch(&mut cluster);
-    cluster.tell(cluster.client(), HONEST.iter().copied(), Request::Certify(whole));
+    cluster.tell(
+        cluster.client(),
+        HONEST.iter().copied(),
+        Request::Certify(whole),
+    );
     run_up_to(&mut cluster, 1_000);
-    let batch = cluster.batch(&[ALICE, BOB].map(|wallet| run_of(&cluster, wallet, 0..3)).concat());
+    let batch = cluster.batch(
+        &[ALICE, BOB]
+            .map(|wallet| run_of(&cluster, wallet, 0..3))
+            .concat(),
+    );
     let whole = cluster.collect(&batch, HONEST, &[]);
     // All settle both runs, each from entries of its own.
     for &validator in HONEST {
@@ -257,7 +357,11 @@ fn a_cut_may_name_an_entry_that_its_signers_never_fetched() {
         }
     }
     the_turn_succeeds(&mut cluster);
-    assert!(HONEST.iter().all(|&it| it == proposer || cluster.count(it, Event::Unfetched) > 0));
+    assert!(
+        HONEST
+            .iter()
+            .all(|&it| it == proposer || cluster.count(it, Event::Unfetched) > 0)
+    );
 }
 
 #[test]
@@ -268,19 +372,30 @@ fn long_outlines_block_no_read() {
 
 /// How long a read takes after `large` padded batches for one source, and a slightly padded one for `others`.
 fn read_after_padding(large: u64, others: &[ValidatorId]) -> Millis {
-    let mut cluster = Cluster::new(Founding::new(10, &[100, 100, 0, 0, 0, 0], Parameters::default()));
+    let mut cluster = Cluster::new(Founding::new(
+        10,
+        &[100, 100, 0, 0, 0, 0],
+        Parameters::default(),
+    ));
     let (honest, liars) = ([0, 1, 2, 3, 4, 5, 6], [7, 8, 9]);
     for liar in liars {
         cluster.corrupt(liar, None);
         cluster.crash(liar);
     }
-    let padding = [4, 5].map(|it| run_of(&cluster, it, 1..MAX_RUN as u64)).concat();
-    let sources = others.iter().map(|&it| (it, &padding[..1])).chain((0..large).map(|_| (0, &padding[..])));
+    let padding = [4, 5]
+        .map(|it| run_of(&cluster, it, 1..MAX_RUN as u64))
+        .concat();
+    let sources = others
+        .iter()
+        .map(|&it| (it, &padding[..1]))
+        .chain((0..large).map(|_| (0, &padding[..])));
     for ((source, padding), sequence) in sources.zip(0..) {
         let payment = [cluster.founding.transfer(ALICE, sequence, SHOP, 1)];
         let [padded, plain] = [padding, &[]].map(|it| cluster.batch(&[it, &payment].concat()));
-        let [padded, plain] =
-            [cluster.collect(&padded, &honest[..4], &liars), cluster.collect(&plain, &honest, &[])];
+        let [padded, plain] = [
+            cluster.collect(&padded, &honest[..4], &liars),
+            cluster.collect(&plain, &honest, &[]),
+        ];
         cluster.tell(cluster.client(), [source], Request::Certify(padded));
         cluster.tell(cluster.client(), honest, Request::Certify(plain));
     }
@@ -297,5 +412,8 @@ fn padded_batches_that_a_follower_never_saw_block_no_read() {
 #[test]
 fn a_little_waste_takes_little_of_the_allowance() {
     let [alone, shared] = [&[][..], &[1, 2, 3]].map(|others| read_after_padding(80, others));
-    assert!(shared < 2 * alone, "the read took {shared} ms, and {alone} with no other waste");
+    assert!(
+        shared < 2 * alone,
+        "the read took {shared} ms, and {alone} with no other waste"
+    );
 }

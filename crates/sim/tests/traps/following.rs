@@ -11,12 +11,25 @@ fn two_certificates_for_one_batch_can_cover_different_transfers() {
     let mut cluster = cluster();
     scatter(&mut cluster);
     // Validator 0 cannot accept Alice's transfer, and validator 1 cannot accept Bob's.
-    cluster.vote(0, &cluster.batch(&[cluster.founding.transfer(ALICE, 0, RIVAL, 1)])).unwrap();
-    cluster.vote(1, &cluster.batch(&[cluster.founding.transfer(BOB, 0, RIVAL, 1)])).unwrap();
-    let batch = cluster.batch(&[ALICE, BOB].map(|sender| cluster.founding.transfer(sender, 0, SHOP, 10)));
+    cluster
+        .vote(
+            0,
+            &cluster.batch(&[cluster.founding.transfer(ALICE, 0, RIVAL, 1)]),
+        )
+        .unwrap();
+    cluster
+        .vote(
+            1,
+            &cluster.batch(&[cluster.founding.transfer(BOB, 0, RIVAL, 1)]),
+        )
+        .unwrap();
+    let batch =
+        cluster.batch(&[ALICE, BOB].map(|sender| cluster.founding.transfer(sender, 0, SHOP, 10)));
     for voter in [0, 1] {
         let certificate = cluster.collect(&batch, &[voter, 2], &[LIAR]);
-        cluster.deliver(voter, Entry::Batch(batch.batch.clone(), certificate)).unwrap();
+        cluster
+            .deliver(voter, Entry::Batch(batch.batch.clone(), certificate))
+            .unwrap();
         assert_eq!(cluster.account(voter, SHOP).balance, 10);
     }
     cluster.heal();
@@ -34,14 +47,18 @@ fn a_missed_credit() -> (Cluster, SignedTransfer) {
     }
     let debit = cluster.founding.transfer(SHOP, 0, RIVAL, 10);
     cluster.run(5_000);
-    assert_eq!(cluster.vote(2, &cluster.batch(&[debit])).unwrap().1, [Refusal::Unfunded { available: 0 }]);
+    assert_eq!(
+        cluster.vote(2, &cluster.batch(&[debit])).unwrap().1,
+        [Refusal::Unfunded { available: 0 }]
+    );
     (cluster, debit)
 }
 
 /// The client carries a letter from validator 2, and its answer. It cannot forge them, and need not read them.
 fn carry(cluster: &mut Cluster, letter: Signed<Letter>) {
     if letter.statement.to != LIAR
-        && let Some(Reply::Letter(answer)) = cluster.ask(letter.statement.to, Request::Letter(letter))
+        && let Some(Reply::Letter(answer)) =
+            cluster.ask(letter.statement.to, Request::Letter(letter))
     {
         cluster.tell(cluster.client(), [2], Request::Letter(answer));
     }
@@ -50,7 +67,10 @@ fn carry(cluster: &mut Cluster, letter: Signed<Letter>) {
 #[test]
 fn a_missed_credit_reaches_a_validator_that_can_reach_no_other() {
     let (mut cluster, debit) = a_missed_credit();
-    let (offer, end) = (cluster.tell(cluster.client(), [2], cluster.offer_to_relay()), cluster.now() + 5_000);
+    let (offer, end) = (
+        cluster.tell(cluster.client(), [2], cluster.offer_to_relay()),
+        cluster.now() + 5_000,
+    );
     while let Some((_, Reply::Letter(letter))) = cluster.await_reply(offer, end) {
         carry(&mut cluster, letter);
     }

@@ -10,14 +10,22 @@ const CROWD: usize = 4;
 const BALANCE: u64 = 2_000;
 
 fn cluster_of(validators: usize, crowd: usize) -> Cluster {
-    Cluster::new(Founding::new(validators, &vec![BALANCE; CROWD + crowd], Parameters::default()))
+    Cluster::new(Founding::new(
+        validators,
+        &vec![BALANCE; CROWD + crowd],
+        Parameters::default(),
+    ))
 }
 
 /// Each of `senders` shows `holders` a payment of `amount` to itself, and then vanishes.
 fn abandon(cluster: &mut Cluster, senders: Range<usize>, amount: u64, holders: &[ValidatorId]) {
     let pay_itself = |sender| cluster.founding.transfer(sender, 0, sender, amount);
     let transfers: Vec<_> = senders.map(pay_itself).collect();
-    cluster.tell(cluster.client(), holders.iter().copied(), Request::Vote(cluster.batch(&transfers)));
+    cluster.tell(
+        cluster.client(),
+        holders.iter().copied(),
+        Request::Vote(cluster.batch(&transfers)),
+    );
 }
 
 /// Alice crashes half way through paying the shop.
@@ -40,7 +48,9 @@ fn a_hundred_frozen_accounts_with_long_runs_delay_nobodys_finishing() {
     const FROZEN: usize = 100;
     let mut cluster = cluster_of(4, FROZEN);
     for wallet in CROWD..CROWD + FROZEN {
-        let mut run: Vec<_> = (0..1_024).map(|at| cluster.founding.transfer(wallet, at, wallet, 1)).collect();
+        let mut run: Vec<_> = (0..1_024)
+            .map(|at| cluster.founding.transfer(wallet, at, wallet, 1))
+            .collect();
         cluster.collect(&cluster.batch(&run), &[0, 1], &[]);
         run[0] = cluster.founding.transfer(wallet, 0, wallet, 2);
         cluster.collect(&cluster.batch(&run), &[2, 3], &[]);
@@ -48,7 +58,10 @@ fn a_hundred_frozen_accounts_with_long_runs_delay_nobodys_finishing() {
     cluster.run(120_000);
 
     alice_crashes(&mut cluster);
-    assert!(cluster.run_until(1_500, |cluster| cluster.account(0, SHOP).balance == BALANCE + 7));
+    assert!(
+        cluster.run_until(1_500, |cluster| cluster.account(0, SHOP).balance
+            == BALANCE + 7)
+    );
 }
 
 #[test]
@@ -87,7 +100,9 @@ fn senders_that_sit_on_their_certificates_delay_nobodys_finishing() {
         // Each batch is contested, so that finishing cannot overtake its certificate.
         let senders = CROWD + step * SENDERS_PER_STEP..CROWD + (step + 1) * SENDERS_PER_STEP;
         abandon(&mut cluster, senders.clone(), 2, &[2, 3]);
-        let transfers: Vec<_> = senders.map(|from| cluster.founding.transfer(from, 0, from, 1)).collect();
+        let transfers: Vec<_> = senders
+            .map(|from| cluster.founding.transfer(from, 0, from, 1))
+            .collect();
         withheld.push_back(cluster.collect(&cluster.batch(&transfers), &[0, 1], &[LIAR]));
         if withheld.len() > 30 {
             let certificate = withheld.pop_front().unwrap();
@@ -97,12 +112,19 @@ fn senders_that_sit_on_their_certificates_delay_nobodys_finishing() {
         // Meanwhile an honest gateway certifies promptly.
         let honest = cluster.batch(&[cluster.founding.transfer(BOB, step as u64, BOB, 1)]);
         let certificate = cluster.collect(&honest, ALL, &[]);
-        cluster.tell(cluster.client(), ALL.iter().copied(), Request::Certify(certificate));
+        cluster.tell(
+            cluster.client(),
+            ALL.iter().copied(),
+            Request::Certify(certificate),
+        );
         cluster.run(100);
     }
 
     alice_crashes(&mut cluster);
-    assert!(cluster.run_until(1_500, |cluster| cluster.account(0, SHOP).balance == BALANCE + 7));
+    assert!(
+        cluster.run_until(1_500, |cluster| cluster.account(0, SHOP).balance
+            == BALANCE + 7)
+    );
 }
 
 #[test]
@@ -124,8 +146,16 @@ fn two_thousand_equivocators_a_second_hold_up_no_read_and_fill_no_feed() {
     cluster.run(2_000);
     for &validator in ALL {
         let status = cluster.validator(validator).status();
-        assert_eq!(status.contested as usize, STEPS * SENDERS_PER_STEP, "every contest is found");
-        assert!(status.position.index < 1_000, "validator {validator} wrote {:?}", status.position);
+        assert_eq!(
+            status.contested as usize,
+            STEPS * SENDERS_PER_STEP,
+            "every contest is found"
+        );
+        assert!(
+            status.position.index < 1_000,
+            "validator {validator} wrote {:?}",
+            status.position
+        );
     }
 }
 
@@ -145,8 +175,12 @@ fn three_thousand_crashes_a_second_are_each_finished_within_two_seconds() {
             abandon(&mut cluster, first..first + SENDERS_PER_STEP, 1, &holders);
         }
         if let Some(earlier) = step.checked_sub(STEPS_ALLOWED) {
-            let mut senders = CROWD + earlier * SENDERS_PER_STEP..CROWD + (earlier + 1) * SENDERS_PER_STEP;
-            assert!(senders.all(|sender| cluster.account(0, sender).next == 1), "step {earlier} is stuck");
+            let mut senders =
+                CROWD + earlier * SENDERS_PER_STEP..CROWD + (earlier + 1) * SENDERS_PER_STEP;
+            assert!(
+                senders.all(|sender| cluster.account(0, sender).next == 1),
+                "step {earlier} is stuck"
+            );
         }
         cluster.run(100);
     }
@@ -156,7 +190,9 @@ fn three_thousand_crashes_a_second_are_each_finished_within_two_seconds() {
 fn finishing_piles_up_no_batches_for_validators_that_are_frozen() {
     const LOCKED: usize = 16_000;
     let mut cluster = cluster_of(4, LOCKED);
-    [2, 3].into_iter().for_each(|validator| cluster.pause(validator, 8_000));
+    [2, 3]
+        .into_iter()
+        .for_each(|validator| cluster.pause(validator, 8_000));
     for first in (CROWD..CROWD + LOCKED).step_by(8_000) {
         abandon(&mut cluster, first..first + 8_000, 1, &[0, 1]);
     }
@@ -164,7 +200,10 @@ fn finishing_piles_up_no_batches_for_validators_that_are_frozen() {
     cluster.run(8_001);
     let waiting = cluster.count(2, Event::Voted);
     assert!(waiting <= 6, "{waiting} batches were waiting for it");
-    assert!(cluster.run_until(15_000, |cluster| cluster.validator(2).status().settled == LOCKED as u64));
+    assert!(
+        cluster.run_until(15_000, |cluster| cluster.validator(2).status().settled
+            == LOCKED as u64)
+    );
 }
 
 #[test]
@@ -185,16 +224,24 @@ fn a_byzantine_holder_cannot_have_transfers_that_are_under_way_batched_again() {
         cluster.run(45);
         if under_way.len() == 4 {
             let certificate = under_way.pop_front().unwrap();
-            cluster.tell(cluster.client(), HONEST.iter().copied(), Request::Certify(certificate));
+            cluster.tell(
+                cluster.client(),
+                HONEST.iter().copied(),
+                Request::Certify(certificate),
+            );
         }
     }
 
-    let batches: u64 = HONEST.iter().map(|&validator| cluster.count(validator, Event::Finished)).sum();
+    let batches: u64 = HONEST
+        .iter()
+        .map(|&validator| cluster.count(validator, Event::Finished))
+        .sum();
     assert_eq!(batches, 0);
 }
 
 #[test]
-fn a_byzantine_validator_that_keeps_asking_for_votes_on_a_transfer_does_not_put_off_its_finishing() {
+fn a_byzantine_validator_that_keeps_asking_for_votes_on_a_transfer_does_not_put_off_its_finishing()
+{
     for delay in (0..3_000).step_by(500) {
         let mut cluster = cluster_of(4, 0);
         cluster.crash(LIAR);
@@ -203,8 +250,15 @@ fn a_byzantine_validator_that_keeps_asking_for_votes_on_a_transfer_does_not_put_
         let payment = cluster.founding.transfer(ALICE, 0, SHOP, 7);
         let began = cluster.now();
         while cluster.account(0, SHOP).balance == BALANCE {
-            assert!(cluster.now() < began + 1_300, "begun after {delay} ms, it is still stuck");
-            cluster.tell(LIAR, HONEST.iter().copied(), Request::Vote(cluster.batch(&[payment])));
+            assert!(
+                cluster.now() < began + 1_300,
+                "begun after {delay} ms, it is still stuck"
+            );
+            cluster.tell(
+                LIAR,
+                HONEST.iter().copied(),
+                Request::Vote(cluster.batch(&[payment])),
+            );
             cluster.run(50);
         }
     }

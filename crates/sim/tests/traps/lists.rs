@@ -10,7 +10,10 @@ use lantern_protocol::{
 use std::collections::{BTreeSet, VecDeque};
 
 fn query(cluster: &Cluster, wallet: usize) -> Query {
-    Query { nonce: Nonce::default(), account: cluster.founding.address(wallet) }
+    Query {
+        nonce: Nonce::default(),
+        account: cluster.founding.address(wallet),
+    }
 }
 
 #[test]
@@ -40,11 +43,18 @@ fn a_list_ends_though_its_senders_keep_thawing() {
             continue;
         };
 
-        let listed: BTreeSet<_> =
-            page.statement.transfers.iter().map(|item| item.proof.slot().sender).collect();
+        let listed: BTreeSet<_> = page
+            .statement
+            .transfers
+            .iter()
+            .map(|item| item.proof.slot().sender)
+            .collect();
         for sender in SENDERS {
             let is_listed = listed.contains(&cluster.founding.address(sender));
-            assert!(is_listed || cluster.account(0, sender).next == 2, "wallet {sender} is left out");
+            assert!(
+                is_listed || cluster.account(0, sender).next == 2,
+                "wallet {sender} is left out"
+            );
         }
         return;
     }
@@ -56,7 +66,12 @@ fn a_list_ends_though_its_senders_keep_thawing() {
 fn a_list_arrives_though_it_waits_twelve_seconds_in_the_validators_queues() {
     const QUEUE: u64 = 12_000;
     let mut cluster = cluster();
-    cluster.vote(2, &cluster.batch(&[cluster.founding.transfer(ALICE, 0, RIVAL, 10)])).unwrap();
+    cluster
+        .vote(
+            2,
+            &cluster.batch(&[cluster.founding.transfer(ALICE, 0, RIVAL, 10)]),
+        )
+        .unwrap();
     let paid = cluster.founding.transfer(ALICE, 0, SHOP, 10);
     pocket(&mut cluster, &[paid], &[0, 1]);
 
@@ -69,8 +84,18 @@ fn a_list_arrives_though_it_waits_twelve_seconds_in_the_validators_queues() {
     while cluster.now() < 30_000 {
         cluster.run(10);
         if call_at.take_if(|at| *at <= cluster.now()).is_some() {
-            let call = Call::Undecided(UndecidedQuery { query: query(&cluster, SHOP), after: None });
-            gateway.handle(cluster.time(client), Input::Call { client: 1, ticket: 1, call });
+            let call = Call::Undecided(UndecidedQuery {
+                query: query(&cluster, SHOP),
+                after: None,
+            });
+            gateway.handle(
+                cluster.time(client),
+                Input::Call {
+                    client: 1,
+                    ticket: 1,
+                    call,
+                },
+            );
         }
         for &id in &ids {
             while let Some((from, reply)) = cluster.await_reply(id, cluster.now()) {
@@ -91,7 +116,10 @@ fn a_list_arrives_though_it_waits_twelve_seconds_in_the_validators_queues() {
                     cluster.send(client, to, &ask);
                 }
                 Effect::Answered { result: Err(_), .. } => call_at = Some(cluster.now() + 500),
-                Effect::Answered { result: Ok(Response::Undecided(pages)), .. } => {
+                Effect::Answered {
+                    result: Ok(Response::Undecided(pages)),
+                    ..
+                } => {
                     let mut listed = pages.iter().flat_map(|page| &page.statement.transfers);
                     return assert!(listed.any(|item| item.transfer == paid));
                 }
@@ -108,9 +136,20 @@ fn a_list_arrives_though_it_waits_twelve_seconds_in_the_validators_queues() {
 #[test]
 fn lists_that_a_gateway_passes_on_take_none_of_its_reads() {
     let mut cluster = cluster();
-    cluster.collect(&cluster.batch(&[cluster.founding.transfer(BOB, 0, RIVAL, 1)]), HONEST, &[]);
+    cluster.collect(
+        &cluster.batch(&[cluster.founding.transfer(BOB, 0, RIVAL, 1)]),
+        HONEST,
+        &[],
+    );
     for _ in 0..200 {
-        cluster.tell(cluster.client(), [0], Request::Undecided(query(&cluster, RIVAL), None));
+        cluster.tell(
+            cluster.client(),
+            [0],
+            Request::Undecided(query(&cluster, RIVAL), None),
+        );
     }
-    assert_eq!(cluster.read(ALICE, HONEST).map(|balance| balance.amount), Some(100));
+    assert_eq!(
+        cluster.read(ALICE, HONEST).map(|balance| balance.amount),
+        Some(100)
+    );
 }

@@ -19,24 +19,40 @@ fn staked(reserves: u64) -> Cluster {
         chunk_accounts: 2,
         ..Default::default()
     };
-    let mut cluster = Cluster::new(Founding::new(4, &[10_000, 100, RESERVE, RESERVE], parameters));
+    let mut cluster = Cluster::new(Founding::new(
+        4,
+        &[10_000, 100, RESERVE, RESERVE],
+        parameters,
+    ));
     cluster.corrupt(LIAR, None);
     cluster.crash(LIAR);
 
     let stake = cluster.founding.address(ALICE).stake_address();
-    cluster.pay(cluster.founding.transfer_to(ALICE, 0, stake, reserves * RESERVE), HONEST);
+    cluster.pay(
+        cluster
+            .founding
+            .transfer_to(ALICE, 0, stake, reserves * RESERVE),
+        HONEST,
+    );
     cluster
 }
 
 /// Alice pays the shop one unit in each of these slots.
 fn run(cluster: &Cluster, sequences: Range<u64>) -> Vec<SignedTransfer> {
-    sequences.map(|sequence| cluster.founding.transfer(ALICE, sequence, SHOP, 1)).collect()
+    sequences
+        .map(|sequence| cluster.founding.transfer(ALICE, sequence, SHOP, 1))
+        .collect()
 }
 
 /// Two transfers that Alice never meant to have certified, for each of these slots.
 pub fn decoys(cluster: &Cluster, sequences: Range<u64>) -> Vec<Held> {
     let decoy = |sequence, amount| cluster.founding.transfer(ALICE, sequence, RIVAL, amount);
-    sequences.map(|sequence| Held { rival: Some(decoy(sequence, 2)), ..decoy(sequence, 1).into() }).collect()
+    sequences
+        .map(|sequence| Held {
+            rival: Some(decoy(sequence, 2)),
+            ..decoy(sequence, 1).into()
+        })
+        .collect()
 }
 
 /// Has `victim` lose its disk and begin to recover, with the liar's `held` as the first report that it hears.
@@ -50,7 +66,12 @@ fn wipe_and_lie(cluster: &mut Cluster, victim: ValidatorId, held: &[Held]) {
 }
 
 fn lie(cluster: &mut Cluster, victim: ValidatorId, held: &[Held]) {
-    let report = Report { position: Position::default(), held: held.to_vec(), more: false, yours: None };
+    let report = Report {
+        position: Position::default(),
+        held: held.to_vec(),
+        more: false,
+        yours: None,
+    };
     answer_as_liar(cluster, victim, |request| {
         matches!(request, Request::Report { .. }).then(|| Reply::Report(report.clone().into()))
     });
@@ -66,14 +87,23 @@ pub fn recover_amid(cluster: &mut Cluster, victim: ValidatorId, held: &[Held]) {
         lie(cluster, victim, held);
     }
     let left = deadline - cluster.now();
-    assert!(cluster.run_until(left, |cluster| cluster.is_voting(victim)), "validator {victim} joins");
+    assert!(
+        cluster.run_until(left, |cluster| cluster.is_voting(victim)),
+        "validator {victim} joins"
+    );
 }
 
 #[test]
 fn a_receipt_settles_after_both_its_honest_voters_have_lost_their_disks() {
     let mut cluster = cluster();
-    let run = [(BOB, 0), (SHOP, 1)].map(|(to, sequence)| cluster.founding.transfer(ALICE, sequence, to, 10));
-    cluster.vote(2, &cluster.batch(&[cluster.founding.transfer(ALICE, 0, RIVAL, 10)])).unwrap();
+    let run = [(BOB, 0), (SHOP, 1)]
+        .map(|(to, sequence)| cluster.founding.transfer(ALICE, sequence, to, 10));
+    cluster
+        .vote(
+            2,
+            &cluster.batch(&[cluster.founding.transfer(ALICE, 0, RIVAL, 10)]),
+        )
+        .unwrap();
     let receipt = pocket(&mut cluster, &run, &[0, 1]);
 
     // One at a time, and each recovers fully before the next. Then no honest validator knows the run.
@@ -107,7 +137,9 @@ fn deliver_deep_receipts(victims: &[ValidatorId], is_pruned: bool, settled: usiz
     }
     let next = 1 + settled as u64;
     let decoys = decoys(&cluster, next..16);
-    cluster.vote(2, &cluster.batch(&[decoys[0].signed])).unwrap();
+    cluster
+        .vote(2, &cluster.batch(&[decoys[0].signed]))
+        .unwrap();
     let batch = cluster.batch(&run);
     let certificate = cluster.collect(&batch, &[0, 1], &[LIAR]);
 
@@ -121,14 +153,24 @@ fn deliver_deep_receipts(victims: &[ValidatorId], is_pruned: bool, settled: usiz
     assert_eq!(cluster.account(0, ALICE).next, next);
 
     // The rest of the run is certified too, so no rival for its next slot may be.
-    cluster.deliver(2, Cluster::receipt(&batch, 16, &certificate)).unwrap();
-    assert!(
-        cluster.run_until(60_000, |cluster| HONEST.iter().all(|&id| cluster.account(id, ALICE).next >= 18))
-    );
+    cluster
+        .deliver(2, Cluster::receipt(&batch, 16, &certificate))
+        .unwrap();
+    assert!(cluster.run_until(60_000, |cluster| {
+        HONEST
+            .iter()
+            .all(|&id| cluster.account(id, ALICE).next >= 18)
+    }));
     let rival = cluster.batch(&[cluster.founding.transfer(ALICE, 18, RIVAL, 3)]);
-    assert!(!cluster.collect(&rival, HONEST, &[LIAR]).covers(&cluster.founding.network, 0, 0));
+    assert!(
+        !cluster
+            .collect(&rival, HONEST, &[LIAR])
+            .covers(&cluster.founding.network, 0, 0)
+    );
 
-    cluster.deliver(0, Cluster::receipt(&batch, 39, &certificate)).unwrap();
+    cluster
+        .deliver(0, Cluster::receipt(&batch, 39, &certificate))
+        .unwrap();
     settles(&mut cluster, HONEST, SHOP, RESERVE + 40);
 }
 
@@ -136,8 +178,16 @@ fn deliver_deep_receipts(victims: &[ValidatorId], is_pruned: bool, settled: usiz
 fn a_vote_covers_an_accounts_depth_and_no_more() {
     for (reserves, depth) in [(1, 32), (3, 64)] {
         let mut cluster = staked(reserves);
-        let (vote, refusals) = cluster.vote(0, &cluster.batch(&run(&cluster, 1..100))).unwrap();
-        assert_eq!(vote.shortfalls[..], [Shortfall { run: 0, accepted: depth }]);
+        let (vote, refusals) = cluster
+            .vote(0, &cluster.batch(&run(&cluster, 1..100)))
+            .unwrap();
+        assert_eq!(
+            vote.shortfalls[..],
+            [Shortfall {
+                run: 0,
+                accepted: depth
+            }]
+        );
         assert_eq!(refusals, [Refusal::TooDeep { depth }]);
 
         let look = cluster.validator(0).look(&cluster.founding.address(ALICE));
@@ -146,10 +196,14 @@ fn a_vote_covers_an_accounts_depth_and_no_more() {
 
     // Settled transfers count, or a receipt could be longer than its sender has paid for.
     let mut cluster = staked(1);
-    let unstaked: Vec<_> =
-        (0..17).map(|sequence| cluster.founding.transfer(BOB, sequence, SHOP, 1)).collect();
+    let unstaked: Vec<_> = (0..17)
+        .map(|sequence| cluster.founding.transfer(BOB, sequence, SHOP, 1))
+        .collect();
     cluster.pay(unstaked[0], HONEST);
-    assert_eq!(cluster.vote(0, &cluster.batch(&unstaked)).unwrap().1, [Refusal::TooDeep { depth: 16 }]);
+    assert_eq!(
+        cluster.vote(0, &cluster.batch(&unstaked)).unwrap().1,
+        [Refusal::TooDeep { depth: 16 }]
+    );
 }
 
 #[test]
@@ -157,25 +211,42 @@ fn a_fully_staked_sender_has_the_longest_run_confirmed_at_once() {
     let mut cluster = staked(255);
     let batch = cluster.batch(&run(&cluster, 1..1 + MAX_RUN as u64));
     let certificate = cluster.collect(&batch, HONEST, &[]);
-    assert!(certificate.votes.iter().all(|vote| vote.shortfalls.is_empty()));
+    assert!(
+        certificate
+            .votes
+            .iter()
+            .all(|vote| vote.shortfalls.is_empty())
+    );
 
-    cluster.deliver(0, Cluster::receipt(&batch, MAX_RUN - 1, &certificate)).unwrap();
+    cluster
+        .deliver(0, Cluster::receipt(&batch, MAX_RUN - 1, &certificate))
+        .unwrap();
     settles(&mut cluster, HONEST, SHOP, RESERVE + MAX_RUN as u64);
 }
 
 #[test]
 fn settling_ignores_depth() {
-    let mut cluster =
-        Cluster::new(Founding::new(4, &[100, 100], Parameters { reserve: 1, ..Default::default() }));
+    let mut cluster = Cluster::new(Founding::new(
+        4,
+        &[100, 100],
+        Parameters {
+            reserve: 1,
+            ..Default::default()
+        },
+    ));
     cluster.isolate(3);
     // Validator 3 never hears that Bob has staked for Alice.
     let stake = cluster.founding.address(ALICE).stake_address();
     cluster.pay(cluster.founding.transfer_to(BOB, 0, stake, 1), HONEST);
 
-    let run: Vec<_> = (0..32).map(|sequence| cluster.founding.transfer(ALICE, sequence, BOB, 1)).collect();
+    let run: Vec<_> = (0..32)
+        .map(|sequence| cluster.founding.transfer(ALICE, sequence, BOB, 1))
+        .collect();
     let batch = cluster.batch(&run);
     let certificate = cluster.collect(&batch, HONEST, &[]);
-    cluster.deliver(3, Cluster::receipt(&batch, 31, &certificate)).unwrap();
+    cluster
+        .deliver(3, Cluster::receipt(&batch, 31, &certificate))
+        .unwrap();
     assert_eq!(cluster.account(3, ALICE).next, 32);
 }
 
@@ -183,7 +254,10 @@ fn settling_ignores_depth() {
 fn a_report_with_a_lock_that_no_honest_validator_can_hold_is_refused_whole() {
     // One slot beyond Alice's depth, and a lock of an account that does not exist.
     for (sender, sequence) in [(ALICE, 16), (SHOP, 0)] {
-        let parameters = Parameters { reserve: 1, ..Default::default() };
+        let parameters = Parameters {
+            reserve: 1,
+            ..Default::default()
+        };
         let mut cluster = Cluster::new(Founding::new(4, &[100, 100, 0, 0], parameters));
         cluster.corrupt(LIAR, None);
         cluster.crash(LIAR);
@@ -194,7 +268,10 @@ fn a_report_with_a_lock_that_no_honest_validator_can_hold_is_refused_whole() {
         wipe_and_lie(&mut cluster, 0, &held);
         cluster.run(10_000);
         assert_eq!(cluster.count(0, Event::ReportRefused), 1);
-        assert!(!cluster.is_voting(0), "the report does not count towards its quorum");
+        assert!(
+            !cluster.is_voting(0),
+            "the report does not count towards its quorum"
+        );
         assert_eq!(cluster.validator(0).status().locked, 0);
 
         // The peer is asked again, and may do better.
@@ -208,7 +285,10 @@ fn a_report_with_a_lock_that_no_honest_validator_can_hold_is_refused_whole() {
 fn a_recovery_adopts_more_locks_than_fit_in_one_report() {
     let mut cluster = staked(255);
     scatter(&mut cluster);
-    let rivals = [decoys(&cluster, 1..2)[0].signed, cluster.founding.transfer(BOB, 0, RIVAL, 1)];
+    let rivals = [
+        decoys(&cluster, 1..2)[0].signed,
+        cluster.founding.transfer(BOB, 0, RIVAL, 1),
+    ];
     cluster.vote(2, &cluster.batch(&rivals)).unwrap();
     let mut runs = run(&cluster, 1..1 + MAX_RUN as u64);
     runs.extend((0..16).map(|sequence| cluster.founding.transfer(BOB, sequence, SHOP, 1)));
@@ -223,7 +303,13 @@ fn a_recovery_adopts_more_locks_than_fit_in_one_report() {
         lie(&mut cluster, 0, &[]);
     }
     joins(&mut cluster, 0);
-    let locks = |wallet| cluster.validator(0).look(&cluster.founding.address(wallet)).locks.len();
+    let locks = |wallet| {
+        cluster
+            .validator(0)
+            .look(&cluster.founding.address(wallet))
+            .locks
+            .len()
+    };
     assert_eq!([ALICE, BOB].map(locks), [MAX_RUN, 16]);
 }
 
@@ -231,7 +317,9 @@ fn a_recovery_adopts_more_locks_than_fit_in_one_report() {
 fn a_read_says_so_if_its_only_witness_to_a_payment_has_forgotten_it() {
     let mut cluster = cluster();
     let decoys = decoys(&cluster, 0..1);
-    cluster.vote(2, &cluster.batch(&[decoys[0].signed])).unwrap();
+    cluster
+        .vote(2, &cluster.batch(&[decoys[0].signed]))
+        .unwrap();
     let paid = cluster.founding.transfer(ALICE, 0, SHOP, 100);
     let receipt = pocket(&mut cluster, &[paid], &[0, 1]);
     recover_amid(&mut cluster, 0, &decoys);
@@ -242,23 +330,36 @@ fn a_read_says_so_if_its_only_witness_to_a_payment_has_forgotten_it() {
     joins(&mut cluster, LIAR);
     let read = cluster.read(SHOP, &[0, 2, LIAR]).unwrap();
     assert_eq!((read.amount, read.counters.undecided), (0, true));
-    let query = Query { nonce: Nonce::default(), account: cluster.founding.address(SHOP) };
-    let is_incomplete = |cluster: &mut Cluster| match cluster.ask(0, Request::Undecided(query, None)) {
-        Some(Reply::Undecided(page)) => page.statement.unlisted > 0,
-        other => panic!("{other:?}"),
+    let query = Query {
+        nonce: Nonce::default(),
+        account: cluster.founding.address(SHOP),
     };
+    let is_incomplete =
+        |cluster: &mut Cluster| match cluster.ask(0, Request::Undecided(query, None)) {
+            Some(Reply::Undecided(page)) => page.statement.unlisted > 0,
+            other => panic!("{other:?}"),
+        };
     assert!(is_incomplete(&mut cluster));
 
     cluster.heal();
     cluster.deliver(2, receipt).unwrap();
     settles(&mut cluster, ALL, SHOP, 100);
-    assert!(!cluster.read(SHOP, &[0, 2, LIAR]).unwrap().counters.undecided);
+    assert!(
+        !cluster
+            .read(SHOP, &[0, 2, LIAR])
+            .unwrap()
+            .counters
+            .undecided
+    );
     assert!(!is_incomplete(&mut cluster));
 }
 
 /// The most that validator 0 says may be missing from a bystander's list.
 fn unlisted(cluster: &mut Cluster) -> u64 {
-    let query = Query { nonce: Nonce::default(), account: cluster.founding.address(BOB) };
+    let query = Query {
+        nonce: Nonce::default(),
+        account: cluster.founding.address(BOB),
+    };
     match cluster.ask(0, Request::Undecided(query, None)) {
         Some(Reply::Undecided(page)) => page.statement.unlisted,
         other => panic!("{other:?}"),
@@ -269,13 +370,27 @@ fn unlisted(cluster: &mut Cluster) -> u64 {
 fn a_sender_casts_doubt_on_no_more_than_it_keeps_in_its_contested_account() {
     let mut cluster = cluster();
     let decoys = decoys(&cluster, 0..3);
-    let run =
-        [(0, 99), (1, 1)].map(|(sequence, amount)| cluster.founding.transfer(ALICE, sequence, SHOP, amount));
-    cluster.vote(2, &cluster.batch(&[decoys[0].signed])).unwrap();
+    let run = [(0, 99), (1, 1)]
+        .map(|(sequence, amount)| cluster.founding.transfer(ALICE, sequence, SHOP, amount));
+    cluster
+        .vote(2, &cluster.batch(&[decoys[0].signed]))
+        .unwrap();
     let last = pocket(&mut cluster, &run, &[0, 1]);
-    let first = last.bundle(|transfer| transfer.sequence == 0).unwrap().receipts().next().unwrap();
-    let for_good = Held { has_more: true, ..decoys[2].clone() };
-    recover_amid(&mut cluster, 0, &[decoys[0].clone(), decoys[1].clone(), for_good]);
+    let first = last
+        .bundle(|transfer| transfer.sequence == 0)
+        .unwrap()
+        .receipts()
+        .next()
+        .unwrap();
+    let for_good = Held {
+        has_more: true,
+        ..decoys[2].clone()
+    };
+    recover_amid(
+        &mut cluster,
+        0,
+        &[decoys[0].clone(), decoys[1].clone(), for_good],
+    );
     assert_eq!(unlisted(&mut cluster), 100);
 
     cluster.deliver(0, first).unwrap();
@@ -298,15 +413,19 @@ fn a_cut_that_fails_writes_no_locks() {
     let rest = cluster.account(0, ALICE).balance - RESERVE;
     let rival = cluster.batch(&[cluster.founding.transfer(ALICE, 1, RIVAL, rest)]);
     let certificate = cluster.collect(&rival, &[1, 2], &[LIAR]);
-    cluster.deliver(0, Entry::Batch(rival.batch, certificate)).unwrap();
+    cluster
+        .deliver(0, Entry::Batch(rival.batch, certificate))
+        .unwrap();
     cluster.run(1_000);
 
     let start = cluster.disk(0).end();
     cluster.run(120_000);
     assert!(cluster.count(0, Event::Endorsed) >= 5 && cluster.count(0, Event::Checkpointed) == 0);
     let disk = cluster.disk(0);
-    let written: usize =
-        (start..disk.end()).filter_map(|index| disk.record(index)).map(|bytes| bytes.len()).sum();
+    let written: usize = (start..disk.end())
+        .filter_map(|index| disk.record(index))
+        .map(|bytes| bytes.len())
+        .sum();
     let one_copy = 1_023 * 170;
     assert!(written < one_copy, "{written} bytes were written");
     assert_eq!(cluster.validator(0).status().lock_bytes, one_copy as u64);
@@ -329,14 +448,22 @@ fn questions_about_a_frozen_account_bring_only_so_many_of_its_locks_each_second(
     cluster.run(20_000);
 
     let questions: [&dyn Fn(u8) -> Request; 2] = [&|_| Request::Look(alice), &|nth| {
-        Request::Undecided(Query { nonce: Nonce([nth; 16]), account: alice }, None)
+        Request::Undecided(
+            Query {
+                nonce: Nonce([nth; 16]),
+                account: alice,
+            },
+            None,
+        )
     }];
     for question in questions {
         let began = cluster.now();
         let mut signatures = 0;
         for _ in 0..4 {
             let client = cluster.client();
-            let ids: Vec<_> = (0..100).map(|nth| cluster.tell(client, [0], question(nth))).collect();
+            let ids: Vec<_> = (0..100)
+                .map(|nth| cluster.tell(client, [0], question(nth)))
+                .collect();
             let end = cluster.now() + 200;
             for id in ids {
                 signatures += match cluster.await_reply(id, end) {
@@ -346,12 +473,19 @@ fn questions_about_a_frozen_account_bring_only_so_many_of_its_locks_each_second(
                 };
             }
         }
-        assert!((1..=MOST_AT_ONCE).contains(&signatures), "{signatures} in {} ms", cluster.now() - began);
+        assert!(
+            (1..=MOST_AT_ONCE).contains(&signatures),
+            "{signatures} in {} ms",
+            cluster.now() - began
+        );
 
         let ordinary = Request::Look(cluster.founding.address(SHOP));
         assert!(matches!(cluster.ask(0, ordinary), Some(Reply::Look(_))));
         cluster.run(1_000);
-        assert!(matches!(cluster.ask(0, question(255)), Some(Reply::Look(_) | Reply::Undecided(_))));
+        assert!(matches!(
+            cluster.ask(0, question(255)),
+            Some(Reply::Look(_) | Reply::Undecided(_))
+        ));
         cluster.run(10_000);
     }
 }

@@ -64,29 +64,46 @@ fn pocket(cluster: &mut Cluster, run: &[SignedTransfer], voters: &[ValidatorId])
     let batch = cluster.batch(run);
     let certificate = cluster.collect(&batch, voters, &[LIAR]);
     let receipt = Cluster::receipt(&batch, run.len() - 1, &certificate);
-    receipt.verify(&cluster.founding.network).expect("the receipt is valid");
+    receipt
+        .verify(&cluster.founding.network)
+        .expect("the receipt is valid");
     receipt
 }
 
 /// Waits until `wallet` holds `balance` at each of `validators`.
 #[track_caller]
 fn settles(cluster: &mut Cluster, validators: &[ValidatorId], wallet: usize, balance: u64) {
-    let is_done = |it: &Cluster| validators.iter().all(|&id| it.account(id, wallet).balance == balance);
-    assert!(cluster.run_until(60_000, is_done), "wallet {wallet} reaches {balance}");
+    let is_done = |it: &Cluster| {
+        validators
+            .iter()
+            .all(|&id| it.account(id, wallet).balance == balance)
+    };
+    assert!(
+        cluster.run_until(60_000, is_done),
+        "wallet {wallet} reaches {balance}"
+    );
     assert_eq!(cluster.violations(), [""; 0]);
 }
 
 #[track_caller]
 fn joins(cluster: &mut Cluster, validator: ValidatorId) {
-    assert!(cluster.run_until(60_000, |it| it.is_voting(validator)), "validator {validator} joins");
+    assert!(
+        cluster.run_until(60_000, |it| it.is_voting(validator)),
+        "validator {validator} joins"
+    );
 }
 
 /// Has Bob pay himself until each of `voters` has made `count` more checkpoints, and pruned below them.
 fn prune(cluster: &mut Cluster, voters: &[ValidatorId], count: u64) {
-    let goals: Vec<_> =
-        voters.iter().map(|&id| (id, cluster.count(id, Event::Checkpointed) + count)).collect();
+    let goals: Vec<_> = voters
+        .iter()
+        .map(|&id| (id, cluster.count(id, Event::Checkpointed) + count))
+        .collect();
     for _ in 0..1_000 {
-        if goals.iter().all(|&(id, goal)| cluster.count(id, Event::Checkpointed) >= goal) {
+        if goals
+            .iter()
+            .all(|&(id, goal)| cluster.count(id, Event::Checkpointed) >= goal)
+        {
             return cluster.run(500);
         }
         let next = cluster.account(voters[0], BOB).next;

@@ -11,8 +11,11 @@ const FOLLOWER: ValidatorId = 2;
 /// liar nobody can finish them.
 fn unfinishable(cluster: &mut Cluster, wallets: &[usize], sequences: Range<u64>) -> Certificate {
     let [batch, rivals] = [SHOP, RIVAL].map(|to| {
-        let slots = wallets.iter().flat_map(|&wallet| sequences.clone().map(move |it| (wallet, it)));
-        let runs = slots.map(|(wallet, sequence)| cluster.founding.transfer(wallet, sequence, to, 1));
+        let slots = wallets
+            .iter()
+            .flat_map(|&wallet| sequences.clone().map(move |it| (wallet, it)));
+        let runs =
+            slots.map(|(wallet, sequence)| cluster.founding.transfer(wallet, sequence, to, 1));
         cluster.batch(&runs.collect::<Vec<_>>())
     });
     cluster.vote(FOLLOWER, &rivals).unwrap();
@@ -22,15 +25,30 @@ fn unfinishable(cluster: &mut Cluster, wallets: &[usize], sequences: Range<u64>)
 
 /// Tells `validator` of a part of `whole`: the liar's vote accepts so much of each run.
 fn certify(cluster: &mut Cluster, validator: ValidatorId, whole: &Certificate, accepted: &[u16]) {
-    let short = accepted.iter().zip(0..).map(|(&accepted, run)| Shortfall { run, accepted }).collect();
+    let short = accepted
+        .iter()
+        .zip(0..)
+        .map(|(&accepted, run)| Shortfall { run, accepted })
+        .collect();
     let (mut certificate, Founding { network, keys, .. }) = (whole.clone(), &*cluster.founding);
-    certificate.votes[2] = Vote::new(network, LIAR, &keys[usize::from(LIAR)], &whole.header, short);
+    certificate.votes[2] = Vote::new(
+        network,
+        LIAR,
+        &keys[usize::from(LIAR)],
+        &whole.header,
+        short,
+    );
     cluster.tell(cluster.client(), [validator], Request::Certify(certificate));
 }
 
 #[test]
 fn an_outline_that_covers_one_transfer_more_is_fetched() {
-    for (held, listed) in [([0, 0], [1, 0]), ([2, 2], [2, 3]), ([3, 1], [0, 2]), ([2, 3], [3, 0])] {
+    for (held, listed) in [
+        ([0, 0], [1, 0]),
+        ([2, 2], [2, 3]),
+        ([3, 1], [0, 2]),
+        ([2, 3], [3, 0]),
+    ] {
         let mut cluster = cluster();
         let whole = unfinishable(&mut cluster, &[ALICE, BOB], 0..3);
         certify(&mut cluster, FOLLOWER, &whole, &held);
@@ -50,7 +68,10 @@ fn an_outline_is_judged_again_once_another_of_its_batch_has_come() {
     cluster.run(290);
     cluster.pause(FOLLOWER, 400);
     cluster.run(1_000);
-    assert_eq!([Event::Fetched, Event::Unfetched].map(|it| cluster.count(FOLLOWER, it)), [1, 1]);
+    assert_eq!(
+        [Event::Fetched, Event::Unfetched].map(|it| cluster.count(FOLLOWER, it)),
+        [1, 1]
+    );
 }
 
 #[test]
@@ -65,7 +86,11 @@ fn parts_of_a_batch_that_a_stalling_peer_has_claimed_hold_up_no_other_batch() {
     (1..=100).for_each(|step| certify(&mut cluster, 0, &by_degrees, &[step]));
     certify(&mut cluster, 0, &behind, &[]);
     assert!(cluster.run_until(10_000, |it| it.account(FOLLOWER, BOB).next == 1));
-    assert_eq!(cluster.account(FOLLOWER, ALICE).next, 0, "it waited for the claim to run out");
+    assert_eq!(
+        cluster.account(FOLLOWER, ALICE).next,
+        0,
+        "it waited for the claim to run out"
+    );
 }
 
 #[test]
@@ -75,5 +100,8 @@ fn parts_that_are_all_news_do_not_take_a_round_trip_each() {
     cluster.conditions.latency = 220;
     (1..=100).for_each(|step| certify(&mut cluster, 0, &whole, &[step]));
     cluster.run(250);
-    assert_eq!(cluster.read(ALICE, HONEST).expect("the read ends").amount, 0);
+    assert_eq!(
+        cluster.read(ALICE, HONEST).expect("the read ends").amount,
+        0
+    );
 }

@@ -10,13 +10,20 @@ use lantern_protocol::{
 fn a_later_transfer_is_never_certified_past_a_contested_one() {
     let mut cluster = cluster();
     scatter(&mut cluster);
-    let [first, second] = [0, 1].map(|sequence| cluster.founding.transfer(ALICE, sequence, SHOP, 10));
+    let [first, second] =
+        [0, 1].map(|sequence| cluster.founding.transfer(ALICE, sequence, SHOP, 10));
     let other = cluster.founding.transfer(ALICE, 0, RIVAL, 10);
     cluster.collect(&cluster.batch(&[other]), &[1, 2], &[]);
 
     let batch = cluster.batch(&[first, second]);
     let (vote, refusals) = cluster.vote(1, &batch).unwrap();
-    assert_eq!(vote.shortfalls[..], [Shortfall { run: 0, accepted: 0 }]);
+    assert_eq!(
+        vote.shortfalls[..],
+        [Shortfall {
+            run: 0,
+            accepted: 0
+        }]
+    );
     assert_eq!(refusals, [Refusal::Conflict(Box::new(other))]);
     let certificate = cluster.collect(&batch, HONEST, &[LIAR]);
     assert_eq!(
@@ -24,31 +31,55 @@ fn a_later_transfer_is_never_certified_past_a_contested_one() {
         Err(Invalid::Quorum)
     );
     // Nor can the second start a run of its own.
-    assert_eq!(cluster.vote(0, &cluster.batch(&[second])).unwrap().1, [Refusal::Gap { next: 0 }]);
+    assert_eq!(
+        cluster.vote(0, &cluster.batch(&[second])).unwrap().1,
+        [Refusal::Gap { next: 0 }]
+    );
 }
 
 #[test]
 fn a_run_may_start_with_settled_transfers_only_if_they_are_the_ones_that_settled() {
     let mut cluster = cluster();
-    let [first, second] = [0, 1].map(|sequence| cluster.founding.transfer(ALICE, sequence, SHOP, 10));
+    let [first, second] =
+        [0, 1].map(|sequence| cluster.founding.transfer(ALICE, sequence, SHOP, 10));
     cluster.pay(first, HONEST);
 
     let impostor = cluster.founding.transfer(ALICE, 0, RIVAL, 10);
-    let (vote, refusals) = cluster.vote(0, &cluster.batch(&[impostor, second])).unwrap();
-    assert_eq!((vote.shortfalls[0].accepted, refusals), (0, vec![Refusal::Settled]));
-    assert_eq!(cluster.vote(0, &cluster.batch(&[first, second])).unwrap().0.shortfalls[..], []);
+    let (vote, refusals) = cluster
+        .vote(0, &cluster.batch(&[impostor, second]))
+        .unwrap();
+    assert_eq!(
+        (vote.shortfalls[0].accepted, refusals),
+        (0, vec![Refusal::Settled])
+    );
+    assert_eq!(
+        cluster
+            .vote(0, &cluster.batch(&[first, second]))
+            .unwrap()
+            .0
+            .shortfalls[..],
+        []
+    );
 }
 
 #[test]
 fn a_validator_whose_lock_was_beaten_never_signs_the_winner() {
     let mut cluster = cluster();
     scatter(&mut cluster);
-    cluster.vote(2, &cluster.batch(&[cluster.founding.transfer(ALICE, 0, RIVAL, 10)])).unwrap();
+    cluster
+        .vote(
+            2,
+            &cluster.batch(&[cluster.founding.transfer(ALICE, 0, RIVAL, 10)]),
+        )
+        .unwrap();
     let winner = cluster.founding.transfer(ALICE, 0, SHOP, 10);
     let receipt = pocket(&mut cluster, &[winner], &[0, 1]);
 
     assert_eq!(cluster.deliver(2, receipt), Ok(Delivery::Settled));
-    assert_eq!(cluster.vote(2, &cluster.batch(&[winner])).unwrap().1, [Refusal::Settled]);
+    assert_eq!(
+        cluster.vote(2, &cluster.batch(&[winner])).unwrap().1,
+        [Refusal::Settled]
+    );
 }
 
 #[test]
@@ -57,7 +88,12 @@ fn a_receipt_from_the_middle_of_a_run_settles_it_even_after_pruning() {
     let run = [0, 1, 2].map(|sequence| cluster.founding.transfer(ALICE, sequence, SHOP, 10));
     cluster.pay(run[0], HONEST);
     // Validator 2 is locked to another second transfer, so the run can never be certified again.
-    cluster.vote(2, &cluster.batch(&[cluster.founding.transfer(ALICE, 1, RIVAL, 10)])).unwrap();
+    cluster
+        .vote(
+            2,
+            &cluster.batch(&[cluster.founding.transfer(ALICE, 1, RIVAL, 10)]),
+        )
+        .unwrap();
     let receipt = pocket(&mut cluster, &run, &[0, 1]);
     prune(&mut cluster, HONEST, 3);
     for &validator in HONEST {
@@ -84,18 +120,30 @@ fn a_debit_that_arrives_before_its_credit_is_parked_and_never_overdraws() {
     for receipt in [credit.clone(), credit, debit] {
         assert_eq!(cluster.deliver(3, receipt), Ok(Delivery::Settled));
     }
-    assert_eq!([ALICE, SHOP, RIVAL].map(|wallet| cluster.account(3, wallet).balance), [90, 0, 10]);
+    assert_eq!(
+        [ALICE, SHOP, RIVAL].map(|wallet| cluster.account(3, wallet).balance),
+        [90, 0, 10]
+    );
 }
 
 #[test]
 fn an_overdraft_by_one_unit_holds_up_nothing_else_in_its_batch() {
     let mut cluster = cluster();
     let transfer = |from, sequence, amount| cluster.founding.transfer(from, sequence, SHOP, amount);
-    let batch = cluster.batch(&[transfer(ALICE, 0, 60), transfer(ALICE, 1, 41), transfer(BOB, 0, 100)]);
-    assert_eq!(cluster.vote(0, &batch).unwrap().1, [Refusal::Unfunded { available: 40 }]);
+    let batch = cluster.batch(&[
+        transfer(ALICE, 0, 60),
+        transfer(ALICE, 1, 41),
+        transfer(BOB, 0, 100),
+    ]);
+    assert_eq!(
+        cluster.vote(0, &batch).unwrap().1,
+        [Refusal::Unfunded { available: 40 }]
+    );
 
     let certificate = cluster.collect(&batch, HONEST, &[]);
-    cluster.deliver(0, Entry::Batch(batch.batch, certificate)).unwrap();
+    cluster
+        .deliver(0, Entry::Batch(batch.batch, certificate))
+        .unwrap();
     settles(&mut cluster, HONEST, SHOP, 160);
 }
 
@@ -103,21 +151,39 @@ fn an_overdraft_by_one_unit_holds_up_nothing_else_in_its_batch() {
 fn paying_oneself_makes_no_money_and_cannot_fund_the_same_run() {
     let mut cluster = cluster();
     let run = [0, 1].map(|sequence| cluster.founding.transfer(ALICE, sequence, ALICE, 100));
-    assert_eq!(cluster.vote(0, &cluster.batch(&run)).unwrap().1, [Refusal::Unfunded { available: 0 }]);
+    assert_eq!(
+        cluster.vote(0, &cluster.batch(&run)).unwrap().1,
+        [Refusal::Unfunded { available: 0 }]
+    );
     cluster.pay(run[0], HONEST);
     let account = cluster.account(0, ALICE);
-    assert_eq!((account.balance, account.debited, account.credited()), (100, 100, 200));
+    assert_eq!(
+        (account.balance, account.debited, account.credited()),
+        (100, 100, 200)
+    );
 }
 
 #[test]
 fn a_reserve_bounds_the_accounts_that_dust_can_open() {
-    let mut cluster =
-        Cluster::new(Founding::new(4, &[100, 100, 0], Parameters { reserve: 5, ..Default::default() }));
+    let mut cluster = Cluster::new(Founding::new(
+        4,
+        &[100, 100, 0],
+        Parameters {
+            reserve: 5,
+            ..Default::default()
+        },
+    ));
     let dust = cluster.founding.transfer(ALICE, 0, SHOP, 4);
-    assert_eq!(cluster.vote(0, &cluster.batch(&[dust])).unwrap().1, [Refusal::Unopened]);
+    assert_eq!(
+        cluster.vote(0, &cluster.batch(&[dust])).unwrap().1,
+        [Refusal::Unopened]
+    );
     cluster.pay(cluster.founding.transfer(BOB, 0, SHOP, 5), ALL);
     cluster.pay(dust, ALL);
     // The reserve cannot move on to open another.
     let onward = cluster.batch(&[cluster.founding.transfer(SHOP, 0, BOB, 5)]);
-    assert_eq!(cluster.vote(0, &onward).unwrap().1, [Refusal::Unfunded { available: 4 }]);
+    assert_eq!(
+        cluster.vote(0, &onward).unwrap().1,
+        [Refusal::Unfunded { available: 4 }]
+    );
 }

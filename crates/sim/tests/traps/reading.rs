@@ -24,7 +24,9 @@ fn a_read_adds_up_credits_that_no_one_validator_has() {
     for (sender, voters) in [(ALICE, [0, 1]), (BOB, [1, 2])] {
         let credit = cluster.founding.transfer(sender, 0, SHOP, 10);
         let receipt = pocket(&mut cluster, &[credit], &voters);
-        cluster.deliver(if sender == ALICE { 0 } else { 2 }, receipt).unwrap();
+        cluster
+            .deliver(if sender == ALICE { 0 } else { 2 }, receipt)
+            .unwrap();
     }
     // While they cannot meet there is no answer, rather than a wrong one.
     assert_eq!(cluster.read(SHOP, HONEST), None);
@@ -35,15 +37,32 @@ fn a_read_adds_up_credits_that_no_one_validator_has() {
 #[test]
 fn an_equivocators_pocketed_certificate_is_listed_as_undecided_until_it_is_delivered() {
     let mut cluster = cluster();
-    cluster.vote(2, &cluster.batch(&[cluster.founding.transfer(ALICE, 0, RIVAL, 10)])).unwrap();
+    cluster
+        .vote(
+            2,
+            &cluster.batch(&[cluster.founding.transfer(ALICE, 0, RIVAL, 10)]),
+        )
+        .unwrap();
     let paid = cluster.founding.transfer(ALICE, 0, SHOP, 10);
     let receipt = pocket(&mut cluster, &[paid], &[0, 1]);
 
     let balance = cluster.read(SHOP, HONEST).unwrap();
     assert_eq!((balance.amount, balance.counters.undecided), (0, true));
-    let query = Query { nonce: Nonce::default(), account: cluster.founding.address(SHOP) };
-    let Some(Reply::Undecided(page)) = cluster.ask(0, Request::Undecided(query, None)) else { panic!() };
-    assert_eq!(page.statement.transfers.iter().map(|it| it.transfer).collect::<Vec<_>>(), [paid]);
+    let query = Query {
+        nonce: Nonce::default(),
+        account: cluster.founding.address(SHOP),
+    };
+    let Some(Reply::Undecided(page)) = cluster.ask(0, Request::Undecided(query, None)) else {
+        panic!()
+    };
+    assert_eq!(
+        page.statement
+            .transfers
+            .iter()
+            .map(|it| it.transfer)
+            .collect::<Vec<_>>(),
+        [paid]
+    );
 
     cluster.deliver(2, receipt).unwrap();
     assert_eq!(cluster.read(SHOP, HONEST).unwrap().amount, 10);
@@ -56,17 +75,25 @@ fn frozen_dust_is_paged() {
     let mut cluster = Cluster::new(Founding::new(4, &[9; SENDERS + 1], Parameters::default()));
     cluster.crash(LIAR);
     for (amount, voters) in [(1, &[0, 1][..]), (2, &[2])] {
-        let dust: Vec<_> =
-            (0..SENDERS).map(|from| cluster.founding.transfer(from, 0, SENDERS, amount)).collect();
+        let dust: Vec<_> = (0..SENDERS)
+            .map(|from| cluster.founding.transfer(from, 0, SENDERS, amount))
+            .collect();
         cluster.collect(&cluster.batch(&dust), voters, &[]);
     }
     assert!(cluster.read(SENDERS, HONEST).unwrap().counters.undecided);
 
-    let query = Query { nonce: Nonce::default(), account: cluster.founding.address(SENDERS) };
+    let query = Query {
+        nonce: Nonce::default(),
+        account: cluster.founding.address(SENDERS),
+    };
     let (mut sizes, mut after) = (Vec::new(), None);
     while let Some(Reply::Undecided(page)) = cluster.ask(0, Request::Undecided(query, after)) {
         sizes.push(page.statement.transfers.len());
-        after = page.statement.transfers.last().map(|it| it.transfer.transfer.slot());
+        after = page
+            .statement
+            .transfers
+            .last()
+            .map(|it| it.transfer.transfer.slot());
         if !page.statement.more {
             break;
         }
@@ -83,14 +110,24 @@ fn a_voter_that_has_not_heard_of_the_contest_gives_no_list_without_the_transfer(
     cluster.collect(&cluster.batch(&[rival]), &[2, 0], &[]);
 
     // A read from 0, 2 and the liar says that something is undecided. The list may come from 1, 2 and the liar.
-    let query = Query { nonce: Nonce::default(), account: cluster.founding.address(SHOP) };
+    let query = Query {
+        nonce: Nonce::default(),
+        account: cluster.founding.address(SHOP),
+    };
     let id = cluster.tell(cluster.client(), [1], Request::Undecided(query, None));
     cluster.run(100);
     cluster.heal();
     let Some((_, Reply::Undecided(page))) = cluster.await_reply(id, cluster.now() + 4_000) else {
         panic!("no list")
     };
-    assert_eq!(page.statement.transfers.iter().map(|it| it.transfer).collect::<Vec<_>>(), [paid]);
+    assert_eq!(
+        page.statement
+            .transfers
+            .iter()
+            .map(|it| it.transfer)
+            .collect::<Vec<_>>(),
+        [paid]
+    );
 }
 
 #[test]
@@ -99,9 +136,17 @@ fn a_read_that_is_asked_again_is_kept_and_waits_only_for_the_locks_that_it_first
     scatter(&mut cluster);
     let [earlier, later] = [ALICE, BOB].map(|from| cluster.founding.transfer(from, 0, SHOP, 10));
     let receipt = pocket(&mut cluster, &[earlier], &[0, 1]);
-    let query = Query { nonce: Nonce::default(), account: cluster.founding.address(SHOP) };
-    let request = Request::Read(Read { queries: vec![query] });
-    let ask = Ask { id: cluster.tell(cluster.client(), [0], request.clone()), request };
+    let query = Query {
+        nonce: Nonce::default(),
+        account: cluster.founding.address(SHOP),
+    };
+    let request = Request::Read(Read {
+        queries: vec![query],
+    });
+    let ask = Ask {
+        id: cluster.tell(cluster.client(), [0], request.clone()),
+        request,
+    };
     cluster.run(1_000);
     pocket(&mut cluster, &[later], &[0, 1]);
     for _ in 0..3 {
@@ -111,7 +156,10 @@ fn a_read_that_is_asked_again_is_kept_and_waits_only_for_the_locks_that_it_first
     cluster.deliver(0, receipt).unwrap();
     // A mark may be lost, so it is sent each time.
     for _ in 0..2 {
-        assert!(matches!(cluster.await_reply(ask.id, cluster.now() + 1_000), Some((0, Reply::Mark(_)))));
+        assert!(matches!(
+            cluster.await_reply(ask.id, cluster.now() + 1_000),
+            Some((0, Reply::Mark(_)))
+        ));
         cluster.send(cluster.client(), [0], &ask);
     }
 }

@@ -57,7 +57,10 @@ fn recovery_needs_a_quorum_of_others_and_resumes_after_a_crash() {
         let batch = cluster.batch(&[cluster.founding.transfer(ALICE, 0, SHOP, 1)]);
         assert_eq!(cluster.vote(0, &batch), Err(Rejection::NotReady));
         let look = Request::Look(cluster.founding.address(ALICE));
-        assert_eq!(cluster.ask(0, look), Some(Reply::Rejected(Rejection::NotReady)));
+        assert_eq!(
+            cluster.ask(0, look),
+            Some(Reply::Rejected(Rejection::NotReady))
+        );
         cluster.crash(0);
     }
     // A recovering validator helps nobody to start, so the fourth joins with the other two.
@@ -73,7 +76,15 @@ fn a_liars_fence_stops_no_live_batch() {
     for _ in 0..10 {
         for age in [0, 3_000] {
             let through = cluster.time(LIAR).wall - age;
-            cluster.tell(LIAR, [0], Request::Report { through, fence: true, after: None });
+            cluster.tell(
+                LIAR,
+                [0],
+                Request::Report {
+                    through,
+                    fence: true,
+                    after: None,
+                },
+            );
             cluster.run(110);
         }
     }
@@ -98,7 +109,14 @@ fn an_ordinary_restart_rejoins_with_f_dark_and_keeps_its_own_vote() {
     cluster.crash(0);
     cluster.start(0);
     assert!(cluster.run_until(1_000, |it| it.is_voting(0)));
-    assert_eq!(cluster.vote(0, &cluster.batch(&[own])).unwrap().0.shortfalls[..], []);
+    assert_eq!(
+        cluster
+            .vote(0, &cluster.batch(&[own]))
+            .unwrap()
+            .0
+            .shortfalls[..],
+        []
+    );
 }
 
 #[test]

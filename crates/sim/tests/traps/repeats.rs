@@ -8,11 +8,26 @@ const DUST: usize = 4;
 
 /// So many dust accounts equivocate. Also returns the side that validators 0 and 1 lock.
 fn frozen(count: usize) -> (Cluster, Vec<SignedTransfer>) {
-    let mut cluster = Cluster::new(Founding::new(4, &vec![100; DUST + count], Parameters::default()));
-    let [ours, theirs]: [Vec<_>; 2] = [ALICE, RIVAL]
-        .map(|to| (DUST..DUST + count).map(|from| cluster.founding.transfer(from, 0, to, 1)).collect());
-    cluster.tell(cluster.client(), [0, 1], Request::Vote(cluster.batch(&ours)));
-    cluster.tell(cluster.client(), [2, 3], Request::Vote(cluster.batch(&theirs)));
+    let mut cluster = Cluster::new(Founding::new(
+        4,
+        &vec![100; DUST + count],
+        Parameters::default(),
+    ));
+    let [ours, theirs]: [Vec<_>; 2] = [ALICE, RIVAL].map(|to| {
+        (DUST..DUST + count)
+            .map(|from| cluster.founding.transfer(from, 0, to, 1))
+            .collect()
+    });
+    cluster.tell(
+        cluster.client(),
+        [0, 1],
+        Request::Vote(cluster.batch(&ours)),
+    );
+    cluster.tell(
+        cluster.client(),
+        [2, 3],
+        Request::Vote(cluster.batch(&theirs)),
+    );
     cluster.run(30_000);
     (cluster, ours)
 }
@@ -52,14 +67,25 @@ fn nor_do_the_same_transfers_in_ever_new_batches() {
 fn one_batch_that_is_repeated_does_not_stop_reads() {
     let (mut cluster, dust) = frozen(8_000);
     let batch = cluster.batch(&dust);
-    let repeat = |cluster: &mut Cluster| cluster.tell(cluster.client(), [0, 1], Request::Vote(batch.clone()));
+    let repeat = |cluster: &mut Cluster| {
+        cluster.tell(cluster.client(), [0, 1], Request::Vote(batch.clone()))
+    };
     for _ in 0..1_500 {
         repeat(&mut cluster);
         cluster.run(100);
     }
     for nonce in [1, 2] {
-        let query = Query { nonce: Nonce([nonce; _]), account: cluster.founding.address(SHOP) };
-        let id = cluster.tell(cluster.client(), [0], Request::Read(Read { queries: vec![query] }));
+        let query = Query {
+            nonce: Nonce([nonce; _]),
+            account: cluster.founding.address(SHOP),
+        };
+        let id = cluster.tell(
+            cluster.client(),
+            [0],
+            Request::Read(Read {
+                queries: vec![query],
+            }),
+        );
         let is_marked = (0..20).any(|_| {
             repeat(&mut cluster);
             cluster.await_reply(id, cluster.now() + 100).is_some()

@@ -5,8 +5,8 @@ use super::{
     *,
 };
 use lantern_protocol::{
-    Checkpoint, Digest, Equivocation, Nonce, Position, Query, Read, Signed, State, StateClaim, decode,
-    encode,
+    Checkpoint, Digest, Equivocation, Nonce, Position, Query, Read, Signed, State, StateClaim,
+    decode, encode,
     wire::{Answer, Ask, Letter, Mail, Page, Reply, Request},
 };
 
@@ -18,7 +18,8 @@ pub fn answer_as_liar(
 ) {
     let offer = cluster.tell(cluster.client(), [validator], cluster.offer_to_relay());
     let answer = loop {
-        let Some((_, Reply::Letter(letter))) = cluster.await_reply(offer, cluster.now() + 4_000) else {
+        let Some((_, Reply::Letter(letter))) = cluster.await_reply(offer, cluster.now() + 4_000)
+        else {
             panic!("the liar is dark, so it is asked by letter");
         };
         if letter.statement.to == LIAR
@@ -29,8 +30,19 @@ pub fn answer_as_liar(
         }
     };
     let mail = encode(&Mail::Answer(answer));
-    let (network, key) = (&cluster.founding.network, &cluster.founding.keys[usize::from(LIAR)]);
-    let letter = Signed::new(network, LIAR, key, Letter { to: validator, mail });
+    let (network, key) = (
+        &cluster.founding.network,
+        &cluster.founding.keys[usize::from(LIAR)],
+    );
+    let letter = Signed::new(
+        network,
+        LIAR,
+        key,
+        Letter {
+            to: validator,
+            mail,
+        },
+    );
     cluster.tell(cluster.client(), [validator], Request::Letter(letter));
 }
 
@@ -38,12 +50,35 @@ pub fn answer_as_liar(
 fn a_checkpoint_whose_blobs_nobody_serves_does_not_stop_the_next() {
     let mut cluster = cluster();
     // The liar kept this one to itself, until its honest signers had dropped its blobs.
-    let state = State { transfers: 1_000, accounts: 2, manifest: Digest::default() };
+    let state = State {
+        transfers: 1_000,
+        accounts: 2,
+        manifest: Digest::default(),
+    };
     let (claim, founding) = (StateClaim { time: 0, state }, &cluster.founding);
-    let sign =
-        |id: u16| (id, Signed::new(&founding.network, id, &founding.keys[usize::from(id)], claim).signature);
-    let checkpoint = Some(Checkpoint { claim, signatures: [0, 1, LIAR].map(sign).into() });
-    let page = Page { entries: vec![], until: Position::default(), needs: u64::MAX, checkpoint, end: None };
+    let sign = |id: u16| {
+        (
+            id,
+            Signed::new(
+                &founding.network,
+                id,
+                &founding.keys[usize::from(id)],
+                claim,
+            )
+            .signature,
+        )
+    };
+    let checkpoint = Some(Checkpoint {
+        claim,
+        signatures: [0, 1, LIAR].map(sign).into(),
+    });
+    let page = Page {
+        entries: vec![],
+        until: Position::default(),
+        needs: u64::MAX,
+        checkpoint,
+        end: None,
+    };
     answer_as_liar(&mut cluster, 2, |it| {
         matches!(it, Request::Follow { .. }).then(|| Reply::Page(page.clone().into()))
     });
@@ -57,20 +92,31 @@ fn repeating_an_old_certificate_delays_no_finishing() {
     let receipt = cluster.pay(cluster.founding.transfer(BOB, 0, BOB, 1), HONEST);
     cluster.run(6_000);
     for _ in 0..500 {
-        cluster.tell(cluster.client(), [0], Request::Certify(receipt.certificate.clone()));
+        cluster.tell(
+            cluster.client(),
+            [0],
+            Request::Certify(receipt.certificate.clone()),
+        );
         cluster.run(1);
     }
-    cluster.vote(0, &cluster.batch(&[cluster.founding.transfer(ALICE, 0, SHOP, 7)])).unwrap();
+    cluster
+        .vote(
+            0,
+            &cluster.batch(&[cluster.founding.transfer(ALICE, 0, SHOP, 7)]),
+        )
+        .unwrap();
     assert!(cluster.run_until(2_000, |it| it.account(0, SHOP).balance == 7));
 }
 
 #[test]
 fn a_proof_that_everyone_passed_over_blocks_no_read() {
     let mut cluster = Cluster::new(Founding::new(31, &[100, 100, 0, 0], Parameters::default()));
-    let (honest, liars): (Vec<_>, Vec<_>) = cluster.validators().partition(|validator| *validator < 21);
+    let (honest, liars): (Vec<_>, Vec<_>) =
+        cluster.validators().partition(|validator| *validator < 21);
     liars.iter().for_each(|&liar| cluster.crash(liar));
     let [lower, higher] = [0, 1].map(|sequence| {
-        let [first, second] = [SHOP, RIVAL].map(|to| cluster.founding.transfer(ALICE, sequence, to, 1));
+        let [first, second] =
+            [SHOP, RIVAL].map(|to| cluster.founding.transfer(ALICE, sequence, to, 1));
         Equivocation { first, second }
     });
     let deliver = |proof: Equivocation| Request::Proofs(vec![proof]);
@@ -89,20 +135,45 @@ fn a_proof_that_everyone_passed_over_blocks_no_read() {
         Request::Vote(cluster.batch(&[higher.first])),
     );
     let began = cluster.now();
-    assert!(cluster.read(SHOP, &honest).expect("the read ends").counters.undecided);
-    assert!(cluster.now() < began + 2_500, "one try at finishing finds the contest");
+    assert!(
+        cluster
+            .read(SHOP, &honest)
+            .expect("the read ends")
+            .counters
+            .undecided
+    );
+    assert!(
+        cluster.now() < began + 2_500,
+        "one try at finishing finds the contest"
+    );
 }
 
 #[test]
 fn reads_that_never_meet_do_not_crowd_out_others() {
     let mut cluster = Cluster::new(Founding::new(19, &[100], Parameters::default()));
-    let query = Query { nonce: Nonce::default(), account: cluster.founding.address(ALICE) };
+    let query = Query {
+        nonce: Nonce::default(),
+        account: cluster.founding.address(ALICE),
+    };
     // Each party is one connection. The read needs all thirteen of its validators.
     for flooder in 1..19 {
-        (0..128).for_each(|_| _ = cluster.tell(flooder, [0], Request::Read(Read { queries: vec![query] })));
+        (0..128).for_each(|_| {
+            _ = cluster.tell(
+                flooder,
+                [0],
+                Request::Read(Read {
+                    queries: vec![query],
+                }),
+            )
+        });
     }
     cluster.run(100);
-    assert_eq!(cluster.read(ALICE, &(0..13).collect::<Vec<_>>()).map(|balance| balance.amount), Some(100));
+    assert_eq!(
+        cluster
+            .read(ALICE, &(0..13).collect::<Vec<_>>())
+            .map(|balance| balance.amount),
+        Some(100)
+    );
 }
 
 #[test]
@@ -111,10 +182,17 @@ fn replaying_its_letters_does_not_keep_a_validator_from_joining() {
     cluster.isolate(0);
     cluster.crash(0);
     cluster.start(0);
-    let (offer, end) = (cluster.tell(cluster.client(), [0], cluster.offer_to_relay()), cluster.now() + 3_000);
+    let (offer, end) = (
+        cluster.tell(cluster.client(), [0], cluster.offer_to_relay()),
+        cluster.now() + 3_000,
+    );
     let mut letters = std::collections::BTreeMap::new();
     while let Some((_, Reply::Letter(letter))) = cluster.await_reply(offer, end) {
-        if let Ok(Mail::Ask(Ask { request: Request::Report { .. }, .. })) = decode(&letter.statement.mail) {
+        if let Ok(Mail::Ask(Ask {
+            request: Request::Report { .. },
+            ..
+        })) = decode(&letter.statement.mail)
+        {
             letters.insert(letter.statement.to, letter);
         }
     }
@@ -136,21 +214,40 @@ fn rivals_never_hide_a_pocketed_payment_in_silence_after_lost_disks() {
     let mut cluster = cluster();
     let decoys = decoys(&cluster, 0..1);
     let paid = cluster.founding.transfer(ALICE, 0, SHOP, 100);
-    cluster.vote(2, &cluster.batch(&[decoys[0].signed])).unwrap();
+    cluster
+        .vote(2, &cluster.batch(&[decoys[0].signed]))
+        .unwrap();
     let receipt = pocket(&mut cluster, &[paid], &[0, 1]);
 
-    let query = Query { nonce: Nonce::default(), account: cluster.founding.address(SHOP) };
+    let query = Query {
+        nonce: Nonce::default(),
+        account: cluster.founding.address(SHOP),
+    };
     let admits_it = |cluster: &mut Cluster, validator| {
-        let id = cluster.tell(cluster.client(), [validator], Request::Read(Read { queries: vec![query] }));
+        let id = cluster.tell(
+            cluster.client(),
+            [validator],
+            Request::Read(Read {
+                queries: vec![query],
+            }),
+        );
         let Some((_, Reply::Mark(mark))) = cluster.await_reply(id, cluster.now() + 5_000) else {
             panic!("no mark")
         };
-        assert_eq!(mark.statement.skipped, [0], "validator {validator} says that the read is undecided");
-        let Some(Reply::Undecided(page)) = cluster.ask(validator, Request::Undecided(query, None)) else {
+        assert_eq!(
+            mark.statement.skipped,
+            [0],
+            "validator {validator} says that the read is undecided"
+        );
+        let Some(Reply::Undecided(page)) = cluster.ask(validator, Request::Undecided(query, None))
+        else {
             panic!("no list")
         };
         assert_eq!(page.statement.transfers, []);
-        assert_eq!(page.statement.unlisted, 100, "validator {validator} says how much its list may lack");
+        assert_eq!(
+            page.statement.unlisted, 100,
+            "validator {validator} says how much its list may lack"
+        );
     };
     // Both honest voters forget it in turn. The second can learn that something is missing only from the first.
     for victim in [0, 1] {
@@ -174,11 +271,21 @@ fn repeating_a_batch_that_is_never_certified_blocks_no_read() {
     for turn in 0..11 {
         let mut cluster = cluster();
         cluster.run(250 * turn);
-        let (client, dust) = (cluster.client(), cluster.founding.transfer(ALICE, 0, SHOP, 1));
+        let (client, dust) = (
+            cluster.client(),
+            cluster.founding.transfer(ALICE, 0, SHOP, 1),
+        );
         let end = cluster.now() + 5_000;
         while cluster.account(0, SHOP).balance == 0 {
-            assert!(cluster.now() < end, "begun in turn {turn}, the lock is finished");
-            cluster.tell(client, HONEST.iter().copied(), Request::Vote(cluster.batch(&[dust])));
+            assert!(
+                cluster.now() < end,
+                "begun in turn {turn}, the lock is finished"
+            );
+            cluster.tell(
+                client,
+                HONEST.iter().copied(),
+                Request::Vote(cluster.batch(&[dust])),
+            );
             cluster.run(50);
         }
     }
@@ -187,8 +294,13 @@ fn repeating_a_batch_that_is_never_certified_blocks_no_read() {
 #[test]
 fn a_stream_of_reads_pushes_out_only_its_own() {
     let mut cluster = Cluster::new(Founding::new(19, &[100], Parameters::default()));
-    let query = Query { nonce: Nonce::default(), account: cluster.founding.address(ALICE) };
-    let read = Request::Read(Read { queries: vec![query] });
+    let query = Query {
+        nonce: Nonce::default(),
+        account: cluster.founding.address(ALICE),
+    };
+    let read = Request::Read(Read {
+        queries: vec![query],
+    });
     let (client, everyone) = (cluster.client(), cluster.validators());
     let id = cluster.tell(client, everyone.clone(), read.clone());
     let mut marks = Vec::new();
@@ -200,22 +312,34 @@ fn a_stream_of_reads_pushes_out_only_its_own() {
         (0..128).for_each(|_| _ = cluster.tell(flooder, [0], read.clone()));
     }
     cluster.run(100);
-    marks.into_iter().for_each(|mark| _ = cluster.tell(client, [0], Request::Meet(vec![mark])));
-    assert!(matches!(cluster.await_reply(id, cluster.now() + 2_000), Some((0, Reply::Readout(..)))));
+    marks
+        .into_iter()
+        .for_each(|mark| _ = cluster.tell(client, [0], Request::Meet(vec![mark])));
+    assert!(matches!(
+        cluster.await_reply(id, cluster.now() + 2_000),
+        Some((0, Reply::Readout(..)))
+    ));
 }
 
 #[test]
 fn one_account_cannot_fill_every_log_with_proofs() {
     let mut cluster = cluster();
     for sequence in (0..500).rev() {
-        let [first, second] = [SHOP, RIVAL].map(|to| cluster.founding.transfer(ALICE, sequence, to, 1));
-        cluster.tell(LIAR, HONEST.iter().copied(), Request::Proofs(vec![Equivocation { first, second }]));
+        let [first, second] =
+            [SHOP, RIVAL].map(|to| cluster.founding.transfer(ALICE, sequence, to, 1));
+        cluster.tell(
+            LIAR,
+            HONEST.iter().copied(),
+            Request::Proofs(vec![Equivocation { first, second }]),
+        );
         cluster.run(2);
     }
     cluster.run(2_000);
     for &validator in HONEST {
         assert!(cluster.count(validator, Event::Contested) <= 2);
-        let look = cluster.validator(validator).look(&cluster.founding.address(ALICE));
+        let look = cluster
+            .validator(validator)
+            .look(&cluster.founding.address(ALICE));
         assert_eq!(look.proof.unwrap().slot().sequence, 0);
     }
 }
@@ -229,7 +353,12 @@ fn one_lock_in_many_batches_delays_no_finishing() {
         (0..30).for_each(|_| _ = cluster.tell(cluster.client(), [0], Request::Vote(batch.clone())));
         cluster.run(1);
     }
-    cluster.vote(0, &cluster.batch(&[cluster.founding.transfer(ALICE, 0, SHOP, 7)])).unwrap();
+    cluster
+        .vote(
+            0,
+            &cluster.batch(&[cluster.founding.transfer(ALICE, 0, SHOP, 7)]),
+        )
+        .unwrap();
     assert!(cluster.run_until(2_000, |it| it.account(0, SHOP).balance == 7));
 }
 

@@ -15,20 +15,35 @@ fn read_in_a_backlog(behind: Millis) -> Option<Millis> {
     let (network, client) = (cluster.founding.network.clone(), cluster.client());
     let mut gateway = Gateway::new(network.clone(), Settings::default(), 1);
     ALL.iter().for_each(|&it| cluster.fall_behind(it, behind));
-    let query = Query { nonce: Nonce([1; 16]), account: cluster.founding.address(0) };
-    let (start, mut sender, mut ids, mut is_asked) = (cluster.now() + 4_000, 0, BTreeSet::new(), false);
+    let query = Query {
+        nonce: Nonce([1; 16]),
+        account: cluster.founding.address(0),
+    };
+    let (start, mut sender, mut ids, mut is_asked) =
+        (cluster.now() + 4_000, 0, BTreeSet::new(), false);
     while cluster.now() < start + 40_000 {
         if cluster.now() + 4_000 >= start + 100 * sender as Millis {
             sender += 1;
             let transfer = cluster.founding.transfer(sender, 0, sender, 1);
             let batch = cluster.batch(&[transfer]);
             let certificate = cluster.collect(&batch, ALL, &[]);
-            cluster.deliver(sender as ValidatorId % 4, Cluster::receipt(&batch, 0, &certificate)).unwrap();
+            cluster
+                .deliver(
+                    sender as ValidatorId % 4,
+                    Cluster::receipt(&batch, 0, &certificate),
+                )
+                .unwrap();
         }
         cluster.run(5);
         if cluster.now() >= start && !std::mem::replace(&mut is_asked, true) {
-            gateway
-                .handle(cluster.time(client), Input::Call { client: 1, ticket: 1, call: Call::Read(query) });
+            gateway.handle(
+                cluster.time(client),
+                Input::Call {
+                    client: 1,
+                    ticket: 1,
+                    call: Call::Read(query),
+                },
+            );
         }
         for &id in &ids {
             while let Some((from, reply)) = cluster.await_reply(id, cluster.now()) {
@@ -55,7 +70,12 @@ fn read_in_a_backlog(behind: Millis) -> Option<Millis> {
 #[test]
 fn a_read_ends_though_validators_stay_three_seconds_behind_each_other() {
     let times = [0, 1_000, 2_000, 2_500, 3_000].map(|behind| (behind, read_in_a_backlog(behind)));
-    assert!(times.iter().all(|(_, time)| time.is_some_and(|it| it < 6_000)), "{times:?}");
+    assert!(
+        times
+            .iter()
+            .all(|(_, time)| time.is_some_and(|it| it < 6_000)),
+        "{times:?}"
+    );
 }
 
 #[test]
@@ -64,8 +84,11 @@ fn a_list_shows_or_waits_for_a_transfer_whose_sender_thawed_meanwhile() {
         let mut cluster = cluster();
         scatter(&mut cluster);
         let transfer = |from, sequence, to| cluster.founding.transfer(from, sequence, to, 10);
-        let (first, rival, paid) =
-            (transfer(ALICE, 0, BOB), transfer(ALICE, 0, RIVAL), transfer(ALICE, 1, SHOP));
+        let (first, rival, paid) = (
+            transfer(ALICE, 0, BOB),
+            transfer(ALICE, 0, RIVAL),
+            transfer(ALICE, 1, SHOP),
+        );
         let (slow, second_rival) = (transfer(BOB, 0, SHOP), transfer(ALICE, 1, RIVAL));
         let first_receipt = pocket(&mut cluster, &[first], &[0, 1]);
         pocket(&mut cluster, &[first, paid], &[0, 1]);
@@ -73,7 +96,10 @@ fn a_list_shows_or_waits_for_a_transfer_whose_sender_thawed_meanwhile() {
         cluster.vote(0, &cluster.batch(&[rival])).unwrap();
         cluster.run(3_000);
 
-        let query = Query { nonce: Nonce::default(), account: cluster.founding.address(SHOP) };
+        let query = Query {
+            nonce: Nonce::default(),
+            account: cluster.founding.address(SHOP),
+        };
         let id = cluster.tell(cluster.client(), [0], Request::Undecided(query, None));
         cluster.run(100);
         cluster.deliver(0, first_receipt).unwrap();
@@ -82,9 +108,18 @@ fn a_list_shows_or_waits_for_a_transfer_whose_sender_thawed_meanwhile() {
         }
         cluster.deliver(0, slow_receipt).unwrap();
         let reply = cluster.await_reply(id, cluster.now() + 1_000);
-        assert_eq!(cluster.account(0, ALICE).next, 1, "the pocketed transfer has not settled");
+        assert_eq!(
+            cluster.account(0, ALICE).next,
+            1,
+            "the pocketed transfer has not settled"
+        );
         if let Some((_, Reply::Undecided(page))) = reply {
-            let listed: Vec<_> = page.statement.transfers.iter().map(|it| it.transfer).collect();
+            let listed: Vec<_> = page
+                .statement
+                .transfers
+                .iter()
+                .map(|it| it.transfer)
+                .collect();
             assert!(listed == [paid], "refreezes: {refreezes}");
         } else {
             assert!(!refreezes);
@@ -98,9 +133,17 @@ fn a_read_cannot_be_kept_for_ever() {
     scatter(&mut cluster);
     let credit = cluster.founding.transfer(ALICE, 0, SHOP, 10);
     let receipt = pocket(&mut cluster, &[credit], &[0, 1]);
-    let query = Query { nonce: Nonce::default(), account: cluster.founding.address(SHOP) };
-    let request = Request::Read(Read { queries: vec![query] });
-    let ask = Ask { id: cluster.tell(cluster.client(), [0], request.clone()), request };
+    let query = Query {
+        nonce: Nonce::default(),
+        account: cluster.founding.address(SHOP),
+    };
+    let request = Request::Read(Read {
+        queries: vec![query],
+    });
+    let ask = Ask {
+        id: cluster.tell(cluster.client(), [0], request.clone()),
+        request,
+    };
     cluster.run(1_000);
     let later = cluster.founding.transfer(BOB, 0, SHOP, 10);
     pocket(&mut cluster, &[later], &[0, 1]);
@@ -110,5 +153,8 @@ fn a_read_cannot_be_kept_for_ever() {
     }
     // Only a pass from five minutes ago lacks the later lock.
     cluster.deliver(0, receipt).unwrap();
-    assert!(cluster.await_reply(ask.id, cluster.now() + 1_000).is_none(), "the first pass is still pinned");
+    assert!(
+        cluster.await_reply(ask.id, cluster.now() + 1_000).is_none(),
+        "the first pass is still pinned"
+    );
 }

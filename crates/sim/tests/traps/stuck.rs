@@ -6,7 +6,12 @@ use lantern_protocol::wire::{Delivery, Refusal};
 #[test]
 fn one_honest_lock_is_enough_even_with_the_liar_dark() {
     let mut cluster = cluster();
-    cluster.vote(1, &cluster.batch(&[cluster.founding.transfer(ALICE, 0, SHOP, 10)])).unwrap();
+    cluster
+        .vote(
+            1,
+            &cluster.batch(&[cluster.founding.transfer(ALICE, 0, SHOP, 10)]),
+        )
+        .unwrap();
     settles(&mut cluster, HONEST, SHOP, 10);
 }
 
@@ -17,10 +22,17 @@ fn many_stuck_transfers_become_a_few_batches() {
     for sender in 0..SENDERS {
         let batch = cluster.batch(&[cluster.founding.transfer(sender, 0, SENDERS, 1)]);
         let holders = (0..12).map(|step| ((sender + step) % 31) as ValidatorId);
-        cluster.tell(cluster.client(), holders, lantern_protocol::wire::Request::Vote(batch));
+        cluster.tell(
+            cluster.client(),
+            holders,
+            lantern_protocol::wire::Request::Vote(batch),
+        );
     }
     settles(&mut cluster, &[0, 30], SENDERS, 1 + SENDERS as u64);
-    let batches: u64 = cluster.validators().map(|id| cluster.count(id, Event::Finished)).sum();
+    let batches: u64 = cluster
+        .validators()
+        .map(|id| cluster.count(id, Event::Finished))
+        .sum();
     assert!(batches <= 4, "31 holders made {batches} batches");
 }
 
@@ -28,7 +40,12 @@ fn many_stuck_transfers_become_a_few_batches() {
 fn finishing_backs_off_when_it_does_not_help() {
     let mut cluster = cluster();
     scatter(&mut cluster);
-    cluster.vote(0, &cluster.batch(&[cluster.founding.transfer(ALICE, 0, SHOP, 10)])).unwrap();
+    cluster
+        .vote(
+            0,
+            &cluster.batch(&[cluster.founding.transfer(ALICE, 0, SHOP, 10)]),
+        )
+        .unwrap();
     cluster.run(60_000);
     assert!(cluster.count(0, Event::Overdue) <= 15);
     cluster.heal();
@@ -45,7 +62,13 @@ fn a_contested_slot_is_never_unlocked_and_settles_when_its_certificate_turns_up(
     cluster.run(60_000);
 
     for &voter in &[0, 1] {
-        assert!(cluster.validator(voter).look(&cluster.founding.address(ALICE)).proof.is_some());
+        assert!(
+            cluster
+                .validator(voter)
+                .look(&cluster.founding.address(ALICE))
+                .proof
+                .is_some()
+        );
         assert_eq!(
             cluster.vote(voter, &cluster.batch(&[other])).unwrap().1,
             [Refusal::Conflict(Box::new(paid))]
@@ -61,8 +84,8 @@ fn a_contested_slot_is_never_unlocked_and_settles_when_its_certificate_turns_up(
 #[test]
 fn a_dormant_lock_is_not_waited_for_and_a_credit_wakes_it() {
     let mut cluster = cluster();
-    let run =
-        [(0, 10), (1, 50)].map(|(sequence, amount)| cluster.founding.transfer(ALICE, sequence, SHOP, amount));
+    let run = [(0, 10), (1, 50)]
+        .map(|(sequence, amount)| cluster.founding.transfer(ALICE, sequence, SHOP, amount));
     cluster.vote(2, &cluster.batch(&run)).unwrap();
     // A larger transfer beats the first lock, and leaves too little for the second.
     let larger = cluster.founding.transfer(ALICE, 0, RIVAL, 90);
@@ -78,7 +101,10 @@ fn a_dormant_lock_is_not_waited_for_and_a_credit_wakes_it() {
 fn an_unfunded_transfer_can_be_replayed_once_money_arrives() {
     let mut cluster = cluster();
     let early = cluster.founding.transfer(SHOP, 0, RIVAL, 10);
-    assert_eq!(cluster.vote(0, &cluster.batch(&[early])).unwrap().1, [Refusal::Unfunded { available: 0 }]);
+    assert_eq!(
+        cluster.vote(0, &cluster.batch(&[early])).unwrap().1,
+        [Refusal::Unfunded { available: 0 }]
+    );
     cluster.pay(cluster.founding.transfer(ALICE, 0, SHOP, 10), HONEST);
     cluster.pay(early, HONEST);
 }

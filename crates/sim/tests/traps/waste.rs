@@ -2,29 +2,44 @@
 //! any number of such entries too, and nothing tells the two apart. Neither may slow the following of an honest feed.
 
 use super::*;
-use lantern_protocol::{Certificate, Entry, MAX_RUN, Millis, Shortfall, SignedBatch, Vote, wire::Request};
+use lantern_protocol::{
+    Certificate, Entry, MAX_RUN, Millis, Shortfall, SignedBatch, Vote, wire::Request,
+};
 
 /// Two wallets that have no money, whose transfers pad a batch to the largest size.
 const PADDERS: [usize; 2] = [4, 5];
 
 fn padding(cluster: &Cluster) -> Vec<SignedTransfer> {
-    let run = |wallet| (1..MAX_RUN as u64).map(move |at| cluster.founding.transfer(wallet, at, wallet, 1));
+    let run = |wallet| {
+        (1..MAX_RUN as u64).map(move |at| cluster.founding.transfer(wallet, at, wallet, 1))
+    };
     PADDERS.into_iter().flat_map(run).collect()
 }
 
 /// An entry for `batch`, as if a quorum had accepted so much of each run. Collecting real votes would only take longer.
-fn certified(cluster: &Cluster, batch: &SignedBatch, accepted: impl Fn(usize, usize) -> usize) -> Entry {
+fn certified(
+    cluster: &Cluster,
+    batch: &SignedBatch,
+    accepted: impl Fn(usize, usize) -> usize,
+) -> Entry {
     let Founding { network, keys, .. } = &*cluster.founding;
     let header = batch.batch.header();
-    let runs =
-        batch.batch.runs().enumerate().filter(|(run, leaves)| accepted(*run, leaves.len()) < leaves.len());
+    let runs = batch
+        .batch
+        .runs()
+        .enumerate()
+        .filter(|(run, leaves)| accepted(*run, leaves.len()) < leaves.len());
     let short: Vec<_> = runs
-        .map(|(run, leaves)| Shortfall { run: run as u16, accepted: accepted(run, leaves.len()) as u16 })
+        .map(|(run, leaves)| Shortfall {
+            run: run as u16,
+            accepted: accepted(run, leaves.len()) as u16,
+        })
         .collect();
 
     let voters = network.validators().take(network.quorum());
-    let votes =
-        voters.map(|id| Vote::new(network, id, &keys[usize::from(id)], &header, short.clone())).collect();
+    let votes = voters
+        .map(|id| Vote::new(network, id, &keys[usize::from(id)], &header, short.clone()))
+        .collect();
     Entry::Batch(batch.batch.clone(), Certificate { header, votes })
 }
 
@@ -32,8 +47,13 @@ fn certified(cluster: &Cluster, batch: &SignedBatch, accepted: impl Fn(usize, us
 fn plain_and_padded(cluster: &Cluster, sequence: u64, padding: &[SignedTransfer]) -> [Entry; 2] {
     let payment = [cluster.founding.transfer(ALICE, sequence, SHOP, 1)];
     let only_the_payment = |_, length| usize::from(length == 1);
-    [&[], padding]
-        .map(|padding| certified(cluster, &cluster.batch(&[padding, &payment].concat()), only_the_payment))
+    [&[], padding].map(|padding| {
+        certified(
+            cluster,
+            &cluster.batch(&[padding, &payment].concat()),
+            only_the_payment,
+        )
+    })
 }
 
 fn deliver(cluster: &mut Cluster, to: impl IntoIterator<Item = ValidatorId>, entry: Entry) {
@@ -43,7 +63,11 @@ fn deliver(cluster: &mut Cluster, to: impl IntoIterator<Item = ValidatorId>, ent
 /// How long `follower` takes to follow `source` to its end, where a payment by Bob is put.
 fn time_to_follow(cluster: &mut Cluster, follower: ValidatorId, source: ValidatorId) -> Millis {
     let last = cluster.batch(&[cluster.founding.transfer(BOB, 0, SHOP, 1)]);
-    deliver(cluster, [source], certified(cluster, &last, |_, length| length));
+    deliver(
+        cluster,
+        [source],
+        certified(cluster, &last, |_, length| length),
+    );
     let began = cluster.now();
     assert!(cluster.run_until(60_000, |cluster| cluster.account(follower, BOB).next == 1));
     cluster.now() - began
@@ -54,13 +78,18 @@ fn waste_from_byzantine_feeds_does_not_slow_an_honest_feed_that_is_made_to_waste
     const FOLLOWER: ValidatorId = 0;
     const SOURCE: ValidatorId = 1;
     const BATCHES_PER_FEED: u64 = 12;
-    let mut cluster = Cluster::new(Founding::new(31, &[1_000, 100, 0, 0, 0, 0], Parameters::default()));
+    let mut cluster = Cluster::new(Founding::new(
+        31,
+        &[1_000, 100, 0, 0, 0, 0],
+        Parameters::default(),
+    ));
 
     // Only the follower hears anyone. The honest source is followed by ten Byzantine ones.
     let feeds = SOURCE..=SOURCE + 10;
     (feeds.end() + 1..31).for_each(|other| cluster.crash(other));
     for feed in feeds.clone() {
-        (FOLLOWER..=*feeds.end()).for_each(|peer| _ = (peer != FOLLOWER).then(|| cluster.cut(feed, peer)));
+        (FOLLOWER..=*feeds.end())
+            .for_each(|peer| _ = (peer != FOLLOWER).then(|| cluster.cut(feed, peer)));
     }
 
     let padding = padding(&cluster);
@@ -78,15 +107,19 @@ fn waste_from_byzantine_feeds_does_not_slow_an_honest_feed_that_is_made_to_waste
 
 #[test]
 fn nor_do_thousands_of_parts_of_a_batch_that_the_follower_has_settled() {
-    let mut cluster =
-        Cluster::new(Founding::new(100, &[0, 100, 0, 0, 1 << 20, 1 << 20], Parameters::default()));
+    let mut cluster = Cluster::new(Founding::new(
+        100,
+        &[0, 100, 0, 0, 1 << 20, 1 << 20],
+        Parameters::default(),
+    ));
     (2..100).for_each(|other| cluster.crash(other));
     cluster.cut(0, 1);
 
     let run = |wallet| (0..MAX_RUN as u64).map(move |at| (wallet, at));
     let slots = PADDERS.into_iter().flat_map(run);
-    let transfers: Vec<_> =
-        slots.map(|(wallet, at)| cluster.founding.transfer(wallet, at, wallet, 1)).collect();
+    let transfers: Vec<_> = slots
+        .map(|(wallet, at)| cluster.founding.transfer(wallet, at, wallet, 1))
+        .collect();
     let batch = cluster.batch(&transfers);
     cluster.tell(cluster.client(), [0, 1], Request::Vote(batch.clone()));
     let certify = |cluster: &mut Cluster, to, accepted| {
@@ -110,7 +143,10 @@ fn nor_do_thousands_of_parts_of_a_batch_that_the_follower_has_settled() {
 #[test]
 fn a_cut_may_name_an_entry_from_a_proposer_that_is_made_to_waste() {
     const TURN: Millis = 30_000;
-    let parameters = Parameters { checkpoint_bytes: 6_000, ..Default::default() };
+    let parameters = Parameters {
+        checkpoint_bytes: 6_000,
+        ..Default::default()
+    };
     let mut cluster = Cluster::new(Founding::new(4, &[100, 100, 0, 0, 0, 0], parameters));
     let wall = cluster.time(0).wall;
     let turn = (wall + 2_000).next_multiple_of(TURN);
@@ -125,6 +161,12 @@ fn a_cut_may_name_an_entry_from_a_proposer_that_is_made_to_waste() {
         deliver(&mut cluster, ALL.iter().copied(), plain);
     }
 
-    let is_made = |cluster: &Cluster| ALL.iter().all(|&id| cluster.count(id, Event::Checkpointed) > 0);
-    assert!(cluster.run_until(TURN / 2, is_made), "an honest proposer's turn was lost");
+    let is_made = |cluster: &Cluster| {
+        ALL.iter()
+            .all(|&id| cluster.count(id, Event::Checkpointed) > 0)
+    };
+    assert!(
+        cluster.run_until(TURN / 2, is_made),
+        "an honest proposer's turn was lost"
+    );
 }

@@ -34,7 +34,12 @@ impl Layout {
     fn around(&self, index: u64) -> Range<u64> {
         match self.full.range(..=index).next_back() {
             Some((&first, _)) if index < self.open => {
-                first..self.full.range(index + 1..).next().map_or(self.open, |(&next, _)| next)
+                first
+                    ..self
+                        .full
+                        .range(index + 1..)
+                        .next()
+                        .map_or(self.open, |(&next, _)| next)
             }
             _ => self.open..self.held().end,
         }
@@ -50,7 +55,9 @@ impl LogReader {
     /// How much disk the log would take, once pruned to `index`.
     pub fn bytes_from(&self, index: u64) -> u64 {
         let layout = self.layout.read();
-        let full = layout.full.range(layout.around(index.max(layout.held().start)).start..);
+        let full = layout
+            .full
+            .range(layout.around(index.max(layout.held().start)).start..);
         full.map(|(_, bytes)| bytes).sum::<u64>() + layout.open_bytes()
     }
 
@@ -79,7 +86,8 @@ impl LogReader {
         let indexes = layout.around(wanted.start);
         let records = wanted.start..wanted.end.min(indexes.end);
         let offset = |index| layout.offsets[(index - layout.open) as usize].into();
-        let place = (indexes.start == layout.open).then(|| offset(records.start)..offset(records.end));
+        let place =
+            (indexes.start == layout.open).then(|| offset(records.start)..offset(records.end));
         drop(layout);
         let segment = Segment::open(&self.folder, indexes.start)?;
         let place = place.map_or_else(|| segment.locate(&records, indexes.end), Ok)?;
@@ -89,13 +97,22 @@ impl LogReader {
     /// Where the log would start without its oldest segment, if that one is full.
     pub fn next_start(&self) -> Option<u64> {
         let layout = self.layout.read();
-        layout.full.keys().next().map(|&first| layout.around(first).end)
+        layout
+            .full
+            .keys()
+            .next()
+            .map(|&first| layout.around(first).end)
     }
 
     /// Removes the full segments that lie wholly below `index`. For one thread at a time.
     pub fn prune(&self, index: u64) -> Result<(), Error> {
         while self.next_start().is_some_and(|start| start <= index) {
-            let (first, _) = self.layout.write().full.pop_first().expect("there is a full segment");
+            let (first, _) = self
+                .layout
+                .write()
+                .full
+                .pop_first()
+                .expect("there is a full segment");
             let path = segment::path(&self.folder, first);
             fs::remove_file(&path).at(&path)?;
             // One at a time, so that a crash cannot leave a hole.

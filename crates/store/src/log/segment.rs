@@ -27,7 +27,11 @@ pub(super) fn first(name: &str) -> Option<u64> {
 
 fn checksum(index: u64, bytes: &[u8]) -> u32 {
     let mut hasher = crc32fast::Hasher::new();
-    hasher.update([index, bytes.len() as u64].map(u64::to_le_bytes).as_flattened());
+    hasher.update(
+        [index, bytes.len() as u64]
+            .map(u64::to_le_bytes)
+            .as_flattened(),
+    );
     hasher.update(bytes);
     hasher.finalize()
 }
@@ -39,7 +43,11 @@ pub(super) fn encode(buffer: &mut Vec<u8>, index: u64, write: impl FnOnce(&mut V
     write(buffer);
     let (header, bytes) = buffer[start..].split_at_mut(HEADER);
     let length = u32::try_from(bytes.len()).expect("no record nears 4 GiB");
-    header.copy_from_slice([length, checksum(index, bytes)].map(u32::to_le_bytes).as_flattened());
+    header.copy_from_slice(
+        [length, checksum(index, bytes)]
+            .map(u32::to_le_bytes)
+            .as_flattened(),
+    );
 }
 
 /// The records at the start of `bytes`, up to the first that is not whole, each with where it ends.
@@ -50,13 +58,19 @@ pub(super) fn decode(bytes: &[u8], first: u64) -> impl Iterator<Item = (&[u8], u
         (length, rest) = rest.split_first_chunk()?;
         (sum, rest) = rest.split_first_chunk()?;
         (record, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
-        (checksum(index, record) == u32::from_le_bytes(*sum)).then_some((record, bytes.len() - rest.len()))
+        (checksum(index, record) == u32::from_le_bytes(*sum))
+            .then_some((record, bytes.len() - rest.len()))
     })
 }
 
 /// The table for a segment whose records lie between `offsets`.
 pub(super) fn table(offsets: &[u32]) -> Vec<u8> {
-    offsets.iter().copied().chain([offsets.len() as u32 - 1]).flat_map(u32::to_le_bytes).collect()
+    offsets
+        .iter()
+        .copied()
+        .chain([offsets.len() as u32 - 1])
+        .flat_map(u32::to_le_bytes)
+        .collect()
 }
 
 /// A segment, open for reading.
@@ -71,14 +85,21 @@ impl Segment {
     pub fn open(folder: &Path, first: u64) -> Result<Self, Error> {
         let path = path(folder, first);
         let file = File::open(&path).at(&path)?;
-        Ok(Self { size: file.metadata().at(&path)?.len(), file, path, first })
+        Ok(Self {
+            size: file.metadata().at(&path)?.len(),
+            file,
+            path,
+            first,
+        })
     }
 
     /// Checks that its table has just the records before `end`, where the next segment starts.
     pub fn check_ends_at(&self, end: u64) -> Result<(), Error> {
-        let whole =
-            self.word(0)? == end - self.first && self.word(1)? + 4 * (end - self.first + 2) == self.size;
-        whole.then_some(()).ok_or_else(|| Error::damaged(&self.path, "it does not lead to the next segment"))
+        let whole = self.word(0)? == end - self.first
+            && self.word(1)? + 4 * (end - self.first + 2) == self.size;
+        whole
+            .then_some(())
+            .ok_or_else(|| Error::damaged(&self.path, "it does not lead to the next segment"))
     }
 
     /// Where `records` lie in a full segment that ends at the index `end`.
@@ -89,11 +110,22 @@ impl Segment {
     /// Reads and checks `records`, which lie at `place`.
     pub fn read(&self, records: Range<u64>, place: Range<u64>) -> Result<Vec<Vec<u8>>, Error> {
         let damaged = || Error::damaged(&self.path, "a record's checksum is wrong");
-        let length = place.end.checked_sub(place.start).filter(|_| place.end <= self.size);
+        let length = place
+            .end
+            .checked_sub(place.start)
+            .filter(|_| place.end <= self.size);
         let mut bytes = vec![0; length.ok_or_else(damaged)? as usize];
-        self.file.read_exact_at(&mut bytes, place.start).at(&self.path)?;
-        let found: Vec<_> = decode(&bytes, records.start).map(|(record, _)| record.to_vec()).collect();
-        if found.len() as u64 == records.end - records.start { Ok(found) } else { Err(damaged()) }
+        self.file
+            .read_exact_at(&mut bytes, place.start)
+            .at(&self.path)?;
+        let found: Vec<_> = decode(&bytes, records.start)
+            .map(|(record, _)| record.to_vec())
+            .collect();
+        if found.len() as u64 == records.end - records.start {
+            Ok(found)
+        } else {
+            Err(damaged())
+        }
     }
 
     /// A word of the table, counting back from the end of the file.

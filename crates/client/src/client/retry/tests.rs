@@ -9,7 +9,9 @@ const PROTOCOL: &str = include_str!("../../../../../docs/protocol.md");
 
 /// The test vector in `docs/protocol.md`: each URL and its rank for Alice, lowest first.
 fn vector() -> Vec<(&'static str, &'static str)> {
-    let rows = PROTOCOL.lines().filter_map(|line| line.strip_prefix("https://").and(line.split_once(' ')));
+    let rows = PROTOCOL
+        .lines()
+        .filter_map(|line| line.strip_prefix("https://").and(line.split_once(' ')));
     let rows: Vec<_> = rows.map(|(url, rank)| (url, rank.trim())).collect();
     assert_eq!(rows.len(), 4);
     rows
@@ -21,7 +23,10 @@ fn alice() -> Address {
 
 /// A client that lists Alice's gateways in the reverse of her order.
 fn client() -> Client {
-    let member = |seed| Member { name: String::new(), key: SecretKey::from_seed(&[seed; 32]).address() };
+    let member = |seed| Member {
+        name: String::new(),
+        key: SecretKey::from_seed(&[seed; 32]).address(),
+    };
     let genesis = Genesis {
         version: Genesis::VERSION,
         name: "retries".into(),
@@ -34,7 +39,9 @@ fn client() -> Client {
         state: ChunkWriter::new(1).finish(&mut |_, _| {}),
     };
     let urls: Vec<_> = vector().into_iter().rev().map(|(url, _)| url).collect();
-    Client::new(Network::new(genesis).unwrap(), &urls).unwrap().with_patience(Duration::from_secs(60))
+    Client::new(Network::new(genesis).unwrap(), &urls)
+        .unwrap()
+        .with_patience(Duration::from_secs(60))
 }
 
 /// One request: its gateway's place in Alice's order, and when it was made, in milliseconds.
@@ -49,18 +56,28 @@ async fn requests(
     let log = RefCell::new(Vec::new());
     let (log_ref, answer) = (&log, &answer);
     let attempt = |gateway: Gateway| async move {
-        let place = vector().iter().position(|(url, _)| **url == *gateway.url).unwrap();
-        log_ref.borrow_mut().push((place, began.elapsed().as_millis()));
+        let place = vector()
+            .iter()
+            .position(|(url, _)| **url == *gateway.url)
+            .unwrap();
+        log_ref
+            .borrow_mut()
+            .push((place, began.elapsed().as_millis()));
         answer(place, &gateway).await
     };
-    let outcome = client().send_with_retries(alice(), last_progress, attempt).await;
+    let outcome = client()
+        .send_with_retries(alice(), last_progress, attempt)
+        .await;
     (outcome.is_ok(), log.into_inner())
 }
 
 /// The time between each two requests to the gateway at `place`.
 fn intervals(requests: &[Request], place: usize) -> Vec<u128> {
-    let times: Vec<_> =
-        requests.iter().filter(|request| request.0 == place).map(|request| request.1).collect();
+    let times: Vec<_> = requests
+        .iter()
+        .filter(|request| request.0 == place)
+        .map(|request| request.1)
+        .collect();
     times.windows(2).map(|pair| pair[1] - pair[0]).collect()
 }
 
@@ -68,7 +85,11 @@ fn intervals(requests: &[Request], place: usize) -> Vec<u128> {
 fn ranks_match_the_vector_however_the_url_is_spelt() {
     assert!(vector().is_sorted_by_key(|(_, rank)| *rank));
     for (url, rank) in vector() {
-        for spelling in [url.to_owned(), format!("{url}/"), url.replace("example", "EXAMPLE")] {
+        for spelling in [
+            url.to_owned(),
+            format!("{url}/"),
+            url.replace("example", "EXAMPLE"),
+        ] {
             assert_eq!(gateway_rank(alice(), &spelling).to_string(), rank);
         }
     }
@@ -103,10 +124,16 @@ async fn a_gateway_that_fails_is_left_at_once_and_backed_off_from() {
     assert_eq!(made[..4], [(0, 0), (1, 0), (2, 0), (3, 0)]);
 
     let waits = intervals(&made, 0);
-    assert!(waits.len() >= 10 && (100..=151).contains(&waits[0]), "{waits:?}");
+    assert!(
+        waits.len() >= 10 && (100..=151).contains(&waits[0]),
+        "{waits:?}"
+    );
     for (failures, wait) in waits.into_iter().enumerate() {
         let backoff = (100 << failures).min(5_000);
-        assert!((backoff..=backoff * 3 / 2 + 2).contains(&wait), "{wait} ms after {failures} failures");
+        assert!(
+            (backoff..=backoff * 3 / 2 + 2).contains(&wait),
+            "{wait} ms after {failures} failures"
+        );
     }
 }
 
@@ -120,7 +147,10 @@ async fn an_overloaded_gateway_is_asked_again_when_it_says_while_the_clock_runs_
         },
     )
     .await;
-    assert!(paid && matches!(made[..], [(0, 0), (0, 3_000..=4_501), (1, 5_000)]), "{made:?}");
+    assert!(
+        paid && matches!(made[..], [(0, 0), (0, 3_000..=4_501), (1, 5_000)]),
+        "{made:?}"
+    );
 }
 
 #[tokio::test(start_paused = true)]
@@ -144,8 +174,11 @@ async fn pending_is_asked_again_at_once_but_a_liar_cannot_make_the_client_spin()
 
 #[tokio::test(start_paused = true)]
 async fn a_call_ends_once_every_gateway_has_refused_for_good() {
-    let (paid, made) =
-        requests(|| None, async |_, gateway| Err(gateway.refused(Code::Conflict, "", None))).await;
+    let (paid, made) = requests(
+        || None,
+        async |_, gateway| Err(gateway.refused(Code::Conflict, "", None)),
+    )
+    .await;
     assert_eq!((paid, made), (false, vec![(0, 0), (1, 0), (2, 0), (3, 0)]));
 }
 
@@ -153,6 +186,10 @@ async fn a_call_ends_once_every_gateway_has_refused_for_good() {
 async fn a_run_that_keeps_getting_receipts_is_neither_copied_nor_given_up() {
     // Receipts come for longer than the patience, and then stop.
     let stall = Instant::now() + Duration::from_secs(200);
-    let (_, made) = requests(|| Some(Instant::now().min(stall)), async |_, _| pending().await).await;
+    let (_, made) = requests(
+        || Some(Instant::now().min(stall)),
+        async |_, _| pending().await,
+    )
+    .await;
     assert_eq!(made[..2], [(0, 0), (1, 205_000)]);
 }

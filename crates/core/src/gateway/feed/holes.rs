@@ -56,10 +56,17 @@ impl Holes {
 
     /// Whom a poll from `from` serves first, of those whose holes are `wanted`.
     pub fn riders(&self, from: Position, wanted: impl Fn(&Hole) -> bool) -> Vec<Ticket> {
-        let served = self.open.iter().filter(|(_, hole)| begins_within(hole, from) && wanted(hole));
+        let served = self
+            .open
+            .iter()
+            .filter(|(_, hole)| begins_within(hole, from) && wanted(hole));
         let mut riders: Vec<_> = served.map(|(&ticket, hole)| (hole.from, ticket)).collect();
         riders.sort_unstable();
-        riders.into_iter().take(MAX_WATCHED).map(|(_, ticket)| ticket).collect()
+        riders
+            .into_iter()
+            .take(MAX_WATCHED)
+            .map(|(_, ticket)| ticket)
+            .collect()
     }
 
     pub fn asked(&mut self, now: Millis, poll: Poll) {
@@ -76,7 +83,11 @@ impl Holes {
         poll.riders.retain(|ticket| {
             self.open.get(ticket).is_some_and(|hole| {
                 let is_reached = begins_within(hole, poll.from) && (hole.from < until || has_ended);
-                if gap { hole.from == poll.from } else { is_reached }
+                if gap {
+                    hole.from == poll.from
+                } else {
+                    is_reached
+                }
             })
         });
         poll
@@ -89,7 +100,10 @@ impl Holes {
 
     /// The subscriber has been shown all that lies before `until`.
     pub fn advance(&mut self, ticket: Ticket, until: Position, has_ended: bool) {
-        let hole = self.open.get_mut(&ticket).expect("only a rider is advanced");
+        let hole = self
+            .open
+            .get_mut(&ticket)
+            .expect("only a rider is advanced");
         hole.from = until;
         // A hole can grow while its poll is under way. But if the feed ends before the hole does, and the hole
         // has not grown, it is no longer the feed that we saw, and there is nothing more to ask.

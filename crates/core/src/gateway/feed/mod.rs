@@ -74,7 +74,9 @@ impl Feed {
     }
 
     pub fn awaits(&self, from: ValidatorId, id: AskId) -> bool {
-        self.sources.get(usize::from(from)).is_some_and(|source| source.awaits(id))
+        self.sources
+            .get(usize::from(from))
+            .is_some_and(|source| source.awaits(id))
     }
 
     pub fn subscribe(
@@ -113,7 +115,9 @@ impl Feed {
         self.waiting.remove(&ticket);
         if let Some(subscriber) = self.subscribers.remove(ticket) {
             self.visits.remove(&(subscriber.next_visit, ticket));
-            self.sources.iter_mut().for_each(|source| source.forget(ticket));
+            self.sources
+                .iter_mut()
+                .for_each(|source| source.forget(ticket));
         }
         if self.subscribers.len() + self.waiting.len() == 0 {
             self.sources.clear();
@@ -121,8 +125,16 @@ impl Feed {
     }
 
     /// `validator` has answered the read of the audit that `started` then.
-    pub fn met(&mut self, context: &Context, (ticket, started): (Ticket, Millis), validator: ValidatorId) {
-        let audit = self.subscribers.get_mut(ticket).and_then(|subscriber| subscriber.audit.as_mut());
+    pub fn met(
+        &mut self,
+        context: &Context,
+        (ticket, started): (Ticket, Millis),
+        validator: ValidatorId,
+    ) {
+        let audit = self
+            .subscribers
+            .get_mut(ticket)
+            .and_then(|subscriber| subscriber.audit.as_mut());
         if let Some(audit) = audit.filter(|audit| audit.started == started) {
             audit.answered.entry(validator).or_insert(context.now);
         }
@@ -155,7 +167,11 @@ impl Feed {
         self.choose_fast(context);
         self.poll(context);
 
-        let losers: BTreeSet<_> = self.sources.iter_mut().flat_map(Source::take_new_losses).collect();
+        let losers: BTreeSet<_> = self
+            .sources
+            .iter_mut()
+            .flat_map(Source::take_new_losses)
+            .collect();
         for ticket in losers {
             if self.has_gap(context, ticket) {
                 self.emit(context, ticket, Vec::new());
@@ -163,7 +179,8 @@ impl Feed {
         }
 
         for _ in 0..VISITS_PER_STEP {
-            let Some(&(_, ticket)) = self.visits.first().filter(|(due, _)| *due <= context.now) else {
+            let Some(&(_, ticket)) = self.visits.first().filter(|(due, _)| *due <= context.now)
+            else {
                 break;
             };
             self.visits.pop_first();
@@ -181,7 +198,11 @@ impl Feed {
     }
 
     fn knows_now(&self, context: &Context) -> bool {
-        self.sources.iter().filter(|source| source.is_placed()).count() >= context.network.quorum()
+        self.sources
+            .iter()
+            .filter(|source| source.is_placed())
+            .count()
+            >= context.network.quorum()
     }
 
     fn start(
@@ -193,7 +214,11 @@ impl Feed {
         cursor: Option<Cursor>,
     ) {
         for (validator, source) in context.network.validators().zip(&mut self.sources) {
-            source.join(context.now, ticket, cursor.as_ref().map(|cursor| cursor.position(validator)));
+            source.join(
+                context.now,
+                ticket,
+                cursor.as_ref().map(|cursor| cursor.position(validator)),
+            );
         }
         self.subscribers.insert(context, client, ticket, account);
         self.visit(context, ticket);
@@ -212,7 +237,10 @@ impl Feed {
         // An old stretch of a feed is read from the validator's disk, and anyone can ask for one with an old
         // cursor. So the slow sources take turns, and together they are asked once a step.
         let count = self.sources.len();
-        for next in (self.last_backlog + 1..).take(count).map(|turn| turn % count) {
+        for next in (self.last_backlog + 1..)
+            .take(count)
+            .map(|turn| turn % count)
+        {
             if self.sources[next].read_backlog(context, false, &self.subscribers) {
                 self.last_backlog = next;
                 break;
@@ -234,7 +262,10 @@ impl Feed {
             self.fast.push(prompt[0]);
         }
         prompt.retain(|validator| !self.fast.contains(validator));
-        let wanted = context.settings.feed_sources.clamp(1, context.network.faults() + 1);
+        let wanted = context
+            .settings
+            .feed_sources
+            .clamp(1, context.network.faults() + 1);
         while self.fast.len() < wanted
             && let Some(validator) = context.pick(&mut prompt)
         {
@@ -244,7 +275,10 @@ impl Feed {
 
     /// Writes off a subscriber's holes and losses if its audit allows that, or begins a new audit if one is due.
     fn audit(&mut self, context: &mut Context, reads: &mut Reads, ticket: Ticket) {
-        let subscriber = self.subscribers.get_mut(ticket).expect("only a subscriber is visited");
+        let subscriber = self
+            .subscribers
+            .get_mut(ticket)
+            .expect("only a subscriber is visited");
         let faults = context.network.faults();
 
         if let Some(audit) = &subscriber.audit {
@@ -252,12 +286,18 @@ impl Feed {
                 self.sources[usize::from(validator)].is_whole_since(ticket, answered)
             };
             if audit.answered.iter().filter(is_whole).count() > faults {
-                self.sources.iter_mut().for_each(|source| source.write_off(ticket, audit.started));
+                self.sources
+                    .iter_mut()
+                    .for_each(|source| source.write_off(ticket, audit.started));
                 subscriber.audit = None;
             }
         }
 
-        let lacking = self.sources.iter().filter(|source| source.is_placed() && source.lacks(ticket)).count();
+        let lacking = self
+            .sources
+            .iter()
+            .filter(|source| source.is_placed() && source.lacks(ticket))
+            .count();
         let due = match subscriber.audited {
             None => subscriber.started + FIRST_AUDIT_AFTER,
             Some(last) if lacking > faults => last + AUDIT_MANY_EVERY,
@@ -267,35 +307,71 @@ impl Feed {
             return;
         }
 
-        let nonce = Nonce(*context.draw().0.first_chunk().expect("a digest is longer than a nonce"));
-        let query = Query { nonce, account: subscriber.account };
-        reads.ask(context, subscriber.client, query, Reader::Subscriber(ticket, context.now));
-        subscriber.audit = Some(Audit { started: context.now, answered: BTreeMap::new() });
+        let nonce = Nonce(
+            *context
+                .draw()
+                .0
+                .first_chunk()
+                .expect("a digest is longer than a nonce"),
+        );
+        let query = Query {
+            nonce,
+            account: subscriber.account,
+        };
+        reads.ask(
+            context,
+            subscriber.client,
+            query,
+            Reader::Subscriber(ticket, context.now),
+        );
+        subscriber.audit = Some(Audit {
+            started: context.now,
+            answered: BTreeMap::new(),
+        });
         subscriber.audited = Some(context.now);
     }
 
     /// Sends a subscriber its cursor, and plans the next visit.
     fn visit(&mut self, context: &mut Context, ticket: Ticket) {
-        let subscriber = self.subscribers.get_mut(ticket).expect("only a subscriber is visited");
+        let subscriber = self
+            .subscribers
+            .get_mut(ticket)
+            .expect("only a subscriber is visited");
         subscriber.next_visit = context.now + VISIT_EVERY;
         self.visits.insert((subscriber.next_visit, ticket));
         self.emit(context, ticket, Vec::new());
     }
 
     fn has_gap(&self, context: &Context, ticket: Ticket) -> bool {
-        self.sources.iter().filter(|source| source.has_lost(ticket)).count() >= context.network.quorum()
+        self.sources
+            .iter()
+            .filter(|source| source.has_lost(ticket))
+            .count()
+            >= context.network.quorum()
     }
 
     fn emit(&mut self, context: &mut Context, ticket: Ticket, bundles: Vec<Bundle>) {
         let gap = self.has_gap(context, ticket);
         if gap {
-            self.sources.iter_mut().for_each(|source| source.accept_loss(ticket));
+            self.sources
+                .iter_mut()
+                .for_each(|source| source.accept_loss(ticket));
         }
 
         let positions = self.sources.iter().map(|source| source.resume_at(ticket));
-        let named = context.network.validators().zip(positions).filter(|(_, at)| *at != Position::default());
+        let named = context
+            .network
+            .validators()
+            .zip(positions)
+            .filter(|(_, at)| *at != Position::default());
         let cursor = Cursor(named.collect()).to_string();
-        let event = PaymentEvent { bundles, cursor, gap };
-        context.effects.push_back(Effect::Payments { ticket, event });
+        let event = PaymentEvent {
+            bundles,
+            cursor,
+            gap,
+        };
+        context
+            .effects
+            .push_back(Effect::Payments { ticket, event });
     }
 }

@@ -36,8 +36,15 @@ const SLOW_REST: Millis = 250;
 /// The poll that asks what is new.
 enum Watch {
     RestingUntil(Millis),
-    Asked { id: AskId, at: Millis },
-    Answered { page: Notices, asked: Millis, until: Millis },
+    Asked {
+        id: AskId,
+        at: Millis,
+    },
+    Answered {
+        page: Notices,
+        asked: Millis,
+        until: Millis,
+    },
 }
 
 /// Some of the feed from here on is not kept, and the subscriber has not been shown it.
@@ -104,11 +111,24 @@ impl Source {
     pub fn join(&mut self, now: Millis, ticket: Ticket, from: Option<Position>) {
         match (from, self.position) {
             (Some(from), Some(until)) if from < until => {
-                let hole = Hole { from: resumable(from, until), until, since: now, has_news: false };
+                let hole = Hole {
+                    from: resumable(from, until),
+                    until,
+                    since: now,
+                    has_news: false,
+                };
                 self.backlog.add(ticket, hole);
             }
             (Some(from), None) => {
-                self.backlog.add(ticket, Hole { from, until: from, since: now, has_news: false });
+                self.backlog.add(
+                    ticket,
+                    Hole {
+                        from,
+                        until: from,
+                        since: now,
+                        has_news: false,
+                    },
+                );
             }
             // We will never know where this feed stood at this moment.
             (None, None) => self.lose(now, ticket, Position::default()),
@@ -128,9 +148,15 @@ impl Source {
     /// Where the subscriber's cursor stands in this feed. It stays before a loss, so that a gateway which
     /// resumes from it counts that loss too.
     pub fn resume_at(&self, ticket: Ticket) -> Position {
-        let holes = [&self.due, &self.backlog].map(|holes| holes.open.get(&ticket).map(|hole| hole.from));
+        let holes =
+            [&self.due, &self.backlog].map(|holes| holes.open.get(&ticket).map(|hole| hole.from));
         let loss = self.losses.get(&ticket).map(|loss| loss.from);
-        holes.into_iter().chain([loss, self.position]).flatten().min().unwrap_or_default()
+        holes
+            .into_iter()
+            .chain([loss, self.position])
+            .flatten()
+            .min()
+            .unwrap_or_default()
     }
 
     pub fn has_lost(&self, ticket: Ticket) -> bool {
@@ -157,10 +183,19 @@ impl Source {
             // What it lacks here has no end yet.
             return;
         }
-        if self.backlog.open.get(&ticket).is_some_and(|hole| hole.since < time) {
+        if self
+            .backlog
+            .open
+            .get(&ticket)
+            .is_some_and(|hole| hole.since < time)
+        {
             self.backlog.open.remove(&ticket);
         }
-        if self.losses.get(&ticket).is_some_and(|loss| loss.since < time) {
+        if self
+            .losses
+            .get(&ticket)
+            .is_some_and(|loss| loss.since < time)
+        {
             self.losses.remove(&ticket);
         }
     }
@@ -187,11 +222,19 @@ impl Source {
             Watch::Asked { at, .. } => now >= at + LOST_AFTER,
             Watch::Answered { .. } => false,
         };
-        let Some(from) = self.position.filter(|_| is_due) else { return };
+        let Some(from) = self.position.filter(|_| is_due) else {
+            return;
+        };
         self.latecomers.clear();
         self.watch = if context.peers.is_up(self.validator) {
-            let request = Request::Notices { recipients: subscribers.prefixes(), from };
-            Watch::Asked { id: context.ask(vec![self.validator], request), at: now }
+            let request = Request::Notices {
+                recipients: subscribers.prefixes(),
+                from,
+            };
+            Watch::Asked {
+                id: context.ask(vec![self.validator], request),
+                at: now,
+            }
         } else {
             Watch::RestingUntil(now)
         };
@@ -202,9 +245,18 @@ impl Source {
         if !self.due.is_ready(context.now) || !context.peers.is_up(self.validator) {
             return;
         }
-        let from = self.due.open.values().map(|hole| hole.from).min().expect("there is a hole");
+        let from = self
+            .due
+            .open
+            .values()
+            .map(|hole| hole.from)
+            .min()
+            .expect("there is a hole");
         let riders = self.due.riders(from, |_| true);
-        let request = Request::Payments { accounts: subscribers.accounts(&riders), from };
+        let request = Request::Payments {
+            accounts: subscribers.accounts(&riders),
+            from,
+        };
         let id = context.ask(vec![self.validator], request);
         self.due.asked(context.now, Poll { id, from, riders });
     }
@@ -214,8 +266,16 @@ impl Source {
     ///
     /// Every other poll sweeps up the feed, and so reaches each hole within one pass, however many there are.
     /// The rest go to the newest hole, so that a short absence need not wait for that.
-    pub fn read_backlog(&mut self, context: &mut Context, receipts: bool, subscribers: &Subscribers) -> bool {
-        if !self.backlog.is_ready(context.now) || !self.is_placed() || !context.peers.is_up(self.validator) {
+    pub fn read_backlog(
+        &mut self,
+        context: &mut Context,
+        receipts: bool,
+        subscribers: &Subscribers,
+    ) -> bool {
+        if !self.backlog.is_ready(context.now)
+            || !self.is_placed()
+            || !context.peers.is_up(self.validator)
+        {
             return false;
         }
 
@@ -228,12 +288,17 @@ impl Source {
         };
         let Hole { from, has_news, .. } = *leader.expect("there is a hole");
 
-        let riders = self.backlog.riders(from, |hole| receipts || hole.has_news == has_news);
+        let riders = self
+            .backlog
+            .riders(from, |hole| receipts || hole.has_news == has_news);
         let accounts = subscribers.accounts(&riders);
         let request = if receipts || has_news {
             Request::Payments { accounts, from }
         } else {
-            Request::Notices { recipients: accounts.iter().map(Notices::prefix).collect(), from }
+            Request::Notices {
+                recipients: accounts.iter().map(Notices::prefix).collect(),
+                from,
+            }
         };
         let id = context.ask(vec![self.validator], request);
         self.backlog.asked(context.now, Poll { id, from, riders });
@@ -253,7 +318,8 @@ impl Source {
         let is_backlog = self.backlog.awaits(id);
         if is_backlog
             && self.is_sweeping
-            && let Reply::Payments(Payments { until, .. }) | Reply::Notices(Notices { until, .. }) = &reply
+            && let Reply::Payments(Payments { until, .. }) | Reply::Notices(Notices { until, .. }) =
+                &reply
         {
             self.sweep = *until;
         }
@@ -262,12 +328,22 @@ impl Source {
             (Reply::Payments(page), _) if is_due || is_backlog => {
                 return self.take_receipts(now, is_fast, subscribers, is_due, &page);
             }
-            (Reply::Notices(page), _) if is_backlog => self.take_old_notices(now, subscribers, &page),
+            (Reply::Notices(page), _) if is_backlog => {
+                self.take_old_notices(now, subscribers, &page)
+            }
             _ if is_due => self.due.rest(now + SLOW_REST),
             _ if is_backlog => self.backlog.rest(now + SLOW_REST),
             (Reply::Notices(page), &Watch::Asked { at, .. }) => {
-                let grace = if is_fast || page.notices.is_empty() { 0 } else { GRACE };
-                self.watch = Watch::Answered { page, asked: at, until: now + grace };
+                let grace = if is_fast || page.notices.is_empty() {
+                    0
+                } else {
+                    GRACE
+                };
+                self.watch = Watch::Answered {
+                    page,
+                    asked: at,
+                    until: now + grace,
+                };
                 self.judge(now, is_fast, subscribers);
             }
             _ => self.watch = Watch::RestingUntil(now + SLOW_REST),
@@ -277,20 +353,44 @@ impl Source {
 
     /// Moves past the watch's notices once their grace is over, and opens a hole for each subscriber who lacks one.
     fn judge(&mut self, now: Millis, is_fast: bool, subscribers: &Subscribers) {
-        let Watch::Answered { page, asked, until } = &self.watch else { return };
+        let Watch::Answered { page, asked, until } = &self.watch else {
+            return;
+        };
         if now < *until {
             return;
         }
-        let from = self.position.replace(page.until).expect("only a placed source is watched");
-        let hole = Hole { from, until: page.until, since: now, has_news: true };
+        let from = self
+            .position
+            .replace(page.until)
+            .expect("only a placed source is watched");
+        let hole = Hole {
+            from,
+            until: page.until,
+            since: now,
+            has_news: true,
+        };
 
         for ticket in subscribers.lacking(&page.notices, |_| true) {
             self.due.add(ticket, hole);
         }
-        for ticket in self.latecomers.drain(..).filter(|&ticket| subscribers.contains(ticket)) {
+        for ticket in self
+            .latecomers
+            .drain(..)
+            .filter(|&ticket| subscribers.contains(ticket))
+        {
             if from != page.until {
-                let holes = if is_fast { &mut self.due } else { &mut self.backlog };
-                holes.add(ticket, Hole { has_news: is_fast, ..hole });
+                let holes = if is_fast {
+                    &mut self.due
+                } else {
+                    &mut self.backlog
+                };
+                holes.add(
+                    ticket,
+                    Hole {
+                        has_news: is_fast,
+                        ..hole
+                    },
+                );
             }
         }
 
@@ -298,11 +398,18 @@ impl Source {
         let mut next = now;
         if page.until >= page.end {
             self.ended = Some(*asked);
-            next = asked + if is_fast { FAST_POLL_EVERY } else { SLOW_POLL_EVERY };
+            next = asked
+                + if is_fast {
+                    FAST_POLL_EVERY
+                } else {
+                    SLOW_POLL_EVERY
+                };
         }
         self.watch = Watch::RestingUntil(next);
         if gap {
-            subscribers.tickets().for_each(|ticket| self.lose(now, ticket, from));
+            subscribers
+                .tickets()
+                .for_each(|ticket| self.lose(now, ticket, from));
         }
     }
 
@@ -315,7 +422,11 @@ impl Source {
         page: &Payments,
     ) -> Vec<(Ticket, Vec<Bundle>)> {
         let has_ended = page.until >= page.end;
-        let holes = if is_due { &mut self.due } else { &mut self.backlog };
+        let holes = if is_due {
+            &mut self.due
+        } else {
+            &mut self.backlog
+        };
         let poll = holes.answered(page.until, has_ended, page.gap);
         let shared = subscribers.share(&page.bundles, &poll.riders);
 
@@ -337,20 +448,33 @@ impl Source {
         }
 
         if page.gap {
-            shared.served.iter().for_each(|(ticket, _)| self.lose(now, *ticket, poll.from));
+            shared
+                .served
+                .iter()
+                .for_each(|(ticket, _)| self.lose(now, *ticket, poll.from));
         }
-        shared.served.into_iter().filter(|(_, bundles)| !bundles.is_empty()).collect()
+        shared
+            .served
+            .into_iter()
+            .filter(|(_, bundles)| !bundles.is_empty())
+            .collect()
     }
 
     fn take_old_notices(&mut self, now: Millis, subscribers: &Subscribers, page: &Notices) {
         let has_ended = page.until >= page.end;
         let mut poll = self.backlog.answered(page.until, has_ended, page.gap);
         poll.riders.sort_unstable();
-        let lacking = subscribers.lacking(&page.notices, |ticket| poll.riders.binary_search(&ticket).is_ok());
+        let lacking = subscribers.lacking(&page.notices, |ticket| {
+            poll.riders.binary_search(&ticket).is_ok()
+        });
 
         for ticket in poll.riders {
             if lacking.contains(&ticket) {
-                self.backlog.open.get_mut(&ticket).expect("a rider has a hole").has_news = true;
+                self.backlog
+                    .open
+                    .get_mut(&ticket)
+                    .expect("a rider has a hole")
+                    .has_news = true;
                 continue;
             }
             self.backlog.advance(ticket, page.until, has_ended);
@@ -365,7 +489,10 @@ impl Source {
         if !self.has_lost(ticket) {
             self.new_losses.push(ticket);
         }
-        let loss = self.losses.entry(ticket).or_insert(Loss { from, since: now });
+        let loss = self
+            .losses
+            .entry(ticket)
+            .or_insert(Loss { from, since: now });
         loss.from = loss.from.min(from);
         loss.since = now;
     }
@@ -373,5 +500,9 @@ impl Source {
 
 /// A validator that has lost its disk since `from` is read from its start. Saying so lets all such readers share.
 fn resumable(from: Position, end: Position) -> Position {
-    if from.incarnation == end.incarnation { from } else { Position { index: 0, ..end } }
+    if from.incarnation == end.incarnation {
+        from
+    } else {
+        Position { index: 0, ..end }
+    }
 }

@@ -109,17 +109,24 @@ impl Subscribers {
             seen: Names::with_hasher(context.hasher()),
             seen_earlier: Names::with_hasher(context.hasher()),
         };
-        assert!(self.all.insert(ticket, subscriber).is_none(), "each subscription has its own ticket");
+        assert!(
+            self.all.insert(ticket, subscriber).is_none(),
+            "each subscription has its own ticket"
+        );
         self.by_prefix.insert((Notices::prefix(&account), ticket));
         *self.per_client.entry(client).or_default() += 1;
     }
 
     pub fn remove(&mut self, ticket: Ticket) -> Option<Subscriber> {
         let subscriber = self.all.remove(&ticket)?;
-        self.by_prefix.remove(&(Notices::prefix(&subscriber.account), ticket));
+        self.by_prefix
+            .remove(&(Notices::prefix(&subscriber.account), ticket));
         self.remembered -= subscriber.remembered();
 
-        let held = self.per_client.remove(&subscriber.client).expect("each subscriber is counted");
+        let held = self
+            .per_client
+            .remove(&subscriber.client)
+            .expect("each subscriber is counted");
         if held > 1 {
             self.per_client.insert(subscriber.client, held - 1);
         }
@@ -134,7 +141,10 @@ impl Subscribers {
     }
 
     pub fn accounts(&self, tickets: &[Ticket]) -> Vec<Address> {
-        let accounts: BTreeSet<_> = tickets.iter().map(|ticket| self.all[ticket].account).collect();
+        let accounts: BTreeSet<_> = tickets
+            .iter()
+            .map(|ticket| self.all[ticket].account)
+            .collect();
         accounts.into_iter().collect()
     }
 
@@ -142,19 +152,25 @@ impl Subscribers {
     pub fn lacking(&self, notices: &[Notice], wanted: impl Fn(Ticket) -> bool) -> BTreeSet<Ticket> {
         let mut notices = notices.to_vec();
         notices.sort_unstable_by_key(|notice| notice.recipient);
-        let mut accounts: Vec<_> = notices.chunk_by(|a, b| a.recipient == b.recipient).collect();
+        let mut accounts: Vec<_> = notices
+            .chunk_by(|a, b| a.recipient == b.recipient)
+            .collect();
         accounts.sort_by_key(|notices| notices.len());
 
         let mut lacking = BTreeSet::new();
         let mut lookups = 0;
         for notices in accounts {
             let prefix = notices[0].recipient;
-            let watchers = self.by_prefix.range((prefix, Ticket::MIN)..=(prefix, Ticket::MAX));
+            let watchers = self
+                .by_prefix
+                .range((prefix, Ticket::MIN)..=(prefix, Ticket::MAX));
             for &(_, ticket) in watchers.filter(|(_, ticket)| wanted(*ticket)) {
                 lookups += notices.len();
                 let subscriber = &self.all[&ticket];
                 if lookups > LOOKUPS_PER_PAGE
-                    || !notices.iter().all(|notice| subscriber.has_seen(notice.name))
+                    || !notices
+                        .iter()
+                        .all(|notice| subscriber.has_seen(notice.name))
                 {
                     lacking.insert(ticket);
                 }
@@ -169,8 +185,15 @@ impl Subscribers {
         let mut by_recipient: BTreeMap<Address, Vec<Found<'_>>> = BTreeMap::new();
         for (index, bundle) in bundles.iter().enumerate() {
             for inclusion in &bundle.inclusions {
-                let found = Found { bundle: index, name: Notice::of(&inclusion.transfer).name, inclusion };
-                by_recipient.entry(inclusion.transfer.recipient).or_default().push(found);
+                let found = Found {
+                    bundle: index,
+                    name: Notice::of(&inclusion.transfer).name,
+                    inclusion,
+                };
+                by_recipient
+                    .entry(inclusion.transfer.recipient)
+                    .or_default()
+                    .push(found);
             }
         }
         let payments = |account: &Address| by_recipient.get(account).map_or(&[][..], Vec::as_slice);
@@ -206,7 +229,11 @@ impl Subscribers {
     fn forget_if_full(&mut self) {
         while self.remembered > MAX_SEEN {
             let average = self.remembered / self.all.len();
-            for subscriber in self.all.values_mut().filter(|subscriber| subscriber.remembered() >= average) {
+            for subscriber in self
+                .all
+                .values_mut()
+                .filter(|subscriber| subscriber.remembered() >= average)
+            {
                 self.remembered -= subscriber.seen_earlier.len();
                 let empty = Names::with_hasher(subscriber.seen.hasher().clone());
                 subscriber.seen_earlier = std::mem::replace(&mut subscriber.seen, empty);
@@ -216,18 +243,25 @@ impl Subscribers {
 }
 
 /// The `payments` that are new to `subscriber`, in bundles of their own. It has then seen them.
-fn take_unseen(subscriber: &mut Subscriber, bundles: &[Bundle], payments: &[Found<'_>]) -> Vec<Bundle> {
+fn take_unseen(
+    subscriber: &mut Subscriber,
+    bundles: &[Bundle],
+    payments: &[Found<'_>],
+) -> Vec<Bundle> {
     let mut unseen = Vec::new();
     for same_bundle in payments.chunk_by(|a, b| a.bundle == b.bundle) {
         let mut inclusions = Vec::new();
         for found in same_bundle {
-            if !subscriber.seen_earlier.contains(&found.name) && subscriber.seen.insert(found.name) {
+            if !subscriber.seen_earlier.contains(&found.name) && subscriber.seen.insert(found.name)
+            {
                 inclusions.push(found.inclusion.clone());
             }
         }
         if !inclusions.is_empty() {
-            unseen
-                .push(Bundle { inclusions, certificate: bundles[same_bundle[0].bundle].certificate.clone() });
+            unseen.push(Bundle {
+                inclusions,
+                certificate: bundles[same_bundle[0].bundle].certificate.clone(),
+            });
         }
     }
     unseen

@@ -31,7 +31,12 @@ pub struct Pooled {
 
 impl Pooled {
     pub(super) fn new(signed: SignedTransfer, by: Submitter, now: Millis) -> Self {
-        Self { signed, arrived: now, client: by.owner.client, tickets: smallvec![by.ticket] }
+        Self {
+            signed,
+            arrived: now,
+            client: by.owner.client,
+            tickets: smallvec![by.ticket],
+        }
     }
 
     pub fn tickets(&self) -> impl Iterator<Item = Ticket> {
@@ -135,7 +140,8 @@ impl Sender {
     }
 
     pub fn find(&self, sequence: u64) -> Result<usize, usize> {
-        self.transfers.binary_search_by_key(&sequence, |pooled| pooled.sequence())
+        self.transfers
+            .binary_search_by_key(&sequence, |pooled| pooled.sequence())
     }
 
     /// Whether the transfer at `sequence` is out for votes, or with a sibling.
@@ -150,12 +156,21 @@ impl Sender {
     pub fn run_length(&self) -> usize {
         let shortfalls = self.stall.as_ref().map_or(0, |stall| stall.shortfalls);
         let limit = self.depth.min(MAX_RUN >> (2 * shortfalls).min(8));
-        let numbered = self.transfers.iter().zip(self.transfers[0].sequence()..).take(limit);
-        numbered.take_while(|(pooled, sequence)| pooled.sequence() == *sequence).count()
+        let numbered = self
+            .transfers
+            .iter()
+            .zip(self.transfers[0].sequence()..)
+            .take(limit);
+        numbered
+            .take_while(|(pooled, sequence)| pooled.sequence() == *sequence)
+            .count()
     }
 
     pub fn backoff(&self, context: &Context) -> Millis {
-        let stalled_for = self.stall.as_ref().map_or(0, |stall| context.now - stall.since);
+        let stalled_for = self
+            .stall
+            .as_ref()
+            .map_or(0, |stall| context.now - stall.since);
         let backoff = (stalled_for / 4).clamp(SHORTEST_BACKOFF, LONGEST_BACKOFF);
         backoff.max(context.clients.least_backoff(self.transfers[0].client))
     }
@@ -213,7 +228,11 @@ impl Sender {
     pub fn slots_to_look_up(&mut self) -> Vec<Slot> {
         let reach = 1 << (2 * self.settled_runs).min(10);
         self.settled_runs += 1;
-        self.transfers.iter().take(reach).map(|pooled| pooled.signed.transfer.slot()).collect()
+        self.transfers
+            .iter()
+            .take(reach)
+            .map(|pooled| pooled.signed.transfer.slot())
+            .collect()
     }
 
     /// Who submitted its last transfer. That is most likely the sender's own wallet, since anyone can replay an
@@ -225,16 +244,27 @@ impl Sender {
     /// If other clients' transfers are ahead of all that the last client submitted, the slot just before those.
     /// If that is settled, the ones ahead are replays.
     pub fn end_of_replays(&self) -> Option<Slot> {
-        let own = self.transfers.iter().position(|pooled| pooled.client == self.last_client())?;
-        (own > 0).then(|| Slot { sender: self.address, sequence: self.transfers[own].sequence() - 1 })
+        let own = self
+            .transfers
+            .iter()
+            .position(|pooled| pooled.client == self.last_client())?;
+        (own > 0).then(|| Slot {
+            sender: self.address,
+            sequence: self.transfers[own].sequence() - 1,
+        })
     }
 
     /// Sends the transfer at `index` after those that are with a sibling. Once the backlog is over, a later
     /// transfer waits for those here, or a busy sender would never come back from its home.
     pub fn pass_on(&mut self, context: &mut Context, index: usize) {
-        let State::Away { home, end } = self.state else { return };
+        let State::Away { home, end } = self.state else {
+            return;
+        };
         if self.transfers[index].sequence() < end {
-            context.siblings.pass(home, [self.passed(context.now, &self.transfers[index])].into_iter());
+            context.siblings.pass(
+                home,
+                [self.passed(context.now, &self.transfers[index])].into_iter(),
+            );
         } else if context.siblings.is_passing() {
             let (Ok(first) | Err(first)) = self.find(end);
             self.state = self.pass(context, home, first);
@@ -244,20 +274,37 @@ impl Sender {
     /// Passes its transfers from `first` on, and returns the state that this puts it in.
     fn pass(&self, context: &mut Context, home: SiblingId, first: usize) -> State {
         let now = context.now;
-        context.siblings.pass(home, self.transfers.range(first..).map(|pooled| self.passed(now, pooled)));
+        context.siblings.pass(
+            home,
+            self.transfers
+                .range(first..)
+                .map(|pooled| self.passed(now, pooled)),
+        );
         let last = self.transfers.back().expect("it is never empty");
-        State::Away { home, end: last.sequence() + 1 }
+        State::Away {
+            home,
+            end: last.sequence() + 1,
+        }
     }
 
     fn passed(&self, now: Millis, pooled: &Pooled) -> Passed {
-        Passed { signed: pooled.signed, owner: self.owner, age: now - self.turn }
+        Passed {
+            signed: pooled.signed,
+            owner: self.owner,
+            age: now - self.turn,
+        }
     }
 
     /// Tells the sibling that has its transfers, if one has, that we no longer wait for them.
     pub fn take_back(&self, context: &mut Context) {
         if let State::Away { home, end } = self.state {
-            let passed = self.transfers.iter().take_while(|pooled| pooled.sequence() < end);
-            context.siblings.withdraw(home, passed.map(|pooled| pooled.signed.transfer.slot()));
+            let passed = self
+                .transfers
+                .iter()
+                .take_while(|pooled| pooled.sequence() < end);
+            context
+                .siblings
+                .withdraw(home, passed.map(|pooled| pooled.signed.transfer.slot()));
         }
     }
 }
@@ -270,12 +317,18 @@ pub struct Schedule {
 
 impl Schedule {
     pub fn new(hasher: ahash::RandomState) -> Self {
-        Self { queue: Queue::new(hasher), backing_off: BTreeSet::new() }
+        Self {
+            queue: Queue::new(hasher),
+            backing_off: BTreeSet::new(),
+        }
     }
 
     /// A sender whose backoff has ended.
     pub fn next_awake(&self, now: Millis) -> Option<Address> {
-        self.backing_off.first().filter(|(until, _)| *until <= now).map(|(_, address)| *address)
+        self.backing_off
+            .first()
+            .filter(|(until, _)| *until <= now)
+            .map(|(_, address)| *address)
     }
 
     pub fn set_state(&mut self, sender: &mut Sender, state: State) {
@@ -306,14 +359,20 @@ impl Schedule {
     /// Stops waiting for whatever the sender has under way, and queues it here or at its home.
     pub fn start_afresh(&mut self, context: &mut Context, sender: &mut Sender) {
         // A run as deep as we thought possible has gone through, and the sender may have bought more depth.
-        if sender.sent.take().is_some_and(|run| run.length == sender.depth) {
+        if sender
+            .sent
+            .take()
+            .is_some_and(|run| run.length == sender.depth)
+        {
             sender.depth += sender.depth / 8;
         }
         sender.take_back(context);
         self.set_places(context, sender, Places::default());
 
         // What a sibling passed to us is never passed on, or two that disagreed would pass it back and forth.
-        let is_guest = sender.transfers[0].tickets().any(|ticket| context.siblings.holder(ticket).is_some());
+        let is_guest = sender.transfers[0]
+            .tickets()
+            .any(|ticket| context.siblings.holder(ticket).is_some());
         let state = match context.siblings.home(&sender.address).filter(|_| !is_guest) {
             Some(home) => {
                 sender.unstall(context);
@@ -329,7 +388,8 @@ impl Schedule {
     pub fn take_better_turn(&mut self, context: &mut Context, sender: &mut Sender, by: Submitter) {
         // A client can have a long line and hold nothing, if it submits only copies.
         let burden = |owner: Owner| {
-            (context.clients.held_by(owner.client) + self.queue.len_of(owner.client)) / owner.weight()
+            (context.clients.held_by(owner.client) + self.queue.len_of(owner.client))
+                / owner.weight()
         };
         let is_lighter = by.owner != sender.owner && burden(by.owner) < burden(sender.owner) / 2;
         let is_away = matches!(sender.state, State::Away { .. });

@@ -45,8 +45,15 @@ impl Account {
         match &self.form {
             Form::InBatch { number, leaves } => {
                 let pin = pinned.get(*number);
-                let place = Place::InBatch { signed: &pin.signed, first: leaves.start.into() };
-                Locked { place, len: leaves.len(), tried_at: pin.voted_at }
+                let place = Place::InBatch {
+                    signed: &pin.signed,
+                    first: leaves.start.into(),
+                };
+                Locked {
+                    place,
+                    len: leaves.len(),
+                    tried_at: pin.voted_at,
+                }
             }
             Form::Copied(copies) => Locked {
                 place: Place::Copied(&copies.locks),
@@ -63,12 +70,18 @@ impl Account {
             let mut locks = VecDeque::with_capacity(locked.len());
             locks.extend(locked.iter().map(Cow::into_owned));
 
-            let copies = Copies { sender: *self.sender(pinned), locks, tried_at: locked.tried_at };
+            let copies = Copies {
+                sender: *self.sender(pinned),
+                locks,
+                tried_at: locked.tried_at,
+            };
             self.form = Form::Copied(Box::new(copies));
             pinned.unpin(number);
         }
 
-        let Form::Copied(copies) = &mut self.form else { unreachable!("they were just copied") };
+        let Form::Copied(copies) = &mut self.form else {
+            unreachable!("they were just copied")
+        };
         copies
     }
 }
@@ -76,7 +89,10 @@ impl Account {
 impl Copies {
     /// The lock on the slot of `new`, which becomes that lock if there was none. Also says whether it did.
     pub fn get_or_insert(&mut self, new: Lock) -> (&mut Lock, bool) {
-        match self.locks.binary_search_by_key(&new.sequence(), Lock::sequence) {
+        match self
+            .locks
+            .binary_search_by_key(&new.sequence(), Lock::sequence)
+        {
             Ok(at) => (&mut self.locks[at], false),
             Err(at) => {
                 if self.locks.len() == self.locks.capacity() {
@@ -101,7 +117,10 @@ pub(in crate::validator) struct Locked<'a> {
 
 #[derive(Clone, Copy, Debug)]
 enum Place<'a> {
-    InBatch { signed: &'a SignedBatch, first: usize },
+    InBatch {
+        signed: &'a SignedBatch,
+        first: usize,
+    },
     Copied(&'a VecDeque<Lock>),
 }
 
@@ -133,7 +152,8 @@ impl<'a> Locked<'a> {
 
     /// Every locked transfer, and every rival.
     pub fn candidates(self) -> impl Iterator<Item = SignedTransfer> {
-        self.iter().flat_map(|lock| std::iter::once(lock.signed).chain(lock.rival.as_deref().copied()))
+        self.iter()
+            .flat_map(|lock| std::iter::once(lock.signed).chain(lock.rival.as_deref().copied()))
     }
 
     fn nth(self, at: usize) -> Cow<'a, Lock> {

@@ -39,7 +39,12 @@ pub(super) struct Pinned {
 
 impl Pinned {
     pub fn new(max_transfers: usize) -> Self {
-        Self { pins: VecDeque::new(), oldest: 0, transfers: 0, max_transfers }
+        Self {
+            pins: VecDeque::new(),
+            oldest: 0,
+            transfers: 0,
+            max_transfers,
+        }
     }
 
     pub fn get(&self, number: Number) -> &Pin {
@@ -49,11 +54,16 @@ impl Pinned {
     /// Pins `signed` for one more account.
     pub fn pin(&mut self, signed: &SignedBatch, now: Millis) -> Number {
         // A vote locks all its runs in a row, so if the batch is here already, it is the newest.
-        let is_same = |pin: &Pin| Arc::ptr_eq(&pin.signed.batch, &signed.batch) && pin.voted_at == now;
+        let is_same =
+            |pin: &Pin| Arc::ptr_eq(&pin.signed.batch, &signed.batch) && pin.voted_at == now;
         match self.pins.back_mut() {
             Some(newest) if is_same(newest) => newest.accounts += 1,
             _ => {
-                let pin = Pin { signed: signed.clone(), voted_at: now, accounts: 1 };
+                let pin = Pin {
+                    signed: signed.clone(),
+                    voted_at: now,
+                    accounts: 1,
+                };
                 self.transfers += pin.cost();
                 self.pins.push_back(pin);
             }

@@ -15,8 +15,17 @@ struct Model {
 fn transfer(sender: u64, sequence: u64) -> SignedTransfer {
     let address = Address([sender as u8 + 2; 32]);
     let reference = Reference::default();
-    let transfer = Transfer { sender: address, sequence, recipient: address, amount: 1, reference };
-    SignedTransfer { transfer, signature: Signature([sequence as u8; 64]) }
+    let transfer = Transfer {
+        sender: address,
+        sequence,
+        recipient: address,
+        amount: 1,
+        reference,
+    };
+    SignedTransfer {
+        transfer,
+        signature: Signature([sequence as u8; 64]),
+    }
 }
 
 fn vote(locks: &mut Locks, model: &mut Model, now: Millis, random: &mut impl FnMut(u64) -> u64) {
@@ -53,10 +62,16 @@ fn vote(locks: &mut Locks, model: &mut Model, now: Millis, random: &mut impl FnM
 
 fn settle(locks: &mut Locks, model: &mut Model, sender: u64, amount: u64) {
     let next = &mut model.next[sender as usize];
-    let settled = Transfer { amount, ..transfer(sender, *next).transfer };
+    let settled = Transfer {
+        amount,
+        ..transfer(sender, *next).transfer
+    };
     *next += 1;
 
-    let is_beaten = model.locks.remove(&settled.slot()).is_some_and(|(lock, _)| lock.transfer != settled);
+    let is_beaten = model
+        .locks
+        .remove(&settled.slot())
+        .is_some_and(|(lock, _)| lock.transfer != settled);
     assert_eq!(locks.release(&settled), is_beaten);
 }
 
@@ -64,17 +79,32 @@ fn compare(locks: &Locks, model: &Model) {
     let mut found = BTreeMap::new();
     for (sender, locked) in locks.iter() {
         assert_eq!(locked.tried_at, model.tried_at[sender]);
-        assert_eq!(Some(locked.last()), locked.iter().map(|lock| lock.sequence()).max());
-        found.extend(locked.iter().map(|lock| (lock.signed.transfer.slot(), (lock.signed, lock.issued))));
+        assert_eq!(
+            Some(locked.last()),
+            locked.iter().map(|lock| lock.sequence()).max()
+        );
+        found.extend(
+            locked
+                .iter()
+                .map(|lock| (lock.signed.transfer.slot(), (lock.signed, lock.issued))),
+        );
     }
     assert_eq!(found, model.locks);
-    assert_eq!(locks.bytes(), model.locks.len() * (LOCK_BYTES + SIGNED_BYTES));
+    assert_eq!(
+        locks.bytes(),
+        model.locks.len() * (LOCK_BYTES + SIGNED_BYTES)
+    );
 
     for (sender, next) in (0..).zip(model.next) {
         for sequence in next.saturating_sub(1)..next + 5 {
             let slot = transfer(sender, sequence).transfer.slot();
-            let lock = locks.of(&slot.sender).and_then(|locked| locked.get(sequence));
-            assert_eq!(lock.map(|lock| lock.signed), model.locks.get(&slot).map(|(signed, _)| *signed));
+            let lock = locks
+                .of(&slot.sender)
+                .and_then(|locked| locked.get(sequence));
+            assert_eq!(
+                lock.map(|lock| lock.signed),
+                model.locks.get(&slot).map(|(signed, _)| *signed)
+            );
             assert_eq!(locks.has(slot), model.locks.contains_key(&slot));
         }
     }
@@ -84,7 +114,10 @@ fn compare(locks: &Locks, model: &Model) {
 fn locks_are_the_same_however_few_batches_stay_pinned() {
     for max_pinned in [0, 40, 200, MAX_PINNED] {
         let hasher = Hasher::with_seeds(1, 2, 3, 4);
-        let mut locks = Locks { pinned: Pinned::new(max_pinned), ..Locks::new(hasher.clone()) };
+        let mut locks = Locks {
+            pinned: Pinned::new(max_pinned),
+            ..Locks::new(hasher.clone())
+        };
         let mut model = Model::default();
         let mut draws = 0..;
         let mut random = |below| hasher.hash_one(draws.next()) % below;

@@ -46,12 +46,17 @@ impl Report {
         let latencies = |moment: fn(&Sale) -> Option<Micros>| {
             let mut latencies = Latencies::default();
             latencies.due = offered;
-            let spans =
-                sales.by_invoice.values().filter_map(|sale| Some(moment(sale)?.saturating_sub(sale.due)));
+            let spans = sales
+                .by_invoice
+                .values()
+                .filter_map(|sale| Some(moment(sale)?.saturating_sub(sale.due)));
             spans.for_each(|span| latencies.finish(span));
             latencies
         };
-        let (confirmed, paid) = (latencies(|sale| sale.confirmed), latencies(|sale| sale.paid));
+        let (confirmed, paid) = (
+            latencies(|sale| sale.confirmed),
+            latencies(|sale| sale.paid),
+        );
         Ok(Self {
             offered,
             confirmed: confirmed.finished,
@@ -62,7 +67,11 @@ impl Report {
             marked_ms: latencies(|sale| sale.marked).spread(),
             paid_ms: paid.spread(),
             kills,
-            repeated_webhooks: sales.by_invoice.values().map(|sale| sale.webhooks.saturating_sub(1)).sum(),
+            repeated_webhooks: sales
+                .by_invoice
+                .values()
+                .map(|sale| sale.webhooks.saturating_sub(1))
+                .sum(),
             merchant_cpu_us: cpu_ms * 1_000 / offered,
             violations: violations(&sales, &statement, offered as usize)?,
         })
@@ -74,23 +83,59 @@ fn violations(sales: &Sales, statement: &str, offered: usize) -> Result<Vec<Stri
     for line in csv::Reader::from_reader(statement.as_bytes()).deserialize::<Line>() {
         *lines.entry(line?.invoice).or_default() += 1;
     }
-    let listed: Vec<_> = sales.by_invoice.keys().map(|&id| lines.remove(&Some(id)).unwrap_or(0)).collect();
+    let listed: Vec<_> = sales
+        .by_invoice
+        .keys()
+        .map(|&id| lines.remove(&Some(id)).unwrap_or(0))
+        .collect();
     let events = || sales.by_invoice.values().map(|sale| sale.events.len());
     let counts = [
-        (offered.abs_diff(sales.by_invoice.len()), "orders did not have exactly one invoice"),
-        (events().filter(|&count| count == 0).count(), "invoices were never announced as paid"),
-        (events().filter(|&count| count > 1).count(), "invoices were paid by two different events"),
-        (listed.iter().filter(|&&count| count == 0).count(), "payments are missing from the statement"),
-        (listed.iter().filter(|&&count| count > 1).count(), "payments are in the statement twice"),
-        (lines.values().sum(), "lines of the statement belong to no order"),
-        (sales.surprises.len(), &format!("events were unexpected, first {:?}", sales.surprises.first())),
+        (
+            offered.abs_diff(sales.by_invoice.len()),
+            "orders did not have exactly one invoice",
+        ),
+        (
+            events().filter(|&count| count == 0).count(),
+            "invoices were never announced as paid",
+        ),
+        (
+            events().filter(|&count| count > 1).count(),
+            "invoices were paid by two different events",
+        ),
+        (
+            listed.iter().filter(|&&count| count == 0).count(),
+            "payments are missing from the statement",
+        ),
+        (
+            listed.iter().filter(|&&count| count > 1).count(),
+            "payments are in the statement twice",
+        ),
+        (
+            lines.values().sum(),
+            "lines of the statement belong to no order",
+        ),
+        (
+            sales.surprises.len(),
+            &format!(
+                "events were unexpected, first {:?}",
+                sales.surprises.first()
+            ),
+        ),
     ];
-    Ok(counts.iter().filter(|(count, _)| *count > 0).map(|(count, what)| format!("{count} {what}")).collect())
+    Ok(counts
+        .iter()
+        .filter(|(count, _)| *count > 0)
+        .map(|(count, what)| format!("{count} {what}"))
+        .collect())
 }
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        writeln!(f, "paid          {} of {} invoices; kills: {}", self.paid, self.offered, self.kills)?;
+        writeln!(
+            f,
+            "paid          {} of {} invoices; kills: {}",
+            self.paid, self.offered, self.kills
+        )?;
         writeln!(f, "invoice       {}", self.open_ms)?;
         writeln!(f, "receipt       {}", self.confirm_ms)?;
         writeln!(f, "subscription  {}", self.subscription_ms)?;
@@ -110,14 +155,36 @@ mod tests {
     #[test]
     fn a_lost_or_doubled_payment_is_a_violation() {
         let (id, mut sales) = (Reference([7; 16]), Sales::default());
-        sales.by_invoice.insert(id, Sale { events: [vec![1]].into(), ..Sale::default() });
+        sales.by_invoice.insert(
+            id,
+            Sale {
+                events: [vec![1]].into(),
+                ..Sale::default()
+            },
+        );
         let judge = |sales: &Sales, lines: usize| {
-            violations(sales, &format!("invoice\n{}", format!("{id}\n").repeat(lines)), 1).unwrap()
+            violations(
+                sales,
+                &format!("invoice\n{}", format!("{id}\n").repeat(lines)),
+                1,
+            )
+            .unwrap()
         };
         assert!(judge(&sales, 1).is_empty());
-        assert_eq!(judge(&sales, 0), ["1 payments are missing from the statement"]);
+        assert_eq!(
+            judge(&sales, 0),
+            ["1 payments are missing from the statement"]
+        );
         assert_eq!(judge(&sales, 2), ["1 payments are in the statement twice"]);
-        sales.by_invoice.get_mut(&id).unwrap().events.insert(vec![2]);
-        assert_eq!(judge(&sales, 1), ["1 invoices were paid by two different events"]);
+        sales
+            .by_invoice
+            .get_mut(&id)
+            .unwrap()
+            .events
+            .insert(vec![2]);
+        assert_eq!(
+            judge(&sales, 1),
+            ["1 invoices were paid by two different events"]
+        );
     }
 }

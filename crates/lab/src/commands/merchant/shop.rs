@@ -69,15 +69,35 @@ pub struct Shop {
 impl Shop {
     /// Waits for the service to be healthy, and starts the clock.
     pub async fn open(client: Client, config: Config, wallets: u64) -> Result<Self> {
-        let http = reqwest::Client::builder().no_proxy().timeout(Duration::from_secs(60)).build()?;
+        let http = reqwest::Client::builder()
+            .no_proxy()
+            .timeout(Duration::from_secs(60))
+            .build()?;
         let (health, waiting) = (format!("{}/health", config.public_url), Instant::now());
-        while !http.get(&health).send().await.is_ok_and(|response| response.status().is_success()) {
-            ensure!(waiting.elapsed().as_secs() < 60, "the service never became healthy");
+        while !http
+            .get(&health)
+            .send()
+            .await
+            .is_ok_and(|response| response.status().is_success())
+        {
+            ensure!(
+                waiting.elapsed().as_secs() < 60,
+                "the service never became healthy"
+            );
             sleep(RETRY).await;
         }
         let [api_connections, gateway_connections] = [CONNECTIONS; 2].map(Semaphore::new);
         let (clock, sales) = (Clock::starting_at(unix_ms() + 500)?, Mutex::default());
-        Ok(Self { clock, client, config, wallets, http, api_connections, gateway_connections, sales })
+        Ok(Self {
+            clock,
+            client,
+            config,
+            wallets,
+            http,
+            api_connections,
+            gateway_connections,
+            sales,
+        })
     }
 
     pub fn sales(&self) -> MutexGuard<'_, Sales> {
@@ -87,16 +107,36 @@ impl Shop {
     /// Opens an invoice now, and has a wallet pay it when it is `due`.
     pub async fn sell(self: Arc<Self>, order: u64, due: Micros) {
         let reference = self.open_invoice(order).await.id;
-        self.sales()
-            .by_invoice
-            .insert(reference, Sale { due, opened: Some(self.clock.now()), ..Sale::default() });
+        self.sales().by_invoice.insert(
+            reference,
+            Sale {
+                due,
+                opened: Some(self.clock.now()),
+                ..Sale::default()
+            },
+        );
         self.clock.reach(due).await;
         let (key, sequence) = (wallets::key(order % self.wallets), order / self.wallets);
         let recipient = self.config.account;
-        let transfer = Transfer { sender: key.address(), sequence, recipient, amount: PRICE, reference };
+        let transfer = Transfer {
+            sender: key.address(),
+            sequence,
+            recipient,
+            amount: PRICE,
+            reference,
+        };
         let _connection = self.gateway_connections.acquire().await;
-        if self.client.pay(&transfer.sign(self.client.network(), &key)).await.is_ok() {
-            self.sales().by_invoice.entry(reference).or_default().confirmed = Some(self.clock.now());
+        if self
+            .client
+            .pay(&transfer.sign(self.client.network(), &key))
+            .await
+            .is_ok()
+        {
+            self.sales()
+                .by_invoice
+                .entry(reference)
+                .or_default()
+                .confirmed = Some(self.clock.now());
         }
     }
 
@@ -104,8 +144,13 @@ impl Shop {
         let _connection = self.api_connections.acquire().await;
         let terms = json!({ "amount": PRICE.to_string(), "order_id": order.to_string() });
         loop {
-            let request = self.http.post(format!("{}/v1/invoices", self.config.public_url)).json(&terms);
-            let request = request.bearer_auth(&self.config.api_key).header("idempotency-key", order);
+            let request = self
+                .http
+                .post(format!("{}/v1/invoices", self.config.public_url))
+                .json(&terms);
+            let request = request
+                .bearer_auth(&self.config.api_key)
+                .header("idempotency-key", order);
             match async { request.send().await?.error_for_status()?.json().await }.await {
                 Ok(invoice) => return invoice,
                 Err(_) => sleep(RETRY).await,
@@ -120,14 +165,23 @@ impl Shop {
             let paid = payments.next().await;
             let (now, mut sales) = (self.clock.now(), self.sales());
             for transfer in paid.transfers() {
-                sales.by_invoice.entry(transfer.reference).or_default().seen.get_or_insert(now);
+                sales
+                    .by_invoice
+                    .entry(transfer.reference)
+                    .or_default()
+                    .seen
+                    .get_or_insert(now);
             }
         }
     }
 
     pub async fn take_webhooks(self: Arc<Self>, listener: TcpListener) {
-        let router = Router::new().route("/", post(take_webhook)).with_state(self);
-        axum::serve(listener, router).await.expect("serving never fails");
+        let router = Router::new()
+            .route("/", post(take_webhook))
+            .with_state(self);
+        axum::serve(listener, router)
+            .await
+            .expect("serving never fails");
     }
 
     /// Waits until `orders` invoices are confirmed, seen and paid.
@@ -140,8 +194,16 @@ impl Shop {
 
     /// The service's statement.
     pub async fn statement(&self) -> Result<String> {
-        let request = self.http.get(format!("{}/v1/statement.csv", self.config.public_url));
-        Ok(request.bearer_auth(&self.config.api_key).send().await?.error_for_status()?.text().await?)
+        let request = self
+            .http
+            .get(format!("{}/v1/statement.csv", self.config.public_url));
+        Ok(request
+            .bearer_auth(&self.config.api_key)
+            .send()
+            .await?
+            .error_for_status()?
+            .text()
+            .await?)
     }
 }
 
@@ -151,12 +213,18 @@ async fn take_webhook(
     Json(webhook): Json<Webhook<Value>>,
 ) {
     let mut sales = shop.sales();
-    match (webhook.kind, serde_json::from_value::<Invoice>(webhook.data)) {
+    match (
+        webhook.kind,
+        serde_json::from_value::<Invoice>(webhook.data),
+    ) {
         (Kind::InvoicePaid, Ok(invoice)) if invoice.received == PRICE.into() => {
             let sale = sales.by_invoice.entry(invoice.id).or_default();
-            sale.marked = invoice.paid_at.map(|time| time.saturating_sub(shop.clock.start_ms) * 1_000);
+            sale.marked = invoice
+                .paid_at
+                .map(|time| time.saturating_sub(shop.clock.start_ms) * 1_000);
             sale.paid.get_or_insert(shop.clock.now());
-            sale.events.extend(headers.get("webhook-id").map(|id| id.as_bytes().to_vec()));
+            sale.events
+                .extend(headers.get("webhook-id").map(|id| id.as_bytes().to_vec()));
             sale.webhooks += 1;
         }
         (kind, _) => sales.surprises.push(kind),

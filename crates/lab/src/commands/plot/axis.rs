@@ -14,15 +14,25 @@ pub struct Axis {
 impl Axis {
     /// One that holds all the finite `values`, times `room`. A linear one starts at zero.
     pub fn holding(values: impl Iterator<Item = f64>, is_logarithmic: bool, room: f64) -> Self {
-        let values: Vec<_> = values.filter(|value| value.is_finite() && *value > 0.0).collect();
+        let values: Vec<_> = values
+            .filter(|value| value.is_finite() && *value > 0.0)
+            .collect();
         let [least, most] =
             [f64::min, f64::max].map(|pick| values.iter().copied().reduce(pick).unwrap_or(1.0));
-        let range = if is_logarithmic { least / room / 1.1..most * room * room } else { 0.0..most * room };
-        Self { range, is_logarithmic }
+        let range = if is_logarithmic {
+            least / room / 1.1..most * room * room
+        } else {
+            0.0..most * room
+        };
+        Self {
+            range,
+            is_logarithmic,
+        }
     }
 
     fn ticks(&self, digits: &[f64]) -> Vec<f64> {
-        let all = (-3..15).flat_map(|power| digits.iter().map(move |digit| digit * 10f64.powi(power)));
+        let all =
+            (-3..15).flat_map(|power| digits.iter().map(move |digit| digit * 10f64.powi(power)));
         all.filter(|tick| self.range.contains(tick)).collect()
     }
 }
@@ -41,7 +51,9 @@ impl Ranged for Axis {
         if !self.is_logarithmic {
             return plotters::coord::types::RangedCoordf64::from(self.range()).key_points(hint);
         }
-        Some(self.ticks(&[1.0, 2.0, 5.0])).filter(|ticks| ticks.len() <= TICKS).unwrap_or(self.ticks(&[1.0]))
+        Some(self.ticks(&[1.0, 2.0, 5.0]))
+            .filter(|ticks| ticks.len() <= TICKS)
+            .unwrap_or(self.ticks(&[1.0]))
     }
 
     fn range(&self) -> Range<f64> {
@@ -51,6 +63,9 @@ impl Ranged for Axis {
 
 /// A number as short as it can be written: 1.5M, 150k, 2.5.
 pub fn number(value: &f64) -> String {
-    let (unit, suffix) = [(1e6, "M"), (1e3, "k")].into_iter().find(|it| *value >= it.0).unwrap_or((1.0, ""));
+    let (unit, suffix) = [(1e6, "M"), (1e3, "k")]
+        .into_iter()
+        .find(|it| *value >= it.0)
+        .unwrap_or((1.0, ""));
     format!("{}{suffix}", (value / unit * 1e3).round() / 1e3)
 }

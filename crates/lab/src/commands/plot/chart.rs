@@ -62,7 +62,11 @@ impl Chart {
             self.logarithmic.0,
             if self.dots { 1.04 } else { 1.0 },
         );
-        let y = Axis::holding(points().map(|point| point.y).chain(self.target), self.logarithmic.1, 1.25);
+        let y = Axis::holding(
+            points().map(|point| point.y).chain(self.target),
+            self.logarithmic.1,
+            1.25,
+        );
         let mut svg = String::new();
         let area = SVGBackend::with_string(&mut svg, SIZE).into_drawing_area();
         area.fill(&WHITE)?;
@@ -86,7 +90,11 @@ impl Chart {
         for (series, colour) in self.series.iter().zip(COLOURS.into_iter().cycle()) {
             self.plot(&mut canvas, series, colour)?;
         }
-        let corner = if self.dots { SeriesLabelPosition::UpperLeft } else { SeriesLabelPosition::UpperRight };
+        let corner = if self.dots {
+            SeriesLabelPosition::UpperLeft
+        } else {
+            SeriesLabelPosition::UpperRight
+        };
         canvas
             .configure_series_labels()
             .position(corner)
@@ -99,11 +107,21 @@ impl Chart {
 
     fn annotate(&self, canvas: &mut Canvas) -> Result<()> {
         let (x, y) = (canvas.x_range(), canvas.y_range());
-        for (row, span) in self.spans.iter().filter(|span| span.from <= x.end).enumerate() {
+        for (row, span) in self
+            .spans
+            .iter()
+            .filter(|span| span.from <= x.end)
+            .enumerate()
+        {
             let (from, until) = (span.from.max(x.start), span.until.min(x.end));
-            canvas
-                .draw_series([Rectangle::new([(from, y.start), (until, y.end)], GREY.mix(0.1).filled())])?;
-            canvas.draw_series([PathElement::new([(from, y.start), (from, y.end)], GREY.mix(0.6))])?;
+            canvas.draw_series([Rectangle::new(
+                [(from, y.start), (until, y.end)],
+                GREY.mix(0.1).filled(),
+            )])?;
+            canvas.draw_series([PathElement::new(
+                [(from, y.start), (from, y.end)],
+                GREY.mix(0.6),
+            )])?;
             let name = Text::new(
                 span.name.clone(),
                 (4, 10 + 14 * (row % ROWS) as i32),
@@ -113,7 +131,12 @@ impl Chart {
         }
         if let Some(target) = self.target {
             canvas
-                .draw_series(DashedLineSeries::new([(x.start, target), (x.end, target)], 6, 4, GREY.into()))?
+                .draw_series(DashedLineSeries::new(
+                    [(x.start, target), (x.end, target)],
+                    6,
+                    4,
+                    GREY.into(),
+                ))?
                 .label("target")
                 .legend(|(x, y)| PathElement::new([(x, y), (x + 18, y)], GREY));
         }
@@ -124,8 +147,16 @@ impl Chart {
         let (y, mut points) = (canvas.y_range(), series.points.clone());
         points.sort_by(|a, b| a.x.total_cmp(&b.x));
         let place = |point: &Point| (point.x, point.y.clamp(y.start, y.end));
-        let middle = |same: &[Point]| Some(Point { y: median(same.iter().map(|point| point.y))?, ..same[0] });
-        let line = points.chunk_by(|a, b| a.x == b.x).filter_map(middle).map(|point| place(&point));
+        let middle = |same: &[Point]| {
+            Some(Point {
+                y: median(same.iter().map(|point| point.y))?,
+                ..same[0]
+            })
+        };
+        let line = points
+            .chunk_by(|a, b| a.x == b.x)
+            .filter_map(middle)
+            .map(|point| place(&point));
         canvas
             .draw_series(LineSeries::new(line, colour.stroke_width(2)))?
             .label(&series.name)
@@ -133,9 +164,16 @@ impl Chart {
         let (finite, infinite): (Vec<Point>, Vec<Point>) =
             points.iter().partition(|point| point.y.is_finite());
         canvas.draw_series(
-            finite.iter().filter(|_| self.dots).map(|it| Circle::new(place(it), 4, colour.filled())),
+            finite
+                .iter()
+                .filter(|_| self.dots)
+                .map(|it| Circle::new(place(it), 4, colour.filled())),
         )?;
-        canvas.draw_series(infinite.iter().map(|it| Cross::new(place(it), 5, colour.stroke_width(2))))?;
+        canvas.draw_series(
+            infinite
+                .iter()
+                .map(|it| Cross::new(place(it), 5, colour.stroke_width(2))),
+        )?;
         Ok(())
     }
 }

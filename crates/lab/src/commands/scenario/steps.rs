@@ -39,14 +39,34 @@ impl Options {
         changes: &Changes,
     ) -> Result<String> {
         for key in scenario.load.0.keys().map(String::as_str) {
-            ensure!(TRAFFIC.contains(&key) || WALLETS.contains(&key), "load.{key} works only on one machine");
+            ensure!(
+                TRAFFIC.contains(&key) || WALLETS.contains(&key),
+                "load.{key} works only on one machine"
+            );
         }
-        let seconds = scenario.load.number("seconds").context("load.seconds is missing")?;
-        let gateways = scenario.network.number("gateways").context("network.gateways is missing")?;
-        let hosts: Vec<_> = self.gateway_hosts.iter().cycle().take(gateways as usize).cloned().collect();
-        let seed = scenario.seed.unwrap_or_else(|| rand::random::<u32>().into());
+        let seconds = scenario
+            .load
+            .number("seconds")
+            .context("load.seconds is missing")?;
+        let gateways = scenario
+            .network
+            .number("gateways")
+            .context("network.gateways is missing")?;
+        let hosts: Vec<_> = self
+            .gateway_hosts
+            .iter()
+            .cycle()
+            .take(gateways as usize)
+            .cloned()
+            .collect();
+        let seed = scenario
+            .seed
+            .unwrap_or_else(|| rand::random::<u32>().into());
 
-        let network = scenario.network.words(|key| !ONE_MACHINE.contains(&key)).join(" ");
+        let network = scenario
+            .network
+            .words(|key| !ONE_MACHINE.contains(&key))
+            .join(" ");
         let traffic = scenario.load.words(|key| TRAFFIC.contains(&key)).join(" ");
         let source = source(file, changes);
         let shards = scenario.clients.shards();
@@ -76,7 +96,12 @@ impl Options {
 fn source(file: &Path, changes: &Changes) -> String {
     let quoted = |text: &str| format!("'{}'", text.replace('\'', r"'\''"));
     let mut words = vec![format!("--scenario={}", quoted(&file.to_string_lossy()))];
-    words.extend(changes.set.iter().map(|change| format!("--set={}", quoted(change))));
+    words.extend(
+        changes
+            .set
+            .iter()
+            .map(|change| format!("--set={}", quoted(change))),
+    );
     words.extend(changes.pace.map(|percent| format!("--pace={percent}")));
     words.extend(changes.capacity.map(|rate| format!("--capacity={rate}")));
     words.join(" ")
@@ -97,8 +122,13 @@ fn loads(scenario: &Scenario, plan: &[Episode], gateway_hosts: &[String], second
     let mut options = scenario.load.words(|_| true);
     options.extend(clients.away(plan).iter().map(|id| format!("--away={id}")));
     let loads = (0..clients.loads).map(|shard| line("load", shard, &options.join(" "), shard));
-    let examiner = clients
-        .examiner
-        .map(|beside| line("examine", clients.loads, &format!("--seconds={seconds}"), beside));
+    let examiner = clients.examiner.map(|beside| {
+        line(
+            "examine",
+            clients.loads,
+            &format!("--seconds={seconds}"),
+            beside,
+        )
+    });
     loads.chain(examiner).collect()
 }

@@ -58,10 +58,24 @@ struct Gateways {
 impl Outboxes {
     /// For `count` gateways, of which senders prefer the `near` ones.
     pub fn new(count: usize, near: &[usize]) -> Self {
-        let order = near.iter().copied().chain((0..count).filter(|index| !near.contains(index))).collect();
+        let order = near
+            .iter()
+            .copied()
+            .chain((0..count).filter(|index| !near.contains(index)))
+            .collect();
         let (answering, outgoing) = (vec![false; count], vec![Vec::new(); count]);
-        let gateways = Gateways { order, near: near.len(), answering, outgoing };
-        Self { outboxes: BySender::new(), timers: Timers::default(), gateways, resent: 0 }
+        let gateways = Gateways {
+            order,
+            near: near.len(),
+            answering,
+            outgoing,
+        };
+        Self {
+            outboxes: BySender::new(),
+            timers: Timers::default(),
+            gateways,
+            resent: 0,
+        }
     }
 }
 
@@ -94,8 +108,9 @@ impl Senders for Outboxes {
 
     fn confirm(&mut self, _: usize, transfer: &Transfer, now: Micros) -> Option<Due> {
         let outbox = self.outboxes.get_mut(&transfer.sender)?;
-        let index =
-            outbox.find(transfer.sequence).filter(|&at| outbox.pending[at].signed.transfer == *transfer)?;
+        let index = outbox
+            .find(transfer.sequence)
+            .filter(|&at| outbox.pending[at].signed.transfer == *transfer)?;
         let due = outbox.pending.remove(index);
         if outbox.pending.is_empty() {
             self.outboxes.remove(&transfer.sender);
@@ -107,17 +122,30 @@ impl Senders for Outboxes {
         due
     }
 
-    fn release(&mut self, gateway: usize, slot: Slot, why: Setback, now: Micros) -> Option<Transfer> {
-        let outbox = self.outboxes.get_mut(&slot.sender).filter(|it| it.gateway == Some(gateway))?;
+    fn release(
+        &mut self,
+        gateway: usize,
+        slot: Slot,
+        why: Setback,
+        now: Micros,
+    ) -> Option<Transfer> {
+        let outbox = self
+            .outboxes
+            .get_mut(&slot.sender)
+            .filter(|it| it.gateway == Some(gateway))?;
         let transfer = outbox.pending[outbox.find(slot.sequence)?].signed.transfer;
         outbox.sent = outbox.sent.min(slot.sequence);
         if !outbox.held {
             // Another gateway would say the same about the ledger.
-            outbox.moves +=
-                usize::from(!matches!(why.code, Code::InsufficientFunds | Code::MissingPredecessor));
+            outbox.moves += usize::from(!matches!(
+                why.code,
+                Code::InsufficientFunds | Code::MissingPredecessor
+            ));
             outbox.hold(
                 slot.sender,
-                now + why.retry_after_ms.map_or(PATIENCE, |ms| (Micros::from(ms) * 1_000).max(PAUSE)),
+                now + why
+                    .retry_after_ms
+                    .map_or(PATIENCE, |ms| (Micros::from(ms) * 1_000).max(PAUSE)),
                 &mut self.timers,
             );
         }
@@ -127,7 +155,11 @@ impl Senders for Outboxes {
     fn set_answering(&mut self, gateway: usize, answering: bool, now: Micros) {
         self.gateways.answering[gateway] = answering;
         if !answering {
-            for (&sender, outbox) in self.outboxes.iter_mut().filter(|(_, it)| it.gateway == Some(gateway)) {
+            for (&sender, outbox) in self
+                .outboxes
+                .iter_mut()
+                .filter(|(_, it)| it.gateway == Some(gateway))
+            {
                 outbox.sent = 0;
                 outbox.hold(sender, now, &mut self.timers);
             }
@@ -136,8 +168,14 @@ impl Senders for Outboxes {
 
     fn wake(&mut self, now: Micros) {
         for _ in 0..MAX_WOKEN {
-            let Some((timer, sender)) = self.timers.pop(now) else { return };
-            let Some(outbox) = self.outboxes.get_mut(&sender).filter(|it| it.timer == timer) else {
+            let Some((timer, sender)) = self.timers.pop(now) else {
+                return;
+            };
+            let Some(outbox) = self
+                .outboxes
+                .get_mut(&sender)
+                .filter(|it| it.timer == timer)
+            else {
                 continue;
             };
             if outbox.deadline <= now {
@@ -149,7 +187,10 @@ impl Senders for Outboxes {
     }
 
     fn outgoing(&mut self, gateway: usize) -> Outgoing {
-        Outgoing { transfers: std::mem::take(&mut self.gateways.outgoing[gateway]), withdrawn: Vec::new() }
+        Outgoing {
+            transfers: std::mem::take(&mut self.gateways.outgoing[gateway]),
+            withdrawn: Vec::new(),
+        }
     }
 
     fn take_resent(&mut self) -> u64 {
@@ -159,14 +200,22 @@ impl Senders for Outboxes {
 
 impl Outbox {
     fn find(&self, sequence: u64) -> Option<usize> {
-        self.pending.binary_search_by_key(&sequence, |due| due.signed.transfer.sequence).ok()
+        self.pending
+            .binary_search_by_key(&sequence, |due| due.signed.transfer.sequence)
+            .ok()
     }
 
     /// Gives the gateway what it lacks, up to one longest run. Returns how many that was.
     fn send(&mut self, gateways: &mut Gateways) -> u64 {
-        let Some(gateway) = self.gateway.filter(|_| !self.held) else { return 0 };
-        let from = self.pending.partition_point(|due| due.signed.transfer.sequence < self.sent);
-        let unsent = self.pending.range(from..self.pending.len().min(MAX_RUN).max(from));
+        let Some(gateway) = self.gateway.filter(|_| !self.held) else {
+            return 0;
+        };
+        let from = self
+            .pending
+            .partition_point(|due| due.signed.transfer.sequence < self.sent);
+        let unsent = self
+            .pending
+            .range(from..self.pending.len().min(MAX_RUN).max(from));
         let count = unsent.len() as u64;
         for due in unsent {
             gateways.outgoing[gateway].push(due.signed);
@@ -200,9 +249,17 @@ impl Gateways {
     /// The gateway for a sender that has given up on `moves` others: the near ones in turn, then the rest.
     fn choose(&self, sender: &Address, moves: usize) -> Option<usize> {
         let home = usize::from(u16::from_le_bytes([sender.0[0], sender.0[1]]));
-        let nth = |turn: usize| self.order[if turn < self.near { (home + turn) % self.near } else { turn }];
+        let nth = |turn: usize| {
+            self.order[if turn < self.near {
+                (home + turn) % self.near
+            } else {
+                turn
+            }]
+        };
         let count = self.order.len();
-        (0..count).map(|step| nth((moves + step) % count)).find(|&gateway| self.answering[gateway])
+        (0..count)
+            .map(|step| nth((moves + step) % count))
+            .find(|&gateway| self.answering[gateway])
     }
 }
 

@@ -79,14 +79,21 @@ impl Shipped {
     pub fn new(urls: &[String], near: &[usize]) -> Self {
         let (near, far) = (0..urls.len()).partition(|gateway| near.contains(gateway));
         let gateways = Gateways {
-            urls: urls.iter().map(|url| url.trim_end_matches('/').to_owned()).collect(),
+            urls: urls
+                .iter()
+                .map(|url| url.trim_end_matches('/').to_owned())
+                .collect(),
             near,
             far,
             answering: vec![false; urls.len()],
             outgoing: vec![Outgoing::default(); urls.len()],
             resent: 0,
         };
-        Self { senders: BySender::new(), timers: Timers::default(), gateways }
+        Self {
+            senders: BySender::new(),
+            timers: Timers::default(),
+            gateways,
+        }
     }
 }
 
@@ -97,8 +104,9 @@ impl Senders for Shipped {
 
     fn pay(&mut self, due: Due, now: Micros) {
         let address = due.signed.transfer.sender;
-        let sender =
-            self.senders.get_or_insert_with(address, || Sender::new(self.gateways.first(address), now));
+        let sender = self
+            .senders
+            .get_or_insert_with(address, || Sender::new(self.gateways.first(address), now));
         sender.pending.push_back(due);
         sender.act(address, &mut self.gateways, now);
         sender.schedule(address, &mut self.timers);
@@ -114,7 +122,9 @@ impl Senders for Shipped {
 
         for request in &sender.requests {
             if request.gateway != gateway && transfer.sequence < request.sent {
-                self.gateways.outgoing[request.gateway].withdrawn.push(transfer.slot());
+                self.gateways.outgoing[request.gateway]
+                    .withdrawn
+                    .push(transfer.slot());
             }
         }
 
@@ -128,7 +138,13 @@ impl Senders for Shipped {
         due
     }
 
-    fn release(&mut self, gateway: usize, slot: Slot, why: Setback, now: Micros) -> Option<Transfer> {
+    fn release(
+        &mut self,
+        gateway: usize,
+        slot: Slot,
+        why: Setback,
+        now: Micros,
+    ) -> Option<Transfer> {
         let sender = self.senders.get_mut(&slot.sender)?;
         let transfer = sender.pending[sender.find(slot.sequence)?].signed.transfer;
         let index = sender.request_to(gateway)?;
@@ -161,10 +177,17 @@ impl Senders for Shipped {
         }
         // To move them all here would hold up the rows that come due. `wake` moves a few at a time.
         for (&address, sender) in self.senders.iter_mut() {
-            let Some(index) = sender.request_to(gateway) else { continue };
+            let Some(index) = sender.request_to(gateway) else {
+                continue;
+            };
             let request = &mut sender.requests[index];
             if request.sent > 0 {
-                *request = Request { sent: 0, has_failed: true, resume_at: Some(now), ..*request };
+                *request = Request {
+                    sent: 0,
+                    has_failed: true,
+                    resume_at: Some(now),
+                    ..*request
+                };
                 sender.schedule(address, &mut self.timers);
             }
         }
@@ -177,7 +200,11 @@ impl Senders for Shipped {
         while woken < MAX_WOKEN
             && let Some((timer, address)) = self.timers.pop(now)
         {
-            if let Some(sender) = self.senders.get_mut(&address).filter(|sender| sender.timer == timer) {
+            if let Some(sender) = self
+                .senders
+                .get_mut(&address)
+                .filter(|sender| sender.timer == timer)
+            {
                 woken += 1;
                 sender.timer = Micros::MAX;
                 sender.act(address, &mut self.gateways, now);
@@ -209,11 +236,15 @@ impl Sender {
     }
 
     fn find(&self, sequence: u64) -> Option<usize> {
-        self.pending.binary_search_by_key(&sequence, |due| due.signed.transfer.sequence).ok()
+        self.pending
+            .binary_search_by_key(&sequence, |due| due.signed.transfer.sequence)
+            .ok()
     }
 
     fn request_to(&self, gateway: usize) -> Option<usize> {
-        self.requests.iter().position(|request| request.gateway == gateway)
+        self.requests
+            .iter()
+            .position(|request| request.gateway == gateway)
     }
 
     /// Does all that is due: asks one more gateway, leaves those that are down, and sends to the rest.
@@ -243,9 +274,13 @@ impl Sender {
         let request = &mut self.requests[index];
         request.resume_at = None;
         let end = self.pending.len().min(MAX_RUN);
-        let start = self.pending.partition_point(|due| due.signed.transfer.sequence < request.sent);
+        let start = self
+            .pending
+            .partition_point(|due| due.signed.transfer.sequence < request.sent);
         for due in self.pending.range(start.min(end)..end) {
-            gateways.outgoing[request.gateway].transfers.push(due.signed);
+            gateways.outgoing[request.gateway]
+                .transfers
+                .push(due.signed);
             request.sent = due.signed.transfer.sequence + 1;
             request.sent_at = now;
             gateways.resent += u64::from(request.sent <= self.unsent);
@@ -261,11 +296,20 @@ impl Sender {
     }
 
     /// Sends the gateway of a request to the back of the line, until `come_back`, and takes the one at the front.
-    fn move_on(&mut self, index: usize, address: Address, gateways: &mut Gateways, come_back: Micros) {
+    fn move_on(
+        &mut self,
+        index: usize,
+        address: Address,
+        gateways: &mut Gateways,
+        come_back: Micros,
+    ) {
         self.line(address, gateways);
         let left = self.requests.remove(index);
         self.close(left, gateways, come_back);
-        let next = self.line(address, gateways).pop_front().expect("a gateway has just joined the line");
+        let next = self
+            .line(address, gateways)
+            .pop_front()
+            .expect("a gateway has just joined the line");
         self.requests.insert(index, next);
     }
 
@@ -287,19 +331,37 @@ impl Sender {
         let held = slots.take_while(|slot| slot.sequence < request.sent);
         gateways.outgoing[request.gateway].withdrawn.extend(held);
 
-        let line = self.line.as_mut().expect("the line is made before a request is added or replaced");
-        line.push_back(Request { sent: 0, has_failed: false, resume_at: Some(come_back), ..request });
+        let line = self
+            .line
+            .as_mut()
+            .expect("the line is made before a request is added or replaced");
+        line.push_back(Request {
+            sent: 0,
+            has_failed: false,
+            resume_at: Some(come_back),
+            ..request
+        });
     }
 
     fn line(&mut self, address: Address, gateways: &Gateways) -> &mut VecDeque<Request> {
-        let others = || gateways.order(address).into_iter().skip(1).map(Request::new).collect();
+        let others = || {
+            gateways
+                .order(address)
+                .into_iter()
+                .skip(1)
+                .map(Request::new)
+                .collect()
+        };
         self.line.get_or_insert_with(others)
     }
 
     /// Makes sure that it is looked at when it next has something to do, or sooner.
     fn schedule(&mut self, address: Address, timers: &mut Timers) {
-        let next =
-            self.requests.iter().filter_map(|request| request.resume_at).fold(self.hedge_at, Micros::min);
+        let next = self
+            .requests
+            .iter()
+            .filter_map(|request| request.resume_at)
+            .fold(self.hedge_at, Micros::min);
         if next < self.timer {
             self.timer = next;
             timers.push(next, address);
@@ -309,7 +371,14 @@ impl Sender {
 
 impl Request {
     fn new(gateway: usize) -> Self {
-        Self { gateway, sent: 0, sent_at: 0, resume_at: Some(0), has_failed: false, backoff: FIRST_BACKOFF }
+        Self {
+            gateway,
+            sent: 0,
+            sent_at: 0,
+            resume_at: Some(0),
+            has_failed: false,
+            backoff: FIRST_BACKOFF,
+        }
     }
 
     fn is_ready(&self, now: Micros) -> bool {
@@ -326,7 +395,11 @@ impl Request {
 impl Gateways {
     /// As [`lantern_client::gateway_rank`], which parses the URL each time. The lab's are in their usual form already.
     fn rank(&self, sender: Address, gateway: usize) -> Digest {
-        Digest::of(&[b"lantern/gateway-order", &sender.0, self.urls[gateway].as_bytes()])
+        Digest::of(&[
+            b"lantern/gateway-order",
+            &sender.0,
+            self.urls[gateway].as_bytes(),
+        ])
     }
 
     /// The order of `sender`: the near gateways by their ranks, and then the rest by theirs.
@@ -345,7 +418,11 @@ impl Gateways {
             return only;
         }
         let rank = |&gateway: &usize| self.rank(sender, gateway);
-        self.near.iter().copied().min_by_key(rank).expect("some gateway is near")
+        self.near
+            .iter()
+            .copied()
+            .min_by_key(rank)
+            .expect("some gateway is near")
     }
 }
 

@@ -55,16 +55,28 @@ impl<T> BySender<T> {
 
 impl Timers {
     pub fn push(&mut self, time: Micros, sender: Address) {
-        self.later.entry(time / PERIOD).or_default().push(Reverse((time, sender)));
+        self.later
+            .entry(time / PERIOD)
+            .or_default()
+            .push(Reverse((time, sender)));
     }
 
     /// Takes the earliest timer, if it has gone off by `now`.
     pub fn pop(&mut self, now: Micros) -> Option<(Micros, Address)> {
-        let next = self.soon.peek().map_or(now, |&Reverse((time, _))| time.min(now));
-        if let Some(period) = self.later.first_entry().filter(|period| *period.key() <= next / PERIOD) {
+        let next = self
+            .soon
+            .peek()
+            .map_or(now, |&Reverse((time, _))| time.min(now));
+        if let Some(period) = self
+            .later
+            .first_entry()
+            .filter(|period| *period.key() <= next / PERIOD)
+        {
             self.soon.extend(period.remove());
         }
-        self.soon.peek().filter(|&&Reverse((time, _))| time <= now)?;
+        self.soon
+            .peek()
+            .filter(|&&Reverse((time, _))| time <= now)?;
         self.soon.pop().map(|Reverse(timer)| timer)
     }
 }
@@ -86,7 +98,10 @@ mod tests {
                 heap.push(Reverse(timer));
             } else {
                 let is_due = heap.peek().is_some_and(|&Reverse((time, _))| time <= now);
-                assert_eq!(timers.pop(now).map(Reverse), is_due.then(|| heap.pop()).flatten());
+                assert_eq!(
+                    timers.pop(now).map(Reverse),
+                    is_due.then(|| heap.pop()).flatten()
+                );
             }
         }
     }

@@ -17,10 +17,17 @@ pub fn batch(transfers: Vec<SignedTransfer>) -> SignedBatch {
 impl Flood {
     /// Shows `batch` to `validators`, and yields their votes as they come. A faulty validator's vote is ignored:
     /// these attackers have no accomplice, and what only a liar claims to hold proves nothing.
-    pub fn show(&self, batch: &SignedBatch, validators: &[ValidatorId]) -> impl Stream<Item = Vote> + Unpin {
+    pub fn show(
+        &self,
+        batch: &SignedBatch,
+        validators: &[ValidatorId],
+    ) -> impl Stream<Item = Vote> + Unpin {
         let asks = FuturesUnordered::new();
         for &validator in validators {
-            let (line, request) = (&self.lines[usize::from(validator)], Request::Vote(batch.clone()));
+            let (line, request) = (
+                &self.lines[usize::from(validator)],
+                Request::Vote(batch.clone()),
+            );
             if self.honest.contains(&validator) {
                 asks.push(line.ask(request));
             } else {
@@ -28,7 +35,8 @@ impl Flood {
             }
         }
 
-        self.to_validators.fetch_add((validators.len() * batch.signatures.len()) as u64, Relaxed);
+        self.to_validators
+            .fetch_add((validators.len() * batch.signatures.len()) as u64, Relaxed);
         asks.filter_map(|reply| match reply {
             Some(Reply::Vote { vote, .. }) => ready(Some(vote)),
             _ => ready(None),
@@ -36,13 +44,22 @@ impl Flood {
     }
 
     /// A certificate for all of `batch`, if a quorum of `validators` gives one.
-    pub async fn certify(&self, batch: &SignedBatch, validators: &[ValidatorId]) -> Option<Certificate> {
+    pub async fn certify(
+        &self,
+        batch: &SignedBatch,
+        validators: &[ValidatorId],
+    ) -> Option<Certificate> {
         let quorum = self.scene.folder.network.quorum();
-        let whole = self.show(batch, validators).filter(|vote| ready(vote.shortfalls.is_empty()));
+        let whole = self
+            .show(batch, validators)
+            .filter(|vote| ready(vote.shortfalls.is_empty()));
         let mut votes: Vec<_> = whole.take(quorum).collect().await;
 
         votes.sort_unstable_by_key(|vote| vote.voter);
-        (votes.len() == quorum).then(|| Certificate { header: batch.batch.header(), votes })
+        (votes.len() == quorum).then(|| Certificate {
+            header: batch.batch.header(),
+            votes,
+        })
     }
 
     /// Hands `batch` and its certificate to every validator. A line keeps its order, so each has settled the batch

@@ -43,14 +43,21 @@ enum Trick {
 }
 
 /// How many connections it keeps at each gateway for each trick.
-const TRICKS: [(Trick, usize); 4] =
-    [(Trick::Http1Body, 256), (Trick::Http2Bodies, 1), (Trick::Frame, 1_000), (Trick::Unread, 16)];
+const TRICKS: [(Trick, usize); 4] = [
+    (Trick::Http1Body, 256),
+    (Trick::Http2Bodies, 1),
+    (Trick::Frame, 1_000),
+    (Trick::Unread, 16),
+];
 
 async fn attack(flood: Arc<Flood>) -> Result<Value> {
     let filler = Bytes::from(vec![b' '; BODY]);
     let mut tasks = JoinSet::new();
     for url in &flood.scene.folder.peers.gateways {
-        for trick in TRICKS.into_iter().flat_map(|(trick, connections)| vec![trick; connections]) {
+        for trick in TRICKS
+            .into_iter()
+            .flat_map(|(trick, connections)| vec![trick; connections])
+        {
             let endpoint = url.trim_start_matches("http://").to_owned();
             tasks.spawn(repeat(flood.clone(), endpoint, trick, filler.clone()));
         }
@@ -110,7 +117,9 @@ async fn frame(mut socket: TcpStream, filler: &[u8]) -> Result<()> {
     socket.write_all(upgrade.as_bytes()).await?;
     let mut answer = [0; 1_024];
     let length = socket.read(&mut answer).await?;
-    answer[..length].strip_prefix(b"HTTP/1.1 101").context("the stream was refused")?;
+    answer[..length]
+        .strip_prefix(b"HTTP/1.1 101")
+        .context("the stream was refused")?;
 
     // A final binary frame, with a length of eight bytes and a mask of zeros.
     let header = [&[0x82, 0xff][..], &(FRAME as u64).to_be_bytes(), &[0; 4]].concat();

@@ -64,40 +64,63 @@ const LAST_PAYMENTS: Duration = Duration::from_secs(2);
 
 /// The restart, in a load that lasts `span`.
 pub fn restart(span: Micros) -> Episode {
-    Episode { node: RESTARTED, fault: Fault::Kill, from: span / 3, until: span / 3, busy_loops: 0 }
+    Episode {
+        node: RESTARTED,
+        fault: Fault::Kill,
+        from: span / 3,
+        until: span / 3,
+        busy_loops: 0,
+    }
 }
 
 async fn attack(flood: Arc<Flood>) -> Result<Value> {
     let scene = &flood.scene;
     let mut tasks = JoinSet::new();
     let redialled = Arc::new(Notify::new());
-    move_far_away(&scene.files.home(RESTARTED).join("network"), &redialled, &mut tasks).await?;
+    move_far_away(
+        &scene.files.home(RESTARTED).join("network"),
+        &redialled,
+        &mut tasks,
+    )
+    .await?;
 
     for validator in scene.spec.with(Conduct::Honest) {
         let endpoint: SocketAddr = scene.folder.peers.validators[usize::from(validator)].parse()?;
         for number in 0..CROWD {
             let address = Ipv4Addr::from_bits(FIRST_ADDRESS.to_bits() + number);
-            tasks.spawn(keep_a_place(scene.folder.dialer(validator, None), address, endpoint));
+            tasks.spawn(keep_a_place(
+                scene.folder.dialer(validator, None),
+                address,
+                endpoint,
+            ));
         }
         tasks.spawn(open_bare_connections(flood.clone(), endpoint));
     }
 
     // Only the new process dials through the delay, so the old one's links cannot be mistaken for its.
-    timeout(Duration::from_micros(scene.span) + RELINK_WITHIN, redialled.notified())
-        .await
-        .context("the gateway never restarted")?;
+    timeout(
+        Duration::from_micros(scene.span) + RELINK_WITHIN,
+        redialled.notified(),
+    )
+    .await
+    .context("the gateway never restarted")?;
     let began = Instant::now();
     let (wanted, mut links) = (scene.spec.with(Conduct::Honest).len(), 0);
     let relinked = tokio::select! {
         () = await_links(&scene.folder.peers.gateways[0], wanted, &mut links) => Some(began.elapsed()),
         () = sleep(RELINK_WITHIN) => None,
     };
-    ensure!(relinked.is_some(), "the restarted gateway regained only {links} of its {wanted} links");
+    ensure!(
+        relinked.is_some(),
+        "the restarted gateway regained only {links} of its {wanted} links"
+    );
 
     // The gateway's links pass through these tasks, and the last payments still need them.
     scene.clock.reach(scene.span).await;
     sleep(LAST_PAYMENTS).await;
-    Ok(json!({ "links_back": links, "links_back_ms": relinked.map(|time| time.as_millis() as u64) }))
+    Ok(
+        json!({ "links_back": links, "links_back_ms": relinked.map(|time| time.as_millis() as u64) }),
+    )
 }
 
 async fn connect_from(address: Ipv4Addr, endpoint: SocketAddr) -> Result<TcpStream> {
@@ -110,9 +133,18 @@ async fn connect_from(address: Ipv4Addr, endpoint: SocketAddr) -> Result<TcpStre
 async fn keep_a_place(dialer: Dialer, address: Ipv4Addr, endpoint: SocketAddr) {
     let hold = async || -> Result<Infallible> {
         let socket = connect_from(address, endpoint).await?;
-        let Connection { mut reader, mut writer, .. } = dialer.shake_hands(socket).await?;
+        let Connection {
+            mut reader,
+            mut writer,
+            ..
+        } = dialer.shake_hands(socket).await?;
         loop {
-            writer.write(&[Frame::new(&Ask { id: 0, request: Request::Status })]).await?;
+            writer
+                .write(&[Frame::new(&Ask {
+                    id: 0,
+                    request: Request::Status,
+                })])
+                .await?;
             reader.next().await?;
             sleep(ASK_EVERY).await;
         }
@@ -138,10 +170,23 @@ async fn open_bare_connections(flood: Arc<Flood>, endpoint: SocketAddr) {
 /// Ends when the gateway at `url` reaches `wanted` validators.
 async fn await_links(url: &str, wanted: usize, links: &mut usize) {
     let reachable = async || -> Result<usize> {
-        let http = reqwest::Client::builder().no_proxy().timeout(ASK_EVERY).build()?;
-        let status: NetworkStatus =
-            serde_json::from_slice(&http.get(format!("{url}/v1/status")).send().await?.bytes().await?)?;
-        Ok(status.validators.iter().filter(|validator| validator.reachable).count())
+        let http = reqwest::Client::builder()
+            .no_proxy()
+            .timeout(ASK_EVERY)
+            .build()?;
+        let status: NetworkStatus = serde_json::from_slice(
+            &http
+                .get(format!("{url}/v1/status"))
+                .send()
+                .await?
+                .bytes()
+                .await?,
+        )?;
+        Ok(status
+            .validators
+            .iter()
+            .filter(|validator| validator.reachable)
+            .count())
     };
     while *links < wanted {
         sleep(PAUSE).await;
@@ -150,7 +195,11 @@ async fn await_links(url: &str, wanted: usize, links: &mut usize) {
 }
 
 /// Rewrites the network folder at `path`, so that whoever next reads it dials through a delay, and says so to `dialled`.
-async fn move_far_away(path: &std::path::Path, dialled: &Arc<Notify>, tasks: &mut JoinSet<()>) -> Result<()> {
+async fn move_far_away(
+    path: &std::path::Path,
+    dialled: &Arc<Notify>,
+    tasks: &mut JoinSet<()>,
+) -> Result<()> {
     let mut folder = NetworkFolder::load(path)?;
     for endpoint in &mut folder.peers.validators {
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
@@ -164,7 +213,9 @@ async fn forward(listener: TcpListener, target: String, dialled: Arc<Notify>) {
     let mut directions = JoinSet::new();
     while let Ok((near, _)) = listener.accept().await {
         dialled.notify_one();
-        let Ok(far) = TcpStream::connect(&target).await else { continue };
+        let Ok(far) = TcpStream::connect(&target).await else {
+            continue;
+        };
         near.set_nodelay(true).and(far.set_nodelay(true)).ok();
 
         let (from_near, to_near) = near.into_split();
@@ -183,7 +234,10 @@ async fn delay(mut from: OwnedReadHalf, mut to: OwnedWriteHalf) {
     let read = async move {
         let mut buffer = vec![0; BUFFER];
         while let Ok(length @ 1..) = from.read(&mut buffer).await
-            && sender.send((Instant::now() + ONE_WAY, buffer[..length].to_vec())).await.is_ok()
+            && sender
+                .send((Instant::now() + ONE_WAY, buffer[..length].to_vec()))
+                .await
+                .is_ok()
         {}
     };
     let write = async move {

@@ -63,7 +63,9 @@ struct Aftermath {
 async fn attack(flood: Arc<Flood>) -> Result<Value> {
     let (clock, span) = (flood.scene.clock, flood.scene.span);
     let count = (flood.wallets.end - flood.wallets.start).min(SENDERS_PER_SECOND * span / SECOND);
-    let offences = [Offence::Withhold, Offence::Crash, Offence::Equivocate].into_iter().cycle();
+    let offences = [Offence::Withhold, Offence::Crash, Offence::Equivocate]
+        .into_iter()
+        .cycle();
     let mut tasks = JoinSet::new();
     for (nth, offence) in (0..count).zip(offences) {
         clock.reach(span * nth / count).await;
@@ -71,8 +73,12 @@ async fn attack(flood: Arc<Flood>) -> Result<Value> {
     }
     let senders = tasks.join_all().await;
 
-    let succeeded =
-        |offence| senders.iter().filter(|sender| sender.offence == offence && sender.succeeded).count();
+    let succeeded = |offence| {
+        senders
+            .iter()
+            .filter(|sender| sender.offence == offence && sender.succeeded)
+            .count()
+    };
     let mut figures = json!({
         "senders": count,
         "withheld": succeeded(Offence::Withhold),
@@ -81,7 +87,11 @@ async fn attack(flood: Arc<Flood>) -> Result<Value> {
     });
 
     let aftermath = follow_up(&flood, senders).await;
-    figures["cleared_after_s"] = json!(aftermath.cleared_at.map(|at| at.saturating_sub(span) / SECOND));
+    figures["cleared_after_s"] = json!(
+        aftermath
+            .cleared_at
+            .map(|at| at.saturating_sub(span) / SECOND)
+    );
     figures["never_settled"] = json!(aftermath.never_settled);
     Ok(figures)
 }
@@ -98,25 +108,43 @@ async fn offend(flood: Arc<Flood>, wallet: Wallet, offence: Offence) -> Sender {
             (votes >= network.quorum(), votes > 0)
         }
         Offence::Crash => {
-            let votes = votes(&flood, signed, &validators[..(2 * validators.len()).div_ceil(5)]).await;
+            let votes = votes(
+                &flood,
+                signed,
+                &validators[..(2 * validators.len()).div_ceil(5)],
+            )
+            .await;
             (votes > 0, votes > 0)
         }
         Offence::Equivocate => {
             // Both move the same money, so the record need not say which of them settled, if either does.
-            let rival = Transfer { reference: Reference([1; _]), ..signed.transfer };
+            let rival = Transfer {
+                reference: Reference([1; _]),
+                ..signed.transfer
+            };
             let rival = rival.sign(network, &wallets::key(wallet));
             let (left, right) = validators.split_at(validators.len() / 2);
-            let (for_one, for_other) = join(votes(&flood, signed, left), votes(&flood, rival, right)).await;
+            let (for_one, for_other) =
+                join(votes(&flood, signed, left), votes(&flood, rival, right)).await;
             (for_one > 0 && for_other > 0, false)
         }
     };
-    Sender { offence, transfer: signed.transfer, succeeded, must_settle }
+    Sender {
+        offence,
+        transfer: signed.transfer,
+        succeeded,
+        must_settle,
+    }
 }
 
 /// How many honest ones among `validators` vote for `signed`.
 async fn votes(flood: &Flood, signed: SignedTransfer, validators: &[ValidatorId]) -> usize {
     let batch = batch(vec![signed]);
-    flood.show(&batch, validators).filter(|vote| ready(vote.shortfalls.is_empty())).count().await
+    flood
+        .show(&batch, validators)
+        .filter(|vote| ready(vote.shortfalls.is_empty()))
+        .count()
+        .await
 }
 
 /// Watches the senders' transfers settle, and puts them in the record.
@@ -125,7 +153,11 @@ async fn votes(flood: &Flood, signed: SignedTransfer, validators: &[ValidatorId]
 /// validator is asked which of the doubtful transfers it settled, and all the others are held to that.
 async fn follow_up(flood: &Flood, mut unsettled: Vec<Sender>) -> Aftermath {
     let scene = &flood.scene;
-    let note = |sender: &Sender, act| scene.record.add(Event::Sent(sender.transfer.to_bytes(), act));
+    let note = |sender: &Sender, act| {
+        scene
+            .record
+            .add(Event::Sent(sender.transfer.to_bytes(), act))
+    };
     let mut changed_at = scene.clock.now();
     let mut cleared_at = None;
 
@@ -133,9 +165,16 @@ async fn follow_up(flood: &Flood, mut unsettled: Vec<Sender>) -> Aftermath {
         && (cleared_at.is_none() || scene.clock.now() < changed_at + AT_REST)
     {
         scene.clock.reach(scene.clock.now() + SECOND).await;
-        let accounts: Vec<_> = unsettled.iter().map(|sender| sender.transfer.sender).collect();
+        let accounts: Vec<_> = unsettled
+            .iter()
+            .map(|sender| sender.transfer.sender)
+            .collect();
         let looks = stream::iter(accounts).map(|account| has_settled(flood, account));
-        let mut settled = looks.buffered(OPEN_LOOKS).collect::<Vec<_>>().await.into_iter();
+        let mut settled = looks
+            .buffered(OPEN_LOOKS)
+            .collect::<Vec<_>>()
+            .await
+            .into_iter();
 
         for sender in unsettled.extract_if(.., |_| settled.next() == Some(true)) {
             note(&sender, Act::Abandon);
@@ -147,12 +186,24 @@ async fn follow_up(flood: &Flood, mut unsettled: Vec<Sender>) -> Aftermath {
     }
 
     for sender in &unsettled {
-        note(sender, if sender.must_settle { Act::Abandon } else { Act::Stray });
+        note(
+            sender,
+            if sender.must_settle {
+                Act::Abandon
+            } else {
+                Act::Stray
+            },
+        );
     }
-    Aftermath { cleared_at, never_settled: unsettled.len() }
+    Aftermath {
+        cleared_at,
+        never_settled: unsettled.len(),
+    }
 }
 
 async fn has_settled(flood: &Flood, account: Address) -> bool {
-    let reply = flood.lines[usize::from(flood.honest[0])].ask(Request::Look(account)).await;
+    let reply = flood.lines[usize::from(flood.honest[0])]
+        .ask(Request::Look(account))
+        .await;
     matches!(reply, Some(Reply::Look(look)) if look.account.is_some_and(|account| account.next > 0))
 }

@@ -53,9 +53,21 @@ pub struct Flood {
 
 impl Flood {
     pub fn new(scene: Arc<Scene>, wallets: Range<Wallet>) -> Self {
-        let lines = scene.folder.network.validators().map(|id| Line::open(&scene.folder, id)).collect();
+        let lines = scene
+            .folder
+            .network
+            .validators()
+            .map(|id| Line::open(&scene.folder, id))
+            .collect();
         let honest = scene.spec.with(Conduct::Honest);
-        Self { scene, wallets, lines, honest, to_gateways: 0.into(), to_validators: 0.into() }
+        Self {
+            scene,
+            wallets,
+            lines,
+            honest,
+            to_gateways: 0.into(),
+            to_validators: 0.into(),
+        }
     }
 
     /// Lets `tasks` run until the honest load ends, and then stops them.
@@ -79,12 +91,15 @@ impl Flood {
     ) -> Result<()> {
         for url in &self.scene.folder.peers.gateways {
             let lists = lists.clone();
-            let next =
-                futures_util::stream::iter((0..lists.len()).cycle().map(move |nth| lists[nth].clone()));
+            let next = futures_util::stream::iter(
+                (0..lists.len()).cycle().map(move |nth| lists[nth].clone()),
+            );
             tasks.spawn(self.clone().submit(stream::url(url), next));
         }
 
-        let batches = lists.iter().map(|list| SignedBatch::new(unix_ms(), list.clone()));
+        let batches = lists
+            .iter()
+            .map(|list| SignedBatch::new(unix_ms(), list.clone()));
         let batches: Arc<[_]> = batches.collect::<Result<_, _>>()?;
         let request = move || Request::Vote(batches[rand::random_range(0..batches.len())].clone());
         self.ask_validators(tasks, lists[0].len() as u64, redials, request);
@@ -106,7 +121,10 @@ impl Flood {
                 loop {
                     let request = request();
                     let answered = if redials {
-                        flood.ask_afresh(validator as ValidatorId, request).await.is_ok()
+                        flood
+                            .ask_afresh(validator as ValidatorId, request)
+                            .await
+                            .is_ok()
                     } else {
                         flood.lines[validator].ask(request).await.is_some()
                     };
@@ -121,7 +139,10 @@ impl Flood {
 
     async fn ask_afresh(&self, validator: ValidatorId, request: Request) -> Result<Vec<u8>> {
         let mut connection = self.scene.folder.dialer(validator, None).connect().await?;
-        connection.writer.write(&[Frame::new(&Ask { id: 0, request })]).await?;
+        connection
+            .writer
+            .write(&[Frame::new(&Ask { id: 0, request })])
+            .await?;
         Ok(connection.reader.next().await?)
     }
 
@@ -154,8 +175,11 @@ impl Flood {
 /// Maps `items` on every core, since one thread signs more slowly than validators verify. It does not use the
 /// threads that sign the honest load, or that load would be sent late.
 pub fn in_parallel<T: Sync, U: Send>(items: &[T], map: impl Fn(&T) -> U + Sync + Send) -> Vec<U> {
-    static THREADS: LazyLock<ThreadPool> =
-        LazyLock::new(|| ThreadPoolBuilder::new().build().expect("threads can be started"));
+    static THREADS: LazyLock<ThreadPool> = LazyLock::new(|| {
+        ThreadPoolBuilder::new()
+            .build()
+            .expect("threads can be started")
+    });
     THREADS.install(|| items.par_iter().map(map).collect())
 }
 
@@ -164,12 +188,21 @@ pub async fn connect_as_stranger(endpoint: &str) -> Result<TcpStream> {
     let socket = TcpSocket::new_v4()?;
     socket.set_zero_linger()?;
     socket.bind(([127, 0, 0, 9], 0).into())?;
-    Ok(socket.connect(lookup_host(endpoint).await?.next().ok_or(std::fmt::Error)?).await?)
+    Ok(socket
+        .connect(lookup_host(endpoint).await?.next().ok_or(std::fmt::Error)?)
+        .await?)
 }
 
 /// The first transfer of `wallet`: one unit, to itself.
 pub fn sign(network: &Network, wallet: Wallet) -> SignedTransfer {
     let (key, reference) = (wallets::key(wallet), Reference::default());
     let sender = key.address();
-    Transfer { sender, sequence: 0, recipient: sender, amount: 1, reference }.sign(network, &key)
+    Transfer {
+        sender,
+        sequence: 0,
+        recipient: sender,
+        amount: 1,
+        reference,
+    }
+    .sign(network, &key)
 }

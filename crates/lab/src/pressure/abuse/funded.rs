@@ -82,7 +82,11 @@ async fn attack(flood: Arc<Flood>) -> Result<Value> {
         payers.spawn(payer.pay(stream::url(url)));
     }
 
-    let counts = payers.join_all().await.into_iter().collect::<Result<Vec<_>>>()?;
+    let counts = payers
+        .join_all()
+        .await
+        .into_iter()
+        .collect::<Result<Vec<_>>>()?;
     let sum = |count: fn(&Counts) -> u64| counts.iter().map(count).sum::<u64>();
     Ok(json!({
         "confirmed_per_s": sum(|counts| counts.confirmed) * SECOND / flood.scene.span.max(1),
@@ -115,9 +119,14 @@ impl Payer {
             // One list at a time, so that the gateway's back-pressure reaches the signing.
             if stream.capacity() == stream.max_capacity() {
                 let list = self.next_list(now);
-                self.flood
-                    .to_gateways
-                    .fetch_add(if now < scene.span { list.len() as u64 } else { 0 }, Relaxed);
+                self.flood.to_gateways.fetch_add(
+                    if now < scene.span {
+                        list.len() as u64
+                    } else {
+                        0
+                    },
+                    Relaxed,
+                );
                 if !list.is_empty() {
                     _ = stream.try_send(stream::submit(&list));
                 }
@@ -126,8 +135,14 @@ impl Payer {
             tokio::task::yield_now().await;
         }
 
-        for signed in self.accounts.values().filter_map(|account| account.unconfirmed) {
-            scene.record.add(Event::Sent(signed.transfer.to_bytes(), Act::Stray));
+        for signed in self
+            .accounts
+            .values()
+            .filter_map(|account| account.unconfirmed)
+        {
+            scene
+                .record
+                .add(Event::Sent(signed.transfer.to_bytes(), Act::Stray));
         }
         Ok(self.counts)
     }
@@ -152,18 +167,34 @@ impl Payer {
         let wallets: Vec<_> = self.unused.by_ref().take(count - senders.len()).collect();
         for key in in_parallel(&wallets, |&wallet| wallets::key(wallet)) {
             senders.push(key.address());
-            self.accounts
-                .insert(key.address(), Account { key, sequence: 0, unconfirmed: None, sent_at: None });
+            self.accounts.insert(
+                key.address(),
+                Account {
+                    key,
+                    sequence: 0,
+                    unconfirmed: None,
+                    sent_at: None,
+                },
+            );
         }
 
         let sign = |&sender: &Address| {
             let Account { key, sequence, .. } = &self.accounts[&sender];
             let reference = Reference::default();
-            Transfer { sender, sequence: *sequence, recipient: sender, amount: 1, reference }
-                .sign(&self.flood.scene.folder.network, key)
+            Transfer {
+                sender,
+                sequence: *sequence,
+                recipient: sender,
+                amount: 1,
+                reference,
+            }
+            .sign(&self.flood.scene.folder.network, key)
         };
         for signed in in_parallel(&senders, sign) {
-            let account = self.accounts.get_mut(&signed.transfer.sender).expect("its key has just signed");
+            let account = self
+                .accounts
+                .get_mut(&signed.transfer.sender)
+                .expect("its key has just signed");
             account.unconfirmed = Some(signed);
             account.sequence += 1;
         }
@@ -174,7 +205,9 @@ impl Payer {
     fn hear(&mut self, now: Micros, news: News) -> Result<()> {
         match news {
             News::Confirmed(transfers, bundle) => {
-                transfers.iter().for_each(|transfer| self.confirm(now, transfer));
+                transfers
+                    .iter()
+                    .for_each(|transfer| self.confirm(now, transfer));
                 self.flood.scene.record.add(Event::Bundle(bundle));
             }
             News::Released(slots, _) => {
@@ -195,20 +228,30 @@ impl Payer {
 
     fn confirm(&mut self, now: Micros, transfer: &Transfer) {
         if let Some(account) = self.accounts.get_mut(&transfer.sender)
-            && account.unconfirmed.take_if(|signed| signed.transfer == *transfer).is_some()
+            && account
+                .unconfirmed
+                .take_if(|signed| signed.transfer == *transfer)
+                .is_some()
         {
             account.sent_at = None;
             self.idle.push_back(transfer.sender);
             self.counts.unconfirmed -= 1;
             self.counts.confirmed += u64::from(now < self.flood.scene.span);
-            self.flood.scene.record.add(Event::Sent(transfer.to_bytes(), Act::Stray));
+            self.flood
+                .scene
+                .record
+                .add(Event::Sent(transfer.to_bytes(), Act::Stray));
         }
     }
 
     /// Queues, to be sent again, the transfers that were sent at a time that `is_lost`.
     fn give_up_on(&mut self, is_lost: impl Fn(Micros) -> bool) {
         for (&sender, account) in &mut self.accounts {
-            if account.sent_at.take_if(|sent_at| is_lost(*sent_at)).is_some() {
+            if account
+                .sent_at
+                .take_if(|sent_at| is_lost(*sent_at))
+                .is_some()
+            {
                 self.refused.push_back(sender);
             }
         }

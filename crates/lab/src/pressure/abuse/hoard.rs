@@ -24,7 +24,8 @@ use anyhow::Result;
 use futures_util::{StreamExt, future::join};
 use lantern_checker::{Act, Event};
 use lantern_protocol::{
-    Address, MAX_BATCH, MAX_RUN, Reference, SecretKey, SignedBatch, SignedTransfer, Transfer, ValidatorId,
+    Address, MAX_BATCH, MAX_RUN, Reference, SecretKey, SignedBatch, SignedTransfer, Transfer,
+    ValidatorId,
     wire::{Reply, Request},
 };
 use serde_json::{Value, json};
@@ -116,17 +117,26 @@ impl Hoarder {
     /// Opens some accounts, and leaves their runs locked. Returns `None` once its money or the network gives out.
     async fn round(&mut self) -> Option<()> {
         // The run's first slot is the one that is contested, so a shorter run than two leaves nothing.
-        let length = self.spendable.saturating_sub(self.reserve).min(self.depth as u64);
+        let length = self
+            .spendable
+            .saturating_sub(self.reserve)
+            .min(self.depth as u64);
         if length < 2 {
             return None;
         }
         let affordable = self.spendable / (self.reserve + length);
-        let count = affordable.min(MAX_BATCH as u64 / length).min(MAX_ACCOUNTS as u64);
+        let count = affordable
+            .min(MAX_BATCH as u64 / length)
+            .min(MAX_ACCOUNTS as u64);
 
         let accounts = self.open(count, self.reserve + length).await?;
-        let slots = accounts.iter().flat_map(|key| (0..length).map(move |sequence| (key, sequence)));
+        let slots = accounts
+            .iter()
+            .flat_map(|key| (0..length).map(move |sequence| (key, sequence)));
         let slots: Vec<_> = slots.collect();
-        let runs = in_parallel(&slots, |&(key, sequence)| self.sign(key, sequence, key.address(), 1));
+        let runs = in_parallel(&slots, |&(key, sequence)| {
+            self.sign(key, sequence, key.address(), 1)
+        });
 
         if self.should_freeze(length) {
             self.freeze(&accounts, runs).await;
@@ -138,7 +148,8 @@ impl Hoarder {
     }
 
     fn should_freeze(&self, length: u64) -> bool {
-        let has_quorum_to_spare = self.flood.honest.len() > self.flood.scene.folder.network.quorum();
+        let has_quorum_to_spare =
+            self.flood.honest.len() > self.flood.scene.folder.network.quorum();
         // With no reserve, stranding is free for ever, provided that some money is kept to do it with.
         let is_last_of_the_money = self.reserve == 0 && self.spendable < length;
         let should_strand = self.rounds.is_multiple_of(STRAND_EVERY) || is_last_of_the_money;
@@ -147,11 +158,12 @@ impl Hoarder {
 
     /// Pays `amount` to each of `count` new accounts.
     async fn open(&mut self, count: u64, amount: u64) -> Option<Vec<SecretKey>> {
-        let accounts: Vec<_> =
-            (0..count).map(|nth| wallets::key(FIRST_ACCOUNT + self.opened + nth)).collect();
+        let accounts: Vec<_> = (0..count)
+            .map(|nth| wallets::key(FIRST_ACCOUNT + self.opened + nth))
+            .collect();
         let payments = accounts.iter().zip(self.sequence..);
-        let payments =
-            payments.map(|(key, sequence)| self.sign(&self.wallet, sequence, key.address(), amount));
+        let payments = payments
+            .map(|(key, sequence)| self.sign(&self.wallet, sequence, key.address(), amount));
         let payments = payments.collect();
 
         self.opened += count;
@@ -161,8 +173,15 @@ impl Hoarder {
         Some(accounts)
     }
 
-    async fn strand(&mut self, accounts: &[SecretKey], runs: Vec<SignedTransfer>, length: u64) -> Option<()> {
-        let rivals = accounts.iter().map(|key| self.sign(key, 0, self.wallet.address(), length));
+    async fn strand(
+        &mut self,
+        accounts: &[SecretKey],
+        runs: Vec<SignedTransfer>,
+        length: u64,
+    ) -> Option<()> {
+        let rivals = accounts
+            .iter()
+            .map(|key| self.sign(key, 0, self.wallet.address(), length));
         let rivals: Vec<_> = rivals.collect();
         let rival_batch = batch(rivals.clone());
 
@@ -190,7 +209,10 @@ impl Hoarder {
 
     async fn freeze(&mut self, accounts: &[SecretKey], runs: Vec<SignedTransfer>) {
         let mut other_runs = runs.clone();
-        for (run, key) in other_runs.chunks_mut(runs.len() / accounts.len()).zip(accounts) {
+        for (run, key) in other_runs
+            .chunks_mut(runs.len() / accounts.len())
+            .zip(accounts)
+        {
             run[0] = self.sign(key, 0, self.wallet.address(), 1);
             self.record(&run[..1], Act::Equivocate);
         }
@@ -208,9 +230,17 @@ impl Hoarder {
         let votes: Vec<_> = self.flood.show(signed, validators).collect().await;
         let mut locked = Vec::new();
         for vote in votes {
-            for prefix in signed.batch.prefixes(&vote.shortfalls).filter(|prefix| !prefix.is_empty()) {
+            for prefix in signed
+                .batch
+                .prefixes(&vote.shortfalls)
+                .filter(|prefix| !prefix.is_empty())
+            {
                 let account = signed.batch.transfers()[prefix.start].sender;
-                locked.push(Locked { holder: vote.voter, account, length: prefix.len() });
+                locked.push(Locked {
+                    holder: vote.voter,
+                    account,
+                    length: prefix.len(),
+                });
             }
         }
         locked
@@ -246,21 +276,38 @@ impl Hoarder {
     /// How many locks its oldest account still has at a validator, which shows that they last.
     async fn sampled_locks(&self) -> Option<usize> {
         let (account, holder) = self.sample?;
-        match self.flood.lines[usize::from(holder)].ask(Request::Look(account)).await? {
+        match self.flood.lines[usize::from(holder)]
+            .ask(Request::Look(account))
+            .await?
+        {
             Reply::Look(look) => Some(look.locks.len()),
             _ => None,
         }
     }
 
-    fn sign(&self, key: &SecretKey, sequence: u64, recipient: Address, amount: u64) -> SignedTransfer {
-        let transfer =
-            Transfer { sender: key.address(), sequence, recipient, amount, reference: Reference::default() };
+    fn sign(
+        &self,
+        key: &SecretKey,
+        sequence: u64,
+        recipient: Address,
+        amount: u64,
+    ) -> SignedTransfer {
+        let transfer = Transfer {
+            sender: key.address(),
+            sequence,
+            recipient,
+            amount,
+            reference: Reference::default(),
+        };
         transfer.sign(&self.flood.scene.folder.network, key)
     }
 
     fn record(&self, transfers: &[SignedTransfer], act: Act) {
         for signed in transfers {
-            self.flood.scene.record.add(Event::Sent(signed.transfer.to_bytes(), act));
+            self.flood
+                .scene
+                .record
+                .add(Event::Sent(signed.transfer.to_bytes(), act));
         }
     }
 }

@@ -29,10 +29,16 @@ const AT_A_VALIDATOR: usize = 512;
 async fn attack(flood: Arc<Flood>) -> Result<Value> {
     let mut tasks = JoinSet::new();
     let peers = &flood.scene.folder.peers;
-    let gateways = peers.gateways.iter().map(|url| (url.trim_start_matches("http://"), true));
-    for (endpoint, is_gateway) in
-        gateways.chain(peers.validators.iter().map(|endpoint| (endpoint.as_str(), false)))
-    {
+    let gateways = peers
+        .gateways
+        .iter()
+        .map(|url| (url.trim_start_matches("http://"), true));
+    for (endpoint, is_gateway) in gateways.chain(
+        peers
+            .validators
+            .iter()
+            .map(|endpoint| (endpoint.as_str(), false)),
+    ) {
         let (flood, endpoint) = (flood.clone(), endpoint.to_owned());
         tasks.spawn(async move {
             let (most, count) = if is_gateway {
@@ -42,7 +48,8 @@ async fn attack(flood: Arc<Flood>) -> Result<Value> {
             };
             let mut held = VecDeque::new();
             loop {
-                let Ok(Ok(socket)) = timeout(10 * PAUSE, connect_as_stranger(&endpoint)).await else {
+                let Ok(Ok(socket)) = timeout(10 * PAUSE, connect_as_stranger(&endpoint)).await
+                else {
                     sleep(PAUSE).await;
                     continue;
                 };

@@ -20,8 +20,8 @@ use anyhow::{Context, Result, ensure};
 use futures_util::StreamExt as _;
 use lantern_net::{Acceptor, Connection, Frame, NetworkFolder, Outbox, Reader};
 use lantern_protocol::{
-    Batch, Digest, Manifest, Nonce, Query, Read, Reference, SecretKey, Signed, Transfer, ValidatorId, Vote,
-    decode, encode,
+    Batch, Digest, Manifest, Nonce, Query, Read, Reference, SecretKey, Signed, Transfer,
+    ValidatorId, Vote, decode, encode,
     wire::{Answer, Ask, Letter, MAX_FRAME, Mail, Rejection, Reply, Request},
 };
 use serde_json::{Value, json};
@@ -70,7 +70,10 @@ struct Liar {
 async fn attack(flood: Arc<Flood>) -> Result<Value> {
     let (folder, spec) = (&flood.scene.folder, &flood.scene.spec);
     let dark = spec.with(Conduct::Dark);
-    ensure!(!dark.is_empty(), "this attacker takes the place of dark validators, and there are none");
+    ensure!(
+        !dark.is_empty(),
+        "this attacker takes the place of dark validators, and there are none"
+    );
 
     let mut victims = spec.with(Conduct::Honest);
     victims.truncate(spec.faults() + 1);
@@ -80,10 +83,17 @@ async fn attack(flood: Arc<Flood>) -> Result<Value> {
     let mut tasks = JoinSet::new();
     for id in dark {
         let listener =
-            TcpListener::bind(&flood.scene.files.folder()?.peers.validators[usize::from(id)]).await?;
+            TcpListener::bind(&flood.scene.files.folder()?.peers.validators[usize::from(id)])
+                .await?;
         let key = spec.key(Node::Validator(id)).key();
-        let liar =
-            Liar { flood: flood.clone(), id, key, victims: victims.clone(), chunk, answers: answers.clone() };
+        let liar = Liar {
+            flood: flood.clone(),
+            id,
+            key,
+            victims: victims.clone(),
+            chunk,
+            answers: answers.clone(),
+        };
         tasks.spawn(Arc::new(liar).listen(listener));
     }
     for url in &folder.peers.gateways {
@@ -106,8 +116,12 @@ async fn attack(flood: Arc<Flood>) -> Result<Value> {
 /// The name of a chunk of the genesis state, which every validator can serve.
 fn first_chunk(flood: &Flood) -> Result<Digest> {
     let manifest = flood.scene.folder.network.genesis().state.manifest;
-    let path = NetworkFolder::state(&flood.scene.files.root.join("network")).join(manifest.to_string());
-    decode::<Manifest>(&std::fs::read(path)?)?.first().copied().context("the genesis has no accounts")
+    let path =
+        NetworkFolder::state(&flood.scene.files.root.join("network")).join(manifest.to_string());
+    decode::<Manifest>(&std::fs::read(path)?)?
+        .first()
+        .copied()
+        .context("the genesis has no accounts")
 }
 
 /// Keeps a transfer at the gateway that never gets its quorum, so that it looks for validators that lag.
@@ -135,11 +149,19 @@ impl Liar {
 
     /// Talks only to gateways. To its peers it stays dark.
     async fn serve(self: Arc<Self>, socket: TcpStream) {
-        let Ok(Connection { key, reader, writer }) = Acceptor::new(&self.key).accept(socket).await else {
+        let Ok(Connection {
+            key,
+            reader,
+            writer,
+        }) = Acceptor::new(&self.key).accept(socket).await
+        else {
             return;
         };
         let spec = &self.flood.scene.spec;
-        if !spec.gateways().any(|gateway| spec.key(gateway).key().address() == key) {
+        if !spec
+            .gateways()
+            .any(|gateway| spec.key(gateway).key().address() == key)
+        {
             return;
         }
 
@@ -157,14 +179,25 @@ impl Liar {
         for number in 0_usize.. {
             ticks.tick().await;
             let request = if (number / self.victims.len()).is_multiple_of(READ_EVERY) {
-                let query = Query { nonce: Nonce(rand::random()), account: self.key.address() };
-                Request::Read(Read { queries: vec![query] })
+                let query = Query {
+                    nonce: Nonce(rand::random()),
+                    account: self.key.address(),
+                };
+                Request::Read(Read {
+                    queries: vec![query],
+                })
             } else {
                 Request::Blob(self.chunk)
             };
 
-            let mail = encode(&Mail::Ask(Ask { id: rand::random(), request }));
-            let letter = Letter { to: self.victims[number % self.victims.len()], mail };
+            let mail = encode(&Mail::Ask(Ask {
+                id: rand::random(),
+                request,
+            }));
+            let letter = Letter {
+                to: self.victims[number % self.victims.len()],
+                mail,
+            };
             let reply = Reply::Letter(Signed::new(network, self.id, &self.key, letter));
             outbox.send(Frame::new(&Answer { id: 0, reply }));
             self.flood.to_validators.fetch_add(1, Relaxed);
@@ -174,10 +207,19 @@ impl Liar {
     async fn read(&self, mut reader: Reader, outbox: &Outbox) {
         while let Ok(bytes) = reader.next().await {
             match decode(&bytes) {
-                Ok(Ask { id, request: Request::Vote(signed) }) => {
-                    outbox.send(Frame::new(&Answer { id, reply: self.vote(&signed.batch) }));
+                Ok(Ask {
+                    id,
+                    request: Request::Vote(signed),
+                }) => {
+                    outbox.send(Frame::new(&Answer {
+                        id,
+                        reply: self.vote(&signed.batch),
+                    }));
                 }
-                Ok(Ask { request: Request::Letter(letter), .. }) => {
+                Ok(Ask {
+                    request: Request::Letter(letter),
+                    ..
+                }) => {
                     let is_answer = matches!(decode(&letter.statement.mail), Ok(Mail::Answer(_)));
                     self.answers.fetch_add(is_answer.into(), Relaxed);
                 }
@@ -198,7 +240,17 @@ impl Liar {
         }
 
         let header = batch.header();
-        let vote = Vote::new(&self.flood.scene.folder.network, self.id, &self.key, &header, Vec::new());
-        Reply::Vote { header, vote, refusals: Vec::new() }
+        let vote = Vote::new(
+            &self.flood.scene.folder.network,
+            self.id,
+            &self.key,
+            &header,
+            Vec::new(),
+        );
+        Reply::Vote {
+            header,
+            vote,
+            refusals: Vec::new(),
+        }
     }
 }

@@ -33,7 +33,9 @@ async fn attack(flood: Arc<Flood>) -> Result<Value> {
     }
 
     flood.ask_validators(&mut tasks, 1, false, || match rand::random() {
-        true => Request::Read(Read { queries: (0..MAX_QUERIES).map(|_| query()).collect() }),
+        true => Request::Read(Read {
+            queries: (0..MAX_QUERIES).map(|_| query()).collect(),
+        }),
         false => Request::Export(Position::default()),
     });
     flood.run_to_the_end(tasks).await;
@@ -41,5 +43,8 @@ async fn attack(flood: Arc<Flood>) -> Result<Value> {
 }
 
 fn query() -> Query {
-    Query { nonce: Nonce(rand::random()), account: Address(rand::random()) }
+    Query {
+        nonce: Nonce(rand::random()),
+        account: Address(rand::random()),
+    }
 }

@@ -35,8 +35,10 @@ const LINGER: Duration = Duration::from_millis(300);
 
 async fn attack(flood: Arc<Flood>) -> Result<Value> {
     // The largest such request, from the start of the feed: it takes the most memory, and the longest scan.
-    let request =
-        Request::Payments { accounts: vec![Address::default(); MAX_WATCHED], from: Position::default() };
+    let request = Request::Payments {
+        accounts: vec![Address::default(); MAX_WATCHED],
+        from: Position::default(),
+    };
     let frame = Frame::new(&Ask { id: 0, request });
 
     let mut tasks = JoinSet::new();
@@ -61,7 +63,9 @@ async fn keep_dialling(flood: Arc<Flood>, dialer: Dialer, frame: Frame) {
 }
 
 async fn call(flood: Arc<Flood>, dialer: Dialer, frame: Frame) {
-    let Ok(mut connection) = dialer.connect().await else { return };
+    let Ok(mut connection) = dialer.connect().await else {
+        return;
+    };
     let frames = vec![frame; REQUESTS_PER_CONNECTION];
     if let Ok(Ok(())) = timeout(LINGER, connection.writer.write(&frames)).await {
         flood.to_validators.fetch_add(frames.len() as u64, Relaxed);

@@ -58,7 +58,14 @@ const MERCHANTS: Wallet = 1 << 59;
 
 async fn attack(flood: Arc<Flood>) -> Result<Value> {
     let scene = &flood.scene;
-    let gateways: Vec<_> = scene.folder.peers.gateways.iter().take(GATEWAYS).cloned().collect();
+    let gateways: Vec<_> = scene
+        .folder
+        .peers
+        .gateways
+        .iter()
+        .take(GATEWAYS)
+        .cloned()
+        .collect();
     let mut tasks = JoinSet::new();
     for url in &gateways {
         let endpoint: Arc<str> = url.trim_start_matches("http://").into();
@@ -67,7 +74,10 @@ async fn attack(flood: Arc<Flood>) -> Result<Value> {
 
     let mut merchants = JoinSet::new();
     let arrivals = (FIRST_MERCHANT..scene.span).step_by(MERCHANT_EVERY as usize);
-    for ((at, payer), url) in arrivals.zip(flood.wallets.clone()).zip(gateways.iter().cycle()) {
+    for ((at, payer), url) in arrivals
+        .zip(flood.wallets.clone())
+        .zip(gateways.iter().cycle())
+    {
         let client = Client::new(scene.folder.network.clone(), &[url])?;
         let scene = scene.clone();
         merchants.spawn(async move {
@@ -77,16 +87,18 @@ async fn attack(flood: Arc<Flood>) -> Result<Value> {
     }
 
     // The attack goes on until the last merchant is done.
-    let (served, failed): (Vec<_>, Vec<_>) = merchants.join_all().await.into_iter().partition(Result::is_ok);
+    let (served, failed): (Vec<_>, Vec<_>) = merchants
+        .join_all()
+        .await
+        .into_iter()
+        .partition(Result::is_ok);
     flood.run_to_the_end(tasks).await;
 
     let count = served.len() + failed.len();
     let failures = failed.len();
-    failed
-        .into_iter()
-        .next()
-        .transpose()
-        .context(format!("{failures} of {count} new merchants were not served"))?;
+    failed.into_iter().next().transpose().context(format!(
+        "{failures} of {count} new merchants were not served"
+    ))?;
     ensure!(count > 0, "the run is too short for a merchant to come");
     let slowest = served.into_iter().flatten().max().unwrap_or_default();
     Ok(json!({ "merchants_served": count, "slowest_merchant_ms": slowest / 1_000 }))
@@ -95,10 +107,15 @@ async fn attack(flood: Arc<Flood>) -> Result<Value> {
 /// Keeps one subscription open, to an account that nobody pays.
 async fn hold(flood: Arc<Flood>, endpoint: Arc<str>, nth: usize) {
     sleep(RAMP * nth as u32 / HELD as u32).await;
-    let query = if nth.is_multiple_of(FROM_OLDEST) { "?cursor=oldest" } else { "" };
+    let query = if nth.is_multiple_of(FROM_OLDEST) {
+        "?cursor=oldest"
+    } else {
+        ""
+    };
     loop {
         let account = Address(rand::random());
-        let request = format!("GET /v1/accounts/{account}/payments{query} HTTP/1.1\r\nHost: x\r\n\r\n");
+        let request =
+            format!("GET /v1/accounts/{account}/payments{query} HTTP/1.1\r\nHost: x\r\n\r\n");
         flood.to_gateways.fetch_add(1, Relaxed);
         _ = subscribe(&endpoint, &request).await;
         sleep(RETRY_AFTER).await;
@@ -126,14 +143,20 @@ async fn trade(scene: &Scene, client: &Client, payer: Wallet) -> Result<Micros> 
     let merchant = wallets::key(MERCHANTS + payer).address();
     let mut feed = client.payments(merchant, None);
     let started = scene.clock.now();
-    timeout(PATIENCE, feed.next()).await.context("it could not subscribe")?;
+    timeout(PATIENCE, feed.next())
+        .await
+        .context("it could not subscribe")?;
     let mut longest = scene.clock.now() - started;
 
     let key = wallets::key(payer);
     let network = client.network();
     for sequence in 0..PAYMENTS {
         // The first payment opens the merchant's account.
-        let amount = if sequence == 0 { network.parameters().reserve.max(1) } else { 1 };
+        let amount = if sequence == 0 {
+            network.parameters().reserve.max(1)
+        } else {
+            1
+        };
         let transfer = Transfer {
             sender: key.address(),
             sequence,
@@ -147,7 +170,9 @@ async fn trade(scene: &Scene, client: &Client, payer: Wallet) -> Result<Micros> 
 
         let confirmed = scene.clock.now();
         let shown = async { while !feed.next().await.transfers().any(|paid| *paid == transfer) {} };
-        timeout(PATIENCE, shown).await.context("its feed did not show a payment")?;
+        timeout(PATIENCE, shown)
+            .await
+            .context("its feed did not show a payment")?;
         longest = longest.max(scene.clock.now() - confirmed);
     }
     Ok(longest)

@@ -47,7 +47,12 @@ async fn attack(flood: Arc<Flood>) -> Result<Value> {
         paying.spawn(async move {
             let Scene { clock, span, .. } = *flood.scene;
             // Once every wallet has paid, the same transfers go round again, in new batches.
-            for wallet in wallets.skip(worker).step_by(OPEN_TINY).cycle().take_while(|_| clock.now() < span) {
+            for wallet in wallets
+                .skip(worker)
+                .step_by(OPEN_TINY)
+                .cycle()
+                .take_while(|_| clock.now() < span)
+            {
                 let signed = sign(&flood.scene.folder.network, wallet);
                 abandon(&flood, signed).await;
                 if wallet % 2 == 0 {
@@ -64,13 +69,28 @@ async fn attack(flood: Arc<Flood>) -> Result<Value> {
 
 /// Sends `signed` to every validator in a batch of its own, until an honest one has voted, so that it must settle.
 async fn abandon(flood: &Flood, signed: SignedTransfer) {
-    let Scene { clock, record, span, .. } = &*flood.scene;
+    let Scene {
+        clock,
+        record,
+        span,
+        ..
+    } = &*flood.scene;
     let mut act = Act::Stray;
     while act == Act::Stray && clock.now() < span + 10 * SECOND {
         let batch = SignedBatch::new(unix_ms(), vec![signed]).expect("one transfer is a run");
-        let replies = join_all(flood.lines.iter().map(|line| line.ask(Request::Vote(batch.clone())))).await;
-        flood.to_validators.fetch_add(replies.iter().flatten().count() as u64, Relaxed);
-        let votes = replies.iter().filter(|reply| matches!(reply, Some(Reply::Vote { .. })));
+        let replies = join_all(
+            flood
+                .lines
+                .iter()
+                .map(|line| line.ask(Request::Vote(batch.clone()))),
+        )
+        .await;
+        flood
+            .to_validators
+            .fetch_add(replies.iter().flatten().count() as u64, Relaxed);
+        let votes = replies
+            .iter()
+            .filter(|reply| matches!(reply, Some(Reply::Vote { .. })));
         if votes.count() > flood.scene.folder.network.faults() {
             act = Act::Abandon;
         } else {

@@ -31,6 +31,10 @@ async fn attack(flood: Arc<Flood>) -> Result<Value> {
 
 /// Lists of transfers, each from another wallet that holds nothing.
 pub fn lists(network: &Network) -> Vec<Vec<SignedTransfer>> {
-    let list = |nth| (0..LIST).map(|at| sign(network, PENNILESS + nth * LIST + at)).collect();
+    let list = |nth| {
+        (0..LIST)
+            .map(|at| sign(network, PENNILESS + nth * LIST + at))
+            .collect()
+    };
     (0..LISTS).into_par_iter().map(list).collect()
 }

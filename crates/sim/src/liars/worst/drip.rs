@@ -32,7 +32,9 @@ impl Drip {
     }
 
     pub fn tick(&mut self, mouth: &mut Mouth) {
-        while let Some((_, to, entries)) = self.held.pop_front_if(|(due, ..)| *due <= mouth.now.steady) {
+        while let Some((_, to, entries)) =
+            self.held.pop_front_if(|(due, ..)| *due <= mouth.now.steady)
+        {
             mouth.reply(to, Reply::Entries(entries));
         }
     }

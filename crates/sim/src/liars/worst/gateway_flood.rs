@@ -26,14 +26,25 @@ pub struct GatewayFlood {
 
 impl GatewayFlood {
     /// Sends `gateway` an answer to nothing, full of good signatures, in the hope that it checks before it looks.
-    pub fn send_signatures(&mut self, mouth: &mut Mouth, gateway: Connection, overheard: &Overheard) {
+    pub fn send_signatures(
+        &mut self,
+        mouth: &mut Mouth,
+        gateway: Connection,
+        overheard: &Overheard,
+    ) {
         let now = mouth.now.steady;
-        self.sent_at.retain(|_, sent_at| now < *sent_at + REMEMBERED);
+        self.sent_at
+            .retain(|_, sent_at| now < *sent_at + REMEMBERED);
         let last = self.sent_at.insert(gateway, now).unwrap_or(now);
 
         let locks = overheard.newest((now - last) as usize * SIGNATURES_PER_MS);
         if !locks.is_empty() {
-            let look = Look { account: None, depth: 0, locks, proof: None };
+            let look = Look {
+                account: None,
+                depth: 0,
+                locks,
+                proof: None,
+            };
             mouth.reply((gateway, 0), Reply::Look(Box::new(look)));
         }
     }
@@ -44,17 +55,29 @@ impl GatewayFlood {
 
     /// Has every gateway that will relay ask each of `victims` for `entries`. The request is small, and its answer
     /// takes megabytes of the link on which that victim's votes travel.
-    pub fn send_letters(&mut self, mouth: &mut Mouth, victims: &[ValidatorId], entries: &[EntryId]) {
+    pub fn send_letters(
+        &mut self,
+        mouth: &mut Mouth,
+        victims: &[ValidatorId],
+        entries: &[EntryId],
+    ) {
         let now = mouth.now.steady;
-        self.offers.retain(|_, (_, offered_at)| now < *offered_at + REMEMBERED);
+        self.offers
+            .retain(|_, (_, offered_at)| now < *offered_at + REMEMBERED);
         if now < self.next_letters || self.offers.is_empty() {
             return;
         }
         self.next_letters = now + LETTERS_EVERY;
 
-        let mail = encode(&Mail::Ask(Ask { id: 0, request: Request::Fetch(entries.to_vec()) }));
+        let mail = encode(&Mail::Ask(Ask {
+            id: 0,
+            request: Request::Fetch(entries.to_vec()),
+        }));
         for &victim in victims {
-            let letter = mouth.sign(Letter { to: victim, mail: mail.clone() });
+            let letter = mouth.sign(Letter {
+                to: victim,
+                mail: mail.clone(),
+            });
             for (&gateway, &(id, _)) in &self.offers {
                 mouth.reply((gateway, id), Reply::Letter(letter.clone()));
             }

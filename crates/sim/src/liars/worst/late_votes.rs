@@ -33,23 +33,43 @@ pub struct LateVotes {
 impl LateVotes {
     /// Keeps `signed` back if it is time to keep another of that gateway's. Returns whether it did.
     pub fn keep(&mut self, now: Millis, to: To, signed: &SignedBatch) -> bool {
-        while self.kept.pop_front_if(|kept| now >= kept.at + KEEP_FOR).is_some() {}
-        let mut recent = self.kept.iter().rev().take_while(|kept| now < kept.at + KEEP_EVERY);
+        while self
+            .kept
+            .pop_front_if(|kept| now >= kept.at + KEEP_FOR)
+            .is_some()
+        {}
+        let mut recent = self
+            .kept
+            .iter()
+            .rev()
+            .take_while(|kept| now < kept.at + KEEP_EVERY);
         if self.kept.len() == MAX_KEPT || recent.any(|kept| kept.to.0 == to.0) {
             return false;
         }
 
         let runs = signed.batch.runs().count() as u16;
-        self.kept.push_back(Kept { to, header: signed.batch.header(), runs, at: now });
+        self.kept.push_back(Kept {
+            to,
+            header: signed.batch.header(),
+            runs,
+            at: now,
+        });
         true
     }
 
     /// Refuses a batch of `gateway`'s that is old enough, given the `queue` that it is about to claim.
     pub fn cast(&mut self, mouth: &mut Mouth, gateway: Connection, queue: Millis) {
-        let is_ripe =
-            |kept: &Kept| kept.to.0 == gateway && mouth.now.steady >= kept.at + FEIGNED_DELAY + queue;
-        if let Some(kept) = self.kept.iter().rposition(is_ripe).and_then(|index| self.kept.remove(index)) {
-            let refusals = (0..kept.runs).map(|run| (Shortfall { run, accepted: 0 }, Refusal::Unopened));
+        let is_ripe = |kept: &Kept| {
+            kept.to.0 == gateway && mouth.now.steady >= kept.at + FEIGNED_DELAY + queue
+        };
+        if let Some(kept) = self
+            .kept
+            .iter()
+            .rposition(is_ripe)
+            .and_then(|index| self.kept.remove(index))
+        {
+            let refusals =
+                (0..kept.runs).map(|run| (Shortfall { run, accepted: 0 }, Refusal::Unopened));
             mouth.vote(kept.to, kept.header, refusals.collect());
         }
     }

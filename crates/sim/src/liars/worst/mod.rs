@@ -72,7 +72,9 @@ impl Machine for Worst {
     fn poll(&mut self) -> Option<Effect> {
         while self.mouth.said.is_empty() {
             match self.validator.poll()? {
-                Effect::Answer(connection, Answer { id, reply }) => self.censor((connection, id), reply),
+                Effect::Answer(connection, Answer { id, reply }) => {
+                    self.censor((connection, id), reply)
+                }
                 // So it never proposes, endorses or finishes anything.
                 Effect::Ask(_, ask) if !is_for_its_own_good(&ask.request) => {}
                 effect => return Some(effect),
@@ -111,12 +113,17 @@ impl Worst {
                 }
                 self.overheard.add(signed);
                 self.peer_flood.top_up(mouth, &self.overheard);
-                self.gateway_flood.send_letters(mouth, &self.peer_flood.victims(), self.drip.listed());
+                self.gateway_flood.send_letters(
+                    mouth,
+                    &self.peer_flood.victims(),
+                    self.drip.listed(),
+                );
             }
             // Gateways are told from other clients by this: only they send certificates.
             Request::Certify(certificate) if caller.source.validator().is_none() => {
                 self.voter.see_certificate(mouth, &certificate.header);
-                self.gateway_flood.send_signatures(mouth, caller.connection, &self.overheard);
+                self.gateway_flood
+                    .send_signatures(mouth, caller.connection, &self.overheard);
             }
             Request::Relay(_) => self.gateway_flood.offered(mouth, to),
             Request::Read(read) => give_unreachable_mark(mouth, to, read),
@@ -144,12 +151,22 @@ impl Worst {
 
 /// Whether the validator inside needs `request` to keep up, or to start voting again.
 fn is_for_its_own_good(request: &Request) -> bool {
-    matches!(request, Request::Follow { .. } | Request::Fetch(_) | Request::Report { .. } | Request::Blob(_))
+    matches!(
+        request,
+        Request::Follow { .. } | Request::Fetch(_) | Request::Report { .. } | Request::Blob(_)
+    )
 }
 
 /// Its mark is among the first quorum that a reader passes on, and nobody can ever catch up with it.
 fn give_unreachable_mark(mouth: &mut Mouth, to: To, read: &Read) {
-    let position = Position { incarnation: 0, index: u64::MAX };
-    let mark = mouth.sign(Mark { read: read.id(), position, skipped: Vec::new() });
+    let position = Position {
+        incarnation: 0,
+        index: u64::MAX,
+    };
+    let mark = mouth.sign(Mark {
+        read: read.id(),
+        position,
+        skipped: Vec::new(),
+    });
     mouth.reply(to, Reply::Mark(mark));
 }

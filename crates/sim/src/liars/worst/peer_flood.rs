@@ -47,7 +47,10 @@ pub struct PeerFlood {
 
 impl PeerFlood {
     pub fn new(identity: &Identity) -> Self {
-        let others = identity.network.validators().filter(|&id| id != identity.me);
+        let others = identity
+            .network
+            .validators()
+            .filter(|&id| id != identity.me);
         let peers = others.map(|id| Peer {
             id,
             open_finishes: 0,
@@ -56,7 +59,11 @@ impl PeerFlood {
             heard_at: 0,
             is_victim: false,
         });
-        Self { peers: peers.collect(), next_round: 0, next_fence: 0 }
+        Self {
+            peers: peers.collect(),
+            next_round: 0,
+            next_fence: 0,
+        }
     }
 
     /// Whether an ask with this `id` is part of the league's flood.
@@ -66,11 +73,17 @@ impl PeerFlood {
 
     /// The peers that are known not to be in the league.
     pub fn victims(&self) -> Vec<ValidatorId> {
-        self.peers.iter().filter(|peer| peer.is_victim).map(|peer| peer.id).collect()
+        self.peers
+            .iter()
+            .filter(|peer| peer.is_victim)
+            .map(|peer| peer.id)
+            .collect()
     }
 
     pub fn answered(&mut self, from: ValidatorId, id: u64, now: Millis) {
-        let Some(peer) = self.peers.iter_mut().find(|peer| peer.id == from) else { return };
+        let Some(peer) = self.peers.iter_mut().find(|peer| peer.id == from) else {
+            return;
+        };
         peer.is_victim = true;
         match id {
             FINISH => peer.open_finishes = peer.open_finishes.saturating_sub(1),
@@ -102,7 +115,12 @@ impl PeerFlood {
             // the other validators, at its own expense.
             if peer.open_finishes < OPEN_FINISHES {
                 let batch = batch.get_or_insert_with(|| overheard.batch(mouth.now.wall));
-                ask(mouth, Audience::One(peer.id), FINISH, Request::Finish(batch.clone()));
+                ask(
+                    mouth,
+                    Audience::One(peer.id),
+                    FINISH,
+                    Request::Finish(batch.clone()),
+                );
                 // That gets no reply, but a link keeps its order, so the answer to this shows that it was served.
                 ask(mouth, Audience::One(peer.id), FINISH, Request::Status);
                 peer.open_finishes += 1;
@@ -112,14 +130,21 @@ impl PeerFlood {
             // comes, beside those of the gateways.
             if peer.open_votes < OPEN_VOTES {
                 let batch = batch.get_or_insert_with(|| overheard.batch(mouth.now.wall));
-                ask(mouth, Audience::One(peer.id), VOTE, Request::Vote(batch.clone()));
+                ask(
+                    mouth,
+                    Audience::One(peer.id),
+                    VOTE,
+                    Request::Vote(batch.clone()),
+                );
                 peer.open_votes += 1;
             }
 
             // The peer reads megabytes of its log, and finds nothing to send.
             while peer.open_scans < OPEN_SCANS {
-                let scan =
-                    Request::Payments { accounts: vec![Address::default()], from: Position::default() };
+                let scan = Request::Payments {
+                    accounts: vec![Address::default()],
+                    from: Position::default(),
+                };
                 ask(mouth, Audience::One(peer.id), SCAN, scan);
                 peer.open_scans += 1;
             }
@@ -134,14 +159,30 @@ impl PeerFlood {
         }
         self.next_fence = mouth.now.steady + FENCE_EVERY;
 
-        let through =
-            mouth.now.wall.saturating_sub(mouth.identity.network.parameters().delay_ms + FENCE_MARGIN);
+        let through = mouth
+            .now
+            .wall
+            .saturating_sub(mouth.identity.network.parameters().delay_ms + FENCE_MARGIN);
         // After the last possible account, so that the report holds nothing for the liar to check.
-        let after = Some(Slot { sender: Address([u8::MAX; 32]), sequence: 0 });
-        ask(mouth, Audience::All, FENCE, Request::Report { through, fence: true, after });
+        let after = Some(Slot {
+            sender: Address([u8::MAX; 32]),
+            sequence: 0,
+        });
+        ask(
+            mouth,
+            Audience::All,
+            FENCE,
+            Request::Report {
+                through,
+                fence: true,
+                after,
+            },
+        );
     }
 }
 
 fn ask(mouth: &mut Mouth, audience: Audience, id: u64, request: Request) {
-    mouth.said.push_back(Effect::Ask(audience, Ask { id, request }));
+    mouth
+        .said
+        .push_back(Effect::Ask(audience, Ask { id, request }));
 }

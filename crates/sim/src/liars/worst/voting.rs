@@ -78,9 +78,15 @@ fn vote_in_calm(mouth: &mut Mouth, to: To, signed: &SignedBatch) {
         Tactic::FallSilent => return,
     };
 
-    let firsts = signed.batch.runs().map(|leaves| &signed.batch.transfers()[leaves.start]);
-    let refused = firsts.zip(0..).filter(|(first, _)| is_refused(&first.sender));
-    let refusals = refused.map(|(first, run)| (Shortfall { run, accepted: 0 }, as_a_laggard(first)));
+    let firsts = signed
+        .batch
+        .runs()
+        .map(|leaves| &signed.batch.transfers()[leaves.start]);
+    let refused = firsts
+        .zip(0..)
+        .filter(|(first, _)| is_refused(&first.sender));
+    let refusals =
+        refused.map(|(first, run)| (Shortfall { run, accepted: 0 }, as_a_laggard(first)));
     mouth.vote(to, signed.batch.header(), refusals.collect());
 }
 
@@ -95,5 +101,9 @@ fn as_a_laggard(transfer: &Transfer) -> Refusal {
 /// The queue that it claims. While it is silent it claims none, so that a gateway thinks that the missing votes could
 /// come at any moment, and keeps sending. Otherwise it claims the longest, so that a gateway thinks it overloaded.
 pub fn claimed_queue(mouth: &Mouth) -> Millis {
-    if tactic(mouth) == Tactic::FallSilent { 0 } else { LONG_QUEUE }
+    if tactic(mouth) == Tactic::FallSilent {
+        0
+    } else {
+        LONG_QUEUE
+    }
 }

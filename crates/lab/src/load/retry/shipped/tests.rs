@@ -8,7 +8,11 @@ fn waiting() -> (Shipped, [usize; GATEWAYS]) {
     let urls = ["http://a/", "http://b", "http://c"].map(String::from);
     let mut senders = Shipped::new(&urls, &[0, 1, 2]);
     (0..GATEWAYS).for_each(|gateway| senders.set_answering(gateway, true, 0));
-    let order: [usize; GATEWAYS] = senders.gateways.order(due(0).signed.transfer.sender).try_into().unwrap();
+    let order: [usize; GATEWAYS] = senders
+        .gateways
+        .order(due(0).signed.transfer.sender)
+        .try_into()
+        .unwrap();
     senders.pay(due(0), 0);
     assert_eq!(asked(&mut senders, 0), [order[0]]);
     (senders, order)
@@ -17,12 +21,19 @@ fn waiting() -> (Shipped, [usize; GATEWAYS]) {
 /// The gateways that are sent anything at `now`.
 fn asked(senders: &mut Shipped, now: Micros) -> Vec<usize> {
     senders.wake(now);
-    (0..GATEWAYS).filter(|&gateway| !senders.outgoing(gateway).transfers.is_empty()).collect()
+    (0..GATEWAYS)
+        .filter(|&gateway| !senders.outgoing(gateway).transfers.is_empty())
+        .collect()
 }
 
 fn refuse(senders: &mut Shipped, gateway: usize, code: Code, now: Micros) {
-    let why = Setback { code, retry_after_ms: Some(1_000) };
-    senders.release(gateway, due(0).signed.transfer.slot(), why, now).unwrap();
+    let why = Setback {
+        code,
+        retry_after_ms: Some(1_000),
+    };
+    senders
+        .release(gateway, due(0).signed.transfer.slot(), why, now)
+        .unwrap();
 }
 
 #[test]
@@ -48,7 +59,10 @@ fn a_slow_gateway_is_kept_and_the_extra_copies_are_withdrawn_on_a_receipt() {
     let transfer = due(0).signed.transfer;
     senders.confirm(second, &transfer, 16 * SECOND).unwrap();
     let withdrawn = [first, second, third].map(|gateway| senders.outgoing(gateway).withdrawn);
-    assert_eq!(withdrawn, [vec![transfer.slot()], vec![], vec![transfer.slot()]]);
+    assert_eq!(
+        withdrawn,
+        [vec![transfer.slot()], vec![], vec![transfer.slot()]]
+    );
     assert!(senders.is_empty());
 }
 
@@ -88,7 +102,9 @@ fn a_busy_sender_follows_the_gateway_that_confirmed() {
     let (mut senders, [first, second, _]) = waiting();
     senders.pay(due(1), 0);
     asked(&mut senders, 5 * SECOND);
-    senders.confirm(second, &due(0).signed.transfer, 6 * SECOND).unwrap();
+    senders
+        .confirm(second, &due(0).signed.transfer, 6 * SECOND)
+        .unwrap();
     assert_eq!(senders.outgoing(first).withdrawn.len(), 2);
     senders.pay(due(2), 6 * SECOND);
     assert_eq!(asked(&mut senders, 6 * SECOND), [second]);
