@@ -26,5 +26,6 @@ fn main() -> ExitCode {
         options,
     );
     println!("{sweep}");
+    println!("effects hash {:016x}", sweep.effects_hash);
     ExitCode::from(u8::from(!sweep.passed()))
 }

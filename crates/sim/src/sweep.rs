@@ -5,7 +5,14 @@ use crate::{Options, Outcome, simulate};
 use lantern_core::validator::Event;
 use lantern_protocol::Millis;
 use serde::Serialize;
-use std::{collections::BTreeMap, fmt, ops::Range, sync::Mutex, thread};
+use std::{
+    collections::BTreeMap,
+    fmt,
+    hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
+    ops::Range,
+    sync::Mutex,
+    thread,
+};
 
 /// The simulator's own rare paths. Every [`Event`] of a validator is one too.
 const PATHS: [&str; 13] = [
@@ -53,6 +60,9 @@ pub struct Sweep {
     pub longest_calm_ms: Millis,
     /// The seed of that calm.
     pub slowest_seed: u64,
+    /// A hash of every seed's messages, records and events. A change that only moves or renames code leaves it as it was.
+    #[serde(skip)]
+    pub effects_hash: u64,
 }
 
 /// Runs `seeds` on `threads` threads.
@@ -120,9 +130,13 @@ impl Sweep {
             violations,
             paths,
             calm,
-            ..
+            trace,
         }: Outcome,
     ) {
+        // Seeds end in any order, so their hashes are combined by a sum.
+        let hash = BuildHasherDefault::<DefaultHasher>::new().hash_one((seed, trace, &paths));
+        self.effects_hash = self.effects_hash.wrapping_add(hash);
+
         self.seeds += 1;
         self.violations += violations.len();
         (self.longest_calm_ms, self.slowest_seed) =

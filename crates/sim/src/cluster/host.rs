@@ -144,7 +144,10 @@ impl Cluster {
         {
             self.watch_effect(validator, &effect);
             match effect {
-                Effect::Append(record) => self.host_mut(validator).disk.append(&record),
+                Effect::Append(record) => {
+                    self.trace_record(validator, &record);
+                    self.host_mut(validator).disk.append(&record);
+                }
                 Effect::Sync => {
                     let at = self.now + self.dice.within(1..=self.conditions.sync);
                     let host = self.host_mut(validator);

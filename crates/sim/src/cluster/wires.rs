@@ -2,9 +2,9 @@
 
 use super::{Cluster, Happening, Party};
 use borsh::{BorshDeserialize, BorshSerialize};
-use lantern_core::validator::{Caller, Connection, Source};
+use lantern_core::validator::{Caller, Connection, Record, Source};
 use lantern_protocol::{
-    Millis, ValidatorId, Verified, Verify, decode,
+    Millis, ValidatorId, Verified, Verify, decode, encode,
     wire::{Answer, Ask, MAX_FRAME, Reply},
 };
 use std::{
@@ -31,7 +31,13 @@ pub(super) struct Wires {
 }
 
 impl Cluster {
-    /// A hash of every message so far, and of when it was sent.
+    /// Adds a record that `validator` appends to the [trace](Self::trace).
+    pub(super) fn trace_record(&mut self, validator: Party, record: &Record) {
+        let traced = (self.now, validator, record);
+        self.wires.trace.write(&encode(&traced));
+    }
+
+    /// A hash of every message and record so far, and of when it was sent or appended.
     pub(crate) fn trace(&self) -> u64 {
         self.wires.trace.finish()
     }

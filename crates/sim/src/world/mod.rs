@@ -55,7 +55,7 @@ pub struct Outcome {
     pub paths: BTreeMap<&'static str, u64>,
     /// How long the calm took to finish everything.
     pub calm: Millis,
-    /// A hash of every message and its time. A replay has the same.
+    /// A hash of every message and record, with its time. A replay has the same.
     pub trace: u64,
 }
 

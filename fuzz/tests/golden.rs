@@ -1,0 +1,163 @@
+//! Pins the bytes of every message and of every record of the log, in the files under `golden/`.
+//!
+//! Validators of different builds talk to each other, and a new build reads the log that an old one wrote. So a
+//! format must never change by accident. To change one on purpose, raise its version, and rewrite the files:
+//!
+//!     UPDATE_GOLDEN=1 cargo test --workspace --test golden
+//!
+//! A new kind of message or record stops this file compiling. Name it here, and the test then asks for a sample.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use lantern_core::validator::{Base, Record};
+use lantern_fuzz::TARGETS;
+use lantern_protocol::{api::Outcome, wire::*, *};
+use std::{collections::BTreeSet, fmt::Write, path::Path};
+
+/// Names each listed variant. The `match` has no wildcard, so the list must be complete.
+macro_rules! names {
+    ($type:ident: $($variant:ident)*) => {
+        |value: &$type| match value {
+            $($type::$variant { .. } => stringify!($variant),)*
+        }
+    };
+}
+
+/// The seeds of a fuzz target that are a `T`. They are well signed, and the same on every run.
+fn seeds<T: BorshDeserialize>(target: &str) -> impl Iterator<Item = T> {
+    let target = TARGETS.iter().find(|known| known.name == target).unwrap();
+    let seeds = (target.seeds)().into_iter();
+    seeds.filter_map(|bytes| decode(&bytes).ok())
+}
+
+/// The first byte of every kind of `T`, found by asking the decoder.
+fn tags<T: BorshDeserialize>() -> BTreeSet<u8> {
+    let is_unknown = |tag: u8| {
+        let error = T::try_from_slice(&[tag]).err();
+        error.is_some_and(|error| error.to_string().contains("Unexpected variant tag"))
+    };
+    (0..=u8::MAX).filter(|&tag| !is_unknown(tag)).collect()
+}
+
+/// Pins `samples`, which must hold every kind of `T`.
+fn pin_kinds<T: BorshSerialize + BorshDeserialize>(
+    file: &str,
+    samples: impl Iterator<Item = T>,
+    name: fn(&T) -> &'static str,
+) {
+    let mut lines: Vec<_> = samples
+        .map(|sample| (name(&sample), encode(&sample)))
+        .collect();
+    lines.sort_by_key(|(_, bytes)| bytes[0]);
+
+    let sampled: BTreeSet<u8> = lines.iter().map(|(_, bytes)| bytes[0]).collect();
+    assert_eq!(sampled, tags::<T>(), "each kind in {file} needs a sample");
+    pin(file, &lines);
+}
+
+fn pin(file: &str, lines: &[(&str, Vec<u8>)]) {
+    let mut text = String::new();
+    for (name, bytes) in lines {
+        writeln!(text, "{name} {}", hex::encode(bytes)).unwrap();
+    }
+
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("golden/{file}.txt"));
+    if std::env::var_os("UPDATE_GOLDEN").is_some() {
+        std::fs::write(&path, &text).unwrap();
+    }
+    assert!(
+        std::fs::read_to_string(&path).unwrap() == text,
+        "the format of {file} has changed. If that is meant, run this test with UPDATE_GOLDEN=1"
+    );
+}
+
+fn requests() -> impl Iterator<Item = Request> {
+    seeds("ask").map(|ask: Ask| ask.request)
+}
+
+#[test]
+fn requests_keep_their_bytes() {
+    let vouch = requests().filter_map(|request| match request {
+        Request::Certify(certificate) => Some(Request::Vouch(certificate.votes)),
+        _ => None,
+    });
+    let padding = Request::Padding(vec![0; 3]);
+
+    let name = names!(Request: Vote Certify Deliver Receipt Look Read Meet Undecided Payments Export Status
+        Checkpoint Blob Relay Letter Follow Fetch Report Finish Propose Endorse Padding Vouch Proofs Notices);
+    pin_kinds("requests", requests().chain(vouch).chain([padding]), name);
+}
+
+#[test]
+fn replies_keep_their_bytes() {
+    let status = Status {
+        clock: 1,
+        settled: 2,
+        accounts: 3,
+        locked: 4,
+        lock_bytes: 5,
+        parked: 6,
+        contested: 7,
+        checkpoint: 8,
+        fetching: Some((9, 10)),
+        peers: 11,
+        queue_ms: 12,
+        ..Status::deserialize(&mut [0; 512].as_slice()).unwrap()
+    };
+    let replies = seeds("answer").map(|answer: Answer| answer.reply);
+
+    let name = names!(Reply: Vote Delivered Receipt Look Mark Readout Undecided Payments Export Status
+        Checkpoint Blob Letter Page Entries Report Rejected Notices);
+    pin_kinds("replies", replies.chain([Reply::Status(status)]), name);
+}
+
+#[test]
+fn refusals_keep_their_bytes() {
+    let conflict = requests().find_map(|request| match request {
+        Request::Vote(batch) => Some(Refusal::Conflict(batch.get(0).into())),
+        _ => None,
+    });
+    let refusals = [
+        Refusal::Gap { next: 1 },
+        Refusal::Unfunded { available: 2 },
+        Refusal::Unopened,
+        Refusal::Settled,
+        Refusal::TooDeep { depth: 3 },
+    ];
+    let name = names!(Refusal: Gap Unfunded Unopened Conflict Settled TooDeep);
+    pin_kinds("refusals", refusals.into_iter().chain(conflict), name);
+
+    let plain = (0..=u8::MAX).filter_map(|tag| decode(&[tag]).ok());
+    let invalid = Rejection::Invalid(Invalid::Root);
+    let name = names!(Rejection: Invalid Forbidden NotReady Busy Early Fenced Unsettled NotKept);
+    pin_kinds("rejections", plain.chain([invalid]), name);
+}
+
+#[test]
+fn a_streams_outcomes_keep_their_bytes() {
+    let name = names!(Outcome: Confirmed Unconfirmed);
+    pin_kinds("outcomes", seeds("stream"), name);
+}
+
+#[test]
+fn envelopes_keep_their_bytes() {
+    let ask: Ask = seeds("ask").next().unwrap();
+    let answer: Answer = seeds("answer").next().unwrap();
+    let mail = [Mail::Ask(ask), Mail::Answer(answer)];
+    pin_kinds("envelopes", mail.into_iter(), names!(Mail: Ask Answer));
+}
+
+#[test]
+fn records_keep_their_bytes() {
+    let proofs = requests().filter_map(|request| match request {
+        Request::Proofs(proofs) => Some(Record::Proofs(proofs)),
+        _ => None,
+    });
+    let others = [Record::Suspect, Record::Jump(5)];
+
+    let name =
+        names!(Record: Voted Certified Learnt Locks Cursors Standing Founded Suspect Jump Proofs);
+    pin_kinds("records", seeds("record").chain(proofs).chain(others), name);
+
+    let base: Base = seeds("record").next().unwrap();
+    pin("base", &[("Base", encode(&base))]);
+}
