@@ -73,6 +73,10 @@ pub async fn run(args: Args, json: bool) -> Result<ExitCode> {
 }
 
 /// Starts a network, drives it, lets it settle, and checks the record. `scenario` adds what options cannot say.
+#[allow(
+    clippy::too_many_lines,
+    reason = "it is one run, from start to end, in order"
+)]
 pub async fn play(args: Args, scenario: &Scenario) -> Result<Report> {
     let Design {
         spec,

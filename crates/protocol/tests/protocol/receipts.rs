@@ -35,6 +35,7 @@ pub fn good() -> Vec<Receipt> {
         .collect()
 }
 
+#[expect(clippy::too_many_lines, reason = "it is a table of cases")]
 pub fn bad() -> Vec<Bad<Receipt>> {
     let (network, good) = (network(), good().swap_remove(3));
     let header = good.certificate.header;
