@@ -5,6 +5,7 @@
 //! always safe, since every request can be repeated.
 
 mod gateway;
+mod history;
 mod payments;
 mod race;
 mod read;
@@ -12,6 +13,7 @@ mod retry;
 mod silence;
 mod stream;
 
+pub use history::{History, HistoryPage, Totals};
 pub use payments::{Paid, Payments};
 pub use read::UndecidedList;
 pub use retry::gateway_rank;

@@ -54,6 +54,8 @@ pub enum Error {
     Unanswered(Hint),
     #[error("the network showed no receipt: it may not exist yet, or may no longer be kept ({0})")]
     NoReceipt(Hint),
+    #[error("no indexer gave an answer that could be verified; try again, or name another ({0})")]
+    NoHistory(Hint),
     #[error(transparent)]
     Invalid(#[from] Invalid),
     #[error("this needs {needed}, but the account can spend only {available}; nothing was signed")]
@@ -77,6 +79,8 @@ pub enum Error {
     Token(String, &'static str),
     #[error("no gateway is known; name at least one, or speak to the validators directly")]
     NoGateway,
+    #[error("no indexer is known; name one, or list it under `indexers` in peers.toml")]
+    NoIndexer,
     #[error("cannot speak to the validators directly: {0}")]
     Direct(lantern_gateway::Error),
 
@@ -114,11 +118,12 @@ impl Error {
             Self::Contested(_) => "contested",
             Self::ReceiptExpired => "receipt_expired",
             Self::Beaten(_) => "beaten",
-            Self::Unanswered(_) => "unanswered",
+            Self::Unanswered(_) | Self::NoHistory(_) => "unanswered",
             Self::Invalid(_)
             | Self::Url(_)
             | Self::Token(..)
             | Self::NoGateway
+            | Self::NoIndexer
             | Self::Direct(_)
             | Self::Phrase(_) => "invalid",
             Self::InsufficientFunds { .. } => "insufficient_funds",

@@ -11,7 +11,9 @@ mod stake;
 mod wallet;
 
 pub use amount::{AmountError, format_amount, parse_amount};
-pub use client::{Client, Paid, Payments, UndecidedList, gateway_rank};
+pub use client::{
+    Client, History, HistoryPage, Paid, Payments, Totals, UndecidedList, gateway_rank,
+};
 pub use error::{Error, Hint};
 pub use link::{LinkError, PaymentLink};
 pub use stake::Stake;

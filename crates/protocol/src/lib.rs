@@ -14,6 +14,7 @@ mod crypto;
 mod double_vote;
 mod entry;
 mod genesis;
+pub mod history;
 mod memo;
 pub mod merkle;
 mod read;

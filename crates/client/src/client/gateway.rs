@@ -157,7 +157,7 @@ impl Gateway {
         })
     }
 
-    async fn body<T: DeserializeOwned>(&self, mut response: Response) -> Result<T, Miss> {
+    pub async fn body<T: DeserializeOwned>(&self, mut response: Response) -> Result<T, Miss> {
         let mut body = Vec::new();
         while let Some(chunk) = response.chunk().await.map_err(|error| self.broke(&error))? {
             body.extend_from_slice(&chunk);

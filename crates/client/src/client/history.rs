@@ -1,0 +1,261 @@
+//! Asking indexers for old transfers. Every transfer that this returns comes with a receipt that was verified.
+//!
+//! So an indexer cannot invent a transfer, alter one, or change the time in its batch. It can leave one out, or list
+//! one twice. Count each slot once, and compare the sums with a quorum read: [`Totals`] does both.
+
+use super::{
+    Client,
+    gateway::{Gateway, Miss},
+};
+use crate::Error;
+use lantern_protocol::{
+    Address, Balance, Bundle, Network, Receipt, Slot, Transfer, TransferId, Verified, Verify as _,
+    api::Code,
+    history::{DEFAULT_LIMIT, IndexerStatus, Opening, Page, Record, Search, Volume, VolumeQuery},
+};
+use reqwest::StatusCode;
+use serde::{Serialize, de::DeserializeOwned};
+use std::{
+    collections::{HashMap, HashSet},
+    sync::Arc,
+    time::Duration,
+};
+
+/// How long one indexer may take before the next is asked as well. It is long, since a cursor means nothing to
+/// another indexer, which starts the search again.
+const HEDGE: Duration = Duration::from_secs(5);
+
+/// A connection to any number of untrusted indexers. Clones share it.
+#[derive(Clone, Debug)]
+pub struct History(Client);
+
+/// One page of a search. Its records are distinct, meet the search's conditions, and are proved by its bundles.
+#[derive(Clone, Debug)]
+pub struct HistoryPage {
+    /// The transfers, in the order asked for. All but their `indexed` times is proved.
+    pub records: Vec<Record>,
+    /// Their receipts, and no others.
+    pub bundles: Vec<Verified<Bundle>>,
+    /// Where to resume, once these are stored.
+    pub cursor: String,
+    /// Whether more may follow now. A page can be empty, and still have more after it.
+    pub more: bool,
+    /// Whether the cursor was another indexer's, so that this is the first page again.
+    pub restarted: bool,
+}
+
+impl HistoryPage {
+    /// The receipt for one of its records.
+    pub fn receipt(&self, slot: Slot) -> Option<Receipt> {
+        self.bundles.iter().find_map(|bundle| {
+            let mut inclusions = bundle.inclusions.iter();
+            let inclusion = inclusions.find(|inclusion| inclusion.transfer.slot() == slot)?;
+            Some(Receipt {
+                inclusion: inclusion.clone(),
+                certificate: bundle.certificate.clone(),
+            })
+        })
+    }
+}
+
+impl History {
+    /// A client that asks `indexers` in the order given, and stays with the one that last answered.
+    pub fn new(
+        network: impl Into<Arc<Network>>,
+        indexers: &[impl AsRef<str>],
+    ) -> Result<Self, Error> {
+        if indexers.is_empty() {
+            return Err(Error::NoIndexer);
+        }
+        Client::new(network, indexers).map(Self)
+    }
+
+    /// Sets how long a request is tried before it is reported as unanswered. The default is 30 s.
+    pub fn with_patience(self, patience: Duration) -> Self {
+        Self(self.0.with_patience(patience))
+    }
+
+    /// One client for each indexer. An indexer that leaves a transfer out still answers, so when a history does not
+    /// add up, ask each in turn.
+    pub fn each(&self) -> impl Iterator<Item = Self> {
+        self.0.gateways.iter().map(|indexer| {
+            Self(Client {
+                gateways: Arc::new([indexer.clone()]),
+                favourite: Arc::default(),
+                ..self.0.clone()
+            })
+        })
+    }
+
+    /// One page of `search`. Its `proofs` is ignored, since this always asks for them.
+    pub async fn page(&self, search: &Search) -> Result<HistoryPage, Error> {
+        let search = &Search {
+            proofs: true,
+            ..search.clone()
+        };
+        let attempt = |indexer: Gateway| async move {
+            let page = query(&indexer, "/v1/transfers", search).await?;
+            check_page(&self.0.network, search, page).map_err(|why| indexer.lied(why))
+        };
+        self.ask(attempt).await
+    }
+
+    /// The receipt for `slot`. That none is found does not prove that none exists.
+    pub async fn receipt(&self, slot: Slot) -> Result<Verified<Receipt>, Error> {
+        self.ask(|indexer| async move { self.0.receipt_at(&indexer, slot).await })
+            .await
+    }
+
+    /// The receipt for the transfer with this id. That none is found does not prove that none exists.
+    pub async fn receipt_by_id(&self, id: TransferId) -> Result<Verified<Receipt>, Error> {
+        let attempt = |indexer: Gateway| async move {
+            let receipt: Receipt = indexer.get(&format!("/v1/transfers/{id}/receipt")).await?;
+            if receipt.transfer().id() != id {
+                return Err(indexer.lied("the receipt is for another transfer"));
+            }
+            let verified = receipt.verified(&self.0.network);
+            verified.map_err(|invalid| indexer.lied(invalid))
+        };
+        self.ask(attempt).await
+    }
+
+    /// What the genesis gave `account`. It is proved to be at least this.
+    pub async fn opening(&self, account: Address) -> Result<u64, Error> {
+        let attempt = |indexer: Gateway| async move {
+            let opening: Opening = indexer
+                .get(&format!("/v1/accounts/{account}/opening"))
+                .await?;
+            let verdict = opening.verify(&self.0.network, &account);
+            verdict.map_err(|invalid| indexer.lied(invalid))?;
+            Ok(opening.balance)
+        };
+        self.ask(attempt).await
+    }
+
+    /// How complete an indexer says that it is. Nothing proves this.
+    pub async fn status(&self) -> Result<IndexerStatus, Error> {
+        self.ask(|indexer| async move { indexer.get("/v1/status").await })
+            .await
+    }
+
+    /// The network's volume over time. Nothing proves this.
+    pub async fn volume(&self, span: VolumeQuery) -> Result<Volume, Error> {
+        self.ask(|indexer| async move { query(&indexer, "/v1/volume", &span).await })
+            .await
+    }
+
+    async fn ask<T, F: Future<Output = Result<T, Miss>>>(
+        &self,
+        attempt: impl Fn(Gateway) -> F,
+    ) -> Result<T, Error> {
+        let answer = self.0.race(HEDGE, attempt).await;
+        answer.map_err(|hint| match hint.code {
+            Some(Code::NotFound) => Error::NoReceipt(hint),
+            _ => Error::NoHistory(hint),
+        })
+    }
+}
+
+async fn query<T: DeserializeOwned>(
+    indexer: &Gateway,
+    path: &str,
+    query: &impl Serialize,
+) -> Result<T, Miss> {
+    let request = indexer.request(path).query(query);
+    indexer
+        .body(indexer.send(request, StatusCode::OK).await?)
+        .await
+}
+
+/// Checks that the bundles prove exactly the page's records, and that those are what `search` asked for.
+fn check_page(network: &Network, search: &Search, page: Page) -> Result<HistoryPage, String> {
+    let limit = search.limit.unwrap_or(DEFAULT_LIMIT) as usize;
+    if page.transfers.len() > limit || page.bundles.len() > page.transfers.len() {
+        return Err("the page is too long".into());
+    }
+
+    let mut unproved = HashMap::new();
+    for record in &page.transfers {
+        if record.id != record.transfer.id() || !search.matches(&record.transfer, record.issued) {
+            return Err("a transfer is not one that was asked for".into());
+        }
+        if unproved.insert(record.transfer, record.issued).is_some() {
+            return Err("a transfer is listed twice".into());
+        }
+    }
+
+    let mut bundles = Vec::new();
+    for bundle in page.bundles {
+        for inclusion in &bundle.inclusions {
+            if unproved.remove(&inclusion.transfer) != Some(bundle.certificate.header.issued) {
+                return Err("a receipt matches no transfer that is listed".into());
+            }
+        }
+        bundles.push(
+            bundle
+                .verified(network)
+                .map_err(|invalid| invalid.to_string())?,
+        );
+    }
+    if !unproved.is_empty() {
+        return Err("a transfer has no receipt".into());
+    }
+
+    Ok(HistoryPage {
+        records: page.transfers,
+        bundles,
+        cursor: page.cursor,
+        more: page.more,
+        restarted: page.restarted,
+    })
+}
+
+/// What one account's proved transfers add up to, with each slot counted once.
+#[derive(Clone, Debug)]
+pub struct Totals {
+    account: Address,
+    seen: HashSet<Slot>,
+    /// How many transfers the account sent.
+    pub sent: u64,
+    /// All that it received, its opening balance included.
+    pub credited: u128,
+    /// All that it sent.
+    pub debited: u128,
+}
+
+impl Totals {
+    /// The totals of an account that had this `opening` balance, before any transfer.
+    pub fn new(account: Address, opening: u64) -> Self {
+        Self {
+            account,
+            seen: HashSet::new(),
+            sent: 0,
+            credited: opening.into(),
+            debited: 0,
+        }
+    }
+
+    /// Counts `transfer`, and says whether it is new.
+    pub fn add(&mut self, transfer: &Transfer) -> bool {
+        if !self.seen.insert(transfer.slot()) {
+            return false;
+        }
+        if transfer.recipient == self.account {
+            self.credited += u128::from(transfer.amount);
+        }
+        if transfer.sender == self.account {
+            self.sent += 1;
+            self.debited += u128::from(transfer.amount);
+        }
+        true
+    }
+
+    /// Whether these are exactly the counters of a quorum read.
+    ///
+    /// If the read began after the last transfer was counted, it reflects them all. Equal counters then prove that
+    /// none was left out. Unequal ones may only mean that a payment has been made meanwhile.
+    pub fn adds_up_to(&self, read: &Balance) -> bool {
+        let read = read.counters;
+        self.sent == read.next && self.credited == read.credited && self.debited == read.debited
+    }
+}
