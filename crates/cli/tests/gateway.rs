@@ -9,7 +9,7 @@ use lantern_gateway::{Config, Tls};
 use lantern_protocol::{
     Address, Batch, Certificate, Digest, MAX_BATCH, Prover, Receipt, Shortfall, Slot, Transfer,
     Verify as _, Vote,
-    api::{Code, NetworkStatus, Outcome, PaymentEvent, Problem, StreamRequest},
+    api::{BINARY, Code, NetworkStatus, Outcome, PaymentEvent, Problem, StreamRequest},
     decode, encode,
 };
 use reqwest::{Client, RequestBuilder};
@@ -295,6 +295,33 @@ async fn status_readiness_and_metrics_follow_the_validators() {
     );
     net.kill(Server::Gateway(0));
     eventually("the validators themselves say so", || spare(&net) == -1);
+}
+
+#[tokio::test]
+async fn a_receipt_travels_as_bytes_for_a_client_that_asks() {
+    let (net, http) = (Net::start(""), Client::new());
+    let signed = net.sign("alice", 0, net.address("bob"), 5);
+    let pay = http.post(url(&net, 0, "/v1/transfers")).json(&signed);
+    let lookup = format!("/v1/accounts/{}/receipts/0", signed.transfer.sender);
+
+    for request in [pay, http.get(url(&net, 0, &lookup))] {
+        let response = settled(request.header("accept", BINARY)).await;
+        assert_eq!(response.headers()["content-type"], BINARY);
+        let bytes = response.bytes().await.unwrap();
+        let receipt: Receipt = decode(&bytes).unwrap();
+        assert_eq!(receipt.transfer(), &signed.transfer);
+        assert_eq!(receipt.verify(net.network()), Ok(()));
+
+        let deliver = |body: Bytes| {
+            let request = http.post(url(&net, 0, "/v1/receipts"));
+            request.header("content-type", BINARY).body(body)
+        };
+        assert_eq!(
+            problem(deliver(bytes.slice(1..))).await,
+            (400, Code::Invalid)
+        );
+        assert_eq!(settled(deliver(bytes)).await.status(), 200);
+    }
 }
 
 #[tokio::test]

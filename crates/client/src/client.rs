@@ -133,7 +133,7 @@ impl Client {
     pub async fn pay(&self, signed: &SignedTransfer) -> Result<Verified<Receipt>, Error> {
         signed.verify(&self.network)?;
         let attempt = |gateway: Gateway| async move {
-            let receipt = match gateway.post("/v1/transfers", signed).await {
+            let receipt = match gateway.pay(signed).await {
                 Err(miss) if miss.hint.code == Some(Code::Conflict) => {
                     // One of the two may have won already, and then its receipt says which.
                     match (
@@ -192,13 +192,8 @@ impl Client {
     }
 
     async fn receipt_at(&self, gateway: &Gateway, slot: Slot) -> Result<Verified<Receipt>, Miss> {
-        match gateway
-            .get(&format!(
-                "/v1/accounts/{}/receipts/{}",
-                slot.sender, slot.sequence
-            ))
-            .await
-        {
+        let path = format!("/v1/accounts/{}/receipts/{}", slot.sender, slot.sequence);
+        match gateway.receipt(gateway.request(&path)).await {
             Err(miss) if miss.hint.code == Some(Code::NotFound) => Err(Miss {
                 retry: None,
                 ..miss

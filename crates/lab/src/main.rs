@@ -52,7 +52,7 @@ enum Command {
     Merchant(commands::merchant::Args),
     /// Run validators, gateways, wallets and liars in simulated time, under faults that each seed chooses.
     Sim(commands::sim::Args),
-    /// Pay one gateway with a request for each payment, perhaps beside a flood.
+    /// Pay one gateway with a request for each payment, as wallets do.
     Requests(commands::requests::Args),
     /// Draw runs as an SVG picture: over time, or one figure against another.
     Plot(commands::plot::Args),

@@ -14,7 +14,7 @@
 //! | `POST /v1/reads/undecided` | [`UndecidedQuery`] | a quorum of signed [`UndecidedPage`](crate::UndecidedPage)s |
 //! | `GET /v1/status` | | [`NetworkStatus`] |
 //!
-//! Every error is a [`Problem`], sent as `application/problem+json`.
+//! Every error is a [`Problem`], sent as `application/problem+json`. A lone receipt may travel as [`BINARY`].
 
 #[cfg(doc)]
 use crate::Receipt;
@@ -27,6 +27,10 @@ use crate::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
+
+/// The media type of a receipt as its Borsh bytes, which are under half as long as its JSON. A client asks for it with
+/// `Accept`, and announces it with `Content-Type`.
+pub const BINARY: &str = "application/vnd.lantern.borsh";
 
 /// Why there is no receipt, or no answer. These names never change.
 #[derive(

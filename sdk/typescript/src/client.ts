@@ -95,10 +95,10 @@ export class Client {
         this.#timeoutMs,
         async (gateway, signal) => {
           const url = `${gateway}/v1/transfers`;
-          const receipt = await this.#gateways.request<Receipt>(url, signal, signed).catch((problem) => {
+          const receipt = await this.#gateways.requestReceipt(url, signal, signed).catch((problem) => {
             if (!(problem instanceof Problem && problem.code === "conflict")) throw problem;
             return this.#gateways
-              .request<Receipt>(receiptUrl(gateway, slot), signal)
+              .requestReceipt(receiptUrl(gateway, slot), signal)
               .catch(() => Promise.reject(problem));
           });
           return this.#receiptFor(slot, receipt);
@@ -115,7 +115,7 @@ export class Client {
   async receipt(slot: Slot): Promise<Receipt> {
     const wanted = { sender: parseAddress(slot.sender), sequence: slot.sequence };
     const receipts = this.#each(async (gateway, signal) =>
-      this.#receiptFor(wanted, await this.#gateways.request(receiptUrl(gateway, wanted), signal)),
+      this.#receiptFor(wanted, await this.#gateways.requestReceipt(receiptUrl(gateway, wanted), signal)),
     );
     return Promise.any(receipts).catch((cause: AggregateError) => {
       const absent = (it: unknown) =>

@@ -5,6 +5,8 @@
 // Transfers, which gateways queue, follow retry.ts instead.
 
 import { demand, LanternError } from "./errors.ts";
+import { BINARY, decodeReceipt } from "./receipt-bytes.ts";
+import type { Receipt } from "./receipt.ts";
 import { backoff, sleep, within } from "./time.ts";
 import type { Equivocation } from "./transfer.ts";
 
@@ -15,6 +17,8 @@ export const MAX_PAUSE_MS = 2000;
 const ATTEMPT_MS = 15_000;
 /** The longest answer or event, in characters. */
 export const MAX_ANSWER = 32 << 20;
+/** The same in bytes, for a binary receipt. As JSON it would be up to seven times as long. */
+const MAX_BINARY_ANSWER = 5 << 20;
 
 /** A gateway's reason for giving no answer. It is unsigned, so it is only a hint. */
 export class Problem extends Error {
@@ -61,6 +65,9 @@ async function request<T>(
     cache: "no-store",
     ...(body === undefined ? {} : post),
   });
+  if (response.status === 200 && response.headers.get("content-type") === BINARY)
+    return decodeReceipt(await bytesOf(response)) as T;
+
   let text = "";
   for await (const chunk of chunks(response)) {
     text += chunk;
@@ -70,6 +77,18 @@ async function request<T>(
     throw new Problem({ code: "unavailable", detail: text.slice(0, 300), retry: true });
   if (response.status !== 200) throw new Problem(JSON.parse(text));
   return JSON.parse(text);
+}
+
+async function bytesOf(response: Response): Promise<Uint8Array> {
+  const reader = response.body!.getReader();
+  const pieces = [];
+  let length = 0;
+  for (let read = await reader.read(); !read.done; read = await reader.read()) {
+    length += read.value.length;
+    demand(length <= MAX_BINARY_ANSWER, "the answer is too long");
+    pieces.push(read.value);
+  }
+  return new Uint8Array(await new Blob(pieces).arrayBuffer());
 }
 
 export async function* chunks(response: Response): AsyncGenerator<string> {
@@ -113,6 +132,11 @@ export class Gateways {
   /** Gets `url`, or posts `body` to it. The caller must verify what comes back. */
   request<T>(url: string, signal: AbortSignal, body?: unknown): Promise<T> {
     return request(url, this.headers(url), signal, body);
+  }
+
+  /** The same, for a route that gives a receipt. A gateway that answers in JSON all the same is understood. */
+  requestReceipt(url: string, signal: AbortSignal, body?: unknown): Promise<Receipt> {
+    return request(url, { ...this.headers(url), accept: BINARY }, signal, body);
   }
 
   get urls(): readonly string[] {

@@ -15,6 +15,7 @@ import {
   verifyReceipt,
   verifyTransfer,
 } from "../src/index.ts";
+import { decodeReceipt } from "../src/receipt-bytes.ts";
 import { verifyBundle } from "../src/receipt.ts";
 import { verifyRead, verifyUndecided } from "../src/read.ts";
 import { transferBytes, verifyEquivocation } from "../src/transfer.ts";
@@ -71,6 +72,14 @@ test("receipts", () => {
   }
   for (const { name, json } of vectors.bad_receipts)
     assert.throws(() => verifyReceipt(network, json), INVALID, name);
+});
+
+test("a receipt's bytes decode to its JSON, and no other length does", () => {
+  for (const { json, bytes } of vectors.receipts) {
+    assert.deepEqual(decodeReceipt(hexToBytes(bytes)), json);
+    for (const wrong of [bytes.slice(0, -2), `${bytes}00`, ""])
+      assert.throws(() => decodeReceipt(hexToBytes(wrong)), INVALID);
+  }
 });
 
 test("each receipt of a bundle holds its whole run, and verifies alone", () => {

@@ -2,12 +2,13 @@
 
 use crate::{Error, Hint};
 use lantern_protocol::{
-    Equivocation,
-    api::{Code, Problem},
+    Equivocation, Receipt, SignedTransfer,
+    api::{BINARY, Code, Problem},
+    decode,
 };
 use reqwest::{
     RequestBuilder, Response, StatusCode, Url,
-    header::{AUTHORIZATION, HeaderValue},
+    header::{ACCEPT, AUTHORIZATION, CONTENT_TYPE, HeaderValue},
     redirect::Policy,
 };
 use serde::{Serialize, de::DeserializeOwned};
@@ -122,6 +123,27 @@ impl Gateway {
         self.body(self.send(request, StatusCode::OK).await?).await
     }
 
+    /// Asks for the receipt of `signed`.
+    pub async fn pay(&self, signed: &SignedTransfer) -> Result<Receipt, Miss> {
+        let request = self.http.post(format!("{}/v1/transfers", self.url));
+        self.receipt(request.json(signed)).await
+    }
+
+    /// Sends a `request` for a receipt, in the binary form. A gateway that answers in JSON all the same is understood.
+    pub async fn receipt(&self, request: RequestBuilder) -> Result<Receipt, Miss> {
+        let response = self
+            .send(request.header(ACCEPT, BINARY), StatusCode::OK)
+            .await?;
+        if response
+            .headers()
+            .get(CONTENT_TYPE)
+            .is_none_or(|kind| kind != BINARY)
+        {
+            return self.body(response).await;
+        }
+        decode(&self.bytes(response).await?).map_err(|_| self.lied("it is malformed"))
+    }
+
     /// A `GET` of `path`, still to be sent.
     pub fn request(&self, path: &str) -> RequestBuilder {
         self.http.get(format!("{}{path}", self.url))
@@ -157,7 +179,12 @@ impl Gateway {
         })
     }
 
-    pub async fn body<T: DeserializeOwned>(&self, mut response: Response) -> Result<T, Miss> {
+    pub async fn body<T: DeserializeOwned>(&self, response: Response) -> Result<T, Miss> {
+        serde_json::from_slice(&self.bytes(response).await?)
+            .map_err(|_| self.lied("it is malformed"))
+    }
+
+    async fn bytes(&self, mut response: Response) -> Result<Vec<u8>, Miss> {
         let mut body = Vec::new();
         while let Some(chunk) = response.chunk().await.map_err(|error| self.broke(&error))? {
             body.extend_from_slice(&chunk);
@@ -165,7 +192,7 @@ impl Gateway {
                 return Err(self.lied("it is too long"));
             }
         }
-        serde_json::from_slice(&body).map_err(|_| self.lied("it is malformed"))
+        Ok(body)
     }
 
     /// A miss that may pass.

@@ -2,6 +2,7 @@
 
 mod extract;
 mod feed;
+mod form;
 mod openapi;
 mod routes;
 mod stream;

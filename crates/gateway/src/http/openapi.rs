@@ -4,7 +4,7 @@ use crate::problem::problem;
 use lantern_protocol::api::{Code, Problem};
 use std::collections::BTreeMap;
 use utoipa::{
-    IntoResponses, OpenApi,
+    IntoResponses, OpenApi, ToSchema,
     openapi::{Content, Ref, RefOr, Response, ResponseBuilder},
 };
 
@@ -19,6 +19,12 @@ use utoipa::{
     components(schemas(Problem))
 )]
 pub struct Base;
+
+/// A `Receipt` as its Borsh bytes, which `docs/protocol.md` gives. The SDKs ask for this form.
+#[derive(ToSchema)]
+#[schema(value_type = String, format = Binary)]
+#[expect(dead_code, reason = "only its schema is used")]
+pub struct ReceiptBytes(Vec<u8>);
 
 /// One response for each status among `codes`, described by their names and titles.
 fn responses(codes: &[Code]) -> BTreeMap<String, RefOr<Response>> {

@@ -1,11 +1,12 @@
 //! The handlers. Each one's documentation is its entry in the OpenAPI file.
 
 use super::{
-    extract::{Body, Charged, Fault, Valid, parse},
-    openapi::{NoReceipt, Problems, Unconfirmed},
+    extract::{Body, Charged, Fault, Valid},
+    form::{Form, Posted},
+    openapi::{NoReceipt, Problems, ReceiptBytes, Unconfirmed},
 };
 use crate::problem::problem;
-use axum::{Json, body::Bytes, extract::Path};
+use axum::{Json, extract::Path, response::Response};
 use lantern_protocol::{
     Address, Genesis, Query, ReadProof, Receipt, Signed, SignedTransfer, Slot, Transfer,
     UndecidedPage,
@@ -47,25 +48,33 @@ pub async fn status(Charged(engine): Charged) -> Reply<NetworkStatus> {
 /// returns a receipt and never pays twice. Status 202 means that the outcome is still open: send it again.
 #[utoipa::path(
     post, path = "/v1/transfers", request_body = SignedTransfer,
-    responses((status = 200, description = "The transfer is final", body = Receipt), Unconfirmed, Problems),
+    responses(
+        (
+            status = 200, description = "The transfer is final",
+            content((Receipt = "application/json"), (ReceiptBytes = "application/vnd.lantern.borsh")),
+        ),
+        Unconfirmed, Problems,
+    ),
 )]
-pub async fn pay(Charged(engine): Charged, Body(signed): Body<SignedTransfer>) -> Reply<Receipt> {
-    Ok(Json(engine.pay(signed).await?))
+pub async fn pay(
+    Charged(engine): Charged,
+    form: Form,
+    Body(signed): Body<SignedTransfer>,
+) -> Result<Response, Fault> {
+    Ok(form.answer(&engine.pay(signed).await?))
 }
 
 /// Deliver a receipt
 ///
 /// Hands it to the validators, however late or often. The answer comes once a quorum has stored it.
 #[utoipa::path(
-    post, path = "/v1/receipts", request_body = Receipt,
+    post, path = "/v1/receipts",
+    request_body(content((Receipt = "application/json"), (ReceiptBytes = "application/vnd.lantern.borsh"))),
     responses((status = 200, description = "A quorum holds it", body = Delivered), Problems),
 )]
-pub async fn deliver(Charged(engine): Charged, json: Bytes) -> Reply<Delivered> {
-    Ok(Json(
-        engine
-            .deliver(engine.check(move || parse(&json)).await?)
-            .await?,
-    ))
+pub async fn deliver(Charged(engine): Charged, posted: Posted) -> Reply<Delivered> {
+    let receipt = engine.check(move || posted.parse()).await?;
+    Ok(Json(engine.deliver(receipt).await?))
 }
 
 /// Check a receipt
@@ -73,11 +82,14 @@ pub async fn deliver(Charged(engine): Charged, json: Bytes) -> Reply<Delivered> 
 /// A convenience for people, and only the gateway's word. A receipt verifies offline: do that before handing
 /// anything over.
 #[utoipa::path(
-    post, path = "/v1/receipts/check", request_body = Receipt,
+    post, path = "/v1/receipts/check",
+    request_body(content((Receipt = "application/json"), (ReceiptBytes = "application/vnd.lantern.borsh"))),
     responses((status = 200, description = "The transfer that it proves", body = Transfer), Problems),
 )]
-pub async fn check(Charged(engine): Charged, json: Bytes) -> Reply<Transfer> {
-    Ok(Json(*engine.check(move || parse(&json)).await?.transfer()))
+pub async fn check(Charged(engine): Charged, posted: Posted) -> Reply<Transfer> {
+    Ok(Json(
+        *engine.check(move || posted.parse()).await?.transfer(),
+    ))
 }
 
 /// Look at an account
@@ -98,13 +110,20 @@ pub async fn look(
 #[utoipa::path(
     get, path = "/v1/accounts/{address}/receipts/{sequence}",
     params(("address" = Address, Path, description = "The sender"), ("sequence" = u64, Path)),
-    responses((status = 200, description = "The receipt", body = Receipt), NoReceipt, Problems),
+    responses(
+        (
+            status = 200, description = "The receipt",
+            content((Receipt = "application/json"), (ReceiptBytes = "application/vnd.lantern.borsh")),
+        ),
+        NoReceipt, Problems,
+    ),
 )]
 pub async fn receipt(
     Charged(engine): Charged,
+    form: Form,
     Valid(Path((sender, sequence))): Valid<Path<(Address, u64)>>,
-) -> Reply<Receipt> {
-    Ok(Json(engine.receipt(Slot { sender, sequence }).await?))
+) -> Result<Response, Fault> {
+    Ok(form.answer(&engine.receipt(Slot { sender, sequence }).await?))
 }
 
 /// Read an account from a quorum

@@ -3,28 +3,45 @@
 //! Each payment comes from a new sender, on the first connection that is free, and is timed from when it
 //! was due until its receipt is verified. Nothing is sent twice, so a refusal counts as infinitely slow.
 
+mod committee;
+mod wallet;
+
 use crate::{
-    measure::{Clock, Latencies, SECOND, unix_ms},
-    testnet::{Node, Scratch, Shape},
+    line::lock,
+    load::stream::{self, News},
+    measure::{Clock, Latencies, Micros, SECOND, unix_ms},
+    testnet::{Cores, Files, HOST, Host, Node, PLAYED, Scratch, Shape, Spec, free_ports},
     wallets,
 };
-use anyhow::{Context as _, Result, ensure};
+use anyhow::{Context as _, Result, bail, ensure};
+use committee::Committee;
+use lantern_gateway::Config;
 use lantern_protocol::{
-    Certificate, Header, Network, Receipt, SignedTransfer, Transfer, Verified, Verify as _,
+    Certificate, Digest, Header, Network, Receipt, Reference, SignedTransfer, Transfer, Verified,
+    Verify as _, encode,
 };
 use rayon::prelude::*;
-use serde_json::json;
+use serde_json::{Value, json};
 use std::{
     collections::HashMap,
     path::PathBuf,
     process::ExitCode,
     sync::{
-        Arc, Mutex,
-        atomic::{AtomicU64, Ordering},
+        Arc, Mutex, OnceLock,
+        atomic::{AtomicUsize, Ordering},
     },
-    time::Duration,
+    time::{Duration, Instant},
 };
-use tokio::task::JoinSet;
+use tokio::{sync::mpsc, task::JoinSet, time::timeout};
+use wallet::{Habits, Route};
+
+const GATEWAY: Node = Node::Gateway(0);
+
+/// A gateway holds a request for 30 s at most.
+const PATIENCE: Duration = Duration::from_secs(35);
+
+/// How often a stream sends what has fallen due.
+const STREAM_EVERY: Micros = 2_000;
 
 /// The arguments of `lantern-lab requests`.
 #[derive(Debug, clap::Args)]
@@ -40,20 +57,34 @@ pub struct Args {
     /// How many requests can be open at once.
     #[arg(long, default_value_t = 2_048)]
     connections: usize,
+    #[command(flatten)]
+    habits: Habits,
+    /// For comparison: send the same payments on one stream.
+    #[arg(long, conflicts_with = "Habits")]
+    stream: bool,
+    /// The lab plays the validators, who check nothing. The farthest takes this many milliseconds to answer.
+    #[arg(long, value_name = "MS")]
+    played: Option<u64>,
+    /// Gives the nodes the first N cores, and the lab the rest.
+    #[arg(long, value_name = "N")]
+    cores: Option<usize>,
     /// Where the logs go.
     #[arg(long)]
     out: PathBuf,
 }
 
 struct Run {
-    network: Network,
-    url: String,
+    network: Arc<Network>,
+    route: Route,
     rate: u64,
     transfers: Vec<SignedTransfer>,
-    next: AtomicU64,
+    next: AtomicUsize,
     clock: Clock,
     /// Receipts from one batch share their votes, which are checked once.
     certificates: Mutex<HashMap<Header, Arc<Verified<Certificate>>>>,
+    /// The receipt of the payment half way through.
+    sample: OnceLock<Receipt>,
+    first_failure: OnceLock<anyhow::Error>,
 }
 
 impl Args {
@@ -64,121 +95,217 @@ impl Args {
             offered <= self.shape.funds.wallets,
             "each payment needs a wallet of its own"
         );
+        let cores = Cores::take_first(self.cores)?;
         let scratch = Scratch::create(&self.out)?;
-        let host = scratch
-            .start(
-                &self.shape.clone().here(1, rand::random::<u32>().into())?,
-                &self.out,
-            )
-            .await?;
-        let folder = host.files.folder()?;
-        let (network, url) = (folder.network, folder.peers.gateways[0].clone());
-        let transfers = sign(&network, 0..offered);
-        let used = || host.usage(Node::Gateway(0)).context("the gateway has died");
-        let (before, clock, (next, certificates)) = (
-            used()?,
-            Clock::starting_at(unix_ms() + 2_000)?,
-            Default::default(),
-        );
+        let spec = self.spec()?;
+        let (files, _) = scratch.found(&spec, None)?;
+        let network = Arc::new(files.folder()?.network);
+        let route = self.route(&files)?;
+        let transfers = sign(&network, offered, spec.funds.wallets);
+
+        let _committee = match self.played.map(Duration::from_millis) {
+            Some(farthest) => Some(Committee::start(&spec, &network, farthest).await?),
+            None => None,
+        };
+        let mut host = cores.run(|| Host::start(files, &self.out.join("logs")))?;
+        host.files.clone().ready(|| host.check()).await?;
+
         let run = Arc::new(Run {
             network,
-            url,
+            route,
             rate: self.rate,
             transfers,
-            next,
-            clock,
-            certificates,
+            next: AtomicUsize::new(0),
+            clock: Clock::starting_at(unix_ms() + 3_000)?,
+            certificates: Mutex::default(),
+            sample: OnceLock::new(),
+            first_failure: OnceLock::new(),
         });
-        let payers: JoinSet<_> = (0..self.connections).map(|_| run.clone().pay()).collect();
-        let waits = payers
-            .join_all()
-            .await
-            .into_iter()
-            .collect::<Result<Vec<_>>>()?;
-        let (waits, after) = (Latencies::sum(&waits), used()?);
-        let cpu_us = (after.cpu_ms - before.cpu_ms) * 1_000 / waits.finished.max(1);
-        let (confirmed, confirm_ms) = (waits.finished, waits.spread());
-        println!(
-            "{confirmed} of {offered} confirmed, {confirm_ms}; the gateway spent {cpu_us} µs on each"
-        );
-        println!(
-            "{}",
-            json!({ "offered": offered, "confirmed": confirmed, "confirm_ms": confirm_ms, "gateway_cpu_us": cpu_us })
-        );
+        self.measure(&run, &host).await?;
         Ok(ExitCode::SUCCESS)
+    }
+
+    fn spec(&self) -> Result<Spec> {
+        let validators = if self.played.is_some() { PLAYED } else { HOST };
+        let port = free_ports(2 * self.shape.validators + 3)?;
+        let seed = rand::random::<u32>().into();
+        let shape = self.shape.clone();
+        shape.on(vec![validators.into()], vec![HOST.into()], port, seed)
+    }
+
+    /// The wallets' way to the gateway, whose settings this changes to match.
+    fn route(&self, files: &Files) -> Result<Route> {
+        let mut config = Config::load(&files.config(GATEWAY))?;
+        let mut route = Route::new(config.listen, self.habits);
+        if self.habits.tls {
+            config.tls = Some(route.secure(&files.home(GATEWAY))?);
+            config.save(&files.config(GATEWAY))?;
+        }
+        Ok(route)
+    }
+
+    async fn measure(&self, run: &Arc<Run>, host: &Host) -> Result<()> {
+        let used = || host.usage(GATEWAY).context("the gateway has died");
+        let mut payers = JoinSet::new();
+        if self.stream {
+            let url = stream::url(&host.files.folder()?.peers.gateways[0]);
+            payers.spawn(run.clone().pay_on_stream(url));
+        } else {
+            payers.extend((0..self.connections).map(|_| run.clone().pay()));
+        }
+
+        run.clock.reach(0).await;
+        let before = used()?;
+        let waits: Result<Vec<_>> = payers.join_all().await.into_iter().collect();
+        let after = used()?;
+
+        let waits = Latencies::sum(&waits?);
+        let each = |total: u64| (total as f64 / waits.finished.max(1) as f64 * 10.0).round() / 10.0;
+        let cpu_us = each((after.cpu_ms - before.cpu_ms) * 1_000);
+        if let Some(failure) = run.first_failure.get() {
+            eprintln!("the first payment that failed: {failure:#}");
+        }
+        println!(
+            "{} of {} confirmed, {}; the gateway spent {cpu_us} µs on each",
+            waits.finished,
+            waits.due,
+            waits.spread()
+        );
+
+        let mut result = json!({
+            "offered": waits.due,
+            "confirmed": waits.finished,
+            "confirm_ms": waits.spread(),
+            "gateway_cpu_us": cpu_us,
+            "gateway_rss_mib": after.peak_rss >> 20,
+        });
+        if let Some(receipt) = run.sample.get() {
+            result["bytes_sent"] = each(run.route.sent.load(Ordering::Relaxed)).into();
+            result["bytes_received"] = each(run.route.received.load(Ordering::Relaxed)).into();
+            result["receipt"] = describe(&run.network, receipt)?;
+        }
+        println!("{result}");
+        Ok(())
     }
 }
 
-fn sign(network: &Network, senders: std::ops::Range<u64>) -> Vec<SignedTransfer> {
-    let (recipient, reference) = (wallets::key(0).address(), Default::default());
-    let sign = |key: lantern_protocol::SecretKey| {
-        Transfer {
+/// One payment from each of the first `senders` wallets. Recipients and references differ, so that batches pack no
+/// better than real ones.
+fn sign(network: &Network, senders: u64, wallets: u64) -> Vec<SignedTransfer> {
+    let sign = |wallet: u64| {
+        let key = wallets::key(wallet);
+        let transfer = Transfer {
             sender: key.address(),
             sequence: 0,
-            recipient,
+            recipient: wallets::key(rand::random_range(0..wallets)).address(),
             amount: 1,
-            reference,
-        }
-        .sign(network, &key)
+            reference: Reference(rand::random()),
+        };
+        transfer.sign(network, &key)
     };
-    senders
-        .into_par_iter()
-        .map(wallets::key)
-        .map(sign)
-        .collect()
+    (0..senders).into_par_iter().map(sign).collect()
+}
+
+/// A lone receipt's size in each form, and the median time that it takes to verify from nothing.
+fn describe(network: &Network, receipt: &Receipt) -> Result<Value> {
+    let mut times = Vec::new();
+    for _ in 0..31 {
+        let began = Instant::now();
+        receipt.verify(network)?;
+        times.push(began.elapsed().as_micros() as u64);
+    }
+
+    Ok(json!({
+        "votes": receipt.certificate.votes.len(),
+        "bytes": encode(receipt).len(),
+        "json_bytes": serde_json::to_vec(receipt)?.len(),
+        "verify_us": crate::measure::median(times),
+    }))
 }
 
 impl Run {
+    fn due(&self, index: usize) -> Micros {
+        index as u64 * SECOND / self.rate
+    }
+
     async fn pay(self: Arc<Self>) -> Result<Latencies> {
-        let (client, mut waits) = (plain_client()?, Latencies::default());
+        let mut connection = None;
+        let mut waits = Latencies::default();
         loop {
             let index = self.next.fetch_add(1, Ordering::Relaxed);
-            let Some(signed) = self.transfers.get(index as usize) else {
+            let Some(signed) = self.transfers.get(index) else {
                 return Ok(waits);
             };
-            let due = index * SECOND / self.rate;
-            self.clock.reach(due).await;
+            self.clock.reach(self.due(index)).await;
             waits.due += 1;
-            let response = client
-                .post(format!("{}/v1/transfers", self.url))
-                .json(signed)
-                .send()
-                .await;
-            if let Some(response) = response.ok().filter(|response| response.status() == 200) {
-                self.verify(signed, response.json().await?)?;
-                waits.finish(self.clock.now().saturating_sub(due));
+
+            let answer = timeout(PATIENCE, self.route.pay(&mut connection, signed)).await;
+            match answer.unwrap_or_else(|late| Err(late.into())) {
+                Ok(receipt) => {
+                    self.verify(signed, &receipt)?;
+                    waits.finish(self.clock.now().saturating_sub(self.due(index)));
+                    if index == self.transfers.len() / 2 {
+                        _ = self.sample.set(receipt);
+                    }
+                }
+                Err(failure) => _ = self.first_failure.set(failure),
             }
         }
     }
 
-    fn verify(
-        &self,
-        signed: &SignedTransfer,
-        Receipt {
+    fn verify(&self, signed: &SignedTransfer, receipt: &Receipt) -> Result<()> {
+        let Receipt {
             inclusion,
             certificate,
-        }: Receipt,
-    ) -> Result<()> {
+        } = receipt;
         ensure!(
             inclusion.transfer == signed.transfer,
             "a receipt is for another transfer"
         );
-        let certificates = || self.certificates.lock().expect("no holder panics");
-        let known = certificates().get(&certificate.header).cloned();
+
+        let known = lock(&self.certificates).get(&certificate.header).cloned();
         let verified = match known {
-            Some(known) if **known == certificate => known,
-            _ => Arc::new(certificate.verified(&self.network)?),
+            Some(known) if **known == *certificate => known,
+            _ => Arc::new(certificate.clone().verified(&self.network)?),
         };
-        certificates().insert(verified.header, verified.clone());
+        lock(&self.certificates).insert(verified.header, verified.clone());
         Ok(inclusion.verify_in(&self.network, &verified)?)
     }
-}
 
-/// A client that does not load the system's root certificates, which thousands of them cannot afford.
-fn plain_client() -> reqwest::Result<reqwest::Client> {
-    reqwest::Client::builder()
-        .tls_certs_only([])
-        .no_proxy()
-        .timeout(Duration::from_secs(30))
-        .build()
+    async fn pay_on_stream(self: Arc<Self>, url: String) -> Result<Latencies> {
+        let (reports, mut news) = mpsc::channel(1_024);
+        let submits = stream::open(0, url, self.network.clone(), reports);
+        let ids = self.transfers.iter().map(|signed| signed.transfer.id());
+        let mut waiting: HashMap<Digest, usize> = ids.zip(0..).collect();
+        let mut waits = Latencies::default();
+        waits.due = waiting.len() as u64;
+
+        let run = self.clone();
+        let mut sending = JoinSet::new();
+        sending.spawn(async move {
+            let lot = (run.rate * STREAM_EVERY).div_ceil(SECOND) as usize;
+            for (number, transfers) in run.transfers.chunks(lot).enumerate() {
+                run.clock.reach(run.due((number + 1) * lot - 1)).await;
+                _ = submits.send(stream::submit(transfers)).await;
+            }
+            // The stream closes if its sending end is dropped.
+            submits.closed().await;
+        });
+
+        while !waiting.is_empty()
+            && let Ok(Some((_, news))) = timeout(PATIENCE, news.recv()).await
+        {
+            match news {
+                News::Confirmed(transfers, _) => {
+                    let confirmed = transfers.iter().map(Transfer::id);
+                    for index in confirmed.filter_map(|id| waiting.remove(&id)) {
+                        waits.finish(self.clock.now().saturating_sub(self.due(index)));
+                    }
+                }
+                News::Forged(why) => bail!("a receipt is false: {why}"),
+                News::Answering(_) | News::Released(..) => {}
+            }
+        }
+        Ok(waits)
+    }
 }

@@ -8,8 +8,8 @@ use crate::{
     report::{Measured, Report, round},
     solo::{Gateway, Outcome, Peers, REAL, Stage, bare_verify_us},
     testnet::{
-        Cores, Files, HOST, Host, Node, Note, Scratch, Shape, Spec, Usage, final_state, free_ports,
-        opening_ledger,
+        Cores, Files, HOST, Host, Node, Note, PLAYED, Scratch, Shape, Spec, Usage, final_state,
+        free_ports, opening_ledger,
     },
     traffic::{Mix, Rows, Schedule, Shard},
 };
@@ -25,8 +25,6 @@ use std::{
     time::Duration,
 };
 
-/// Where the played nodes are. It is not [`HOST`], so none of them is started as a process.
-const PLAYED: &str = "127.0.0.2";
 const NODE: Node = Node::Validator(REAL);
 /// How many payments a second are watched until they settle.
 const PROBES_PER_SECOND: f64 = 100.0;

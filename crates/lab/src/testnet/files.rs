@@ -137,13 +137,12 @@ impl Files {
             .no_proxy()
             .timeout(Duration::from_secs(1))
             .build()?;
-        let (began, gateways) = (Instant::now(), self.folder()?.peers.gateways);
+        let began = Instant::now();
         for node in self.nodes() {
-            let url = match node {
-                Node::Validator(id) if self.spec.conduct(id) != Conduct::Honest => continue,
-                Node::Validator(_) => format!("http://{}/ready", self.admin(node)),
-                Node::Gateway(index) => format!("{}/ready", gateways[usize::from(index)]),
-            };
+            if matches!(node, Node::Validator(id) if self.spec.conduct(id) != Conduct::Honest) {
+                continue;
+            }
+            let url = format!("http://{}/ready", self.admin(node));
             while !http
                 .get(&url)
                 .send()

@@ -11,6 +11,9 @@ use std::{
 
 pub const HOST: &str = "127.0.0.1";
 
+/// Where the nodes that the lab plays are. It is not [`HOST`], so none of them is started as a process.
+pub const PLAYED: &str = "127.0.0.2";
+
 /// The first of `count` free ports in a row, below those that the system hands out by itself.
 pub fn free_ports(count: u16) -> Result<u16> {
     let free =
