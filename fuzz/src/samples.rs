@@ -340,6 +340,7 @@ pub fn answers() -> Vec<Vec<u8>> {
         }),
         Reply::Checkpoint(Some(checkpoint())),
         Reply::Blob(vec![1, 2, 3]),
+        Reply::Timing(Default::default()),
         Reply::Letter(signed(
             1,
             Letter {

@@ -106,7 +106,7 @@ fn replies_keep_their_bytes() {
     let replies = seeds("answer").map(|answer: Answer| answer.reply);
 
     let name = names!(Reply: Vote Delivered Receipt Look Mark Readout Undecided Payments Export Status
-        Checkpoint Blob Letter Page Entries Report Rejected Notices);
+        Checkpoint Blob Letter Page Entries Report Rejected Notices Timing);
     pin_kinds("replies", replies.chain([Reply::Status(status)]), name);
 }
 

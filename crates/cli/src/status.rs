@@ -130,6 +130,7 @@ fn prose(network: &Network, viewer: &str, status: &NetworkStatus) -> String {
         ));
     }
     lines.push(String::new());
+    lines.extend(status.breakdown.as_ref().map(ToString::to_string));
     lines.push(row([
         "id", "name", "state", "ping ms", "vote ms", "settled", "lag", "clock ms",
     ]

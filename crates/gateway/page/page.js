@@ -72,6 +72,67 @@ function row(view) {
   return element("tr", {}, ...cells);
 }
 
+/** Each stage of a payment: its name, its colour, and what it means when it is the longest. */
+const STAGES = {
+  queue: ["Gateway's queue", "#b5b5b5", "waiting for a batch at this gateway"],
+  round_trip: ["Round trip", "#b3d6ee", "on the network's usual round trip"],
+  way_out: ["Way out", "#56b4e9", "delayed on the way to a validator"],
+  verify_wait: ["Waiting to verify", "#f5d078", "waiting for a validator's verifying threads"],
+  verify: ["Verifying", "#e69f00", "having signatures checked at a validator"],
+  rules_wait: ["Waiting for the rules", "#f0aa96", "waiting for a validator's rules"],
+  rules: ["Rules", "#c83c14", "in a validator's rules"],
+  sync: ["Log sync", "#009e73", "waiting for a validator to sync its log"],
+  way_back: ["Way back", "#1668b0", "delayed on the way back from a validator"],
+  unexplained: ["Unexplained", "#cc79a7", "waiting for a vote that came with no explanation"],
+  gateway: ["Making receipts", "#6b6b6b", "in this gateway, after the last vote"],
+};
+
+const milliseconds = (value) => value.toLocaleString("en-US", { maximumFractionDigits: value < 10 ? 1 : 0 });
+const percent = (share) => `${Math.round(100 * share)}%`;
+
+function swatch(stage, properties) {
+  const node = element("i", properties);
+  node.style.background = STAGES[stage][1];
+  return node;
+}
+
+function bar(name, cohort, longest) {
+  const part = ([stage, ms]) => {
+    const node = swatch(stage, { title: `${STAGES[stage][0]}: ${milliseconds(ms)} ms` });
+    node.style.width = `${(100 * ms) / longest}%`;
+    return node;
+  };
+  const parts = element("div", {}, ...Object.entries(cohort.stages_ms).map(part));
+  return [element("span", {}, name), parts, element("b", {}, `${milliseconds(cohort.total_ms)} ms`)];
+}
+
+function showBreakdown({ breakdown, validators }) {
+  byId("why").hidden = !breakdown;
+  if (!breakdown) return;
+  const { all, slowest_10: slow, slowest_1: slowest } = breakdown;
+  const who = ({ validator }) => `${validators[validator].name} (id ${validator})`;
+
+  const stages = Object.entries(slow.stages_ms);
+  const [stage, ms] = stages.reduce((a, b) => (b[1] > a[1] ? b : a));
+  const [first] = slow.last_voters;
+  const why = `The slowest 10% spend ${milliseconds(ms)} of their ${milliseconds(slow.total_ms)} ms ${STAGES[stage][2]}. `;
+  const isOurs = stage === "queue" || stage === "gateway";
+  const blame = isOurs ? [] : [element("b", {}, who(first)), ` casts the last vote for ${percent(first.share)} of them.`];
+  byId("holdup").replaceChildren(why, ...blame);
+
+  const cohorts = Object.entries({ All: all, "Slowest 10%": slow, "Slowest 1%": slowest });
+  byId("bars").replaceChildren(...cohorts.flatMap(([name, cohort]) => bar(name, cohort, slowest.total_ms)));
+  const entry = ([stage]) => element("li", {}, swatch(stage), STAGES[stage][0]);
+  byId("key").replaceChildren(...stages.filter(([stage]) => all.stages_ms[stage] > 0).map(entry));
+
+  const voterRow = (voter) => {
+    const cause = `${STAGES[voter.cause][0]}, ${milliseconds(voter.cause_ms)} ms`;
+    const cells = [who(voter), percent(voter.share), milliseconds(voter.vote_ms), cause];
+    return element("tr", {}, ...cells.map((text) => element("td", {}, text)));
+  };
+  byId("last-voters").replaceChildren(...slow.last_voters.map(voterRow));
+}
+
 function showProofs({ double_votes: proofs, validators }) {
   byId("caught").hidden = proofs.length === 0;
   if (proofs.length === byId("proofs").children.length) return;
@@ -94,6 +155,7 @@ async function refresh() {
     showFigure("settled", status.settled_per_s);
     showFigure("confirmed", status.gateway.confirmed_per_s);
     showFigure("p99", status.gateway.p99_ms);
+    showBreakdown(status);
     showProofs(status);
     byId("validators").replaceChildren(...status.validators.map(row));
     document.body.className = "";

@@ -8,8 +8,10 @@ mod config;
 mod engine;
 mod evidence;
 mod http;
+mod metrics;
 mod problem;
 mod server;
+pub mod trace;
 
 pub use config::{Config, KnownClient, Sibling, Tls};
 pub use engine::{Engine, Outcomes, Submitter, Subscription};

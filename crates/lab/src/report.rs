@@ -4,6 +4,7 @@
 
 mod drain;
 mod history;
+mod machines;
 mod output;
 
 use crate::{
@@ -17,7 +18,10 @@ use crate::{
 use anyhow::{Context, Result, ensure};
 use history::Histories;
 use lantern_checker::Verdict;
-use lantern_protocol::{Millis, ValidatorId};
+use lantern_gateway::trace::{Profile, Totals};
+use lantern_protocol::{Millis, ValidatorId, api::Breakdown};
+pub use machines::MachineFigures;
+use machines::Machines;
 use serde::Serialize;
 use serde_json::{Map, Value, json};
 use std::collections::BTreeMap;
@@ -62,6 +66,9 @@ pub struct Figures {
     gateway_cpu_us: Option<f64>,
     gateway_rss_mib: Option<f64>,
     load_cpu_us: f64,
+    breakdown: Option<Breakdown>,
+    #[serde(flatten)]
+    machines: MachineFigures,
     #[serde(skip_serializing_if = "Option::is_none")]
     promises: Option<Verdict>,
     /// For a scenario.
@@ -103,6 +110,10 @@ struct Merged {
     marks: Vec<Mark>,
     /// How many transfers each node put in batches, if it was ever heard from.
     batched: BTreeMap<Node, u64>,
+    /// Where the gateways' payments spent their time: in all, and for those confirmed in each second.
+    profile: Profile,
+    stages: BTreeMap<u64, Totals>,
+    machines: Machines,
 }
 
 impl Report {
@@ -222,6 +233,9 @@ impl Merged {
             histories: Histories::default(),
             marks: Vec::new(),
             batched: BTreeMap::new(),
+            profile: Profile::default(),
+            stages: BTreeMap::new(),
+            machines: Machines::default(),
         }
     }
 
@@ -232,6 +246,12 @@ impl Merged {
             match note {
                 Note::Sample(node, sample) => self.histories.add(node, sample),
                 Note::Batched(node, more) => *self.batched.entry(node).or_default() += more,
+                Note::Traced(profile) => self.profile.merge(&profile),
+                Note::Stages(at_ms, totals) => {
+                    let second = at_ms.saturating_sub(self.start_ms) / 1_000;
+                    self.stages.entry(second).or_default().add(&totals, 1.0);
+                }
+                Note::Machine(host, at_ms, time) => self.machines.add(host, at_ms, time),
                 Note::Mark(mark) => self.marks.push(mark),
                 Note::Failure(failure) => failures.push(failure),
             }
@@ -331,6 +351,8 @@ impl Merged {
                 .map(per_transfer),
             gateway_rss_mib: history::peak_mib(&gateways, |sample| sample.peak_rss_kib),
             load_cpu_us: per_transfer(self.load_cpu_ms as f64),
+            breakdown: self.profile.breakdown(),
+            machines: self.machines.between(start, end),
             promises,
             limits_missed: None,
             more: Map::new(),

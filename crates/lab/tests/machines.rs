@@ -59,12 +59,21 @@ fn machines_that_share_nothing_make_one_checked_run() {
             .into_iter()
             .all(|mut load| load.wait().unwrap().success())
     );
-    for (index, host) in HOSTS[..2].iter().enumerate() {
+    for (index, host) in HOSTS.iter().enumerate() {
         succeed(folder, &format!("state --dir {host} --out {index}.state"));
     }
 
-    let merge = "merge --cache cache --out out 0.load 1.load 0.state";
-    assert_clean(&succeed(folder, &format!("{merge} 1.state")), 600);
+    let merge = "merge --cache cache --out out 0.load 1.load 0.state 2.state 3.state";
+    let result = succeed(folder, &format!("{merge} 1.state"));
+    assert_clean(&result, 600);
+    assert_eq!(result["machines"].as_object().unwrap().len(), HOSTS.len());
+
+    // Only a validator can say how long verifying took, so its reports came all the way.
+    let breakdown = &result["breakdown"];
+    assert!(breakdown["all"]["stages_ms"]["verify"].as_f64() > Some(0.0));
+    let plot = lab(folder, "plot out --breakdown --out stages.svg").status();
+    assert!(plot.unwrap().success());
+
     assert!(
         !lab(folder, merge).output().unwrap().status.success(),
         "a missing state voids the run"

@@ -75,6 +75,11 @@ impl Frame {
         Self(bytes.into())
     }
 
+    /// This frame and then `next`, to be written as one. The pair must not be cut into pieces.
+    pub fn and(&self, next: &Self) -> Self {
+        Self([&self.0[..], &next.0[..]].concat().into())
+    }
+
     /// The piece with this `index` of a frame that is not packed, and whether it is the last.
     pub fn piece(&self, index: usize) -> (Self, bool) {
         let rest = &self.0[4 + index * Self::PIECE..];

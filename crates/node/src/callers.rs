@@ -6,12 +6,13 @@ use crate::{
     fair::{Class, Lane},
     hub::Hub,
     jobs::Lookup,
+    timings::Timings,
 };
-use lantern_core::validator::{Caller, Connection, Source};
+use lantern_core::validator::{Caller, Connection, Input, Source};
 use lantern_net::{Frame, Identity};
 use lantern_protocol::{
     ValidatorId,
-    wire::{Answer, Reply},
+    wire::{Answer, Reply, Request},
 };
 use parking_lot::Mutex;
 use std::{collections::HashMap, sync::Arc};
@@ -26,6 +27,8 @@ pub(crate) struct Connected {
     pub lane: Lane,
     pub payer: Payer,
     pub answers: Answers,
+    /// Only a listed gateway's batches are timed.
+    pub timings: Option<Timings>,
     /// To the connection's task, so that waiting lookups end with it. Each holds room, which bounds this.
     pub lookups: UnboundedSender<Lookup>,
 }
@@ -52,6 +55,7 @@ impl Connected {
             },
             payer: hub.budgets.payer(caller.source, identity),
             answers: Answers::new(class == Class::Gateway),
+            timings: (class == Class::Gateway).then(Timings::new),
             lookups,
         };
         (Arc::new(connected), receiver)
@@ -91,7 +95,14 @@ impl Connected {
     /// Otherwise it is charged now, when its memory exists already. An urgent answer is short, and always goes. A
     /// bulk one can be a thousand times its request, so it is dropped if its payer is deep in debt.
     pub fn answer(&self, hub: &Hub, answer: &Answer, room: Option<Room>) {
-        let frame = Frame::new(answer);
+        let report = self
+            .timings
+            .as_ref()
+            .and_then(|timings| timings.answered(answer));
+        let frame = match report {
+            Some(report) => Frame::new(&report).and(&Frame::new(answer)),
+            None => Frame::new(answer),
+        };
         let priority = Priority::of(&answer.reply);
         if let Some(mut room) = room {
             room.grant.resize(frame.size());
@@ -131,6 +142,16 @@ impl Callers {
 
     pub fn get(&self, connection: Connection) -> Option<Arc<Connected>> {
         self.0.lock().get(&connection).cloned()
+    }
+
+    /// If `input` asks for a vote: its connection, and the ask's id.
+    pub fn batch_in(&self, input: &Input) -> Option<(Arc<Connected>, u64)> {
+        match input {
+            Input::Ask(caller, ask) if matches!(ask.request, Request::Vote(_)) => {
+                Some((self.get(caller.connection)?, ask.id))
+            }
+            _ => None,
+        }
     }
 
     pub fn count(&self, class: Class) -> usize {

@@ -135,7 +135,13 @@ impl Driver<'_> {
     fn handle(&mut self, lane: Lane, input: Input) -> ControlFlow<Ending> {
         let started = Instant::now();
         let stopwatch = Stopwatch::start(lane);
+        let batch = self.hub.callers.batch_in(&input);
         self.machine.handle(self.hub.now(), input);
+        if let Some((connected, id)) = batch
+            && let Some(timings) = &connected.timings
+        {
+            timings.handled(id, started);
+        }
         *self.hub.rejects_batches.lock() = self.machine.validator().rejects_batches();
         while let Some(effect) = self.machine.poll() {
             self.carry_out(effect)?;

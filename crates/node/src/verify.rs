@@ -12,6 +12,7 @@ use crate::{
     debts::Stopwatch,
     fair::{Class, FairQueue, Lane},
     hub::{Hub, Work, give_way},
+    timings::Timings,
 };
 use lantern_core::validator::Input;
 use lantern_net::Grant;
@@ -177,6 +178,13 @@ impl Inlet {
             && !matches!(peek(message), Some((_, CERTIFICATE | DELIVERY)))
     }
 
+    fn timings(&self) -> Option<&Timings> {
+        match &self.origin {
+            Origin::Caller(connected) => connected.timings.as_ref(),
+            Origin::Callee(_) => None,
+        }
+    }
+
     /// How long the connection must now go unread, for the invalid messages that it has sent.
     pub fn take_fine(&self) -> Duration {
         std::mem::take(&mut self.fine.lock())
@@ -340,6 +348,9 @@ fn verify(
     hub.metrics.worked("verify", lane.class, took);
     match input {
         Ok(input) => {
+            if let (Some((id, _)), Some(timings)) = (batch, inlet.timings()) {
+                timings.verified(id, arrived, started);
+            }
             let ahead = (lane.class == Class::Gateway)
                 .then(|| hub.headway.add(lane.source as usize, bytes.len(), arrived));
             Some(Work::Message(lane, input, grant, ahead))

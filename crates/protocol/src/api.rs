@@ -16,6 +16,10 @@
 //!
 //! Every error is a [`Problem`], sent as `application/problem+json`. A lone receipt may travel as [`BINARY`].
 
+mod breakdown;
+
+pub use breakdown::{Breakdown, Cohort, LastVoter, Stage};
+
 #[cfg(doc)]
 use crate::Receipt;
 use crate::{
@@ -191,7 +195,7 @@ pub struct PaymentEvent {
 }
 
 /// The network, as one gateway sees it. Only the double votes are proved.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct NetworkStatus {
     /// The network's id.
     pub network: Digest,
@@ -207,6 +211,8 @@ pub struct NetworkStatus {
     pub settled_per_s: u64,
     /// What this gateway is doing.
     pub gateway: GatewayView,
+    /// Where its payments of the last ten seconds spent their time, if it had any.
+    pub breakdown: Option<Breakdown>,
     /// Each validator, in order of id.
     pub validators: Vec<ValidatorView>,
     /// One proof against each validator that this gateway has caught signing twice.

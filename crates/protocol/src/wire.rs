@@ -9,7 +9,7 @@ mod parts;
 
 pub use parts::{
     Delivery, Export, Held, Letter, Look, Mail, Notice, Notices, Page, Payments, Phase, Refusal,
-    Rejection, Report, Status,
+    Rejection, Report, Status, Timing,
 };
 
 use crate::{
@@ -187,4 +187,21 @@ pub enum Reply {
     Rejected(Rejection),
     /// The names of payments.
     Notices(Notices),
+    /// Listed gateways only: where the batch spent its time. It comes just ahead of the vote, with the same id.
+    Timing(Timing),
+}
+
+impl Reply {
+    /// The first byte of a [`Reply::Vote`].
+    pub const VOTE: u8 = 0;
+    /// The first byte of a [`Reply::Timing`].
+    pub const TIMING: u8 = 18;
+}
+
+impl Answer {
+    /// The id of an encoded answer and the first byte of its reply, without the cost of decoding the rest.
+    pub fn peek(bytes: &[u8]) -> Option<(u64, u8)> {
+        let (id, reply) = bytes.split_first_chunk()?;
+        Some((u64::from_le_bytes(*id), *reply.first()?))
+    }
 }

@@ -1,7 +1,7 @@
 //! What every part of the gateway shares: the time, the peers, the clients and the queue of effects.
 
 use super::{
-    Effect, Failure, Meter, Response, Settings, Ticket, clients::Clients, peers::Peers,
+    Effect, Failure, Meter, Quorum, Response, Settings, Ticket, clients::Clients, peers::Peers,
     siblings::Siblings,
 };
 use crate::Time;
@@ -26,6 +26,8 @@ pub struct Context {
     pub siblings: Siblings,
     pub effects: VecDeque<Effect>,
     pub meter: Meter,
+    /// Those that gave receipts in this tick.
+    pub quorums: Vec<Quorum>,
     seed: u64,
     last_id: AskId,
 }
@@ -44,6 +46,7 @@ impl Context {
             clients,
             effects,
             meter: Meter::default(),
+            quorums: Vec::new(),
             seed,
             last_id: 0,
         }

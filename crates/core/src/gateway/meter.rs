@@ -1,6 +1,17 @@
-//! What the gateway has done, in numbers that only grow.
+//! What the gateway has done. The rules never read any of it.
 
-use lantern_protocol::Millis;
+use lantern_protocol::{Millis, ValidatorId};
+
+/// One lot of receipts, for a driver that wants to explain their delay.
+#[derive(Clone, Debug)]
+pub struct Quorum {
+    /// The id of the ask that carried the batch.
+    pub batch: u64,
+    /// The validators whose votes are in the receipts.
+    pub voters: Vec<ValidatorId>,
+    /// How long each of the transfers had been in the pool when the batch left.
+    pub queued: Vec<Millis>,
+}
 
 /// Counts since the gateway started.
 #[derive(Clone, Debug, Default)]

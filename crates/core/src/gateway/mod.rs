@@ -37,7 +37,7 @@ mod window;
 pub use clients::Checking;
 pub use cursor::Cursor;
 pub use interface::{Call, Client, Effect, Failure, Input, Response, Settings, Ticket};
-pub use meter::Meter;
+pub use meter::{Meter, Quorum};
 pub use siblings::{SiblingId, SiblingMessage};
 
 use crate::Time;
@@ -126,6 +126,7 @@ impl Gateway {
     pub fn tick(&mut self, now: Time) {
         let context = &mut self.context;
         context.advance(now);
+        context.quorums.clear();
         context.poll_status();
         self.submit.tick(context);
         self.surveys.tick(context);
@@ -211,6 +212,11 @@ impl Gateway {
     /// What it has done so far.
     pub fn meter(&self) -> &Meter {
         &self.context.meter
+    }
+
+    /// The quorums that gave receipts in the latest [`Self::tick`].
+    pub fn quorums(&self) -> &[Quorum] {
+        &self.context.quorums
     }
 
     /// How many transfers the network has settled, if enough validators have said.

@@ -6,7 +6,7 @@
 //! by the time that the sender's next arrives.
 
 use super::{
-    Effect, Failure, Ticket,
+    Effect, Failure, Quorum, Ticket,
     clients::Checking,
     context::{AskId, Context},
     evidence::Evidence,
@@ -189,7 +189,7 @@ impl Submit {
                 let confirmed = inclusions
                     .iter()
                     .map(|inclusion| (&inclusion.transfer, || inclusion.clone()));
-                for (ticket, inclusions) in self.take_confirmed(context, confirmed) {
+                for (ticket, inclusions) in self.take_confirmed(context, confirmed, |_| {}) {
                     let bundle = Bundle {
                         inclusions,
                         certificate: certificate.clone(),
@@ -425,12 +425,20 @@ impl Submit {
             .iter()
             .map(|&leaf| (&batch.transfers()[leaf], move || prover.inclusion(leaf)));
         let held = context.clients.held();
-        let owed = self.take_confirmed(context, confirmed);
+        let mut queued = Vec::with_capacity(gained.len());
+        let owed = self.take_confirmed(context, confirmed, |arrived| {
+            queued.push(round.issued.saturating_sub(arrived));
+        });
         if context.clients.held() == held {
             // A later round has confirmed them all, and sent its certificate.
             return;
         }
         self.window.time_round_trip(context.now - round.issued);
+        context.quorums.push(Quorum {
+            batch: round.id,
+            voters: certificate.votes.iter().map(|vote| vote.voter).collect(),
+            queued,
+        });
 
         // Ahead of the receipts, so that whoever spends on seeing one finds the money there.
         round.certify(context);
@@ -456,11 +464,12 @@ impl Submit {
         }
     }
 
-    /// Takes `confirmed` transfers out of the pool. Returns what each ticket is owed.
+    /// Takes `confirmed` transfers out of the pool, and tells `note_arrival` when each came. Returns what each ticket is owed.
     fn take_confirmed<'a>(
         &mut self,
         context: &mut Context,
         confirmed: impl Iterator<Item = (&'a Transfer, impl Fn() -> Inclusion)>,
+        mut note_arrival: impl FnMut(Millis),
     ) -> BTreeMap<Ticket, Vec<Inclusion>> {
         let mut owed: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for (transfer, inclusion) in confirmed {
@@ -468,6 +477,7 @@ impl Submit {
                 pooled.signed.transfer == *transfer
             });
             let Some(pooled) = pooled else { continue };
+            note_arrival(pooled.arrived);
 
             pooled
                 .tickets()

@@ -5,7 +5,7 @@ use super::{
     padding::Padding,
     watch::{Snapshot, Watch},
 };
-use crate::{Settings, problem::retry_after_ms};
+use crate::{Settings, problem::retry_after_ms, trace::Tracer};
 use lantern_core::{
     Time,
     gateway::{
@@ -87,6 +87,7 @@ pub struct Driver {
     padding: Padding,
     intake: Intake,
     watch: Watch,
+    tracer: Arc<Tracer>,
     sinks: HashMap<Ticket, Sink, ahash::RandomState>,
     started: Instant,
     now: (Instant, Time),
@@ -99,6 +100,7 @@ impl Driver {
         links: Vec<Link>,
         siblings: Vec<Link>,
         inbox: Sender<Message>,
+        tracer: Arc<Tracer>,
     ) -> Self {
         let started = Instant::now();
         let mut driver = Self {
@@ -108,6 +110,7 @@ impl Driver {
             siblings,
             intake: Intake::new(network.clone(), inbox),
             watch: Watch::new(network.clone()),
+            tracer,
             sinks: HashMap::with_hasher(ahash::RandomState::with_seed(
                 rand::random::<u64>() as usize
             )),
@@ -131,6 +134,10 @@ impl Driver {
         loop {
             self.gateway.tick(self.now.1);
             self.carry_out();
+            for quorum in self.gateway.quorums() {
+                self.tracer
+                    .confirmed(Instant::now(), self.now.1.wall, quorum);
+            }
             self.watch.sample(self.now.0, &self.gateway);
             let timer = self.started + Duration::from_millis(self.gateway.deadline());
             let others = [
@@ -285,6 +292,7 @@ impl Driver {
         while let Some(effect) = self.gateway.poll() {
             match effect {
                 Effect::Send { to, ask } => {
+                    self.tracer.sent(Instant::now(), &ask);
                     let frame = Frame::packed(&ask);
                     let send = match ask.request {
                         lantern_protocol::wire::Request::Letter(_) => Link::send_last,

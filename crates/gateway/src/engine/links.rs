@@ -11,6 +11,7 @@
 //! turns on one thread, which bounds what all Byzantine validators together can cost.
 
 use super::driver::Message;
+use crate::trace::Tracer;
 use lantern_net::{Budget, Dialer, Identity, Link, LinkEvent, LinkLimits, Received};
 use lantern_protocol::{
     Invalid, Network, SecretKey, ValidatorId, Verified, Verify, decode, wire::Answer,
@@ -58,6 +59,7 @@ pub fn dial(
     endpoints: &[String],
     key: Option<&SecretKey>,
     inbox: &Sender<Message>,
+    tracer: &Arc<Tracer>,
 ) -> Vec<Link> {
     let overtime = Arc::new(Semaphore::new(1));
     let start_checker = |validator| {
@@ -86,8 +88,11 @@ pub fn dial(
                 identity: Identity::key(member.key),
             };
             let dialer = Dialer::new(endpoint, member.key, key);
+            let tracer = tracer.clone();
             Link::spawn(dialer, LinkLimits::default(), move |event| {
-                sorter.sort(event)
+                if tracer.observe(validator, &event) {
+                    sorter.sort(event);
+                }
             })
         })
         .collect()

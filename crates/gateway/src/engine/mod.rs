@@ -15,6 +15,7 @@ pub(crate) use watch::Snapshot;
 use crate::{
     Settings, Sibling,
     problem::{explain, problem},
+    trace::Tracer,
 };
 use driver::{Driver, Message, Sink};
 use lantern_core::gateway::{Call, Client, Failure, Response, Ticket};
@@ -56,6 +57,7 @@ struct Shared {
     checking: Arc<Semaphore>,
     tickets: AtomicU64,
     caught: Receiver<Vec<DoubleVote>>,
+    tracer: Arc<Tracer>,
 }
 
 impl Drop for Shared {
@@ -81,13 +83,21 @@ impl Engine {
             ));
         }
         let (inbox, messages) = std::sync::mpsc::channel();
-        let links = links::dial(&network, validators, key, &inbox);
+        let tracer = Tracer::new(network.size());
+        let links = links::dial(&network, validators, key, &inbox, &tracer);
         let settings = Settings {
             siblings: siblings.len(),
             ..settings
         };
         let siblings = siblings::dial(siblings, key, &inbox);
-        let driver = Driver::new(network.clone(), settings, links, siblings, inbox.clone());
+        let driver = Driver::new(
+            network.clone(),
+            settings,
+            links,
+            siblings,
+            inbox.clone(),
+            tracer.clone(),
+        );
         let caught = driver.caught();
         std::thread::Builder::new()
             .name("gateway".into())
@@ -100,6 +110,7 @@ impl Engine {
             checking,
             tickets: AtomicU64::new(0),
             caught,
+            tracer,
         };
         Ok(Self {
             shared: Arc::new(shared),
@@ -255,7 +266,14 @@ impl Engine {
 
     /// The network, as this engine sees it.
     pub async fn status(&self) -> Result<NetworkStatus, Problem> {
-        Ok(self.snapshot().await?.status)
+        Ok(NetworkStatus {
+            breakdown: self.tracer().breakdown(std::time::Instant::now()),
+            ..self.snapshot().await?.status
+        })
+    }
+
+    pub(crate) fn tracer(&self) -> &Tracer {
+        &self.shared.tracer
     }
 
     /// Verifies the receipt that `parse` gives. Parsing a long one takes milliseconds, so that waits its turn too.

@@ -90,6 +90,8 @@ impl Watch {
             spare: i32::from(voting) - i32::from(quorum),
             settled_per_s: self.settled_per_s().unwrap_or(0),
             gateway: self.view(now, gateway).unwrap_or_default(),
+            // The caller adds this, since it need not take the engine's thread.
+            breakdown: None,
             validators,
             double_votes: self.caught.borrow().clone(),
         };

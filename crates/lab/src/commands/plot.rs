@@ -1,6 +1,7 @@
 //! `lantern-lab plot`: pictures of runs, drawn from their records alone.
 
 mod axis;
+mod bars;
 mod chart;
 
 use crate::measure::median;
@@ -30,6 +31,9 @@ pub struct Args {
         default_value = "confirm_ms.p50,confirm_ms.p99"
     )]
     y: Vec<String>,
+    /// Draws where each run's payments spent their time, as stacked bars.
+    #[arg(long, conflicts_with_all = ["x", "y", "target", "log_x", "log_y", "x_label", "y_label"])]
+    breakdown: bool,
     /// Draws a line across at this height.
     #[arg(long)]
     target: Option<f64>,
@@ -64,12 +68,53 @@ struct Mark {
 
 /// Draws the plot.
 pub fn run(args: Args) -> Result<ExitCode> {
+    let out = args.out.clone();
+    let svg = if args.breakdown {
+        bars(&args)?
+    } else {
+        lines(args)?
+    };
+    fs::write(&out, svg).with_context(|| format!("writing {}", out.display()))?;
+    Ok(ExitCode::SUCCESS)
+}
+
+/// The label and the path of a run, as it was given.
+fn labelled(run: &str) -> (&str, &str) {
+    run.split_once('=')
+        .filter(|_| !Path::new(run).exists())
+        .unwrap_or(("", run))
+}
+
+/// The JSON in the file at `path`, or in the file called `name` if that is a folder.
+fn read_record(path: &Path, name: &str) -> Result<Value> {
+    let file = if path.is_dir() {
+        &path.join(name)
+    } else {
+        path
+    };
+    Ok(serde_json::from_slice(&fs::read(file)?)?)
+}
+
+fn bars(args: &Args) -> Result<String> {
+    let read = |path: &str| {
+        let record = read_record(Path::new(path), "result.json")?;
+        Option::deserialize(&record["breakdown"])?.context("it has no breakdown")
+    };
+
+    let mut runs = Vec::new();
+    for (label, path) in args.runs.iter().map(|run| labelled(run)) {
+        runs.push((
+            label,
+            read(path).with_context(|| format!("reading {path}"))?,
+        ));
+    }
+    bars::svg(&args.title, &runs)
+}
+
+fn lines(args: Args) -> Result<String> {
     let (mut series, mut spans) = (Vec::<Series>::new(), Vec::new());
     for run in &args.runs {
-        let (label, path) = run
-            .split_once('=')
-            .filter(|_| !Path::new(run).exists())
-            .unwrap_or(("", run));
+        let (label, path) = labelled(run);
         let (rows, faults) = args
             .read(Path::new(path))
             .with_context(|| format!("reading {path}"))?;
@@ -111,9 +156,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         series,
         spans,
     };
-    fs::write(&args.out, chart.svg()?)
-        .with_context(|| format!("writing {}", args.out.display()))?;
-    Ok(ExitCode::SUCCESS)
+    chart.svg()
 }
 
 impl Args {
@@ -124,11 +167,7 @@ impl Args {
         } else {
             "timeline.json"
         };
-        let record: Value = serde_json::from_slice(&fs::read(if path.is_dir() {
-            path.join(name)
-        } else {
-            path.into()
-        })?)?;
+        let record = read_record(path, name)?;
         if self.x.is_some() {
             return Ok((vec![record], Vec::new()));
         }

@@ -60,6 +60,7 @@ impl Report {
                 "read_ms": second.read.spread(),
                 "load_lag_ms": second.lag.spread(),
                 "validator_cores": cores,
+                "stages_ms": run.stages.get(&(index as u64)).copied().unwrap_or_default().stages_ms(),
             })
         });
         let marks = run.marks.iter().map(|mark| {
@@ -115,6 +116,10 @@ impl fmt::Display for Figures {
             f,
             "faults     {faults}; caught up in {catch_up} s, rebuilt in {rebuild} s; seed {seed}"
         )?;
+        if let Some(breakdown) = &self.breakdown {
+            write!(f, "{breakdown}")?;
+        }
+        write!(f, "{}", self.machines)?;
         self.more
             .iter()
             .try_for_each(|(key, figure)| writeln!(f, "{key:<10} {figure}"))?;

@@ -239,6 +239,7 @@ impl Gateway {
                 }
             }
             Reply::Rejected(Rejection::Busy | Rejection::NotReady) => self.hasten(id),
+            Reply::Timing(_) => {}
             other => self
                 .stage
                 .violate(format!("an honest gateway was told {other:?}")),

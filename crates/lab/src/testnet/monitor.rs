@@ -2,13 +2,14 @@
 //!
 //! All of that is appended to one file of JSON lines, so another process can read it, after a crash too.
 
-use super::{Files, Node, Usage, process::Thread};
+use super::{Files, MachineTime, Node, Usage, process::Thread};
 use crate::{
     line::{Line, lock},
     measure::unix_ms,
 };
 use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
+use lantern_gateway::trace::{Profile, Totals, Trace};
 use lantern_protocol::{Millis, wire::Status};
 use serde::{Deserialize, Serialize};
 use std::{
@@ -30,6 +31,8 @@ const DIARY: &str = "diary.jsonl";
 const PERIOD: Duration = Duration::from_millis(250);
 /// How often a node's metrics are read. The ledgers rest at least this long before a run ends, so the last count is whole.
 const METRICS_PERIOD: Duration = Duration::from_millis(400);
+/// How often the whole machine's processor time is read.
+const MACHINE_PERIOD: Duration = Duration::from_secs(1);
 /// The thread that runs a validator's rules. It is the one part that more cores cannot speed up.
 const RULES_THREAD: &str = "rules";
 
@@ -58,6 +61,12 @@ pub enum Note {
     Sample(Node, Sample),
     /// A node has put so many more transfers in batches, repeats included.
     Batched(Node, u64),
+    /// A gateway confirmed these payments since its last such note.
+    Traced(Profile),
+    /// A gateway confirmed these payments just before this time of day. They are in a [`Note::Traced`] too.
+    Stages(Millis, Totals),
+    /// How this host's processors had spent their time, by this time of day.
+    Machine(String, Millis, MachineTime),
     /// A fault was injected or undone.
     Mark(crate::faults::Mark),
     /// A node broke down by itself.
@@ -117,7 +126,15 @@ impl Monitor {
             .timeout(Duration::from_secs(2))
             .build()?;
         let mut tasks = JoinSet::new();
+        tasks.spawn(shared.clone().sample_machine(files.host.clone()));
         for node in files.nodes() {
+            if let Node::Gateway(_) = node {
+                tasks.spawn(
+                    shared
+                        .clone()
+                        .collect_traces(node, http.clone(), files.admin(node)),
+                );
+            }
             let line = if let Node::Validator(id) = node {
                 Some(Line::open(&folder, id))
             } else {
@@ -139,10 +156,19 @@ impl Monitor {
     /// All that has been noted about the nodes of `files`. A line torn by a crash is skipped.
     pub fn read(files: &Files) -> Result<Vec<Note>> {
         let diary = fs::read(files.root.join(DIARY))?;
-        Ok(diary
-            .split(|&byte| byte == b'\n')
-            .filter_map(|line| serde_json::from_slice(line).ok())
-            .collect())
+        let lines = diary.split(|&byte| byte == b'\n');
+
+        // Merged into one, the profiles take about the same space however long the run was.
+        let mut profile = Profile::default();
+        let mut notes = Vec::new();
+        for note in lines.filter_map(|line| serde_json::from_slice(line).ok()) {
+            match note {
+                Note::Traced(more) => profile.merge(&more),
+                other => notes.push(other),
+            }
+        }
+        notes.push(Note::Traced(profile));
+        Ok(notes)
     }
 
     /// Says which process `node` is now, if any.
@@ -203,6 +229,50 @@ impl Shared {
             if std::mem::take(&mut is_first) || more > 0 {
                 self.note(&Note::Batched(node, more));
             }
+        }
+    }
+
+    async fn collect_traces(self: Arc<Self>, node: Node, http: reqwest::Client, admin: SocketAddr) {
+        let read = async |after: u64| {
+            let response = http
+                .get(format!("http://{admin}/traces?after={after}"))
+                .send();
+            response.await.ok()?.json::<Vec<Trace>>().await.ok()
+        };
+
+        let mut last = Counter::default();
+        loop {
+            tokio::time::sleep(METRICS_PERIOD).await;
+            let Some(process) = self.process(node) else {
+                continue;
+            };
+            let after = if process == last.process {
+                last.total
+            } else {
+                0
+            };
+            let traces = read(after).await.unwrap_or_default();
+            let Some(newest) = traces
+                .last()
+                .filter(|_| self.process(node) == Some(process))
+            else {
+                continue;
+            };
+            last.rise(process, newest.number);
+
+            let mut profile = Profile::default();
+            for trace in &traces {
+                profile.add(trace);
+            }
+            self.note(&Note::Stages(newest.at_ms, profile.totals()));
+            self.note(&Note::Traced(profile));
+        }
+    }
+
+    async fn sample_machine(self: Arc<Self>, host: String) {
+        while let Some(time) = MachineTime::now() {
+            self.note(&Note::Machine(host.clone(), unix_ms(), time));
+            tokio::time::sleep(MACHINE_PERIOD).await;
         }
     }
 

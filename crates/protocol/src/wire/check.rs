@@ -128,6 +128,7 @@ impl Verify for Answer {
                     .try_for_each(|checkpoint| checkpoint.verify(network))
             }
             Reply::Report(report) => report.verify(network),
+            Reply::Timing(_) => Ok(()),
             Reply::Delivered(_) | Reply::Status(_) | Reply::Blob(_) | Reply::Rejected(_) => Ok(()),
         }
     }

@@ -287,6 +287,24 @@ pub struct Report {
     pub yours: Option<Signed<Position>>,
 }
 
+/// Where one batch spent its time inside a validator, in microseconds. It is unsigned, and a Byzantine validator can
+/// say anything here. So it may be shown to people, but no rule may depend on it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Timing {
+    /// When the batch had been read, by a steady clock whose zero is arbitrary but fixed for the connection.
+    pub arrived_us: u64,
+    /// From then until a thread began to verify it.
+    pub verify_wait_us: u64,
+    /// Verifying it.
+    pub verify_us: u64,
+    /// From then until the rules took it.
+    pub rules_wait_us: u64,
+    /// In the rules.
+    pub rules_us: u64,
+    /// From then until the log was synced, and the vote released.
+    pub sync_us: u64,
+}
+
 /// A message between validators that cannot reach each other. Signed, so anyone may carry it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Letter {

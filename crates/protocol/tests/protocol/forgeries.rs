@@ -303,6 +303,7 @@ const REPLIES: &[Sample<Reply>] = &[
         })
     },
     |_| Reply::Status(status()),
+    |_| Reply::Timing(Default::default()),
     |forger| Reply::Checkpoint(Some(forger.checkpoint())),
     |_| Reply::Blob(vec![1]),
     |forger| {
@@ -386,7 +387,7 @@ fn signatures_in_reply(reply: &Reply) -> usize {
         Reply::Look(look) => look.locks.len() + 2 * look.proof.iter().count(),
         Reply::Mark(_) | Reply::Readout(..) => 1,
         Reply::Undecided(page) => 1 + 3 * page.statement.transfers.len(),
-        Reply::Notices(_) => 0,
+        Reply::Notices(_) | Reply::Timing(_) => 0,
         Reply::Payments(page) => page
             .bundles
             .iter()

@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use plotters::prelude::*;
 
 const SIZE: (u32, u32) = (900, 440);
-const FONT: &str = "sans-serif";
+pub const FONT: &str = "sans-serif";
 /// Okabe and Ito's colours, which the colour-blind can tell apart.
 const COLOURS: [RGBColor; 6] = [
     RGBColor(0, 114, 178),
@@ -16,7 +16,7 @@ const COLOURS: [RGBColor; 6] = [
     RGBColor(230, 159, 0),
     RGBColor(86, 180, 233),
 ];
-const GREY: RGBColor = RGBColor(90, 90, 90);
+pub const GREY: RGBColor = RGBColor(90, 90, 90);
 /// The names of faults take this many rows in turn, so that neighbours do not overlap.
 const ROWS: usize = 6;
 

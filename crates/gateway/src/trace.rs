@@ -1,0 +1,47 @@
+//! Explains every payment's time: whose vote completed its quorum, and where that vote was held up.
+//!
+//! The `tracer` times each batch, and makes a [`Trace`] for each lot of receipts. A [`Profile`] sums many traces
+//! in bounded space, and says how the slowest payments differ from the rest.
+//!
+//! This only observes. Validators report their own stages, unsigned, so none of it reaches the gateway's rules.
+
+mod clock;
+mod profile;
+mod tracer;
+
+pub use profile::{Profile, Totals};
+pub(crate) use tracer::Tracer;
+
+use lantern_protocol::{Millis, ValidatorId, api::Stage};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// The story of the payments that one quorum of votes confirmed. A batch usually has one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Trace {
+    /// Counts from 1 since the gateway started.
+    pub number: u64,
+    /// The time of day at which the receipts were made.
+    pub at_ms: Millis,
+    /// The validator whose vote completed the quorum.
+    pub last_voter: ValidatorId,
+    /// The time in each stage but the queue, in microseconds. The payments share these.
+    pub stages_us: BTreeMap<Stage, u64>,
+    /// The payments, grouped by how long they were in the gateway's queue.
+    pub queued: Vec<Queued>,
+}
+
+/// Some of a trace's payments that were in the queue for about as long as each other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Queued {
+    /// How many there are.
+    pub payments: u64,
+    /// Their mean time there.
+    pub mean_us: u64,
+}
+
+/// Rounds `time` down to one of eight steps in each doubling, so that any number of times fall in a few buckets.
+fn bucket(time: u64) -> u64 {
+    let step = 1 << time.max(1).ilog2().saturating_sub(3);
+    time - time % step
+}

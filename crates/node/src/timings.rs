@@ -1,0 +1,92 @@
+//! How long each of a listed gateway's batches spends in each stage here, to be reported beside its vote.
+//!
+//! This only observes. The rules never see it, and a batch whose marks are missing gets its vote all the same.
+
+use lantern_protocol::wire::{Answer, Reply, Timing};
+use parking_lot::Mutex;
+use std::{collections::BTreeMap, time::Instant};
+
+/// The most batches that are timed at once on one connection. An honest gateway's window holds far fewer.
+const MAX_BATCHES: usize = 1_024;
+
+/// The marks of one connection's batches that have been verified and not yet answered, by the ids of their asks.
+pub(crate) struct Timings {
+    /// The zero of the clock that this connection is shown.
+    opened: Instant,
+    batches: Mutex<BTreeMap<u64, Marks>>,
+}
+
+/// When a batch passed from each stage to the next.
+struct Marks {
+    arrived: Instant,
+    verifying: Instant,
+    verified: Instant,
+    handling: Instant,
+    handled: Instant,
+}
+
+impl Timings {
+    pub fn new() -> Self {
+        Self {
+            opened: Instant::now(),
+            batches: Mutex::default(),
+        }
+    }
+
+    /// A thread has just verified batch `id`, which `arrived` and then waited until that thread `began`.
+    pub fn verified(&self, id: u64, arrived: Instant, began: Instant) {
+        let now = Instant::now();
+        let marks = Marks {
+            arrived,
+            verifying: began,
+            verified: now,
+            handling: now,
+            handled: now,
+        };
+
+        let mut batches = self.batches.lock();
+        batches.insert(id, marks);
+        if batches.len() > MAX_BATCHES {
+            batches.pop_first();
+        }
+    }
+
+    /// The rules have just handled batch `id`, on which they `began` then.
+    pub fn handled(&self, id: u64, began: Instant) {
+        if let Some(marks) = self.batches.lock().get_mut(&id) {
+            marks.handling = began;
+            marks.handled = Instant::now();
+        }
+    }
+
+    /// Notes that `answer` is leaving. If it is the vote on a timed batch, returns the report to send ahead of it.
+    pub fn answered(&self, answer: &Answer) -> Option<Answer> {
+        let marks = self.batches.lock().remove(&answer.id)?;
+        if !matches!(answer.reply, Reply::Vote { .. }) {
+            return None;
+        }
+
+        let micros = |from: Instant, to: Instant| (to - from).as_micros() as u64;
+        let timing = Timing {
+            arrived_us: micros(self.opened, marks.arrived),
+            verify_wait_us: micros(marks.arrived, marks.verifying),
+            verify_us: micros(marks.verifying, marks.verified),
+            rules_wait_us: micros(marks.verified, marks.handling),
+            rules_us: micros(marks.handling, marks.handled),
+            sync_us: micros(marks.handled, Instant::now()),
+        };
+        Some(Answer {
+            id: answer.id,
+            reply: Reply::Timing(timing),
+        })
+    }
+}
+
+#[test]
+fn batches_that_are_never_answered_take_bounded_memory() {
+    let timings = Timings::new();
+    for id in 0..2 * MAX_BATCHES as u64 {
+        timings.verified(id, Instant::now(), Instant::now());
+    }
+    assert_eq!(timings.batches.lock().len(), MAX_BATCHES);
+}
