@@ -41,6 +41,7 @@ pub static NETWORK: LazyLock<Network> = LazyLock::new(|| {
         name: "fuzz".into(),
         test: true,
         decimals: 2,
+        asset: String::new(),
         epoch: 0,
         validators: (0..4)
             .map(|id| Member {
@@ -489,7 +490,7 @@ pub fn links() -> Vec<Vec<u8>> {
         reference,
         label,
         expires: Some(99),
-        ..bare
+        ..bare.clone()
     };
     [bare, full]
         .map(|link| link.to_uri(&NETWORK).into_bytes())

@@ -41,6 +41,8 @@ impl Committee {
             let keys =
                 reader.list(|member| text(member).and(member.array::<32>())?.try_into().ok())?;
             let (_parameters, supply, _state) = (reader.take(44)?, reader.u64()?, reader.take(48)?);
+            // The rest is the asset's name.
+            while reader.take(1).is_some() {}
             Some(Self {
                 network: hash(&[&[4], genesis]),
                 epoch,

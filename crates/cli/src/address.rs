@@ -37,7 +37,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         amount,
         reference,
         label: args.label,
-        expires: None,
+        ..PaymentLink::default()
     }
     .to_uri(&network);
     out.print(

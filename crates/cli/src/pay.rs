@@ -5,8 +5,8 @@ use crate::{
     output::Output,
     prose,
 };
-use anyhow::{Context as _, Result, bail, ensure};
-use lantern_client::{Payment, PaymentLink, Wallet, parse_amount};
+use anyhow::{Context as _, Result, anyhow, bail, ensure};
+use lantern_client::{LinkError, Payment, PaymentLink, Wallet, parse_amount};
 use lantern_protocol::{MAX_RUN, Network, Receipt, Reference, Transfer};
 use std::{
     path::{Path, PathBuf},
@@ -28,6 +28,12 @@ pub struct Args {
     /// Save the receipt in this new file
     #[arg(long, value_name = "FILE")]
     receipt: Option<PathBuf>,
+    /// Pay only if this shop, such as https://tea.example, signed the link
+    #[arg(long, value_name = "URL")]
+    shop: Option<String>,
+    /// Do not ask the shop that a link names whether it signed it
+    #[arg(long, conflicts_with = "shop")]
+    unchecked: bool,
     #[command(flatten)]
     repeat: RepeatOptions,
     #[command(flatten)]
@@ -39,15 +45,21 @@ pub struct Args {
 pub async fn run(args: Args, out: Output) -> Result<()> {
     let client = args.client.connect()?;
     let network = client.network().clone();
-    let (payment, expired) = args.payment(&network)?;
+    let link = args.link(&network)?;
+    let payment = args.payment(&link, &network)?;
     let wallet = args.wallet.open(client)?;
     wallet.check_recipient(payment.recipient)?;
 
     let repeat = is_repeat(&wallet, &payment).await?;
     ensure!(
-        repeat || !expired,
+        repeat || !link.has_expired(),
         "this link has expired, and nothing was paid; ask the shop for a new one"
     );
+    let shop = if repeat {
+        None
+    } else {
+        args.shop(&link, &network).await?
+    };
     if let Some(path) = &args.receipt {
         check_receipt_file(path, &wallet, &payment).await?;
     }
@@ -69,10 +81,10 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
         args.wallet.unlock(wallet)?
     };
     let receipt = wallet.pay(payment).await?;
-    let heading = if repeat {
-        "Nothing new was paid: the wallet had already signed this."
-    } else {
-        "Paid."
+    let heading = match shop {
+        _ if repeat => "Nothing new was paid: the wallet had already signed this.".into(),
+        Some(shop) => format!("Paid {shop}, which signed the link."),
+        None => "Paid.".into(),
     };
     out.print(
         &*receipt,
@@ -122,16 +134,22 @@ fn holds_receipt(path: &Path, transfer: &Transfer) -> bool {
 }
 
 impl Args {
-    /// What to pay, and whether its link has expired.
-    fn payment(&self, network: &Network) -> Result<(Payment, bool)> {
-        let link = if self.to.starts_with(PaymentLink::SCHEME) {
-            PaymentLink::parse(&self.to, network)?
-        } else {
-            PaymentLink {
-                recipient: self.to.parse()?,
-                ..PaymentLink::default()
-            }
+    fn link(&self, network: &Network) -> Result<PaymentLink> {
+        // A checkout's QR code may hold a browser wallet's address, with the link after a `#`.
+        let to = match self.to.split_once('#') {
+            Some((wallet, link)) if wallet.starts_with("http") => link,
+            _ => &self.to,
         };
+        if to.contains(':') {
+            return Ok(PaymentLink::parse(to, network)?);
+        }
+        Ok(PaymentLink {
+            recipient: to.parse()?,
+            ..PaymentLink::default()
+        })
+    }
+
+    fn payment(&self, link: &PaymentLink, network: &Network) -> Result<Payment> {
         let amount = self
             .amount
             .as_ref()
@@ -141,20 +159,42 @@ impl Args {
             agree("amount", link.amount, amount)?.context("say how much to pay, such as 12.50")?;
         let reference = agree("reference", link.reference, self.reference)?.unwrap_or_default();
         // A link's reference names one order, which nobody means to pay twice. The rest of an order that
-        // was paid in part has another amount.
+        // was paid in part has another amount. A link with no amount, such as a deposit link, is paid many times.
         let order = link
-            .reference
+            .amount
+            .and(link.reference)
             .map(|reference| format!("link/{}/{reference}/{amount}", link.recipient));
         let key = self.id.clone().or(order);
-        Ok((
-            Payment {
-                recipient: link.recipient,
-                amount,
-                reference,
-                key,
-            },
-            link.has_expired(),
-        ))
+        Ok(Payment {
+            recipient: link.recipient,
+            amount,
+            reference,
+            key,
+        })
+    }
+
+    /// The shop that signed `link`, if one did. Nobody is there to read a warning before the money moves, so a
+    /// claim that cannot be checked is refused.
+    async fn shop<'a>(&self, link: &'a PaymentLink, network: &Network) -> Result<Option<&'a str>> {
+        if self.unchecked {
+            return Ok(None);
+        }
+        let shop = link
+            .check_shop(network)
+            .await
+            .map_err(|error| match error {
+                LinkError::ShopUnreachable(..) => {
+                    anyhow!("{error}; nothing was paid. Try again, or add --unchecked")
+                }
+                _ => error.into(),
+            })?;
+        if let Some(expected) = &self.shop {
+            ensure!(
+                shop == Some(expected.trim_end_matches('/')),
+                "{expected} did not sign this link, and nothing was paid"
+            );
+        }
+        Ok(shop)
     }
 }
 

@@ -1,11 +1,11 @@
 //! How the protocol's things are put to people.
 
 use jiff::Timestamp;
-use lantern_client::format_amount;
+use lantern_client::format_money;
 use lantern_protocol::{Equivocation, Network, Receipt, Reference, Transfer};
 
 pub fn amount(network: &Network, units: impl Into<u128>) -> String {
-    format_amount(units, network.genesis().decimals)
+    format_money(units, network)
 }
 
 pub fn time(seconds: u64) -> String {

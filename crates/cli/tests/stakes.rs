@@ -28,7 +28,7 @@ fn a_stake_is_priced_needs_consent_and_is_bought_once() {
     let net = Net::start("--reserve 1");
     assert_eq!(net.run("stake").ok()["depth"], 16);
     net.run("stake --depth 50")
-        .fails("from 16 to 64 costs 3.00. That money is gone for good");
+        .fails("from 16 to 64 costs 3.00 TEST. That money is gone for good");
     assert_eq!(staked(&net), 0);
 
     std::thread::scope(|scope| {

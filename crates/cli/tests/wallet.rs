@@ -22,7 +22,7 @@ fn mistakes_get_plain_messages_and_move_no_money() {
     net.run(&format!("pay {bob} 999.01"))
         .fails("can spend only 999.00");
     net.run(&format!("pay {} 0.99", key(9).address()))
-        .fails("at least 1.00 to open");
+        .fails("at least 1.00 TEST to open");
     net.run(&format!(
         "pay lantern:{bob}?amount=1&network={}",
         Digest::default()

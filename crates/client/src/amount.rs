@@ -1,5 +1,7 @@
 //! Amounts are integers inside, and decimals for people. Nothing is ever rounded.
 
+use lantern_protocol::Network;
+
 /// Why a piece of text is not an amount.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[expect(missing_docs, reason = "each variant's message says it")]
@@ -42,6 +44,13 @@ pub fn format_amount(units: impl Into<u128>, decimals: u8) -> String {
         text.insert(text.len() - decimals, '.');
     }
     text
+}
+
+/// `units` with the name of the network's asset, such as `12.50 USD`. This is for people, and is never parsed.
+pub fn format_money(units: impl Into<u128>, network: &Network) -> String {
+    let genesis = network.genesis();
+    let amount = format_amount(units, genesis.decimals);
+    format!("{amount} {}", genesis.asset).trim_end().to_owned()
 }
 
 #[cfg(test)]

@@ -10,11 +10,11 @@ mod link;
 mod stake;
 mod wallet;
 
-pub use amount::{AmountError, format_amount, parse_amount};
+pub use amount::{AmountError, format_amount, format_money, parse_amount};
 pub use client::{
     Client, History, HistoryPage, Paid, Payments, Totals, UndecidedList, gateway_rank,
 };
 pub use error::{Error, Hint};
-pub use link::{LinkError, PaymentLink};
+pub use link::{LinkError, PaymentLink, ShopClaim, ShopKeys};
 pub use stake::Stake;
 pub use wallet::{Fate, KeyFile, Listed, Payment, Phrase, Received, Review, Sent, Wallet, slip10};

@@ -1,16 +1,23 @@
 //! Payment links: `lantern:<address>?amount=12.50&reference=<hex>&network=<hex>&label=Tea&expires=<seconds>`.
 //!
-//! Every parameter is optional, and unknown ones are ignored. Nobody signs a link, so its label proves
-//! nothing. Expiry binds only the wallet: were validators to enforce it, a signed transfer could become
+//! Every parameter is optional, and unknown ones are ignored. A label proves nothing unless a
+//! shop has signed the link (`shop.rs`). Expiry binds only the wallet: were validators to enforce it, a signed transfer could become
 //! impossible to finish.
+
+mod shop;
+
+pub use shop::{ShopClaim, ShopKeys};
 
 use crate::{AmountError, format_amount, parse_amount};
 use lantern_protocol::{Address, Digest, Network, ParseError, Reference};
-use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use std::{
     collections::BTreeMap,
     time::{SystemTime, UNIX_EPOCH},
 };
+
+/// What is escaped in a value. A host's name stays legible.
+const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'.').remove(b'-');
 
 /// A request to be paid.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -25,6 +32,8 @@ pub struct PaymentLink {
     pub label: Option<String>,
     /// When the offer ends, in seconds since the Unix epoch.
     pub expires: Option<u64>,
+    /// Who claims to have made the link.
+    pub shop: Option<ShopClaim>,
 }
 
 /// Why a piece of text is not a link that can be paid.
@@ -37,6 +46,12 @@ pub enum LinkError {
     Parameter(String),
     #[error("the link is for another network ({0}); pay it from a wallet on that network")]
     Network(Digest),
+    #[error(
+        "the link claims to be from {0}, which did not sign it; it is forged or altered, so do not pay it"
+    )]
+    Forged(String),
+    #[error("the link claims to be from {0}, which could not be asked ({1})")]
+    ShopUnreachable(String, String),
     #[error(transparent)]
     Address(#[from] ParseError),
     #[error(transparent)]
@@ -49,6 +64,8 @@ impl PaymentLink {
 
     /// Reads a link, and refuses one made for another network.
     pub fn parse(text: &str, network: &Network) -> Result<Self, LinkError> {
+        // A browser lets a web wallet handle only schemes that start with `web+`.
+        let text = text.strip_prefix("web+").unwrap_or(text);
         let rest = text.strip_prefix(Self::SCHEME).ok_or(LinkError::Scheme)?;
         let (address, query) = rest.split_once('?').unwrap_or((rest, ""));
         let mut parameters = BTreeMap::new();
@@ -66,33 +83,58 @@ impl PaymentLink {
         let amount = parameters
             .get("amount")
             .map(|text| parse_amount(text, network.genesis().decimals));
+
+        let shop = match (
+            parameter(&parameters, "shop")?,
+            parameter(&parameters, "signature")?,
+        ) {
+            (Some(origin), Some(signature)) => Some(ShopClaim {
+                origin,
+                return_path: parameter(&parameters, "return")?,
+                signature,
+            }),
+            (None, None) => None,
+            _ => return Err(LinkError::Parameter("signature".into())),
+        };
+        shop.iter()
+            .try_for_each(|claim| claim.check_form(network))?;
+
         Ok(Self {
             recipient: address.parse()?,
             amount: amount.transpose()?,
             reference: parameter(&parameters, "reference")?,
             label: parameters.get("label").cloned(),
             expires: parameter(&parameters, "expires")?,
+            shop,
         })
     }
 
     /// Writes the link, for `network` alone.
     pub fn to_uri(&self, network: &Network) -> String {
+        let decimals = network.genesis().decimals;
+        let shop = self.shop.as_ref();
         let parameters = [
-            self.amount.map(|amount| {
-                format!(
-                    "amount={}",
-                    format_amount(amount, network.genesis().decimals)
-                )
-            }),
-            self.reference
-                .map(|reference| format!("reference={reference}")),
-            Some(format!("network={}", network.id())),
-            self.label
-                .as_ref()
-                .map(|label| format!("label={}", utf8_percent_encode(label, NON_ALPHANUMERIC))),
-            self.expires.map(|expires| format!("expires={expires}")),
+            (
+                "amount",
+                self.amount.map(|amount| format_amount(amount, decimals)),
+            ),
+            (
+                "reference",
+                self.reference.map(|reference| reference.to_string()),
+            ),
+            ("network", Some(network.id().to_string())),
+            ("label", self.label.clone()),
+            ("expires", self.expires.map(|expires| expires.to_string())),
+            ("shop", shop.map(|shop| shop.origin.clone())),
+            ("return", shop.and_then(|shop| shop.return_path.clone())),
+            ("signature", shop.map(|shop| shop.signature.to_string())),
         ];
-        let query: Vec<_> = parameters.into_iter().flatten().collect();
+        let query: Vec<_> = parameters
+            .into_iter()
+            .filter_map(|(name, value)| {
+                Some(format!("{name}={}", utf8_percent_encode(&value?, ESCAPED)))
+            })
+            .collect();
         format!("{}{}?{}", Self::SCHEME, self.recipient, query.join("&"))
     }
 

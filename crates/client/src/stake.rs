@@ -3,7 +3,7 @@
 //! Depth only sets the speed, so nothing here is needed to pay. A stake can never be taken back, so a wallet
 //! buys only when it is asked to, and never for more than its caller has agreed.
 
-use crate::{Client, Error, Fate, Payment, Wallet, format_amount};
+use crate::{Client, Error, Fate, Payment, Wallet, format_money};
 use lantern_protocol::{Address, Parameters};
 
 /// What an account has staked, and what that has bought.
@@ -55,7 +55,7 @@ impl Wallet {
         }
         if price > limit {
             return Err(Error::DepthCostsMore {
-                price: format_amount(price, network.genesis().decimals),
+                price: format_money(price, network),
             });
         }
 

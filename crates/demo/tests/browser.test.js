@@ -34,7 +34,7 @@ test("the demo, with one validator down", { timeout: 600_000 }, async (t) => {
   await t.test("a new browser wallet pays, and the checkout turns to paid", async (t) => {
     const page = await visit(t, DESKTOP);
     await look(page, "shop");
-    await tabTo(page, "Buy for 12.50");
+    await tabTo(page, "Buy for 12.50 TEST");
     await page.keyboard.press("Enter");
     await page.getByRole("heading", { name: "Waiting for your payment" }).waitFor();
     await look(page, "checkout");
@@ -66,8 +66,9 @@ test("the demo, with one validator down", { timeout: 600_000 }, async (t) => {
     await page.getByRole("button", { name: "Buy for 9.00" }).click();
     const link = await scan(page);
     await look(page, "phone-checkout");
-    pay(link.replace("amount=9.00", "amount=4.00"));
-    await page.getByRole("heading", { name: "5.00 is still to pay" }).waitFor();
+    assert.throws(() => pay(link.replace("amount=9.00", "amount=4.00")), /forged or altered/);
+    pay(link.replace("amount=9.00", "amount=4.00").replace(/&shop=.*/, ""));
+    await page.getByRole("heading", { name: "5.00 TEST is still to pay" }).waitFor();
     await page.emulateMedia({ colorScheme: "dark" });
     await look(page, "phone-partial");
     pay(await scan(page));

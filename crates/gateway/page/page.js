@@ -18,13 +18,14 @@ async function ask(path, options) {
   return body;
 }
 
-let decimals;
+let genesis;
 
 async function amount(units) {
-  decimals ??= (await ask("v1/network")).decimals;
+  genesis ??= await ask("v1/network");
+  const { decimals, asset = "" } = genesis;
   const digits = units.padStart(decimals + 1, "0");
   const whole = number(BigInt(digits.slice(0, digits.length - decimals)));
-  return decimals ? `${whole}.${digits.slice(-decimals)}` : whole;
+  return `${decimals ? `${whole}.${digits.slice(-decimals)}` : whole} ${asset}`.trim();
 }
 
 function state({ reachable, voting, status }) {

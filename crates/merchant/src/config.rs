@@ -1,6 +1,6 @@
 //! `merchant.toml`. It holds secrets, so it has no `Debug`.
 
-use crate::{Endpoint, Error};
+use crate::{Endpoint, Error, links::LinkKey};
 use lantern_protocol::{Address, decimal};
 use serde::{Deserialize, Serialize};
 use std::{
@@ -41,6 +41,8 @@ pub struct Config {
     pub proxies: Vec<IpAddr>,
     /// A browser wallet for the checkout page to offer.
     pub browser_wallet_url: Option<String>,
+    /// The secret that signs payment links, so that wallets show `public_url` as the shop's name. It moves no money.
+    pub link_key: Option<LinkKey>,
     /// The secret that the shop's requests carry.
     pub api_key: String,
     /// A SQLite file, or a `postgres://` URL.
@@ -66,6 +68,7 @@ impl Config {
             public_url: format!("http://{listen}"),
             proxies: Vec::new(),
             browser_wallet_url: None,
+            link_key: Some(LinkKey::generate()),
             api_key: format!("key_{}", hex::encode(rand::random::<[u8; 24]>())),
             database: "merchant.db".into(),
             webhook: None,

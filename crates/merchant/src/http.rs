@@ -88,6 +88,7 @@ pub fn router(merchant: Arc<Merchant>) -> Router {
         .route("/pay/{id}", get(checkout::page))
         .route("/pay/{id}/events", get(checkout::events))
         .route("/assets/{name}", get(checkout::asset))
+        .route(lantern_client::ShopKeys::PATH, get(crate::links::keys))
         .route("/health", get(api::health))
         .layer(map_response(harden))
         .with_state(merchant)

@@ -17,6 +17,7 @@ mod error;
 mod feed;
 mod http;
 mod invoice;
+mod links;
 mod reconcile;
 pub mod records;
 mod refunds;
@@ -30,7 +31,7 @@ pub use webhooks::Endpoint;
 
 use books::Books;
 use desk::Desk;
-use lantern_client::{Client, PaymentLink, Wallet, format_amount};
+use lantern_client::{Client, PaymentLink, Wallet, format_money};
 use lantern_protocol::Millis;
 use refunds::Till;
 use std::{
@@ -149,14 +150,15 @@ impl Merchant {
             reference: Some(invoice.id),
             label: Some(self.config.name.clone()),
             expires: Some(invoice.expires_at / 1000),
+            shop: None,
         };
         (invoice.status == Status::Open && now() < invoice.expires_at)
-            .then(|| link.to_uri(self.client.network()))
+            .then(|| self.link_to_uri(link, Some(&self.checkout_url(invoice))))
     }
 
-    /// `units` as people write it.
+    /// `units` as people read it, with the asset's name.
     pub fn money(&self, units: u128) -> String {
-        format_amount(units, self.client.network().genesis().decimals)
+        format_money(units, self.client.network())
     }
 }
 

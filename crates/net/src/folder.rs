@@ -65,6 +65,9 @@ pub struct Peers {
     /// The URLs of some gateways.
     #[serde(default)]
     pub gateways: Vec<String>,
+    /// The URLs of some indexers, which keep every payment after validators have pruned it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub indexers: Vec<String>,
 }
 
 /// The contents of a network folder.

@@ -30,6 +30,7 @@ fn network(keys: &[SecretKey]) -> Network {
         name: "vote costs".into(),
         test: true,
         decimals: 2,
+        asset: String::new(),
         epoch: 0,
         validators: keys.iter().map(member).collect(),
         parameters: Parameters::default(),

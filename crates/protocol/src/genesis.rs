@@ -9,7 +9,7 @@ use crate::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, io, sync::Arc};
 use utoipa::ToSchema;
 
 /// A validator's index in the committee.
@@ -104,6 +104,22 @@ pub struct Genesis {
     pub supply: u64,
     /// The opening balances.
     pub state: State,
+    /// What people call the money, such as `USD`: up to 12 letters and digits. It is last, and is written with no
+    /// length, so that a network that names no asset has the bytes and the id that it always had.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    #[borsh(serialize_with = "write_asset", deserialize_with = "read_asset")]
+    pub asset: String,
+}
+
+/// The longest name of an asset. It must fit beside an amount on a phone's button.
+const MAX_ASSET: usize = 12;
+
+fn write_asset(asset: &str, writer: &mut impl io::Write) -> io::Result<()> {
+    writer.write_all(asset.as_bytes())
+}
+
+fn read_asset(reader: &mut impl io::Read) -> io::Result<String> {
+    io::read_to_string(reader)
 }
 
 impl Genesis {
@@ -145,6 +161,11 @@ impl Network {
         )?;
         require(
             (1..=65_536).contains(&chunk_accounts) && genesis.decimals <= 18,
+            Invalid::Parameter,
+        )?;
+        let asset = genesis.asset.as_bytes();
+        require(
+            asset.len() <= MAX_ASSET && asset.iter().all(u8::is_ascii_alphanumeric),
             Invalid::Parameter,
         )?;
         // With no reserve, accounts and locks are free, and anyone could fill every validator's disk.

@@ -58,6 +58,7 @@ impl Founding {
             name: "simulated".into(),
             test: true,
             decimals: 0,
+            asset: String::new(),
             epoch: 0,
             validators: keys.iter().zip(0..).map(member).collect(),
             parameters,

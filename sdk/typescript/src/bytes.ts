@@ -50,6 +50,10 @@ export function list<T>(items: readonly T[], encode: (item: T) => Uint8Array): U
   return concatBytes(u32(items.length), ...items.map((item) => encode(item)));
 }
 
+export function optional<T>(value: T | undefined, encode: (value: T) => Uint8Array): Uint8Array {
+  return value === undefined ? u8(0) : concatBytes(u8(1), encode(value));
+}
+
 export function text(value: string): Uint8Array {
   const bytes = utf8ToBytes(value);
   return concatBytes(u32(bytes.length), bytes);

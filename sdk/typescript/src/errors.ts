@@ -11,6 +11,10 @@ const MESSAGES = {
   expired: "This payment link has expired. Nothing was paid. Ask for a new one.",
   foreign_network:
     "This payment link is for another network. Nothing was paid. Use a wallet on that network.",
+  forged:
+    "This link names a shop that did not sign it, so it is forged or altered. Nothing was paid. Ask the shop for a new one.",
+  shop_unreachable:
+    "The shop that this link names could not be asked whether it signed it. Nothing was paid.",
   phrase: "This is not a valid recovery phrase. Check the spelling and the order of the words.",
   passphrase: "That passphrase is wrong. Try again, or restore the wallet from its recovery phrase.",
   insufficient_funds: "There is not enough in this wallet. Nothing was paid. Add funds, then try again.",

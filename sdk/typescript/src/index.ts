@@ -11,6 +11,7 @@ export { Network, type Genesis, type Stake } from "./network.ts";
 export type { Store } from "./outbox.ts";
 export type { Balance, Undecided } from "./read.ts";
 export { verifyBundle, verifyReceipt, type Bundle, type Receipt } from "./receipt.ts";
+export { checkShop, isSignedBy, SHOP_KEYS_PATH, signLink, type ShopClaim, type ShopKeys } from "./shop.ts";
 export { NO_REFERENCE, signTransfer, transferId, verifyTransfer } from "./transfer.ts";
 export type { Equivocation, SignedTransfer, Slot, Transfer } from "./transfer.ts";
 export { Wallet, type Payment, type Sent } from "./wallet.ts";

@@ -1,11 +1,12 @@
 // Payment links: `lantern:<address>?amount=12.50&reference=…&network=…&label=…&expires=…`.
 //
-// A link is not signed. Its label is only what its maker chose to say.
+// Unless a shop has signed a link (shop.ts), its label is only what its maker chose to say.
 
 import { parseAddress, type Address } from "./address.ts";
 import type { Hex } from "./bytes.ts";
 import { LanternError } from "./errors.ts";
 import type { Network } from "./network.ts";
+import { checkClaimForm, type ShopClaim } from "./shop.ts";
 
 export interface Link {
   recipient: Address;
@@ -15,11 +16,13 @@ export interface Link {
   label?: string;
   /** When a wallet should no longer pay it, in seconds since the Unix epoch. */
   expires?: number;
+  /** Who claims to have made the link. */
+  shop?: ShopClaim;
 }
 
-/** Reads a link, or a bare address. Refuses a link for another network. */
+/** Reads a link, a browser wallet's address that ends in one, or a bare address. Refuses a link for another network. */
 export function parseLink(network: Network, input: string): Link {
-  const [, target, query] = /^(?:lantern:)?([^:?]*)(?:\?(.*))?$/is.exec(input.trim()) ?? [];
+  const [, target, query] = /^(?:(?:web\+)?lantern:)?([^:?]*)(?:\?(.*))?$/is.exec(unwrap(input)) ?? [];
   if (target === undefined) throw new LanternError("link");
   const parameters = new URLSearchParams(query);
   const field = (name: string, form: RegExp) => {
@@ -37,19 +40,42 @@ export function parseLink(network: Network, input: string): Link {
   const reference = field("reference", /^[0-9a-f]{32}$/i);
   if (reference) link.reference = reference.toLowerCase();
   const label = field("label", /^/);
-  if (label) link.label = label;
+  if (label !== undefined) link.label = label;
   const expires = field("expires", /^\d{1,15}$/);
   if (expires) link.expires = Number(expires);
+
+  const origin = field("shop", /^/);
+  const signature = field("signature", /^[0-9a-f]{128}$/i)?.toLowerCase();
+  if (origin === undefined && signature === undefined) return link;
+  if (origin === undefined || signature === undefined) throw new LanternError("link");
+  const returnPath = field("return", /^/);
+  link.shop = { origin, signature, ...(returnPath === undefined ? {} : { returnPath }) };
+  checkClaimForm(network, link.shop);
   return link;
 }
 
-export function formatLink(network: Network, { recipient, amount, reference, label, expires }: Link): string {
+/** A browser hands a link to the wallet that registered for it escaped, at the end of the wallet's address. */
+function unwrap(input: string): string {
+  const bare = input.trim().replace(/^https?:[^#]*#/i, "");
+  if (!/^(web%2b|web\+)?lantern%3a/i.test(bare)) return bare;
+  try {
+    return decodeURIComponent(bare);
+  } catch (cause) {
+    throw new LanternError("link", { cause });
+  }
+}
+
+export function formatLink(network: Network, link: Link): string {
+  const { recipient, amount, reference, label, expires, shop } = link;
   const fields = {
     amount: amount && network.formatAmount(amount),
     reference,
     network: network.id,
     label,
     expires,
+    shop: shop?.origin,
+    return: shop?.returnPath,
+    signature: shop?.signature,
   };
   const present = Object.entries(fields).filter(([, value]) => value !== undefined);
   return `lantern:${recipient}?${present.map(([name, value]) => `${name}=${encodeURIComponent(`${value}`)}`).join("&")}`;

@@ -2,7 +2,7 @@
 //
 // The genesis is the one thing that a client trusts. Ship it with your program, or pin its id.
 
-import { bytesToHex } from "@noble/hashes/utils.js";
+import { bytesToHex, utf8ToBytes } from "@noble/hashes/utils.js";
 import { addressBytes, type Address } from "./address.ts";
 import { bool, decimal, hex, join, list, text, u8, u16, u32, u64, type Decimal, type Hex } from "./bytes.ts";
 import { hash, isSigned, isWeak } from "./crypto.ts";
@@ -26,6 +26,8 @@ export interface Genesis {
   };
   supply: Decimal;
   state: { transfers: number; accounts: number; manifest: Hex };
+  /** What people call the money, such as "USD". */
+  asset?: string;
 }
 
 /** The depth of an account with no stake, and what each reserve in its stake adds. */
@@ -67,6 +69,10 @@ export class Network {
     demand(new Set(addresses).size === addresses.length, "a validator is listed twice");
     demand(!this.#keys.some(isWeak), "a validator's key has small order");
     demand(genesis.decimals <= 18, "amounts have at most 18 decimals");
+    demand(
+      /^[A-Za-z0-9]{0,12}$/.test(genesis.asset ?? ""),
+      "an asset's name is at most 12 letters and digits",
+    );
     this.quorum = addresses.length - Math.floor((addresses.length - 1) / 3);
   }
 
@@ -120,6 +126,11 @@ export class Network {
     const fraction = digits.slice(digits.length - decimals).replace(/^(\d\d\d*?)0*$/, "$1");
     return decimals === 0 ? digits : `${digits.slice(0, -decimals)}.${fraction}`;
   }
+
+  /** An amount with the asset's name, such as "12.50 USD". */
+  formatMoney(amount: bigint | Decimal): string {
+    return `${this.formatAmount(amount)} ${this.genesis.asset ?? ""}`.trim();
+  }
 }
 
 export function checkAmount(amount: bigint): bigint {
@@ -147,5 +158,6 @@ function genesisBytes(genesis: Genesis): Uint8Array {
     u64(state.transfers),
     u64(state.accounts),
     hex(state.manifest, 32),
+    utf8ToBytes(genesis.asset ?? ""),
   );
 }

@@ -14,6 +14,7 @@ import { checkAmount, type Stake } from "./network.ts";
 import { Outbox, type Store } from "./outbox.ts";
 import type { Balance } from "./read.ts";
 import type { Receipt } from "./receipt.ts";
+import { checkShop } from "./shop.ts";
 import { NO_REFERENCE, signTransfer, transferId, type Transfer } from "./transfer.ts";
 
 /** How many of the latest slots `sync` fetches missing receipts for. */
@@ -85,11 +86,13 @@ export class Wallet {
     });
   }
 
-  /** Pays a payment link that names its amount. */
+  /** Pays a payment link that names its amount. If it names a shop, that shop must have signed it. */
   async payLink(input: string): Promise<Receipt> {
-    const { amount, ...link } = parseLink(this.#client.network, input);
+    const link = parseLink(this.#client.network, input);
+    const { amount } = link;
     if (amount === undefined)
       throw new LanternError("amount", { message: "This link names no amount. Choose one." });
+    await checkShop(this.#client.network, link);
     return this.pay({ ...link, amount });
   }
 
@@ -169,7 +172,7 @@ export class Wallet {
     const reserve = BigInt(this.#client.network.genesis.parameters.reserve);
     if (amount > balance.amount) throw new LanternError("insufficient_funds");
     if (amount + reserve > balance.amount) {
-      const message = `An account must keep ${this.#client.network.formatAmount(reserve)}. Nothing was paid. Pay less, or add funds.`;
+      const message = `An account must keep ${this.#client.network.formatMoney(reserve)}. Nothing was paid. Pay less, or add funds.`;
       throw new LanternError("insufficient_funds", { message });
     }
     if (amount < reserve && (await this.#client.balance(recipient)).credited === 0n)

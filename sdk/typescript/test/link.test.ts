@@ -1,7 +1,8 @@
 import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
 import { test } from "node:test";
-import { formatLink, Network, parseLink } from "../src/index.ts";
-import { carol, network } from "./support/vectors.ts";
+import { formatLink, isSignedBy, Network, parseLink, signLink } from "../src/index.ts";
+import { carol, key, network } from "./support/vectors.ts";
 
 const recipient = carol.address;
 
@@ -65,4 +66,27 @@ test("each bad link is refused with its own message", () => {
     [`lantern:${recipient}?amount=0.001&network=${"0".repeat(64)}`, "foreign_network"],
   ] as const;
   for (const [text, code] of cases) assert.throws(() => parseLink(network, text), { code }, text);
+});
+
+test("the vectors of signed links get the same verdicts, and the same signatures", () => {
+  const vectors = JSON.parse(
+    readFileSync(new URL("../../../docs/link-vectors.json", import.meta.url), "utf8"),
+  );
+  const named = new Network(vectors.genesis, vectors.network_id);
+  assert.equal(named.formatMoney(1250n), "12.50 USD");
+
+  const verdict = (text: string) => isSignedBy(named, parseLink(named, text), vectors.keys);
+  for (const text of vectors.signed) assert.equal(verdict(text), true, text);
+  for (const text of vectors.forged) assert.equal(verdict(text), false, text);
+  for (const text of vectors.malformed) assert.throws(() => verdict(text), { code: "link" }, text);
+
+  const link = parseLink(named, vectors.signed[0]);
+  assert.deepEqual(parseLink(named, formatLink(named, signLink(named, key(0x51), link, link.shop!))), link);
+});
+
+test("a link is found inside a wallet's address, as a browser or a QR code gives it", () => {
+  const link = `lantern:${recipient}?amount=1&label=a%26b`;
+  const wallet = "https://wallet.example/?from=checkout#";
+  for (const text of [`web+${link}`, wallet + link, wallet + encodeURIComponent(`web+${link}`)])
+    assert.deepEqual(parseLink(network, text), { recipient, amount: 100n, label: "a&b" }, text);
 });

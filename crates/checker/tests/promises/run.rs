@@ -40,6 +40,7 @@ pub fn network() -> Network {
         name: "test".into(),
         test: true,
         decimals: 2,
+        asset: String::new(),
         epoch: 3,
         validators: (0..4).map(member).collect(),
         parameters: Parameters::default(),

@@ -31,6 +31,12 @@ pub struct Args {
     /// A gateway to list in peers.toml; may be repeated
     #[arg(long, value_name = "URL")]
     gateway: Vec<String>,
+    /// An indexer to list in peers.toml, where wallets find their history; may be repeated
+    #[arg(long, value_name = "URL")]
+    indexer: Vec<String>,
+    /// What people call the money, such as USD: up to 12 letters and digits. Every amount is shown with it
+    #[arg(long, value_name = "NAME")]
+    asset: Option<String>,
     /// How many digits amounts have after the point
     #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u8).range(..=18))]
     decimals: u8,
@@ -74,6 +80,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
             name: args.network_name,
             test: args.test,
             decimals: args.decimals,
+            asset: args.asset.unwrap_or_default(),
             epoch: 0,
             validators: descriptors.iter().map(Descriptor::member).collect(),
             supply: balances.supply,
@@ -90,6 +97,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
             peers: Peers {
                 validators,
                 gateways: args.gateway,
+                indexers: args.indexer,
             },
         };
         folder.save(path)?;

@@ -95,6 +95,7 @@ impl Folder {
             name: "localnet".into(),
             test: true,
             decimals: DECIMALS,
+            asset: "TEST".into(),
             epoch: 0,
             validators: (0..validators)
                 .map(|id| self.enrol(id))
@@ -108,6 +109,7 @@ impl Folder {
             parameters,
         })?;
         let peers = Peers {
+            indexers: Vec::new(),
             validators: vec!["127.0.0.1:0".into(); network.size()],
             gateways: Vec::new(),
         };

@@ -83,6 +83,7 @@ fn genesis(state: &Path, checkpoint_bytes: u64, reserve: u64) -> Genesis {
         name: "test".into(),
         test: true,
         decimals: 0,
+        asset: String::new(),
         epoch: 0,
         validators: ALL
             .map(|id| Member {

@@ -7,7 +7,7 @@ use super::{
     Payment, Wallet,
     outbox::{Books, Tally},
 };
-use crate::{Error, format_amount};
+use crate::{Error, format_money};
 use lantern_protocol::{Address, Network, SignedTransfer, Transfer};
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -86,7 +86,7 @@ impl Wallet {
             .collect();
         for recipient in small {
             if self.client.read(recipient).await?.counters.credited == 0 {
-                let reserve = format_amount(reserve, network.genesis().decimals);
+                let reserve = format_money(reserve, network);
                 return Err(Error::RecipientUnopened { recipient, reserve });
             }
         }
@@ -153,7 +153,6 @@ fn afford(network: &Network, credited: u128, tally: Tally, needed: u128) -> Resu
     if needed <= available {
         return Ok(());
     }
-    let [needed, available] =
-        [needed, available].map(|units| format_amount(units, network.genesis().decimals));
+    let [needed, available] = [needed, available].map(|units| format_money(units, network));
     Err(Error::InsufficientFunds { needed, available })
 }

@@ -36,6 +36,7 @@ pub fn genesis() -> Genesis {
         name: "fake".into(),
         test: true,
         decimals: 2,
+        asset: String::new(),
         epoch: 0,
         validators: (0..4)
             .map(|id| Member {

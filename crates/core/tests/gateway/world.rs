@@ -74,6 +74,7 @@ impl World {
             name: "test".into(),
             test: true,
             decimals: 0,
+            asset: String::new(),
             epoch: 0,
             validators: (0..size).map(member).collect(),
             parameters: Parameters::default(),

@@ -213,6 +213,7 @@ async fn a_link_that_has_used_its_allowance_waits_its_turn_and_holds_up_no_other
         name: "test".into(),
         test: true,
         decimals: 0,
+        asset: String::new(),
         epoch: 0,
         validators: (0..4).map(member).collect(),
         parameters: <_>::default(),

@@ -409,6 +409,7 @@ impl Spec {
             name: format!("lab-{}", self.seed),
             test: true,
             decimals: 2,
+            asset: String::new(),
             epoch: 0,
             validators: validators.clone().map(member).collect(),
             parameters: self.parameters.clone(),
@@ -417,6 +418,7 @@ impl Spec {
         };
         let endpoint = |node| format!("{}:{}", self.host(node), self.port(node));
         let peers = Peers {
+            indexers: Vec::new(),
             validators: validators.map(endpoint).collect(),
             gateways: self
                 .gateways()

@@ -101,22 +101,25 @@ impl<'a> Card<'a> {
         Some(url)
     }
 
-    /// The browser wallet's address with the payment link, if a phone could use it. A wallet needs HTTPS for its
-    /// cryptography, on any machine but the one that serves it.
+    /// The browser wallet's address with the payment link, if a phone could use it. Only a wallet of test money
+    /// may be served without HTTPS, and a phone cannot reach this machine's loopback address.
     fn wallet_for_phones(&self) -> Option<Url> {
         let checkout: Url = self.merchant.checkout_url(&self.invoice).parse().ok()?;
         let mut wallet = checkout
             .join(self.merchant.config.browser_wallet_url.as_ref()?)
             .ok()?;
         wallet.set_fragment(Some(&self.link));
-        (wallet.scheme() == "https").then_some(wallet)
+
+        let is_test = self.merchant.client.network().genesis().test;
+        let is_loopback = matches!(wallet.host_str()?, "localhost" | "127.0.0.1" | "[::1]");
+        (wallet.scheme() == "https" || (is_test && !is_loopback)).then_some(wallet)
     }
 
     fn qr(&self) -> Option<Qr> {
         // Any phone's camera opens a web address. Only a wallet that is installed would know a `lantern:` link.
         let (text, caption) = match self.wallet_for_phones() {
             Some(wallet) => (wallet.into(), "Scan with your phone's camera"),
-            None => (self.link.clone(), "This code holds the payment link"),
+            None => (self.link.clone(), "Point your wallet at this code"),
         };
 
         // A screen is not scuffed as paper is, so larger modules help more than error correction does.

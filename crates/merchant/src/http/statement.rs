@@ -142,7 +142,8 @@ async fn write(merchant: &Merchant, lines: Vec<Line>) -> Result<Vec<u8>, Error> 
         } else {
             ("payment", "")
         };
-        let amount = format!("{sign}{}", merchant.money(amount.into()));
+        let decimals = merchant.client.network().genesis().decimals;
+        let amount = format!("{sign}{}", lantern_client::format_amount(amount, decimals));
         let row = (
             timestamp(time),
             kind,

@@ -51,6 +51,7 @@ impl Committee {
             name: name.into(),
             test: true,
             decimals: 2,
+            asset: String::new(),
             epoch: 0,
             validators,
             parameters: Parameters::default(),

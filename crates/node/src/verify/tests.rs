@@ -17,6 +17,7 @@ fn hub() -> Hub {
         name: "test".into(),
         test: true,
         decimals: 0,
+        asset: String::new(),
         epoch: 0,
         validators: (0..4)
             .map(|id| Member {

@@ -73,6 +73,7 @@ pub fn genesis(size: ValidatorId) -> Genesis {
         name: "Café".into(),
         test: true,
         decimals: 2,
+        asset: String::new(),
         epoch: 7,
         validators: (0..size).map(member).collect(),
         state: write_state(&opening_accounts(), parameters.chunk_accounts).0,

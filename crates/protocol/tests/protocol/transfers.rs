@@ -171,6 +171,7 @@ fn a_bad_genesis_makes_no_network() {
             WeakKey,
         ),
         (spoilt(&good, |it| it.decimals = 19), Parameter),
+        (spoilt(&good, |it| it.asset = "US D".into()), Parameter),
         (spoilt(&good, |it| it.parameters.skew_ms = 0), Parameter),
         (
             spoilt(&good, |it| it.parameters.chunk_accounts = 0),

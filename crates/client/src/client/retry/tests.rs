@@ -32,6 +32,7 @@ fn client() -> Client {
         name: "retries".into(),
         test: true,
         decimals: 2,
+        asset: String::new(),
         epoch: 0,
         validators: (0..4).map(member).collect(),
         parameters: Parameters::default(),
