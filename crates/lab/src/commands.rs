@@ -1,6 +1,7 @@
 //! One module for each command.
 
 pub mod bench;
+pub mod floor;
 pub mod liar;
 pub mod load;
 pub mod merchant;

@@ -7,6 +7,7 @@
 mod commands;
 mod examine;
 mod faults;
+mod floor;
 mod grants;
 mod line;
 mod load;
@@ -54,6 +55,8 @@ enum Command {
     Sim(commands::sim::Args),
     /// Pay one gateway with a request for each payment, as wallets do.
     Requests(commands::requests::Args),
+    /// Measure the same bytes with no protocol, on this machine or on many.
+    Floor(commands::floor::Args),
     /// Draw runs as an SVG picture: over time, or one figure against another.
     Plot(commands::plot::Args),
     /// Many machines, step 1: make this machine's share of a network.
@@ -85,6 +88,7 @@ fn main() -> Result<ExitCode> {
         Command::Merchant(args) => until_stopped(args.run()),
         Command::Sim(args) => commands::sim::run(args, json),
         Command::Requests(args) => until_stopped(args.run()),
+        Command::Floor(args) => until_stopped(commands::floor::run(args, json)),
         Command::Plot(args) => commands::plot::run(args),
         Command::Prepare(args) => prepare::run(*args, json),
         Command::Up(args) => until_stopped(up::run(args)),

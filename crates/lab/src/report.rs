@@ -9,6 +9,7 @@ mod output;
 
 use crate::{
     faults::{Fault, Mark},
+    floor,
     measure::{Micros, SECOND, Spread, Timeline, median},
     scenario::Limits,
     summary::{LoadSummary, StateSummary},
@@ -20,8 +21,7 @@ use history::Histories;
 use lantern_checker::Verdict;
 use lantern_gateway::trace::{Profile, Totals};
 use lantern_protocol::{Millis, ValidatorId, api::Breakdown};
-pub use machines::MachineFigures;
-use machines::Machines;
+pub use machines::{MachineFigures, Machines};
 use serde::Serialize;
 use serde_json::{Map, Value, json};
 use std::collections::BTreeMap;
@@ -69,6 +69,10 @@ pub struct Figures {
     breakdown: Option<Breakdown>,
     #[serde(flatten)]
     machines: MachineFigures,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    floor: Option<floor::Figures>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    p99_over_floor: Option<f64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     promises: Option<Verdict>,
     /// For a scenario.
@@ -203,6 +207,14 @@ impl Report {
             .get((from / SECOND) as usize..(self.run.span / SECOND) as usize)?;
         let receipts: u64 = seconds.iter().map(|second| second.receipts).sum();
         (!seconds.is_empty()).then(|| receipts as f64 / seconds.len() as f64)
+    }
+
+    /// Adds the `floor` of the same machines, and how many times its p99 the run's is.
+    pub fn above(mut self, floor: floor::Figures) -> Self {
+        let both = self.figures.confirm_ms.p99.zip(floor.confirm_ms.p99);
+        self.figures.p99_over_floor = both.map(|(ours, floors)| round(ours / floors));
+        self.figures.floor = Some(floor);
+        self
     }
 
     /// Adds the keys of the object `more` to the figures.
@@ -353,6 +365,8 @@ impl Merged {
             load_cpu_us: per_transfer(self.load_cpu_ms as f64),
             breakdown: self.profile.breakdown(),
             machines: self.machines.between(start, end),
+            floor: None,
+            p99_over_floor: None,
             promises,
             limits_missed: None,
             more: Map::new(),

@@ -1,6 +1,7 @@
 //! What each machine hands back from a run. Summaries are small, and merge into the run's report.
 
 use crate::{
+    floor::FloorSummary,
     measure::{Micros, Timeline},
     testnet::{Note, Spec},
     traffic::Shard,
@@ -57,6 +58,8 @@ pub enum Summary {
     Load(Box<LoadSummary>),
     /// From `lantern-lab state`.
     State(StateSummary),
+    /// From `lantern-lab floor`.
+    Floor(FloorSummary),
 }
 
 impl LoadSummary {

@@ -25,4 +25,4 @@ pub use local::{HOST, PLAYED, Scratch, free_ports};
 pub use machine::MachineTime;
 pub use monitor::{Monitor, Note, Sample};
 pub use process::{Process, Tether, Usage, lantern, raise_file_limit};
-pub use spec::{Conduct, Node, Shape, Spec};
+pub use spec::{Conduct, Node, Shape, Spec, is_picked};

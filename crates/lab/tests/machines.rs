@@ -39,6 +39,17 @@ fn machines_that_share_nothing_make_one_checked_run() {
     };
     assert!(HOSTS.map(prepare).windows(2).all(|pair| pair[0] == pair[1]));
 
+    let start = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 5;
+    let floors = HOSTS.map(|host| {
+        let line = format!(
+            "floor --dir {host} --start-at {start} --rate 200 --seconds 1 --absent 1 --out {host}.floor"
+        );
+        lab(folder, &line).stdout(Stdio::null()).spawn().unwrap()
+    });
+    for mut floor in floors {
+        assert!(floor.wait().unwrap().success());
+    }
+
     let _up = HOSTS.map(|host| Running(lab(folder, &format!("up --dir {host}")).spawn().unwrap()));
     HOSTS
         .iter()
@@ -64,7 +75,10 @@ fn machines_that_share_nothing_make_one_checked_run() {
     }
 
     let merge = "merge --cache cache --out out 0.load 1.load 0.state 2.state 3.state";
-    let result = succeed(folder, &format!("{merge} 1.state"));
+    let floors = HOSTS.map(|host| format!("{host}.floor")).join(" ");
+    let result = succeed(folder, &format!("{merge} 1.state {floors}"));
+    assert_eq!(result["floor"]["absent"], 1);
+    assert!(result["p99_over_floor"].as_f64() > Some(0.0));
     assert_clean(&result, 600);
     assert_eq!(result["machines"].as_object().unwrap().len(), HOSTS.len());
 

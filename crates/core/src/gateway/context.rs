@@ -79,9 +79,7 @@ impl Context {
     }
 
     pub fn batch_interval(&self) -> Millis {
-        self.settings
-            .batch_interval_ms
-            .unwrap_or(10 + self.network.size() as Millis * 7 / 10)
+        self.settings.batch_interval(self.network.size())
     }
 
     pub fn next_id(&mut self) -> AskId {

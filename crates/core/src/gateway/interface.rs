@@ -54,6 +54,14 @@ pub struct Settings {
     pub siblings: usize,
 }
 
+impl Settings {
+    /// The time between batches under full load, with so many `validators`.
+    pub fn batch_interval(&self, validators: usize) -> Millis {
+        self.batch_interval_ms
+            .unwrap_or(10 + validators as Millis * 7 / 10)
+    }
+}
+
 impl Default for Settings {
     fn default() -> Self {
         Self {

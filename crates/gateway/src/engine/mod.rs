@@ -10,6 +10,7 @@ mod padding;
 mod siblings;
 mod watch;
 
+pub use padding::Padding;
 pub(crate) use watch::Snapshot;
 
 use crate::{

@@ -16,6 +16,7 @@ const FRAME_KIB: usize = 256;
 /// Padding goes no faster than a frame in this time, which is about 85 MB a second.
 const PER_FRAME: Duration = Duration::from_millis(3);
 
+/// Pads each link that opens.
 pub struct Padding {
     frame: Frame,
     /// How many go down each link.
@@ -25,6 +26,7 @@ pub struct Padding {
 }
 
 impl Padding {
+    /// Sends `kib` down each.
     pub fn new(kib: usize) -> Self {
         let frame = Frame::new(&Ask {
             id: 0,
@@ -38,6 +40,7 @@ impl Padding {
         }
     }
 
+    /// Notes that the link to `validator` has opened or broken.
     pub fn set_link(&mut self, validator: ValidatorId, up: bool) {
         self.waiting.retain(|&it| it != validator);
         self.waiting.extend(up.then_some(validator));

@@ -2,6 +2,7 @@
 
 use crate::{
     faults::{Fault, Mark},
+    floor,
     report::Report,
     scenario::{Changes, Scenario},
     summary::{StateSummary, Summary},
@@ -14,7 +15,7 @@ use std::{path::PathBuf, process::ExitCode};
 /// The arguments of `merge`.
 #[derive(Debug, clap::Args)]
 pub struct Args {
-    /// What `load` and `state` wrote, on every machine.
+    /// What `load`, `state` and perhaps `floor` wrote, on every machine.
     #[arg(required = true)]
     summaries: Vec<PathBuf>,
     /// Where to keep opening states between runs.
@@ -35,11 +36,14 @@ pub struct Args {
 
 /// Merges the summaries, and has the checker judge them.
 pub fn run(args: Args, json: bool) -> Result<ExitCode> {
-    let (mut loads, mut states) = (Vec::new(), Vec::new());
+    let mut loads = Vec::new();
+    let mut states = Vec::new();
+    let mut floors = Vec::new();
     for path in &args.summaries {
         match Summary::load(path)? {
             Summary::Load(load) => loads.push(*load),
             Summary::State(state) => states.push(state),
+            Summary::Floor(floor) => floors.push(floor),
         }
     }
     let first = loads.first().context("there is no summary of a load")?;
@@ -58,6 +62,9 @@ pub fn run(args: Args, json: bool) -> Result<ExitCode> {
     let scratch = Scratch::create(&args.out)?;
     let opening = first.spec.opening(&args.cache, scratch.path())?;
     let mut report = Report::new(loads, states, &opening)?;
+    if !floors.is_empty() {
+        report = report.above(floor::Figures::new(&floors)?);
+    }
     if let Some(file) = &args.scenario {
         report = report.judged(
             &Scenario::read(file, &args.changes)?.limits,

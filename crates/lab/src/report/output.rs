@@ -120,6 +120,14 @@ impl fmt::Display for Figures {
             write!(f, "{breakdown}")?;
         }
         write!(f, "{}", self.machines)?;
+        if let Some(floor) = &self.floor {
+            let ratio = show(self.p99_over_floor);
+            writeln!(
+                f,
+                "floor      {}; this run's p99 is {ratio} times that",
+                floor.confirm_ms
+            )?;
+        }
         self.more
             .iter()
             .try_for_each(|(key, figure)| writeln!(f, "{key:<10} {figure}"))?;

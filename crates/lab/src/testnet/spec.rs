@@ -69,6 +69,12 @@ impl FromStr for Faulty {
     }
 }
 
+/// Whether `id` is picked, when `count` of so many `validators` are picked evenly over the ids.
+pub fn is_picked(count: u16, validators: u16, id: ValidatorId) -> bool {
+    let picked_below = |id: u16| u32::from(id) * u32::from(count) / u32::from(validators);
+    picked_below(id + 1) > picked_below(id)
+}
+
 /// One process of a network.
 #[derive(
     Clone,
@@ -298,12 +304,9 @@ impl Spec {
 
     /// How `validator` behaves.
     pub fn conduct(&self, validator: ValidatorId) -> Conduct {
-        let below = |id: u16, faulty: &Faulty| {
-            u32::from(id) * u32::from(faulty.count) / u32::from(self.validators)
-        };
         let faulty = self
             .faulty
-            .filter(|faulty| below(validator + 1, faulty) > below(validator, faulty));
+            .filter(|faulty| is_picked(faulty.count, self.validators, validator));
         faulty.map_or(Conduct::Honest, |faulty| faulty.conduct)
     }
 
@@ -368,6 +371,14 @@ impl Spec {
     /// The port on which gateway `index` listens for its siblings.
     pub fn sibling_port(&self, index: u16) -> u16 {
         self.port + 2 * (self.validators + self.gateway_hosts.len() as u16) + index
+    }
+
+    /// The port of the floor's receiver `id`. These follow all the nodes' ports, so a floor can run while those are up.
+    pub fn floor_port(&self, id: ValidatorId) -> Result<u16> {
+        let offset = 2 * self.validators + 3 * self.gateway_hosts.len() as u16 + id;
+        self.port
+            .checked_add(offset)
+            .context("there are too few ports for a floor")
     }
 
     /// The other gateways of the operator who runs gateway `index`.
