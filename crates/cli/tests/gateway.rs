@@ -290,6 +290,10 @@ async fn status_readiness_and_metrics_follow_the_validators() {
         "{metrics}"
     );
     assert!(
+        metrics.contains("lantern_gateway_confirm_seconds_bucket{le=\"+Inf\"}"),
+        "{metrics}"
+    );
+    assert!(
         metrics.contains("lantern_gateway_last_voter_transfers_total{validator="),
         "{metrics}"
     );

@@ -176,8 +176,7 @@ impl EncodeMetric for ConfirmTimes {
         let Self(meter) = self;
         let bounds = Meter::BOUNDS.map(|ms| ms as f64 / 1e3);
         let mut buckets: Vec<_> = bounds.into_iter().zip(meter.waits).collect();
-        // The library writes this bound as `+Inf`.
-        buckets.push((f64::MAX, 0));
+        buckets.push((f64::INFINITY, 0));
 
         let sum = meter.waited as f64 / 1e3;
         encoder.encode_histogram::<NoLabelSet>(sum, meter.waits.iter().sum(), &buckets, None)
