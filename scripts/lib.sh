@@ -1,7 +1,13 @@
 # Shared by the scripts in this folder.
 
-# Installs Debian packages.
+# Installs Debian packages. That changes the machine, so it needs consent: LANTERN_INSTALL=1, or a yes at the terminal.
 apt_install() {
+  local answer=
+  if [ "${LANTERN_INSTALL:-}" != 1 ]; then
+    [ ! -t 0 ] || read -r -p "Install $* with apt-get, as root? [y/N] " answer
+    [ "$answer" = y ] || fail "This needs $*. Install that, or set LANTERN_INSTALL=1 to let apt-get do it."
+  fi
+
   local as_root=()
   [ "$(id -u)" = 0 ] || as_root=(sudo)
   echo "Installing $*" >&2

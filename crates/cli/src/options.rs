@@ -5,6 +5,7 @@
 
 use anyhow::{Context as _, Result, anyhow};
 use lantern_client::{Client, KeyFile, Review, Wallet};
+use lantern_gateway::{Config, Server};
 use lantern_net::NetworkFolder;
 use lantern_protocol::{Address, Network};
 use serde::{Serialize, de::DeserializeOwned};
@@ -12,6 +13,7 @@ use std::{
     collections::BTreeMap,
     fs,
     io::{self, Write as _},
+    net::Ipv4Addr,
     os::unix::fs::PermissionsExt as _,
     path::{Path, PathBuf},
     time::Duration,
@@ -74,7 +76,7 @@ impl ClientOptions {
 
     pub fn connect(&self) -> Result<Client> {
         let mut client = if self.direct {
-            Client::direct(&self.folder.network)?
+            self.connect_directly()?
         } else if self.gateway.is_empty() {
             let NetworkFolder { network, peers } = self.folder.load()?;
             Client::new(network, &peers.gateways)?
@@ -90,6 +92,17 @@ impl ClientOptions {
             client = with_tokens(client, &tokens)?;
         }
         Ok(client.with_patience(Duration::from_secs(self.timeout.into())))
+    }
+
+    /// Runs a gateway of our own on a loopback port, until the command ends. The client trusts it no more than any other.
+    fn connect_directly(&self) -> Result<Client> {
+        let network = self.folder.genesis()?;
+        let config = Config::new(&self.folder.network, (Ipv4Addr::LOCALHOST, 0).into());
+        let server = Server::bind(config).context("cannot speak to the validators directly")?;
+
+        let url = format!("http://{}", server.address());
+        tokio::spawn(server.serve(std::future::pending()));
+        Ok(Client::new(network, &[url])?)
     }
 }
 

@@ -20,20 +20,15 @@ pub use retry::gateway_rank;
 
 use crate::Error;
 use gateway::{Gateway, Miss};
-use lantern_gateway::{Config, Server};
-use lantern_net::NetworkFolder;
 use lantern_protocol::{
     Equivocation, Network, Receipt, SignedTransfer, Slot, Transfer, Verified, Verify as _,
     api::{Code, Delivered},
     wire::Delivery,
 };
 use std::{
-    net::Ipv4Addr,
-    path::Path,
     sync::{Arc, atomic::AtomicUsize},
     time::Duration,
 };
-use tokio::task::JoinSet;
 
 /// A connection to a network, through any number of untrusted gateways. Clones share it.
 #[derive(Clone, Debug)]
@@ -45,8 +40,6 @@ pub struct Client {
     hedge: Duration,
     copy_after: Duration,
     patience: Duration,
-    /// The client's own gateway, if it has one. It stops with the last clone.
-    _own: Option<Arc<JoinSet<()>>>,
 }
 
 impl Client {
@@ -63,26 +56,6 @@ impl Client {
             hedge: Duration::from_millis(400),
             copy_after: retry::COPY_AFTER,
             patience: Duration::from_secs(30),
-            _own: None,
-        })
-    }
-
-    /// A client that speaks to the validators in the network `folder` itself, and so needs nobody's
-    /// gateway. It runs one of its own on the current runtime, on a loopback port, and trusts it no more
-    /// than any other.
-    pub fn direct(folder: &Path) -> Result<Self, Error> {
-        let network =
-            NetworkFolder::load_genesis(folder).map_err(|error| Error::Direct(error.into()))?;
-        let server = Server::bind(Config::new(folder, (Ipv4Addr::LOCALHOST, 0).into()))
-            .map_err(Error::Direct)?;
-        let (client, mut own) = (
-            Self::new(network, &[format!("http://{}", server.address())])?,
-            JoinSet::new(),
-        );
-        own.spawn(server.serve(std::future::pending()));
-        Ok(Self {
-            _own: Some(own.into()),
-            ..client
         })
     }
 

@@ -81,8 +81,6 @@ pub enum Error {
     NoGateway,
     #[error("no indexer is known; name one, or list it under `indexers` in peers.toml")]
     NoIndexer,
-    #[error("cannot speak to the validators directly: {0}")]
-    Direct(lantern_gateway::Error),
 
     // The wallet's folder.
     #[error("the passphrase is wrong; try again, or restore the wallet from its recovery phrase")]
@@ -124,7 +122,6 @@ impl Error {
             | Self::Token(..)
             | Self::NoGateway
             | Self::NoIndexer
-            | Self::Direct(_)
             | Self::Phrase(_) => "invalid",
             Self::InsufficientFunds { .. } => "insufficient_funds",
             Self::RecipientUnopened { .. } => "recipient_unopened",

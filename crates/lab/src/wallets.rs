@@ -25,7 +25,7 @@ pub const ACCOMPLICES: [Wallet; 2] = [u64::MAX, u64::MAX - 1];
 
 /// The key of `wallet`.
 pub fn key(wallet: Wallet) -> SecretKey {
-    SecretKey::from_seed(&Digest::of(&[b"lantern-lab/wallet", &wallet.to_le_bytes()]).0)
+    SecretKey::from_public_seed(&Digest::of(&[b"lantern-lab/wallet", &wallet.to_le_bytes()]).0)
 }
 
 /// Who holds what in the genesis.

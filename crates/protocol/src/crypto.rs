@@ -3,13 +3,15 @@
 //! ZIP-215 makes single and batch checks agree on every input, so no signature can split the
 //! committee. Every signature is plain Ed25519 over `length(domain) || domain || message`, so nothing
 //! signed for one purpose is valid for another.
+//!
+//! A key that guards anything is only ever given to `ed25519-zebra`, whichever [`Backend`] checks signatures.
+
+#[cfg(feature = "fast")]
+mod fast;
 
 use crate::text::{ParseError, as_text, hex_bytes};
 use bech32::{Bech32m, Hrp, primitives::decode::CheckedHrpstring};
 use borsh::{BorshDeserialize, BorshSerialize};
-use commonware_codec::DecodeExt as _;
-use commonware_cryptography::{BatchEntry, BatchVerifier as _, Hasher as _};
-use commonware_cryptography_curve25519::signing as fast;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest as _, Sha256};
 use std::{
@@ -18,6 +20,7 @@ use std::{
     hash::{Hash, Hasher},
     str::FromStr,
 };
+use zeroize::Zeroizing;
 
 hex_bytes! {
     /// A SHA-256 hash.
@@ -37,12 +40,12 @@ impl Digest {
         Self(hasher.finalize().into())
     }
 
-    /// The hash of each of `messages`. With AVX-512, sixteen are hashed at once.
+    /// The hash of each of `messages`.
     pub(crate) fn of_each<const N: usize>(messages: impl Iterator<Item = [u8; N]>) -> Vec<Self> {
-        let messages: Vec<_> = messages.collect();
-        let hashes =
-            commonware_cryptography::Sha256::hash_many(&messages, &commonware_parallel::Sequential);
-        hashes.into_iter().map(|hash| Self(hash.0)).collect()
+        #[cfg(feature = "fast")]
+        return fast::hash_each(messages);
+        #[cfg(not(feature = "fast"))]
+        return messages.map(|message| Self::of(&[&message])).collect();
     }
 }
 
@@ -161,34 +164,48 @@ as_text!(
 
 /// An Ed25519 secret key. It is wiped when dropped, and cannot be printed or serialised.
 #[derive(Clone)]
-pub struct SecretKey(fast::SigningKey);
+pub struct SecretKey(Signer);
+
+#[derive(Clone)]
+enum Signer {
+    Conservative(Zeroizing<ed25519_zebra::SigningKey>),
+    #[cfg(feature = "fast")]
+    Fast(fast::Signer),
+}
 
 impl SecretKey {
     /// The key for an RFC 8032 seed.
     pub fn from_seed(seed: &[u8; 32]) -> Self {
-        Self(from_bytes(seed))
+        let key = ed25519_zebra::SigningKey::from(*seed);
+        Self(Signer::Conservative(Zeroizing::new(key)))
+    }
+
+    /// The same key, for a seed that is no secret, such as a load test's. It gives the same signatures in less than
+    /// half the time, by using the fast library if that is built in.
+    pub fn from_public_seed(seed: &[u8; 32]) -> Self {
+        #[cfg(feature = "fast")]
+        return Self(Signer::Fast(fast::Signer::new(seed)));
+        #[cfg(not(feature = "fast"))]
+        return Self::from_seed(seed);
     }
 
     /// The public half.
     pub fn address(&self) -> Address {
-        Address(
-            self.0
-                .verifying_key()
-                .as_ref()
-                .try_into()
-                .expect("a public key is 32 bytes"),
-        )
+        match &self.0 {
+            Signer::Conservative(key) => Address(key.verification_key().into()),
+            #[cfg(feature = "fast")]
+            Signer::Fast(key) => key.address(),
+        }
     }
 
     /// Signs `message` under `domain`, which is shorter than 128 bytes.
     pub fn sign(&self, domain: &str, message: &[u8]) -> Signature {
-        let signature = self.0.sign(domain.as_bytes(), message);
-        Signature(
-            signature
-                .as_ref()
-                .try_into()
-                .expect("a signature is 64 bytes"),
-        )
+        let domain = domain.as_bytes();
+        match &self.0 {
+            Signer::Conservative(key) => Signature(key.sign(&framed(domain, message)).to_bytes()),
+            #[cfg(feature = "fast")]
+            Signer::Fast(key) => key.sign(domain, message),
+        }
     }
 }
 
@@ -198,8 +215,11 @@ impl fmt::Debug for SecretKey {
     }
 }
 
-fn from_bytes<T: commonware_codec::Read<Cfg = ()>>(bytes: &[u8]) -> T {
-    T::decode(commonware_codec::Copying(bytes)).expect("any bytes of the right length decode")
+/// The bytes that are signed for `message` under `domain`.
+fn framed(domain: &[u8], message: &[u8]) -> Vec<u8> {
+    // The fast verifier writes the length as LEB128, which is one byte only up to here.
+    assert!(domain.len() < 128, "every domain is a short constant");
+    [&[domain.len() as u8], domain, message].concat()
 }
 
 /// The claim that `signer` signed `message`.
@@ -217,7 +237,8 @@ pub struct Claim<'a> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Backend {
-    /// Commonware's, which uses AVX-512 IFMA where the processor has it.
+    /// Commonware's, which uses AVX-512 IFMA where the processor has it. It needs the feature `fast`.
+    #[cfg(feature = "fast")]
     Fast,
     /// Zcash's `ed25519-zebra`: older, more widely used, and about three times slower than that.
     Conservative,
@@ -226,11 +247,14 @@ pub enum Backend {
 impl Default for Backend {
     /// The quicker of the two on this processor.
     fn default() -> Self {
-        #[cfg(target_arch = "x86_64")]
-        if !is_x86_feature_detected!("avx512ifma") {
-            return Self::Conservative;
+        #[cfg(all(feature = "fast", target_arch = "x86_64"))]
+        if is_x86_feature_detected!("avx512ifma") {
+            return Self::Fast;
         }
-        Self::Fast
+        #[cfg(all(feature = "fast", not(target_arch = "x86_64")))]
+        return Self::Fast;
+        #[cfg(any(not(feature = "fast"), target_arch = "x86_64"))]
+        return Self::Conservative;
     }
 }
 
@@ -239,37 +263,11 @@ impl Backend {
     pub fn verify(self, domain: &str, claims: &[Claim<'_>]) -> bool {
         match self {
             _ if claims.is_empty() => true,
-            Self::Fast => verify_fast(domain.as_bytes(), claims),
+            #[cfg(feature = "fast")]
+            Self::Fast => fast::verify(domain.as_bytes(), claims),
             Self::Conservative => verify_conservative(domain.as_bytes(), claims),
         }
     }
-}
-
-fn verify_fast(namespace: &[u8], claims: &[Claim<'_>]) -> bool {
-    let items: Vec<(fast::VerifyingKey, fast::Signature, &[u8])> = claims
-        .iter()
-        .map(|claim| {
-            (
-                from_bytes(&claim.signer.0),
-                from_bytes(&claim.signature.0),
-                claim.message,
-            )
-        })
-        .collect();
-    if let [(key, signature, message)] = &items[..] {
-        return key.verify(namespace, message, signature);
-    }
-    fast::VerifyingKey::verify_batch(
-        &mut rand::rng(),
-        &items,
-        |_, (public_key, signature, message)| BatchEntry {
-            namespace,
-            message,
-            public_key,
-            signature,
-        },
-        &commonware_parallel::Sequential,
-    )
 }
 
 fn verify_conservative(domain: &[u8], claims: &[Claim<'_>]) -> bool {
@@ -277,11 +275,7 @@ fn verify_conservative(domain: &[u8], claims: &[Claim<'_>]) -> bool {
     for claim in claims {
         let key = ed25519_zebra::VerificationKeyBytes::from(claim.signer.0);
         let signature = ed25519_zebra::Signature::from_bytes(&claim.signature.0);
-        batch.queue((
-            key,
-            signature,
-            &[&[domain.len() as u8], domain, claim.message].concat(),
-        ));
+        batch.queue((key, signature, &framed(domain, claim.message)));
     }
     batch.verify(rand::rng()).is_ok()
 }

@@ -22,7 +22,7 @@ impl Founding {
     /// A committee of `validators`, and a wallet for each of `balances`. One with nothing has no account.
     pub fn new(validators: usize, balances: &[u64], parameters: Parameters) -> Self {
         let key = |role: &[u8], index: usize| {
-            SecretKey::from_seed(&Digest::of(&[role, &(index as u64).to_le_bytes()]).0)
+            SecretKey::from_public_seed(&Digest::of(&[role, &(index as u64).to_le_bytes()]).0)
         };
         let keys: Vec<_> = (0..validators)
             .map(|index| key(b"validator", index))

@@ -59,7 +59,7 @@ pub struct Scripted {
 }
 
 pub fn validator_key(id: ValidatorId) -> SecretKey {
-    SecretKey::from_seed(&Digest::of(&[b"validator", &id.to_le_bytes()]).0)
+    SecretKey::from_public_seed(&Digest::of(&[b"validator", &id.to_le_bytes()]).0)
 }
 
 impl Scripted {

@@ -56,7 +56,7 @@ pub struct World {
 }
 
 pub fn wallet(number: u64) -> SecretKey {
-    SecretKey::from_seed(&Digest::of(&[b"wallet", &number.to_le_bytes()]).0)
+    SecretKey::from_public_seed(&Digest::of(&[b"wallet", &number.to_le_bytes()]).0)
 }
 
 impl World {

@@ -317,3 +317,18 @@ fn a_key_is_weak_exactly_when_it_has_small_order() {
         );
     }
 }
+
+#[test]
+fn both_libraries_derive_the_same_keys_and_make_the_same_signatures() {
+    for byte in 0..=u8::MAX {
+        let conservative = lantern_protocol::SecretKey::from_seed(&[byte; 32]);
+        let fast = lantern_protocol::SecretKey::from_public_seed(&[byte; 32]);
+        let message = vec![byte; byte.into()];
+
+        assert_eq!(conservative.address(), fast.address());
+        assert_eq!(
+            conservative.sign("test", &message),
+            fast.sign("test", &message)
+        );
+    }
+}
