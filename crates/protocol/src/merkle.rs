@@ -51,9 +51,9 @@ impl Tree {
     /// The siblings on the way from leaf `index` to the root.
     pub fn path(&self, index: usize) -> Vec<Digest> {
         let levels = self.levels.iter().enumerate();
-        levels
-            .filter_map(|(height, level)| level.get((index >> height) ^ 1).copied())
-            .collect()
+        let mut path = Vec::with_capacity(self.levels.len() - 1);
+        path.extend(levels.filter_map(|(height, level)| level.get((index >> height) ^ 1)));
+        path
     }
 }
 

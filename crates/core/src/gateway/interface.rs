@@ -26,7 +26,7 @@ pub type Ticket = u64;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
-    /// The time between batches under full load. Unset, it is 10 ms and 0.7 ms for each
+    /// The time between batches under full load. Unset, it is 30 ms and 0.5 ms for each
     /// validator, since a certificate costs more in a larger committee.
     pub batch_interval_ms: Option<Millis>,
     /// In a backlog, how long batches wait in validators' queues. Less keeps light clients and reads quicker,
@@ -58,7 +58,7 @@ impl Settings {
     /// The time between batches under full load, with so many `validators`.
     pub fn batch_interval(&self, validators: usize) -> Millis {
         self.batch_interval_ms
-            .unwrap_or(10 + validators as Millis * 7 / 10)
+            .unwrap_or(30 + validators as Millis / 2)
     }
 }
 

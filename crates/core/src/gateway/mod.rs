@@ -45,7 +45,7 @@ use clients::Owner;
 use context::Context;
 use feed::Feed;
 use lantern_protocol::{
-    Millis, Network, SignedTransfer, Slot, ValidatorId,
+    Millis, Network, SignedTransfer, Slot, ValidatorId, Verified,
     api::ValidatorView,
     wire::{Answer, Reply},
 };
@@ -89,10 +89,7 @@ impl Gateway {
                 client,
                 ticket,
                 transfers,
-            } => {
-                self.submit
-                    .submit(context, submitter(context, client, ticket), &transfers);
-            }
+            } => self.submit(now, client, ticket, now.steady, &transfers),
             Input::Withdraw { ticket, slots } => self.submit.withdraw(context, ticket, &slots),
             Input::Call {
                 client,
@@ -120,6 +117,29 @@ impl Gateway {
                 self.submit.set_sibling_link(context, sibling, up)
             }
         }
+    }
+
+    /// As [`Input::Submit`], for transfers that have waited for their signature check `since` that steady time.
+    pub fn submit(
+        &mut self,
+        now: Time,
+        client: Client,
+        ticket: Ticket,
+        since: Millis,
+        transfers: &Verified<Vec<SignedTransfer>>,
+    ) {
+        let context = &mut self.context;
+        context.advance(now);
+        let by = Submitter {
+            since,
+            ..submitter(context, client, ticket)
+        };
+        self.submit.submit(context, by, transfers);
+    }
+
+    /// The steady time before which a transfer that is submitted now would only wait for its batch.
+    pub fn next_batch(&self) -> Millis {
+        self.submit.paced(&self.context)
     }
 
     /// Does all that has become possible or due.

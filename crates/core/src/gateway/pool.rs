@@ -141,7 +141,7 @@ impl Pool {
 
         sender
             .transfers
-            .insert(index, Box::new(Pooled::new(signed, by, context.now)));
+            .insert(index, Box::new(Pooled::new(signed, by)));
         context.clients.hold(by.owner.client);
 
         // A run that is out for votes keeps its places, even if this should have led it. Otherwise a sender that

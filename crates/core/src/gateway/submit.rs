@@ -238,7 +238,11 @@ impl Submit {
         if queue.len().min(queue.free(self.window())) >= self.full_batch() {
             return Some(0);
         }
+        Some(self.paced(context))
+    }
 
+    /// When the pace next lets a batch leave that is not full.
+    pub fn paced(&self, context: &Context) -> Millis {
         // The pace follows the rate, which is low in a backlog on a slow network. Batches would then get
         // smaller just when their fixed costs can least be borne. They would also stay small, since each one that
         // ends frees only its own places.
@@ -250,7 +254,7 @@ impl Submit {
         } else {
             0
         };
-        Some(self.pace.due_after(least))
+        self.pace.due_after(least)
     }
 
     pub fn tick(&mut self, context: &mut Context) {

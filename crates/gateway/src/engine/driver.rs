@@ -140,8 +140,9 @@ impl Driver {
             }
             self.watch.sample(self.now.0, &self.gateway);
             let timer = self.started + Duration::from_millis(self.gateway.deadline());
+            let batch_at = self.started + Duration::from_millis(self.gateway.next_batch());
             let others = [
-                self.intake.dispatch(self.now.0),
+                self.intake.dispatch(self.now.0, batch_at),
                 self.padding.send(self.now.0, &self.links),
             ];
             let deadline = others.into_iter().flatten().fold(timer, Instant::min);
@@ -173,6 +174,7 @@ impl Driver {
                 self.admit(Submission {
                     client,
                     ticket,
+                    since: self.now.1.steady,
                     transfers,
                 });
             }
@@ -223,19 +225,17 @@ impl Driver {
                 for Checked {
                     client,
                     ticket,
+                    since,
                     valid,
                     forged,
                     refused,
                     ..
                 } in self.intake.finish(self.now.0, findings)
                 {
-                    valid.into_iter().for_each(|transfers| {
-                        self.input(Input::Submit {
-                            client,
-                            ticket,
-                            transfers,
-                        })
-                    });
+                    for transfers in valid {
+                        self.gateway
+                            .submit(self.now.1, client, ticket, since, &transfers);
+                    }
                     self.unconfirmed(ticket, forged, Code::Invalid.into());
                     self.unconfirmed(ticket, refused, Code::Overloaded.into());
                 }
@@ -261,6 +261,7 @@ impl Driver {
             client,
             ticket,
             ref mut transfers,
+            ..
         } = submission;
         let slot = |signed: SignedTransfer| signed.transfer.slot();
         let malformed = transfers

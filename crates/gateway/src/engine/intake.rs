@@ -1,14 +1,16 @@
 //! Checking senders' signatures, many clients' at once.
 //!
-//! Whatever arrives while the checkers are busy is checked together, which is four times cheaper. Clients take
-//! turns to fill a group, so one that sends more than the gateway's cores can check delays only itself. When a
+//! A signature is five times cheaper to check in a group of a thousand than alone, and its transfer must wait for the
+//! next batch anyway. So a check starts only for a full group, or just in time for that batch.
+//!
+//! Clients take turns to fill a group, so one that sends more than the gateway's cores can check delays only itself. When a
 //! group fails, halving it finds the submissions at fault, and their clients become *suspects*. For a while
 //! all that a suspect sends is checked alone, in a lane that gets a tenth of one core. So a forger spoils
 //! one group, and after that delays only itself and other forgers.
 
 use super::driver::Message;
 use lantern_core::gateway::{Checking, Client, Ticket};
-use lantern_protocol::{MAX_BATCH, Network, SignedTransfer, Slot, Verified, Verify};
+use lantern_protocol::{MAX_BATCH, Millis, Network, SignedTransfer, Slot, Verified, Verify};
 use std::{
     collections::{HashMap, VecDeque},
     sync::{Arc, mpsc::Sender},
@@ -22,6 +24,9 @@ const GROUP: usize = 1_024;
 /// Another checker starts only for this many, or groups would stay small.
 const WORTH_A_THREAD: usize = 256;
 
+/// A check starts early by this many times the time that it should take, since one that is late misses its batch.
+const HEAD_START: u32 = 2;
+
 /// The most transfers that one client adds to a group in one turn.
 const TURN: usize = 256;
 
@@ -34,6 +39,8 @@ const MAX_SUSPECTS: usize = 1 << 16;
 pub struct Submission {
     pub client: Client,
     pub ticket: Ticket,
+    /// When it came, on the rules' steady clock.
+    pub since: Millis,
     pub transfers: Vec<SignedTransfer>,
 }
 
@@ -42,6 +49,7 @@ pub struct Submission {
 pub struct Checked {
     pub client: Client,
     pub ticket: Ticket,
+    pub since: Millis,
     /// How many transfers it had.
     pub count: usize,
     pub valid: Vec<Verified<Vec<SignedTransfer>>>,
@@ -50,14 +58,45 @@ pub struct Checked {
     pub refused: Vec<Slot>,
 }
 
+impl Checked {
+    /// With no verdicts yet.
+    fn of(submission: &Submission) -> Self {
+        Self {
+            client: submission.client,
+            ticket: submission.ticket,
+            since: submission.since,
+            count: submission.transfers.len(),
+            ..Self::default()
+        }
+    }
+}
+
 /// What a checker found.
 #[derive(Default)]
 pub struct Findings {
     checked: Vec<Checked>,
     /// Submissions with a forgery somewhere in them.
     spoiled: Vec<Submission>,
-    /// From the suspects' lane: how long it took.
-    alone: Option<Duration>,
+    is_from_lane: bool,
+    took: Duration,
+}
+
+/// What recent groups took to check. Each new one counts for an eighth.
+#[derive(Default)]
+struct Speed {
+    time: Duration,
+    signatures: u32,
+}
+
+impl Speed {
+    fn note(&mut self, time: Duration, signatures: usize) {
+        self.time = self.time - self.time / 8 + time;
+        self.signatures = self.signatures - self.signatures / 8 + signatures as u32;
+    }
+
+    fn time_for(&self, signatures: usize) -> Duration {
+        self.time * signatures as u32 / self.signatures.max(1)
+    }
 }
 
 pub struct Intake {
@@ -66,6 +105,7 @@ pub struct Intake {
     inbox: Sender<Message>,
     threads: usize,
     running: usize,
+    speed: Speed,
     /// Each client's pieces of submissions that wait, and the order in which those clients take turns.
     lines: HashMap<Client, VecDeque<Submission>>,
     turns: VecDeque<Client>,
@@ -88,6 +128,7 @@ impl Intake {
             inbox,
             threads: (cores / 2).clamp(1, 8),
             running: 0,
+            speed: Speed::default(),
             lines: HashMap::new(),
             turns: VecDeque::new(),
             queued: 0,
@@ -120,8 +161,8 @@ impl Intake {
     pub fn push(&mut self, now: Instant, submission: Submission) {
         let Submission {
             client,
-            ticket,
             ref transfers,
+            ..
         } = submission;
         *self.held.0.entry(client).or_default() += transfers.len();
         self.held.1 += transfers.len();
@@ -135,9 +176,8 @@ impl Intake {
             VecDeque::new()
         });
         line.extend(transfers.chunks(TURN).map(|piece| Submission {
-            client,
-            ticket,
             transfers: piece.to_vec(),
+            ..submission
         }));
     }
 
@@ -170,15 +210,29 @@ impl Intake {
         group
     }
 
-    /// Starts whatever checks can start. Returns when to call again, if no message will prompt that.
-    pub fn dispatch(&mut self, now: Instant) -> Option<Instant> {
-        while self.running < self.threads
-            && self.queued >= if self.running == 0 { 1 } else { WORTH_A_THREAD }
-        {
+    /// When the next group's check should start, for a batch that leaves at `batch_at`. There is no such time while it
+    /// must wait for a checker.
+    fn next_check(&self, now: Instant, batch_at: Instant) -> Option<Instant> {
+        let fewest = if self.running == 0 { 1 } else { WORTH_A_THREAD };
+        if self.running == self.threads || self.queued < fewest {
+            return None;
+        }
+        if self.queued >= GROUP {
+            return Some(now);
+        }
+
+        let head_start = HEAD_START * self.speed.time_for(self.queued);
+        Some(batch_at.checked_sub(head_start).unwrap_or(now))
+    }
+
+    /// Starts the checks that are due. Returns when to call again, if no message will prompt that.
+    pub fn dispatch(&mut self, now: Instant, batch_at: Instant) -> Option<Instant> {
+        while self.next_check(now, batch_at).is_some_and(|due| due <= now) {
             let group = self.next_group();
             self.running += 1;
             self.spawn(|network, findings| check_together(network, group, findings));
         }
+
         if self.lane_free.is_some_and(|free| now >= free)
             && let Some(mut submission) = self.lane.pop_front()
         {
@@ -193,13 +247,21 @@ impl Intake {
             self.lane_free = None;
             self.spawn(move |network, findings| check_alone(network, &submission, findings));
         }
-        self.lane_free.filter(|_| !self.lane.is_empty())
+
+        let lane_due = self.lane_free.filter(|_| !self.lane.is_empty());
+        lane_due
+            .into_iter()
+            .chain(self.next_check(now, batch_at))
+            .min()
     }
 
     pub fn finish(&mut self, now: Instant, mut findings: Findings) -> Vec<Checked> {
-        match findings.alone {
-            Some(took) => self.lane_free = Some(now + 9 * took),
-            None => self.running -= 1,
+        if findings.is_from_lane {
+            self.lane_free = Some(now + 9 * findings.took);
+        } else {
+            self.running -= 1;
+            let signatures = findings.checked.iter().map(|checked| checked.count);
+            self.speed.note(findings.took, signatures.sum());
         }
 
         let forged = findings
@@ -238,20 +300,15 @@ impl Intake {
         };
         self.turns.retain(|other| *other != client);
 
-        let refuse = |Submission {
-                          ticket, transfers, ..
-                      }| {
-            self.queued -= transfers.len();
-            let refused = transfers
+        let refuse = |submission: Submission| {
+            self.queued -= submission.transfers.len();
+            let slots = submission
+                .transfers
                 .iter()
-                .map(|signed| signed.transfer.slot())
-                .collect();
+                .map(|signed| signed.transfer.slot());
             Checked {
-                client,
-                ticket,
-                count: transfers.len(),
-                refused,
-                ..Checked::default()
+                refused: slots.collect(),
+                ..Checked::of(&submission)
             }
         };
         line.into_iter().map(refuse).collect()
@@ -277,56 +334,37 @@ impl Intake {
     fn spawn(&self, check: impl FnOnce(&Network, &mut Findings) + Send + 'static) {
         let (network, inbox) = (self.network.clone(), self.inbox.clone());
         self.runtime.spawn_blocking(move || {
+            let began = Instant::now();
             let mut findings = Findings::default();
             check(&network, &mut findings);
+            findings.took = began.elapsed();
             let _ = inbox.send(Message::Checked(findings));
         });
     }
 }
 
 fn check_together(network: &Network, mut group: Vec<Submission>, findings: &mut Findings) {
-    let all: Vec<_> = group
+    let pieces: Vec<_> = group
         .iter()
-        .flat_map(|submission| &submission.transfers)
-        .copied()
+        .map(|submission| &submission.transfers[..])
         .collect();
-    match all.verified(network) {
+    match pieces.concat().verified(network) {
         Ok(mut verified) => {
             let first = findings.checked.len();
-            for Submission {
-                client,
-                ticket,
-                transfers,
-            } in group.into_iter().rev()
-            {
-                let valid = vec![verified.split_off(verified.len() - transfers.len())];
+            for submission in group.iter().rev() {
+                let valid = verified.split_off(verified.len() - submission.transfers.len());
                 findings.checked.push(Checked {
-                    client,
-                    ticket,
-                    count: transfers.len(),
-                    valid,
-                    ..Checked::default()
+                    valid: vec![valid],
+                    ..Checked::of(submission)
                 });
             }
             findings.checked[first..].reverse();
         }
         Err(_) => match &group[..] {
-            [
-                Submission {
-                    client,
-                    ticket,
-                    transfers,
-                },
-            ] if transfers.len() == 1 => {
-                let forged = vec![transfers[0].transfer.slot()];
-                findings.checked.push(Checked {
-                    client: *client,
-                    ticket: *ticket,
-                    count: 1,
-                    forged,
-                    ..Checked::default()
-                });
-            }
+            [submission] if submission.transfers.len() == 1 => findings.checked.push(Checked {
+                forged: vec![submission.transfers[0].transfer.slot()],
+                ..Checked::of(submission)
+            }),
             [_] => findings.spoiled.append(&mut group),
             _ => {
                 let second = group.split_off(group.len() / 2);
@@ -337,29 +375,15 @@ fn check_together(network: &Network, mut group: Vec<Submission>, findings: &mut 
     }
 }
 
-fn check_alone(
-    network: &Network,
-    Submission {
-        client,
-        ticket,
-        transfers,
-    }: &Submission,
-    findings: &mut Findings,
-) {
-    let (started, mut valid, mut forged) = (Instant::now(), Vec::new(), Vec::new());
-    for signed in transfers {
+fn check_alone(network: &Network, submission: &Submission, findings: &mut Findings) {
+    let mut checked = Checked::of(submission);
+    for signed in &submission.transfers {
         match vec![*signed].verified(network) {
-            Ok(verified) => valid.push(verified),
-            Err(_) => forged.push(signed.transfer.slot()),
+            Ok(verified) => checked.valid.push(verified),
+            Err(_) => checked.forged.push(signed.transfer.slot()),
         }
     }
-    findings.checked.push(Checked {
-        client: *client,
-        ticket: *ticket,
-        count: transfers.len(),
-        valid,
-        forged,
-        refused: Vec::new(),
-    });
-    findings.alone = Some(started.elapsed());
+
+    findings.checked.push(checked);
+    findings.is_from_lane = true;
 }

@@ -30,10 +30,10 @@ pub struct Pooled {
 }
 
 impl Pooled {
-    pub(super) fn new(signed: SignedTransfer, by: Submitter, now: Millis) -> Self {
+    pub(super) fn new(signed: SignedTransfer, by: Submitter) -> Self {
         Self {
             signed,
-            arrived: now,
+            arrived: by.since,
             client: by.owner.client,
             tickets: smallvec![by.ticket],
         }
@@ -140,8 +140,14 @@ impl Sender {
     }
 
     pub fn find(&self, sequence: u64) -> Result<usize, usize> {
-        self.transfers
-            .binary_search_by_key(&sequence, |pooled| pooled.sequence())
+        // A busy sender's transfers come at the back and go at the front. A search would miss the cache at every step.
+        match (self.transfers.front(), self.transfers.back()) {
+            (Some(first), _) if first.sequence() == sequence => Ok(0),
+            (_, Some(last)) if last.sequence() < sequence => Err(self.transfers.len()),
+            _ => self
+                .transfers
+                .binary_search_by_key(&sequence, |pooled| pooled.sequence()),
+        }
     }
 
     /// Whether the transfer at `sequence` is out for votes, or with a sibling.
