@@ -392,3 +392,7 @@ A second reviewer, who compared them separately, agrees.
 **Checked by a reviewer who did not write the change,** by reading the difference. The first is stricter: in the same scene it demands the payment, where it accepted a gap. The second is stricter too, since the
 simulator now excuses only a transfer within the stated amount, and two traps demand that amount exactly. The third still demands an exact size, which grew by just the new field.
 A second reviewer, who compared them separately, agrees.
+
+## Anyone may follow a feed
+An indexer is a stranger, and now asks `Follow` and `Fetch`. `bad_input_is_refused_and_changes_nothing` used `Follow` as its example
+of a request that only validators may make. It now uses `Report`, and still demands `Forbidden`. It had not failed. Verdict: pending.

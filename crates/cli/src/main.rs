@@ -32,6 +32,7 @@ mod localnet;
 
 // Running a network.
 mod gateway;
+mod indexer;
 mod status;
 mod validator;
 
@@ -105,6 +106,8 @@ enum Command {
 
     /// Run a gateway: the public API in front of the validators
     Gateway(gateway::Args),
+    /// Run an indexer: every payment with its receipt, for ever, and the explorer
+    Indexer(indexer::Args),
     /// Show how each validator stands, and how many more can fail
     Status(status::Args),
     // Taking payments.
@@ -139,6 +142,7 @@ async fn run(command: Command, out: Output) -> anyhow::Result<()> {
         Command::Recover(args) => validator::recover(args, out),
 
         Command::Gateway(args) => gateway::run(args, out).await,
+        Command::Indexer(args) => indexer::run(args, out).await,
         Command::Status(args) => status::run(args, out).await,
         // Taking payments.
         Command::Merchant(args) => merchant::run(args, out).await,

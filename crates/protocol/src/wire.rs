@@ -101,14 +101,14 @@ pub enum Request {
     Relay(Vec<ValidatorId>),
     /// A letter from another validator. One that asks gets a [`Reply::Letter`] to carry back.
     Letter(Signed<Letter>),
-    /// Validators only: list the feed. Gets [`Reply::Page`].
+    /// List the feed, for a validator or an indexer. Gets [`Reply::Page`].
     Follow {
         /// The asker's cursor.
         from: Position,
         /// How many transfers the asker's own checkpoint holds.
         checkpoint: u64,
     },
-    /// Validators only: send these entries, or as many as fit. Gets [`Reply::Entries`].
+    /// Send these entries, or as many as fit. Gets [`Reply::Entries`].
     Fetch(Vec<EntryId>),
     /// Validators only: report what binds your votes. Gets [`Reply::Report`].
     Report {

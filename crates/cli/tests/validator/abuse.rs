@@ -25,12 +25,13 @@ async fn bad_input_is_refused_and_changes_nothing() {
         cluster.ask(0, Request::Vote(batch(&forged))).await,
         invalid(Invalid::Signature)
     );
-    let follow = Request::Follow {
-        from: Position::default(),
-        checkpoint: 0,
+    let report = Request::Report {
+        through: 0,
+        fence: false,
+        after: None,
     };
     assert_eq!(
-        cluster.ask(0, follow).await,
+        cluster.ask(0, report).await,
         Some(Reply::Rejected(Rejection::Forbidden))
     );
     assert_eq!(

@@ -184,7 +184,7 @@ impl Gateway {
             .map_err(|_| self.lied("it is malformed"))
     }
 
-    async fn bytes(&self, mut response: Response) -> Result<Vec<u8>, Miss> {
+    pub async fn bytes(&self, mut response: Response) -> Result<Vec<u8>, Miss> {
         let mut body = Vec::new();
         while let Some(chunk) = response.chunk().await.map_err(|error| self.broke(&error))? {
             body.extend_from_slice(&chunk);

@@ -144,6 +144,18 @@ impl History {
             .await
     }
 
+    /// The bytes of the [`Entries`](lantern_protocol::history::Entries) after one of an indexer's positions, for
+    /// another indexer. These alone are not checked here, since that takes too long for an async task.
+    pub async fn entries(&self, after: u64) -> Result<Vec<u8>, Error> {
+        let attempt = |indexer: Gateway| async move {
+            let request = indexer.request(&format!("/v1/entries?after={after}"));
+            indexer
+                .bytes(indexer.send(request, StatusCode::OK).await?)
+                .await
+        };
+        self.ask(attempt).await
+    }
+
     async fn ask<T, F: Future<Output = Result<T, Miss>>>(
         &self,
         attempt: impl Fn(Gateway) -> F,

@@ -196,13 +196,7 @@ impl Validator {
         use Request as R;
         let is_for_peers = matches!(
             request,
-            R::Follow { .. }
-                | R::Fetch(_)
-                | R::Report { .. }
-                | R::Finish(_)
-                | R::Proofs(_)
-                | R::Propose(_)
-                | R::Endorse(_)
+            R::Report { .. } | R::Finish(_) | R::Proofs(_) | R::Propose(_) | R::Endorse(_)
         );
         let is_ready = match request {
             R::Status | R::Relay(_) | R::Letter(_) | R::Padding(_) | R::Vouch(_) => true,

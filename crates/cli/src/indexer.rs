@@ -1,0 +1,74 @@
+//! `lantern indexer`: keeps every certified transfer with its receipt, and serves searches and the explorer.
+
+use crate::{options::FolderOptions, output::Output};
+use anyhow::Result;
+use lantern_indexer::{Config, Database, Server};
+use serde_json::json;
+use std::{
+    net::{IpAddr, SocketAddr},
+    num::NonZeroUsize,
+    path::PathBuf,
+};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    folder: FolderOptions,
+    /// The folder for the SQLite file, which is made if it is missing
+    #[arg(long, default_value = "history", value_name = "FOLDER")]
+    data: PathBuf,
+    /// Keep the history on ClickHouse instead: http://HOST:8123/DATABASE. Repeat it for each shard. A URL that has
+    /// a password belongs in the variable, with commas between shards
+    #[arg(
+        long,
+        env = "LANTERN_CLICKHOUSE",
+        hide_env_values = true,
+        value_delimiter = ',',
+        value_name = "URL"
+    )]
+    clickhouse: Vec<String>,
+    /// Where the API and the explorer listen
+    #[arg(long, default_value = "127.0.0.1:7404", value_name = "ADDRESS")]
+    listen: SocketAddr,
+    /// Where to serve /metrics, with no password [default: nowhere]
+    #[arg(long, value_name = "ADDRESS")]
+    admin: Option<SocketAddr>,
+    /// Another indexer to fill holes from, which need not be trusted; may be repeated
+    #[arg(long, value_name = "URL")]
+    peer: Vec<String>,
+    /// A proxy whose X-Forwarded-For is believed; may be repeated
+    #[arg(long, value_name = "IP")]
+    proxy: Vec<IpAddr>,
+    /// How many queries may use the database at once [default: 8]
+    #[arg(long, value_name = "COUNT")]
+    queries: Option<NonZeroUsize>,
+}
+
+pub async fn run(args: Args, out: Output) -> Result<()> {
+    // This has the friendlier message for a folder that is missing.
+    args.folder.load()?;
+    let database = if args.clickhouse.is_empty() {
+        Database::Sqlite(args.data)
+    } else {
+        Database::ClickHouse(args.clickhouse)
+    };
+    let stop = lantern_net::stop_signal()?;
+    let server = Server::bind(Config {
+        network: args.folder.network,
+        database,
+        listen: args.listen,
+        admin: args.admin,
+        peers: args.peer,
+        proxies: args.proxy,
+        queries: args
+            .queries
+            .map_or(Config::DEFAULT_QUERIES, NonZeroUsize::get),
+    })?;
+
+    let url = format!("http://{}", server.address());
+    out.print(
+        &json!({ "url": url }),
+        format_args!("The history is at {url}"),
+    );
+    Ok(server.serve(stop).await?)
+}

@@ -1,0 +1,53 @@
+//! An indexer's settings.
+
+use std::{
+    net::{IpAddr, SocketAddr},
+    path::PathBuf,
+};
+
+/// Where the history is kept.
+#[derive(Clone)]
+pub enum Database {
+    /// In a SQLite file in this folder, which is made if it is missing.
+    Sqlite(PathBuf),
+    /// On these ClickHouse servers, each given as `http://USER:PASSWORD@HOST:8123/DATABASE`. Each is one shard.
+    /// More may be added later, but none may be left out.
+    ClickHouse(Vec<String>),
+}
+
+/// An indexer's settings.
+#[derive(Clone)]
+pub struct Config {
+    /// The network folder.
+    pub network: PathBuf,
+    /// Where the history is kept.
+    pub database: Database,
+    /// Where the API and the explorer listen.
+    pub listen: SocketAddr,
+    /// Where metrics are served, if anywhere. That port asks for no password.
+    pub admin: Option<SocketAddr>,
+    /// The URLs of other indexers, from which to fill holes. They need not be trusted.
+    pub peers: Vec<String>,
+    /// The proxies whose `X-Forwarded-For` is believed, so that their clients each get a share.
+    pub proxies: Vec<IpAddr>,
+    /// How many queries may use the database at once.
+    pub queries: usize,
+}
+
+impl Config {
+    /// Enough queries to keep a small database server busy, while leaving it time for inserts.
+    pub const DEFAULT_QUERIES: usize = 8;
+
+    /// The settings of an indexer that keeps a SQLite file in the folder `data`.
+    pub fn new(network: impl Into<PathBuf>, data: impl Into<PathBuf>, listen: SocketAddr) -> Self {
+        Self {
+            network: network.into(),
+            database: Database::Sqlite(data.into()),
+            listen,
+            admin: None,
+            peers: Vec::new(),
+            proxies: Vec::new(),
+            queries: Self::DEFAULT_QUERIES,
+        }
+    }
+}

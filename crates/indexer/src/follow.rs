@@ -1,0 +1,305 @@
+//! Following the validators' feeds.
+//!
+//! Any one validator may hide an entry, so every feed is followed. A feed only lists its entries, which is cheap. Each
+//! entry is then fetched once, from the first validator to have listed it, and proves itself.
+//!
+//! Each validator has a task and a cursor of its own. So a liar can spoil the following of its own feed, and no other.
+//! It can also list an entry first and then withhold it, which delays that entry by [`LONGEST_DEFERENCE`] at most.
+//!
+//! A feed lists only its last few checkpoints' entries. If the cursor is older, the follower skips to what is listed, so
+//! that new payments are found at once. A second task exports the stretch that was skipped, as far as the validator's
+//! log still has it. An archive has all of it.
+
+use crate::{
+    audit::Checkpoints,
+    intake::Intake,
+    source::{Miss, Source},
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+use lantern_protocol::{
+    EntryId, Invalid, Listing, Position, ValidatorId, Verify as _,
+    wire::{MAX_PAGE, Page, Reply, Request},
+};
+use parking_lot::Mutex;
+use std::{
+    collections::HashMap,
+    convert::Infallible,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+use tokio::time::sleep;
+
+/// How often a feed is listed. A page that lists at least [`LONG_PAGE`] entries is followed by the next at once.
+const LIST_EVERY: Duration = Duration::from_millis(200);
+const LONG_PAGE: usize = 256;
+
+/// How often a validator is asked how far it has settled, and whether it has a new checkpoint.
+const STATUS_EVERY: Duration = Duration::from_secs(1);
+
+/// How long a validator is left alone after a miss.
+const PAUSE: Duration = Duration::from_secs(1);
+
+/// One fetch asks for about this many transfers, which fit in one answer. Each entry's certificate counts as some more.
+const FETCH_TRANSFERS: u32 = 16_000;
+const CERTIFICATE_AS_TRANSFERS: u32 = 64;
+const USUAL_BATCH: u32 = 1_000;
+
+/// How long other followers leave an entry to the one that is fetching it: a round trip to another continent, and more.
+const CLAIM_LASTS: Duration = Duration::from_millis(700);
+
+/// Liars could claim an entry in turn. So a follower that has waited this long for others fetches it regardless.
+const LONGEST_DEFERENCE: Duration = Duration::from_secs(2);
+const DEFERENCE_POLL: Duration = Duration::from_millis(25);
+
+/// How far one validator's feed has been followed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Cursor {
+    /// Every entry before this has been taken in, or skipped.
+    listed: Position,
+    /// What was skipped lies within the checkpoint of this many transfers.
+    skipped_checkpoint: u64,
+    /// The start and the end of what was skipped, and has yet to be exported.
+    skipped: Option<(Position, Position)>,
+}
+
+/// What the followers share.
+pub struct Followers {
+    intake: Arc<Intake>,
+    checkpoints: Arc<Checkpoints>,
+    /// The entries that are being fetched, and since when.
+    claims: Mutex<HashMap<EntryId, Instant>>,
+}
+
+/// An entry that a page lists, with a guess at its size in transfers.
+type Wanted = (EntryId, u32);
+
+impl Followers {
+    pub fn new(intake: Arc<Intake>, checkpoints: Arc<Checkpoints>) -> Self {
+        Self {
+            intake,
+            checkpoints,
+            claims: Mutex::default(),
+        }
+    }
+
+    /// Follows `validator` for ever.
+    pub async fn follow(self: Arc<Self>, validator: ValidatorId) -> Infallible {
+        loop {
+            let Err(miss) = self.follow_until_a_miss(validator).await;
+            self.note_miss(validator, &miss).await;
+        }
+    }
+
+    /// Exports whatever is skipped of the feed of `validator`, for ever.
+    pub async fn backfill(self: Arc<Self>, validator: ValidatorId) -> Infallible {
+        loop {
+            match self.export_skipped(validator).await {
+                Ok(()) => sleep(PAUSE).await,
+                Err(miss) => self.note_miss(validator, &miss).await,
+            }
+        }
+    }
+
+    async fn note_miss(&self, validator: ValidatorId, miss: &Miss) {
+        tracing::debug!(validator, "{miss}");
+        self.intake.shared().metrics.missed(miss);
+        sleep(PAUSE).await;
+    }
+
+    async fn follow_until_a_miss(&self, validator: ValidatorId) -> Result<Infallible, Miss> {
+        let mut source = Source::connect(self.intake.shared(), validator).await?;
+        let mut status_due = Instant::now();
+        loop {
+            let began = Instant::now();
+            if began >= status_due {
+                self.ask_status(&mut source, validator).await?;
+                status_due = began + STATUS_EVERY;
+            }
+
+            let page = self.list(&mut source, validator).await?;
+            let wanted = page
+                .entries
+                .iter()
+                .map(|(_, listing)| (listing.id(), size_of_entry(listing)));
+            self.fetch_all(&mut source, wanted.collect()).await?;
+            self.intake
+                .cursor(validator, |cursor| cursor.listed = page.until);
+
+            let pace = if page.entries.len() < LONG_PAGE {
+                LIST_EVERY
+            } else {
+                DEFERENCE_POLL
+            };
+            sleep(pace.saturating_sub(began.elapsed())).await;
+        }
+    }
+
+    async fn ask_status(&self, source: &mut Source, validator: ValidatorId) -> Result<(), Miss> {
+        let shared = self.intake.shared();
+        let Reply::Status(status) = source.ask(Request::Status).await? else {
+            return Err(Miss::Withheld);
+        };
+        shared.heard.lock()[usize::from(validator)] = Some((Instant::now(), status.settled));
+
+        if status.checkpoint > self.checkpoints.newest()
+            && let Reply::Checkpoint(Some(checkpoint)) = source.ask(Request::Checkpoint).await?
+        {
+            self.checkpoints
+                .offer(checkpoint.verified(shared.network())?);
+        }
+        Ok(())
+    }
+
+    /// The next page of the feed. If the feed no longer reaches back to the cursor, this notes what it skips.
+    async fn list(&self, source: &mut Source, validator: ValidatorId) -> Result<Box<Page>, Miss> {
+        let Cursor {
+            listed: from,
+            skipped_checkpoint,
+            ..
+        } = self.intake.cursor(validator, |cursor| *cursor);
+        let mut ask =
+            async |checkpoint| match source.ask(Request::Follow { from, checkpoint }).await? {
+                Reply::Page(page) if page.entries.len() <= MAX_PAGE => Ok(page),
+                _ => Err(Miss::Invalid(Invalid::Size)),
+            };
+
+        // A feed leaves out whatever is in the checkpoint that the asker claims to hold.
+        let claimed = skipped_checkpoint.max(self.checkpoints.proved());
+        let page = ask(claimed).await?;
+        let needs = page.needs;
+        if needs <= claimed {
+            return Ok(page);
+        }
+
+        let page = ask(needs).await?;
+        if page.needs > needs {
+            return Err(Miss::Withheld);
+        }
+        let resumes = Position {
+            index: page
+                .entries
+                .first()
+                .map_or(page.until.index, |(index, _)| *index),
+            ..page.until
+        };
+        self.intake.cursor(validator, |cursor| {
+            let start = cursor.skipped.map_or(from, |(start, _)| start);
+            *cursor = Cursor {
+                listed: resumes,
+                skipped_checkpoint: needs,
+                skipped: Some((start, resumes)),
+            };
+        });
+        Ok(page)
+    }
+
+    /// Returns once each of `wanted` has been taken in, from this source or another.
+    async fn fetch_all(&self, source: &mut Source, mut wanted: Vec<Wanted>) -> Result<(), Miss> {
+        let mut deferred = Duration::ZERO;
+        loop {
+            self.intake.room().await;
+            wanted.retain(|(id, _)| !self.intake.knows(id));
+            if wanted.is_empty() {
+                return Ok(());
+            }
+
+            let claimed = self.claim(&wanted, deferred >= LONGEST_DEFERENCE);
+            if claimed.is_empty() {
+                sleep(DEFERENCE_POLL).await;
+                deferred += DEFERENCE_POLL;
+                continue;
+            }
+
+            let began = Instant::now();
+            let fetched = self.fetch(source, &claimed).await;
+            self.release(&claimed);
+            if fetched? == 0 {
+                self.intake.rest(began).await;
+            }
+        }
+    }
+
+    /// Claims enough of `wanted` for one fetch.
+    fn claim(&self, wanted: &[Wanted], overrides_others: bool) -> Vec<EntryId> {
+        let now = Instant::now();
+        let mut claims = self.claims.lock();
+        let mut claimed = Vec::new();
+        let mut transfers = 0;
+        for &(id, size) in wanted {
+            let is_taken = claims
+                .get(&id)
+                .is_some_and(|&since| now < since + CLAIM_LASTS);
+            if transfers < FETCH_TRANSFERS && (overrides_others || !is_taken) {
+                claims.insert(id, now);
+                claimed.push(id);
+                transfers += size;
+            }
+        }
+        claimed
+    }
+
+    fn release(&self, claimed: &[EntryId]) {
+        let mut claims = self.claims.lock();
+        for id in claimed {
+            claims.remove(id);
+        }
+    }
+
+    /// Fetches at least one of `ids`. Returns how many transfers were new.
+    async fn fetch(&self, source: &mut Source, ids: &[EntryId]) -> Result<usize, Miss> {
+        let new = match source.ask(Request::Fetch(ids.to_vec())).await? {
+            Reply::Entries(entries) if entries.len() <= ids.len() => {
+                self.intake.add(entries).await?
+            }
+            _ => return Err(Miss::Withheld),
+        };
+        if !ids.iter().any(|id| self.intake.knows(id)) {
+            return Err(Miss::Withheld);
+        }
+        Ok(new)
+    }
+
+    /// Where the export of the skipped stretch must go on, unless that is done or no longer needed.
+    fn next_to_export(&self, validator: ValidatorId) -> Option<Position> {
+        let proved = self.checkpoints.proved();
+        self.intake.cursor(validator, |cursor| {
+            let is_needed = cursor.skipped_checkpoint > proved;
+            cursor.skipped = cursor
+                .skipped
+                .filter(|(start, end)| is_needed && start < end);
+            cursor.skipped.map(|(start, _)| start)
+        })
+    }
+
+    async fn export_skipped(&self, validator: ValidatorId) -> Result<(), Miss> {
+        if self.next_to_export(validator).is_none() {
+            return Ok(());
+        }
+
+        let mut source = Source::connect(self.intake.shared(), validator).await?;
+        while let Some(from) = self.next_to_export(validator) {
+            self.intake.room().await;
+            let began = Instant::now();
+            let page = match source.ask(Request::Export(from)).await? {
+                Reply::Export(page) if page.until != from => page,
+                _ => return Err(Miss::Withheld),
+            };
+
+            let new = self.intake.add(page.entries).await?;
+            self.intake.cursor(validator, |cursor| {
+                cursor.skipped = cursor.skipped.map(|(_, end)| (page.until, end));
+            });
+            if new == 0 {
+                self.intake.rest(began).await;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn size_of_entry(listing: &Listing) -> u32 {
+    let leaves = listing
+        .outline()
+        .map_or(USUAL_BATCH, |outline| outline.header.leaves);
+    leaves.min(FETCH_TRANSFERS) + CERTIFICATE_AS_TRANSFERS
+}

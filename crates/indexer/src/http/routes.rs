@@ -1,0 +1,254 @@
+//! The handlers. Each one's documentation is its entry in the OpenAPI file.
+
+use super::{
+    problem::{Asked, Fault, Problems},
+    turns::Visitor,
+};
+use crate::{
+    position,
+    search::record,
+    shared::{Shared, View, blocking},
+    store::{Key, Row},
+};
+use axum::{Extension, Json};
+use lantern_protocol::{
+    Address, Digest, Genesis, Receipt, Slot, encode,
+    history::{Holes, IndexerStatus, Opening, Page, Record, Search, Volume, VolumeQuery},
+};
+use serde::Deserialize;
+use std::sync::Arc;
+
+/// About how many holes one page lists.
+const HOLES_IN_A_PAGE: usize = 1_000;
+
+type Reply<T> = Result<Json<T>, Fault>;
+
+/// The query of a route that takes none.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NoQuery {}
+
+/// The query of a route that only says where to resume.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Resume<T> {
+    after: Option<T>,
+}
+
+/// Search
+///
+/// Lists the transfers that meet every condition, or those of the whole network if none is given. Go on from each
+/// page's `cursor` while it has `more`. With `order=oldest`, asking from the last cursor again later misses nothing.
+#[utoipa::path(
+    get, path = "/v1/transfers", params(Search),
+    responses((status = 200, description = "One page", body = Page), Problems),
+)]
+pub async fn search(visitor: Visitor, Asked((), search): Asked<(), Search>) -> Reply<Page> {
+    let view = visitor.view()?;
+    visitor
+        .in_turn(async move { Ok(Json(view.page(&search).await?)) })
+        .await
+}
+
+/// An account's transfers
+///
+/// The same as a search for that account.
+#[utoipa::path(
+    get, path = "/v1/accounts/{address}/transfers", params(("address" = Address, Path), Search),
+    responses((status = 200, description = "One page", body = Page), Problems),
+)]
+pub async fn of_account(
+    visitor: Visitor,
+    Asked(address, mut query): Asked<Address, Search>,
+) -> Reply<Page> {
+    if query
+        .account
+        .replace(address)
+        .is_some_and(|named| named != address)
+    {
+        return Err(Fault::invalid(
+            "`account` differs from the address in the path",
+        ));
+    }
+    search(visitor, Asked((), query)).await
+}
+
+/// Find a transfer by its id
+#[utoipa::path(
+    get, path = "/v1/transfers/{id}", params(("id" = Digest, Path)),
+    responses((status = 200, description = "The transfer", body = Record), Problems),
+)]
+pub async fn by_id(visitor: Visitor, Asked(id, _): Asked<Digest, NoQuery>) -> Reply<Record> {
+    find_record(visitor, Key::Id(id)).await
+}
+
+/// Find a transfer by its slot
+#[utoipa::path(
+    get, path = "/v1/accounts/{address}/transfers/{sequence}",
+    params(("address" = Address, Path, description = "The sender"), ("sequence" = u64, Path)),
+    responses((status = 200, description = "The transfer", body = Record), Problems),
+)]
+pub async fn by_slot(
+    visitor: Visitor,
+    Asked((sender, sequence), _): Asked<(Address, u64), NoQuery>,
+) -> Reply<Record> {
+    find_record(visitor, Key::Slot(Slot { sender, sequence })).await
+}
+
+/// Fetch a receipt by its transfer's id
+#[utoipa::path(
+    get, path = "/v1/transfers/{id}/receipt", params(("id" = Digest, Path)),
+    responses((status = 200, description = "The receipt", body = Receipt), Problems),
+)]
+pub async fn receipt_by_id(
+    visitor: Visitor,
+    Asked(id, _): Asked<Digest, NoQuery>,
+) -> Reply<Receipt> {
+    find_receipt(visitor, Key::Id(id)).await
+}
+
+/// Fetch a receipt by its slot
+///
+/// The same route as a gateway's, but the receipt never expires.
+#[utoipa::path(
+    get, path = "/v1/accounts/{address}/receipts/{sequence}",
+    params(("address" = Address, Path, description = "The sender"), ("sequence" = u64, Path)),
+    responses((status = 200, description = "The receipt", body = Receipt), Problems),
+)]
+pub async fn receipt_by_slot(
+    visitor: Visitor,
+    Asked((sender, sequence), _): Asked<(Address, u64), NoQuery>,
+) -> Reply<Receipt> {
+    find_receipt(visitor, Key::Slot(Slot { sender, sequence })).await
+}
+
+async fn find(view: &View, key: Key) -> Result<Row, Fault> {
+    let row = view.look_up(key).await?;
+    row.ok_or_else(|| Fault::not_found("this indexer holds no such transfer"))
+}
+
+async fn find_record(visitor: Visitor, key: Key) -> Reply<Record> {
+    let view = visitor.view()?;
+    visitor
+        .in_turn(async move { Ok(Json(record(&find(&view, key).await?))) })
+        .await
+}
+
+async fn find_receipt(visitor: Visitor, key: Key) -> Reply<Receipt> {
+    let view = visitor.view()?;
+    visitor
+        .in_turn(async move { Ok(Json(view.receipt(find(&view, key).await?).await?)) })
+        .await
+}
+
+/// An account's opening balance
+///
+/// A quorum read counts it as credited, so a history adds up only with it.
+#[utoipa::path(
+    get, path = "/v1/accounts/{address}/opening", params(("address" = Address, Path)),
+    responses((status = 200, description = "The balance, with its proof unless it is zero", body = Opening), Problems),
+)]
+pub async fn opening(
+    visitor: Visitor,
+    Asked(address, _): Asked<Address, NoQuery>,
+) -> Reply<Opening> {
+    let shared = visitor.shared.clone();
+    let read = move || {
+        let opening = shared.genesis.opening(address);
+        opening.map_err(|error| {
+            Fault::unavailable(format!(
+                "the network folder lacks the genesis state: {error}"
+            ))
+        })
+    };
+    visitor.in_turn(blocking(read)).await.map(Json)
+}
+
+/// The network's volume over time
+#[utoipa::path(
+    get, path = "/v1/volume", params(VolumeQuery),
+    responses((status = 200, description = "The volume", body = Volume), Problems),
+)]
+pub async fn volume(visitor: Visitor, Asked((), query): Asked<(), VolumeQuery>) -> Reply<Volume> {
+    let view = visitor.view()?;
+    visitor
+        .in_turn(async move { Ok(Json(view.volume(query, position::now()).await?)) })
+        .await
+}
+
+/// How complete this indexer is
+#[utoipa::path(
+    get, path = "/v1/status",
+    responses((status = 200, description = "The status", body = IndexerStatus), Problems),
+)]
+pub async fn status(visitor: Visitor) -> Json<IndexerStatus> {
+    Json(visitor.shared.status())
+}
+
+/// The transfers that this indexer lacks
+///
+/// Those of the newest checkpoint that it has compared itself with.
+#[utoipa::path(
+    get, path = "/v1/holes",
+    params(("after" = Option<Address>, Query, description = "The last page's `after`")),
+    responses((status = 200, description = "One page", body = Holes), Problems),
+)]
+pub async fn holes(
+    visitor: Visitor,
+    Asked((), resume): Asked<(), Resume<Address>>,
+) -> Reply<Holes> {
+    let intake = visitor.shared.intake.lock().clone();
+    let intake = intake.ok_or_else(|| Fault::unavailable("the indexer is still loading"))?;
+    visitor
+        .in_turn(blocking(move || {
+            Ok(Json(intake.holes(resume.after, HOLES_IN_A_PAGE)))
+        }))
+        .await
+}
+
+/// Copy the whole history
+///
+/// For other indexers. The answer is Borsh: `{ entries: [Entry], after: u64 }`. At the end, `after` does not move.
+#[utoipa::path(
+    get, path = "/v1/entries",
+    params(("after" = Option<u64>, Query, description = "The last page's `after`, or a time in milliseconds times 2^21")),
+    responses((status = 200, description = "One page", content_type = "application/octet-stream"), Problems),
+)]
+pub async fn entries(
+    visitor: Visitor,
+    Asked((), resume): Asked<(), Resume<u64>>,
+) -> Result<Vec<u8>, Fault> {
+    let view = visitor.view()?;
+    visitor
+        .in_turn(async move { Ok(encode(&view.entries(resume.after.unwrap_or(0)).await?)) })
+        .await
+}
+
+/// The genesis
+///
+/// Its hash is the network's id. A client that verifies anything must get that id from a source that it trusts.
+#[utoipa::path(
+    get, path = "/v1/network",
+    responses((status = 200, description = "The genesis", body = Genesis), Problems),
+)]
+pub async fn network(visitor: Visitor) -> Json<Genesis> {
+    Json(visitor.shared.network().genesis().clone())
+}
+
+/// Whether it is storing new transfers
+#[utoipa::path(
+    get, path = "/ready",
+    responses((status = 200, description = "It is", body = String), Problems),
+)]
+pub async fn ready(Extension(shared): Extension<Arc<Shared>>) -> Result<&'static str, Fault> {
+    match shared.status() {
+        IndexerStatus {
+            waiting: Some(reason),
+            ..
+        } => Err(Fault::unavailable(reason)),
+        IndexerStatus { settled: None, .. } => Err(Fault::unavailable(
+            "it is loading, or reaches too few validators",
+        )),
+        _ => Ok("following\n"),
+    }
+}

@@ -1,0 +1,196 @@
+//! The one way in: entries are verified, checked against the ledger, and queued for the next commit.
+//!
+//! The ledger, the queue and the sources' cursors change under one lock, and the writer takes them together. So a
+//! cursor or a part of the ledger is never saved ahead of the transfers that it stands for, and a crash only repeats work.
+//!
+//! The queue is bounded. While it is full, as when the database is down, nothing is fetched, and the backlog waits in
+//! the validators' logs.
+
+use crate::{
+    follow::Cursor,
+    ledger::{Ledger, PARTS, part_of},
+    shared::{Shared, View, blocking},
+};
+use lantern_protocol::{
+    Address, Entry, EntryId, Invalid, Transfer, ValidatorId, Verify as _, history::Holes,
+};
+use parking_lot::Mutex;
+use std::{
+    collections::{HashSet, VecDeque},
+    sync::Arc,
+    time::{Duration, Instant},
+};
+use tokio::time::sleep;
+
+/// The queue is full at this many bytes of entries, which is 1.7 s of the full load. Each source that is already
+/// fetching may still add its answer.
+const QUEUE_BYTES: usize = 24 << 20;
+
+/// How often a source that waits for room looks again.
+const ROOM_POLL: Duration = Duration::from_millis(20);
+
+/// A source may have been slow only to answer, which cost nothing, and others wait behind its rest.
+const LONGEST_REST: Duration = Duration::from_millis(100);
+
+/// How many entries' ids are remembered. At full load that is half an hour, which is longer than a feed lists them.
+const MAX_KNOWN: usize = 1 << 18;
+
+pub struct Intake {
+    shared: Arc<Shared>,
+    state: Mutex<State>,
+    /// Held by a source that is resting, because what it brought was not new.
+    resting: tokio::sync::Mutex<()>,
+}
+
+struct State {
+    ledger: Ledger,
+    queue: Vec<(Entry, Vec<usize>)>,
+    queue_bytes: usize,
+    /// How often the writer has taken the queue.
+    takes: u64,
+    cursors: Vec<Cursor>,
+    /// The entries that have been taken in lately, whether or not they held anything new.
+    known: HashSet<EntryId>,
+    known_in_order: VecDeque<EntryId>,
+}
+
+/// What the writer takes.
+pub struct Taken {
+    /// Each with the indexes of its new transfers.
+    pub entries: Vec<(Entry, Vec<usize>)>,
+    pub cursors: Vec<Cursor>,
+    /// The part of the ledger that was asked for, saved.
+    pub part: Option<Vec<u8>>,
+}
+
+impl Intake {
+    pub fn new(shared: Arc<Shared>, ledger: Ledger, cursors: Vec<Cursor>) -> Self {
+        let state = State {
+            ledger,
+            queue: Vec::new(),
+            queue_bytes: 0,
+            takes: 0,
+            cursors,
+            known: HashSet::new(),
+            known_in_order: VecDeque::new(),
+        };
+        Self {
+            shared,
+            state: Mutex::new(state),
+            resting: tokio::sync::Mutex::default(),
+        }
+    }
+
+    pub fn shared(&self) -> &Arc<Shared> {
+        &self.shared
+    }
+
+    /// Uses the ledger. Nothing is taken in meanwhile, so be brief.
+    pub fn ledger<T>(&self, work: impl FnOnce(&mut Ledger) -> T) -> T {
+        work(&mut self.state.lock().ledger)
+    }
+
+    /// Uses a validator's cursor. Move it only past entries that have been added.
+    pub fn cursor<T>(&self, validator: ValidatorId, work: impl FnOnce(&mut Cursor) -> T) -> T {
+        work(&mut self.state.lock().cursors[usize::from(validator)])
+    }
+
+    /// The first holes after an address, and about `most` at most.
+    pub fn holes(&self, after: Option<Address>, most: usize) -> Holes {
+        let mut holes = Vec::new();
+        for part in after.as_ref().map_or(0, part_of)..PARTS {
+            holes.extend(self.ledger(|ledger| ledger.parts[part].holes(after, most - holes.len())));
+            if holes.len() >= most {
+                let after = holes.last().map(|hole| hole.sender);
+                return Holes { holes, after };
+            }
+        }
+        Holes { holes, after: None }
+    }
+
+    pub fn knows(&self, id: &EntryId) -> bool {
+        self.state.lock().known.contains(id)
+    }
+
+    /// Waits until the queue has room.
+    pub async fn room(&self) {
+        while self.state.lock().queue_bytes >= QUEUE_BYTES {
+            sleep(ROOM_POLL).await;
+        }
+    }
+
+    /// Verifies `entries` and queues what is new in them. Returns how many transfers that was.
+    pub async fn add(self: &Arc<Self>, entries: Vec<Entry>) -> Result<usize, Invalid> {
+        let this = self.clone();
+        blocking(move || entries.into_iter().map(|entry| this.add_one(entry)).sum()).await
+    }
+
+    fn add_one(&self, entry: Entry) -> Result<usize, Invalid> {
+        let network = self.shared.network();
+        entry.verify(network)?;
+        let certified = entry.certified(network);
+        let id = entry.listing_from(&certified).id();
+        let bytes = borsh::object_length(&entry).map_err(|_| Invalid::Size)?;
+
+        let state = &mut *self.state.lock();
+        let transfers = entry.transfers();
+        let is_new = |&leaf: &usize| state.ledger.insert(transfers[leaf].slot());
+        let new: Vec<_> = certified.into_iter().flatten().filter(is_new).collect();
+        state.remember(id);
+
+        let count = new.len();
+        self.shared.metrics.fetched.inc_by(transfers.len() as u64);
+        if count > 0 {
+            state.queue_bytes += bytes.max(count * Transfer::SIZE);
+            state.queue.push((entry, new));
+        }
+        Ok(count)
+    }
+
+    /// Makes a source rest for as long as it has spent, since it `began`, on nothing new. Sources rest one at a time, so however
+    /// many replay old entries, they together take about one core at most.
+    pub async fn rest(&self, began: Instant) {
+        let time = began.elapsed().min(LONGEST_REST);
+        let _turn = self.resting.lock().await;
+        sleep(time).await;
+    }
+
+    /// Waits until all that has been added is in the database.
+    pub async fn committed(&self) -> View {
+        let next_take = self.state.lock().takes + 1;
+        loop {
+            // The writer takes again only once it has committed what it took before.
+            if self.state.lock().takes > next_take
+                && let Some(view) = self.shared.view.lock().clone()
+            {
+                return view;
+            }
+            sleep(ROOM_POLL).await;
+        }
+    }
+
+    /// Empties the queue, and saves one `part` of the ledger as it then is.
+    pub fn take(&self, part: Option<usize>) -> Taken {
+        let state = &mut *self.state.lock();
+        state.queue_bytes = 0;
+        state.takes += 1;
+        Taken {
+            entries: std::mem::take(&mut state.queue),
+            cursors: state.cursors.clone(),
+            part: part.map(|part| state.ledger.parts[part].save()),
+        }
+    }
+}
+
+impl State {
+    fn remember(&mut self, id: EntryId) {
+        if self.known.insert(id) {
+            self.known_in_order.push_back(id);
+        }
+        if self.known_in_order.len() > MAX_KNOWN
+            && let Some(oldest) = self.known_in_order.pop_front()
+        {
+            self.known.remove(&oldest);
+        }
+    }
+}

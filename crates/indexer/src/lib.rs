@@ -1,0 +1,39 @@
+//! The indexer: keeps every certified transfer, with enough to rebuild its receipt, long after validators prune it.
+//!
+//! It trusts no source, since every entry proves itself. Nobody need trust it, since it serves receipts.
+//! `docs/history.md` is the guide, and [`lantern_protocol::history`] has the API's types.
+//!
+//! ```text
+//! validators ──▶ follow ──┐                                       ┌──▶ search ──▶ http
+//!                         ├──▶ intake ──▶ writer ──▶ store ───────┤
+//! indexers ────▶ repair ──┘    (ledger)              (database)   └──▶ audit ◀── checkpoints
+//! ```
+//!
+//! - `follow` lists every validator's feed, and fetches each entry from one of them.
+//! - `intake` drops the transfers that the `ledger` of slots already has, and queues the rest.
+//! - `writer` commits that queue to the `store`, which is SQLite or ClickHouse.
+//! - `audit` compares what is stored with each checkpoint, and `repair` fills the holes that it finds.
+//!
+//! The database holds all of the state. So the process may be killed at any moment, or moved to another machine.
+
+mod audit;
+mod config;
+mod follow;
+mod genesis;
+mod http;
+mod intake;
+mod ledger;
+mod metrics;
+mod position;
+mod proof;
+mod repair;
+mod search;
+mod server;
+mod shared;
+mod source;
+mod store;
+mod writer;
+
+pub use config::{Config, Database};
+pub use http::openapi_json;
+pub use server::{Error, Server};

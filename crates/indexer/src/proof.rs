@@ -1,0 +1,123 @@
+//! What is kept of an entry beside the rows of its new transfers, so that their receipts can be rebuilt.
+//!
+//! A Merkle path for each transfer would take three times as much as the transfer itself. So no path is kept. A batch
+//! is put together again from its rows, and its tree is hashed afresh whenever a receipt is wanted.
+
+use crate::{position::PER_ENTRY, store::Row};
+use borsh::{BorshDeserialize, BorshSerialize};
+use lantern_protocol::{
+    Batch, Bundle, Certificate, Entry, Header, Invalid, Prover, Receipt, Transfer,
+};
+use std::{collections::HashSet, sync::Arc};
+
+/// A transfer's path takes the room of about this many other leaves. So paths are cheaper only for a batch that is
+/// nearly all repeats or refusals, which an attacker could otherwise have stored in full for the price of one payment.
+const LEAVES_PER_PATH: usize = 8;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub enum Proof {
+    /// The batch is its rows, with these other leaves between them in order. They were refused, or stored before.
+    Batch(Certificate, Vec<Transfer>),
+    /// The receipts of the few transfers that were new in a batch.
+    Paths(Bundle),
+    /// The receipt that brought a run of transfers, which proves them all.
+    Run(Box<Receipt>),
+}
+
+/// The header of the batch that `entry` is from.
+pub fn header_of(entry: &Entry) -> Header {
+    match entry {
+        Entry::Batch(batch, _) => batch.header(),
+        Entry::Receipt(run) => run.receipt().certificate.header,
+    }
+}
+
+impl Proof {
+    /// The proof for the transfers of `entry` that are `new`, given as their indexes in rising order.
+    pub fn new(entry: &Entry, new: &[usize]) -> Self {
+        match entry {
+            Entry::Receipt(run) => Self::Run(Box::new(run.receipt().clone())),
+            Entry::Batch(batch, certificate)
+                if new.len() * LEAVES_PER_PATH < batch.transfers().len() =>
+            {
+                Self::Paths(prove(batch, certificate, new.iter().copied()))
+            }
+            Entry::Batch(batch, certificate) => {
+                let mut new = new.iter().peekable();
+                let leaves = batch.transfers().iter().enumerate();
+                let others = leaves.filter(|(leaf, _)| new.next_if_eq(&leaf).is_none());
+                Self::Batch(
+                    certificate.clone(),
+                    others.map(|(_, &other)| other).collect(),
+                )
+            }
+        }
+    }
+
+    /// The receipts for the `wanted` transfers, given all of the entry's `rows` in order.
+    pub fn bundle(self, rows: &[Row], wanted: &HashSet<Transfer>) -> Result<Bundle, Invalid> {
+        match self {
+            Self::Batch(certificate, others) => {
+                let batch = rebuild(&certificate.header, rows, others)?;
+                let chosen = rows.iter().filter(|row| wanted.contains(&row.transfer));
+                Ok(prove(&batch, &certificate, chosen.map(leaf_of)))
+            }
+            Self::Paths(mut bundle) => {
+                bundle
+                    .inclusions
+                    .retain(|inclusion| wanted.contains(&inclusion.transfer));
+                Ok(bundle)
+            }
+            Self::Run(receipt) => receipt
+                .bundle(|transfer| wanted.contains(transfer))
+                .ok_or(Invalid::Root),
+        }
+    }
+
+    /// Entries that prove all of `rows`, for another indexer.
+    pub fn entries(self, rows: &[Row]) -> Result<Vec<Entry>, Invalid> {
+        Ok(match self {
+            Self::Batch(certificate, others) => {
+                let batch = rebuild(&certificate.header, rows, others)?;
+                vec![Entry::Batch(Arc::new(batch), certificate)]
+            }
+            Self::Paths(mut bundle) => {
+                // The last receipt of a run proves those before it.
+                bundle.inclusions.reverse();
+                bundle.inclusions.dedup_by_key(|inclusion| inclusion.run);
+                bundle.receipts().map(Entry::from).collect()
+            }
+            Self::Run(receipt) => vec![Entry::from(*receipt)],
+        })
+    }
+}
+
+fn leaf_of(row: &Row) -> usize {
+    (row.position % PER_ENTRY) as usize
+}
+
+fn prove(batch: &Batch, certificate: &Certificate, leaves: impl Iterator<Item = usize>) -> Bundle {
+    let prover = Prover::new(batch);
+    Bundle {
+        inclusions: leaves.map(|leaf| prover.inclusion(leaf)).collect(),
+        certificate: certificate.clone(),
+    }
+}
+
+/// Fails if the database has lost or altered any of the batch, since its root then differs from the one that was signed.
+fn rebuild(header: &Header, rows: &[Row], others: Vec<Transfer>) -> Result<Batch, Invalid> {
+    let mut rows = rows.iter().peekable();
+    let mut others = others.into_iter();
+    let transfer_at = |leaf| match rows.next_if(|row| leaf_of(row) == leaf) {
+        Some(row) => Some(row.transfer),
+        None => others.next(),
+    };
+    let transfers: Option<_> = (0..header.leaves as usize).map(transfer_at).collect();
+
+    let batch = Batch::new(header.issued, transfers.ok_or(Invalid::Size)?, header.seal)?;
+    if batch.header() == *header && rows.next().is_none() {
+        Ok(batch)
+    } else {
+        Err(Invalid::Root)
+    }
+}

@@ -1,0 +1,385 @@
+//! Answering searches from the store. Every answer takes a bounded amount of work, and says where to go on.
+
+use crate::{
+    position::{Position, Window, entry_of, time_of},
+    proof::Proof,
+    shared::{View, blocking},
+    store::{Filter, Key, Row, StoreError},
+};
+use lantern_protocol::{
+    Bundle, Invalid, Millis, Receipt, Reference, decode,
+    history::{
+        Bucket, DEFAULT_LIMIT, Direction, Entries, MAX_BUCKETS, MAX_LIMIT, Order, Page, Record,
+        Search, Volume, VolumeQuery,
+    },
+};
+use std::{collections::HashSet, ops::Range};
+
+/// A page with proofs ends once its receipts take this many bytes, or once this many leaves have been read for them.
+const PROOF_BYTES: usize = 1 << 20;
+const PROOF_LEAVES: usize = 100_000;
+
+/// How many entries are read at once, before those limits are looked at again.
+const ENTRIES_AT_ONCE: usize = 16;
+
+/// A page for another indexer holds the entries of about this many transfers, and ends sooner at this many bytes.
+const COPY_TRANSFERS: usize = 20_000;
+const COPY_BYTES: usize = 4 << 20;
+
+/// Later than any batch's time, and still an integer that both databases can hold.
+const END_OF_TIME: Millis = 1 << 53;
+
+#[derive(Debug, thiserror::Error)]
+pub enum SearchError {
+    #[error("{0}")]
+    Invalid(String),
+    #[error(transparent)]
+    Store(#[from] StoreError),
+}
+
+type Result<T> = std::result::Result<T, SearchError>;
+
+fn invalid<T>(why: impl Into<String>) -> Result<T> {
+    Err(SearchError::Invalid(why.into()))
+}
+
+fn damaged(why: Invalid) -> SearchError {
+    StoreError::Lost(format!("a receipt cannot be rebuilt, as {why}")).into()
+}
+
+pub fn record(row: &Row) -> Record {
+    Record {
+        id: row.transfer.id(),
+        transfer: row.transfer,
+        issued: row.issued,
+        indexed: time_of(row.position),
+    }
+}
+
+fn check(search: &Search) -> Result<usize> {
+    if search.direction.is_some() && search.account.is_none() {
+        return invalid("`direction` needs an `account`");
+    }
+    if search.reference == Some(Reference::default()) {
+        return invalid("a reference of all zeros means none, and cannot be searched for");
+    }
+    if search
+        .since
+        .zip(search.until)
+        .is_some_and(|(since, until)| since > until)
+    {
+        return invalid("`since` is after `until`");
+    }
+    match search.limit.unwrap_or(DEFAULT_LIMIT) {
+        limit @ 1..=MAX_LIMIT => Ok(limit as usize),
+        _ => invalid(format!("`limit` must be from 1 to {MAX_LIMIT}")),
+    }
+}
+
+impl View {
+    pub async fn page(&self, search: &Search) -> Result<Page> {
+        let limit = check(search)?;
+        let order = search.order;
+        let after = search
+            .cursor
+            .as_deref()
+            .map(|cursor| self.read_cursor(cursor))
+            .transpose()?;
+        let restarted = after == Some(None);
+        let after = after.flatten();
+
+        let filter = self.filter(search);
+        let mut window = self.head.window();
+        if let Some(after) = after {
+            window = window.and_then(|window| window.beyond(order, after));
+        }
+        if let Some(issued) = &filter.issued {
+            let extent = self
+                .store
+                .extent(issued.start / 1_000..issued.end.div_ceil(1_000))
+                .await?;
+            window = window
+                .zip(extent)
+                .and_then(|(window, extent)| window.overlap(extent));
+        }
+
+        let (mut rows, rest) = self.find(&filter, window, order, limit).await?;
+        rows.retain(|row| search.matches(&row.transfer, row.issued));
+        let mut stopped_at = rest.map(|rest| match order {
+            Order::Oldest => rest.first - 1,
+            Order::Newest => rest.last + 1,
+        });
+
+        let mut bundles = Vec::new();
+        if search.proofs {
+            bundles = self.prove(&rows).await?;
+            let proved = bundles.iter().map(|bundle| bundle.inclusions.len()).sum();
+            if proved < rows.len() {
+                rows.truncate(proved);
+                stopped_at = rows.last().map(|row| row.position);
+            }
+        }
+
+        let end = match order {
+            Order::Oldest => self.head.last.max(after.unwrap_or(0)),
+            Order::Newest => 0,
+        };
+        Ok(Page {
+            transfers: rows.iter().map(record).collect(),
+            bundles,
+            cursor: format!(
+                "{:x}-{:x}",
+                self.store.salt.name(),
+                stopped_at.unwrap_or(end)
+            ),
+            more: stopped_at.is_some(),
+            restarted,
+        })
+    }
+
+    /// The position in a cursor, unless that is another database's.
+    fn read_cursor(&self, cursor: &str) -> Result<Option<Position>> {
+        let number = |text| u64::from_str_radix(text, 16).ok();
+        match cursor
+            .split_once('-')
+            .and_then(|(name, position)| number(name).zip(number(position)))
+        {
+            Some((name, position)) => Ok((name == self.store.salt.name()).then_some(position)),
+            None => invalid("`cursor` must be one that a page gave, or be left out"),
+        }
+    }
+
+    fn filter(&self, search: &Search) -> Filter {
+        // A reference is usually rarer than an account. The other conditions are checked on each row.
+        let keys = match (search.reference, search.account, search.direction) {
+            (Some(reference), ..) => vec![Key::Reference(reference)],
+            (None, Some(account), Some(Direction::In)) => vec![Key::Recipient(account)],
+            (None, Some(account), Some(Direction::Out)) => vec![Key::Sender(account)],
+            (None, Some(account), None) => vec![Key::Recipient(account), Key::Sender(account)],
+            (None, None, _) => Vec::new(),
+        };
+        let since = search.since.unwrap_or(0).min(END_OF_TIME);
+        let until = search.until.unwrap_or(END_OF_TIME).min(END_OF_TIME);
+        Filter {
+            keys: keys
+                .into_iter()
+                .map(|key| self.store.salt.hash(key))
+                .collect(),
+            issued: search.since.or(search.until).map(|_| since..until),
+        }
+    }
+
+    /// The first rows of `window` that may pass `filter`, and the rest of the window.
+    async fn find(
+        &self,
+        filter: &Filter,
+        window: Option<Window>,
+        order: Order,
+        limit: usize,
+    ) -> Result<(Vec<Row>, Option<Window>)> {
+        let Some(window) = window else {
+            return Ok((Vec::new(), None));
+        };
+        let found = self.store.find(filter, window, order, limit).await?;
+        let alone = |&position| Window {
+            first: position,
+            last: position,
+        };
+        let mut rows = self
+            .store
+            .rows(&Vec::from_iter(found.positions.iter().map(alone)))
+            .await?;
+        if order == Order::Newest {
+            rows.reverse();
+        }
+        Ok((rows, found.rest))
+    }
+
+    /// The one transfer that has an id or a slot.
+    pub async fn look_up(&self, key: Key) -> Result<Option<Row>> {
+        let is_wanted = |row: &Row| match key {
+            Key::Id(id) => row.transfer.id() == id,
+            Key::Slot(slot) => row.transfer.slot() == slot,
+            Key::Reference(_) | Key::Sender(_) | Key::Recipient(_) => false,
+        };
+        let filter = Filter {
+            keys: vec![self.store.salt.hash(key)],
+            issued: None,
+        };
+        let mut unsearched = self.head.window();
+        while unsearched.is_some() {
+            let (rows, rest) = self.find(&filter, unsearched, Order::Newest, 1).await?;
+            if let Some(row) = rows.into_iter().find(is_wanted) {
+                return Ok(Some(row));
+            }
+            unsearched = rest;
+        }
+        Ok(None)
+    }
+
+    pub async fn receipt(&self, row: Row) -> Result<Receipt> {
+        let bundles = self.prove(&[row]).await?;
+        let receipt = bundles.iter().flat_map(Bundle::receipts).next();
+        receipt.ok_or_else(|| damaged(Invalid::Size))
+    }
+
+    /// The receipts for the first of `rows`: for as many as is not too much work, and for at least one.
+    async fn prove(&self, rows: &[Row]) -> Result<Vec<Bundle>> {
+        let by_entry: Vec<_> = rows
+            .chunk_by(|a, b| entry_of(a.position) == entry_of(b.position))
+            .collect();
+        let mut bundles = Vec::new();
+        let mut leaves = 0;
+        let mut bytes = 0;
+        for group in by_entry.chunks(ENTRIES_AT_ONCE) {
+            let stored = self
+                .read_entries(group.iter().map(|rows| rows[0].position))
+                .await?;
+            let wanted: HashSet<_> = group
+                .iter()
+                .copied()
+                .flatten()
+                .map(|row| row.transfer)
+                .collect();
+            let prove = move || {
+                let bundles = stored
+                    .into_iter()
+                    .map(|(proof, rows)| proof.bundle(&rows, &wanted));
+                bundles.collect::<std::result::Result<Vec<_>, _>>()
+            };
+
+            for (bundle, rows) in blocking(prove)
+                .await
+                .map_err(damaged)?
+                .into_iter()
+                .zip(group)
+            {
+                if bundle.inclusions.len() != rows.len() {
+                    return Err(damaged(Invalid::Root));
+                }
+                leaves += bundle.certificate.header.leaves as usize;
+                bytes += bundle.size();
+                bundles.push(bundle);
+                if leaves >= PROOF_LEAVES || bytes >= PROOF_BYTES {
+                    return Ok(bundles);
+                }
+            }
+        }
+        Ok(bundles)
+    }
+
+    /// The proof and the rows of each entry that holds one of `positions`, in the same order.
+    async fn read_entries(
+        &self,
+        positions: impl Iterator<Item = Position>,
+    ) -> Result<Vec<(Proof, Vec<Row>)>> {
+        let windows: Vec<_> = positions.map(Window::of_entry).collect();
+        let entries: Vec<_> = windows.iter().map(|window| window.first).collect();
+        let (proofs, rows) =
+            tokio::try_join!(self.store.proofs(&entries), self.store.rows(&windows))?;
+
+        let read = |window: Window| {
+            let (_, proof) = proofs
+                .iter()
+                .find(|(entry, _)| *entry == window.first)
+                .ok_or(Invalid::Size)?;
+            let start = rows.partition_point(|row| row.position < window.first);
+            let end = rows.partition_point(|row| row.position <= window.last);
+            Ok((decode(proof)?, rows[start..end].to_vec()))
+        };
+        windows
+            .into_iter()
+            .map(|window| read(window).map_err(damaged))
+            .collect()
+    }
+
+    /// The entries after a position, for another indexer.
+    pub async fn entries(&self, after: Position) -> Result<Entries> {
+        let mut page = Entries {
+            entries: Vec::new(),
+            after,
+        };
+        let Some(window) = self
+            .head
+            .window()
+            .and_then(|window| window.beyond(Order::Oldest, after))
+        else {
+            return Ok(page);
+        };
+
+        let found = self
+            .store
+            .find(&Filter::default(), window, Order::Oldest, COPY_TRANSFERS)
+            .await?;
+        let mut entries: Vec<_> = found.positions.into_iter().map(entry_of).collect();
+        entries.dedup();
+        if entries.is_empty() {
+            page.after = found.rest.map_or(window.last, |rest| rest.first - 1);
+        }
+
+        let mut bytes = 0;
+        for group in entries.chunks(ENTRIES_AT_ONCE).take(ENTRIES_AT_ONCE) {
+            let stored = self.read_entries(group.iter().copied()).await?;
+            let rebuild = move || {
+                Vec::from_iter(stored.into_iter().map(|(proof, rows)| proof.entries(&rows)))
+            };
+            for (rebuilt, &entry) in blocking(rebuild).await.into_iter().zip(group) {
+                let rebuilt = rebuilt.map_err(damaged)?;
+                bytes += borsh::object_length(&rebuilt).unwrap_or(COPY_BYTES);
+                page.entries.extend(rebuilt);
+                page.after = Window::of_entry(entry).last;
+                if bytes >= COPY_BYTES {
+                    return Ok(page);
+                }
+            }
+        }
+        Ok(page)
+    }
+
+    pub async fn volume(&self, query: VolumeQuery, now: Millis) -> Result<Volume> {
+        let (step, Range { start, end }) = buckets_of(query, now)?;
+        let empty = |number| Bucket {
+            start: number * step,
+            ..Bucket::default()
+        };
+        let mut buckets: Vec<_> = (start..end).map(empty).collect();
+
+        let step_seconds = step / 1_000;
+        for part in self
+            .store
+            .volume(start * step_seconds..end * step_seconds, step_seconds)
+            .await?
+        {
+            let bucket = &mut buckets[(part.start / step - start) as usize];
+            bucket.transfers += part.transfers;
+            bucket.amount += part.amount;
+        }
+        Ok(Volume { step, buckets })
+    }
+}
+
+/// The step, and the numbers of the buckets, counted in steps from 1970.
+fn buckets_of(query: VolumeQuery, now: Millis) -> Result<(Millis, Range<u64>)> {
+    const DEFAULT_STEP: Millis = 60_000;
+    const DEFAULT_BUCKETS: u64 = 60;
+
+    let step = query.step.unwrap_or(DEFAULT_STEP);
+    if !(1..END_OF_TIME).contains(&step) || !step.is_multiple_of(1_000) {
+        return invalid("`step` must be a whole number of seconds, given in milliseconds");
+    }
+    let end = query
+        .until
+        .unwrap_or(now + 1)
+        .min(END_OF_TIME)
+        .div_ceil(step);
+    let start = query
+        .since
+        .map_or(end.saturating_sub(DEFAULT_BUCKETS), |since| since / step);
+    match end.checked_sub(start) {
+        None => invalid("`since` is after `until`"),
+        Some(0..=MAX_BUCKETS) => Ok((step, start..end)),
+        Some(count) => invalid(format!(
+            "that is {count} buckets, and the most is {MAX_BUCKETS}; take a longer `step`"
+        )),
+    }
+}

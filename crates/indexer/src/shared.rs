@@ -1,0 +1,139 @@
+//! What the side that writes shows to the side that answers.
+
+use crate::{
+    Config,
+    genesis::GenesisState,
+    intake::Intake,
+    metrics::Metrics,
+    position,
+    store::{Head, Store, StoreError},
+};
+use lantern_net::NetworkFolder;
+use lantern_protocol::{Network, history::IndexerStatus};
+use parking_lot::Mutex;
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+/// How long to wait before asking a database that has failed again.
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+
+/// A validator that has not answered for this long no longer counts as followed.
+const HEARD_WITHIN: Duration = Duration::from_secs(5);
+
+/// The database, as far as its last whole commit.
+#[derive(Clone)]
+pub struct View {
+    pub store: Arc<Store>,
+    pub head: Head,
+}
+
+pub struct Shared {
+    pub config: Config,
+    pub folder: NetworkFolder,
+    pub genesis: GenesisState,
+    pub metrics: Metrics,
+    /// Absent until the database has been opened.
+    pub view: Mutex<Option<View>>,
+    /// Absent until the ledger has been loaded, which may take a while longer.
+    pub intake: Mutex<Option<Arc<Intake>>>,
+    /// The parts of the status that are not worked out afresh for each request.
+    pub status: Mutex<IndexerStatus>,
+    /// When each validator last answered, and how many transfers it had settled.
+    pub heard: Mutex<Vec<Option<(Instant, u64)>>>,
+}
+
+impl Shared {
+    pub fn new(config: Config, folder: NetworkFolder) -> Self {
+        Self {
+            genesis: GenesisState::new(&config.network, &folder.network),
+            metrics: Metrics::default(),
+            view: Mutex::default(),
+            intake: Mutex::default(),
+            status: Mutex::default(),
+            heard: Mutex::new(vec![None; folder.network.size()]),
+            config,
+            folder,
+        }
+    }
+
+    pub fn network(&self) -> &Network {
+        &self.folder.network
+    }
+
+    pub fn status(&self) -> IndexerStatus {
+        let is_recent = |(at, _): &&(Instant, u64)| at.elapsed() < HEARD_WITHIN;
+        let heard = self.heard.lock().clone();
+        let mut settled: Vec<_> = heard
+            .iter()
+            .flatten()
+            .filter(is_recent)
+            .map(|(_, settled)| *settled)
+            .collect();
+        settled.sort_unstable_by(|a, b| b.cmp(a));
+
+        let intake = self.intake.lock().clone();
+        let missing = intake.map_or(0, |intake| intake.ledger(|ledger| ledger.missing()));
+        let transfers = self
+            .view
+            .lock()
+            .as_ref()
+            .map_or(0, |view| view.head.transfers);
+        IndexerStatus {
+            network: self.network().id(),
+            clock: position::now(),
+            transfers,
+            // Up to `f` validators may overstate it, so the claim after theirs is at most the truth.
+            settled: settled.get(self.network().faults()).copied(),
+            following: settled.len() as u16,
+            missing,
+            ..self.status.lock().clone()
+        }
+    }
+
+    /// Says what the indexer is waiting for, or that it is no longer waiting.
+    pub fn set_waiting(&self, reason: Option<String>) {
+        let before = std::mem::replace(&mut self.status.lock().waiting, reason.clone());
+        match reason {
+            Some(reason) if before.is_none() => {
+                tracing::warn!("waiting for the database: {reason}")
+            }
+            None if before.is_some() => tracing::info!("the database works again"),
+            _ => {}
+        }
+    }
+
+    /// Repeats `attempt` for as long as the database is down or full, and says meanwhile that it is waiting.
+    pub async fn insist<T, F>(&self, attempt: impl Fn() -> F) -> Result<T, StoreError>
+    where
+        F: Future<Output = Result<T, StoreError>>,
+    {
+        let mut has_waited = false;
+        loop {
+            match attempt().await {
+                Err(StoreError::Unavailable(reason)) => {
+                    has_waited = true;
+                    self.set_waiting(Some(reason));
+                    tokio::time::sleep(RETRY_AFTER).await;
+                }
+                ended => {
+                    if has_waited {
+                        self.set_waiting(None);
+                    }
+                    return ended;
+                }
+            }
+        }
+    }
+}
+
+/// Runs `work` on a thread that may block.
+pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    match tokio::task::spawn_blocking(work).await {
+        Ok(done) => done,
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        // The runtime is shutting down, and is about to drop this task.
+        Err(_) => std::future::pending().await,
+    }
+}

@@ -1,0 +1,297 @@
+//! The database. SQLite and ClickHouse hold the same five tables.
+//!
+//! | Table | One row for each | Holds |
+//! |---|---|---|
+//! | `transfers` | transfer | its fields, in order of [position](crate::position) |
+//! | `proofs` | entry | its certificate, and whatever else [rebuilds its receipts](crate::proof) |
+//! | `keys` | way to find a transfer | a hash of its id, slot, reference, sender or recipient, and its position |
+//! | `spans` | commit, and second in which its batches were issued | their count, sum and range of positions |
+//! | `notes` | name | the indexer's own state, all of which could be worked out again |
+//!
+//! Only `keys` is written out of order, and its rows are small. That is what keeps a transfer cheap to store.
+//!
+//! Readers look no further than the last commit that is whole. So a commit appears at once, though ClickHouse has no
+//! transactions.
+
+mod clickhouse;
+mod commit;
+mod sqlite;
+
+pub use commit::{Commit, Key, Salt};
+
+use crate::{
+    Database,
+    position::{Position, Window},
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+use clickhouse::ClickHouse;
+use lantern_protocol::{
+    Digest, Millis, Transfer, decode, encode,
+    history::{Bucket, Order},
+};
+use sqlite::Sqlite;
+use std::{ops::Range, sync::Arc, time::Duration};
+
+/// The version of the tables, and of what the proofs and notes hold.
+const FORMAT: u16 = 1;
+
+/// A search stops between two steps once it has taken this long, and says how far it got.
+const SEARCH_TIME: Duration = Duration::from_millis(500);
+
+/// What can go wrong with the database.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum StoreError {
+    /// It is down, full or slow. The same call may work later.
+    #[error("{0}")]
+    Unavailable(String),
+    /// It lacks something that it once held, so what the indexer remembers of it is wrong.
+    #[error("the database has lost data: {0}")]
+    Lost(String),
+    /// Only the operator can mend this.
+    #[error("{0}")]
+    Unusable(String),
+}
+
+pub type Result<T, E = StoreError> = std::result::Result<T, E>;
+
+/// One stored transfer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Row {
+    pub position: Position,
+    pub issued: Millis,
+    pub transfer: Transfer,
+}
+
+/// Which transfers a search is for.
+#[derive(Clone, Debug, Default)]
+pub struct Filter {
+    /// Those that have any of these keys, or all if there are none. Keys are hashes, so check each row that is found.
+    pub keys: Vec<u64>,
+    /// Those issued in this time.
+    pub issued: Option<Range<Millis>>,
+}
+
+/// The first transfers of a window that pass a filter.
+#[derive(Debug)]
+pub struct Found {
+    /// In the order of the search.
+    pub positions: Vec<Position>,
+    /// The part of the window that has not been searched.
+    pub rest: Option<Window>,
+}
+
+impl Found {
+    /// Keeps the first `limit` of `positions`, which are all that `window` has through the end of `searched`.
+    fn new(
+        mut positions: Vec<Position>,
+        limit: usize,
+        order: Order,
+        window: Window,
+        searched: Window,
+    ) -> Self {
+        let end = if positions.len() > limit {
+            positions[limit - 1]
+        } else {
+            searched.end(order)
+        };
+        positions.truncate(limit);
+        Self {
+            positions,
+            rest: window.beyond(order, end),
+        }
+    }
+}
+
+/// Puts `positions` in the order of a search. A payment to oneself has both of an account's keys, so it may be there twice.
+fn arrange(positions: &mut Vec<Position>, order: Order) {
+    positions.sort_unstable();
+    positions.dedup();
+    if order == Order::Newest {
+        positions.reverse();
+    }
+}
+
+/// What the whole commits of a store hold, in brief.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Head {
+    /// The positions of the first and the last transfer, or zeros.
+    pub first: Position,
+    pub last: Position,
+    pub transfers: u64,
+}
+
+impl Head {
+    pub fn window(self) -> Option<Window> {
+        Window::new(self.first, self.last).filter(|_| self.transfers > 0)
+    }
+
+    /// The head of two stores' transfers together.
+    pub fn and(self, other: Self) -> Self {
+        match (self.transfers, other.transfers) {
+            (0, _) => other,
+            (_, 0) => self,
+            _ => Self {
+                first: self.first.min(other.first),
+                last: self.last.max(other.last),
+                transfers: self.transfers + other.transfers,
+            },
+        }
+    }
+}
+
+/// Says whose a database is. It is written once, as the note of this name.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+struct Label {
+    format: u16,
+    network: Digest,
+    salt: Salt,
+}
+
+impl Label {
+    const NOTE: &str = "label";
+
+    fn new(network: Digest) -> Self {
+        Self {
+            format: FORMAT,
+            network,
+            salt: Salt::random(),
+        }
+    }
+
+    fn check(bytes: &[u8], network: Digest) -> Result<Self> {
+        let unusable = |why: &str| Err(StoreError::Unusable(format!("the database {why}")));
+        match decode::<Self>(bytes) {
+            Ok(label) if label.format == FORMAT && label.network == network => Ok(label),
+            Ok(label) if label.format == FORMAT => {
+                unusable("holds another network's history; name an empty one")
+            }
+            _ => unusable(
+                "was written by another version; use that version, or fill an empty one from a peer",
+            ),
+        }
+    }
+
+    fn to_bytes(self) -> Vec<u8> {
+        encode(&self)
+    }
+}
+
+enum Engine {
+    Sqlite(Sqlite),
+    ClickHouse(ClickHouse),
+}
+
+/// An open database. Any number may read it, and one may write.
+pub struct Store {
+    engine: Engine,
+    pub salt: Salt,
+}
+
+macro_rules! on_engine {
+    ($store:ident.$($call:tt)*) => {
+        match &$store.engine {
+            Engine::Sqlite(engine) => engine.$($call)*.await,
+            Engine::ClickHouse(engine) => engine.$($call)*.await,
+        }
+    };
+}
+
+impl Store {
+    /// Opens the history of `network`, and makes its tables if they are missing.
+    pub async fn open(database: &Database, network: Digest) -> Result<Self> {
+        let (engine, label) = match database {
+            Database::Sqlite(folder) => {
+                let (engine, label) = Sqlite::open(folder, network).await?;
+                (Engine::Sqlite(engine), label)
+            }
+            Database::ClickHouse(urls) => {
+                let (engine, label) = ClickHouse::open(urls, network).await?;
+                (Engine::ClickHouse(engine), label)
+            }
+        };
+        Ok(Self {
+            engine,
+            salt: label.salt,
+        })
+    }
+
+    /// How long to leave between the starts of two commits.
+    pub fn pace(&self) -> Duration {
+        match self.engine {
+            Engine::Sqlite(_) => sqlite::PACE,
+            Engine::ClickHouse(_) => clickhouse::PACE,
+        }
+    }
+
+    /// Finishes a commit that a crash cut short, if enough of it was written. Returns the greatest position that was
+    /// ever used, which may be that of a commit that came to nothing. Call this before the first [`Self::append`].
+    pub async fn recover(&self) -> Result<Position> {
+        on_engine!(self.recover())
+    }
+
+    /// The head as it was when a commit had ended at `through`.
+    pub async fn head(&self, through: Position) -> Result<Head> {
+        on_engine!(self.head(through))
+    }
+
+    /// Stores `commit`. After a failure, pass the same commit again until that succeeds: nothing is stored twice.
+    pub async fn append(&self, commit: &Arc<Commit>) -> Result<()> {
+        on_engine!(self.append(commit))
+    }
+
+    /// Up to `limit` transfers that pass `filter`, from one end of `window`.
+    pub async fn find(
+        &self,
+        filter: &Filter,
+        window: Window,
+        order: Order,
+        limit: usize,
+    ) -> Result<Found> {
+        on_engine!(self.find(filter, window, order, limit))
+    }
+
+    /// The rows in `windows`, which must not overlap, in rising order of position.
+    pub async fn rows(&self, windows: &[Window]) -> Result<Vec<Row>> {
+        if windows.is_empty() {
+            return Ok(Vec::new());
+        }
+        let mut rows = on_engine!(self.rows(windows))?;
+        rows.sort_by_key(|row| row.position);
+        Ok(rows)
+    }
+
+    /// About the first `limit` rows of `window`, and the rest of the window.
+    pub async fn scan(&self, window: Window, limit: usize) -> Result<(Vec<Row>, Option<Window>)> {
+        let found = self
+            .find(&Filter::default(), window, Order::Oldest, limit)
+            .await?;
+        let filled = found
+            .positions
+            .last()
+            .map(|&last| window.through(Order::Oldest, last));
+        Ok((self.rows(filled.as_slice()).await?, found.rest))
+    }
+
+    /// The encoded proofs of the entries at these positions, in any order.
+    pub async fn proofs(&self, entries: &[Position]) -> Result<Vec<(Position, Vec<u8>)>> {
+        on_engine!(self.proofs(entries))
+    }
+
+    /// A window that holds every transfer that was issued in these seconds.
+    pub async fn extent(&self, seconds: Range<u64>) -> Result<Option<Window>> {
+        on_engine!(self.extent(seconds))
+    }
+
+    /// The volume in these seconds, by `step` seconds. Empty buckets are left out, and a bucket may come in parts.
+    pub async fn volume(&self, seconds: Range<u64>, step: u64) -> Result<Vec<Bucket>> {
+        on_engine!(self.volume(seconds, step))
+    }
+
+    pub async fn note(&self, name: &str) -> Result<Option<Vec<u8>>> {
+        on_engine!(self.note(name))
+    }
+
+    pub async fn set_note(&self, name: &str, value: Arc<[u8]>) -> Result<()> {
+        on_engine!(self.set_note(name, value))
+    }
+}

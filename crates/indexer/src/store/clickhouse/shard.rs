@@ -1,0 +1,175 @@
+//! One ClickHouse server, over HTTP.
+
+use super::block::Columns;
+use crate::store::{Result, StoreError};
+use reqwest::{RequestBuilder, Url};
+use std::{fmt::Display, time::Duration};
+
+const DEFAULT_DATABASE: &str = "lantern";
+
+/// The server gives up on a search after this many seconds.
+const SELECT_SECONDS: &str = "10";
+
+/// Longer than any statement should take, so that a server that hangs counts as down.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+/// The server closes a connection that is idle for three seconds, and a request must not meet that close.
+const IDLE: Duration = Duration::from_secs(2);
+
+/// The codes of the errors that a server gives once it has lost its disk.
+const UNKNOWN_TABLE: &str = "60";
+const UNKNOWN_DATABASE: &str = "81";
+
+pub struct Shard {
+    http: reqwest::Client,
+    /// It may hold a password, so it is never shown.
+    url: Url,
+    /// The host and the port.
+    name: String,
+    pub database: String,
+}
+
+impl Shard {
+    pub fn new(url: &str) -> Result<Self> {
+        let malformed = || {
+            let form =
+                "http://USER:PASSWORD@HOST:8123/DATABASE, where DATABASE is letters, digits and _";
+            StoreError::Unusable(format!("a ClickHouse URL has the form {form}"))
+        };
+        let mut url = Url::parse(url).map_err(|_| malformed())?;
+        let database = match url.path().trim_matches('/') {
+            "" => DEFAULT_DATABASE.to_owned(),
+            named => named.to_owned(),
+        };
+        let is_plain = database
+            .bytes()
+            .all(|byte| byte.is_ascii_alphanumeric() || byte == b'_');
+        if !is_plain || !matches!(url.scheme(), "http" | "https") {
+            return Err(malformed());
+        }
+        url.set_path("/");
+
+        let mut http = reqwest::Client::builder()
+            .no_proxy()
+            .timeout(PATIENCE)
+            .pool_idle_timeout(IDLE);
+        if url.scheme() == "http" {
+            // Loading the system's roots is slow, and fails where there are none.
+            http = http.tls_certs_only([]);
+        }
+        Ok(Self {
+            http: http
+                .build()
+                .map_err(|error| StoreError::Unusable(error.to_string()))?,
+            name: url.origin().ascii_serialization(),
+            url,
+            database,
+        })
+    }
+
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
+    pub async fn create_database(&self) -> Result<()> {
+        let sql = format!("CREATE DATABASE IF NOT EXISTS `{}`", self.database);
+        self.send(self.http.post(self.url.clone()).body(sql))
+            .await
+            .map(drop)
+    }
+
+    pub async fn execute(&self, sql: &str) -> Result<()> {
+        self.send(self.request().body(sql.to_owned()))
+            .await
+            .map(drop)
+    }
+
+    /// Runs a query, and makes an item of each row.
+    pub async fn select<T>(
+        &self,
+        sql: &str,
+        item: impl Fn(&Columns, usize) -> Option<T>,
+    ) -> Result<Vec<T>> {
+        // With one thread, a query that has a LIMIT reads no further than it must, and takes one core at most.
+        let settings = [("max_threads", "1"), ("max_execution_time", SELECT_SECONDS)];
+        self.rows(self.request().query(&settings), sql, item).await
+    }
+
+    /// Runs a query that gives one number. It fails while an insert into `table` is still running, as one may be after
+    /// its sender has timed out or been killed. So the answer tells for certain whether that insert took effect.
+    pub async fn number_after_inserts(&self, table: &str, sql: &str) -> Result<u64> {
+        let numbers = self.rows(self.alone_on(table), sql, |columns, row| {
+            columns.number(0, row)
+        });
+        Ok(numbers.await?.pop().unwrap_or(0))
+    }
+
+    pub async fn insert(&self, table: &str, columns: &str, block: Vec<u8>) -> Result<()> {
+        let sql = format!("INSERT INTO {table} ({columns}) FORMAT Native");
+        self.send(self.alone_on(table).query(&[("query", sql)]).body(block))
+            .await
+            .map(drop)
+    }
+
+    fn request(&self) -> RequestBuilder {
+        self.http
+            .post(self.url.clone())
+            .query(&[("database", &self.database)])
+    }
+
+    /// The server refuses a query while another with the same id is running.
+    fn alone_on(&self, table: &str) -> RequestBuilder {
+        self.request()
+            .query(&[("query_id", format!("{}.{table}", self.database))])
+    }
+
+    async fn rows<T>(
+        &self,
+        request: RequestBuilder,
+        sql: &str,
+        item: impl Fn(&Columns, usize) -> Option<T>,
+    ) -> Result<Vec<T>> {
+        let answer = self
+            .send(request.body(format!("{sql} FORMAT Native")))
+            .await?;
+        let malformed = || self.says("its answer broke off");
+
+        let mut bytes = &answer[..];
+        let mut items = Vec::new();
+        while !bytes.is_empty() {
+            let block = Columns::read(&mut bytes).ok_or_else(malformed)?;
+            for row in 0..block.rows {
+                items.push(item(&block, row).ok_or_else(malformed)?);
+            }
+        }
+        Ok(items)
+    }
+
+    async fn send(&self, request: RequestBuilder) -> Result<axum::body::Bytes> {
+        let broke = |error: reqwest::Error| self.says(innermost(&error.without_url()));
+        let response = request.send().await.map_err(broke)?;
+        let status = response.status();
+        let body = response.bytes().await.map_err(broke)?;
+        if status.is_success() {
+            return Ok(body);
+        }
+        let text = String::from_utf8_lossy(&body);
+        let error = self.says(text.lines().next().unwrap_or(status.as_str()));
+        let code = text
+            .strip_prefix("Code: ")
+            .and_then(|rest| rest.split([',', '.']).next());
+        Err(match code {
+            Some(UNKNOWN_TABLE | UNKNOWN_DATABASE) => StoreError::Lost(error.to_string()),
+            _ => error,
+        })
+    }
+
+    fn says(&self, what: impl Display) -> StoreError {
+        StoreError::Unavailable(format!("ClickHouse at {}: {what}", self.name))
+    }
+}
+
+/// Only the innermost cause of a failed request says anything useful.
+fn innermost(error: &dyn std::error::Error) -> String {
+    error.source().map_or_else(|| error.to_string(), innermost)
+}
