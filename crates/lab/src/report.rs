@@ -10,7 +10,7 @@ mod output;
 use crate::{
     faults::{Fault, Mark},
     floor,
-    measure::{Micros, SECOND, Spread, Timeline, median},
+    measure::{Latencies, Micros, SECOND, Spread, Timeline, median},
     scenario::Limits,
     summary::{LoadSummary, StateSummary},
     testnet::{Conduct, Node, Note, Spec, opening_ledger},
@@ -67,6 +67,7 @@ pub struct Figures {
     gateway_rss_mib: Option<f64>,
     load_cpu_us: f64,
     breakdown: Option<Breakdown>,
+    untraced_ms: Option<Untraced>,
     #[serde(flatten)]
     machines: MachineFigures,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -81,6 +82,26 @@ pub struct Figures {
     /// What only some kinds of run measure.
     #[serde(flatten)]
     more: Map<String, Value>,
+}
+
+/// How much longer the load found each cohort of a [`Breakdown`] to take than the gateways did.
+#[derive(Debug, Serialize)]
+struct Untraced {
+    all: f64,
+    slowest_10: f64,
+    slowest_1: f64,
+}
+
+impl Untraced {
+    fn new(confirm: &Latencies, breakdown: &Breakdown) -> Option<Self> {
+        let beyond =
+            |percent, traced_ms| Some(round(confirm.slowest_mean_ms(percent)? - traced_ms));
+        Some(Self {
+            all: beyond(100, breakdown.all.total_ms)?,
+            slowest_10: beyond(10, breakdown.slowest_10.total_ms)?,
+            slowest_1: beyond(1, breakdown.slowest_1.total_ms)?,
+        })
+    }
 }
 
 /// All that is known about a finished run.
@@ -315,6 +336,7 @@ impl Merged {
             .and_then(|healed| drain::drain(&self.timeline, healed, offered_per_s));
         let per_transfer = |cpu_ms: f64| round(1e3 * cpu_ms / total.confirm.due.max(1) as f64);
         let backlog = self.backlog();
+        let breakdown = self.profile.breakdown();
         Figures {
             offered: total.confirm.due,
             confirmed: total.confirm.finished,
@@ -363,7 +385,10 @@ impl Merged {
                 .map(per_transfer),
             gateway_rss_mib: history::peak_mib(&gateways, |sample| sample.peak_rss_kib),
             load_cpu_us: per_transfer(self.load_cpu_ms as f64),
-            breakdown: self.profile.breakdown(),
+            untraced_ms: breakdown
+                .as_ref()
+                .and_then(|traced| Untraced::new(&total.confirm, traced)),
+            breakdown,
             machines: self.machines.between(start, end),
             floor: None,
             p99_over_floor: None,

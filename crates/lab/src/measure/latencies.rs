@@ -68,6 +68,23 @@ impl Latencies {
         }
     }
 
+    /// The mean of the slowest `percent` of the work, in milliseconds, unless some of it never finished.
+    pub fn slowest_mean_ms(&self, percent: u64) -> Option<f64> {
+        let count = (self.due * percent).div_ceil(100);
+        if count == 0 || self.finished < self.due {
+            return None;
+        }
+
+        let mut wanted = count;
+        let mut sum_us = 0.0;
+        for (&bound, &held) in self.buckets_us.iter().rev() {
+            let taken = held.min(wanted);
+            sum_us += bound as f64 * taken as f64;
+            wanted -= taken;
+        }
+        Some(sum_us / count as f64 / 1e3)
+    }
+
     fn percentile(&self, percent: u64) -> Option<f64> {
         let (rank, mut seen) = ((self.due * percent).div_ceil(100), 0);
         let (&bound, _) = self.buckets_us.iter().find(|&(_, count)| {
@@ -114,6 +131,7 @@ mod tests {
         assert!((990.0..=1_000.0).contains(&whole.spread().p99.unwrap()));
         assert!((500.0..508.0).contains(&whole.spread().p50.unwrap()));
         assert_eq!(whole.spread().max, Some(1_000.0));
+        assert!((950.5..960.0).contains(&whole.slowest_mean_ms(10).unwrap()));
     }
 
     #[test]

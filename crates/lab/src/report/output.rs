@@ -119,6 +119,13 @@ impl fmt::Display for Figures {
         if let Some(breakdown) = &self.breakdown {
             write!(f, "{breakdown}")?;
         }
+        if let Some(untraced) = &self.untraced_ms {
+            writeln!(
+                f,
+                "untraced   {:.1} ms more for all, {:.1} for the slowest 10%, {:.1} for the slowest 1%",
+                untraced.all, untraced.slowest_10, untraced.slowest_1
+            )?;
+        }
         write!(f, "{}", self.machines)?;
         if let Some(floor) = &self.floor {
             let ratio = show(self.p99_over_floor);
