@@ -140,6 +140,13 @@ impl Peers {
         self.short_since.is_none()
     }
 
+    /// The latest time since which a quorum has been heard from.
+    pub fn quorum_heard_at(&self) -> Millis {
+        let mut heard: Vec<_> = self.peers.iter().map(|peer| peer.heard).collect();
+        let (_, last, _) = heard.select_nth_unstable(self.peers.len() - self.quorum);
+        last.unwrap_or(0)
+    }
+
     pub fn is_outage(&self, now: Millis) -> bool {
         self.short_since
             .is_some_and(|since| now >= since + OUTAGE_AFTER)

@@ -23,12 +23,17 @@ use super::{
 use hashbrown::HashMap;
 use lantern_protocol::{Address, MAX_RUN, Millis, SignedTransfer, Slot, api::Code};
 use sender::{Schedule, Sender, SentRun, State};
+use std::{cmp::Reverse, collections::BinaryHeap};
 
 /// A wallet with much to send waits for one lot's receipts before it sends the next. If each lot joined the
 /// back of the queue, a backlog would delay the wallet many times over. So a sender whose last run was at
 /// least this long keeps its turn until the second sweep after its last receipt.
 const LONG_RUN: usize = 64;
 const SWEEP_EVERY: Millis = 1_000;
+
+/// The most senders that move in one tick. To move a whole backlog would keep the gateway from its batches for
+/// seconds, and its siblings would take it for dead. If the reason passes meanwhile, the rest stay where they are.
+const MOVED_AT_ONCE: usize = 2_048;
 
 /// The most transfers of one sender.
 const MAX_FOR_A_SENDER: usize = 4 * MAX_RUN;
@@ -68,6 +73,9 @@ pub struct Pool {
     /// The turns that senders keep, and until when.
     kept_turns: HashMap<Address, (Millis, Millis), ahash::RandomState>,
     next_sweep: Millis,
+    /// The senders that were in the wrong place when that was last checked, each with its turn.
+    misplaced: BinaryHeap<Reverse<(Millis, Address)>>,
+    is_rerouting_due: bool,
 }
 
 impl Pool {
@@ -77,6 +85,8 @@ impl Pool {
             schedule: Schedule::new(context.hasher()),
             kept_turns: HashMap::with_hasher(context.hasher()),
             next_sweep: 0,
+            misplaced: BinaryHeap::new(),
+            is_rerouting_due: false,
         }
     }
 
@@ -235,26 +245,49 @@ impl Pool {
         }
     }
 
-    /// Sends each queued sender to its home, and takes back those whose home has gone, or has `lost` them.
-    pub fn reroute(&mut self, context: &mut Context, lost: Option<SiblingId>) {
+    /// Homes have changed, so some senders may be in the wrong place.
+    pub fn reroute(&mut self) {
+        self.is_rerouting_due = true;
+    }
+
+    /// Whatever was passed to `sibling` may have been lost, or its outcome may.
+    pub fn lose(&mut self, sibling: SiblingId) {
         for sender in self.senders.values_mut() {
-            let should_move = match sender.state {
-                State::Away { home, .. } => {
-                    Some(home) == lost || !context.siblings.can_be_home(home)
-                }
-                State::Queued => {
-                    sender.sent.is_none() && context.siblings.home(&sender.address).is_some()
-                }
-                State::Waiting | State::BackingOff { .. } => false,
-            };
-            if should_move {
+            if let State::Away { home, end } = &mut sender.state
+                && *home == sibling
+            {
+                *end = 0;
+            }
+        }
+        self.reroute();
+    }
+
+    /// Moves some of the senders that are in the wrong place, the oldest first.
+    fn move_senders(&mut self, context: &mut Context) {
+        if std::mem::take(&mut self.is_rerouting_due) {
+            let misplaced = self
+                .senders
+                .values()
+                .filter(|sender| sender.is_misplaced(context));
+            self.misplaced = misplaced
+                .map(|sender| Reverse((sender.turn, sender.address)))
+                .collect();
+        }
+
+        for Reverse((_, address)) in std::iter::from_fn(|| self.misplaced.pop()).take(MOVED_AT_ONCE)
+        {
+            if let Some(sender) = self.senders.get_mut(&address)
+                && sender.is_misplaced(context)
+            {
                 self.schedule.start_afresh(context, sender);
             }
         }
     }
 
-    /// Queues the senders whose backoff has ended, and lets go of those that have waited too long.
+    /// Moves senders, queues those whose backoff has ended, and lets go of those that have waited too long.
     pub fn tick(&mut self, context: &mut Context) {
+        self.move_senders(context);
+
         let now = context.now;
         while let Some(address) = self.schedule.next_awake(now) {
             let sender = self

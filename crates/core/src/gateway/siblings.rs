@@ -8,8 +8,12 @@
 //!
 //! A gateway keeps what it has passed, and takes it back if the home falls silent or is cut off. Siblings that
 //! disagree about a home merely batch a transfer twice, which is safe.
+//!
+//! To change homes moves much of a backlog, which keeps every sibling busy, and a busy sibling can seem silent. So
+//! silence counts only while a quorum of validators is heard. Otherwise the delay may be our own, and we could do
+//! nothing with the transfers anyway. Homes therefore outlast a partition in which neither side has a quorum.
 
-use super::{Effect, Failure, Ticket, clients::Owner};
+use super::{Effect, Failure, Ticket, clients::Owner, peers::Peers};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lantern_protocol::{Address, Bundle, MAX_BATCH, Millis, SignedTransfer, Slot};
 use siphasher::sip::SipHasher13;
@@ -17,6 +21,9 @@ use std::collections::VecDeque;
 
 const STATUS_EVERY: Millis = 100;
 const SILENT_AFTER: Millis = 1_000;
+
+/// In a backlog validators are polled this often. A longer gap in their answers adds no more to a sibling's silence.
+const LONGEST_STEP: Millis = 250;
 
 /// A backlog counts for this long after it was last seen, so that routes do not flap as a queue empties.
 const BACKLOG_LINGERS: Millis = 1_000;
@@ -68,10 +75,23 @@ pub struct Passed {
 struct Sibling {
     is_linked: bool,
     heard: Option<Millis>,
+    /// How much more silence it is allowed before it stops being a home.
+    grace: Millis,
     status: SiblingStatus,
     quorum_since: Option<Millis>,
     to_pass: Vec<Passed>,
     to_withdraw: Vec<Slot>,
+}
+
+impl Sibling {
+    fn is_live(&self, now: Millis) -> bool {
+        self.is_linked && self.heard.is_some_and(|heard| now < heard + SILENT_AFTER)
+    }
+
+    fn has_long_had_quorum(&self, now: Millis) -> bool {
+        self.quorum_since
+            .is_some_and(|since| now >= since + CUT_OFF_AFTER)
+    }
 }
 
 /// The gateways that can be homes, each with its salt. `None` is this one.
@@ -83,6 +103,8 @@ pub struct Siblings {
     next_status: Millis,
     /// When a backlog was last seen, here or at a sibling.
     backlog_at: Option<Millis>,
+    /// Silences have been counted up to this time.
+    counted_until: Millis,
     homes: Homes,
     is_passing: bool,
 }
@@ -97,6 +119,7 @@ impl Siblings {
             },
             next_status: 0,
             backlog_at: None,
+            counted_until: 0,
             homes: vec![(None, salt)],
             is_passing: false,
         }
@@ -149,11 +172,25 @@ impl Siblings {
         self.all[sibling].to_withdraw.extend(slots);
     }
 
-    pub fn set_link(&mut self, sibling: SiblingId, is_up: bool) {
-        self.all[sibling].is_linked = is_up;
+    pub fn set_link(&mut self, now: Millis, sibling: SiblingId, is_up: bool) {
+        let sibling = &mut self.all[sibling];
+        if !is_up && sibling.is_live(now) {
+            // The link was closed, and did not time out, so the sibling has most likely stopped.
+            sibling.grace = 0;
+        }
+        sibling.is_linked = is_up;
     }
 
-    pub fn hear(&mut self, now: Millis, from: SiblingId, status: SiblingStatus) {
+    /// Notes any message from a sibling, since its status may wait behind a whole queue that it is passing.
+    pub fn hear(&mut self, now: Millis, from: SiblingId) {
+        let sibling = &mut self.all[from];
+        if sibling.is_linked && sibling.heard.is_some() {
+            sibling.heard = Some(now);
+            sibling.grace = SILENT_AFTER;
+        }
+    }
+
+    pub fn set_status(&mut self, now: Millis, from: SiblingId, status: SiblingStatus) {
         let sibling = &mut self.all[from];
         sibling.heard = Some(now);
         sibling.status = status;
@@ -166,29 +203,23 @@ impl Siblings {
     }
 
     /// Takes this gateway's own state, and works out the homes. Returns whether any route may have changed.
-    pub fn update(&mut self, now: Millis, has_backlog: bool, has_quorum: bool) -> bool {
+    pub fn update(&mut self, now: Millis, has_backlog: bool, peers: &Peers) -> bool {
         if has_backlog {
             self.backlog_at = Some(now);
         }
+        if self.all.is_empty() {
+            return false;
+        }
 
-        let is_live = |sibling: &Sibling| {
-            sibling.is_linked
-                && sibling
-                    .heard
-                    .is_some_and(|heard| now < heard + SILENT_AFTER)
-        };
-        let live = || {
-            self.all
-                .iter()
-                .enumerate()
-                .filter(|(_, sibling)| is_live(sibling))
-        };
-        let has_long_had_quorum = |sibling: &Sibling| {
-            sibling
-                .quorum_since
-                .is_some_and(|since| now >= since + CUT_OFF_AFTER)
-        };
-        let is_cut_off = !has_quorum && live().any(|(_, sibling)| has_long_had_quorum(sibling));
+        let has_quorum = peers.has_quorum();
+        let can_serve =
+            |sibling: &Sibling| sibling.is_live(now) && sibling.has_long_had_quorum(now);
+        let is_cut_off = !has_quorum && self.all.iter().any(can_serve);
+        self.count_silence(if is_cut_off {
+            now
+        } else {
+            peers.quorum_heard_at()
+        });
         self.own = SiblingStatus {
             salt: self.own.salt,
             has_backlog,
@@ -196,17 +227,28 @@ impl Siblings {
             is_cut_off,
         };
 
-        let others = live().map(|(id, sibling)| (Some(id), sibling.status));
+        let others = (0..)
+            .zip(&self.all)
+            .filter(|(_, sibling)| sibling.grace > 0)
+            .map(|(id, sibling)| (Some(id), sibling.status));
         let able = others
             .chain([(None, self.own)])
             .filter(|(_, status)| !status.is_cut_off);
         let homes: Homes = able.map(|(home, status)| (home, status.salt)).collect();
-        let is_passing = !self.all.is_empty() && (is_cut_off || self.is_backlog(now));
+        let is_passing = is_cut_off || self.is_backlog(now);
 
         let has_changed = homes != self.homes || (is_passing && !self.is_passing);
         self.homes = homes;
         self.is_passing = is_passing;
         has_changed
+    }
+
+    fn count_silence(&mut self, until: Millis) {
+        let step = until.saturating_sub(self.counted_until).min(LONGEST_STEP);
+        self.counted_until = self.counted_until.max(until);
+        for sibling in &mut self.all {
+            sibling.grace = sibling.grace.saturating_sub(step);
+        }
     }
 
     /// When [`Self::flush`] next has a status to send.

@@ -165,8 +165,10 @@ impl Submit {
     ) {
         let ticket = Siblings::ticket(from);
         match message {
-            SiblingMessage::Status(status) => context.siblings.hear(context.now, from, status),
-            SiblingMessage::Reconnected => self.pool.reroute(context, Some(from)),
+            SiblingMessage::Status(status) => {
+                context.siblings.set_status(context.now, from, status)
+            }
+            SiblingMessage::Reconnected => self.pool.lose(from),
             SiblingMessage::Pass(all) => {
                 for passed in all {
                     let since = context.now.saturating_sub(passed.age);
@@ -214,17 +216,18 @@ impl Submit {
                 }
             }
         }
+        context.siblings.hear(context.now, from);
     }
 
     /// The link to a sibling has opened or broken. Either way, messages to it may have been lost.
     pub fn set_sibling_link(&mut self, context: &mut Context, sibling: SiblingId, is_up: bool) {
-        context.siblings.set_link(sibling, is_up);
+        context.siblings.set_link(context.now, sibling, is_up);
         if is_up {
             context.effects.push_back(Effect::Tell {
                 to: sibling,
                 message: SiblingMessage::Reconnected,
             });
-            self.pool.reroute(context, Some(sibling));
+            self.pool.lose(sibling);
         }
     }
 
@@ -276,9 +279,9 @@ impl Submit {
         let has_backlog = self.has_backlog(context);
         if context
             .siblings
-            .update(context.now, has_backlog, context.peers.has_quorum())
+            .update(context.now, has_backlog, &context.peers)
         {
-            self.pool.reroute(context, None);
+            self.pool.reroute();
         }
         self.pool.tick(context);
 

@@ -122,6 +122,23 @@ fn what_a_dead_sibling_held_is_taken_back() {
     assert_eq!((world.confirmed.len(), world.codes()), (500, vec![]));
 }
 
+/// If each took back what it had passed, both would batch it when the network returned.
+#[test]
+fn a_sibling_is_not_taken_for_dead_while_the_validators_are_silent_too() {
+    let mut world = siblings();
+    set_links(&mut world, 0..2, 0..2, false);
+    world.submit(0, 1, pay(&world, 0..500, 1));
+    world.run(1_000);
+
+    world.are_siblings_cut = true;
+    world.run(3_000);
+    set_links(&mut world, 0..2, 0..2, true);
+    world.run(50);
+    world.are_siblings_cut = false;
+    world.run(1_000);
+    assert_eq!((world.confirmed.len(), batched(&world)), (500, 500));
+}
+
 #[test]
 fn what_was_lost_between_siblings_is_passed_again_when_their_link_mends() {
     for dialler in 0..2 {

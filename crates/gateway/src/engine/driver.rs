@@ -20,7 +20,7 @@ use lantern_protocol::{
     wire::Answer,
 };
 use std::{
-    collections::HashMap,
+    collections::{HashMap, VecDeque},
     sync::{
         Arc,
         mpsc::{Receiver, Sender},
@@ -29,8 +29,11 @@ use std::{
 };
 use tokio::sync::{OwnedSemaphorePermit as Room, mpsc, oneshot, watch};
 
-/// How many messages are taken before timers get a turn.
-const BURST: usize = 512;
+/// The most messages that are taken from the inbox before timers get a turn.
+const BURST: usize = 4_096;
+
+/// How long new work is taken in before votes and timers get a turn.
+const INTAKE_TURN: Duration = Duration::from_millis(4);
 
 type Once<T> = oneshot::Sender<Result<T, Failure>>;
 
@@ -72,6 +75,21 @@ pub enum Message {
     Stop,
 }
 
+impl Message {
+    /// Whether it goes ahead of new work. In a backlog, copies can arrive faster than this thread takes them in. Votes
+    /// must not wait behind those, or the gateway would confirm least just when it is offered most.
+    fn is_urgent(&self) -> bool {
+        matches!(
+            self,
+            Self::Answer(..)
+                | Self::Link(..)
+                | Self::Sibling(_, SiblingMessage::Status(_), _)
+                | Self::SiblingLink(..)
+                | Self::Snapshot(..)
+        )
+    }
+}
+
 /// Where a ticket's results go.
 pub enum Sink {
     Once(Once<Response>),
@@ -89,6 +107,8 @@ pub struct Driver {
     watch: Watch,
     tracer: Arc<Tracer>,
     sinks: HashMap<Ticket, Sink, ahash::RandomState>,
+    /// Messages that are not urgent, oldest first. Each still holds its room in the inbox.
+    deferred: VecDeque<Message>,
     started: Instant,
     now: (Instant, Time),
 }
@@ -114,6 +134,7 @@ impl Driver {
             sinks: HashMap::with_hasher(ahash::RandomState::with_seed(
                 rand::random::<u64>() as usize
             )),
+            deferred: VecDeque::new(),
             started,
             now: clock(started),
         };
@@ -146,15 +167,33 @@ impl Driver {
                 self.padding.send(self.now.0, &self.links),
             ];
             let deadline = others.into_iter().flatten().fold(timer, Instant::min);
-            let first = inbox
-                .recv_timeout(deadline.saturating_duration_since(Instant::now()))
-                .ok();
+            let wait = if self.deferred.is_empty() {
+                deadline.saturating_duration_since(Instant::now())
+            } else {
+                Duration::ZERO
+            };
+            let first = inbox.recv_timeout(wait).ok();
+
             self.now = clock(self.started);
             for message in first.into_iter().chain(inbox.try_iter().take(BURST)) {
-                if let Message::Stop = message {
-                    return;
+                match message {
+                    Message::Stop => return,
+                    message if message.is_urgent() => self.take(message),
+                    message => self.deferred.push_back(message),
                 }
-                self.take(message);
+            }
+            self.take_deferred();
+        }
+    }
+
+    /// Takes at least one message that waits, and then more until the turn is over.
+    fn take_deferred(&mut self) {
+        let end_of_turn = Instant::now() + INTAKE_TURN;
+        while let Some(message) = self.deferred.pop_front() {
+            self.take(message);
+            if Instant::now() >= end_of_turn {
+                self.now = clock(self.started);
+                break;
             }
         }
     }

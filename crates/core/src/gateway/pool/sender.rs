@@ -70,7 +70,7 @@ pub enum State {
     BackingOff {
         until: Millis,
     },
-    /// Its transfers before the sequence `end` were passed to a sibling.
+    /// Its transfers before the sequence `end` were passed to a sibling. If it has lost them, `end` is zero.
     Away {
         home: SiblingId,
         end: u64,
@@ -155,6 +155,26 @@ impl Sender {
         match self.state {
             State::Away { end, .. } => sequence < end,
             _ => self.sent.is_some_and(|run| sequence < run.end),
+        }
+    }
+
+    /// Whether a sibling passed it to us. It is then never passed on, or two that disagreed would pass it back and forth.
+    fn is_guest(&self, context: &Context) -> bool {
+        self.transfers[0]
+            .tickets()
+            .any(|ticket| context.siblings.holder(ticket).is_some())
+    }
+
+    /// Whether it queues here although its home is elsewhere, or is away at a sibling that is gone or has lost it.
+    pub fn is_misplaced(&self, context: &Context) -> bool {
+        match self.state {
+            State::Away { home, end } => end == 0 || !context.siblings.can_be_home(home),
+            State::Queued => {
+                self.sent.is_none()
+                    && context.siblings.home(&self.address).is_some()
+                    && !self.is_guest(context)
+            }
+            State::Waiting | State::BackingOff { .. } => false,
         }
     }
 
@@ -375,11 +395,8 @@ impl Schedule {
         sender.take_back(context);
         self.set_places(context, sender, Places::default());
 
-        // What a sibling passed to us is never passed on, or two that disagreed would pass it back and forth.
-        let is_guest = sender.transfers[0]
-            .tickets()
-            .any(|ticket| context.siblings.holder(ticket).is_some());
-        let state = match context.siblings.home(&sender.address).filter(|_| !is_guest) {
+        let home = context.siblings.home(&sender.address);
+        let state = match home.filter(|_| !sender.is_guest(context)) {
             Some(home) => {
                 sender.unstall(context);
                 sender.pass(context, home, 0)
