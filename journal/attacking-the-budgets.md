@@ -21,7 +21,7 @@ validator that is asked. Votes were checked apart from those, but the link's bud
 
 - A window of open looks at the gateway would have to assume the longest answer. With four validators 100 ms away, that allows about 40 looks a second.
 - Cutting the list short would break a wallet's restore, which must see every lock.
-- So [a validator rations long answers](../crates/core/src/validator/showing.rs), before it builds a look. Lists of undecided transfers draw on the same ration. And
+- So [a validator rations long answers](../crates/core/src/validator/net/long_answers.rs), before it builds a look. Lists of undecided transfers draw on the same ration. And
   [the gateway](../crates/gateway/src/engine/links.rs) drops looks and lists that it has no room for, and goes on reading.
 
 That first mend had a hole: a frame that is dropped gives no back-pressure, so a Byzantine validator could send tiny ones as fast as they could be parsed. A link now reads at most 100 frames a millisecond.

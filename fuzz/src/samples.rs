@@ -1,7 +1,7 @@
 //! A small network, and a well-signed value of every kind on it. No fuzzer would guess a signature.
 
 use lantern_client::PaymentLink;
-use lantern_core::validator::{Base, Record};
+use lantern_core::validator::{Base, LogIndex, Record};
 use lantern_protocol::{api::*, wire::*, *};
 use serde_json::json;
 use std::{collections::BTreeMap, sync::LazyLock};
@@ -387,10 +387,10 @@ pub fn records() -> Vec<Vec<u8>> {
                 accepted: 1,
             }],
         ),
-        Record::Certified(0, bundle().certificate),
+        Record::Certified(LogIndex(0), bundle().certificate),
         Record::Locks(vec![Held::from(proof().first).into()]),
         Record::Cursors(vec![(START, Some(signed(1, START)))]),
-        Record::Standing(Default::default()),
+        Record::Recovery(Default::default()),
         Record::Founded,
     ];
     let records = records.into_iter().chain(

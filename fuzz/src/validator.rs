@@ -99,7 +99,7 @@ fn start(disk: &Memory, now: Time) -> Validator {
         parked_bytes: PARKED_BYTES,
     };
     let base = disk.base.borrow().clone();
-    Validator::restore(identity, base, disk, disk.log.len() as u64, now)
+    lantern_core::validator::Restore::from_disk(identity, base, disk, disk.log.len() as u64, now)
         .expect("it can read what it wrote")
 }
 

@@ -155,7 +155,7 @@ fn records_keep_their_bytes() {
     let others = [Record::Suspect, Record::Jump(5)];
 
     let name =
-        names!(Record: Voted Certified Learnt Locks Cursors Standing Founded Suspect Jump Proofs);
+        names!(Record: Voted Certified Learnt Locks Cursors Recovery Founded Suspect Jump Proofs);
     pin_kinds("records", seeds("record").chain(proofs).chain(others), name);
 
     let base: Base = seeds("record").next().unwrap();

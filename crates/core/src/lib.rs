@@ -4,10 +4,12 @@
 //! simulator drive the same code, so what is tested is what ships.
 
 pub mod gateway;
+mod limits;
 mod postage;
 pub mod validator;
 
 use lantern_protocol::Millis;
+use lantern_safety::{Instant, Now, WallTime};
 
 /// The moment at which an input is handled.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -16,4 +18,14 @@ pub struct Time {
     pub wall: Millis,
     /// A clock that never goes back, from any origin. Every timeout uses it.
     pub steady: Millis,
+}
+
+impl Time {
+    /// The same moment, in types that keep the two clocks apart.
+    fn typed(self) -> Now {
+        Now {
+            wall: WallTime(self.wall),
+            steady: Instant(self.steady),
+        }
+    }
 }

@@ -4,6 +4,7 @@
 //! asks: in a backlog every peer seems silent, and signing letters that would be dropped would lengthen it.
 
 use lantern_protocol::{Millis, Network};
+use lantern_safety::Instant;
 
 /// The bytes a millisecond that all writers together may send. Each has an equal part.
 const RATE: u64 = 32 << 10;
@@ -20,12 +21,12 @@ pub struct Postage(u128);
 
 impl Postage {
     /// Whether a letter of any size could be paid for now.
-    pub fn is_allowed(&self, now: Millis) -> bool {
-        self.0 < u128::from(now + MAX_DEBT) * NANOS_PER_MILLI
+    pub fn is_allowed(&self, now: Instant) -> bool {
+        self.0 < u128::from(now.0 + MAX_DEBT) * NANOS_PER_MILLI
     }
 
-    /// Pays for a letter that holds `mail`, unless the debt is too great already.
-    pub fn pay(&mut self, network: &Network, mail: &[u8], now: Millis) -> bool {
+    /// Pays for a letter that holds so many bytes of `mail`, unless the debt is too great already.
+    pub fn pay(&mut self, network: &Network, mail: usize, now: Instant) -> bool {
         self.pay_from_part(network, 1, mail, now)
     }
 
@@ -34,16 +35,16 @@ impl Postage {
         &mut self,
         network: &Network,
         parts: usize,
-        mail: &[u8],
-        now: Millis,
+        mail: usize,
+        now: Instant,
     ) -> bool {
         if !self.is_allowed(now) {
             return false;
         }
 
-        let bytes = (ENVELOPE + mail.len()) as u128;
+        let bytes = (ENVELOPE + mail) as u128;
         let cost = bytes * (parts * network.size()) as u128 * NANOS_PER_MILLI / u128::from(RATE);
-        self.0 = self.0.max(u128::from(now) * NANOS_PER_MILLI) + cost;
+        self.0 = self.0.max(u128::from(now.0) * NANOS_PER_MILLI) + cost;
         true
     }
 }

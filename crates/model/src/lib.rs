@@ -10,7 +10,7 @@
 //! Each can be given one *flaw*, a rule weakened as in an earlier draft. Every flaw must lead to a
 //! counterexample, which shows both that the rule is needed and that the model can fail.
 //!
-//! These are models written from `crates/core/src/validator`, not that code, which the simulator runs.
+//! These are models written from the rules of a validator, not their code, which the simulator runs.
 //! They leave out paging, timers, floods, clocks that step back and disks rolled back undeclared.
 
 pub mod checkpoints;

@@ -35,6 +35,13 @@ pub struct Position {
     pub index: u64,
 }
 
+impl Position {
+    /// Whether a reader of a feed that has got this far has read all that came before `target`.
+    pub fn has_reached(self, target: Self) -> bool {
+        self.incarnation == target.incarnation && self.index >= target.index
+    }
+}
+
 impl Statement for Position {
     const DOMAIN: &'static str = "lantern/position";
 }

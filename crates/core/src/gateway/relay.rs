@@ -57,10 +57,11 @@ pub fn carry(context: &mut Context, from: ValidatorId, letter: Signed<Letter>) {
         && letter.signer == from
         && to != from
         && context.peers.is_up(to)
-        && context
-            .peers
-            .postage(from)
-            .pay(&context.network, &letter.statement.mail, now)
+        && context.peers.postage(from).pay(
+            &context.network,
+            letter.statement.mail.len(),
+            lantern_safety::Instant(now),
+        )
     {
         context.ask(vec![to], Request::Letter(letter));
     }

@@ -1,178 +1,114 @@
 //! A validator's rules.
 //!
-//! This file routes each input to the module that holds its rule:
+//! All that could lose money is in [`lantern_safety`]. Around it are components that each own their state. Calls go only
+//! down this table, and components in one row never call each other. `tests/layers.rs` checks that.
 //!
-//! | Module | Rule | Promises |
-//! |---|---|---|
-//! | `vote` | Lock one transfer per slot, and sign once per batch. | P1, P3 |
-//! | `outbox` | Say nothing that the disk does not hold. | P2 |
-//! | `settle` | Apply what is certified, in its account's order, never below zero. | P4, P7 |
-//! | `finish` | Get stuck transfers certified without their senders. | P6 |
-//! | `read` | Finish, then meet. | P8 |
-//! | `follow` | Follow every peer's feed, and trust none. | P5, P9 |
-//! | `rejoin` | Fence, then vote. | P10 |
-//! | `checkpoint` | Sign only states that contain all those signed before. | P2, P9 |
-//! | `turns` | The best cut wins, so liars waste only their own turns. | |
-//!
-//! `driver` says what a process or a simulator must do to run one.
+//! | Module | What it does |
+//! |---|---|
+//! | `restore` | Builds a [`Validator`] from the disk. |
+//! | this file | Routes each input, sets the order of a tick, and carries what one component must know of another. |
+//! | `finish`, `reads`, `rejoin`, `checkpoint`, `serve` | Get stuck transfers certified (P6). Answer quorum reads (P8). Rejoin after a start (P10). Make and install checkpoints. Answer from the feed and the disk. |
+//! | `follow` | Follows every peer's feed, and trusts none (P9). |
+//! | `net` | Sends, once the log is durable (P2), and through a gateway if need be (P5). |
+//! | `interface` | The inputs and effects: what a process or a simulator must do to run a validator. |
+//! | `jobs` | Work for other threads. |
+//! | `replica` | Holds the safety core, and the indexes that must stay in step with it. |
+//! | `caller`, `disk`, `event`, `tuning` | Plain types, and every timeout and cap. |
 
-mod batches;
-mod build;
+mod caller;
 mod checkpoint;
-mod contests;
-mod driver;
-mod duty;
-mod feed;
+mod disk;
+mod event;
 mod finish;
 mod follow;
-mod forgotten;
-mod history;
-mod index;
-mod install;
-mod job;
-mod ledger;
-mod locks;
-mod lookup;
-mod outbox;
-mod outlines;
-mod overdue;
-mod parked;
-mod post;
-mod read;
-mod recent;
-mod record;
+mod interface;
+mod jobs;
+mod net;
+mod reads;
 mod rejoin;
-mod relays;
+mod replica;
 mod restore;
-mod settle;
-mod showing;
-mod sift;
-mod source;
-mod stakes;
-mod turns;
-mod vote;
-mod waits;
+mod serve;
+mod tuning;
 
-pub use driver::{
-    Audience, Caller, Connection, Disk, Effect, Event, Input, Machine, Room, Source, TICK,
-};
-pub use follow::poll_interval;
-pub use job::{Done, Job};
-pub use locks::Lock;
-pub use parked::PARKED_BYTES;
-pub use record::{Base, Record, Standing};
+pub use caller::{Caller, Connection, Source};
+pub use disk::{Base, Disk, Room};
+pub use event::Event;
+pub use interface::{Audience, Effect, Input, TICK};
+pub use jobs::{Done, Job};
+pub use lantern_safety::{Lock, LogIndex, Record, RecoveryState};
 pub use restore::{Damaged, Identity, Restore};
+pub use tuning::{follow::poll_interval, replica::PARKED_BYTES};
 
 use crate::Time;
-use job::Outcome;
+use caller::Return;
+use checkpoint::Checkpoints;
+use finish::Finisher;
+use follow::Follower;
+use jobs::{Lookup, Outcome};
 use lantern_protocol::{
-    Account, Address, Equivocation, Millis, Network, Position, Read, SecretKey, Signed, Slot,
-    Statement, ValidatorId,
-    wire::{Answer, Ask, Look, MAX_PAGE, Phase, Rejection, Reply, Request, Status},
+    Account, Address, Read, ValidatorId,
+    wire::{Answer, Ask, Look, Phase, Rejection, Reply, Request, Status},
 };
-use lookup::{Lookup, Stretch};
-use post::Return;
-use read::Wanted;
-use std::sync::Arc;
+use lantern_safety::{Cursors, Duration, SHARDS, WallTime};
+use net::{Net, Relayed};
+use reads::{Reads, Wanted};
+use rejoin::{Rejoin, ReportRequest, Reporter};
+use replica::Replica;
 
-/// Keyed at each start, so that nobody can choose keys that collide, and a simulation still repeats.
-type Hasher = ahash::RandomState;
-type Map<K, V> = hashbrown::HashMap<K, V, Hasher>;
+/// What a driver drives: a [`Validator`], or a test's wrapper round one.
+pub trait Machine: Send {
+    /// Takes one input.
+    fn handle(&mut self, now: Time, input: Input);
 
-/// Records that nothing waits for are synced this long after the last sync, so that peers can follow them.
-const SYNC: Millis = 25;
+    /// The next thing to do.
+    fn poll(&mut self) -> Option<Effect>;
 
-/// A validator's own queue excuses what is missing for this long at most, or a flood could stop it catching up.
-const MAX_QUEUE: Millis = 3_000;
+    /// The validator, for its status and its accounts.
+    fn validator(&self) -> &Validator;
+}
 
 /// One validator. Build it with [`Restore`], and drive it as a [`Machine`].
 #[derive(Debug)]
 pub struct Validator {
-    network: Arc<Network>,
-    me: ValidatorId,
-    key: SecretKey,
-    hasher: Hasher,
-    now: Time,
-    /// How long gateways' messages wait for it.
-    queue_ms: Millis,
-
-    ledger: ledger::Ledger,
-    stake_addresses: stakes::StakeAddresses,
-    locks: locks::Locks,
-    forgotten: forgotten::Forgotten,
-    parked: parked::Parked,
-    contested: Map<Address, Equivocation>,
-    /// The proofs that have been added to `contested` since the last tick.
-    unlogged_proofs: Vec<Equivocation>,
-    history: history::History,
-    batches: batches::Batches,
-    recent: recent::Recent,
-    outlines: outlines::Outlines,
-
-    feed: feed::Feed,
-    follower: follow::Follower,
-    finisher: finish::Finisher,
-    reads: Vec<read::Reading>,
-    waits: waits::Waits,
-    showing: showing::Showing,
-
-    standing: Standing,
-    rejoin: Option<rejoin::Rejoin>,
-    /// The index of the record that says it has joined.
-    joined_at: u64,
-    replaying: bool,
-
-    base: Option<Base>,
-    room: Room,
-    turns: turns::Turns,
-    checkpointer: checkpoint::Checkpointer,
-    installer: Option<install::Installer>,
-
-    post: post::Post,
-    outbox: outbox::Outbox,
-    synced_at: Millis,
+    replica: Replica,
+    net: Net,
+    follower: Follower,
+    finisher: Finisher,
+    reads: Reads,
+    rejoin: Rejoin,
+    reporter: Reporter,
+    checkpoints: Checkpoints,
 }
 
 impl Machine for Validator {
     fn handle(&mut self, now: Time, input: Input) {
-        assert!(
-            now.steady >= self.now.steady,
-            "the steady clock never goes back"
-        );
-        self.now = now;
+        self.replica.set_now(now.typed());
+
         match input {
-            Input::Ask(caller, _) if self.outbox.is_full_for(caller.source) => {}
-            Input::Ask(Caller { connection, source }, ask) => {
+            Input::Ask(caller, _) if self.net.is_full_for(caller.source) => {}
+            Input::Ask(caller, ask) => {
                 let Ask { id, request } = ask.into_inner();
-                self.on_ask(
-                    Return {
-                        connection,
-                        source,
-                        id,
-                        letter: None,
-                    },
-                    source.validator(),
-                    request,
-                );
+                self.on_request(Return::to(caller, id), caller.source.validator(), request);
             }
             Input::Answer(peer, answer) => {
-                self.post.hear(peer, now.steady);
+                self.net.on_heard(peer, self.replica.now().steady);
                 self.on_answer(peer, answer.into_inner());
             }
             Input::Synced(index) => {
-                self.synced_at = now.steady;
-                self.outbox.on_synced(index);
+                self.replica.on_synced(LogIndex(index));
+                self.net.on_synced(&self.replica);
             }
-            Input::Pruned(first) => self.feed.on_pruned(first),
-            Input::Room(room) => self.room = room,
-            Input::Queue(wait) => self.queue_ms = wait.min(MAX_QUEUE),
+            Input::Pruned(first) => self.replica.on_pruned(LogIndex(first)),
+            Input::Room(room) => self.replica.set_room(room),
+            Input::Queue(delay) => self.replica.set_queue_delay(Duration(delay)),
             Input::Done(Done(outcome)) => self.on_done(outcome),
             Input::Tick => self.tick(),
         }
     }
 
     fn poll(&mut self) -> Option<Effect> {
-        self.outbox.poll()
+        self.net.poll(&mut self.replica)
     }
 
     fn validator(&self) -> &Validator {
@@ -180,14 +116,61 @@ impl Machine for Validator {
     }
 }
 
+/// Routing.
 impl Validator {
-    fn on_ask(&mut self, to: Return, peer: Option<ValidatorId>, request: Request) {
-        let peer = peer.filter(|peer| *peer != self.me);
-        if let Err(rejection) = self
+    fn new(replica: Replica, cursors: Cursors, first_id: u64) -> Self {
+        let validators = replica.network().size();
+        let mut net = Net::new(&replica, first_id);
+        Self {
+            follower: Follower::new(validators, cursors),
+            finisher: Finisher::default(),
+            reads: Reads::default(),
+            rejoin: Rejoin::new(&replica, &mut net),
+            reporter: Reporter::new(validators),
+            checkpoints: Checkpoints::default(),
+            net,
+            replica,
+        }
+    }
+
+    fn tick(&mut self) {
+        let replica = &mut self.replica;
+        let net = &mut self.net;
+        let follower = &mut self.follower;
+
+        replica.forget_old();
+        let policy = self.checkpoints.fetch_policy(replica);
+        follower.tick(replica, net, &policy);
+        self.rejoin.tick(replica, net, follower);
+
+        if replica.is_voting() {
+            if let Some(period) = self.finisher.begin_period(replica) {
+                let awaited =
+                    self.reads
+                        .take_stuck_locks(replica, period.stuck_since, period.budget);
+                self.finisher.hand_over(replica, net, period, awaited);
+            }
+            self.finisher.collect(replica, net);
+            self.reads.tick(replica, net, follower);
+            self.checkpoints.tick(replica, net, follower);
+        }
+
+        let is_rejoin_stalled = self.rejoin.is_stalled(replica);
+        self.checkpoints
+            .tick_download(replica, net, follower, is_rejoin_stalled);
+        replica.log_new_equivocations();
+        net.tick(replica);
+    }
+
+    /// `peer` is the validator that asks, on its own link or in a letter, if one does.
+    fn on_request(&mut self, to: Return, peer: Option<ValidatorId>, request: Request) {
+        let peer = peer.filter(|peer| *peer != self.replica.me());
+        let served = self
             .admit(&request, peer)
-            .and_then(|()| self.serve(to, peer, request))
-        {
-            self.reply_at_once(to, Reply::Rejected(rejection));
+            .and_then(|()| self.route(to, peer, request));
+        if let Err(rejection) = served {
+            self.net
+                .reply_at_once(&self.replica, to, Reply::Rejected(rejection));
         }
     }
 
@@ -198,292 +181,256 @@ impl Validator {
             request,
             R::Report { .. } | R::Finish(_) | R::Proofs(_) | R::Propose(_) | R::Endorse(_)
         );
+        if is_for_peers && peer.is_none() {
+            return Err(Rejection::Forbidden);
+        }
+
+        let phase = self.replica.safety().phase();
         let is_ready = match request {
             R::Status | R::Relay(_) | R::Letter(_) | R::Padding(_) | R::Vouch(_) => true,
             // What these carry proves itself.
             R::Certify(_) | R::Checkpoint | R::Blob(_) => true,
             // If joining validators did not answer these, a whole cluster that restarts would deadlock.
             R::Follow { .. } | R::Fetch(_) | R::Report { fence: false, .. } => {
-                self.phase() != Phase::Recovering
+                phase != Phase::Recovering
             }
-            _ => self.phase() == Phase::Voting,
+            _ => phase == Phase::Voting,
         };
-        if is_for_peers && peer.is_none() {
-            return Err(Rejection::Forbidden);
+        if is_ready {
+            Ok(())
+        } else {
+            Err(Rejection::NotReady)
         }
-        is_ready.then_some(()).ok_or(Rejection::NotReady)
     }
 
-    fn serve(
+    #[allow(
+        clippy::too_many_lines,
+        reason = "it has one short arm for each kind of request"
+    )]
+    fn route(
         &mut self,
         to: Return,
         peer: Option<ValidatorId>,
         request: Request,
     ) -> Result<(), Rejection> {
+        let replica = &mut self.replica;
+        let net = &mut self.net;
+        let now = replica.now().steady;
+
         match request {
+            // Paying.
             Request::Vote(signed) => {
-                let (vote, refusals) = self.vote(&signed)?;
-                self.reply(
-                    to,
-                    Reply::Vote {
-                        header: signed.batch.header(),
-                        vote,
-                        refusals,
-                    },
-                );
+                let (vote, refusals) = replica.vote(&signed)?;
+                let parts = (signed.batch.header(), refusals);
+                let reply = vote.map_with(parts, |vote, (header, refusals)| Reply::Vote {
+                    header,
+                    vote,
+                    refusals,
+                });
+                net.reply_pending(replica, to, reply);
             }
-            Request::Certify(certificate) => self.on_certificate(certificate),
+            Request::Certify(certificate) => replica.on_certificate(certificate),
             Request::Deliver(entry) => {
-                let delivery = self.deliver(to.source, entry)?;
-                self.reply(to, Reply::Delivered(delivery));
+                let delivery = replica.deliver(to.source, entry)?;
+                net.reply(replica, to, Reply::Delivered(delivery));
             }
-            Request::Receipt(slot) => {
-                self.look_up(to, Lookup::Receipt(slot, self.record_of(slot)?))
-            }
-            Request::Look(address) => {
-                let locks = self.locks.of(&address).map_or(0, |locked| locked.len());
-                self.showing.charge(self.now.steady, to.source, locks)?;
-                self.reply(to, Reply::Look(Box::new(self.look(&address))));
-            }
-            Request::Read(read) => self.on_read(to, read, Wanted::Mark),
-            Request::Meet(marks) => self.on_meet(to, marks),
-            Request::Undecided(query, after) => self.on_read(
-                to,
-                Read {
+
+            // Quorum reads.
+            Request::Read(read) => self.reads.on_read(now, to, read, Wanted::Mark)?,
+            Request::Meet(marks) => self.reads.on_marks(to, marks),
+            Request::Undecided(query, after) => {
+                let read = Read {
                     queries: vec![query],
-                },
-                Wanted::List(after),
-            ),
+                };
+                self.reads.on_read(now, to, read, Wanted::List(after))?;
+            }
+
+            // What this validator holds.
+            Request::Receipt(slot) => serve::on_receipt(replica, net, to, slot)?,
+            Request::Look(address) => serve::on_look(replica, net, to, &address)?,
             Request::Payments { accounts, from } => {
-                self.look_up(to, Lookup::Payments(accounts, self.stretch(from)))
+                serve::on_scan(replica, net, to, from, |stretch| {
+                    Lookup::Payments(accounts, stretch)
+                });
             }
-            Request::Notices { recipients, from } => self.look_up(
-                to,
-                Lookup::Notices(recipients, self.hasher.clone(), self.stretch(from)),
-            ),
-            Request::Export(from) => self.look_up(to, Lookup::Export(self.stretch(from))),
-            Request::Status => self.reply_at_once(to, Reply::Status(self.status())),
+            Request::Notices { recipients, from } => {
+                let lookup =
+                    |stretch| Lookup::Notices(recipients, replica.hasher().clone(), stretch);
+                serve::on_scan(replica, net, to, from, lookup);
+            }
+            Request::Export(from) => serve::on_scan(replica, net, to, from, Lookup::Export),
+            Request::Follow { from, checkpoint } => {
+                serve::on_follow(replica, net, to, from, checkpoint)
+            }
+            Request::Fetch(ids) => serve::on_fetch(replica, net, to, &ids),
             Request::Checkpoint => {
-                self.reply_at_once(
-                    to,
-                    Reply::Checkpoint(self.base.as_ref().map(|base| base.checkpoint.clone())),
-                );
+                let checkpoint = replica.base().map(|base| base.checkpoint.clone());
+                net.reply_at_once(replica, to, Reply::Checkpoint(checkpoint));
             }
-            Request::Blob(name) => self
-                .outbox
-                .at_once(Effect::Job(Job::lookup(to, Lookup::Blob(name)))),
-            Request::Relay(reaches) => self.post.relays.offer(to, reaches, self.now.steady),
-            Request::Letter(letter) => self.on_letter(to, letter),
-            Request::Follow { from, checkpoint } => self.on_follow(to, from, checkpoint),
-            Request::Fetch(ids) => self.on_fetch(to, &ids),
+            Request::Blob(name) => {
+                net.start_job_at_once(replica, Job::lookup(to, Lookup::Blob(name)))
+            }
+            Request::Status => {
+                let status = Reply::Status(self.status());
+                self.net.reply_at_once(&self.replica, to, status);
+            }
+
+            // Between validators.
             Request::Report {
                 through,
                 fence,
                 after,
             } => {
-                self.on_report_request(
+                let request = ReportRequest {
                     to,
-                    peer.ok_or(Rejection::Forbidden)?,
-                    through,
-                    fence,
+                    asker: peer.ok_or(Rejection::Forbidden)?,
+                    fence: fence.then_some(WallTime(through)),
                     after,
-                );
+                };
+                let awaited_cut = self.checkpoints.awaited_cut();
+                self.reporter
+                    .on_request(replica, net, &self.follower, request, awaited_cut)?;
             }
-            Request::Finish(signed) => self.on_finish(peer.ok_or(Rejection::Forbidden)?, &signed),
-            Request::Proofs(proofs) => proofs
-                .into_iter()
-                .for_each(|proof| _ = self.learn_equivocation(proof)),
-            Request::Propose(cut) => self.on_cut(cut),
-            Request::Endorse(endorsement) => self.on_endorsement(endorsement),
-            // These have done their work by the time that they get here.
+            Request::Finish(signed) => {
+                let holder = peer.ok_or(Rejection::Forbidden)?;
+                self.finisher.on_handed_over(replica, net, holder, &signed);
+            }
+            Request::Proofs(proofs) => {
+                for proof in proofs {
+                    replica.learn_equivocation(proof);
+                }
+            }
+            Request::Propose(cut) => self.checkpoints.on_cut(replica, cut),
+            Request::Endorse(endorsement) => {
+                self.checkpoints.on_endorsement(replica, net, endorsement)
+            }
+
+            // Relaying.
+            Request::Relay(reaches) => net.on_relay_offer(to, reaches, now),
+            Request::Letter(letter) => match net.open_letter(replica, to, letter) {
+                Some(Relayed::Ask(author, to, request)) => {
+                    self.on_request(to, Some(author), request)
+                }
+                Some(Relayed::Answer(author, answer)) => self.on_answer(author, answer),
+                None => {}
+            },
+
+            // These are for the driver, and have done their work by the time that they get here.
             Request::Padding(_) | Request::Vouch(_) => {}
         }
         Ok(())
     }
 
     fn on_answer(&mut self, peer: ValidatorId, Answer { id, reply }: Answer) {
+        let replica = &mut self.replica;
+        let net = &mut self.net;
+        let follower = &mut self.follower;
+        let checkpoints = &mut self.checkpoints;
+
         match reply {
             Reply::Vote {
                 header,
                 vote,
                 refusals,
-            } => {
-                self.on_refusals(&header, &refusals);
-                self.on_vote(header, vote);
+            } => self.finisher.on_vote(replica, net, header, vote, &refusals),
+            Reply::Page(page) => follower.on_page(replica, peer, id, *page),
+            Reply::Entries(entries) => {
+                let policy = checkpoints.fetch_policy(replica);
+                if follower.on_entries(replica, &policy, peer, id, entries) {
+                    let policy = checkpoints.fetch_policy(replica);
+                    follower.fetch_lacking(replica, net, &policy);
+                }
             }
-            Reply::Page(page) => self.on_page(peer, id, *page),
-            Reply::Entries(entries) => self.on_entries(peer, id, entries),
-            Reply::Report(report) => self.on_report(peer, id, report),
-            Reply::Blob(bytes) => self.on_blob(peer, id, Some(bytes)),
-            Reply::Rejected(_) => self.on_blob(peer, id, None),
+            Reply::Report(report) => self.rejoin.on_report(replica, net, peer, id, report),
+            Reply::Blob(bytes) => {
+                checkpoints.on_blob(replica, net, follower, peer, id, Some(bytes))
+            }
+            Reply::Rejected(_) => checkpoints.on_blob(replica, net, follower, peer, id, None),
             // A validator asks for nothing else.
             _ => {}
         }
     }
 
     fn on_done(&mut self, outcome: Outcome) {
+        let replica = &mut self.replica;
+        let net = &mut self.net;
+        let follower = &self.follower;
+        let checkpoints = &mut self.checkpoints;
+
         match outcome {
             Outcome::Nothing => {}
-            Outcome::Reply(to, reply) => self.reply_at_once(to, reply),
-            Outcome::Built(time, built) => self.on_built(time, built),
-            Outcome::Stored(peer, name, stored) => self.on_stored(peer, name, stored),
-            Outcome::Sifted(sifted) => self.on_sifted(sifted),
-            Outcome::Adopted(base) => self.on_adopted(base),
-            Outcome::Installed => self.on_installed(),
-        }
-    }
-
-    fn tick(&mut self) {
-        let now = self.now.steady;
-        for slot in self.batches.forget(now) {
-            if self.locks.has(slot) {
-                self.make_overdue(slot.sender);
+            Outcome::Reply(to, reply) => net.reply_at_once(replica, to, reply),
+            Outcome::Built(time, built) => checkpoints.on_built(replica, net, time, built),
+            Outcome::Stored(peer, name, stored) => {
+                checkpoints.on_stored(replica, net, follower, peer, name, stored)
             }
-        }
-        let lately = now.saturating_sub(2 * self.cut_margin() + self.cut_lag());
-        self.recent.forget_before(lately);
-        self.outlines.forget_before(lately);
-        self.showing.forget_idle(now);
-        self.follow();
-        self.rejoin();
-        if self.phase() == Phase::Voting {
-            self.finish();
-            self.do_duty();
-            self.serve_reads();
-            self.checkpoint();
-        }
-        self.install();
-        self.log_new_proofs();
-        if now >= self.synced_at + SYNC {
-            self.synced_at = now;
-            self.outbox.sync();
+            Outcome::Reconciled(reconciled) => {
+                checkpoints.on_reconciled(replica, net, follower, reconciled)
+            }
+            Outcome::Adopted(base) => checkpoints.on_adopted(replica, base),
+            Outcome::Installed => checkpoints.on_installed(replica, net),
         }
     }
+}
 
-    /// It has handled what gateways had sent it by this time. Anything later may be in its own queue, and to
-    /// fetch or finish that would take the time that the queue needs. But until it votes it keeps no batch,
-    /// so its queue will settle nothing.
-    fn heard_until(&self) -> Millis {
-        self.now
-            .steady
-            .saturating_sub(if self.phase() == Phase::Voting {
-                self.queue_ms
-            } else {
-                0
-            })
+/// What a driver may ask of it.
+impl Validator {
+    /// Votes at once, after an [`Effect::Reload`] that says so. The disk has been in this process's hands since it last
+    /// voted, so there is nothing to ask of its peers, unless it was damaged.
+    pub fn resume(&mut self) {
+        self.replica.resume();
     }
 
-    /// Starts a job once the records that it may read, or rely on, are durable.
-    fn start_job(&mut self, job: Job) {
-        self.outbox.after_sync(Effect::Job(job));
-    }
-
-    fn look_up(&mut self, to: Return, lookup: Lookup) {
-        self.start_job(Job::lookup(to, lookup));
-    }
-
-    fn record_of(&self, slot: Slot) -> Result<u64, Rejection> {
-        if slot.sequence >= self.ledger.next(&slot.sender) {
-            return Err(Rejection::Unsettled);
-        }
-        self.history.record(slot).ok_or(Rejection::NotKept)
-    }
-
-    fn stretch(&self, cursor: Position) -> Stretch {
-        let end = self.position();
-        let from = if cursor.incarnation == end.incarnation {
-            cursor.index.min(end.index)
-        } else {
-            0
-        };
-        let gap = self
-            .base
-            .as_ref()
-            .is_some_and(|base| base.installed.is_after(from));
-
-        let at_hand = self.recent.since(from);
-        let listed = self.feed.indexes_from(from).map(|indexes| {
-            let entry = |index| (index, at_hand.get(&index).map(|&entry| entry.clone()));
-            indexes.take(MAX_PAGE + 1).map(entry).collect()
-        });
-        Stretch {
-            from,
-            end,
-            gap,
-            listed,
-        }
-    }
-
-    fn sign<T: Statement>(&self, statement: T) -> Signed<T> {
-        Signed::new(&self.network, self.me, &self.key, statement)
-    }
-
-    fn position(&self) -> Position {
-        Position {
-            incarnation: self.standing.incarnation,
-            index: self.outbox.end(),
-        }
-    }
-
-    fn others(&self) -> impl Iterator<Item = ValidatorId> + use<> {
-        let me = self.me;
-        self.network.validators().filter(move |peer| *peer != me)
+    /// Why it would turn down any batch just now. A driver may say so itself, and not check the signatures.
+    pub fn rejects_batches(&self) -> Option<Rejection> {
+        self.replica.rejects_batches()
     }
 
     /// One account, with its locks and its proof.
     pub fn look(&self, address: &Address) -> Look {
-        let locks = self
-            .locks
-            .of(address)
-            .into_iter()
-            .flat_map(|locked| locked.iter());
-        Look {
-            account: self.ledger.get(address).copied(),
-            depth: self.depth(address),
-            locks: locks.map(|lock| lock.signed).collect(),
-            proof: self.contested.get(address).copied(),
-        }
+        serve::account_info(&self.replica, address)
     }
 
     /// Every account, in no particular order.
     pub fn accounts(&self) -> impl Iterator<Item = &Account> {
-        (0..ledger::SHARDS)
-            .flat_map(|shard| self.ledger.shard(shard))
-            .flatten()
+        let ledger = self.replica.safety().ledger();
+        (0..SHARDS).flat_map(|shard| ledger.shard(shard)).flatten()
     }
 
     /// One part of [`Self::accounts`], by a number from zero up, for a driver that must not stop for all.
     pub fn shard(&self, shard: usize) -> Option<Vec<Account>> {
-        (shard < ledger::SHARDS).then(|| self.ledger.shard(shard).flatten().copied().collect())
+        let ledger = self.replica.safety().ledger();
+        (shard < SHARDS).then(|| ledger.shard(shard).flatten().copied().collect())
     }
 
     /// The checkpoint that its log is replayed on, and how far the log may be pruned.
     pub fn base(&self) -> Option<&Base> {
-        self.base.as_ref()
+        self.replica.base()
     }
 
     /// How things stand.
     pub fn status(&self) -> Status {
+        let now = self.replica.now();
+        let safety = self.replica.safety();
+        let reached = self
+            .replica
+            .others()
+            .filter(|peer| self.net.reaches(*peer, now.steady));
+
         Status {
-            phase: self.phase(),
-            clock: self.now.wall,
-            position: Position {
-                index: self.outbox.synced(),
-                ..self.position()
-            },
-            settled: self.ledger.transfers(),
-            accounts: self.ledger.len(),
-            locked: self.locks.len() as u64,
-            lock_bytes: self.lasting_bytes(),
-            parked: self.parked.len(),
-            contested: self.contested.len() as u64,
-            checkpoint: self.checkpoint_transfers(),
-            fetching: self.installer.as_ref().map(install::Installer::progress),
-            peers: self
-                .others()
-                .filter(|peer| self.post.reaches(*peer, self.now.steady))
-                .count() as u16,
-            queue_ms: self.queue_ms,
+            phase: safety.phase(),
+            clock: now.wall.0,
+            position: safety.synced_position(),
+            settled: safety.ledger().transfers(),
+            accounts: safety.ledger().accounts(),
+            locked: safety.locks().accounts() as u64,
+            lock_bytes: safety.relog_bytes(),
+            parked: safety.parked().transfers(),
+            contested: safety.contested_accounts() as u64,
+            checkpoint: self.replica.base_state().transfers,
+            fetching: self.checkpoints.download_progress(),
+            peers: reached.count() as u16,
+            queue_ms: self.replica.queue_delay().0,
         }
     }
 }

@@ -6,7 +6,7 @@ use crate::{MemoryDisk, liars::Kind};
 use lantern_core::{
     Time,
     validator::{
-        Audience, Disk, Done, Effect, Event, Identity, Input, Job, Machine, PARKED_BYTES, Validator,
+        Audience, Disk, Done, Effect, Event, Identity, Input, Job, Machine, PARKED_BYTES, Restore,
     },
 };
 use lantern_protocol::{Millis, ValidatorId};
@@ -87,7 +87,7 @@ impl Cluster {
             entropy,
             parked_bytes,
         };
-        let mut restored = Validator::restore(identity.clone(), disk.base(), disk, disk.end(), now)
+        let mut restored = Restore::from_disk(identity.clone(), disk.base(), disk, disk.end(), now)
             .unwrap_or_else(|damaged| {
                 panic!("validator {id} cannot read what it wrote: {damaged}")
             });

@@ -1,0 +1,359 @@
+//! Checkpoints: bounded disks without a global order.
+//!
+//! Validators take turns to propose a *cut*, which lists the entries that the proposer lately settled (`schedule.rs`).
+//! A cut is only a hint. Each signer works out a state from its own ledger, by undoing what it lately settled beyond the
+//! cut, and signs what it computed. A quorum's signatures on one state are a checkpoint, and the log below it is pruned.
+//! A validator that has missed one can download it (`install.rs`).
+//!
+//! `chain.rs` in `lantern-safety` says why pruning below a checkpoint can never fork the ledger.
+
+mod download;
+mod install;
+mod schedule;
+
+use super::{
+    disk::{Base, Room},
+    event::Event,
+    follow::{FetchPolicy, Follower},
+    jobs::{Builder, Built, Hint, Job, Slice},
+    net::Net,
+    replica::{PrunePoint, Replica},
+    tuning::checkpoint::{BUILD_SLACK_SHARDS, TAKE_CUT_AT_LOG_PERCENT},
+};
+use download::Download;
+use lantern_protocol::{Checkpoint, Cut, Signed, StateClaim, wire::Request};
+use lantern_safety::{Attempt, Instant, Pending, SHARDS, WallTime};
+use schedule::{AwaitedCut, Readiness, Schedule, Timing};
+use std::collections::{BTreeMap, BTreeSet};
+
+#[derive(Debug, Default)]
+enum Stage {
+    #[default]
+    Idle,
+    /// Computing the state at a cut.
+    Building(Attempt, PrunePoint),
+    /// Writing the new base.
+    Adopting,
+}
+
+/// The state that we signed last, until it is a checkpoint or its blobs are dropped.
+#[derive(Clone, Copy, Debug)]
+struct Candidate {
+    claim: StateClaim,
+    prune_point: PrunePoint,
+    began: Instant,
+    signed_at: Instant,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Checkpoints {
+    schedule: Schedule,
+    stage: Stage,
+    candidate: Option<Candidate>,
+    download: Option<Download>,
+    /// The log's weight at the base's cut.
+    weight_at_base: u64,
+    /// When a downloaded checkpoint last became the base. No cut was taken up during that download.
+    downloaded_at: WallTime,
+}
+
+/// What other components must know.
+impl Checkpoints {
+    pub fn fetch_policy(&self, replica: &Replica) -> FetchPolicy {
+        FetchPolicy {
+            is_paused: self.is_download_replacing_entries(replica),
+            urgent_peers: self
+                .schedule
+                .urgent_peers(replica, self.readiness(replica).is_due),
+            proposers: self.schedule.proposers(replica),
+        }
+    }
+
+    /// The time of the cut that we have taken up, and not yet begun on.
+    pub fn awaited_cut(&self) -> Option<WallTime> {
+        Some(WallTime(self.schedule.awaited.as_ref()?.cut.time))
+    }
+}
+
+/// Making a checkpoint.
+impl Checkpoints {
+    pub fn tick(&mut self, replica: &mut Replica, net: &mut Net, follower: &mut Follower) {
+        let readiness = self.readiness(replica);
+        self.schedule.tick(replica, net, follower, readiness);
+
+        if let Some(awaited) = self.schedule.awaited.take() {
+            let has_caught_up = follower.follow_to(replica, awaited.proposer, awaited.cut.position);
+            if has_caught_up && !self.must_delay_build(replica, awaited.arrived) {
+                self.begin_build(replica, net, follower, awaited);
+            } else if replica.now().steady <= awaited.arrived + Timing::of(replica).lag {
+                self.schedule.awaited = Some(awaited);
+            }
+        }
+
+        // We may have missed some signatures that a peer got.
+        let ours = self.candidate.map(|candidate| candidate.claim.state);
+        if let Some(checkpoint) = follower
+            .checkpoints()
+            .find(|shown| Some(shown.claim.state) == ours)
+        {
+            let checkpoint = replica.safety().wal().hold(checkpoint.clone());
+            self.adopt_candidate(replica, net, checkpoint);
+        }
+    }
+
+    pub fn on_cut(&mut self, replica: &Replica, cut: Signed<Cut>) {
+        let readiness = self.readiness(replica);
+        self.schedule
+            .on_cut(replica, readiness, cut.signer, cut.statement);
+    }
+
+    /// How much the log has grown since the base's cut.
+    fn growth(&self, replica: &Replica) -> u64 {
+        replica.safety().wal().weight() - self.weight_at_base
+    }
+
+    fn readiness(&self, replica: &Replica) -> Readiness {
+        let growth = self.growth(replica);
+
+        // Without room we do not vote, so the log might never grow to the usual size.
+        let is_due = growth >= replica.network().parameters().checkpoint_bytes
+            || replica.room() >= Room::Cramped;
+
+        // A build that has had nearly a whole turn is not replaced. No attacker can cause one, and if it gave way to the
+        // next cut, a validator that slow would never finish any.
+        let is_overrunning = match &self.stage {
+            Stage::Building(attempt, _) => {
+                is_nearly_a_turn(replica, attempt.began(), replica.now().steady)
+            }
+            Stage::Idle | Stage::Adopting => false,
+        };
+
+        Readiness {
+            is_due,
+            is_worth_the_work: is_due || growth >= log_share(replica, TAKE_CUT_AT_LOG_PERCENT),
+            is_busy: is_overrunning || self.is_bound_to_install(),
+        }
+    }
+
+    /// Whether a cut that `arrived` at that time must wait, since a build would drop the last one's blobs.
+    ///
+    /// Signatures are waited for only on a build that was overrunning. If any candidate's were, a Byzantine proposer
+    /// could time its cut so as to shorten the next turn. And they are waited for only briefly, so that the new cut is
+    /// never lost to a candidate that may be a Byzantine proposer's.
+    fn must_delay_build(&self, replica: &Replica, arrived: Instant) -> bool {
+        let is_cut_new = replica.now().steady <= arrived + Timing::of(replica).margin;
+        let awaits_signatures = (self.new_candidate(replica))
+            .is_some_and(|candidate| is_nearly_a_turn(replica, candidate.began, arrived));
+        matches!(self.stage, Stage::Adopting) || (is_cut_new && awaits_signatures)
+    }
+
+    /// The candidate, if others' signatures on it may still be on their way.
+    fn new_candidate(&self, replica: &Replica) -> Option<Candidate> {
+        let margin = Timing::of(replica).margin;
+        self.candidate
+            .filter(|candidate| replica.now().steady < candidate.signed_at + margin)
+    }
+
+    /// Starts on the state at a cut, in place of any candidate or build.
+    fn begin_build(
+        &mut self,
+        replica: &mut Replica,
+        net: &mut Net,
+        follower: &Follower,
+        awaited: AwaitedCut,
+    ) {
+        let AwaitedCut { cut, arrived, .. } = awaited;
+
+        // The cut's time is checked again here, since we may have raised our fence for a peer meanwhile.
+        let wanted = arrived - Timing::of(replica).margin;
+        let Ok(attempt) = replica
+            .safety()
+            .begin_attempt(replica.now(), WallTime(cut.time), wanted)
+        else {
+            return;
+        };
+        if self.is_bound_to_install() {
+            return;
+        }
+        self.candidate = None;
+        self.download = None;
+
+        // The state holds every entry before the first one that it may undo.
+        let hint = hint(replica, cut, &attempt);
+        let undoable = hint.undoable.iter().map(|step| step.entry.index);
+        let covered = undoable.fold(replica.safety().wal().end(), Ord::min);
+        let prune_point = replica.relog_state(covered, follower.cursors());
+
+        // Old blobs are deleted at once. Held for a sync, this would run after the slices and delete what they wrote.
+        net.start_job_at_once(replica, Job::retain(replica.base_state().manifest));
+
+        replica.collect_new_steps();
+        let builder = Builder::new(replica.network().clone(), replica.hasher().clone(), hint);
+        next_slice(replica, net, &attempt, Box::new(builder));
+        self.stage = Stage::Building(attempt, prune_point);
+    }
+
+    pub fn on_built(
+        &mut self,
+        replica: &mut Replica,
+        net: &mut Net,
+        cut_time: WallTime,
+        built: Built,
+    ) {
+        let (attempt, prune_point) = match std::mem::take(&mut self.stage) {
+            Stage::Building(attempt, prune_point) if attempt.cut_time() == cut_time => {
+                (attempt, prune_point)
+            }
+            // That build gave way to a better cut.
+            other => return self.stage = other,
+        };
+
+        let state = match built {
+            Built::Partly(builder) => {
+                next_slice(replica, net, &attempt, builder);
+                return self.stage = Stage::Building(attempt, prune_point);
+            }
+            Built::Wholly(state) => state,
+        };
+        replica.stop_collecting_steps();
+        let Some(state) = state else { return };
+
+        let began = attempt.began();
+        let (claim, endorsement) = replica.sign_state(attempt, state);
+        net.broadcast_pending(replica, endorsement.map(Request::Endorse));
+        self.candidate = Some(Candidate {
+            claim,
+            prune_point,
+            began,
+            signed_at: replica.now().steady,
+        });
+        self.adopt_if_signed(replica, net);
+    }
+
+    pub fn on_endorsement(
+        &mut self,
+        replica: &mut Replica,
+        net: &mut Net,
+        endorsement: Signed<StateClaim>,
+    ) {
+        replica.add_endorsement(endorsement);
+        self.adopt_if_signed(replica, net);
+    }
+
+    fn adopt_if_signed(&mut self, replica: &mut Replica, net: &mut Net) {
+        if let Some(candidate) = self.candidate
+            && let Some(checkpoint) = replica.safety().checkpoint_for(candidate.claim)
+        {
+            self.adopt_candidate(replica, net, checkpoint);
+        }
+    }
+
+    fn adopt_candidate(
+        &mut self,
+        replica: &mut Replica,
+        net: &mut Net,
+        checkpoint: Pending<Checkpoint>,
+    ) {
+        let candidate = self
+            .candidate
+            .take()
+            .expect("the checkpoint is our candidate");
+        replica.count(Event::Checkpointed);
+
+        let prune_point = replica.relog_locks(candidate.prune_point);
+        self.move_base(replica, net, checkpoint, prune_point);
+    }
+
+    /// Makes `checkpoint` the base, once the records that were logged again for it are durable.
+    fn move_base(
+        &mut self,
+        replica: &Replica,
+        net: &mut Net,
+        checkpoint: Pending<Checkpoint>,
+        point: PrunePoint,
+    ) {
+        self.weight_at_base = point.weight;
+        self.stage = Stage::Adopting;
+
+        let installed = replica
+            .base()
+            .map(|base| base.installed)
+            .unwrap_or_default();
+        let job = checkpoint.map_with((point, installed), |checkpoint, (point, installed)| {
+            Job::adopt(Base {
+                checkpoint,
+                covered: point.covered.0,
+                keep_from: point.keep_from.0,
+                installed,
+            })
+        });
+        net.start_pending_job(replica, job);
+    }
+
+    pub fn on_adopted(&mut self, replica: &mut Replica, base: Base) {
+        self.stage = Stage::Idle;
+        replica.set_base(base);
+    }
+}
+
+/// So many percent of the size of log that makes a checkpoint due.
+fn log_share(replica: &Replica, percent: u64) -> u64 {
+    let due_at = replica.network().parameters().checkpoint_bytes;
+    u64::try_from(u128::from(due_at) * u128::from(percent) / 100).unwrap_or(u64::MAX)
+}
+
+fn is_nearly_a_turn(replica: &Replica, from: Instant, until: Instant) -> bool {
+    let timing = Timing::of(replica);
+    until >= from + timing.turn - timing.margin
+}
+
+/// What the builder needs to know of a cut: the steps that `attempt` may undo, and the entries that the cut names.
+fn hint(replica: &Replica, cut: Cut, attempt: &Attempt) -> Hint {
+    let undoable = replica
+        .undo()
+        .steps()
+        .filter(|step| step.at > attempt.undo_after());
+
+    let named: BTreeSet<_> = cut.entries.iter().collect();
+    let unfetched = replica
+        .unfetched()
+        .filter(|unfetched| named.contains(&unfetched.id));
+    let held = replica
+        .undo()
+        .entries()
+        .chain(replica.safety().parked().entries());
+    let listed: BTreeMap<_, _> = held
+        .filter(|held| named.contains(&held.id))
+        .map(|held| (held.id, held.entry.clone()))
+        .collect();
+
+    Hint {
+        undoable: undoable.cloned().collect(),
+        listed: listed.into_values().collect(),
+        unfetched: unfetched.cloned().collect(),
+        parked: cut.parked,
+    }
+}
+
+/// Copies about a chunk's worth of shards for the builder, with all that settled since the last copy. Votes wait only
+/// for the copy, and the ledger is never held still.
+fn next_slice(replica: &mut Replica, net: &mut Net, attempt: &Attempt, builder: Box<Builder>) {
+    // A build yields to votes only while it is on course to end in half a turn.
+    let shards = (builder.next_shard() + BUILD_SLACK_SHARDS) as u64;
+    let allowed = Timing::of(replica).turn / 2 * shards / SHARDS as u64;
+    let can_wait = replica.now().steady < attempt.began() + allowed;
+
+    let chunk_accounts = replica.network().parameters().chunk_accounts;
+    let (accounts, end) = replica
+        .safety()
+        .ledger()
+        .copy(builder.next_shard(), chunk_accounts);
+    let slice = Slice {
+        time: attempt.cut_time(),
+        steps: replica.take_new_steps(),
+        accounts,
+        end,
+        can_wait,
+    };
+    net.start_job_at_once(replica, Job::build(builder, slice));
+}

@@ -1,0 +1,122 @@
+//! What a validator keeps on its disk: a log of [`Record`]s, on top of a [`Base`].
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use lantern_protocol::{Batch, Checkpoint, Digest, Entry, Network, State, decode};
+use lantern_safety::{LogIndex, Record};
+use std::sync::Arc;
+
+/// The disk, as jobs see it. A driver stops the process if the disk fails, so nothing here can.
+pub trait Disk {
+    /// The index of the oldest record that is kept.
+    fn first(&self) -> u64;
+
+    /// The bytes of a durable record, unless it was pruned.
+    fn record(&self, index: u64) -> Option<Vec<u8>>;
+
+    /// A blob of the store or of the genesis, if one with this hash is there.
+    fn blob(&self, name: &Digest) -> Option<Vec<u8>>;
+
+    /// Stores a blob. It is durable by the time that the next [`Disk::sync_blobs`] returns.
+    fn put_blob(&self, name: &Digest, bytes: &[u8]);
+
+    /// Makes every stored blob durable.
+    fn sync_blobs(&self);
+
+    /// Deletes the store's blobs other than `keep`, which is sorted.
+    fn retain_blobs(&self, keep: &[Digest]);
+
+    /// Replaces the base, atomically and durably.
+    fn set_base(&self, base: &Base);
+}
+
+/// How much of its disk a validator has left. With less it does less, so that it lives to see the next checkpoint.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Room {
+    /// It does everything.
+    #[default]
+    Enough,
+    /// It votes on nothing. It still settles what the others certify, so it can sign their next cut.
+    Cramped,
+    /// It takes in no entry either, and waits to install their next checkpoint.
+    Full,
+}
+
+/// The snapshot that the log is replayed on: a checkpoint, and where in the log it lies.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Base {
+    /// The checkpoint. The store holds its blobs.
+    pub checkpoint: Checkpoint,
+    /// Replay starts here. Whatever came before is in the checkpoint, or was logged again after this index.
+    pub covered: u64,
+    /// Records before this are not needed. It is a little before `covered`, for the batches' sake.
+    pub keep_from: u64,
+    /// The last checkpoint that was fetched rather than computed.
+    pub installed: Installed,
+}
+
+impl Base {
+    /// The state of `base`, or of the genesis if there is none.
+    pub(super) fn state_of(base: Option<&Self>, network: &Network) -> State {
+        base.map_or(network.genesis().state, |base| base.checkpoint.claim.state)
+    }
+
+    /// The first record that is replayed on `base`, or on the genesis if there is none.
+    pub(super) fn index_of(base: Option<&Self>) -> LogIndex {
+        LogIndex(base.map_or(0, |base| base.covered))
+    }
+}
+
+/// A jump in the feed: transfers that arrived as a state, and so are listed in no entry.
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct Installed {
+    pub(super) transfers: u64,
+    /// The index of the first record that was written on top of them.
+    pub(super) index: LogIndex,
+}
+
+impl Installed {
+    /// The old ledger serves its feed until the last moment, so only the next start can place the jump.
+    pub(super) fn pending(transfers: u64) -> Self {
+        Self {
+            transfers,
+            index: LogIndex(u64::MAX),
+        }
+    }
+
+    pub(super) fn is_pending(&self) -> bool {
+        self.index == LogIndex(u64::MAX)
+    }
+
+    /// Whether a reader whose next record is `from` has yet to pass the jump.
+    pub(super) fn is_after(&self, from: LogIndex) -> bool {
+        self.transfers > 0 && from <= self.index
+    }
+}
+
+/// An entry was recorded, but it or its batch has been pruned.
+pub(super) struct Gone;
+
+/// The entry in the record at `index`, if that record is one.
+pub(super) fn read_entry(disk: &dyn Disk, index: LogIndex) -> Result<Option<Entry>, Gone> {
+    let bytes = disk.record(index.0).ok_or(Gone)?;
+
+    // Decoding a batch hashes it, so pass over `Voted` records by their tag.
+    if bytes.first() == Some(&0) {
+        return Ok(None);
+    }
+
+    Ok(match decode(&bytes).map_err(|_| Gone)? {
+        Record::Certified(batch_record, certificate) => {
+            Some(Entry::Batch(read_batch(disk, batch_record)?, certificate))
+        }
+        Record::Learnt(entry) => Some(Arc::unwrap_or_clone(entry)),
+        _ => None,
+    })
+}
+
+/// The batch in the `Voted` or `Learnt` record at `index`.
+pub(super) fn read_batch(disk: &dyn Disk, index: LogIndex) -> Result<Arc<Batch>, Gone> {
+    let bytes = disk.record(index.0).ok_or(Gone)?;
+    let record: Record = decode(&bytes).map_err(|_| Gone)?;
+    record.batch().cloned().ok_or(Gone)
+}

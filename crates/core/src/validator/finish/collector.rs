@@ -1,0 +1,288 @@
+//! The collector: it gathers the overdue transfers that holders send it, and does a gateway's job for them.
+//!
+//! It first locks them as it would any batch, so it issues only what it would vote for. It tells everyone of the
+//! equivocations that it finds, so that their readers stop waiting for those locks.
+//!
+//! It issues one batch at a time. While a quorum has not answered the last, the validators that it needs are slow or
+//! away, and more batches would only wait in front of the payments that they have yet to see.
+
+use super::pacing::{Pacing, budget, finishable_locks, frozen_per_period};
+use crate::validator::{
+    event::Event,
+    interface::Audience,
+    net::Net,
+    replica::Replica,
+    tuning::finish::{GATHER_DELAY, LINGER, MAX_SENDERS},
+};
+use lantern_protocol::{
+    Address, Certificate, Equivocation, Header, MAX_BATCH, Shortfall, SignedBatch, SignedTransfer,
+    Slot, Transfer, ValidatorId, Vote,
+    wire::{Refusal, Request},
+};
+use lantern_safety::{Duration, Instant, Pending};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// A batch that this validator issued. Unlike a gateway, it answers no client, so it need not count leaf by leaf.
+#[derive(Debug, Default)]
+struct VoteRound {
+    /// Our own vote, until its record is durable. That is before the batch is sent, and so before any honest vote comes.
+    own_vote: Option<Pending<Vote>>,
+    votes: BTreeMap<ValidatorId, Vote>,
+    issued_at: Instant,
+    /// When to send a certificate that is not complete.
+    send_at: Option<Instant>,
+    /// What the last certificate sent fell short by.
+    sent: Option<Vec<Shortfall>>,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Collector {
+    /// Whose transfers each holder has sent since the last batch.
+    senders: BTreeMap<ValidatorId, Vec<Address>>,
+    issue_at: Instant,
+    rounds: BTreeMap<Header, VoteRound>,
+    /// The equivocations that it has found since the last tick.
+    found: Vec<Equivocation>,
+}
+
+impl Collector {
+    pub fn on_handed_over(
+        &mut self,
+        replica: &mut Replica,
+        net: &mut Net,
+        holder: ValidatorId,
+        signed: &SignedBatch,
+    ) {
+        // The holder may have missed these proofs when they were found.
+        let known: Vec<_> = senders_of(signed)
+            .filter_map(|sender| replica.safety().equivocation_by(&sender).copied())
+            .collect();
+        if !known.is_empty() {
+            net.tell(replica, Audience::One(holder), Request::Proofs(known));
+        }
+
+        self.lock_what_is_new(replica, signed);
+        self.gather(replica, holder, signed);
+    }
+
+    /// Locks the runs of `signed` that hold a transfer which we have neither settled nor locked. Most holders send the
+    /// same ones, and a Byzantine holder can send any that it overhears, so the others must cost us no memory.
+    fn lock_what_is_new(&mut self, replica: &mut Replica, signed: &SignedBatch) {
+        let transfers = signed.batch.transfers();
+        let mut new = Vec::new();
+        let mut tried_at = Vec::new();
+        for run in signed.batch.runs() {
+            let sender = transfers[run.start].sender;
+            let next = replica.safety().ledger().next(&sender);
+            let locked = replica.safety().locks().of(&sender);
+            let is_known = |transfer: &Transfer| {
+                let lock = locked.and_then(|locked| locked.get(transfer.sequence));
+                transfer.sequence < next
+                    || lock.is_some_and(|lock| lock.signed.transfer == *transfer)
+            };
+            if !transfers[run.clone()].iter().all(is_known) {
+                new.extend(run.map(|leaf| signed.get(leaf)));
+                tried_at.push((
+                    sender,
+                    locked.map_or(Instant::ZERO, |locked| locked.tried_at),
+                ));
+            }
+        }
+
+        let Ok(new) = SignedBatch::new(signed.batch.header().issued, new) else {
+            return;
+        };
+        let Ok(equivocations) = replica.lock_without_voting(&new) else {
+            return;
+        };
+        self.found.extend(equivocations);
+
+        // Nobody collects votes on a holder's batch, so it does not count as a try.
+        for (sender, at) in tried_at {
+            replica.set_tried_at(&sender, at);
+        }
+    }
+
+    /// Notes the senders in a holder's batch whose transfers we have locked, for the next batch that we issue.
+    pub fn gather(&mut self, replica: &Replica, holder: ValidatorId, signed: &SignedBatch) {
+        if self.senders.values().all(Vec::is_empty) {
+            self.issue_at = replica.now().steady + GATHER_DELAY;
+        }
+
+        let theirs = self.senders.entry(holder).or_default();
+        theirs.extend(
+            senders_of(signed).filter(|sender| replica.safety().locks().of(sender).is_some()),
+        );
+        theirs.truncate(MAX_BATCH);
+    }
+
+    pub fn tick(&mut self, replica: &mut Replica, net: &mut Net, pacing: &Pacing) {
+        let now = replica.now().steady;
+        let one_way = Duration(replica.network().parameters().delay_ms);
+        self.rounds
+            .retain(|_, round| now < round.issued_at + one_way * 2);
+
+        let lingering = self
+            .rounds
+            .iter()
+            .filter(|(_, round)| round.send_at.is_some_and(|at| at <= now));
+        for header in lingering.map(|(header, _)| *header).collect::<Vec<_>>() {
+            self.certify(replica, net, header);
+        }
+
+        for proofs in std::mem::take(&mut self.found).chunks(MAX_BATCH) {
+            net.tell(replica, Audience::All, Request::Proofs(proofs.to_vec()));
+        }
+
+        let quorum = replica.network().quorum();
+        let is_unanswered =
+            |round: &VoteRound| round.votes.len() < quorum && now < round.issued_at + one_way;
+        if now >= self.issue_at && !self.rounds.values().any(is_unanswered) {
+            self.issue(replica, net, pacing);
+        }
+    }
+
+    fn issue(&mut self, replica: &mut Replica, net: &mut Net, pacing: &Pacing) {
+        let stuck = self.take_gathered(replica, pacing);
+        let Ok(signed) = SignedBatch::new(replica.now().wall.0, stuck) else {
+            return;
+        };
+        let Ok((vote, _)) = replica.vote(&signed) else {
+            return;
+        };
+
+        let round = VoteRound {
+            own_vote: Some(vote),
+            issued_at: replica.now().steady,
+            ..VoteRound::default()
+        };
+        self.rounds.insert(signed.batch.header(), round);
+        net.tell(replica, Audience::All, Request::Vote(signed));
+    }
+
+    /// Takes the transfers for the next batch from what holders have sent. What does not fit, they will send again.
+    fn take_gathered(&mut self, replica: &Replica, pacing: &Pacing) -> Vec<SignedTransfer> {
+        // One sender from each holder in turn, in a secret order, so that Byzantine holders cannot fill the batch.
+        let lists = std::mem::take(&mut self.senders);
+        let holders = replica.shuffle(lists.keys().copied());
+        let longest = lists.values().map(Vec::len).max().unwrap_or(0);
+        let nth_of_each = |at: usize| {
+            let lists = holders.iter().map(|holder| &lists[holder]);
+            lists.filter_map(move |list| list.get(at))
+        };
+        let mut seen = BTreeSet::new();
+        let in_turn = (0..longest)
+            .flat_map(nth_of_each)
+            .filter(|sender| seen.insert(*sender));
+
+        let most = budget(replica, MAX_SENDERS);
+        let mut uncontested = Vec::new();
+        let mut frozen = Vec::new();
+        for sender in in_turn.filter(|sender| pacing.is_worth_trying(replica, sender)) {
+            if replica.safety().is_frozen(sender) {
+                frozen.push(sender);
+            } else {
+                uncontested.push(sender);
+            }
+            if uncontested.len() >= most {
+                break;
+            }
+        }
+        frozen.truncate(frozen_per_period(replica));
+
+        let senders = uncontested.into_iter().chain(frozen).take(most);
+        senders
+            .flat_map(|sender| finishable_locks(replica, sender))
+            .take(MAX_BATCH)
+            .collect()
+    }
+
+    /// Looks in a voter's refusals for transfers that conflict with those that we issued.
+    pub fn on_refusals(&mut self, replica: &mut Replica, header: &Header, refusals: &[Refusal]) {
+        if !self.rounds.contains_key(header) {
+            return;
+        }
+
+        for refusal in refusals {
+            if let Refusal::Conflict(second) = refusal
+                && let Slot { sender, sequence } = second.transfer.slot()
+                && let Some(locked) = replica.safety().locks().of(&sender)
+                && let Some(lock) = locked.get(sequence)
+                && let Some(&first) = lock.against(&second.transfer)
+            {
+                let second = **second;
+                let proof = Equivocation { first, second };
+                if replica.learn_equivocation(proof) {
+                    self.found.push(proof);
+                }
+            }
+        }
+    }
+
+    pub fn on_vote(&mut self, replica: &mut Replica, net: &mut Net, header: Header, vote: Vote) {
+        let Some(round) = self.rounds.get_mut(&header) else {
+            return;
+        };
+
+        if let Some(pending) = round.own_vote.take() {
+            match replica.safety().wal().release(pending) {
+                Ok(own) => _ = round.votes.insert(own.voter, own),
+                Err(pending) => round.own_vote = Some(pending),
+            }
+        }
+        round.votes.entry(vote.voter).or_insert(vote);
+
+        let now = replica.now().steady;
+        let quorum = replica.network().quorum();
+        let whole = round
+            .votes
+            .values()
+            .filter(|vote| vote.shortfalls.is_empty());
+        if whole.count() >= quorum {
+            round.votes.retain(|_, vote| vote.shortfalls.is_empty());
+            self.certify(replica, net, header);
+        } else if round.votes.len() >= quorum {
+            // These votes certify only a part of the batch. More may still come, and cover more.
+            let may_yet_vote = |peer| !round.votes.contains_key(&peer) && net.reaches(peer, now);
+            if replica.network().validators().any(may_yet_vote) {
+                round.send_at.get_or_insert(now + LINGER);
+            } else {
+                self.certify(replica, net, header);
+            }
+        }
+    }
+
+    /// Sends a round's votes as a certificate, unless they cover no more than the last one sent.
+    fn certify(&mut self, replica: &mut Replica, net: &mut Net, header: Header) {
+        let round = self
+            .rounds
+            .get_mut(&header)
+            .expect("the round is under way");
+        let votes = round.votes.values().cloned().collect();
+        let certificate = Certificate { header, votes };
+        let shortfalls = certificate.shortfalls(replica.network());
+
+        round.send_at = None;
+        if round.sent.as_ref() == Some(&shortfalls) {
+            return;
+        }
+        if shortfalls.is_empty() {
+            self.rounds.remove(&header);
+        } else {
+            round.sent = Some(shortfalls);
+        }
+
+        replica.count(Event::Finished);
+        net.tell(
+            replica,
+            Audience::All,
+            Request::Certify(certificate.clone()),
+        );
+        replica.on_certificate(certificate);
+    }
+}
+
+fn senders_of(signed: &SignedBatch) -> impl Iterator<Item = Address> {
+    let transfers = signed.batch.transfers();
+    signed.batch.runs().map(|run| transfers[run.start].sender)
+}

@@ -1,0 +1,113 @@
+//! How much to ask of one peer at a time, be it entries or blobs.
+//!
+//! A peer earns a wider window by delivering. One that stalls loses its claim on what it was asked for, and we back off
+//! from it. So a Byzantine peer costs a bounded amount, and holds up nobody else.
+
+use crate::validator::{
+    replica::Replica,
+    tuning::follow::{
+        FETCH_BACKOFF, FETCH_TIMEOUT, FETCH_WINDOW, IDLE_FETCH_FACTOR, MAX_FAILURES, SLOW_FETCH,
+    },
+};
+use lantern_protocol::Digest;
+use lantern_safety::Instant;
+
+/// How many fetches may be under way, if `usual` leave time for votes.
+pub(in crate::validator) fn fetches_at_once(replica: &Replica, usual: usize) -> usize {
+    if replica.rejects_batches().is_some() {
+        IDLE_FETCH_FACTOR * usual
+    } else {
+        usual
+    }
+}
+
+#[derive(Debug)]
+struct Fetch {
+    id: u64,
+    names: Vec<Digest>,
+    at: Instant,
+    is_late: bool,
+}
+
+/// Our fetches from one peer. There is at most one under way.
+#[derive(Debug, Default)]
+pub(in crate::validator) struct Fetcher {
+    fetch: Option<Fetch>,
+    window: usize,
+    failures: u32,
+    paused_until: Instant,
+}
+
+impl Fetcher {
+    /// How many things the next fetch may ask for.
+    pub fn window(&self) -> usize {
+        self.window
+            .clamp(*FETCH_WINDOW.start(), *FETCH_WINDOW.end())
+    }
+
+    /// Whether a new fetch may begin.
+    pub fn is_free(&self, now: Instant) -> bool {
+        now >= self.paused_until && self.claimed().is_empty()
+    }
+
+    /// Whether a fetch is under way that is not slow yet.
+    pub fn is_prompt(&self, now: Instant) -> bool {
+        self.fetch
+            .as_ref()
+            .is_some_and(|fetch| now < fetch.at + SLOW_FETCH)
+    }
+
+    /// What this peer is being asked for, and so no other should be.
+    pub fn claimed(&self) -> &[Digest] {
+        match &self.fetch {
+            Some(fetch) if !fetch.is_late => &fetch.names,
+            _ => &[],
+        }
+    }
+
+    pub fn begin(&mut self, id: u64, names: Vec<Digest>, now: Instant) {
+        self.fetch = Some(Fetch {
+            id,
+            names,
+            at: now,
+            is_late: false,
+        });
+    }
+
+    /// Ends the fetch with this `id`, if it is the one under way, and returns what it asked for.
+    pub fn answered(&mut self, id: u64) -> Option<Vec<Digest>> {
+        let fetch = self.fetch.take_if(|fetch| fetch.id == id)?;
+        Some(fetch.names)
+    }
+
+    /// Withdraws a claim that has timed out. Returns whether it did.
+    pub fn expire(&mut self, now: Instant) -> bool {
+        match &mut self.fetch {
+            Some(fetch) if !fetch.is_late && now >= fetch.at + FETCH_TIMEOUT => {
+                fetch.is_late = true;
+                self.record_delivery(1, 0, now);
+                true
+            }
+            _ => false,
+        }
+    }
+
+    pub fn record_delivery(&mut self, asked: usize, delivered: usize, now: Instant) {
+        self.window = if delivered >= asked {
+            self.window().max(2 * delivered)
+        } else {
+            delivered
+        };
+
+        if delivered == 0 {
+            self.pause_until(now + FETCH_BACKOFF.after(self.failures));
+            self.failures = MAX_FAILURES.min(self.failures + 1);
+        } else if now >= self.paused_until {
+            self.failures = self.failures.saturating_sub(1);
+        }
+    }
+
+    pub fn pause_until(&mut self, until: Instant) {
+        self.paused_until = self.paused_until.max(until);
+    }
+}

@@ -1,0 +1,247 @@
+//! One peer's feed, as far as we have read it: polling for its list of entries, and passing over those with no news.
+
+use super::Fetcher;
+use crate::validator::{
+    event::Event,
+    net::Net,
+    replica::Replica,
+    tuning::follow::{
+        JUDGE_INTERVAL, MAX_FETCH_DELAY, MAX_WANTED, MIN_FETCH_DELAY, POLL_TIMEOUT, SWEEP_INTERVAL,
+        URGENT_POLL_FACTOR, WASTE_PER_MILLI, poll_interval,
+    },
+};
+use lantern_protocol::{
+    Checkpoint, Digest, EntryId, Listing, Outline, Position, Signed, ValidatorId,
+    wire::{MAX_PAGE, PAGE_OUTLINES, Page, Request},
+};
+use lantern_safety::{Duration, Instant};
+use std::collections::{BTreeSet, VecDeque};
+
+/// An entry that a peer lists, and that we did not hold.
+#[derive(Debug)]
+pub(super) struct Lacking {
+    index: u64,
+    pub id: EntryId,
+    pub outline: Option<Outline>,
+    pub fetch_at: Instant,
+    /// Whether its outline has shown that it holds no news, so that it only waits to be passed over.
+    pub is_redundant: bool,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Peer {
+    /// We have seen the list of entries up to here, and hold all but `lacking`.
+    pub listed: Position,
+    /// When the poll was sent that brought that.
+    pub listed_at: Instant,
+    pub lacking: VecDeque<Lacking>,
+    judge_at: Instant,
+    sweep_at: Instant,
+
+    /// The id of the poll under way. A poll that is sent again keeps it, so a slow answer still counts.
+    poll: Option<u64>,
+    /// Zero until the first poll.
+    polled_at: Instant,
+    /// Whether something waits for its next page.
+    pub is_urgent: bool,
+
+    pub fetcher: Fetcher,
+    /// The roots of the batches in its latest fetch.
+    pub fetching: BTreeSet<Digest>,
+    /// When the waste that we remember from it is paid for: its entries, and its outlines.
+    pub entries_paid_at: Instant,
+    outlines_paid_at: Instant,
+
+    /// The latest position that it signed.
+    pub end: Option<Signed<Position>>,
+    /// Its checkpoint, if that was newer than ours.
+    pub checkpoint: Option<Checkpoint>,
+    /// Whether its feed is of no use without that checkpoint.
+    pub needs_checkpoint: bool,
+}
+
+impl Peer {
+    pub fn resume(listed: Position, end: Option<Signed<Position>>) -> Self {
+        Self {
+            listed,
+            end,
+            ..Self::default()
+        }
+    }
+
+    /// We hold all that came before this.
+    pub fn cursor(&self) -> Position {
+        match self.lacking.front() {
+            Some(&Lacking { index, .. }) => Position {
+                index,
+                ..self.listed
+            },
+            None => self.listed,
+        }
+    }
+
+    /// Whether it lists an entry that we have been due to fetch since `time`.
+    pub fn is_ahead_since(&self, time: Instant) -> bool {
+        self.lacking
+            .front()
+            .is_some_and(|oldest| oldest.fetch_at <= time)
+    }
+
+    /// The entries that it is being asked for, and the roots of their batches.
+    pub fn claimed(&self) -> impl Iterator<Item = &Digest> {
+        let ids = self.fetcher.claimed();
+        ids.iter().chain(self.fetching.iter().take(ids.len()))
+    }
+
+    /// Drops what it listed and did not deliver. It may have pruned that, or lost its disk, and a new page will say so.
+    pub fn list_again(&mut self) {
+        self.listed = self.cursor();
+        self.lacking.clear();
+        self.poll = None;
+    }
+
+    fn has_room(&self) -> bool {
+        let outlines = self
+            .lacking
+            .iter()
+            .filter_map(|lacking| lacking.outline.as_ref());
+        self.lacking.len() < MAX_PAGE
+            && outlines.map(Outline::weight).sum::<usize>() < PAGE_OUTLINES
+    }
+
+    /// Asks for its next page, if that is due.
+    pub fn poll(&mut self, replica: &Replica, net: &mut Net, peer: ValidatorId) {
+        let now = replica.now().steady;
+        let feed = replica.feed();
+        while self
+            .lacking
+            .pop_front_if(|oldest| feed.knows(&oldest.id))
+            .is_some()
+        {}
+        if !self.is_poll_due(replica, peer) {
+            return;
+        }
+
+        // Drop entries that have since arrived from other peers. Otherwise one withheld entry at the front keeps this
+        // list full, and we stop polling.
+        if now >= self.sweep_at && !self.has_room() {
+            self.lacking.retain(|lacking| !feed.knows(&lacking.id));
+            self.sweep_at = now + SWEEP_INTERVAL;
+        }
+
+        if self.has_room() {
+            self.polled_at = now.max(Instant(1));
+            self.is_urgent = false;
+            let id = *self.poll.get_or_insert_with(|| net.new_id());
+            let request = Request::Follow {
+                from: self.listed,
+                checkpoint: replica.base_state().transfers,
+            };
+            net.ask_at_once(replica, peer, id, request);
+        }
+    }
+
+    fn is_poll_due(&self, replica: &Replica, peer: ValidatorId) -> bool {
+        let now = replica.now().steady;
+        let validators = replica.network().size();
+        let interval = Duration(poll_interval(validators));
+
+        if self.polled_at == Instant::ZERO {
+            true
+        } else if self.poll.is_some() {
+            now >= self.polled_at + POLL_TIMEOUT
+        } else if self.is_urgent {
+            now >= self.polled_at + interval / URGENT_POLL_FACTOR
+        } else {
+            // Each peer has its own moment in the interval, so that the polls are spread over it.
+            let offset = interval * u64::from(peer) / validators as u64;
+            let intervals_by = |time: Instant| (time + offset).0 / interval.0;
+            intervals_by(now) > intervals_by(self.polled_at)
+        }
+    }
+
+    pub fn on_page(&mut self, replica: &Replica, id: u64, page: Page) {
+        if self.poll.take_if(|poll| *poll == id).is_none() {
+            return;
+        }
+        let is_full = page.entries.len() == MAX_PAGE || page.outline_bytes() >= PAGE_OUTLINES;
+
+        let position = |end: &Option<Signed<Position>>| end.as_ref().map(|end| end.statement);
+        if position(&page.end) > position(&self.end) {
+            self.end = page.end;
+        }
+
+        // If it has pruned transfers that our checkpoint lacks, its entries would not bring us to its position.
+        self.checkpoint = page.checkpoint;
+        self.needs_checkpoint = page.needs > replica.base_state().transfers;
+        if self.needs_checkpoint {
+            return;
+        }
+
+        if page.until.incarnation != self.listed.incarnation {
+            self.lacking.clear();
+        }
+        self.listed = page.until;
+        self.listed_at = self.polled_at;
+        self.is_urgent |= is_full;
+
+        let delay = replica.certificate_delay().average();
+        let fetch_at = replica.now().steady + delay.clamp(MIN_FETCH_DELAY, MAX_FETCH_DELAY);
+        for (index, listing) in page.entries {
+            let id = listing.id();
+            if replica.feed().knows(&id) {
+                continue;
+            }
+            let outline = match listing {
+                Listing::Outline(outline) => Some(outline),
+                Listing::Id(_) => None,
+            };
+            self.lacking.push_back(Lacking {
+                index,
+                id,
+                outline,
+                fetch_at,
+                is_redundant: false,
+            });
+        }
+    }
+
+    /// Passes over the entries whose outlines show no news. This goes on while we back off from fetching, so an honest
+    /// peer that was made to list such entries holds nobody up.
+    pub fn judge_outlines(&mut self, replica: &mut Replica, is_proposer: bool) {
+        let now = replica.now().steady;
+        let heard_until = replica.heard_until();
+        if now < self.judge_at || !self.is_ahead_since(heard_until) {
+            return;
+        }
+        self.judge_at = now + JUDGE_INTERVAL;
+
+        let remembers = now >= self.outlines_paid_at || is_proposer;
+        let mut remembered_bytes = 0;
+        let mut wanted = 0;
+        self.lacking.retain(|lacking| {
+            if wanted == MAX_WANTED
+                || lacking.fetch_at > heard_until
+                || replica.feed().knows(&lacking.id)
+            {
+                return true;
+            }
+            let outline = lacking.outline.as_ref();
+            let Some(outline) = outline.filter(|outline| replica.is_redundant(outline)) else {
+                wanted += 1;
+                return true;
+            };
+
+            if remembers {
+                remembered_bytes += outline.weight();
+                replica.remember_unfetched(lacking.id, outline);
+            }
+            replica.count(Event::Unfetched);
+            false
+        });
+
+        // Each peer has an equal part of the rate.
+        let cost = Duration((remembered_bytes * replica.network().size()) as u64 / WASTE_PER_MILLI);
+        self.outlines_paid_at = self.outlines_paid_at.max(now + cost);
+    }
+}

@@ -1,0 +1,76 @@
+//! The contract between a validator and whatever drives it.
+//!
+//! A driver builds a validator with [`Restore`](super::Restore). It then passes each [`Input`] to
+//! [`handle`](super::Machine::handle), and carries out each [`Effect`] from [`poll`](super::Machine::poll), in order.
+//!
+//! The driver need not know what may be said before what is durable. The validator holds back every
+//! message until [`Input::Synced`] covers all that it had appended by then.
+
+use super::{
+    caller::{Caller, Connection},
+    disk::Room,
+    event::Event,
+    jobs::{Done, Job},
+};
+use lantern_protocol::{
+    Millis, ValidatorId, Verified,
+    wire::{Answer, Ask},
+};
+use lantern_safety::Record;
+
+/// How often a driver sends [`Input::Tick`]. Slower only delays things.
+pub const TICK: Millis = 10;
+
+/// Something that happened.
+#[derive(Debug)]
+pub enum Input {
+    /// An ask arrived. Those of one connection should keep their order.
+    Ask(Caller, Verified<Ask>),
+    /// An answer arrived on the connection dialled to this peer.
+    Answer(ValidatorId, Verified<Answer>),
+    /// Every record before this index is durable.
+    Synced(u64),
+    /// The records before this index are gone. A driver may prune up to the `keep_from` of [`base`](super::Validator::base).
+    Pruned(u64),
+    /// What cannot be pruned now leaves this much of the disk.
+    Room(Room),
+    /// How long gateways' messages now wait between arriving and being handled. A driver with no queue need
+    /// never send this.
+    Queue(Millis),
+    /// A job ended.
+    Done(Done),
+    /// Time passed.
+    Tick,
+}
+
+/// Which peers to ask.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Audience {
+    /// One other validator.
+    One(ValidatorId),
+    /// Every other validator.
+    All,
+}
+
+/// Something to do. Messages may be dropped; nothing else may.
+#[derive(Debug)]
+pub enum Effect {
+    /// Append this to the log, under the next index.
+    Append(Record),
+    /// Make all that was appended durable, then send [`Input::Synced`].
+    Sync,
+    /// Answer a caller.
+    Answer(Connection, Answer),
+    /// Ask peers.
+    Ask(Audience, Ask),
+    /// Run this on another thread, then send [`Input::Done`].
+    Job(Job),
+    /// A checkpoint was installed. Finish the appends and jobs under way, discard their results and this
+    /// validator, and restore another from the disk.
+    Reload {
+        /// Whether the new one should [`resume`](super::Validator::resume).
+        resumes: bool,
+    },
+    /// Count this, and perhaps log it.
+    Event(Event),
+}

@@ -1,0 +1,196 @@
+//! Work that needs the disk, or takes too long for the validator's own thread.
+
+mod build;
+mod lookup;
+mod reconcile;
+
+pub(super) use build::{Builder, Built, Hint, Slice};
+pub(super) use lookup::{Lookup, Stretch};
+pub(super) use reconcile::{Reconciled, Reconciler};
+
+use super::{
+    caller::{Connection, Return},
+    disk::{Base, Disk},
+};
+use lantern_protocol::{Account, Digest, Manifest, Network, ValidatorId, decode, wire::Reply};
+use lantern_safety::WallTime;
+
+/// Something for the driver to run on another thread.
+#[derive(Debug)]
+pub struct Job(Work);
+
+/// The result of a [`Job`].
+#[derive(Debug)]
+pub struct Done(pub(super) Outcome);
+
+#[derive(Debug)]
+enum Work {
+    Lookup(Return, Lookup),
+    Build(Box<Builder>, Slice),
+    Retain(Digest),
+    StoreManifest(ValidatorId, Digest, Vec<u8>, Digest),
+    StoreChunk(ValidatorId, Digest, Vec<u8>),
+    Reconcile(Box<Reconciler>, Vec<Account>, usize),
+    Adopt(Base),
+    Install(Base),
+}
+
+#[derive(Debug)]
+pub(super) enum Outcome {
+    Nothing,
+    Reply(Return, Reply),
+    Built(WallTime, Built),
+    Stored(ValidatorId, Digest, Stored),
+    Reconciled(Reconciled),
+    Adopted(Base),
+    Installed,
+}
+
+#[derive(Debug)]
+pub(super) enum Stored {
+    Wrong,
+    Chunk,
+    Manifest { chunks: usize, missing: Vec<Digest> },
+}
+
+impl Done {
+    /// If it is a lookup's: about how long the answer is.
+    pub fn answer_bytes(&self) -> usize {
+        let Outcome::Reply(_, reply) = &self.0 else {
+            return 0;
+        };
+        borsh::object_length(reply).expect("counting cannot fail")
+    }
+}
+
+impl Job {
+    pub(super) fn lookup(to: Return, lookup: Lookup) -> Self {
+        Self(Work::Lookup(to, lookup))
+    }
+
+    pub(super) fn build(builder: Box<Builder>, slice: Slice) -> Self {
+        Self(Work::Build(builder, slice))
+    }
+
+    /// Deletes every blob but those of the state with this manifest.
+    pub(super) fn retain(manifest: Digest) -> Self {
+        Self(Work::Retain(manifest))
+    }
+
+    /// Stores a manifest from `peer`, makes room for its chunks beside those of `base`, and finds which
+    /// are missing.
+    pub(super) fn store_manifest(
+        peer: ValidatorId,
+        name: Digest,
+        bytes: Vec<u8>,
+        base: Digest,
+    ) -> Self {
+        Self(Work::StoreManifest(peer, name, bytes, base))
+    }
+
+    pub(super) fn store_chunk(peer: ValidatorId, name: Digest, bytes: Vec<u8>) -> Self {
+        Self(Work::StoreChunk(peer, name, bytes))
+    }
+
+    pub(super) fn reconcile(reconciler: Box<Reconciler>, ours: Vec<Account>, end: usize) -> Self {
+        Self(Work::Reconcile(reconciler, ours, end))
+    }
+
+    pub(super) fn adopt(base: Base) -> Self {
+        Self(Work::Adopt(base))
+    }
+
+    pub(super) fn install(base: Base) -> Self {
+        Self(Work::Install(base))
+    }
+
+    /// The connection that a lookup is for. Lookups only read: they may run side by side, and be dropped.
+    /// Every other job must run, one at a time and in order.
+    pub fn lookup_for(&self) -> Option<Connection> {
+        if let Work::Lookup(to, _) = &self.0 {
+            Some(to.connection)
+        } else {
+            None
+        }
+    }
+
+    /// If it is a lookup that a letter asked for: the validator that wrote the letter.
+    pub fn relayed_for(&self) -> Option<ValidatorId> {
+        let Work::Lookup(to, _) = &self.0 else {
+            return None;
+        };
+        to.letter.map(|(author, _)| author)
+    }
+
+    /// If it is a lookup: the memory that it holds while it waits, beyond its own size.
+    pub fn lookup_bytes(&self) -> usize {
+        match &self.0 {
+            Work::Lookup(_, Lookup::Payments(accounts, ..)) => size_of_val(&accounts[..]),
+            Work::Lookup(_, Lookup::Notices(accounts, ..)) => size_of_val(&accounts[..]),
+            Work::Lookup(_, Lookup::Entries(records)) => size_of_val(&records[..]),
+            _ => 0,
+        }
+    }
+
+    /// Whether it should have a low priority. A job that always had one could starve, and the disk would fill.
+    pub fn can_wait(&self) -> bool {
+        matches!(&self.0, Work::Build(_, slice) if slice.can_wait)
+    }
+
+    /// Does the work.
+    pub fn run(self, network: &Network, disk: &dyn Disk) -> Done {
+        Done(match self.0 {
+            Work::Lookup(to, lookup) => Outcome::Reply(to, lookup.run(network, disk)),
+            Work::Build(builder, slice) => Outcome::Built(slice.time, builder.build(slice, disk)),
+            Work::Retain(manifest) => {
+                retain(disk, &[manifest]);
+                Outcome::Nothing
+            }
+            Work::StoreManifest(peer, name, bytes, _) | Work::StoreChunk(peer, name, bytes)
+                if Digest::of(&[&bytes]) != name =>
+            {
+                Outcome::Stored(peer, name, Stored::Wrong)
+            }
+            Work::StoreManifest(peer, name, bytes, base) => {
+                disk.put_blob(&name, &bytes);
+                retain(disk, &[base, name]);
+                let mut missing = chunks(disk, &name);
+                let chunks = missing.len();
+                missing.retain(|chunk| disk.blob(chunk).is_none());
+                Outcome::Stored(peer, name, Stored::Manifest { chunks, missing })
+            }
+            Work::StoreChunk(peer, name, bytes) => {
+                disk.put_blob(&name, &bytes);
+                Outcome::Stored(peer, name, Stored::Chunk)
+            }
+            Work::Reconcile(reconciler, ours, end) => {
+                Outcome::Reconciled(reconciler.reconcile(ours, end, network, disk))
+            }
+            Work::Adopt(base) => {
+                disk.set_base(&base);
+                Outcome::Adopted(base)
+            }
+            Work::Install(base) => {
+                disk.set_base(&base);
+                Outcome::Installed
+            }
+        })
+    }
+}
+
+fn chunks(disk: &dyn Disk, manifest: &Digest) -> Manifest {
+    let bytes = disk
+        .blob(manifest)
+        .expect("the manifest of a state that we hold is on the disk");
+    decode(&bytes).expect("a manifest that a quorum signed decodes")
+}
+
+fn retain(disk: &dyn Disk, manifests: &[Digest]) {
+    let mut keep: Vec<_> = manifests
+        .iter()
+        .flat_map(|manifest| chunks(disk, manifest))
+        .collect();
+    keep.extend(manifests);
+    keep.sort_unstable();
+    disk.retain_blobs(&keep);
+}

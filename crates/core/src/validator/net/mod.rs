@@ -1,0 +1,328 @@
+//! Sending: replies, requests to peers, and jobs. Unless its method says `at_once`, each waits for the log to be synced.
+//!
+//! A reply goes back the way that its request came. A request reaches a peer through a gateway if the direct link is
+//! silent, since P5 must hold for a sender that reaches a quorum whose members cannot reach each other. Such a relayed
+//! message is a [`Letter`]. Letters are signed in both directions, so a relay can drop or repeat them, and nothing else.
+
+mod long_answers;
+mod outbox;
+mod relays;
+
+use super::{
+    caller::{Return, Source},
+    event::Event,
+    interface::{Audience, Effect},
+    jobs::Job,
+    replica::Replica,
+    tuning::{
+        SYNC_INTERVAL,
+        net::{SILENCE, SILENCE_BEFORE_RELAYING_BATCHES},
+    },
+};
+use lantern_protocol::{
+    Signed, ValidatorId, decode,
+    wire::{Answer, Ask, Letter, Mail, Rejection, Reply, Request},
+};
+use lantern_safety::{Duration, Instant, Pending};
+use long_answers::LongAnswers;
+use outbox::{Outbox, Outgoing, Size};
+use relays::Relays;
+use std::cell::LazyCell;
+
+/// What a [`Mail`] takes beside its request or reply: a tag and an id.
+const MAIL_HEADER: usize = 9;
+
+/// What a letter held.
+pub(super) enum Relayed {
+    Ask(ValidatorId, Return, Request),
+    Answer(ValidatorId, Answer),
+}
+
+#[derive(Debug)]
+pub(super) struct Net {
+    outbox: Outbox,
+    synced_at: Instant,
+    last_id: u64,
+    /// When each peer last answered on its own link.
+    heard_at: Vec<Instant>,
+    relays: Relays,
+    long_answers: LongAnswers,
+}
+
+impl Net {
+    /// `first_id` must be unpredictable, so that no answer to an earlier process can be replayed to this one.
+    pub fn new(replica: &Replica, first_id: u64) -> Self {
+        Self {
+            outbox: Outbox::new(replica.safety().wal().synced()),
+            synced_at: Instant::ZERO,
+            last_id: first_id,
+            // This gives every link time to come up.
+            heard_at: vec![replica.now().steady; replica.network().size()],
+            relays: Relays::default(),
+            long_answers: LongAnswers::default(),
+        }
+    }
+
+    /// The next thing for the driver to do.
+    pub fn poll(&mut self, replica: &mut Replica) -> Option<Effect> {
+        match replica.take_event() {
+            Some(event) => Some(Effect::Event(event)),
+            None => self.outbox.poll(replica),
+        }
+    }
+
+    /// The replica has been told of a sync.
+    pub fn on_synced(&mut self, replica: &Replica) {
+        self.synced_at = replica.now().steady;
+        self.outbox.release_durable(replica);
+    }
+
+    pub fn tick(&mut self, replica: &Replica) {
+        let now = replica.now().steady;
+        self.long_answers.forget_idle(now);
+
+        if now >= self.synced_at + SYNC_INTERVAL {
+            self.synced_at = now;
+            self.outbox.request_sync(replica);
+        }
+    }
+
+    /// Whether so much waits for the disk that requests from `source` must be dropped.
+    pub fn is_full_for(&self, source: Source) -> bool {
+        self.outbox.is_full_for(source)
+    }
+
+    /// An id for a request, which its answer will carry.
+    pub fn new_id(&mut self) -> u64 {
+        self.last_id = self.last_id.wrapping_add(1);
+        self.last_id
+    }
+
+    pub fn on_heard(&mut self, peer: ValidatorId, now: Instant) {
+        self.heard_at[usize::from(peer)] = now;
+    }
+
+    /// Whether `peer` has lately answered on its own link.
+    pub fn reaches(&self, peer: ValidatorId, now: Instant) -> bool {
+        now < self.heard_at[usize::from(peer)] + SILENCE
+    }
+
+    /// Charges `source` for an answer with so many signed transfers, unless it has had too many.
+    pub fn charge_for_answer(
+        &mut self,
+        replica: &Replica,
+        source: Source,
+        transfers: usize,
+    ) -> Result<(), Rejection> {
+        self.long_answers
+            .charge(replica.now().steady, source, transfers)
+    }
+
+    /// Replies, once all that is now in the log is durable.
+    pub fn reply(&mut self, replica: &Replica, to: Return, reply: Reply) {
+        self.reply_pending(replica, to, replica.safety().wal().hold(reply));
+    }
+
+    /// Replies with something that was signed, once it can be opened.
+    pub fn reply_pending(&mut self, replica: &Replica, to: Return, reply: Pending<Reply>) {
+        let bytes = MAIL_HEADER + reply.encoded_len();
+        if self.pay_if_relayed(replica, to, || bytes) {
+            let outgoing = reply.map_with(to, |reply, to| Outgoing::Answer(to, reply));
+            self.outbox
+                .send_when_durable(replica, outgoing, Size { messages: 1, bytes });
+        }
+    }
+
+    /// Replies with something that is drawn only from what is already durable.
+    pub fn reply_at_once(&mut self, replica: &Replica, to: Return, reply: Reply) {
+        if self.pay_if_relayed(replica, to, || mail_bytes(&reply)) {
+            self.outbox.send(replica, Outgoing::Answer(to, reply));
+        }
+    }
+
+    /// Whether a reply may be sent. One that answers a letter is charged to that letter's author.
+    fn pay_if_relayed(
+        &mut self,
+        replica: &Replica,
+        to: Return,
+        bytes: impl FnOnce() -> usize,
+    ) -> bool {
+        to.letter.is_none_or(|(author, _)| {
+            let now = replica.now().steady;
+            self.relays
+                .pay_for_answer(replica.network(), to, author, bytes(), now)
+        })
+    }
+
+    /// Asks a peer for its data. That reveals none of ours, so it need not wait for a sync.
+    pub fn ask_at_once(&mut self, replica: &Replica, peer: ValidatorId, id: u64, request: Request) {
+        let audience = Audience::One(peer);
+        let relays = self.choose_relays(
+            replica,
+            audience,
+            SILENCE,
+            &LazyCell::new(|| mail_bytes(&request)),
+        );
+        self.outbox.send(
+            replica,
+            Outgoing::Ask(audience, Ask { id, request }, relays),
+        );
+    }
+
+    /// Asks peers, once all that is now in the log is durable.
+    pub fn ask(&mut self, replica: &Replica, audience: Audience, id: u64, request: Request) {
+        let silence = match request {
+            Request::Vote(_) | Request::Finish(_) => SILENCE_BEFORE_RELAYING_BATCHES,
+            _ => SILENCE,
+        };
+        self.ask_pending(
+            replica,
+            audience,
+            id,
+            replica.safety().wal().hold(request),
+            silence,
+        );
+    }
+
+    /// As [`Self::ask`], for a request whose replies, if any, need no id.
+    pub fn tell(&mut self, replica: &Replica, audience: Audience, request: Request) {
+        self.ask(replica, audience, 0, request);
+    }
+
+    /// Tells every peer something that was signed, once it can be opened.
+    pub fn broadcast_pending(&mut self, replica: &Replica, request: Pending<Request>) {
+        self.ask_pending(replica, Audience::All, 0, request, SILENCE);
+    }
+
+    fn ask_pending(
+        &mut self,
+        replica: &Replica,
+        audience: Audience,
+        id: u64,
+        request: Pending<Request>,
+        silence: Duration,
+    ) {
+        let bytes = LazyCell::new(|| MAIL_HEADER + request.encoded_len());
+        let relays = self.choose_relays(replica, audience, silence, &bytes);
+        let size = Size {
+            messages: 1 + relays.len(),
+            bytes: relays.iter().map(|_| *bytes).sum(),
+        };
+
+        let outgoing = request
+            .map_with((audience, id, relays), |request, (audience, id, relays)| {
+                Outgoing::Ask(audience, Ask { id, request }, relays)
+            });
+        self.outbox.send_when_durable(replica, outgoing, size);
+    }
+
+    /// Chooses and pays relays for a request of so many `bytes`, for each of `audience` that has kept this `silence`.
+    fn choose_relays(
+        &mut self,
+        replica: &Replica,
+        audience: Audience,
+        silence: Duration,
+        bytes: &LazyCell<usize, impl FnOnce() -> usize>,
+    ) -> Vec<(ValidatorId, Return)> {
+        let now = replica.now().steady;
+        let peers = match audience {
+            Audience::One(peer) => peer..peer + 1,
+            Audience::All => replica.network().validators(),
+        };
+        let silent = peers.filter(|&peer| {
+            peer != replica.me()
+                && replica.heard_until() >= self.heard_at[usize::from(peer)] + silence
+        });
+
+        // The relays' rate limits may not cover every peer, and must not always be spent on the same dead ones.
+        let mut chosen = Vec::new();
+        for peer in replica.shuffle(silent) {
+            for relay in self.relays.choose(peer, now, |limit| {
+                limit.pay(replica.network(), **bytes, now)
+            }) {
+                chosen.push((peer, relay));
+                self.outbox.push(replica, Effect::Event(Event::Relayed));
+            }
+        }
+        chosen
+    }
+
+    /// Takes an offer, from whoever `way` leads to, to relay to the validators that it `reaches`.
+    pub fn on_relay_offer(&mut self, way: Return, reaches: Vec<ValidatorId>, now: Instant) {
+        self.relays.offer(way, reaches, now);
+    }
+
+    /// Opens a letter that came from a `relay`. Its contents were verified with it.
+    pub fn open_letter(
+        &mut self,
+        replica: &Replica,
+        relay: Return,
+        letter: Signed<Letter>,
+    ) -> Option<Relayed> {
+        let author = letter.signer;
+        if letter.statement.to != replica.me() || author == replica.me() {
+            return None;
+        }
+
+        match decode(&letter.statement.mail).expect("a verified letter decodes") {
+            Mail::Ask(Ask { id, request }) => {
+                // An answer that could not be paid for is not worth reading from the disk.
+                let reads_disk = matches!(request, Request::Fetch(_) | Request::Blob(_));
+                if reads_disk && !self.relays.may_answer(relay, author, replica.now().steady) {
+                    return None;
+                }
+                let to = Return {
+                    letter: Some((author, id)),
+                    ..relay
+                };
+                Some(Relayed::Ask(author, to, request))
+            }
+            Mail::Answer(answer) => {
+                self.relays.prove(relay.connection);
+                Some(Relayed::Answer(author, answer))
+            }
+        }
+    }
+
+    /// Starts a job, once the records that it may read or rely on are durable.
+    pub fn start_job(&mut self, replica: &Replica, job: Job) {
+        let bytes = job.lookup_bytes();
+        self.hold_effect(
+            replica,
+            replica.safety().wal().hold(Effect::Job(job)),
+            bytes,
+        );
+    }
+
+    /// Starts a job that holds something signed, once that can be opened and all that is now in the log is durable.
+    pub fn start_pending_job(&mut self, replica: &Replica, job: Pending<Job>) {
+        let job = replica.safety().wal().hold_longer(job);
+        self.hold_effect(replica, job.map(Effect::Job), 0);
+    }
+
+    /// Starts a job that does not rely on the log.
+    pub fn start_job_at_once(&mut self, replica: &Replica, job: Job) {
+        self.outbox.push(replica, Effect::Job(job));
+    }
+
+    /// Has the driver rebuild this validator from its disk, once the log is durable.
+    pub fn reload(&mut self, replica: &Replica) {
+        let resumes = replica.is_voting();
+        self.hold_effect(
+            replica,
+            replica.safety().wal().hold(Effect::Reload { resumes }),
+            0,
+        );
+    }
+
+    fn hold_effect(&mut self, replica: &Replica, effect: Pending<Effect>, bytes: usize) {
+        let size = Size { messages: 1, bytes };
+        self.outbox
+            .send_when_durable(replica, effect.map(Outgoing::Other), size);
+    }
+}
+
+/// How many bytes a request or a reply takes inside a letter.
+fn mail_bytes(message: &impl borsh::BorshSerialize) -> usize {
+    MAIL_HEADER + borsh::object_length(message).expect("counting cannot fail")
+}

@@ -1,0 +1,337 @@
+//! Quorum reads, and why they are fresh (P8).
+//!
+//! A client may hold a certificate that it has shown to no validator. To ask a quorum for a balance would miss that
+//! transfer, since its voters have only a lock on it. So a read takes two rounds:
+//!
+//! 1. Each validator waits until its open locks from or to the account have settled (`waits.rs`). Stuck ones get
+//!    finished. It then signs the end of its feed. That is a *mark*, and it acts as a read barrier.
+//! 2. The reader passes the marks on. A validator answers once it has caught up with the marks of a quorum.
+//!
+//! Take any transfer that was certified before the read began. Its voters and the signers of those marks are two
+//! quorums, so they share an honest validator. That one had the lock or had settled the transfer, so its mark lies
+//! after the transfer. So every honest answer includes it, and so does the median of a quorum of answers.
+//!
+//! A lock at or behind a contested slot may never settle. It is skipped, and the mark says so. The reader can then ask
+//! for the list of such *undecided* transfers (`undecided.rs`).
+
+mod undecided;
+mod waits;
+
+use super::{
+    caller::{Return, Source},
+    event::Event,
+    follow::Follower,
+    net::Net,
+    replica::Replica,
+    tuning::reads::{MAX_READS_PER_CONNECTION, READ_LIFETIME, READ_OVERHEAD, READ_TIMEOUT, ROOM},
+};
+use lantern_protocol::{
+    Address, Counters, Digest, Mark, Query, Read, Readout, Signed, Slot, ValidatorId,
+    wire::{Rejection, Reply},
+};
+use lantern_safety::Instant;
+use std::collections::{BTreeMap, BTreeSet};
+use waits::{Pass, Waited, Waits};
+
+#[derive(Debug)]
+enum RoundOne {
+    Arrived,
+    /// It waits for the locks that this pass found, of these accounts.
+    Waiting(Pass, Vec<Address>),
+    /// It waits for nothing more, and its reply is due.
+    Finished,
+    Replied,
+}
+
+/// What round one ends in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Wanted {
+    Mark,
+    /// The first query's undecided transfers, after this slot.
+    List(Option<Slot>),
+}
+
+/// One read that is under way.
+#[derive(Debug)]
+struct Reading {
+    to: Return,
+    read: Read,
+    wanted: Wanted,
+    id: Digest,
+    arrived_at: Instant,
+    expires_at: Instant,
+
+    round_one: RoundOne,
+    /// The accounts for which round one skipped a lock.
+    skipped: BTreeSet<Address>,
+    marks: BTreeMap<ValidatorId, Mark>,
+    is_answered: bool,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Reads {
+    /// Oldest first.
+    readings: Vec<Reading>,
+    waits: Waits,
+}
+
+impl Reads {
+    pub fn on_read(
+        &mut self,
+        now: Instant,
+        to: Return,
+        read: Read,
+        wanted: Wanted,
+    ) -> Result<(), Rejection> {
+        let id = read.id();
+        let is_same =
+            |other: &&mut Reading| other.to == to && other.id == id && other.wanted == wanted;
+        if let Some(reading) = self.readings.iter_mut().find(is_same) {
+            reading.repeat(now);
+            return Ok(());
+        }
+
+        let is_list = wanted != Wanted::Mark;
+        let is_theirs =
+            |other: &&Reading| other.to.connection == to.connection && other.is_list() == is_list;
+        if self.readings.iter().filter(is_theirs).count() >= MAX_READS_PER_CONNECTION {
+            return Err(Rejection::Busy);
+        }
+
+        self.readings.push(Reading {
+            to,
+            id,
+            read,
+            wanted,
+            arrived_at: now,
+            expires_at: now + READ_TIMEOUT,
+            round_one: RoundOne::Arrived,
+            skipped: BTreeSet::new(),
+            marks: BTreeMap::new(),
+            // A list has no round two.
+            is_answered: is_list,
+        });
+        self.make_room(matches!(to.source, Source::Gateway(_)));
+        Ok(())
+    }
+
+    /// Keeps the listed gateways' reads, or everyone else's, within their room. It drops the oldest of whoever holds
+    /// most, so that a flood pushes out its own.
+    fn make_room(&mut self, for_gateways: bool) {
+        let readings = &mut self.readings;
+        let shares_the_room = |reading: &&Reading| reading.is_a_gateways() == for_gateways;
+        let holder = |reading: &Reading| (reading.to.source, reading.is_list());
+
+        while readings
+            .iter()
+            .filter(shares_the_room)
+            .map(Reading::size)
+            .sum::<usize>()
+            > ROOM
+        {
+            let mut held = BTreeMap::<_, usize>::new();
+            for reading in readings.iter().filter(shares_the_room) {
+                *held.entry(holder(reading)).or_default() += reading.size();
+            }
+
+            let most = held.values().max();
+            let oldest = readings
+                .iter()
+                .position(|reading| held.get(&holder(reading)) == most);
+            readings.remove(oldest.expect("someone holds the most"));
+        }
+    }
+
+    /// Takes the marks that a reader passes on.
+    pub fn on_marks(&mut self, from: Return, marks: Vec<Signed<Mark>>) {
+        let Some(id) = marks.first().map(|mark| mark.statement.read) else {
+            return;
+        };
+
+        for reading in &mut self.readings {
+            if reading.id == id && reading.to.connection == from.connection {
+                let marks = marks.iter().filter(|mark| mark.statement.read == id);
+                reading
+                    .marks
+                    .extend(marks.map(|mark| (mark.signer, mark.statement.clone())));
+            }
+        }
+    }
+
+    /// The locks that reads have waited for `since` a time, for the finisher: at `most` so many for each account read.
+    pub fn take_stuck_locks(
+        &mut self,
+        replica: &Replica,
+        since: Instant,
+        most: usize,
+    ) -> Vec<Slot> {
+        self.waits.take_stuck(since, replica.safety().locks(), most)
+    }
+
+    pub fn tick(&mut self, replica: &mut Replica, net: &mut Net, follower: &mut Follower) {
+        self.begin_round_one(replica);
+        for reading in &mut self.readings {
+            reading.round_one(replica, net, &mut self.waits);
+            reading.round_two(replica, net, follower);
+        }
+
+        let now = replica.now().steady;
+        self.readings
+            .retain(|reading| !reading.is_over() && now < reading.expires_at);
+        self.waits
+            .keep(&self.readings.iter().filter_map(Reading::pass).collect());
+    }
+
+    /// Finds the open locks of every read that has arrived, if a pass is due.
+    fn begin_round_one(&mut self, replica: &Replica) {
+        let has_arrived = |reading: &Reading| matches!(reading.round_one, RoundOne::Arrived);
+        let arrived = self.readings.iter().filter(|reading| has_arrived(reading));
+        let Some(pass) = self
+            .waits
+            .begin_pass(replica, arrived.flat_map(Reading::accounts))
+        else {
+            return;
+        };
+
+        for reading in &mut self.readings {
+            if has_arrived(reading) {
+                reading.round_one = RoundOne::Waiting(pass, reading.accounts().collect());
+            }
+        }
+    }
+}
+
+impl Reading {
+    /// Round one: waits for the open locks, and then signs the end of the feed.
+    fn round_one(&mut self, replica: &mut Replica, net: &mut Net, waits: &mut Waits) {
+        match &mut self.round_one {
+            RoundOne::Arrived | RoundOne::Replied => return,
+            RoundOne::Waiting(pass, accounts) => {
+                while let Some(&account) = accounts.last() {
+                    let Some(Waited { has_skipped }) = waits.wait(replica, *pass, account) else {
+                        return;
+                    };
+                    if has_skipped {
+                        self.skipped.insert(account);
+                    }
+                    accounts.pop();
+                }
+            }
+            RoundOne::Finished => {}
+        }
+
+        self.round_one = RoundOne::Replied;
+        match self.wanted {
+            Wanted::Mark => self.send_mark(replica, net),
+            Wanted::List(after) => self.send_list(replica, net, after),
+        }
+    }
+
+    fn send_mark(&self, replica: &mut Replica, net: &mut Net) {
+        if !self.skipped.is_empty() {
+            replica.count(Event::Skipped);
+        }
+
+        let skipped = (self.accounts().zip(0..))
+            .filter(|(account, _)| self.skipped.contains(account))
+            .map(|(_, index)| index)
+            .collect();
+        let mark = replica.safety().sign_claim(Mark {
+            read: self.id,
+            position: replica.safety().position(),
+            skipped,
+        });
+        net.reply_pending(replica, self.to, mark.map(Reply::Mark));
+    }
+
+    fn send_list(&self, replica: &Replica, net: &mut Net, after: Option<Slot>) {
+        let page = undecided::page(replica, self.read.queries[0], after, self.arrived_at);
+
+        // Each transfer comes with the two of its proof.
+        match net.charge_for_answer(replica, self.to.source, 3 * page.transfers.len()) {
+            Ok(()) => {
+                let page = replica.safety().sign_claim(page);
+                net.reply_pending(replica, self.to, page.map(Reply::Undecided));
+            }
+            Err(rejection) => net.reply(replica, self.to, Reply::Rejected(rejection)),
+        }
+    }
+
+    /// Round two: answers, once we have caught up with the marks of a quorum.
+    fn round_two(&mut self, replica: &Replica, net: &mut Net, follower: &mut Follower) {
+        if self.is_answered {
+            return;
+        }
+        let followed: Vec<_> = (self.marks.iter())
+            .filter(|(signer, mark)| follower.follow_to(replica, **signer, mark.position))
+            .collect();
+        if followed.len() < replica.network().quorum() {
+            return;
+        }
+
+        // The honest voter may be any of them, so a lock that any of them skipped makes the account undecided.
+        let skipped: BTreeSet<u16> = followed
+            .iter()
+            .flat_map(|(_, mark)| &mark.skipped)
+            .copied()
+            .collect();
+        let count = |(query, index): (&Query, u16)| {
+            let account = replica.safety().ledger().get(&query.account);
+            let account = account.copied().unwrap_or_default();
+            Counters {
+                next: account.next,
+                credited: account.credited(),
+                debited: account.debited,
+                undecided: skipped.contains(&index),
+            }
+        };
+        let counters: Vec<_> = self.read.queries.iter().zip(0..).map(count).collect();
+
+        let readout = replica.safety().sign_claim(Readout {
+            leaves: counters.len() as u32,
+            root: self.read.tree(&counters).root(),
+        });
+        let reply = readout.map_with(counters, |readout, counters| {
+            Reply::Readout(counters, readout)
+        });
+        net.reply_pending(replica, self.to, reply);
+        self.is_answered = true;
+    }
+
+    /// It is asked again. Whatever was sent may have been lost, but no lock that has come since need be waited for.
+    fn repeat(&mut self, now: Instant) {
+        self.expires_at = (now + READ_TIMEOUT).min(self.arrived_at + READ_LIFETIME);
+        self.is_answered = self.is_list();
+        if let RoundOne::Replied = self.round_one {
+            self.round_one = RoundOne::Finished;
+        }
+    }
+
+    /// The others may need our mark even after we have answered, so both rounds must have ended.
+    fn is_over(&self) -> bool {
+        self.is_answered && matches!(self.round_one, RoundOne::Replied)
+    }
+
+    fn pass(&self) -> Option<Pass> {
+        match self.round_one {
+            RoundOne::Waiting(pass, _) => Some(pass),
+            _ => None,
+        }
+    }
+
+    fn accounts(&self) -> impl Iterator<Item = Address> {
+        self.read.queries.iter().map(|query| query.account)
+    }
+
+    fn is_list(&self) -> bool {
+        self.wanted != Wanted::Mark
+    }
+
+    fn is_a_gateways(&self) -> bool {
+        matches!(self.to.source, Source::Gateway(_))
+    }
+
+    fn size(&self) -> usize {
+        READ_OVERHEAD + self.read.queries.len()
+    }
+}

@@ -1,0 +1,165 @@
+//! What round one of a read waits for: the open locks from or to an account.
+//!
+//! Overdue locks are indexed by recipient, but recent ones are not. They are found by a *pass* over all of them, for all
+//! the reads that have arrived since the last. A late pass is as safe as a prompt one, since a lock goes only when its
+//! slot settles. So the more locks there are, the rarer the passes, and a backlog does not add to the time that they take.
+//!
+//! Most of those locks are still with their gateways, and settle by themselves. The finisher is told of the rest.
+
+use crate::validator::{
+    replica::{Contest, Replica},
+    tuning::reads::{LOCKS_PER_MILLI, MAX_PASS_INTERVAL},
+};
+use lantern_protocol::{Address, Slot};
+use lantern_safety::{Duration, Instant, Locks, Map, Safety};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// A pass's number.
+pub(super) type Pass = u64;
+
+/// One account's locks, as a pass found them.
+#[derive(Debug, Default)]
+struct Wait {
+    /// Those that are still waited for: of each sender, all through one slot. The newest is last.
+    slots: Vec<Slot>,
+    has_skipped: bool,
+}
+
+/// How a wait ended.
+pub(super) struct Waited {
+    /// Whether any lock was passed over as contested.
+    pub has_skipped: bool,
+}
+
+/// What one pass found. The reads of that pass share it.
+#[derive(Debug)]
+struct Found {
+    at: Instant,
+    waits: Map<Address, Wait>,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Waits {
+    passes: BTreeMap<Pass, Found>,
+    /// The finisher has been told of the stuck locks of every pass up to this one.
+    reported: Pass,
+    last: Pass,
+    next_at: Instant,
+}
+
+impl Waits {
+    /// Finds the open locks of `accounts`, if there are any accounts and a pass is due.
+    pub fn begin_pass(
+        &mut self,
+        replica: &Replica,
+        accounts: impl Iterator<Item = Address>,
+    ) -> Option<Pass> {
+        let now = replica.now().steady;
+        let mut accounts = accounts.peekable();
+        if now < self.next_at || accounts.peek().is_none() {
+            return None;
+        }
+
+        let mut waits = Map::with_hasher(replica.hasher().clone());
+        for account in accounts {
+            waits
+                .entry(account)
+                .or_insert_with(|| own_and_overdue_locks(replica, account));
+        }
+
+        let mut work: usize = waits.values().map(|wait| wait.slots.len()).sum();
+        for transfer in replica.recent_locks() {
+            work += 1;
+            if let Some(wait) = waits.get_mut(&transfer.recipient) {
+                // A run's last lock settles after its others, so it stands for them.
+                wait.slots.pop_if(|last| {
+                    last.sender == transfer.sender && last.sequence < transfer.sequence
+                });
+                wait.slots.push(transfer.slot());
+            }
+        }
+
+        let interval = Duration((work / LOCKS_PER_MILLI) as u64) + replica.queue_delay() / 2;
+        self.next_at = now + interval.min(MAX_PASS_INTERVAL);
+        self.last += 1;
+        self.passes.insert(self.last, Found { at: now, waits });
+        Some(self.last)
+    }
+
+    /// Goes on with the wait for one account of a pass, until it ends or meets a lock that may yet settle.
+    pub fn wait(&mut self, replica: &mut Replica, pass: Pass, account: Address) -> Option<Waited> {
+        let found = self.passes.get_mut(&pass);
+        let wait = found
+            .and_then(|found| found.waits.get_mut(&account))
+            .expect("a pass is kept for as long as one of its reads waits");
+
+        while let Some(&slot) = wait.slots.last() {
+            if replica.safety().locks().has(slot) {
+                // A frozen sender must be indexed as such by the time that the reader asks what was skipped.
+                if replica.index_if_frozen(slot.sender) {
+                    wait.has_skipped = true;
+                } else if may_be_certified(replica.safety(), &slot.sender) {
+                    return None;
+                }
+            }
+            wait.slots.pop();
+        }
+        Some(Waited {
+            has_skipped: wait.has_skipped,
+        })
+    }
+
+    /// The locks that are still open though a pass found them by `time`: the oldest, at `most` so many for each account
+    /// that is read. Each pass gives its locks only once.
+    pub fn take_stuck(&mut self, time: Instant, locks: &Locks, most: usize) -> Vec<Slot> {
+        let mut stuck = Vec::new();
+        let unreported = self.passes.range_mut(self.reported + 1..);
+        for (&pass, found) in unreported.take_while(|(_, found)| found.at <= time) {
+            self.reported = pass;
+            for wait in found.waits.values_mut() {
+                wait.slots.retain(|&slot| locks.has(slot));
+                stuck.extend(wait.slots.iter().take(most));
+            }
+        }
+        stuck
+    }
+
+    /// Forgets all other passes.
+    pub fn keep(&mut self, wanted: &BTreeSet<Pass>) {
+        self.passes.retain(|pass, _| wanted.contains(pass));
+    }
+}
+
+/// The account's own locks, and the overdue ones that pay it.
+fn own_and_overdue_locks(replica: &Replica, account: Address) -> Wait {
+    let paying = |contest| {
+        replica
+            .overdue()
+            .paying(account, contest, Address::default())
+    };
+    let senders = paying(Contest::None)
+        .chain(paying(Contest::Thawed))
+        .chain([account]);
+    let last_lock = |sender| {
+        let sequence = replica.safety().locks().of(&sender)?.last();
+        Some(Slot { sender, sequence })
+    };
+
+    // A transfer that recovery dropped may pay any account.
+    let may_have_forgotten = replica.safety().largest_forgotten_amount() > 0;
+    Wait {
+        slots: senders.filter_map(last_lock).collect(),
+        has_skipped: paying(Contest::Frozen).next().is_some() || may_have_forgotten,
+    }
+}
+
+/// Whether the sender's first lock will settle or be found contested, and so is worth waiting for.
+///
+/// If not, its locks are all dormant: they follow a gap, or its balance does not cover them. A certified transfer was
+/// next and funded at each honest voter, and stays so there until it settles. So we are no voter for a dormant one.
+fn may_be_certified(safety: &Safety, sender: &Address) -> bool {
+    let locked = safety.locks().of(sender);
+    let first = locked.and_then(|locked| locked.get(safety.ledger().next(sender)));
+    first.is_some_and(|lock| lock.equivocation().is_some())
+        || safety.live_locks(sender).next().is_some()
+}

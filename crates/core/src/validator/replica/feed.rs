@@ -1,0 +1,191 @@
+//! This validator's feed: the entries of its log, in the order that it learnt them.
+//!
+//! Whoever holds every entry before a position, and the checkpoint that the page names, holds all that
+//! this validator held there. A page lists only what is durable, so a position never changes its meaning.
+
+use crate::validator::tuning::replica::{LISTED_CHECKPOINTS, MAX_OUTLINE_BYTES, MAX_PASSED_OVER};
+use lantern_protocol::{EntryId, Listing, Outline, wire::PAGE_OUTLINES};
+use lantern_safety::{Hasher, Listed, LogIndex, Map};
+use std::collections::VecDeque;
+
+/// A checkpoint with this many `transfers` holds all that was listed before `index`.
+#[derive(Clone, Copy, Debug)]
+struct Cover {
+    index: LogIndex,
+    transfers: u64,
+}
+
+#[derive(Debug)]
+struct Item {
+    index: LogIndex,
+    id: EntryId,
+    /// The oldest record that it takes to read the entry: its own, or the one that holds its batch.
+    oldest_record: LogIndex,
+}
+
+#[derive(Debug)]
+pub(in crate::validator) struct Feed {
+    /// Oldest first, and the last is the base's. Every entry from the first on is listed.
+    covers: VecDeque<Cover>,
+    items: VecDeque<Item>,
+    /// Each with its entry's index.
+    outlines: VecDeque<(LogIndex, Outline)>,
+    outline_bytes: usize,
+    /// The entries that need not be fetched, with the index of those that are listed.
+    known: Map<EntryId, Option<LogIndex>>,
+    /// Those of them that are not listed, oldest first.
+    passed_over: VecDeque<EntryId>,
+}
+
+impl Feed {
+    /// A feed that begins at `index`, on top of a state with this many `transfers`.
+    pub fn new(hasher: Hasher, index: LogIndex, transfers: u64) -> Self {
+        Self {
+            covers: [Cover { index, transfers }].into(),
+            items: VecDeque::new(),
+            outlines: VecDeque::new(),
+            outline_bytes: 0,
+            known: Map::with_hasher(hasher),
+            passed_over: VecDeque::new(),
+        }
+    }
+
+    /// Whether the entry is listed, or was found to hold no news.
+    pub fn knows(&self, id: &EntryId) -> bool {
+        self.known.contains_key(id)
+    }
+
+    /// The record of a listed entry.
+    pub fn record_of(&self, id: &EntryId) -> Option<LogIndex> {
+        *self.known.get(id)?
+    }
+
+    pub fn push(&mut self, listed: Listed) {
+        let Listed { index, id, .. } = listed;
+        let oldest_record = listed.batch_record.unwrap_or(index);
+        self.items.push_back(Item {
+            index,
+            id,
+            oldest_record,
+        });
+        self.known.insert(id, Some(index));
+
+        if let Listing::Outline(outline) = listed.listing {
+            self.outline_bytes += outline.weight();
+            self.outlines.push_back((index, outline));
+        }
+        while let Some((_, oldest)) = self
+            .outlines
+            .pop_front_if(|_| self.outline_bytes > MAX_OUTLINE_BYTES)
+        {
+            self.outline_bytes -= oldest.weight();
+        }
+    }
+
+    /// Remembers an entry that held no news.
+    pub(super) fn pass_over(&mut self, id: EntryId) {
+        self.known.insert(id, None);
+        self.passed_over.push_back(id);
+
+        if self.passed_over.len() > MAX_PASSED_OVER
+            && let Some(oldest) = self.passed_over.pop_front()
+            && self.known.get(&oldest) == Some(&None)
+        {
+            self.known.remove(&oldest);
+        }
+    }
+
+    /// At `most` so many of the entries from `from` until `end`, and the index at which the next page begins.
+    pub fn page(
+        &self,
+        from: LogIndex,
+        end: LogIndex,
+        most: usize,
+    ) -> (Vec<(u64, Listing)>, LogIndex) {
+        let first_outline = self.outlines.partition_point(|(index, _)| *index < from);
+        let mut outlines = self.outlines.range(first_outline..).peekable();
+
+        let mut entries = Vec::new();
+        let mut bytes = 0;
+        for item in self.items_from(from).take_while(|item| item.index < end) {
+            if entries.len() == most || bytes >= PAGE_OUTLINES {
+                return (entries, item.index);
+            }
+
+            while outlines.next_if(|(index, _)| *index < item.index).is_some() {}
+            let listing = match outlines.next_if(|(index, _)| *index == item.index) {
+                Some((_, outline)) => {
+                    bytes += outline.weight();
+                    Listing::Outline(outline.clone())
+                }
+                None => Listing::Id(item.id),
+            };
+            entries.push((item.index.0, listing));
+        }
+        (entries, end)
+    }
+
+    /// The index of every entry from `index` on, unless the list no longer reaches back that far.
+    pub fn indexes_from(&self, index: LogIndex) -> Option<impl Iterator<Item = LogIndex>> {
+        (index >= self.covers[0].index).then(|| self.items_from(index).map(|item| item.index))
+    }
+
+    /// How much of the feed a peer can skip, if its checkpoint has this many `transfers`. Checkpoints form a chain, so
+    /// that one holds all that any smaller one does.
+    pub fn index_covered_by(&self, transfers: u64) -> LogIndex {
+        let held = self
+            .covers
+            .iter()
+            .rfind(|cover| cover.transfers <= transfers);
+        held.map_or(LogIndex(0), |cover| cover.index)
+    }
+
+    /// How large a checkpoint a reader needs, if it reads on from `index`, to make up for what is no longer listed.
+    pub fn transfers_needed_from(&self, index: LogIndex) -> u64 {
+        let first = self.covers[0];
+        if index < first.index {
+            first.transfers
+        } else {
+            0
+        }
+    }
+
+    /// The oldest record that it takes to read every entry from `index` on.
+    pub(super) fn oldest_record_needed(&self, index: LogIndex) -> LogIndex {
+        self.items_from(index)
+            .map(|item| item.oldest_record)
+            .fold(index, Ord::min)
+    }
+
+    /// Takes note of a new base.
+    pub(super) fn cover(&mut self, index: LogIndex, transfers: u64) {
+        self.covers.push_back(Cover { index, transfers });
+        if self.covers.len() > LISTED_CHECKPOINTS {
+            self.drop_oldest_cover();
+        }
+    }
+
+    /// Stops listing whatever needs a record before `first`.
+    pub(super) fn on_pruned(&mut self, first: LogIndex) {
+        while self.covers.len() > 1 && self.oldest_record_needed(self.covers[0].index) < first {
+            self.drop_oldest_cover();
+        }
+    }
+
+    fn drop_oldest_cover(&mut self) {
+        self.covers.pop_front();
+        let start = self.covers[0].index;
+        while let Some(Item { index, id, .. }) = self.items.pop_front_if(|item| item.index < start)
+        {
+            // An entry that was logged again for the checkpoint is listed further on, and stays known.
+            if self.known.get(&id) == Some(&Some(index)) {
+                self.known.remove(&id);
+            }
+        }
+    }
+
+    fn items_from(&self, index: LogIndex) -> impl Iterator<Item = &Item> {
+        self.items
+            .range(self.items.partition_point(|item| item.index < index)..)
+    }
+}

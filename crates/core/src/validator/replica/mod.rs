@@ -1,0 +1,420 @@
+//! The replica: [`Safety`], and the indexes that must stay in step with it.
+//!
+//! This is the only holder of a `&mut Safety`. Every vote and every settlement passes through here, which updates the
+//! feed, the cached batches, the index of open locks and the undo log from what `Safety` returns. It sends nothing, and
+//! knows of no peer.
+//!
+//! **Every open lock is indexed**, which reads rely on (P8). A lock is *recent*, and listed with the batch that took it,
+//! until it settles or becomes *overdue*. Locks that were replayed or adopted have no batch, and are overdue at once.
+
+mod batches;
+mod delay;
+mod feed;
+mod outlines;
+mod overdue;
+mod pruning;
+mod settling;
+mod undo;
+
+pub(super) use feed::Feed;
+pub(super) use outlines::Unfetched;
+pub(super) use overdue::{Contest, Line, Overdue};
+pub(super) use pruning::PrunePoint;
+pub(super) use undo::Step;
+
+use super::{
+    disk::{Base, Room},
+    event::Event,
+    tuning::{MAX_QUEUE_DELAY, replica::MAX_LOCKED_WHILE_BEHIND},
+};
+use batches::Batches;
+use delay::CertificateDelay;
+use lantern_protocol::{
+    Address, Equivocation, Network, Position, Signed, SignedBatch, Slot, Transfer, ValidatorId,
+    Vote,
+    wire::{Phase, Refusal, Rejection, Report},
+};
+use lantern_safety::{
+    Accepted, Cursors, Duration, Hasher, ImpossibleLock, Instant, LogIndex, Now, Pending, Record,
+    Safety, WallTime,
+};
+use outlines::Outlines;
+use std::{collections::VecDeque, iter::repeat_n, sync::Arc};
+use undo::UndoLog;
+
+/// What a replica is made from, once the log has been replayed.
+pub(super) struct Parts {
+    pub network: Arc<Network>,
+    pub me: ValidatorId,
+    pub hasher: Hasher,
+    pub safety: Safety,
+    pub feed: Feed,
+    pub base: Option<Base>,
+    pub parked_limit: usize,
+}
+
+#[derive(Debug)]
+pub(super) struct Replica {
+    network: Arc<Network>,
+    me: ValidatorId,
+    hasher: Hasher,
+
+    now: Now,
+    /// How long gateways' messages wait before they are handled.
+    queue_delay: Duration,
+    room: Room,
+    /// The bytes of parked entries that it has room for.
+    parked_limit: usize,
+
+    safety: Safety,
+    feed: Feed,
+    batches: Batches,
+    outlines: Outlines,
+    overdue: Overdue,
+    undo: UndoLog,
+    certificate_delay: CertificateDelay,
+    base: Option<Base>,
+    events: VecDeque<Event>,
+}
+
+/// What it is, and what the driver has told it.
+impl Replica {
+    pub fn new(parts: Parts, now: Now) -> Self {
+        let mut replica = Self {
+            batches: Batches::new(parts.hasher.clone()),
+            outlines: Outlines::new(parts.hasher.clone()),
+            network: parts.network,
+            me: parts.me,
+            hasher: parts.hasher,
+            now,
+            queue_delay: Duration::ZERO,
+            room: Room::Enough,
+            parked_limit: parts.parked_limit,
+            safety: parts.safety,
+            feed: parts.feed,
+            overdue: Overdue::default(),
+            undo: UndoLog::default(),
+            certificate_delay: CertificateDelay::default(),
+            base: parts.base,
+            events: VecDeque::new(),
+        };
+
+        let locked = replica.safety.locks().iter().map(|(sender, _)| *sender);
+        for sender in locked.collect::<Vec<_>>() {
+            replica.make_overdue(sender);
+        }
+        replica
+    }
+
+    pub fn network(&self) -> &Arc<Network> {
+        &self.network
+    }
+
+    pub fn me(&self) -> ValidatorId {
+        self.me
+    }
+
+    pub fn others(&self) -> impl Iterator<Item = ValidatorId> + use<> {
+        let me = self.me;
+        self.network.validators().filter(move |peer| *peer != me)
+    }
+
+    pub fn hasher(&self) -> &Hasher {
+        &self.hasher
+    }
+
+    /// `peers`, in an order that nobody else can predict, and that is new each millisecond.
+    pub fn shuffle(&self, peers: impl Iterator<Item = ValidatorId>) -> Vec<ValidatorId> {
+        let mut peers: Vec<_> = peers.collect();
+        peers.sort_by_cached_key(|peer| self.hasher.hash_one((self.now.steady, peer)));
+        peers
+    }
+
+    pub fn safety(&self) -> &Safety {
+        &self.safety
+    }
+
+    pub fn is_voting(&self) -> bool {
+        self.safety.phase() == Phase::Voting
+    }
+
+    pub fn now(&self) -> Now {
+        self.now
+    }
+
+    pub fn set_now(&mut self, now: Now) {
+        assert!(
+            now.steady >= self.now.steady,
+            "the steady clock never goes back"
+        );
+        self.now = now;
+    }
+
+    pub fn queue_delay(&self) -> Duration {
+        self.queue_delay
+    }
+
+    pub fn set_queue_delay(&mut self, delay: Duration) {
+        self.queue_delay = delay.min(MAX_QUEUE_DELAY);
+    }
+
+    /// We have handled all that gateways had sent us by this time. Anything later may be in our own queue, and to fetch
+    /// or finish it would take the time that the queue needs. But until we vote we keep no batch, so the queue will
+    /// settle nothing.
+    pub fn heard_until(&self) -> Instant {
+        if self.is_voting() {
+            self.now.steady - self.queue_delay
+        } else {
+            self.now.steady
+        }
+    }
+
+    pub fn room(&self) -> Room {
+        self.room
+    }
+
+    pub fn set_room(&mut self, room: Room) {
+        self.room = room;
+    }
+
+    pub fn count(&mut self, event: Event) {
+        self.events.push_back(event);
+    }
+
+    fn count_times(&mut self, event: Event, times: usize) {
+        self.events.extend(repeat_n(event, times));
+    }
+
+    pub fn take_event(&mut self) -> Option<Event> {
+        self.events.pop_front()
+    }
+
+    pub fn take_record(&mut self) -> Option<Record> {
+        self.safety.take_record()
+    }
+
+    pub fn on_synced(&mut self, index: LogIndex) {
+        self.safety.on_synced(index);
+    }
+
+    /// Forgets the batches and the undo steps that nobody can need any more.
+    pub fn forget_old(&mut self) {
+        for slot in self.batches.forget(self.now.steady) {
+            if self.safety.locks().has(slot) {
+                self.make_overdue(slot.sender);
+            }
+        }
+
+        // A cut is taken up within one margin, may wait one lag for its entries, and undoes one margin further back.
+        let parameters = self.network.parameters();
+        let oldest = self.now.steady - Duration(2 * parameters.cut_margin() + parameters.cut_lag());
+        self.undo.forget_before(oldest);
+        self.outlines.forget_before(oldest);
+    }
+}
+
+/// Voting.
+impl Replica {
+    /// Votes on a batch. Returns the vote, and the reason for each run that it cuts short.
+    pub fn vote(
+        &mut self,
+        signed: &SignedBatch,
+    ) -> Result<(Pending<Vote>, Vec<Refusal>), Rejection> {
+        self.check_capacity(signed)?;
+        let (vote, mut accepted) = self.safety.vote(self.now, signed)?;
+
+        let refusals = std::mem::take(&mut accepted.refusals);
+        self.index_batch(signed, accepted);
+        self.count(Event::Voted);
+        Ok((vote, refusals))
+    }
+
+    /// Locks what a vote on `signed` would. Returns the equivocations that this was the first to show.
+    pub fn lock_without_voting(
+        &mut self,
+        signed: &SignedBatch,
+    ) -> Result<Vec<Equivocation>, Rejection> {
+        self.check_capacity(signed)?;
+        let accepted = self.safety.lock_without_voting(self.now, signed)?;
+
+        let equivocations = accepted.equivocations.clone();
+        self.index_batch(signed, accepted);
+        Ok(equivocations)
+    }
+
+    /// Refuses a batch if we are busy. One that could never get a vote is told so instead, or it would be sent again.
+    fn check_capacity(&self, signed: &SignedBatch) -> Result<(), Rejection> {
+        if !self.is_busy() {
+            return Ok(());
+        }
+        let issued = WallTime(signed.batch.header().issued);
+        self.safety.check_may_vote(self.now.wall, issued)?;
+        Err(Rejection::Busy)
+    }
+
+    fn is_busy(&self) -> bool {
+        let max_locked = MAX_LOCKED_WHILE_BEHIND + self.overdue.frozen();
+        self.room >= Room::Cramped
+            || (self.is_parking_full() && self.safety.locks().accounts() > max_locked)
+    }
+
+    /// Why any batch would be turned down just now.
+    pub fn rejects_batches(&self) -> Option<Rejection> {
+        if self.is_voting() {
+            self.is_busy().then_some(Rejection::Busy)
+        } else {
+            Some(Rejection::NotReady)
+        }
+    }
+
+    fn index_batch(&mut self, signed: &SignedBatch, accepted: Accepted) {
+        self.count_times(Event::Revoted, accepted.revoted);
+        self.count_times(Event::Contested, accepted.equivocations.len());
+
+        self.outlines.keep(self.now.steady, &signed.batch);
+        self.batches
+            .insert(self.now.steady, &signed.batch, accepted);
+    }
+
+    /// Takes in a verified proof. Returns whether it was news.
+    pub fn learn_equivocation(&mut self, proof: Equivocation) -> bool {
+        let is_news = self.safety.learn_equivocation(proof);
+        if is_news {
+            self.count(Event::Contested);
+        }
+        is_news
+    }
+
+    pub fn log_new_equivocations(&mut self) {
+        if self.room < Room::Full {
+            self.safety.log_new_equivocations();
+        } else {
+            self.safety.skip_logging_new_equivocations();
+        }
+    }
+}
+
+/// The index of open locks.
+impl Replica {
+    /// The transfers that recent locks may be on.
+    pub fn recent_locks(&self) -> impl Iterator<Item = &Transfer> {
+        self.batches.recent_locks()
+    }
+
+    /// A measure of the backlog: see [`Batches::mean_age`].
+    pub fn mean_lock_age(&self, timeout: Duration) -> Duration {
+        self.batches.mean_age(self.now.steady, timeout)
+    }
+
+    pub fn overdue(&self) -> &Overdue {
+        &self.overdue
+    }
+
+    /// For scheduling each account's next try.
+    pub fn overdue_mut(&mut self) -> &mut Overdue {
+        &mut self.overdue
+    }
+
+    /// Makes overdue at `most` so many of the accounts that have been locked since `time`, the oldest first.
+    pub fn age_locks(&mut self, time: Instant, most: usize) {
+        let aged = std::iter::from_fn(|| self.batches.take_recent_run(time));
+        let open: Vec<_> = aged
+            .filter(|&slot| self.safety.locks().has(slot))
+            .take(most)
+            .collect();
+        for slot in open {
+            self.make_overdue(slot.sender);
+        }
+    }
+
+    /// Indexes all of an account's present locks as overdue.
+    pub fn make_overdue(&mut self, sender: Address) {
+        if let Some(locked) = self.safety.locks().of(&sender) {
+            let is_frozen = self.safety.is_frozen(&sender);
+            self.overdue
+                .insert(sender, locked, is_frozen, self.now.steady);
+        }
+    }
+
+    /// If the account is frozen, sees that its locks are indexed as such. Returns whether it is.
+    pub fn index_if_frozen(&mut self, sender: Address) -> bool {
+        let is_frozen = self.safety.is_frozen(&sender);
+        let is_indexed = |locked| self.overdue.has_as_frozen(&sender, locked);
+        if is_frozen && !self.safety.locks().of(&sender).is_some_and(is_indexed) {
+            self.make_overdue(sender);
+        }
+        is_frozen
+    }
+
+    /// Notes when an account's locks were last in a batch on which someone collects votes.
+    pub fn set_tried_at(&mut self, sender: &Address, at: Instant) {
+        self.safety.set_tried_at(sender, at);
+    }
+}
+
+/// Recovery. Each of these is the method of [`Safety`] that has the same name.
+impl Replica {
+    pub fn report_locks(
+        &mut self,
+        fence: Option<WallTime>,
+        after: Option<Slot>,
+        theirs: Option<Signed<Position>>,
+    ) -> Result<Pending<Report>, Rejection> {
+        let old_fence = self.safety.fence();
+        let report = self
+            .safety
+            .report_locks(self.now.wall, fence, after, theirs)?;
+        if self.safety.fence() > old_fence {
+            self.count(Event::Fenced);
+        }
+        Ok(report)
+    }
+
+    /// Returns the slot after which the next page begins, unless this was the last.
+    pub fn adopt_report(
+        &mut self,
+        peer: ValidatorId,
+        report: &Report,
+        cursor: Position,
+    ) -> Result<Option<Slot>, ImpossibleLock> {
+        let adopted = self.safety.adopt_report(peer, report, cursor);
+        let adopted = adopted.inspect_err(|_| self.count(Event::ReportRefused))?;
+
+        self.count_times(Event::Adopted, adopted.plain);
+        self.count_times(Event::Silenced, adopted.conflicting);
+        self.count_times(Event::Contested, adopted.equivocations);
+        for sender in adopted.senders {
+            self.make_overdue(sender);
+        }
+        Ok(adopted.next_page)
+    }
+
+    pub fn try_join(&mut self) {
+        if self.safety.try_join(self.now.steady) {
+            self.count(Event::Joined);
+        }
+    }
+
+    pub fn resume(&mut self) {
+        if self.safety.resume(self.now.steady) {
+            self.count(Event::Joined);
+        }
+    }
+
+    pub fn check_for_old_disk(&mut self, shown: &Signed<Position>) -> bool {
+        let is_old = self.safety.check_for_old_disk(self.now.wall, shown);
+        if is_old {
+            self.count(Event::OldDisk);
+            self.count(Event::Recovering);
+        }
+        is_old
+    }
+
+    pub fn signed_end(&mut self) -> Option<Signed<Position>> {
+        self.safety.signed_end()
+    }
+
+    pub fn log_cursors(&mut self, cursors: Cursors) {
+        self.safety.log_cursors(cursors);
+    }
+}

@@ -1,0 +1,136 @@
+//! Judging a batch that a peer lists by its transfers, without fetching it.
+//!
+//! A Byzantine validator can vary its own vote, and so make any number of certificates for one batch, and a different
+//! one for each validator. Honest feeds then list them all. But a feed gives each one's *outline*, which says which
+//! transfers it certifies. Whoever has the batch can see from that whether the entry would settle anything. If not, the
+//! entry is *redundant*, and as good as held.
+
+use crate::{
+    limits::BoundedMap,
+    validator::tuning::replica::{BATCH_OVERHEAD, MAX_BATCHED_TRANSFERS},
+};
+use lantern_protocol::{Batch, Entry, EntryId, Header, Leaves, Outline};
+use lantern_safety::{Hasher, IndexedEntry, Instant, Ledger, LogIndex};
+use std::{collections::VecDeque, sync::Arc};
+
+/// A batch that we lately voted on or settled.
+#[derive(Debug)]
+pub(super) struct Kept {
+    pub batch: Arc<Batch>,
+    /// The leaves that have not been seen to be settled.
+    pub open: Leaves,
+    /// The `Learnt` record that holds it, if one does. Its later certificates are logged without it.
+    pub record: Option<LogIndex>,
+    at: Instant,
+}
+
+/// A redundant entry that was never fetched. A cut may still name it.
+#[derive(Clone, Debug)]
+pub(in crate::validator) struct Unfetched {
+    pub id: EntryId,
+    pub batch: Arc<Batch>,
+    pub outline: Outline,
+}
+
+#[derive(Debug)]
+pub(super) struct Outlines {
+    batches: BoundedMap<Header, Kept>,
+    /// Oldest first. Each peer's outlines are remembered at a limited rate, which bounds this.
+    unfetched: VecDeque<(Instant, Unfetched)>,
+}
+
+impl Outlines {
+    pub fn new(hasher: Hasher) -> Self {
+        Self {
+            batches: BoundedMap::new(hasher, MAX_BATCHED_TRANSFERS),
+            unfetched: VecDeque::new(),
+        }
+    }
+
+    /// Keeps `batch`, unless an equal one is kept already.
+    pub fn keep(&mut self, now: Instant, batch: &Arc<Batch>) -> &Kept {
+        let header = batch.header();
+        let weight = batch.transfers().len() + BATCH_OVERHEAD;
+        self.batches.get_or_insert_with(header, weight, || Kept {
+            batch: batch.clone(),
+            open: Leaves::all(&header),
+            record: None,
+            at: now,
+        });
+
+        while self.batches.pop_oldest_if(|_| false).is_some() {}
+        self.batches
+            .get(&header)
+            .expect("only a new batch makes others go, and it goes last")
+    }
+
+    /// Takes note that an entry was logged whole.
+    pub fn on_logged(&mut self, logged: &IndexedEntry) {
+        if let Entry::Batch(batch, _) = &*logged.entry
+            && let Some(kept) = self.batches.get_mut(&batch.header())
+        {
+            kept.record = Some(logged.index);
+        }
+    }
+
+    /// Stops referring to the records before `index`, so that they can be pruned.
+    pub fn release_records(&mut self, index: LogIndex) {
+        for kept in self.batches.values_mut() {
+            kept.record.take_if(|record| *record < index);
+        }
+    }
+
+    /// Takes note that some `leaves` of a batch have settled. Returns those that are still open, if the batch is kept.
+    pub fn mark_settled(
+        &mut self,
+        header: &Header,
+        leaves: impl Iterator<Item = u16>,
+    ) -> Option<&Leaves> {
+        let open = &mut self.batches.get_mut(header)?.open;
+        for leaf in leaves {
+            open.remove(leaf.into());
+        }
+        Some(open)
+    }
+
+    pub fn can_judge(&self, outline: &Outline) -> bool {
+        self.batches.get(&outline.header).is_some()
+    }
+
+    /// Whether all that `outline` covers is known to be settled.
+    pub fn is_redundant(&mut self, ledger: &Ledger, outline: &Outline) -> bool {
+        let Some(Kept { batch, open, .. }) = self.batches.get_mut(&outline.header) else {
+            return false;
+        };
+
+        // A leaf is found settled only once, so this costs little however many outlines name the batch.
+        outline.covered(open.clone()).all(|leaf| {
+            let transfer = &batch.transfers()[leaf];
+            let is_settled = transfer.sequence < ledger.next(&transfer.sender);
+            if is_settled {
+                open.remove(leaf);
+            }
+            is_settled
+        })
+    }
+
+    /// Remembers an entry that has just been found redundant.
+    pub fn note_unfetched(&mut self, now: Instant, id: EntryId, outline: &Outline) {
+        let kept = self.batches.get(&outline.header);
+        let unfetched = Unfetched {
+            id,
+            batch: kept.expect("it was judged by its batch").batch.clone(),
+            outline: outline.clone(),
+        };
+        self.unfetched.push_back((now, unfetched));
+    }
+
+    pub fn unfetched(&self) -> impl Iterator<Item = &Unfetched> {
+        self.unfetched.iter().map(|(_, unfetched)| unfetched)
+    }
+
+    pub fn forget_before(&mut self, time: Instant) {
+        while self.batches.pop_oldest_if(|kept| kept.at < time).is_some() {}
+        while self.unfetched.pop_front_if(|(at, _)| *at < time).is_some() {}
+    }
+}

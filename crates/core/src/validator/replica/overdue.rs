@@ -1,0 +1,233 @@
+//! The accounts whose locks have stayed open too long: which to try next, and whom they pay.
+//!
+//! **Which to try.** Each account waits in one of three [`Line`]s. A sender can leave behind any number of locks that
+//! will never settle, so those have a line of their own, where they delay nothing else.
+//!
+//! **Whom they pay.** A read must find every lock that pays an account. It finds the recent ones in their batches, and
+//! all others here. A row may outlive its lock, which costs a reader one lookup. Rows are grouped by [`Contest`], so
+//! that any number of frozen senders costs a reader nothing.
+
+use lantern_protocol::{Address, Equivocation, Slot};
+use lantern_safety::{Duration, Instant, Locked};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Where an account waits for its next try.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(in crate::validator) enum Line {
+    /// A read is waiting for it.
+    Awaited,
+    Usual,
+    /// It is frozen, or had only dormant locks at its last try. Another try will probably change nothing.
+    Hopeless,
+}
+
+/// Whether an account's next slot was contested when its locks were indexed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(in crate::validator) enum Contest {
+    None,
+    Frozen,
+    /// It was frozen, and that slot has settled since.
+    Thawed,
+}
+
+/// The end of an account's latest contest.
+#[derive(Clone, Copy, Debug)]
+pub(in crate::validator) struct Thaw {
+    pub at: Instant,
+    pub proof: Equivocation,
+    /// The last sequence that was locked behind the contested slot.
+    pub through: u64,
+}
+
+#[derive(Debug)]
+struct Account {
+    /// It is overdue until this sequence has settled.
+    through: u64,
+    /// How many locks it had when they were indexed.
+    locks: usize,
+    recipients: Vec<Address>,
+    contest: Contest,
+    thaw: Option<Box<Thaw>>,
+    line: Line,
+    due: Instant,
+    tries: u32,
+    tried_at: Option<Instant>,
+}
+
+#[derive(Debug, Default)]
+pub(in crate::validator) struct Overdue {
+    accounts: BTreeMap<Address, Account>,
+    schedule: BTreeSet<(Line, Instant, Address)>,
+    /// The sender's contest, the recipient, and the sender.
+    rows: BTreeSet<(Contest, Address, Address)>,
+    frozen: usize,
+}
+
+impl Overdue {
+    /// Makes all of an account's present locks overdue.
+    pub(super) fn insert(
+        &mut self,
+        sender: Address,
+        locked: Locked,
+        is_frozen: bool,
+        now: Instant,
+    ) {
+        let mut account = self.remove(&sender).unwrap_or(Account {
+            through: 0,
+            locks: 0,
+            recipients: Vec::new(),
+            contest: Contest::None,
+            thaw: None,
+            line: Line::Usual,
+            due: now,
+            tries: 0,
+            tried_at: None,
+        });
+
+        account.through = locked.last();
+        account.locks = locked.count();
+        account.recipients = locked
+            .candidates()
+            .map(|signed| signed.transfer.recipient)
+            .collect();
+        if is_frozen {
+            account.contest = Contest::Frozen;
+            account.line = Line::Hopeless;
+        }
+        self.put(sender, account);
+    }
+
+    /// Whether the account is indexed as frozen, with all of `locked`. A frozen account loses no lock, so it has the
+    /// same locks if it has as many.
+    pub(super) fn has_as_frozen(&self, sender: &Address, locked: Locked) -> bool {
+        let account = self.accounts.get(sender);
+        account.is_some_and(|account| {
+            account.contest == Contest::Frozen && account.locks == locked.count()
+        })
+    }
+
+    /// The first account in `line` whose time has come, as the slot through which it is overdue.
+    pub fn next_due(&self, line: Line, now: Instant) -> Option<Slot> {
+        let due = (line, Instant::ZERO, Address::default())..=(line, now, LAST_ADDRESS);
+        let &(.., sender) = self.schedule.range(due).next()?;
+        let sequence = self.accounts[&sender].through;
+        Some(Slot { sender, sequence })
+    }
+
+    /// How many are indexed as frozen.
+    pub fn frozen(&self) -> usize {
+        self.frozen
+    }
+
+    pub fn tries(&self, sender: &Address) -> u32 {
+        self.accounts.get(sender).map_or(0, |account| account.tries)
+    }
+
+    /// The sequence through which the account is overdue, if it is.
+    pub fn through(&self, sender: &Address) -> Option<u64> {
+        self.accounts.get(sender).map(|account| account.through)
+    }
+
+    pub fn forget(&mut self, sender: &Address) {
+        self.remove(sender);
+    }
+
+    /// Counts a try that was made `now`, and schedules the next.
+    pub fn try_again(&mut self, sender: Address, line: Line, due: Instant, now: Instant) {
+        let Some(account) = self.accounts.get_mut(&sender) else {
+            return;
+        };
+        account.tries += 1;
+        account.tried_at = Some(now);
+        self.reschedule(sender, line, due);
+    }
+
+    /// A read waits for the account. That cuts its backoff short, but to no less than `least_wait` after its last try.
+    pub fn hurry(&mut self, sender: Address, least_wait: Duration) {
+        let Some(account) = self.accounts.get(&sender) else {
+            return;
+        };
+        let due = account.tried_at.map_or(account.due, |tried_at| {
+            account.due.min(tried_at + least_wait)
+        });
+        self.reschedule(sender, Line::Awaited, due);
+    }
+
+    /// The slot that `proof` contests has settled, so the account's later locks must be waited for again.
+    pub(super) fn thaw(&mut self, proof: Equivocation, now: Instant) {
+        let sender = proof.slot().sender;
+        let Some(mut account) = self.remove(&sender) else {
+            return;
+        };
+        if account.contest == Contest::Frozen {
+            account.contest = Contest::Thawed;
+            account.thaw = Some(Box::new(Thaw {
+                at: now,
+                proof,
+                through: account.through,
+            }));
+        }
+        self.put(
+            sender,
+            Account {
+                line: Line::Usual,
+                due: now,
+                tries: 0,
+                tried_at: None,
+                ..account
+            },
+        );
+    }
+
+    pub fn last_thaw(&self, sender: &Address) -> Option<&Thaw> {
+        self.accounts.get(sender)?.thaw.as_deref()
+    }
+
+    /// The senders with this `contest` that may have an overdue lock to `recipient`, in order from `from`.
+    pub fn paying(
+        &self,
+        recipient: Address,
+        contest: Contest,
+        from: Address,
+    ) -> impl Iterator<Item = Address> {
+        let rows = self
+            .rows
+            .range((contest, recipient, from)..=(contest, recipient, LAST_ADDRESS));
+        rows.map(|&(.., sender)| sender)
+    }
+
+    fn reschedule(&mut self, sender: Address, line: Line, due: Instant) {
+        let account = self
+            .accounts
+            .get_mut(&sender)
+            .expect("only an overdue account is scheduled");
+        self.schedule.remove(&(account.line, account.due, sender));
+        self.schedule.insert((line, due, sender));
+        account.line = line;
+        account.due = due;
+    }
+
+    fn put(&mut self, sender: Address, account: Account) {
+        self.frozen += usize::from(account.contest == Contest::Frozen);
+        self.schedule.insert((account.line, account.due, sender));
+        self.rows.extend(
+            account
+                .recipients
+                .iter()
+                .map(|&recipient| (account.contest, recipient, sender)),
+        );
+        self.accounts.insert(sender, account);
+    }
+
+    fn remove(&mut self, sender: &Address) -> Option<Account> {
+        let account = self.accounts.remove(sender)?;
+        self.frozen -= usize::from(account.contest == Contest::Frozen);
+        self.schedule.remove(&(account.line, account.due, *sender));
+        for &recipient in &account.recipients {
+            self.rows.remove(&(account.contest, recipient, *sender));
+        }
+        Some(account)
+    }
+}
+
+const LAST_ADDRESS: Address = Address([0xff; 32]);

@@ -1,0 +1,112 @@
+//! What the replica does for checkpoints: it lends its undo log, signs a state, and moves its base.
+
+use super::{Replica, Step, Unfetched, undo::UndoLog};
+use crate::validator::{disk::Base, event::Event};
+use lantern_protocol::{Signed, State, StateClaim};
+use lantern_safety::{Attempt, Cursors, LogIndex, Pending};
+
+/// How far the log may be pruned, once a state has become a checkpoint.
+#[derive(Clone, Copy, Debug)]
+pub(in crate::validator) struct PrunePoint {
+    /// Replay will start here.
+    pub covered: LogIndex,
+    /// A little earlier, so as to keep the batches of the certificates after `covered`.
+    pub keep_from: LogIndex,
+    /// The log's weight that will not count towards the next checkpoint.
+    pub weight: u64,
+}
+
+impl Replica {
+    pub fn base(&self) -> Option<&Base> {
+        self.base.as_ref()
+    }
+
+    /// The state that the log is replayed on.
+    pub fn base_state(&self) -> State {
+        Base::state_of(self.base(), &self.network)
+    }
+
+    /// The first record that is replayed.
+    pub fn base_index(&self) -> LogIndex {
+        Base::index_of(self.base())
+    }
+
+    /// Takes a base that is on the disk.
+    pub fn set_base(&mut self, base: Base) {
+        let transfers = base.checkpoint.claim.state.transfers;
+        self.feed.cover(LogIndex(base.covered), transfers);
+        self.base = Some(base);
+    }
+
+    pub fn on_pruned(&mut self, first: LogIndex) {
+        self.feed.on_pruned(first);
+    }
+
+    pub fn undo(&self) -> &UndoLog {
+        &self.undo
+    }
+
+    /// The entries that were lately passed over for their outlines.
+    pub fn unfetched(&self) -> impl Iterator<Item = &Unfetched> {
+        self.outlines.unfetched()
+    }
+
+    /// Starts, or starts again, to collect what settles for [`Self::take_new_steps`].
+    pub fn collect_new_steps(&mut self) {
+        self.undo.new_steps = Some(Vec::new());
+    }
+
+    /// All that has settled since the last call.
+    pub fn take_new_steps(&mut self) -> Vec<Step> {
+        let steps = self.undo.new_steps.replace(Vec::new());
+        steps.expect("steps are being collected")
+    }
+
+    pub fn stop_collecting_steps(&mut self) {
+        self.undo.new_steps = None;
+    }
+
+    pub fn sign_state(
+        &mut self,
+        attempt: Attempt,
+        state: State,
+    ) -> (StateClaim, Pending<Signed<StateClaim>>) {
+        self.count(Event::Endorsed);
+        self.safety.sign_state(attempt, state)
+    }
+
+    pub fn add_endorsement(&mut self, endorsement: Signed<StateClaim>) {
+        self.safety.add_endorsement(endorsement);
+    }
+
+    /// The base is about to be a downloaded checkpoint that the ledger already holds.
+    pub fn adopt_checkpoint(&mut self) {
+        self.safety.adopt_checkpoint(self.now.steady);
+    }
+
+    /// Logs again all that must outlive the records before `covered`, except the locks.
+    pub fn relog_state(&mut self, covered: LogIndex, cursors: Cursors) -> PrunePoint {
+        let covered = covered.max(self.base_index());
+        for listed in self.safety.relog_state(covered, cursors) {
+            self.feed.push(listed);
+        }
+
+        // From now on, a late certificate for a batch in those records is logged with its batch.
+        self.batches.release_records(covered);
+        self.outlines.release_records(covered);
+
+        PrunePoint {
+            covered,
+            keep_from: self.feed.oldest_record_needed(covered),
+            weight: self.safety.wal().weight(),
+        }
+    }
+
+    /// Logs the locks again. That does not count towards the next checkpoint, or enough locks would make one due for ever.
+    pub fn relog_locks(&mut self, mut point: PrunePoint) -> PrunePoint {
+        let before = self.safety.wal().weight();
+        self.safety.relog_locks();
+        point.weight += self.safety.wal().weight() - before;
+        point
+    }
+}

@@ -1,0 +1,153 @@
+//! Requests that only read: an account, a receipt, a page of the feed, or a stretch of the log.
+//!
+//! This component has no state. What needs the disk becomes a job, which starts once the records that it may read are
+//! durable.
+
+use super::{
+    caller::Return,
+    jobs::{Job, Lookup, Stretch},
+    net::Net,
+    replica::Replica,
+};
+use lantern_protocol::{
+    Address, EntryId, Position, Slot,
+    wire::{Look, MAX_PAGE, Page, Rejection, Reply},
+};
+use lantern_safety::LogIndex;
+
+/// One account, with its locks and its proof of equivocation.
+pub(super) fn account_info(replica: &Replica, address: &Address) -> Look {
+    let safety = replica.safety();
+    let locks = safety.locks().of(address).into_iter();
+    Look {
+        account: safety.ledger().get(address).copied(),
+        depth: safety.depth(address),
+        locks: locks
+            .flat_map(|locked| locked.iter())
+            .map(|lock| lock.signed)
+            .collect(),
+        proof: safety.equivocation_by(address).copied(),
+    }
+}
+
+pub(super) fn on_look(
+    replica: &Replica,
+    net: &mut Net,
+    to: Return,
+    address: &Address,
+) -> Result<(), Rejection> {
+    let locked = replica.safety().locks().of(address);
+    net.charge_for_answer(
+        replica,
+        to.source,
+        locked.map_or(0, |locked| locked.count()),
+    )?;
+    net.reply(
+        replica,
+        to,
+        Reply::Look(Box::new(account_info(replica, address))),
+    );
+    Ok(())
+}
+
+pub(super) fn on_receipt(
+    replica: &Replica,
+    net: &mut Net,
+    to: Return,
+    slot: Slot,
+) -> Result<(), Rejection> {
+    let safety = replica.safety();
+    if slot.sequence >= safety.ledger().next(&slot.sender) {
+        return Err(Rejection::Unsettled);
+    }
+
+    let record = safety.record_that_settled(slot).ok_or(Rejection::NotKept)?;
+    net.start_job(replica, Job::lookup(to, Lookup::Receipt(slot, record)));
+    Ok(())
+}
+
+pub(super) fn on_fetch(replica: &Replica, net: &mut Net, to: Return, ids: &[EntryId]) {
+    let records = ids
+        .iter()
+        .filter_map(|id| replica.feed().record_of(id))
+        .collect();
+    net.start_job(replica, Job::lookup(to, Lookup::Entries(records)));
+}
+
+/// Starts a `lookup` in the part of the feed that a client has yet to read.
+pub(super) fn on_scan(
+    replica: &Replica,
+    net: &mut Net,
+    to: Return,
+    cursor: Position,
+    lookup: impl FnOnce(Stretch) -> Lookup,
+) {
+    // A cursor of another incarnation is a place in a log that we have lost.
+    let end = replica.safety().position();
+    let from = if cursor.incarnation == end.incarnation {
+        LogIndex(cursor.index.min(end.index))
+    } else {
+        LogIndex(0)
+    };
+    let gap = replica
+        .base()
+        .is_some_and(|base| base.installed.is_after(from));
+
+    let in_memory = replica.undo().entries_from(from);
+    let listed = replica.feed().indexes_from(from).map(|indexes| {
+        let with_entry = |index| (index, in_memory.get(&index).map(|&entry| entry.clone()));
+        indexes.take(MAX_PAGE + 1).map(with_entry).collect()
+    });
+
+    let stretch = Stretch {
+        from,
+        end,
+        gap,
+        listed,
+    };
+    net.start_job(replica, Job::lookup(to, lookup(stretch)));
+}
+
+/// Lists the feed from a peer's `cursor`. `their_transfers` is the size of that peer's checkpoint.
+///
+/// A page lists only what is durable, so a position never changes its meaning, and the page need not wait for a sync.
+pub(super) fn on_follow(
+    replica: &mut Replica,
+    net: &mut Net,
+    to: Return,
+    cursor: Position,
+    their_transfers: u64,
+) {
+    let feed = replica.feed();
+    let end = replica.safety().synced_position();
+    let is_ours = cursor.incarnation == end.incarnation && cursor <= end;
+    let cursor = LogIndex(if is_ours { cursor.index } else { 0 });
+    let from = cursor.max(feed.index_covered_by(their_transfers));
+
+    // If our checkpoint is newer than theirs, it may hold transfers that our feed does not list.
+    let mut needs = 0;
+    let mut checkpoint = None;
+    if let Some(base) = replica.base()
+        && their_transfers < base.checkpoint.claim.state.transfers
+    {
+        needs = base
+            .installed
+            .transfers
+            .max(feed.transfers_needed_from(from));
+        checkpoint = Some(base.checkpoint.clone());
+    }
+
+    let most = if needs > their_transfers { 0 } else { MAX_PAGE };
+    let (entries, next) = feed.page(from, LogIndex(end.index), most);
+    let page = Page {
+        entries,
+        until: Position {
+            index: next.0,
+            ..end
+        },
+        needs,
+        checkpoint,
+        end: replica.signed_end(),
+    };
+    net.reply_at_once(replica, to, Reply::Page(Box::new(page)));
+}

@@ -1,0 +1,315 @@
+//! Every timeout and cap of the validator, each with its reason.
+//!
+//! None of them bears on safety: a bad value costs time or memory, and never a right answer. The few times that
+//! validators must agree on are parameters of the genesis instead. "The full load" is 150,000 transfers a second.
+
+use lantern_safety::Duration;
+
+/// Records that no message waits for are synced this long after the last sync, since peers can follow only those.
+pub const SYNC_INTERVAL: Duration = Duration(25);
+
+/// Timeouts stretch by the time that gateways' messages wait for us, since what we lack may be among them. But only by
+/// this much, or a flood could stop us catching up.
+pub const MAX_QUEUE_DELAY: Duration = Duration(3_000);
+
+/// Starting from the disk.
+pub mod restore {
+    /// How many batches are kept at hand for the certificates that follow them in the log. Others are read again.
+    pub const CACHED_BATCHES: usize = 512;
+}
+
+/// What is kept in memory around the ledger.
+pub mod replica {
+    use super::Duration;
+    use lantern_protocol::Transfer;
+
+    /// The default room for entries that wait for a predecessor or a credit: about eight seconds of the full load.
+    pub const PARKED_BYTES: usize = 128 << 20;
+
+    /// A validator with no room to park drops certificates, so every lock that it takes stays open. Beyond this many
+    /// locked accounts, not counting frozen ones, it stops voting: tending them would take the time that it needs to
+    /// catch up.
+    pub const MAX_LOCKED_WHILE_BEHIND: usize = 1 << 15;
+
+    /// A batch whose locks have all settled is forgotten after this long, when no gateway waits for its votes any more.
+    pub const KEEP_BATCH: Duration = Duration(11_000);
+
+    /// The most transfers in the batches that are kept: 14 seconds of the full load.
+    pub const MAX_BATCHED_TRANSFERS: usize = 2 << 20;
+
+    /// What a batch costs beyond its transfers, counted in transfers, so that tiny batches are bounded too.
+    pub const BATCH_OVERHEAD: usize = 8;
+
+    /// This many brand-new locks are counted into the mean age of the recent ones, so that a few stuck ones hardly move it.
+    pub const MEAN_AGE_BALLAST: u64 = 2_048;
+
+    /// The most memory for the undo log's entries that settled something, and again for those that did not. It is four
+    /// million transfers, where the sixteen seconds that a cut may need are 2.4 million at the full load.
+    pub const MAX_UNDO_BYTES: usize = (4 << 20) * Transfer::SIZE;
+
+    /// How many entries that held no news are remembered, so as not to fetch them again from each peer that lists them.
+    pub const MAX_PASSED_OVER: usize = 1 << 17;
+
+    /// The newest entries are listed by their outlines, up to this many bytes of those. Older ones have only an id.
+    pub const MAX_OUTLINE_BYTES: usize = 16 << 20;
+
+    /// The feed stays listed from this many checkpoints back. A peer that is downloading one, or has just installed it,
+    /// must not be made to start again because another has been made meanwhile.
+    pub const LISTED_CHECKPOINTS: usize = 4;
+
+    /// A certificate that comes this soon after our vote shows that the network has no backlog.
+    pub const PROMPT_CERTIFICATE: Duration = Duration(super::finish::MIN_LOCK_TIMEOUT.0 / 2);
+
+    /// The average delay of certificates remembers about this many transfers: an eighth of a second at the full load.
+    pub const DELAY_MEMORY: u64 = 20_000;
+
+    /// Each certificate counts for this many more transfers than it has, so that a quiet network forgets a busy spell.
+    pub const DELAY_SAMPLE_BONUS: u64 = 100;
+}
+
+/// Answers that are read from the disk.
+pub mod jobs {
+    /// A reply holds one item, and then more while they stay within this many bytes: a quarter of the longest frame.
+    pub const REPLY_BYTES: usize = 2 << 20;
+
+    /// The most bytes of entries that one request may have read, so that no request holds a thread for long.
+    pub const SCAN_BYTES: usize = 8 << 20;
+
+    /// An entry that is in memory need not be read, decoded and hashed, so it counts for this many times less.
+    pub const MEMORY_SPEEDUP: usize = 16;
+
+    /// How many records one job reads when a checkpoint is compared with the log, so that other jobs can come between.
+    pub const RECORDS_PER_JOB: usize = 256;
+}
+
+/// Sending and relaying.
+pub mod net {
+    use super::Duration;
+
+    /// With this many messages waiting for a sync, all requests are dropped, so that a stalled disk cannot fill the memory.
+    pub const MAX_HELD_MESSAGES: usize = 16_384;
+
+    /// The same, in bytes.
+    pub const MAX_HELD_BYTES: usize = 64 << 20;
+
+    /// A peer that has not answered for this long is taken to be out of reach. It is polled at least once a second.
+    pub const SILENCE: Duration = Duration(1_500);
+
+    /// Batches are relayed only after this much silence. A peer may merely be busy, and to sign and send each batch a
+    /// second time would feed the overload.
+    pub const SILENCE_BEFORE_RELAYING_BATCHES: Duration = Duration(4_000);
+
+    /// How long an offer to relay stands. A gateway renews it sooner.
+    pub const OFFER_LASTS: Duration = Duration(5_000);
+
+    /// How many relays that are not listed gateways are remembered: as many as can be connected by default.
+    pub const MAX_UNLISTED_RELAYS: usize = 256;
+
+    /// The signed transfers a millisecond that one caller is shown in long answers. It is about one longest answer a
+    /// second, or 0.7 MB, which leaves a gateway's link free for votes.
+    pub const SHOWN_PER_MILLI: u64 = 4;
+
+    /// How far ahead of that rate a caller may get, so that a few long answers in a row are not refused.
+    pub const SHOWN_BURST: Duration = Duration(3_000);
+}
+
+/// Following peers' feeds.
+pub mod follow {
+    use super::Duration;
+    use crate::limits::Backoff;
+    use lantern_protocol::Millis;
+
+    /// How often each feed is polled as a rule. Nearly every entry is in every feed, so in a large committee it is
+    /// enough to poll *some* peer often.
+    pub fn poll_interval(validators: usize) -> Millis {
+        (8 * validators as Millis).clamp(250, 1_000)
+    }
+
+    /// How many times as often a feed is polled while a read or a backlog waits for it.
+    pub const URGENT_POLL_FACTOR: u64 = 6;
+
+    /// After this long, a poll is taken for lost.
+    pub const POLL_TIMEOUT: Duration = Duration(1_000);
+
+    /// An entry that a peer lists is most often on its way from a gateway. So it is fetched only after the usual delay
+    /// of a certificate, or this long if that is less.
+    pub const MIN_FETCH_DELAY: Duration = Duration(300);
+
+    /// Senders can make certificates slow, and must not be able to delay catching up by more than this.
+    pub const MAX_FETCH_DELAY: Duration = Duration(1_000);
+
+    /// So many fetches at once fill far links, and still leave time for votes.
+    pub const MAX_FETCHES: usize = 8;
+
+    /// A validator that is not voting has nothing better to do, and runs this many times as many fetches at once.
+    pub const IDLE_FETCH_FACTOR: usize = 3;
+
+    /// After this long, a fetch no longer counts towards the number under way, so stalling peers cannot take every place.
+    pub const SLOW_FETCH: Duration = Duration(500);
+
+    /// After this long, what a fetch asked for may be asked of another peer. A late answer is still taken.
+    pub const FETCH_TIMEOUT: Duration = Duration(2_000);
+
+    /// How long a peer that delivered nothing is left alone.
+    pub const FETCH_BACKOFF: Backoff = Backoff {
+        first: Duration(500),
+        longest: Duration(8_000),
+    };
+
+    /// Failures are counted only until the backoff is at its longest, so that four deliveries clear any record.
+    pub const MAX_FAILURES: u32 = 4;
+
+    /// How many entries one fetch asks for. A peer starts at the least, so that a stall holds up little, and doubles it
+    /// by delivering.
+    pub const FETCH_WINDOW: std::ops::RangeInclusive<usize> = 4..=256;
+
+    /// The bytes a millisecond of fetched entries with no news that are remembered: once for all peers in common, and
+    /// once again in equal parts. As many bytes of outlines are, in equal parts. It bounds the memory that they take.
+    pub const WASTE_PER_MILLI: u64 = 32 << 10;
+
+    /// A peer whose entries fill the room for parking gets one fetch, of one entry, this often. It is not cut off, since
+    /// its next entry may be the one that the others wait for.
+    pub const CROWDING_PAUSE: Duration = Duration(2_000);
+
+    /// How often a feed's outlines are judged. Each time goes over its whole list.
+    pub const JUDGE_INTERVAL: Duration = Duration(50);
+
+    /// Judging stops once it has found this many entries that must be fetched, since those will change the verdicts.
+    pub const MAX_WANTED: usize = 64;
+
+    /// We have nearly caught up with a peer that lists no more than this many entries that we lack.
+    pub const FEW_LACKING: usize = 16;
+
+    /// How often a full list is rid of the entries that have come since. In between, only those at its front go.
+    pub const SWEEP_INTERVAL: Duration = Duration(200);
+
+    /// How often the cursors are logged. A restart lists each feed again from there.
+    pub const SAVE_CURSORS_INTERVAL: Duration = Duration(5_000);
+}
+
+/// Finishing stuck transfers.
+pub mod finish {
+    use super::Duration;
+
+    /// Overdue transfers are handed over once in each period, so that many share a batch.
+    pub const PERIOD: Duration = Duration(250);
+
+    /// How many validators collect votes in each period. With two, one Byzantine collector delays nothing.
+    pub const COLLECTORS: u8 = 2;
+
+    /// How many draws are made to find that many collectors that are within reach.
+    pub const COLLECTOR_DRAWS: u8 = 8 * COLLECTORS;
+
+    /// The most transfers that one validator hands over in a period: about 4,000 a second, or 3% of the full load.
+    pub const TRANSFERS_PER_PERIOD: usize = 1024;
+
+    /// A frozen account's try may draw a refusal from every voter, each with a signature to check. A period may draw
+    /// this many.
+    pub const REFUSALS_PER_PERIOD: usize = 6_400;
+
+    /// Most overdue accounts turn out to have settled, so a period looks at this many for each transfer that it may
+    /// hand over.
+    pub const LOOKS_PER_TRANSFER: usize = 16;
+
+    /// A lock may always stay open this long before it is overdue. It is more than a round trip across the world.
+    pub const MIN_LOCK_TIMEOUT: Duration = Duration(700);
+
+    /// The timeout grows in a backlog, but only to this, so that no sender can put off finishing for ever.
+    pub const MAX_LOCK_TIMEOUT: Duration = Duration(5_000);
+
+    /// The wait between an account's first few tries, at the least timeout: two periods, so that each try has new collectors.
+    pub const FIRST_RETRY: Duration = Duration(500);
+
+    /// The wait doubles only after this many tries, since a few may be lost to Byzantine collectors.
+    pub const TRIES_BEFORE_BACKOFF: u32 = 3;
+
+    /// The longest wait between tries, which bounds the delay after a partition heals.
+    pub const MAX_RETRY: Duration = Duration(8_000);
+
+    /// The same for a frozen account, whose lock will probably never settle.
+    pub const MAX_RETRY_FROZEN: Duration = Duration(600_000);
+
+    /// A collector waits this long for the farthest validator's transfers to arrive, and share a batch with the nearest's.
+    pub const GATHER_DELAY: Duration = Duration(120);
+
+    /// How long a collector waits for votes that may cover more, before sending a certificate that covers a part.
+    pub const LINGER: Duration = Duration(200);
+
+    /// The most senders in a collector's batch. In a backlog nearly all that is handed over is still with its gateway,
+    /// and whatever is issued costs the slowest validator as much as a new payment.
+    pub const MAX_SENDERS: usize = 1_024;
+}
+
+/// Quorum reads.
+pub mod reads {
+    use super::Duration;
+
+    /// The room for reads, counted in queries. Listed gateways have this much together, and so has everyone else.
+    pub const ROOM: usize = 1 << 18;
+
+    /// What a read takes beyond its queries, mostly for marks. So there is room for about 2,000 small ones.
+    pub const READ_OVERHEAD: usize = 128;
+
+    /// The most reads on one connection. Lists are counted apart, since a gateway passes on each client's by itself.
+    pub const MAX_READS_PER_CONNECTION: usize = 128;
+
+    /// How long a read is kept after it was last asked. A reader that still waits asks again sooner.
+    pub const READ_TIMEOUT: Duration = Duration(10_000);
+
+    /// How long it is kept at most, since it holds on to all that its pass found.
+    pub const READ_LIFETIME: Duration = Duration(30_000);
+
+    /// For each so many locks that a pass goes over, the next waits a millisecond, which bounds their share of the thread.
+    pub const LOCKS_PER_MILLI: usize = 1_000;
+
+    /// The longest wait between passes, since a read cannot begin before one.
+    pub const MAX_PASS_INTERVAL: Duration = Duration(1_000);
+}
+
+/// Rejoining after a start.
+pub mod rejoin {
+    use super::Duration;
+
+    /// How long to wait for a report before asking again.
+    pub const REPORT_TIMEOUT: Duration = Duration(500);
+
+    /// A feed that has not reached its report's position after this long never will. Every feed is polled sooner.
+    pub const FOLLOW_TIMEOUT: Duration = Duration(2_000);
+
+    /// The least time between two reports to one peer, since each takes a pass over every lock.
+    pub const REPORT_INTERVAL: Duration = Duration(100);
+}
+
+/// Making and downloading checkpoints.
+pub mod checkpoint {
+    use super::Duration;
+
+    /// The most entries, or parked accounts, in a cut. Both lists then fit in a frame.
+    pub const MAX_LISTED: usize = 65_536;
+
+    /// A peer's cut is taken up only if our log has this share of the size at which a checkpoint is due. Otherwise
+    /// Byzantine proposers could make an idle network write out its ledger in each of their turns.
+    pub const TAKE_CUT_AT_LOG_PERCENT: u64 = 25;
+
+    /// How many shards a build may fall behind its pace before it stops yielding the processor to votes.
+    pub const BUILD_SLACK_SHARDS: usize = 32;
+
+    /// How many blobs are downloaded at once. Each is over a megabyte, so these fill far links.
+    pub const MAX_DOWNLOADS: usize = 12;
+
+    /// With no new blob for this long, look for another checkpoint. It is three fetches' timeouts.
+    pub const DOWNLOAD_TIMEOUT: Duration = Duration(6_000);
+
+    /// For how many turns we hope to make a checkpoint of our own, before we download one for want of a few peers' feeds.
+    pub const TURNS_BEFORE_DOWNLOAD: u64 = 4;
+
+    /// Download a peer's checkpoint once our log is this large, in percent of the size at which one is due. One missed
+    /// checkpoint stays below it, since up to `f` validators may miss the same one.
+    pub const DOWNLOAD_AT_LOG_PERCENT: u64 = 350;
+
+    /// Installing has a fixed cost, so it never replaces fetching less than this share of a checkpoint's worth of log.
+    pub const FAR_BEHIND_LOG_PERCENT: u64 = 25;
+
+    /// About what one account takes in a chunk.
+    pub const ACCOUNT_BYTES: u64 = 40;
+}

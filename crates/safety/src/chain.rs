@@ -1,0 +1,126 @@
+//! Signing checkpoints, so that they form a chain (invariant 8).
+//!
+//! A *checkpoint* is a quorum's signatures on one state of the ledger. Validators prune their logs below one, and a
+//! validator that is far behind replaces its ledger by one. That is safe only if, of any two checkpoints, one contains
+//! every transfer of the other.
+//!
+//! Transfers have no global order, so validators agree on a state by each undoing the last few that it settled. The
+//! *undo horizon* limits that: nothing that settled at or before it is ever undone. Signing a state moves the horizon to
+//! the moment at which work on that state began, and so past all that the state holds. So each state that a validator
+//! signs contains all that it signed before. Any two quorums share an honest signer, which makes the chain.
+//!
+//! The horizon is not logged. A validator that starts moves it to the moment at which it joins, which is later still.
+
+use crate::{Instant, Now, Pending, Safety, WallTime};
+use lantern_protocol::{Checkpoint, Signed, State, StateClaim, ValidatorId, wire::Rejection};
+use std::collections::BTreeMap;
+
+#[derive(Debug, Default)]
+pub(crate) struct Chain {
+    undo_horizon: Instant,
+    /// The latest signature on a state from each validator, ours included.
+    endorsements: BTreeMap<ValidatorId, Signed<StateClaim>>,
+}
+
+impl Chain {
+    /// The only way to move the horizon. It never moves back.
+    pub fn advance_horizon(&mut self, to: Instant) {
+        self.undo_horizon = self.undo_horizon.max(to);
+    }
+}
+
+/// Permission to work out one state and sign it. It is good until the undo horizon next moves.
+#[derive(Debug)]
+pub struct Attempt {
+    cut_time: WallTime,
+    began: Instant,
+    horizon: Instant,
+    undo_after: Instant,
+}
+
+impl Attempt {
+    /// The time of the cut whose state this is.
+    pub fn cut_time(&self) -> WallTime {
+        self.cut_time
+    }
+
+    /// When it began. The state must hold nothing that settled later.
+    pub fn began(&self) -> Instant {
+        self.began
+    }
+
+    /// The state must hold all that settled at or before this.
+    pub fn undo_after(&self) -> Instant {
+        self.undo_after
+    }
+}
+
+impl Safety {
+    /// Nothing that settled at or before this is ever undone.
+    pub fn undo_horizon(&self) -> Instant {
+        self.chain.undo_horizon
+    }
+
+    /// Begins on the state at a cut. The caller would like to undo what settled after `wanted`, and may get less.
+    pub fn begin_attempt(
+        &self,
+        now: Now,
+        cut_time: WallTime,
+        wanted: Instant,
+    ) -> Result<Attempt, Rejection> {
+        // A signature on a state can be forgotten with a disk, as a vote can, and is fenced off in the same way.
+        self.check_may_vote(now.wall, cut_time)?;
+
+        Ok(Attempt {
+            cut_time,
+            began: now.steady,
+            horizon: self.chain.undo_horizon,
+            undo_after: wanted.max(self.chain.undo_horizon),
+        })
+    }
+
+    /// Signs the `state` that an attempt came to. Returns what was signed, and the signature.
+    pub fn sign_state(
+        &mut self,
+        attempt: Attempt,
+        state: State,
+    ) -> (StateClaim, Pending<Signed<StateClaim>>) {
+        assert_eq!(
+            attempt.horizon, self.chain.undo_horizon,
+            "nothing was signed or adopted since the attempt began"
+        );
+        self.chain.advance_horizon(attempt.began);
+
+        let time = attempt.cut_time.0;
+        let claim = StateClaim { time, state };
+        let endorsement = self.sign(claim);
+        self.add_endorsement(endorsement.clone());
+        (claim, self.wal.hold(endorsement))
+    }
+
+    /// Keeps a verified signature on a state, unless its signer has signed a later one.
+    pub fn add_endorsement(&mut self, endorsement: Signed<StateClaim>) {
+        let kept = self.chain.endorsements.get(&endorsement.signer);
+        if kept.is_none_or(|kept| kept.statement.time < endorsement.statement.time) {
+            let signer = endorsement.signer;
+            self.chain.endorsements.insert(signer, endorsement);
+        }
+    }
+
+    /// The checkpoint for `claim`, if a quorum has signed it.
+    pub fn checkpoint_for(&self, claim: StateClaim) -> Option<Pending<Checkpoint>> {
+        let signatures: Vec<_> = (self.chain.endorsements.values())
+            .filter(|endorsement| endorsement.statement == claim)
+            .map(|endorsement| (endorsement.signer, endorsement.signature))
+            .collect();
+
+        let has_quorum = signatures.len() >= self.network.quorum();
+        has_quorum.then(|| self.wal.hold(Checkpoint { claim, signatures }))
+    }
+
+    /// The log is about to be pruned below a checkpoint that others made, and that the ledger holds all of. Every state
+    /// that we sign from now on must contain it.
+    pub fn adopt_checkpoint(&mut self, now: Instant) {
+        self.chain.advance_horizon(now);
+    }
+}

@@ -1,0 +1,352 @@
+//! Old and lost disks: fence, then vote (invariant 7, P10).
+//!
+//! A validator that has forgotten its votes could vote twice in a slot, as a Byzantine one would. Copying its peers'
+//! locks is not enough. An attacker could keep the forgotten vote, wait for the recovery, and only then ask the others
+//! to vote with it.
+//!
+//! So the forgotten votes are first made useless. A vote counts only with other votes on the same batch, and every
+//! batch carries the time at which it was issued. A validator refuses a batch from more than Δ ahead of its clock, or
+//! from at or before its *fence*. To recover, it:
+//!
+//! 1. sets its fence to `t = now + Δ`, so that every batch that it can have voted on was issued by `t`
+//!    ([`Safety::begin_recovery`]);
+//! 2. asks its peers to fence at `t` too, and to report their locks and the ends of their feeds
+//!    ([`Safety::report_locks`]);
+//! 3. follows each one's feed to that end, and adopts its locks ([`Safety::adopt_report`]);
+//! 4. votes again once that is done for a quorum of the *others* ([`Safety::try_join`]).
+//!
+//! Suppose that a forgotten vote ever joins a certificate. The certificate's quorum and the quorum of step 4 share an
+//! honest validator. It votes on that batch no more after step 2, so it had voted by then. So either it reported the
+//! lock, which we adopted, or it had settled the slot, and so have we. Either way we will not vote against it.
+//!
+//! An ordinary restart has its own locks on its own disk. It raises no fence, adopts nothing, and counts itself
+//! towards the quorum that it catches up with. But each peer also shows it the latest position that it signed. If that
+//! lies beyond the end of its log, the disk is old, and it recovers in full ([`Safety::check_for_old_disk`]).
+
+use crate::{Duration, Instant, LogIndex, Pending, Record, Safety, WallTime};
+use borsh::{BorshDeserialize, BorshSerialize};
+use lantern_protocol::{
+    Address, BASE_DEPTH, Position, Signed, Slot, ValidatorId, Verify,
+    wire::{Held, MAX_REPORT, Phase, Rejection, Report},
+};
+use std::collections::BTreeSet;
+
+/// The durable part of what decides whether a validator may vote, and on which batches.
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct RecoveryState {
+    /// The fence of its latest recovery, or zero. It tells this log's positions from those of a log that was lost.
+    incarnation: WallTime,
+    /// It votes on no batch that was issued at or before this.
+    fence: WallTime,
+    is_recovering: bool,
+    /// During an ordinary restart: where the log ended. A second crash must not move this, or the records of the
+    /// restart itself could hide that the disk is old.
+    end_at_restart: Option<LogIndex>,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Recovery {
+    pub state: RecoveryState,
+    /// The peers whose whole reports have been adopted.
+    reported: BTreeSet<ValidatorId>,
+    /// The record that says that it has joined. Until there is one, it does not vote.
+    joined_at: Option<LogIndex>,
+    /// The latest position that it signed.
+    signed_end: Option<Signed<Position>>,
+}
+
+/// What came of one page of a peer's report.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct Adopted {
+    /// The accounts whose locks changed.
+    pub senders: Vec<Address>,
+    /// How many of the changed locks are on one transfer.
+    pub plain: usize,
+    /// How many are on two, so that neither will get a vote.
+    pub conflicting: usize,
+    /// How many equivocations that showed for the first time.
+    pub equivocations: usize,
+    /// The slot after which the next page begins, unless this was the last.
+    pub next_page: Option<Slot>,
+}
+
+/// A report held a lock that no honest validator can hold, so none of it was adopted.
+#[derive(Debug, PartialEq, Eq)]
+pub struct ImpossibleLock;
+
+impl Safety {
+    /// Whether it votes, and if not, why.
+    pub fn phase(&self) -> Phase {
+        match self.recovery.joined_at {
+            Some(_) => Phase::Voting,
+            None if self.recovery.state.is_recovering => Phase::Recovering,
+            None => Phase::Joining,
+        }
+    }
+
+    /// The end of its log, durable or not.
+    pub fn position(&self) -> Position {
+        self.position_at(self.wal.end())
+    }
+
+    /// The end of the durable part of its log.
+    pub fn synced_position(&self) -> Position {
+        self.position_at(self.wal.synced())
+    }
+
+    fn position_at(&self, index: LogIndex) -> Position {
+        Position {
+            incarnation: self.recovery.state.incarnation.0,
+            index: index.0,
+        }
+    }
+
+    /// It votes on no batch that was issued at or before this.
+    pub fn fence(&self) -> WallTime {
+        self.recovery.state.fence
+    }
+
+    /// While it recovers: the time at which its peers must fence.
+    pub fn fence_to_request(&self) -> Option<WallTime> {
+        let state = &self.recovery.state;
+        state.is_recovering.then_some(state.incarnation)
+    }
+
+    /// Whether it may sign for a batch, or a cut, that was `issued` at that time.
+    pub fn check_may_vote(&self, now: WallTime, issued: WallTime) -> Result<(), Rejection> {
+        if self.phase() != Phase::Voting {
+            Err(Rejection::NotReady)
+        } else if issued > now + self.max_skew() {
+            Err(Rejection::Early)
+        } else if issued <= self.fence() {
+            Err(Rejection::Fenced)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Δ, from the genesis.
+    fn max_skew(&self) -> Duration {
+        Duration(self.network.parameters().skew_ms)
+    }
+
+    /// Starts on a log that can be trusted. If a recovery was under way, it goes on with the same fence.
+    pub(crate) fn begin_restart(&mut self) {
+        let state = &mut self.recovery.state;
+        if !state.is_recovering {
+            state.end_at_restart.get_or_insert(self.wal.end());
+        }
+        self.log_recovery_state();
+    }
+
+    /// Step 1: fences itself beyond all that it can have signed, as a new incarnation.
+    pub(crate) fn begin_recovery(&mut self, now: WallTime) {
+        let fence = (now + self.max_skew()).max(self.fence() + Duration(1));
+        self.recovery = Recovery::default();
+        self.recovery.state = RecoveryState {
+            incarnation: fence,
+            fence,
+            is_recovering: true,
+            end_at_restart: None,
+        };
+        self.log_recovery_state();
+    }
+
+    /// Step 2, as the peer that is asked. Returns one page of the report, of the slots `after` the last page's.
+    ///
+    /// With no `fence`, the asker has only restarted, and gets no locks. `theirs` is the latest position that we have
+    /// seen the asker sign.
+    pub fn report_locks(
+        &mut self,
+        now: WallTime,
+        fence: Option<WallTime>,
+        after: Option<Slot>,
+        theirs: Option<Signed<Position>>,
+    ) -> Result<Pending<Report>, Rejection> {
+        let mut held = Vec::new();
+        if let Some(fence) = fence {
+            self.raise_fence(now, fence)?;
+            held = self.locks.page_issued_by(fence, after, MAX_REPORT);
+        }
+
+        // The report waits for the fence's record, so that no crash can lower the fence again.
+        Ok(self.wal.hold(Report {
+            position: self.position(),
+            more: held.len() == MAX_REPORT,
+            held,
+            yours: theirs,
+        }))
+    }
+
+    fn raise_fence(&mut self, now: WallTime, fence: WallTime) -> Result<(), Rejection> {
+        // Until we have joined, our own locks may be incomplete.
+        if self.phase() != Phase::Voting {
+            return Err(Rejection::NotReady);
+        }
+        if fence <= self.fence() {
+            return Ok(());
+        }
+
+        // Any validator can ask for a fence. So it may cover only batches that have had time to arrive, or a
+        // Byzantine one could stop every payment.
+        if fence > now - Duration(self.network.parameters().delay_ms) {
+            return Err(Rejection::Early);
+        }
+        self.recovery.state.fence = fence;
+        self.log_recovery_state();
+        Ok(())
+    }
+
+    /// Step 3: takes on the locks in one page of a peer's report. We hold all of that peer's feed before `cursor`.
+    pub fn adopt_report(
+        &mut self,
+        peer: ValidatorId,
+        report: &Report,
+        cursor: Position,
+    ) -> Result<Adopted, ImpossibleLock> {
+        assert!(peer != self.me, "a report comes from another validator");
+        assert!(
+            cursor.has_reached(report.position),
+            "the locks that the peer has released are settled here"
+        );
+
+        let mut adopted = Adopted::default();
+        if self.phase() == Phase::Recovering {
+            // A Byzantine peer could fill our memory with transfers that an accomplice has signed. But we hold all that
+            // the peer had settled, so an honest peer's locks lie within the depth of an account that we know. Any other
+            // report is refused whole. To drop only the locks that look too deep would turn a mistake about depth into a
+            // double spend, where this turns it into a stall.
+            let accounts = report
+                .held
+                .chunk_by(|a, b| a.slot().sender == b.slot().sender);
+            if !accounts.clone().all(|locks| self.is_within_depth(locks)) {
+                return Err(ImpossibleLock);
+            }
+
+            for locks in accounts {
+                self.adopt_locks(locks, &mut adopted);
+            }
+            if report.more {
+                adopted.next_page = report.held.last().map(Held::slot);
+            }
+        }
+
+        if adopted.next_page.is_none() {
+            self.recovery.reported.insert(peer);
+        }
+        Ok(adopted)
+    }
+
+    /// Whether an honest validator could hold `locks`, which are one account's, in order.
+    fn is_within_depth(&self, locks: &[Held]) -> bool {
+        let last = locks[locks.len() - 1].slot();
+        self.ledger.get(&last.sender).is_some_and(|account| {
+            let ahead = last.sequence.saturating_sub(account.next);
+            ahead < BASE_DEPTH.into() || ahead < self.depth(&last.sender).into()
+        })
+    }
+
+    /// Takes on those of one account's `locks` that have not settled. Only changes are logged, so repeats cost no disk.
+    fn adopt_locks(&mut self, locks: &[Held], adopted: &mut Adopted) {
+        let sender = locks[0].slot().sender;
+        let next = self.ledger.next(&sender);
+
+        let mut changed = Vec::new();
+        for held in locks.iter().filter(|held| held.slot().sequence >= next) {
+            let Some(lock) = self.locks.adopt(held).cloned() else {
+                continue;
+            };
+            match lock.equivocation() {
+                None => adopted.plain += 1,
+                Some(proof) => {
+                    adopted.conflicting += 1;
+                    adopted.equivocations += usize::from(self.learn_equivocation(proof));
+                }
+            }
+            changed.push(lock);
+        }
+
+        if !changed.is_empty() {
+            self.wal.append(Record::Locks(changed));
+            adopted.senders.push(sender);
+        }
+        // Even if no lock changed, this peer's feed may have brought the credit that funds what it reported.
+        self.bound_forgotten(sender);
+    }
+
+    /// How many peers' whole reports have been adopted.
+    pub fn peers_reported(&self) -> usize {
+        self.recovery.reported.len()
+    }
+
+    /// Step 4: begins to vote, if a quorum has reported. Returns whether it did.
+    pub fn try_join(&mut self, now: Instant) -> bool {
+        let own_disk = match self.phase() {
+            Phase::Voting => return false,
+            Phase::Joining => 1,
+            Phase::Recovering => 0,
+        };
+        let has_quorum = self.peers_reported() + own_disk >= self.network.quorum();
+        if has_quorum {
+            self.join(now);
+        }
+        has_quorum
+    }
+
+    /// Begins to vote at once, unless it must recover. Returns whether it did.
+    ///
+    /// This is only for a validator that was voting, and was rebuilt within the same process to load a checkpoint.
+    /// Nobody can have swapped its disk for an old one meanwhile, so it has nothing to ask of its peers.
+    pub fn resume(&mut self, now: Instant) -> bool {
+        let may_resume = self.phase() == Phase::Joining;
+        if may_resume {
+            self.join(now);
+        }
+        may_resume
+    }
+
+    fn join(&mut self, now: Instant) {
+        self.recovery.state.is_recovering = false;
+        self.recovery.state.end_at_restart = None;
+        self.recovery.joined_at = Some(self.log_recovery_state());
+
+        // A state that it signed in an earlier life may have held anything that it has now caught up with.
+        self.chain.advance_horizon(now);
+    }
+
+    /// Begins a recovery if `shown` is a position that we signed, beyond where our log ended at this restart. Returns
+    /// whether it did. A peer passes these on unchecked, so this one signature is verified here.
+    pub fn check_for_old_disk(&mut self, now: WallTime, shown: &Signed<Position>) -> bool {
+        let Some(end) = self.recovery.state.end_at_restart else {
+            return false;
+        };
+        let is_old = shown.statement > self.position_at(end)
+            && shown.signer == self.me
+            && shown.verify(&self.network).is_ok();
+        if is_old {
+            self.begin_recovery(now);
+        }
+        is_old
+    }
+
+    /// Signs the end of the durable log, for peers to keep and show to [`Self::check_for_old_disk`].
+    ///
+    /// It signs nothing until its joining is durable. Before that its disk may be old, and a position signed on that
+    /// disk could replace, at its peers, the one that shows it.
+    pub fn signed_end(&mut self) -> Option<Signed<Position>> {
+        if self.wal.synced() <= self.recovery.joined_at? {
+            return None;
+        }
+
+        let end = self.synced_position();
+        let latest = self.recovery.signed_end.as_ref();
+        if latest.is_none_or(|signed| signed.statement != end) {
+            self.recovery.signed_end = Some(self.sign(end));
+        }
+        self.recovery.signed_end.clone()
+    }
+
+    pub(crate) fn log_recovery_state(&mut self) -> LogIndex {
+        self.wal.append(Record::Recovery(self.recovery.state))
+    }
+}

@@ -1,0 +1,42 @@
+//! The key's other uses. Votes are signed in `vote.rs`, positions in `recovery.rs`, and states in `chain.rs`.
+//!
+//! Each kind of statement is signed under a domain of its own, and only the kinds named here can be asked for from
+//! outside. So no caller can get a vote, a position or a state signed without passing its rule.
+
+use crate::{Pending, Safety};
+use lantern_protocol::{
+    Cut, Mark, Readout, Signed, Statement, UndecidedPage,
+    wire::{Letter, Phase},
+};
+
+/// A statement about what the log holds: one of a read's replies, or a proposed cut.
+pub trait LogClaim: Statement + sealed::Sealed {}
+
+impl<T: Statement + sealed::Sealed> LogClaim for T {}
+
+mod sealed {
+    /// Other crates cannot name this trait, so they cannot add to the list below.
+    pub trait Sealed {}
+
+    impl Sealed for super::Mark {}
+    impl Sealed for super::Readout {}
+    impl Sealed for super::UndecidedPage {}
+    impl Sealed for super::Cut {}
+}
+
+impl Safety {
+    /// Signs a claim about the log. It cannot be opened until the log is durable, so no crash can make it false.
+    pub fn sign_claim<T: LogClaim>(&self, claim: T) -> Pending<Signed<T>> {
+        assert_eq!(self.phase(), Phase::Voting, "it has caught up (P10)");
+        self.wal.hold(self.sign(claim))
+    }
+
+    /// Signs a message that a gateway will relay to a peer. That says who wrote it, as TLS would, and nothing more.
+    pub fn sign_letter(&self, letter: Letter) -> Signed<Letter> {
+        self.sign(letter)
+    }
+
+    pub(crate) fn sign<T: Statement>(&self, statement: T) -> Signed<T> {
+        Signed::new(&self.network, self.me, &self.key, statement)
+    }
+}

@@ -1,0 +1,47 @@
+//! How large a payment this validator may have forgotten.
+//!
+//! Recovery keeps at most two conflicting transfers for a slot, and a third that it dropped may be the certified one.
+//! Nothing then says whom that pays, so every reader is warned (P8). Anyone can bring this about with one account, and
+//! a bare warning would soon mean nothing. So it comes with a bound.
+//!
+//! A certified transfer was funded at each of its honest voters, and we followed the feed of the one that reported it.
+//! So it is no larger than what its sender could spend here when that report was adopted, less what the sender has
+//! spent since. To cast doubt on a sum, an attacker must keep that much in a contested account.
+
+use crate::Safety;
+use lantern_protocol::Address;
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Each account with an open slot that had more candidates than were kept, and the most that those can be for.
+#[derive(Debug, Default)]
+pub(crate) struct Forgotten {
+    by_sender: BTreeMap<Address, u64>,
+    by_amount: BTreeSet<(u64, Address)>,
+}
+
+impl Forgotten {
+    pub fn has(&self, sender: &Address) -> bool {
+        self.by_sender.contains_key(sender)
+    }
+
+    /// The most that any forgotten transfer can be for. It is zero if none can be certified.
+    pub fn largest(&self) -> u64 {
+        self.by_amount.last().map_or(0, |(amount, _)| *amount)
+    }
+}
+
+impl Safety {
+    /// Works out the bound for `sender` afresh. It is due whenever a report names the sender, or one of its slots settles.
+    pub(crate) fn bound_forgotten(&mut self, sender: Address) {
+        if let Some(amount) = self.forgotten.by_sender.remove(&sender) {
+            self.forgotten.by_amount.remove(&(amount, sender));
+        }
+
+        let locked = self.locks.of(&sender);
+        if locked.is_some_and(|locked| locked.iter().any(|lock| lock.has_more)) {
+            let amount = self.spendable(&sender).amount;
+            self.forgotten.by_sender.insert(sender, amount);
+            self.forgotten.by_amount.insert((amount, sender));
+        }
+    }
+}

@@ -1,0 +1,386 @@
+//! The accounts. Supply never changes, and no balance goes below zero (P4): [`Ledger::apply`] is the
+//! only way to change one, and it debits and credits in one step.
+//!
+//! Accounts are split into shards by their first bits. Growing an index then never stalls a vote, and a
+//! checkpoint can walk the accounts in order of address, a shard at a time.
+//!
+//! The ledger is far larger than any cache, so its cost is the wait for memory: once for the index, and once for the
+//! account. A batch's [`Rows`] are therefore looked up together, and kept from its vote until it settles.
+
+use super::{Hasher, index::Index};
+use lantern_protocol::{Account, Address, Transfer};
+use std::hint::black_box;
+
+/// How many shards there are.
+pub const SHARDS: usize = 1024;
+
+/// How many transfers' accounts to warm at a time. Many more, and the first are cold again when used.
+pub(crate) const WARM: usize = 64;
+
+/// The shard that holds `address`. Shards are in order of address.
+pub fn shard_of(address: &Address) -> usize {
+    usize::from(u16::from_be_bytes([address.0[0], address.0[1]]) >> 6)
+}
+
+/// Where an account probably is in its shard. The address there is always compared, so a wrong row only costs a search.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Row(u32);
+
+impl Row {
+    pub(crate) const UNKNOWN: Self = Self(u32::MAX);
+}
+
+/// The rows of a transfer's two accounts.
+#[derive(Clone, Copy, Debug)]
+pub struct Rows {
+    pub(crate) sender: Row,
+    pub(crate) recipient: Row,
+}
+
+impl Rows {
+    pub(crate) const UNKNOWN: Self = Self {
+        sender: Row::UNKNOWN,
+        recipient: Row::UNKNOWN,
+    };
+}
+
+/// A dense list and an index into it take two thirds of the memory of one table of accounts.
+#[derive(Debug)]
+struct Shard {
+    accounts: Pages,
+    index: Index,
+}
+
+/// A list that grows without moving. Shards fill at the same pace, so if each moved to a larger block, none
+/// would fit in a block that another had left, and the allocator would keep gigabytes of them.
+///
+/// Finding a page is a cache miss of its own. So the accounts that were expected at the start share one large page.
+#[derive(Debug)]
+struct Pages {
+    /// It never grows beyond its capacity, and is full before there is any other.
+    first: Vec<Account>,
+    later: Vec<Vec<Account>>,
+}
+
+impl Pages {
+    const SIZE: usize = 512;
+
+    fn new(expected: usize) -> Self {
+        // The allocator rounds odd sizes up by as much as a quarter, and with huge pages all of that is resident.
+        let whole_pages = expected / Self::SIZE * Self::SIZE;
+        Self {
+            first: Vec::with_capacity(whole_pages),
+            later: Vec::new(),
+        }
+    }
+
+    fn iter(&self) -> impl Iterator<Item = &[Account]> {
+        std::iter::once(&self.first)
+            .chain(&self.later)
+            .map(Vec::as_slice)
+    }
+
+    fn get(&self, at: usize) -> Option<&Account> {
+        match at.checked_sub(self.first.len()) {
+            None => Some(&self.first[at]),
+            Some(at) => self.later.get(at / Self::SIZE)?.get(at % Self::SIZE),
+        }
+    }
+
+    fn get_mut(&mut self, at: usize) -> Option<&mut Account> {
+        match at.checked_sub(self.first.len()) {
+            None => Some(&mut self.first[at]),
+            Some(at) => self
+                .later
+                .get_mut(at / Self::SIZE)?
+                .get_mut(at % Self::SIZE),
+        }
+    }
+
+    fn push(&mut self, account: Account) {
+        if self.first.len() < self.first.capacity() {
+            return self.first.push(account);
+        }
+
+        if self
+            .later
+            .last()
+            .is_none_or(|page| page.len() == Self::SIZE)
+        {
+            // The first of these starts small, so that a small ledger is small.
+            self.later
+                .push(Vec::with_capacity(if self.later.is_empty() {
+                    1
+                } else {
+                    Self::SIZE
+                }));
+        }
+        self.later
+            .last_mut()
+            .expect("there is a page with room")
+            .push(account);
+    }
+}
+
+/// Every account.
+#[derive(Debug)]
+pub struct Ledger {
+    hasher: Hasher,
+    shards: Vec<Shard>,
+    accounts: u64,
+    transfers: u64,
+}
+
+/// What became of a certified transfer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Applied {
+    Now,
+    Before,
+    /// It lacks a predecessor or a credit.
+    NotYet,
+}
+
+impl Ledger {
+    /// An empty ledger, with room for about `accounts`.
+    pub(crate) fn new(hasher: Hasher, accounts: u64) -> Self {
+        let expected = accounts as usize / SHARDS;
+        let shard = |_| Shard {
+            accounts: Pages::new(expected),
+            index: Index::new(expected * 33 / 32),
+        };
+        Self {
+            hasher,
+            shards: (0..SHARDS).map(shard).collect(),
+            accounts: 0,
+            transfers: 0,
+        }
+    }
+
+    /// How many accounts exist.
+    pub fn accounts(&self) -> u64 {
+        self.accounts
+    }
+
+    /// How many transfers have settled since the genesis.
+    pub fn transfers(&self) -> u64 {
+        self.transfers
+    }
+
+    /// The accounts of one shard, a page at a time.
+    pub fn shard(&self, shard: usize) -> impl Iterator<Item = &[Account]> {
+        self.shards[shard].accounts.iter()
+    }
+
+    /// A copy of the shards from `start` on, until it has `accounts` or all. Also returns where it stopped.
+    pub fn copy(&self, start: usize, accounts: u32) -> (Vec<Account>, usize) {
+        let (mut copy, mut end) = (Vec::new(), start);
+        while end < SHARDS && copy.len() < accounts as usize {
+            copy.reserve(self.shards[end].index.len());
+            self.shard(end)
+                .for_each(|page| copy.extend_from_slice(page));
+            end += 1;
+        }
+        (copy, end)
+    }
+
+    /// The account, if it exists.
+    pub fn get(&self, address: &Address) -> Option<&Account> {
+        self.get_at(address, Row::UNKNOWN)
+    }
+
+    /// The same as [`Self::get`], and quicker if `row` is right.
+    pub(crate) fn get_at(&self, address: &Address, row: Row) -> Option<&Account> {
+        self.shards[shard_of(address)]
+            .accounts
+            .get(self.find(address, row)?)
+    }
+
+    /// The account's next sequence.
+    pub fn next(&self, address: &Address) -> u64 {
+        self.get(address).map_or(0, |account| account.next)
+    }
+
+    /// The rows of about [`WARM`] transfers. It reads only the index, and in a short loop that never branches on what
+    /// it reads, so that the cache misses of many lookups overlap.
+    pub(crate) fn locate<'a>(&self, transfers: impl Iterator<Item = &'a Transfer>) -> Vec<Rows> {
+        let hash = |address| {
+            (
+                &self.shards[shard_of(address)].index,
+                self.hasher.hash_one(address),
+            )
+        };
+        let hashed: Vec<_> = transfers
+            .map(|transfer| [hash(&transfer.sender), hash(&transfer.recipient)])
+            .collect();
+        black_box(
+            hashed
+                .as_flattened()
+                .iter()
+                .fold(0, |sum, (index, hash)| sum ^ index.first_cell(*hash)),
+        );
+
+        let row = |(index, hash): (&Index, u64)| {
+            index
+                .places(hash)
+                .next()
+                .map_or(Row::UNKNOWN, |at| Row(at as u32))
+        };
+        hashed
+            .into_iter()
+            .map(|[sender, recipient]| Rows {
+                sender: row(sender),
+                recipient: row(recipient),
+            })
+            .collect()
+    }
+
+    /// Brings accounts into the processor's cache, with their misses overlapping as in [`Self::locate`].
+    pub(crate) fn warm<'a>(&self, wanted: impl Iterator<Item = (&'a Address, Row)>) {
+        let mut accounts: Vec<&Account> = Vec::with_capacity(2 * WARM);
+        wanted.for_each(|(address, Row(at))| {
+            accounts.extend(self.shards[shard_of(address)].accounts.get(at as usize))
+        });
+
+        // An account may lie across two cache lines.
+        black_box(accounts.iter().fold(0, |sum, account| {
+            sum ^ account.next ^ u64::from(account.address.0[0])
+        }));
+    }
+
+    /// Adds an account that does not exist yet.
+    pub(crate) fn insert(&mut self, account: Account) {
+        let Shard { accounts, index } = &mut self.shards[shard_of(&account.address)];
+        if index.is_full() {
+            *index = Index::new(index.len() + 1);
+            accounts
+                .iter()
+                .flatten()
+                .for_each(|it| index.push(self.hasher.hash_one(it.address)));
+        }
+        index.push(self.hasher.hash_one(account.address));
+        accounts.push(account);
+        self.accounts += 1;
+        self.transfers += account.next;
+    }
+
+    /// Applies a certified transfer, if it is next in its account and the balance covers it.
+    pub(crate) fn apply(&mut self, transfer: &Transfer, rows: Rows) -> Applied {
+        let Some(sender) = self.get_mut(&transfer.sender, rows.sender) else {
+            return Applied::NotYet;
+        };
+        if transfer.sequence < sender.next {
+            return Applied::Before;
+        }
+        if transfer.sequence > sender.next || transfer.amount > sender.balance {
+            return Applied::NotYet;
+        }
+        sender.next += 1;
+        sender.balance -= transfer.amount;
+        sender.debited += u128::from(transfer.amount);
+        self.transfers += 1;
+        match self.get_mut(&transfer.recipient, rows.recipient) {
+            // No balance exceeds the supply, which fits.
+            Some(recipient) => recipient.balance += transfer.amount,
+            None => self.insert(Account {
+                address: transfer.recipient,
+                balance: transfer.amount,
+                next: 0,
+                debited: 0,
+            }),
+        }
+        Applied::Now
+    }
+
+    fn get_mut(&mut self, address: &Address, row: Row) -> Option<&mut Account> {
+        let at = self.find(address, row)?;
+        self.shards[shard_of(address)].accounts.get_mut(at)
+    }
+
+    fn find(&self, address: &Address, Row(probable): Row) -> Option<usize> {
+        let Shard { accounts, index } = &self.shards[shard_of(address)];
+        let is_at = |at: usize| {
+            accounts
+                .get(at)
+                .is_some_and(|account| account.address == *address)
+        };
+        if is_at(probable as usize) {
+            return Some(probable as usize);
+        }
+        index
+            .places(self.hasher.hash_one(address))
+            .find(|&at| is_at(at))
+    }
+}
+
+#[test]
+fn a_wrong_row_changes_no_outcome() {
+    // These share a shard, so each row but the last two holds someone's account.
+    let address = |number: u8| Address(std::array::from_fn(|at| if at == 31 { number } else { 7 }));
+    let rows = [Row(0), Row(1), Row(2), Row(3), Row::UNKNOWN];
+
+    for (sender, recipient) in rows
+        .into_iter()
+        .flat_map(|sender| rows.map(|recipient| (sender, recipient)))
+    {
+        let mut ledger = Ledger::new(Hasher::with_seeds(1, 2, 3, 4), 0);
+        for number in 0..3 {
+            ledger.insert(Account {
+                address: address(number),
+                balance: 10,
+                ..Account::default()
+            });
+        }
+
+        for (sequence, to) in [(0, 1), (1, 3)] {
+            let reference = lantern_protocol::Reference::default();
+            let transfer = Transfer {
+                sender: address(0),
+                sequence,
+                recipient: address(to),
+                amount: 4,
+                reference,
+            };
+            assert_eq!(
+                ledger.apply(&transfer, Rows { sender, recipient }),
+                Applied::Now
+            );
+        }
+
+        let balance = |number| {
+            ledger
+                .get_at(&address(number), sender)
+                .map(|account| account.balance)
+        };
+        assert_eq!(
+            [0, 1, 2, 3, 4].map(balance),
+            [Some(2), Some(14), Some(10), Some(4), None]
+        );
+    }
+}
+
+#[test]
+fn pages_keep_their_order_however_many_accounts_were_expected() {
+    const COUNT: usize = 3 * Pages::SIZE;
+    for expected in [0, 1, Pages::SIZE + 1, COUNT, COUNT + 1] {
+        let mut pages = Pages::new(expected);
+        (0..COUNT as u64).for_each(|next| {
+            pages.push(Account {
+                next,
+                ..Account::default()
+            })
+        });
+
+        assert!(
+            pages
+                .iter()
+                .flatten()
+                .map(|account| account.next)
+                .eq(0..COUNT as u64)
+        );
+        for at in 0..=COUNT {
+            let next = (at < COUNT).then_some(at as u64);
+            assert_eq!(pages.get(at).map(|account| account.next), next);
+            assert_eq!(pages.get_mut(at).map(|account| account.next), next);
+        }
+    }
+}

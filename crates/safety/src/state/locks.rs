@@ -1,0 +1,463 @@
+//! Locks: the transfers that this validator has voted for and not yet seen settled.
+//!
+//! A slot's lock is never replaced, and goes only when the slot settles (invariant 2, P3). Even a contested slot stays
+//! locked: one honest vote in sight may belong to a certificate that a merchant already holds.
+//!
+//! So locks can last for ever, and what bounds them is depth. An account's locks lie within its depth of its next
+//! sequence, and each holds at most two transfers. That is at most 32 transfers for each reserve that was given up.
+//!
+//! Usually an account's only locks are those of one vote. They are then kept as a reference into the batch, and copied
+//! out only if they change or last. Nothing outside this module can tell which.
+
+mod account;
+mod pinned;
+
+pub use account::Locked;
+
+use crate::{Hasher, Instant, Safety, WallTime};
+use account::{Account, Copies, Form};
+use borsh::{BorshDeserialize, BorshSerialize};
+use hashbrown::{HashTable, hash_table::Entry};
+use lantern_protocol::{
+    Address, Equivocation, SignedBatch, SignedTransfer, Slot, Transfer, wire::Held,
+};
+use pinned::{Number, Pinned};
+use std::{collections::VecDeque, hint::black_box, ops::Range};
+
+/// The most transfers in the batches that locks refer into: 42 MB, and well over a second of the full load.
+const MAX_PINNED: usize = 1 << 18;
+
+/// What a signed transfer takes in the log, and what a lock takes beside its transfers.
+const SIGNED_BYTES: usize = Transfer::SIZE + 64;
+const LOCK_BYTES: usize = 10;
+/// What a lock with no rival takes.
+const PLAIN_LOCK_BYTES: usize = LOCK_BYTES + SIGNED_BYTES;
+
+/// What binds this validator's votes in one slot.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Lock {
+    /// The locked transfer.
+    pub signed: SignedTransfer,
+    /// A second transfer that a forgotten vote may have been for. Then no transfer gets a vote here, so a third could
+    /// bind us no further.
+    pub(crate) rival: Option<Box<SignedTransfer>>,
+    /// Whether a third was reported and dropped. It may be the certified one, and reads must allow for that (P8).
+    pub(crate) has_more: bool,
+    /// No later than the issue of any batch in which it got a vote. A recovering peer needs only old locks.
+    pub(crate) issued: WallTime,
+}
+
+impl Lock {
+    /// The lock that a vote takes on one leaf of a batch.
+    fn voted(signed: &SignedBatch, leaf: usize) -> Self {
+        Self {
+            signed: signed.get(leaf),
+            rival: None,
+            has_more: false,
+            issued: WallTime(signed.batch.header().issued),
+        }
+    }
+
+    pub(crate) fn sequence(&self) -> u64 {
+        self.signed.transfer.sequence
+    }
+
+    /// The locked transfer, and its rival.
+    pub(crate) fn candidates(&self) -> impl Iterator<Item = &SignedTransfer> {
+        std::iter::once(&self.signed).chain(self.rival.as_deref())
+    }
+
+    /// What stops `transfer` from getting a vote.
+    pub fn against(&self, transfer: &Transfer) -> Option<&SignedTransfer> {
+        self.candidates()
+            .find(|candidate| candidate.transfer != *transfer)
+    }
+
+    /// The proof that its sender equivocated, if it has a rival.
+    pub fn equivocation(&self) -> Option<Equivocation> {
+        Some(Equivocation {
+            first: self.signed,
+            second: **self.rival.as_ref()?,
+        })
+    }
+
+    /// How many bytes it takes in the log.
+    pub(crate) fn bytes(&self) -> usize {
+        LOCK_BYTES + SIGNED_BYTES * self.candidates().count()
+    }
+
+    /// What a report says of it.
+    pub(crate) fn held(&self) -> Held {
+        Held {
+            signed: self.signed,
+            rival: self.rival.as_deref().copied(),
+            has_more: self.has_more,
+        }
+    }
+
+    /// Takes in what a peer holds in the same slot. Returns whether that changed anything.
+    fn merge(&mut self, held: &Held) -> bool {
+        let before = (self.rival.is_some(), self.has_more, self.issued);
+        for candidate in held.candidates() {
+            if self
+                .candidates()
+                .any(|kept| kept.transfer == candidate.transfer)
+            {
+                continue;
+            }
+            match self.rival {
+                None => self.rival = Some(Box::new(*candidate)),
+                Some(_) => self.has_more = true,
+            }
+        }
+        self.has_more |= held.has_more;
+        // Nothing says when the forgotten vote was cast, so every later recovery must be told of it.
+        self.issued = WallTime::ZERO;
+        before != (self.rival.is_some(), self.has_more, self.issued)
+    }
+}
+
+impl From<Held> for Lock {
+    fn from(held: Held) -> Self {
+        Self {
+            signed: held.signed,
+            rival: held.rival.map(Box::new),
+            has_more: held.has_more,
+            issued: WallTime::ZERO,
+        }
+    }
+}
+
+/// What locking one run did.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub(crate) struct Locking {
+    /// Whether it changed what must be remembered.
+    pub is_changed: bool,
+    /// The first leaf whose slot had no lock.
+    pub first_new: Option<usize>,
+}
+
+/// Sums over all the locks.
+#[derive(Debug, Default)]
+struct Totals {
+    bytes: usize,
+}
+
+impl Totals {
+    fn add(&mut self, lock: &Lock) {
+        self.bytes += lock.bytes();
+    }
+
+    fn remove(&mut self, lock: &Lock) {
+        self.bytes -= lock.bytes();
+    }
+}
+
+/// Every account that has an open lock.
+#[derive(Debug)]
+pub struct Locks {
+    hasher: Hasher,
+    accounts: HashTable<Account>,
+    pinned: Pinned,
+    totals: Totals,
+}
+
+impl Locks {
+    pub(crate) fn new(hasher: Hasher) -> Self {
+        let pinned = Pinned::new(MAX_PINNED);
+        Self {
+            hasher,
+            accounts: HashTable::new(),
+            pinned,
+            totals: Totals::default(),
+        }
+    }
+
+    /// How many accounts have an open lock.
+    pub fn accounts(&self) -> usize {
+        self.accounts.len()
+    }
+
+    /// How many bytes it takes to write them all to the log.
+    pub(crate) fn bytes(&self) -> usize {
+        self.totals.bytes
+    }
+
+    /// Each account that has an open lock, in no particular order.
+    pub fn iter(&self) -> impl Iterator<Item = (&Address, Locked<'_>)> {
+        self.accounts
+            .iter()
+            .map(|account| (account.sender(&self.pinned), account.locked(&self.pinned)))
+    }
+
+    /// The open locks of `sender`, if it has any.
+    pub fn of(&self, sender: &Address) -> Option<Locked<'_>> {
+        let hash = self.hasher.hash_one(sender);
+        let account = self
+            .accounts
+            .find(hash, is_of(sender, hash, &self.pinned))?;
+        Some(account.locked(&self.pinned))
+    }
+
+    pub(crate) fn set_tried_at(&mut self, sender: &Address, at: Instant) {
+        let hash = self.hasher.hash_one(sender);
+        if let Some(account) = self
+            .accounts
+            .find_mut(hash, is_of(sender, hash, &self.pinned))
+        {
+            account.copies(&mut self.pinned).tried_at = at;
+        }
+    }
+
+    /// Whether `slot` is locked. Of one that ever was, this says whether it has yet to settle, and unlike the
+    /// ledger it is seldom a cache miss.
+    pub fn has(&self, slot: Slot) -> bool {
+        self.of(&slot.sender)
+            .is_some_and(|locked| locked.has(slot.sequence))
+    }
+
+    /// At most `limit` locks, in order, of the slots `after` one. It leaves out only accounts whose locks were all
+    /// taken in batches issued later than `time`.
+    pub(crate) fn page_issued_by(
+        &self,
+        time: WallTime,
+        after: Option<Slot>,
+        limit: usize,
+    ) -> Vec<Held> {
+        let first_sender = after.map(|slot| slot.sender);
+        let mut accounts: Vec<_> = (self.iter())
+            .filter(|(sender, _)| Some(**sender) >= first_sender)
+            .filter(|(_, locked)| locked.iter().any(|lock| lock.issued <= time))
+            .collect();
+
+        // Each account has a lock, so this many fill the page, even if the first was wholly on the last page.
+        let enough = limit + 1;
+        if accounts.len() > enough {
+            accounts.select_nth_unstable_by_key(enough, |(sender, _)| **sender);
+            accounts.truncate(enough);
+        }
+        accounts.sort_unstable_by_key(|(sender, _)| **sender);
+
+        let locks = accounts.into_iter().flat_map(|(_, locked)| locked.iter());
+        let later = locks.filter(|lock| Some(lock.signed.transfer.slot()) > after);
+        later.take(limit).map(|lock| lock.held()).collect()
+    }
+
+    /// Brings the locks of `senders` into the processor's cache, as `Ledger::warm` does their accounts.
+    pub(crate) fn warm<'a>(&self, senders: impl Iterator<Item = &'a Address>) {
+        let mut accounts = Vec::with_capacity(senders.size_hint().0);
+        accounts.extend(
+            senders.filter_map(|it| self.accounts.iter_hash(self.hasher.hash_one(it)).next()),
+        );
+        black_box(accounts.iter().fold(0, |sum, account| sum ^ account.hash));
+
+        let copied = accounts.iter().filter_map(|account| match &account.form {
+            Form::InBatch { .. } => None,
+            Form::Copied(copies) => copies.locks.front(),
+        });
+        // A lock lies across several cache lines.
+        black_box(copied.fold(
+            0,
+            |sum,
+             Lock {
+                 signed: SignedTransfer { transfer, .. },
+                 issued,
+                 ..
+             }| {
+                sum ^ u64::from(transfer.sender.0[0])
+                    ^ transfer.amount
+                    ^ transfer.sequence
+                    ^ issued.0
+            },
+        ));
+    }
+
+    /// The locks of `sender`, for adding at least one, and the totals that must count it.
+    fn open(&mut self, sender: Address) -> (&mut Copies, &mut Totals) {
+        let hash = self.hasher.hash_one(sender);
+        let entry = self
+            .accounts
+            .entry(hash, is_of(&sender, hash, &self.pinned), |account| {
+                account.hash
+            });
+        let account = entry.or_insert_with(|| {
+            let copies = Copies {
+                sender,
+                locks: VecDeque::new(),
+                tried_at: Instant::ZERO,
+            };
+            Account {
+                hash,
+                form: Form::Copied(Box::new(copies)),
+            }
+        });
+        (
+            account.into_mut().copies(&mut self.pinned),
+            &mut self.totals,
+        )
+    }
+
+    /// Locks the `leaves` of `signed`, which are one or more of one run.
+    pub(crate) fn lock(
+        &mut self,
+        signed: &SignedBatch,
+        leaves: Range<usize>,
+        now: Instant,
+    ) -> Locking {
+        let sender = &signed.batch.transfers()[leaves.start].sender;
+        let hash = self.hasher.hash_one(sender);
+        let place = match self
+            .accounts
+            .entry(hash, is_of(sender, hash, &self.pinned), |account| {
+                account.hash
+            }) {
+            Entry::Vacant(place) => place,
+            Entry::Occupied(_) => return self.lock_beside_others(signed, leaves, now),
+        };
+
+        let number = self.pinned.pin(signed, now);
+        let form = Form::InBatch {
+            number,
+            leaves: leaves.start as u16..leaves.end as u16,
+        };
+        place.insert(Account { hash, form });
+        self.totals.bytes += leaves.len() * PLAIN_LOCK_BYTES;
+
+        while let Some(oldest) = self.pinned.excess() {
+            self.copy_out_of(oldest);
+        }
+        Locking {
+            is_changed: true,
+            first_new: Some(leaves.start),
+        }
+    }
+
+    /// As [`Self::lock`], for an account that has locks already.
+    fn lock_beside_others(
+        &mut self,
+        signed: &SignedBatch,
+        leaves: Range<usize>,
+        now: Instant,
+    ) -> Locking {
+        let transfers = signed.batch.transfers();
+        let (copies, totals) = self.open(transfers[leaves.start].sender);
+        copies.tried_at = now;
+
+        let mut locking = Locking::default();
+        for leaf in leaves {
+            let (lock, is_new) = copies.get_or_insert(Lock::voted(signed, leaf));
+            assert!(
+                lock.signed.transfer == transfers[leaf],
+                "a vote is only ever for the locked transfer"
+            );
+            if is_new {
+                totals.add(lock);
+                locking.first_new.get_or_insert(leaf);
+                locking.is_changed = true;
+            } else if WallTime(signed.batch.header().issued) < lock.issued {
+                // Straight to zero, or ever older batches could each cost a record.
+                lock.issued = WallTime::ZERO;
+                locking.is_changed = true;
+            }
+        }
+        locking
+    }
+
+    /// Copies the locks that refer into one batch, which unpins it.
+    fn copy_out_of(&mut self, batch_number: Number) {
+        let batch = self.pinned.get(batch_number).signed.batch.clone();
+        for run in batch.runs() {
+            let hash = self.hasher.hash_one(batch.transfers()[run.start].sender);
+            let is_in_batch = |account: &Account| matches!(account.form, Form::InBatch { number, .. } if number == batch_number);
+            for account in self
+                .accounts
+                .iter_hash_mut(hash)
+                .filter(|account| is_in_batch(account))
+            {
+                account.copies(&mut self.pinned);
+            }
+        }
+    }
+
+    /// Takes on what a peer holds in an unsettled slot. Returns the slot's lock, if that changed.
+    pub(crate) fn adopt(&mut self, held: &Held) -> Option<&Lock> {
+        let (locked, totals) = self.open(held.slot().sender);
+        let (lock, is_new) = locked.get_or_insert(held.clone().into());
+        if !is_new {
+            totals.remove(lock);
+        }
+
+        let is_changed = is_new || lock.merge(held);
+        totals.add(lock);
+        is_changed.then_some(lock)
+    }
+
+    /// Puts back a lock from the log, in place of any that an earlier record left in its slot.
+    pub(crate) fn restore(&mut self, restored: Lock) {
+        let (locked, totals) = self.open(restored.signed.transfer.sender);
+        totals.add(&restored);
+        let (lock, is_new) = locked.get_or_insert(restored.clone());
+        if !is_new {
+            totals.remove(&std::mem::replace(lock, restored));
+        }
+    }
+
+    /// Drops the lock on the slot that `settled` took. Returns whether that lock was on another transfer.
+    pub(crate) fn release(&mut self, settled: &Transfer) -> bool {
+        let hash = self.hasher.hash_one(settled.sender);
+        let Ok(mut account) = self
+            .accounts
+            .find_entry(hash, is_of(&settled.sender, hash, &self.pinned))
+        else {
+            return false;
+        };
+
+        match &mut account.get_mut().form {
+            Form::InBatch { number, leaves } => {
+                let locked =
+                    &self.pinned.get(*number).signed.batch.transfers()[usize::from(leaves.start)];
+                if locked.sequence != settled.sequence {
+                    return false;
+                }
+                let is_beaten = locked != settled;
+
+                self.totals.bytes -= PLAIN_LOCK_BYTES;
+                leaves.start += 1;
+                if leaves.start == leaves.end {
+                    self.pinned.unpin(*number);
+                    account.remove();
+                }
+                is_beaten
+            }
+            Form::Copied(copies) => {
+                let Some(lock) = copies
+                    .locks
+                    .pop_front_if(|lock| lock.sequence() == settled.sequence)
+                else {
+                    return false;
+                };
+
+                self.totals.remove(&lock);
+                if copies.locks.is_empty() {
+                    account.remove();
+                }
+                lock.against(settled).is_some()
+            }
+        }
+    }
+}
+
+impl Safety {
+    /// Sets the [`Locked::tried_at`] of `sender`'s locks. No rule here reads it.
+    pub fn set_tried_at(&mut self, sender: &Address, at: Instant) {
+        self.locks.set_tried_at(sender, at);
+    }
+}
+
+/// The test for the account of `sender`, whose address has that `hash`.
+fn is_of(sender: &Address, hash: u64, pinned: &Pinned) -> impl Fn(&Account) -> bool {
+    move |account| account.hash == hash && account.sender(pinned) == sender
+}
+
+#[cfg(test)]
+mod tests;

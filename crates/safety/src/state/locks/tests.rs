@@ -1,0 +1,144 @@
+use super::*;
+use lantern_protocol::{Reference, Signature};
+use std::collections::BTreeMap;
+
+const SENDERS: u64 = 12;
+
+/// The same rules, written as plainly as possible: each slot's transfer and `issued`, and each account's `tried_at`.
+#[derive(Default)]
+struct Model {
+    locks: BTreeMap<Slot, (SignedTransfer, u64)>,
+    tried_at: BTreeMap<Address, Instant>,
+    next: [u64; SENDERS as usize],
+}
+
+fn transfer(sender: u64, sequence: u64) -> SignedTransfer {
+    let address = Address([sender as u8 + 2; 32]);
+    let reference = Reference::default();
+    let transfer = Transfer {
+        sender: address,
+        sequence,
+        recipient: address,
+        amount: 1,
+        reference,
+    };
+    SignedTransfer {
+        transfer,
+        signature: Signature([sequence as u8; 64]),
+    }
+}
+
+fn vote(locks: &mut Locks, model: &mut Model, now: Instant, random: &mut impl FnMut(u64) -> u64) {
+    let mut transfers = Vec::new();
+    for sender in (random(SENDERS)..SENDERS).step_by(3) {
+        let next = model.next[sender as usize];
+        transfers.extend((next..=next + random(4)).map(|sequence| transfer(sender, sequence)));
+    }
+    let issued = 1 + random(4);
+    let signed = SignedBatch::new(issued, transfers).unwrap();
+
+    for run in signed.batch.runs() {
+        let prefix = run.start..run.end - random(run.len() as u64) as usize;
+        let mut expected = Locking::default();
+        for leaf in prefix.clone() {
+            let slot = signed.get(leaf).transfer.slot();
+            model.tried_at.insert(slot.sender, now);
+            match model.locks.get_mut(&slot) {
+                None => {
+                    model.locks.insert(slot, (signed.get(leaf), issued));
+                    expected.first_new.get_or_insert(leaf);
+                    expected.is_changed = true;
+                }
+                Some((_, oldest)) if issued < *oldest => {
+                    *oldest = 0;
+                    expected.is_changed = true;
+                }
+                Some(_) => {}
+            }
+        }
+        assert_eq!(locks.lock(&signed, prefix, now), expected);
+    }
+}
+
+fn settle(locks: &mut Locks, model: &mut Model, sender: u64, amount: u64) {
+    let next = &mut model.next[sender as usize];
+    let settled = Transfer {
+        amount,
+        ..transfer(sender, *next).transfer
+    };
+    *next += 1;
+
+    let is_beaten = model
+        .locks
+        .remove(&settled.slot())
+        .is_some_and(|(lock, _)| lock.transfer != settled);
+    assert_eq!(locks.release(&settled), is_beaten);
+}
+
+fn compare(locks: &Locks, model: &Model) {
+    let mut found = BTreeMap::new();
+    for (sender, locked) in locks.iter() {
+        assert_eq!(locked.tried_at, model.tried_at[sender]);
+        assert_eq!(
+            Some(locked.last()),
+            locked.iter().map(|lock| lock.sequence()).max()
+        );
+        found.extend(
+            locked
+                .iter()
+                .map(|lock| (lock.signed.transfer.slot(), (lock.signed, lock.issued.0))),
+        );
+    }
+    assert_eq!(found, model.locks);
+    assert_eq!(
+        locks.bytes(),
+        model.locks.len() * (LOCK_BYTES + SIGNED_BYTES)
+    );
+
+    for (sender, next) in (0..).zip(model.next) {
+        for sequence in next.saturating_sub(1)..next + 5 {
+            let slot = transfer(sender, sequence).transfer.slot();
+            let lock = locks
+                .of(&slot.sender)
+                .and_then(|locked| locked.get(sequence));
+            assert_eq!(
+                lock.map(|lock| lock.signed),
+                model.locks.get(&slot).map(|(signed, _)| *signed)
+            );
+            assert_eq!(locks.has(slot), model.locks.contains_key(&slot));
+        }
+    }
+}
+
+#[test]
+fn locks_are_the_same_however_few_batches_stay_pinned() {
+    for max_pinned in [0, 40, 200, MAX_PINNED] {
+        let hasher = Hasher::with_seeds(1, 2, 3, 4);
+        let mut locks = Locks {
+            pinned: Pinned::new(max_pinned),
+            ..Locks::new(hasher.clone())
+        };
+        let mut model = Model::default();
+        let mut draws = 0..;
+        let mut random = |below| hasher.hash_one(draws.next()) % below;
+
+        for now in (0..3_000).map(Instant) {
+            match random(12) {
+                0 => vote(&mut locks, &mut model, now, &mut random),
+                1 => {
+                    let sender = transfer(random(SENDERS), 0).transfer.sender;
+                    locks.set_tried_at(&sender, now);
+                    model.tried_at.insert(sender, now);
+                }
+                _ => settle(&mut locks, &mut model, random(SENDERS), 1 + random(2)),
+            }
+            compare(&locks, &model);
+            assert!(locks.pinned.transfers() <= max_pinned);
+        }
+
+        for sender in (0..SENDERS).flat_map(|sender| [sender; 4]) {
+            settle(&mut locks, &mut model, sender, 1);
+        }
+        assert_eq!((locks.accounts(), locks.pinned.transfers()), (0, 0));
+    }
+}

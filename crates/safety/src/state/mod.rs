@@ -1,0 +1,15 @@
+//! The data structures under the rules. Outside this crate they can be read, and not changed.
+
+pub mod forgotten;
+pub mod history;
+mod index;
+pub mod ledger;
+pub mod locks;
+pub mod parked;
+pub mod stakes;
+
+/// It gets a secret key at each start, so that nobody can choose keys that collide, and a simulation still repeats.
+pub type Hasher = ahash::RandomState;
+
+/// A hash map that uses [`Hasher`].
+pub type Map<K, V> = hashbrown::HashMap<K, V, Hasher>;

@@ -1,0 +1,171 @@
+//! The write-ahead log, and the gate that keeps a vote inside until its record is on the disk (invariant 4, P2).
+//!
+//! A validator that sent a vote, crashed, and came back without the lock could vote for a conflicting transfer. So
+//! whatever is signed comes out as a [`Pending`], whose contents are private. Only [`Wal::release`] opens one, and only
+//! once the log has been synced past the point at which it was made.
+//!
+//! The rule is blunt on purpose. A value waits for *every* earlier record, so no caller has to work out which ones it
+//! relies on.
+//!
+//! This module does no I/O. It numbers and queues the records, and the driver writes them.
+
+use crate::{Record, Safety};
+use borsh::{BorshDeserialize, BorshSerialize};
+use std::{collections::VecDeque, fmt};
+
+/// The number of a record in this validator's log.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+)]
+pub struct LogIndex(pub u64);
+
+/// A value that must not leave the validator until the log is durable. Nothing can look inside before then.
+///
+/// ```compile_fail
+/// fn send_early(vote: lantern_safety::Pending<lantern_protocol::Vote>) -> lantern_protocol::Vote {
+///     vote.value
+/// }
+/// ```
+#[must_use]
+pub struct Pending<T> {
+    value: T,
+    /// The records before this index must be durable.
+    needs: LogIndex,
+}
+
+impl<T> Pending<T> {
+    /// Wraps the value in a message. `wrap` is a plain function, which captures nothing that it could leave a copy in.
+    pub fn map<U>(self, wrap: fn(T) -> U) -> Pending<U> {
+        Pending {
+            value: wrap(self.value),
+            needs: self.needs,
+        }
+    }
+
+    /// As [`Self::map`], for a message that has other `parts`.
+    pub fn map_with<P: 'static, U>(self, parts: P, wrap: fn(T, P) -> U) -> Pending<U> {
+        Pending {
+            value: wrap(self.value, parts),
+            needs: self.needs,
+        }
+    }
+}
+
+impl<T: BorshSerialize> Pending<T> {
+    /// How many bytes the value will take on the wire.
+    pub fn encoded_len(&self) -> usize {
+        borsh::object_length(&self.value).expect("counting cannot fail")
+    }
+}
+
+impl<T> fmt::Debug for Pending<T> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Pending({})", self.needs.0)
+    }
+}
+
+/// How far the log reaches, and how much of it is durable.
+#[derive(Debug)]
+pub struct Wal {
+    end: LogIndex,
+    synced: LogIndex,
+    weight: u64,
+    /// The newest records, which the driver has yet to take.
+    untaken: VecDeque<Record>,
+}
+
+impl Wal {
+    /// A log whose records before `end` are durable.
+    pub(crate) fn new(end: LogIndex) -> Self {
+        Self {
+            end,
+            synced: end,
+            weight: 0,
+            untaken: VecDeque::new(),
+        }
+    }
+
+    /// The index that the next record will get.
+    pub fn end(&self) -> LogIndex {
+        self.end
+    }
+
+    /// The driver has taken the records before this index.
+    pub fn taken(&self) -> LogIndex {
+        LogIndex(self.end.0 - self.untaken.len() as u64)
+    }
+
+    /// The records before this index are durable.
+    pub fn synced(&self) -> LogIndex {
+        self.synced
+    }
+
+    /// Roughly how many bytes of records have been replayed or appended since this process started.
+    pub fn weight(&self) -> u64 {
+        self.weight
+    }
+
+    /// Appends `record`, and returns its index.
+    pub(crate) fn append(&mut self, record: Record) -> LogIndex {
+        let index = self.count(&record);
+        self.untaken.push_back(record);
+        index
+    }
+
+    /// Takes note of a record that was read back from the disk, and returns its index.
+    pub(crate) fn replayed(&mut self, record: &Record) -> LogIndex {
+        let index = self.count(record);
+        self.synced = self.end;
+        index
+    }
+
+    fn count(&mut self, record: &Record) -> LogIndex {
+        let index = self.end;
+        self.end.0 += 1;
+        self.weight += record.weight();
+        index
+    }
+
+    /// Holds `value` back until every record appended so far is durable.
+    pub fn hold<T>(&self, value: T) -> Pending<T> {
+        Pending {
+            value,
+            needs: self.end,
+        }
+    }
+
+    /// Makes `pending` wait also for the records that were appended after it was made.
+    pub fn hold_longer<T>(&self, pending: Pending<T>) -> Pending<T> {
+        self.hold(pending.value)
+    }
+
+    /// Whether [`Self::release`] would open `pending`.
+    pub fn is_durable<T>(&self, pending: &Pending<T>) -> bool {
+        pending.needs <= self.synced
+    }
+
+    /// The value, if its records are durable. This is the only way to open a [`Pending`].
+    pub fn release<T>(&self, pending: Pending<T>) -> Result<T, Pending<T>> {
+        if self.is_durable(&pending) {
+            Ok(pending.value)
+        } else {
+            Err(pending)
+        }
+    }
+}
+
+impl Safety {
+    /// The oldest record that the driver has yet to write.
+    pub fn take_record(&mut self) -> Option<Record> {
+        self.wal.untaken.pop_front()
+    }
+
+    /// The driver has made every record before `index` durable.
+    pub fn on_synced(&mut self, index: LogIndex) {
+        assert!(
+            index <= self.wal.taken(),
+            "only what was written can be synced"
+        );
+        self.wal.synced = self.wal.synced.max(index);
+    }
+}
