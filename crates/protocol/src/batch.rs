@@ -55,6 +55,9 @@ pub struct Header {
 pub struct Batch {
     header: Header,
     transfers: Vec<Transfer>,
+    /// The leaf after each run's last. Kept so that listing the runs need not read every transfer again.
+    #[borsh(skip)]
+    run_ends: Vec<u16>,
 }
 
 impl Batch {
@@ -68,6 +71,14 @@ impl Batch {
             runs(&transfers).all(|run| run.len() <= MAX_RUN),
             Invalid::Size,
         )?;
+
+        let mut run_ends = Vec::with_capacity(transfers.len());
+        let mut end = 0;
+        for run in runs(&transfers) {
+            end += run.len() as u16;
+            run_ends.push(end);
+        }
+
         let root = tree(&transfers).1.root();
         Ok(Self {
             header: Header {
@@ -77,6 +88,7 @@ impl Batch {
                 seal,
             },
             transfers,
+            run_ends,
         })
     }
 
@@ -92,9 +104,10 @@ impl Batch {
 
     /// Its runs, each as the range of its leaves.
     pub fn runs(&self) -> impl Iterator<Item = std::ops::Range<usize>> {
-        runs(&self.transfers).scan(0, |end, run| {
-            *end += run.len();
-            Some(*end - run.len()..*end)
+        let mut start = 0;
+        self.run_ends.iter().map(move |&end| {
+            let end = usize::from(end);
+            std::mem::replace(&mut start, end)..end
         })
     }
 }

@@ -3,17 +3,20 @@
 //! It lets a resent transfer get a new vote, or its old receipt. Forgetting is always safe: the validator
 //! then only says that the slot is settled.
 
+use super::index::Index;
 use crate::{Hasher, LogIndex};
-use hashbrown::HashTable;
 use lantern_protocol::{Slot, Transfer};
 use siphasher::sip::SipHasher13;
 use std::{collections::VecDeque, num::NonZeroU64};
 
-/// A generation fills a table of 2^18 buckets.
-const GENERATION: usize = (1 << 18) / 8 * 7;
-const GENERATIONS: usize = 48;
-/// How many slots are filed together, so that their cache misses overlap. It divides a generation.
-const TRAY: usize = 256;
+/// This many of the largest generations hold eleven million slots, which is over a minute of the full load.
+const GENERATIONS: usize = 16;
+/// Each generation is twice the size of the last, up to the largest, so that a small network's history is small.
+const FIRST_GENERATION: usize = 170;
+/// Two thirds of an index of 2^20 cells. Most searches fail in most generations, and a fuller index makes those long.
+const LARGEST_GENERATION: usize = FIRST_GENERATION << 12;
+/// A slot enters the index when this many more have settled. By then its cell has been loaded into the cache.
+const INDEX_LAG: usize = 32;
 
 #[derive(Clone, Copy, Debug)]
 struct Settled {
@@ -24,14 +27,53 @@ struct Settled {
     fingerprint: Option<NonZeroU64>,
 }
 
+/// Slots that settled one after another, and that are forgotten together.
+#[derive(Debug)]
+struct Generation {
+    slots: Vec<Settled>,
+    /// It covers all of `slots` but the last few.
+    index: Index,
+    size: usize,
+}
+
+impl Generation {
+    fn new(size: usize) -> Self {
+        Self {
+            slots: Vec::with_capacity(size),
+            index: Index::new(size),
+            size,
+        }
+    }
+
+    fn is_full(&self) -> bool {
+        self.slots.len() == self.size
+    }
+
+    fn push(&mut self, settled: Settled) {
+        self.index.prefetch(settled.slot);
+        self.slots.push(settled);
+
+        let lag = if self.is_full() { 0 } else { INDEX_LAG };
+        while self.index.len() + lag < self.slots.len() {
+            self.index.push(self.slots[self.index.len()].slot);
+        }
+    }
+
+    fn find(&self, slot: u64) -> Option<&Settled> {
+        let unindexed = &self.slots[self.index.len()..];
+        let indexed = self.index.places(slot).map(|at| &self.slots[at]);
+        indexed
+            .chain(unindexed)
+            .find(|settled| settled.slot == slot)
+    }
+}
+
 #[derive(Debug)]
 pub(crate) struct History {
     hasher: Hasher,
     secret: SipHasher13,
-    /// The very newest, which are in no generation yet.
-    tray: Vec<Settled>,
-    /// Newest first.
-    generations: VecDeque<HashTable<Settled>>,
+    /// Newest first. Only the newest has room.
+    generations: VecDeque<Generation>,
 }
 
 impl History {
@@ -39,8 +81,7 @@ impl History {
         Self {
             hasher,
             secret: SipHasher13::new_with_key(secret),
-            tray: Vec::new(),
-            generations: [HashTable::new()].into(),
+            generations: [Generation::new(FIRST_GENERATION)].into(),
         }
     }
 
@@ -49,25 +90,16 @@ impl History {
     pub fn push(&mut self, transfer: &Transfer, record: LogIndex, votable: bool) {
         let slot = self.hasher.hash_one(transfer.slot());
         let fingerprint = votable.then(|| self.fingerprint(transfer));
-        self.tray.push(Settled {
+        self.generations[0].push(Settled {
             slot,
             record,
             fingerprint,
         });
-        if self.tray.len() == TRAY {
-            self.file();
-        }
-    }
 
-    fn file(&mut self) {
-        if self.generations[0].len() == GENERATION {
+        if self.generations[0].is_full() {
+            let size = LARGEST_GENERATION.min(2 * self.generations[0].size);
             self.generations.truncate(GENERATIONS - 1);
-            self.generations
-                .push_front(HashTable::with_capacity(GENERATION));
-        }
-        let newest = &mut self.generations[0];
-        for settled in self.tray.drain(..) {
-            newest.insert_unique(settled.slot, settled, |it| it.slot);
+            self.generations.push_front(Generation::new(size));
         }
     }
 
@@ -84,16 +116,31 @@ impl History {
 
     fn find(&self, slot: Slot) -> Option<&Settled> {
         let slot = self.hasher.hash_one(slot);
-        let is_it = |it: &Settled| it.slot == slot;
-        let filed = || {
-            self.generations
-                .iter()
-                .find_map(|table| table.find(slot, is_it))
-        };
-        self.tray.iter().find(|it| is_it(it)).or_else(filed)
+        self.generations
+            .iter()
+            .find_map(|generation| generation.find(slot))
     }
 
     fn fingerprint(&self, transfer: &Transfer) -> NonZeroU64 {
         NonZeroU64::MIN | self.secret.hash(&transfer.to_bytes())
     }
+}
+
+#[test]
+fn a_generation_finds_every_slot_whether_or_not_it_is_indexed_yet() {
+    let hash = |number: u64| number.wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    let mut generation = Generation::new(FIRST_GENERATION);
+    for count in 1..=FIRST_GENERATION as u64 {
+        generation.push(Settled {
+            slot: hash(count - 1),
+            record: Default::default(),
+            fingerprint: NonZeroU64::new(count),
+        });
+
+        for number in 0..count + 10 {
+            let found = generation.find(hash(number)).map(|found| found.fingerprint);
+            assert_eq!(found, (number < count).then(|| NonZeroU64::new(number + 1)));
+        }
+    }
+    assert!(generation.is_full());
 }

@@ -3,6 +3,12 @@
 //! A general hash table keeps its tags apart from its values, which is two cache misses for a lookup. Here
 //! they share a cell of four bytes: the place takes the low bits that it needs, and the tag the rest.
 
+/// Starts to load the cache line that holds `value`, and does not wait for it. A miss takes as long as the rules
+/// take over a whole transfer, but dozens can be under way at once.
+pub(super) fn prefetch<T>(value: &T) {
+    prefetch_index::prefetch_index(std::slice::from_ref(value), 0);
+}
+
 /// The first cell is tried at the hash's low bits, then each that follows. Zero is an empty cell.
 #[derive(Clone, Debug)]
 pub(super) struct Index {
@@ -53,9 +59,9 @@ impl Index {
             .map(|number| number - 1)
     }
 
-    /// The first cell that a search for `hash` reads.
-    pub fn first_cell(&self, hash: u64) -> u32 {
-        self.cells[hash as usize & self.mask()]
+    /// Starts to load the first cell that a search for `hash` reads, and does not wait for it.
+    pub fn prefetch(&self, hash: u64) {
+        prefetch(&self.cells[hash as usize & self.mask()]);
     }
 
     fn search(&self, hash: u64) -> impl Iterator<Item = usize> + use<> {

@@ -7,15 +7,17 @@
 //! The ledger is far larger than any cache, so its cost is the wait for memory: once for the index, and once for the
 //! account. A batch's [`Rows`] are therefore looked up together, and kept from its vote until it settles.
 
-use super::{Hasher, index::Index};
+use super::{
+    Hasher,
+    index::{Index, prefetch},
+};
 use lantern_protocol::{Account, Address, Transfer};
-use std::hint::black_box;
 
 /// How many shards there are.
 pub const SHARDS: usize = 1024;
 
 /// How many transfers' accounts to warm at a time. Many more, and the first are cold again when used.
-pub(crate) const WARM: usize = 64;
+pub(crate) const WARM: usize = 256;
 
 /// The shard that holds `address`. Shards are in order of address.
 pub fn shard_of(address: &Address) -> usize {
@@ -200,24 +202,28 @@ impl Ledger {
         self.get(address).map_or(0, |account| account.next)
     }
 
-    /// The rows of about [`WARM`] transfers. It reads only the index, and in a short loop that never branches on what
-    /// it reads, so that the cache misses of many lookups overlap.
+    /// The rows of about [`WARM`] transfers. Finding one takes three loads, each of which needs the one before: the
+    /// address, its shard, and a cell of that shard's index. So each step is started for all before any is waited for.
     pub(crate) fn locate<'a>(&self, transfers: impl Iterator<Item = &'a Transfer>) -> Vec<Rows> {
-        let hash = |address| {
-            (
-                &self.shards[shard_of(address)].index,
-                self.hasher.hash_one(address),
-            )
+        let transfers: Vec<_> = transfers.collect();
+        for transfer in &transfers {
+            prefetch(&transfer.sender);
+            prefetch(&transfer.recipient);
+        }
+
+        let search = |address| {
+            let shard = &self.shards[shard_of(address)];
+            prefetch(&shard.index);
+            prefetch(&shard.accounts.first);
+            (&shard.index, self.hasher.hash_one(address))
         };
-        let hashed: Vec<_> = transfers
-            .map(|transfer| [hash(&transfer.sender), hash(&transfer.recipient)])
+        let searches: Vec<_> = transfers
+            .iter()
+            .map(|transfer| [search(&transfer.sender), search(&transfer.recipient)])
             .collect();
-        black_box(
-            hashed
-                .as_flattened()
-                .iter()
-                .fold(0, |sum, (index, hash)| sum ^ index.first_cell(*hash)),
-        );
+        for (index, hash) in searches.as_flattened() {
+            index.prefetch(*hash);
+        }
 
         let row = |(index, hash): (&Index, u64)| {
             index
@@ -225,7 +231,7 @@ impl Ledger {
                 .next()
                 .map_or(Row::UNKNOWN, |at| Row(at as u32))
         };
-        hashed
+        searches
             .into_iter()
             .map(|[sender, recipient]| Rows {
                 sender: row(sender),
@@ -236,15 +242,13 @@ impl Ledger {
 
     /// Brings accounts into the processor's cache, with their misses overlapping as in [`Self::locate`].
     pub(crate) fn warm<'a>(&self, wanted: impl Iterator<Item = (&'a Address, Row)>) {
-        let mut accounts: Vec<&Account> = Vec::with_capacity(2 * WARM);
         wanted.for_each(|(address, Row(at))| {
-            accounts.extend(self.shards[shard_of(address)].accounts.get(at as usize))
+            if let Some(account) = self.shards[shard_of(address)].accounts.get(at as usize) {
+                // An account may lie across two cache lines.
+                prefetch(&account.debited);
+                prefetch(&account.address.0[31]);
+            }
         });
-
-        // An account may lie across two cache lines.
-        black_box(accounts.iter().fold(0, |sum, account| {
-            sum ^ account.next ^ u64::from(account.address.0[0])
-        }));
     }
 
     /// Adds an account that does not exist yet.
