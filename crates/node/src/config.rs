@@ -33,7 +33,7 @@ pub struct Config {
     pub gateways: Vec<Address>,
     /// The most connections from strangers at once.
     pub max_strangers: NonZeroU16,
-    /// How many threads move bytes. By default, one for every four cores, and at most four.
+    /// How many threads move bytes. By default, one for every twelve cores, and at most four.
     pub io_threads: Option<NonZeroU16>,
     /// How many threads check signatures. By default, one for each core.
     pub verify_threads: Option<NonZeroU16>,
@@ -80,7 +80,7 @@ impl Config {
             |count: Option<NonZeroU16>, default| count.map_or(default, |count| count.get().into());
         let verify = chosen(self.verify_threads, cores);
         Threads {
-            io: chosen(self.io_threads, (cores / 4).clamp(1, 4)),
+            io: chosen(self.io_threads, (cores / 12).clamp(1, 4)),
             verify,
             lookup: (verify / 2).clamp(2, 4),
         }

@@ -7,7 +7,8 @@
 //!
 //! Strangers can also be made to rest, which bounds their share even of a queue that is otherwise idle.
 
-use parking_lot::{Condvar, Mutex};
+use crate::sleepers::{Sleepers, Urgency};
+use parking_lot::{Mutex, MutexGuard};
 use std::{
     collections::{BTreeSet, HashMap, VecDeque},
     time::{Duration, Instant},
@@ -84,7 +85,7 @@ impl Lane {
 pub(crate) struct FairQueue<T> {
     /// `None` once it is closed.
     root: Mutex<Option<Branch<T>>>,
-    filled: Condvar,
+    sleepers: Sleepers,
     /// Strangers' work stays in the queue until this time.
     rest_ends: Mutex<Instant>,
 }
@@ -96,18 +97,23 @@ impl<T> FairQueue<T> {
     pub fn new() -> Self {
         Self {
             root: Mutex::new(Some(Branch::new(0))),
-            filled: Condvar::new(),
+            sleepers: Sleepers::default(),
             rest_ends: Mutex::new(Instant::now()),
         }
     }
 
     /// Adds `work`. Its lane is charged `estimate` as it leaves, so that it cannot take every thread at once.
     pub fn push(&self, lane: Lane, estimate: Duration, work: T) {
+        self.push_with(Urgency::Now, lane, estimate, work);
+    }
+
+    /// As [`Self::push`], for work that may not need a thread at once.
+    pub fn push_with(&self, urgency: Urgency, lane: Lane, estimate: Duration, work: T) {
         if let Some(root) = &mut *self.root.lock() {
             let estimate = estimate.as_nanos() * lane.class.price();
             root.change(&lane.path(), |end| end.work.push_back((estimate, work)));
         }
-        self.filled.notify_one();
+        self.sleepers.announce(urgency, Instant::now());
     }
 
     /// Keeps the work of one source in the queue, or lets it out again. Meanwhile it counts as idle.
@@ -116,7 +122,7 @@ impl<T> FairQueue<T> {
             root.change(&[class as u64, source], |source| source.is_held = is_held);
         }
         if !is_held {
-            self.filled.notify_all();
+            self.sleepers.wake_all();
         }
     }
 
@@ -154,7 +160,7 @@ impl<T> FairQueue<T> {
         }
     }
 
-    /// Waits for work, until `deadline` if there is one.
+    /// Waits for work, until `deadline` if there is one. While a batch is expected, the deadline waits for it.
     pub fn pop(&self, deadline: Option<Instant>) -> Result<Option<T>, Closed> {
         let mut root = self.root.lock();
         loop {
@@ -171,17 +177,26 @@ impl<T> FairQueue<T> {
             if deadline.is_some_and(|deadline| now >= deadline) {
                 return Ok(None);
             }
-            match deadline.into_iter().chain(rest_ends).min() {
-                Some(wake) => drop(self.filled.wait_until(&mut root, wake)),
-                None => self.filled.wait(&mut root),
-            }
+            let place = self.sleepers.enter(now, deadline);
+            MutexGuard::unlocked(&mut root, || place.sleep(rest_ends));
         }
+    }
+
+    /// Takes the next work of one `class`, if it has any, even out of turn. It is charged as usual.
+    pub fn pop_class(&self, class: Class) -> Option<T> {
+        let mut root = self.root.lock();
+        let root = root.as_mut()?;
+        let name = class as u64;
+        let cost = root.children.get(&name)?.cost;
+        root.busy
+            .remove(&(cost, name))
+            .then(|| root.pop_from(name).1)
     }
 
     /// Drops all work, now and from now on.
     pub fn close(&self) {
         let work = self.root.lock().take();
-        self.filled.notify_all();
+        self.sleepers.wake_all();
         drop(work);
     }
 }
@@ -246,6 +261,11 @@ impl<T> Branch<T> {
             return self.work.pop_front();
         };
         self.clock = self.clock.max(cost);
+        Some(self.pop_from(name))
+    }
+
+    /// Takes work from a child that has just been taken out of `busy`.
+    fn pop_from(&mut self, name: u64) -> (u128, T) {
         let child = self
             .children
             .get_mut(&name)
@@ -256,7 +276,7 @@ impl<T> Branch<T> {
             self.busy.insert((child.cost, name));
         }
         self.advance_clock(estimate);
-        Some((estimate, work))
+        (estimate, work)
     }
 
     /// Moves the clock on by about what each busy child would have had, if they had shared work that took `cost`.

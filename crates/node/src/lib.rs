@@ -28,6 +28,7 @@ mod process;
 mod pruner;
 mod restore;
 mod serve;
+mod sleepers;
 mod timings;
 mod verify;
 mod writer;

@@ -5,6 +5,8 @@
 //! waiting. A vouch spares the batch its signatures. The gateway's last certificate spares it the vote too.
 //! So a validator that keeps up does everything itself, and one that falls behind as much as it has time for.
 //!
+//! A thread checks the signatures of all the listed gateways' messages that wait, up to a limit, in one equation.
+//!
 //! A letter is not its carrier's message, so it keeps no order with those, and waits in a lane of its own.
 
 use crate::{
@@ -12,12 +14,13 @@ use crate::{
     debts::Stopwatch,
     fair::{Class, FairQueue, Lane},
     hub::{Hub, Work, give_way},
+    sleepers::Urgency,
     timings::Timings,
 };
-use lantern_core::validator::Input;
+use lantern_core::validator::{Caller, Input};
 use lantern_net::Grant;
 use lantern_protocol::{
-    Entry, Invalid, Network, ValidatorId, Verified, Verify, decode,
+    Entry, Invalid, Network, ValidatorId, Verify, WellFormed, decode,
     wire::{Answer, Ask, Rejection, Reply, Request},
 };
 use parking_lot::Mutex;
@@ -42,6 +45,15 @@ const STRANGERS_SHARE: u32 = 4;
 /// A batch that has waited this long is refused unread, unless it is a listed gateway's. That gateway's window
 /// bounds its queue, and it would only send the same transfers again.
 const SHED_AFTER: Duration = Duration::from_secs(1);
+
+/// A thread stops adding messages to a group once it has this many bytes. That makes about 2,000 signatures, beyond
+/// which each costs no less, and the first message would only wait longer.
+const GROUP_BYTES: usize = 192 << 10;
+/// Or this many messages, since a short one can still cost a signature or two.
+const GROUP_MESSAGES: usize = 64;
+
+/// A longer message may be slow to verify, so it gets a thread of its own and does not go ahead of the next batch.
+const SHORT_BYTES: usize = 32 << 10;
 
 /// The byte after an ask's id, by which these are known without the cost of decoding them.
 const BATCH: u8 = 0;
@@ -158,6 +170,11 @@ impl Inlet {
         bytes: Vec<u8>,
         grant: Grant,
     ) {
+        let urgency = match peek(&bytes) {
+            Some((_, BATCH)) if lane.class == Class::Gateway => Urgency::Batch,
+            _ if bytes.len() > SHORT_BYTES => Urgency::Now,
+            _ => Urgency::WithNextBatch,
+        };
         let message = Unverified {
             inlet: self.clone(),
             lane,
@@ -166,7 +183,8 @@ impl Inlet {
             bytes,
             grant,
         };
-        hub.unverified.push(lane, estimate(&message.bytes), message);
+        hub.unverified
+            .push_with(urgency, lane, estimate(&message.bytes), message);
     }
 
     /// Whether `message` is of no use any more, because its caller has hung up. A certificate settles payments
@@ -197,9 +215,9 @@ impl Inlet {
         while let Some(outcome) = order.messages.front_mut().and_then(Option::take) {
             order.messages.pop_front();
             order.first += 1;
-            outcome
-                .into_iter()
-                .for_each(|work| verified.push(self.lane, Duration::ZERO, work));
+            if let Some(work) = outcome {
+                pass_on(verified, self.lane, work);
+            }
         }
     }
 
@@ -241,14 +259,18 @@ fn estimate(bytes: &[u8]) -> Duration {
     TIME_PER_BYTE * bytes.len() as u32
 }
 
-fn check<T: borsh::BorshDeserialize + Verify>(
-    bytes: &[u8],
-    network: &Network,
-) -> Result<Verified<T>, Invalid> {
-    decode::<T>(bytes)?.verified(network)
+/// Queues verified `work` for the rules.
+fn pass_on(verified: &FairQueue<Work>, lane: Lane, work: Work) {
+    let is_batch = matches!(&work, Work::Message(_, Input::Ask(_, ask), ..) if matches!(ask.request, Request::Vote(_)));
+    let urgency = if is_batch && lane.class == Class::Gateway {
+        Urgency::Batch
+    } else {
+        Urgency::WithNextBatch
+    };
+    verified.push_with(urgency, lane, Duration::ZERO, work);
 }
 
-fn take_shortcut(hub: &Hub, batch: &[u8], shortcut: &[u8]) -> Result<Verified<Ask>, Invalid> {
+fn take_shortcut(hub: &Hub, batch: &[u8], shortcut: &[u8]) -> Result<WellFormed, Invalid> {
     match (decode(batch)?, decode::<Ask>(shortcut)?.request) {
         (
             Ask {
@@ -262,11 +284,11 @@ fn take_shortcut(hub: &Hub, batch: &[u8], shortcut: &[u8]) -> Result<Verified<As
                 id,
                 request: Request::Deliver(Entry::Batch(signed.batch, certificate)),
             }
-            .verified(&hub.network)
+            .well_formed(&hub.network)
         }
         (ask, Request::Vouch(votes)) => {
             hub.metrics.vouched.inc();
-            ask.vouched(&hub.network, &votes)
+            ask.well_formed_with_vouch(&hub.network, &votes)
         }
         _ => Err(Invalid::Encoding),
     }
@@ -276,104 +298,189 @@ fn take_shortcut(hub: &Hub, batch: &[u8], shortcut: &[u8]) -> Result<Verified<As
 pub(crate) fn run(hub: &Hub) {
     // When cores are short the queue must form here, where vouches shorten it, and not before the rules.
     give_way(5);
-    while let Ok(Some(message)) = hub.unverified.pop(None) {
-        let (inlet, lane, number) = (message.inlet.clone(), message.lane, message.number);
-        let stopwatch = Stopwatch::start(lane);
-        let outcome = verify(hub, message);
+    while let Ok(Some(first)) = hub.unverified.pop(None) {
+        let stopwatch = Stopwatch::start(first.lane);
+        let group = gather(hub, first);
+        let places: Vec<_> = group
+            .iter()
+            .map(|message| (message.inlet.clone(), message.lane, message.number))
+            .collect();
+        let outcomes = verify_group(hub, group);
         hub.debts.charge(stopwatch, &hub.unverified);
 
-        match (number, outcome) {
-            (Some(number), outcome) => inlet.finish(number, outcome, &hub.verified),
-            (None, Some(work)) => hub.verified.push(lane, Duration::ZERO, work),
-            (None, None) => {}
+        for ((inlet, lane, number), outcome) in places.into_iter().zip(outcomes) {
+            match (number, outcome) {
+                (Some(number), outcome) => inlet.finish(number, outcome, &hub.verified),
+                (None, Some(work)) => pass_on(&hub.verified, lane, work),
+                (None, None) => {}
+            }
         }
     }
 }
 
-fn verify(
-    hub: &Hub,
-    Unverified {
-        inlet,
-        lane,
-        arrived,
-        bytes,
-        grant,
-        ..
-    }: Unverified,
-) -> Option<Work> {
-    if inlet.has_abandoned(&bytes) {
-        return None;
+/// The messages to verify together with `first`. One forgery makes a group cost twice as much, so only listed
+/// gateways' messages are grouped.
+fn gather(hub: &Hub, first: Unverified) -> Vec<Unverified> {
+    let is_listed = first.lane.class == Class::Gateway;
+    let mut bytes = first.bytes.len();
+    let mut group = vec![first];
+    while is_listed
+        && bytes < GROUP_BYTES
+        && group.len() < GROUP_MESSAGES
+        && let Some(message) = hub.unverified.pop_class(Class::Gateway)
+    {
+        bytes += message.bytes.len();
+        group.push(message);
+    }
+    group
+}
+
+/// How far the first step of verifying got with a message.
+enum Opened {
+    /// It was refused unread, or nobody waits for it.
+    Dropped,
+    /// Only its signatures remain to be checked.
+    Ask(Caller, Box<WellFormed>),
+    /// Nothing remains to be checked.
+    Judged(Box<Result<Input, Invalid>>),
+}
+
+/// Verifies each of `group`, and returns what the rules are to get of each.
+fn verify_group(hub: &Hub, group: Vec<Unverified>) -> Vec<Option<Work>> {
+    let started = Instant::now();
+    let mut verdicts: Vec<_> = group.iter().map(|_| None).collect();
+    let mut times = Vec::with_capacity(group.len());
+    let mut asks = Vec::new();
+    let mut askers = Vec::new();
+    for (at, message) in group.iter().enumerate() {
+        let began = Instant::now();
+        match open(hub, message, began) {
+            Opened::Dropped => {}
+            Opened::Judged(verdict) => verdicts[at] = Some(*verdict),
+            Opened::Ask(caller, ask) => {
+                askers.push((at, caller, ask.signatures() as u32));
+                asks.push(*ask);
+            }
+        }
+        times.push(began.elapsed());
     }
 
-    let started = Instant::now();
-    hub.metrics
-        .verify_wait
-        .observe((started - arrived).as_secs_f64());
-    let batch = peek(&bytes).filter(|&(_, request)| request == BATCH);
+    let began = Instant::now();
+    let signatures: usize = asks.iter().map(WellFormed::signatures).sum();
+    let checked = WellFormed::verify_all(&hub.network, asks);
+    let took = began.elapsed();
+    for ((at, caller, own_signatures), verdict) in askers.into_iter().zip(checked) {
+        // A forgery spoilt the joint check, so it is charged for all of that.
+        times[at] += match verdict {
+            Ok(_) => took * own_signatures / signatures.max(1) as u32,
+            Err(_) => took,
+        };
+        verdicts[at] = Some(verdict.map(|ask| Input::Ask(caller, ask)));
+    }
+
+    let judged = group.into_iter().zip(verdicts).zip(times);
+    judged
+        .map(|((message, verdict), took)| conclude(hub, message, verdict?, started, took))
+        .collect()
+}
+
+/// Decodes `message`, and checks all but the signatures that can be checked with others'.
+fn open(hub: &Hub, message: &Unverified, now: Instant) -> Opened {
+    let Unverified {
+        inlet, lane, bytes, ..
+    } = message;
+    if inlet.has_abandoned(bytes) {
+        return Opened::Dropped;
+    }
+
+    let waited = now - message.arrived;
+    hub.metrics.verify_wait.observe(waited.as_secs_f64());
+    let batch = peek(bytes).filter(|&(_, request)| request == BATCH);
     let shortcut = batch.and_then(|(id, _)| inlet.waiting.lock().remove(&id)?);
     // A validator that is catching up needs its cores for that.
     let rejection = batch.and_then(|_| *hub.rejects_batches.lock());
     if let (Origin::Caller(..), Some(rejection)) = (&inlet.origin, rejection) {
-        inlet.reject(hub, &bytes, rejection);
-        return None;
+        inlet.reject(hub, bytes, rejection);
+        return Opened::Dropped;
     }
 
     // Part of the rest begins now, or strangers' large batches could take every thread at once.
-    hub.ration(&hub.unverified, lane, STRANGERS_SHARE * estimate(&bytes));
-    let is_shed = batch.is_some() && lane.class != Class::Gateway && started - arrived > SHED_AFTER;
-    let input = match (&inlet.origin, shortcut) {
-        (Origin::Caller(connected), Some((shortcut, _grant))) => {
-            take_shortcut(hub, &bytes, &shortcut).map(|ask| Input::Ask(connected.caller, ask))
-        }
-        (Origin::Caller(_), None) if is_shed => {
-            hub.metrics.shed.inc();
-            inlet.reject(hub, &bytes, Rejection::Busy);
-            return None;
-        }
-        (Origin::Caller(connected), None) => {
-            check(&bytes, &hub.network).map(|ask| Input::Ask(connected.caller, ask))
-        }
-        (&Origin::Callee(peer), _) => {
-            check(&bytes, &hub.network).map(|answer| Input::Answer(peer, answer))
+    hub.ration(&hub.unverified, *lane, STRANGERS_SHARE * estimate(bytes));
+    let caller = match &inlet.origin {
+        Origin::Caller(connected) => connected.caller,
+        &Origin::Callee(peer) => {
+            let answer = decode::<Answer>(bytes).and_then(|answer| answer.verified(&hub.network));
+            return Opened::Judged(Box::new(answer.map(|answer| Input::Answer(peer, answer))));
         }
     };
-    let took = started.elapsed();
-    let unforeseen = took.saturating_sub(estimate(&bytes));
+
+    let ask = match shortcut {
+        Some((shortcut, _grant)) => take_shortcut(hub, bytes, &shortcut),
+        None if batch.is_some() && lane.class != Class::Gateway && waited > SHED_AFTER => {
+            hub.metrics.shed.inc();
+            inlet.reject(hub, bytes, Rejection::Busy);
+            return Opened::Dropped;
+        }
+        None => decode::<Ask>(bytes).and_then(|ask| ask.well_formed(&hub.network)),
+    };
+    match ask {
+        Ok(ask) => Opened::Ask(caller, Box::new(ask)),
+        Err(invalid) => Opened::Judged(Box::new(Err(invalid))),
+    }
+}
+
+/// Charges `message` the time that it `took`, and makes it work for the rules if it is valid.
+fn conclude(
+    hub: &Hub,
+    message: Unverified,
+    verdict: Result<Input, Invalid>,
+    started: Instant,
+    took: Duration,
+) -> Option<Work> {
+    let lane = message.lane;
+    let estimate = estimate(&message.bytes);
+    let unforeseen = took.saturating_sub(estimate);
     hub.unverified.charge(lane, unforeseen);
     hub.ration(&hub.unverified, lane, STRANGERS_SHARE * unforeseen);
     if lane.class == Class::Stranger {
         hub.unverified
-            .shorten_rest(STRANGERS_SHARE * estimate(&bytes).saturating_sub(took));
+            .shorten_rest(STRANGERS_SHARE * estimate.saturating_sub(took));
     }
     hub.metrics.worked("verify", lane.class, took);
-    match input {
-        Ok(input) => {
-            if let (Some((id, _)), Some(timings)) = (batch, inlet.timings()) {
-                timings.verified(id, arrived, started);
-            }
-            let ahead = (lane.class == Class::Gateway)
-                .then(|| hub.headway.add(lane.source as usize, bytes.len(), arrived));
-            Some(Work::Message(lane, input, grant, ahead))
-        }
-        Err(invalid) => {
-            let fine = LEAST_FINE.max(FINE * took);
-            let is_writers_fault = is_writers_fault(&bytes, &hub.network);
-            let culprit = if is_writers_fault { lane } else { inlet.lane };
-            // Ever more rarely, so that a liar cannot fill the journal.
-            let is_validator = matches!(culprit.class, Class::Peer | Class::Callee);
-            if hub.metrics.invalid(culprit.class).is_power_of_two() && is_validator {
-                tracing::warn!(peer = culprit.source, %invalid, "a peer sent an invalid message");
-            }
 
-            if !is_writers_fault {
-                *inlet.fine.lock() += fine;
-                hub.unverified.fine(inlet.lane, fine);
-                inlet.reject(hub, &bytes, Rejection::Invalid(invalid));
-            } else if lane.class != inlet.lane.class {
-                hub.unverified.fine(lane, fine);
-            }
-            None
-        }
+    let input = verdict
+        .map_err(|invalid| punish(hub, &message, invalid, took))
+        .ok()?;
+    if let (Some((id, BATCH)), Some(timings)) = (peek(&message.bytes), message.inlet.timings()) {
+        timings.verified(id, message.arrived, started);
+    }
+    let ahead = (lane.class == Class::Gateway).then(|| {
+        hub.headway
+            .add(lane.source as usize, message.bytes.len(), message.arrived)
+    });
+    Some(Work::Message(lane, input, message.grant, ahead))
+}
+
+/// Fines whoever is to blame for an `invalid` message, which `took` this long to find out.
+fn punish(hub: &Hub, message: &Unverified, invalid: Invalid, took: Duration) {
+    let Unverified {
+        inlet, lane, bytes, ..
+    } = message;
+    let fine = LEAST_FINE.max(FINE * took);
+    let is_writers_fault = is_writers_fault(bytes, &hub.network);
+    let culprit = if is_writers_fault { *lane } else { inlet.lane };
+    // Ever more rarely, so that a liar cannot fill the journal.
+    let is_validator = matches!(culprit.class, Class::Peer | Class::Callee);
+    if hub.metrics.invalid(culprit.class).is_power_of_two() && is_validator {
+        tracing::warn!(peer = culprit.source, %invalid, "a peer sent an invalid message");
+    }
+
+    if !is_writers_fault {
+        *inlet.fine.lock() += fine;
+        hub.unverified.fine(inlet.lane, fine);
+        inlet.reject(hub, bytes, Rejection::Invalid(invalid));
+    } else if lane.class != inlet.lane.class {
+        hub.unverified.fine(*lane, fine);
     }
 }
 

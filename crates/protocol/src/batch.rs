@@ -6,9 +6,10 @@
 
 use crate::{
     Digest, Invalid, Millis, Network, Signature, SignedTransfer, Transfer, TransferId, Verify,
+    claims::Claims,
     crypto::{join, tag},
     merkle::Tree,
-    transfer::verify_senders,
+    transfer::senders_claims,
     verify::require,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -214,6 +215,13 @@ impl SignedBatch {
         )
     }
 
+    /// Checks all but the senders' signatures, and lists those.
+    pub(crate) fn claims(&self, network: &Network) -> Result<Claims, Invalid> {
+        self.check_seal()?;
+        let signed = self.batch.transfers.iter().zip(self.signatures.iter());
+        senders_claims(network, signed)
+    }
+
     /// The signed transfer at `leaf`.
     pub fn get(&self, leaf: usize) -> SignedTransfer {
         SignedTransfer {
@@ -230,10 +238,6 @@ fn seal(signatures: &[Signature]) -> Digest {
 
 impl Verify for SignedBatch {
     fn verify(&self, network: &Network) -> Result<(), Invalid> {
-        self.check_seal()?;
-        verify_senders(
-            network,
-            self.batch.transfers.iter().zip(self.signatures.iter()),
-        )
+        self.claims(network)?.check(network)
     }
 }

@@ -261,21 +261,27 @@ impl Default for Backend {
 impl Backend {
     /// Whether every one of `claims` holds under `domain`.
     pub fn verify(self, domain: &str, claims: &[Claim<'_>]) -> bool {
+        let claims: Vec<_> = claims.iter().map(|claim| (domain, *claim)).collect();
+        self.verify_mixed(&claims)
+    }
+
+    /// Whether every one of `claims` holds, each under its own domain.
+    pub(crate) fn verify_mixed(self, claims: &[(&str, Claim<'_>)]) -> bool {
         match self {
             _ if claims.is_empty() => true,
             #[cfg(feature = "fast")]
-            Self::Fast => fast::verify(domain.as_bytes(), claims),
-            Self::Conservative => verify_conservative(domain.as_bytes(), claims),
+            Self::Fast => fast::verify(claims),
+            Self::Conservative => verify_conservative(claims),
         }
     }
 }
 
-fn verify_conservative(domain: &[u8], claims: &[Claim<'_>]) -> bool {
+fn verify_conservative(claims: &[(&str, Claim<'_>)]) -> bool {
     let mut batch = ed25519_zebra::batch::Verifier::new();
-    for claim in claims {
+    for (domain, claim) in claims {
         let key = ed25519_zebra::VerificationKeyBytes::from(claim.signer.0);
         let signature = ed25519_zebra::Signature::from_bytes(&claim.signature.0);
-        batch.queue((key, signature, &framed(domain, claim.message)));
+        batch.queue((key, signature, &framed(domain.as_bytes(), claim.message)));
     }
     batch.verify(rand::rng()).is_ok()
 }

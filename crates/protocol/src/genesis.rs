@@ -194,11 +194,11 @@ impl Network {
         }
     }
 
-    /// Whether every one of `claims` holds under `domain`.
-    pub(crate) fn holds(&self, domain: &str, claims: &[Claim<'_>]) -> bool {
+    /// Whether every one of `claims` holds, each under its own domain.
+    pub(crate) fn holds(&self, claims: &[(&str, Claim<'_>)]) -> bool {
         match &self.memo {
-            Some(memo) => memo.verify(self.backend, domain, claims),
-            None => self.backend.verify(domain, claims),
+            Some(memo) => memo.verify(self.backend, claims),
+            None => self.backend.verify_mixed(claims),
         }
     }
 

@@ -10,6 +10,7 @@
 pub mod api;
 mod batch;
 mod checkpoint;
+mod claims;
 mod crypto;
 mod double_vote;
 mod entry;
@@ -31,6 +32,7 @@ pub use batch::{Batch, Header, MAX_BATCH, MAX_RUN, SignedBatch};
 pub use checkpoint::{
     Account, Checkpoint, ChunkWriter, Cut, Manifest, State, StateClaim, decode_chunk,
 };
+pub use claims::WellFormed;
 pub use crypto::{Address, Backend, Claim, Digest, SecretKey, Signature};
 pub use double_vote::{DoubleVote, Support};
 pub use entry::{Entry, EntryId, Leaves, Listing, Outline, Position, ProvedRun};

@@ -30,19 +30,29 @@ impl Memo {
     }
 
     /// Gives the same verdict as `backend` does.
-    pub fn verify(&self, backend: Backend, domain: &str, claims: &[Claim<'_>]) -> bool {
-        let mut new: Vec<_> = claims
+    pub fn verify(&self, backend: Backend, claims: &[(&str, Claim<'_>)]) -> bool {
+        let fingerprints: Vec<_> = claims
             .iter()
-            .map(|claim| (*claim, self.fingerprint(domain, claim)))
+            .map(|(domain, claim)| self.fingerprint(domain, claim))
             .collect();
-        new.retain(|(_, (place, fingerprint))| place.load(Relaxed) != *fingerprint);
-        let holds = backend.verify(
-            domain,
-            &new.iter().map(|(claim, _)| *claim).collect::<Vec<_>>(),
-        );
+        // In a loop that does nothing else, the cache misses overlap.
+        let is_known: Vec<_> = fingerprints
+            .iter()
+            .map(|(place, fingerprint)| place.load(Relaxed) == *fingerprint)
+            .collect();
+
+        let mut new = Vec::with_capacity(claims.len());
+        for (claim, is_known) in claims.iter().zip(is_known) {
+            if !is_known {
+                new.push(*claim);
+            }
+        }
+
+        let holds = backend.verify_mixed(&new);
         if holds {
-            new.iter()
-                .for_each(|(_, (place, fingerprint))| place.store(*fingerprint, Relaxed));
+            for (place, fingerprint) in fingerprints {
+                place.store(fingerprint, Relaxed);
+            }
         }
         holds
     }

@@ -2,6 +2,7 @@
 
 use crate::{
     Address, Claim, Digest, Invalid, Network, SecretKey, Signature, Verify,
+    claims::Claims,
     crypto::{join, tag},
     decimal,
     text::Amount,
@@ -13,6 +14,9 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 const DOMAIN: &str = "lantern/transfer";
+
+/// A sender signs the network's id, and then the transfer.
+const MESSAGE_SIZE: usize = 32 + Transfer::SIZE;
 
 hex_bytes! {
     /// Names the order that a transfer pays for. The sender's signature covers it.
@@ -137,7 +141,7 @@ impl Transfer {
         self.sender == previous.sender && self.sequence.checked_sub(1) == Some(previous.sequence)
     }
 
-    fn message(&self, network: &Network) -> [u8; 32 + Self::SIZE] {
+    fn message(&self, network: &Network) -> [u8; MESSAGE_SIZE] {
         join(&[&network.id().0, &self.to_bytes()])
     }
 }
@@ -169,33 +173,29 @@ impl SignedTransfer {
         network: &Network,
         all: impl IntoIterator<Item = &'a Self>,
     ) -> Result<(), Invalid> {
-        verify_senders(
-            network,
-            all.into_iter()
-                .map(|signed| (&signed.transfer, &signed.signature)),
-        )
+        let signed = all
+            .into_iter()
+            .map(|signed| (&signed.transfer, &signed.signature));
+        senders_claims(network, signed)?.check(network)
     }
 }
 
-pub(crate) fn verify_senders<'a>(
+/// Checks the fields of each transfer, and lists the senders' signatures.
+pub(crate) fn senders_claims<'a>(
     network: &Network,
     signed: impl Iterator<Item = (&'a Transfer, &'a Signature)>,
-) -> Result<(), Invalid> {
-    let parts: Vec<_> = signed
-        .map(|(transfer, signature)| (transfer, transfer.message(network), signature))
-        .collect();
-    parts
-        .iter()
-        .try_for_each(|(transfer, ..)| transfer.check_fields())?;
-    let claims: Vec<_> = parts
-        .iter()
-        .map(|(transfer, message, signature)| Claim {
+) -> Result<Claims, Invalid> {
+    let mut claims = Claims::with_capacity(signed.size_hint().0, MESSAGE_SIZE);
+    for (transfer, signature) in signed {
+        transfer.check_fields()?;
+        let claim = Claim {
             signer: &transfer.sender,
-            message,
+            message: &transfer.message(network),
             signature,
-        })
-        .collect();
-    require(network.holds(DOMAIN, &claims), Invalid::Signature)
+        };
+        claims.push(DOMAIN, claim);
+    }
+    Ok(claims)
 }
 
 impl Verify for SignedTransfer {

@@ -3,7 +3,9 @@
 //! The rules accept only [`Verified`] input, and only a check in this crate makes one. So the costly
 //! checks can run on any thread, and none can be forgotten.
 
-use crate::{Claim, Network, SecretKey, Signature, SignedTransfer, ValidatorId, encode};
+use crate::{
+    Claim, Network, SecretKey, Signature, SignedTransfer, ValidatorId, claims::Claims, encode,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -144,23 +146,24 @@ pub(crate) fn verify_distinct<T: Statement>(
     network: &Network,
     signed: impl Iterator<Item = (ValidatorId, T, Signature)>,
 ) -> Result<(), Invalid> {
-    let mut parts = Vec::new();
+    distinct_claims(network, signed)?.check(network)
+}
+
+/// Checks all that [`verify_distinct`] does but the signatures, and lists those.
+pub(crate) fn distinct_claims<T: Statement>(
+    network: &Network,
+    signed: impl Iterator<Item = (ValidatorId, T, Signature)>,
+) -> Result<Claims, Invalid> {
+    let mut claims = Claims::default();
     let mut previous = None;
     for (signer, statement, signature) in signed {
         require(previous.replace(signer) < Some(signer), Invalid::Order)?;
-        parts.push((
-            network.key(signer).ok_or(Invalid::Signer)?,
-            statement.message(network),
-            signature,
-        ));
+        let claim = Claim {
+            signer: network.key(signer).ok_or(Invalid::Signer)?,
+            message: &statement.message(network),
+            signature: &signature,
+        };
+        claims.push(T::DOMAIN, claim);
     }
-    let claims: Vec<_> = parts
-        .iter()
-        .map(|(signer, message, signature)| Claim {
-            signer,
-            message,
-            signature,
-        })
-        .collect();
-    require(network.holds(T::DOMAIN, &claims), Invalid::Signature)
+    Ok(claims)
 }

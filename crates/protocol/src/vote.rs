@@ -7,7 +7,8 @@
 
 use crate::{
     Batch, Header, Invalid, Network, SecretKey, Signature, Statement, ValidatorId, Verify,
-    verify::{require, verify_distinct},
+    claims::Claims,
+    verify::{distinct_claims, require},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -95,6 +96,15 @@ impl Vote {
 
     /// Checks `votes`, in rising order of voter, against the batch that has `header`.
     pub fn verify_all(network: &Network, header: &Header, votes: &[Self]) -> Result<(), Invalid> {
+        Self::claims(network, header, votes)?.check(network)
+    }
+
+    /// Checks all that [`Self::verify_all`] does but the signatures, and lists those.
+    pub(crate) fn claims(
+        network: &Network,
+        header: &Header,
+        votes: &[Self],
+    ) -> Result<Claims, Invalid> {
         for Self { shortfalls, .. } in votes {
             require(
                 shortfalls.is_sorted_by(|a, b| a.run < b.run),
@@ -119,7 +129,7 @@ impl Vote {
                 vote.signature,
             )
         });
-        verify_distinct(network, ballots)
+        distinct_claims(network, ballots)
     }
 }
 
@@ -144,6 +154,12 @@ impl Certificate {
             >= network.quorum()
     }
 
+    /// Checks all but the votes' signatures, and lists those.
+    pub(crate) fn claims(&self, network: &Network) -> Result<Claims, Invalid> {
+        require(self.votes.len() >= network.quorum(), Invalid::Quorum)?;
+        Vote::claims(network, &self.header, &self.votes)
+    }
+
     /// What the votes, at least a quorum of them, fail to certify: the shortfalls of the quorum as a whole.
     pub fn shortfalls(&self, network: &Network) -> Vec<Shortfall> {
         let spare = self.votes.len() - network.quorum();
@@ -163,8 +179,7 @@ impl Certificate {
 
 impl Verify for Certificate {
     fn verify(&self, network: &Network) -> Result<(), Invalid> {
-        require(self.votes.len() >= network.quorum(), Invalid::Quorum)?;
-        Vote::verify_all(network, &self.header, &self.votes)
+        self.claims(network)?.check(network)
     }
 }
 

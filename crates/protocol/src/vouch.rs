@@ -6,7 +6,7 @@
 //! first honest voter had no such proof, and checked for itself.
 
 use crate::{
-    Invalid, Network, Verified, Vote,
+    Invalid, Network, Verified, Vote, WellFormed,
     verify::require,
     wire::{Ask, Request},
 };
@@ -15,12 +15,22 @@ impl Ask {
     /// Checks a request for a vote by the votes of others, in rising order of voter. Whatever passes would
     /// also pass [`Verify::verify`](crate::Verify::verify), unless more than `f` validators lie.
     pub fn vouched(self, network: &Network, vouch: &[Vote]) -> Result<Verified<Self>, Invalid> {
+        self.well_formed_with_vouch(network, vouch)?
+            .verified(network)
+    }
+
+    /// Makes all the checks of [`Self::vouched`], except that the votes' signatures are only listed.
+    pub fn well_formed_with_vouch(
+        self,
+        network: &Network,
+        vouch: &[Vote],
+    ) -> Result<WellFormed, Invalid> {
         let Request::Vote(signed) = &self.request else {
             return Err(Invalid::Encoding);
         };
         require(vouch.len() > network.faults(), Invalid::Quorum)?;
         signed.check_seal()?;
-        Vote::verify_all(network, &signed.batch.header(), vouch)?;
-        Ok(Verified(self))
+        let claims = Vote::claims(network, &signed.batch.header(), vouch)?;
+        Ok(WellFormed { ask: self, claims })
     }
 }

@@ -70,6 +70,10 @@ fn next(hub: &Hub) -> Unverified {
     hub.unverified.pop(None).ok().flatten().unwrap()
 }
 
+fn verify(hub: &Hub, message: Unverified) -> Option<Work> {
+    verify_group(hub, vec![message]).remove(0)
+}
+
 /// The fine for an invalid message.
 fn fine_for(hub: &Hub, inlet: &Arc<Inlet>, bytes: Vec<u8>) -> Duration {
     send(hub, inlet, bytes);
@@ -443,4 +447,28 @@ fn strangers_get_a_bounded_share_of_verifying_while_a_listed_gateway_has_work() 
         worked += started.elapsed().min(Duration::from_millis(10));
     }
     assert!(began.elapsed() > 2 * worked);
+}
+
+#[test]
+fn a_forgery_in_a_group_fines_only_its_own_gateway_and_strangers_are_never_grouped() {
+    let hub = hub();
+    let [liar, honest] = [0, 1].map(|gateway| connect(&hub, Source::Gateway(gateway), 0));
+    let [forged, certificate] = certified(&hub, 8, 3);
+    send(&hub, &liar, forged);
+    send(&hub, &honest, certificate.clone());
+    let first = next(&hub);
+    send(&hub, &dial(&hub, 0, 1), certificate.clone());
+
+    let group = gather(&hub, first);
+    let sources: Vec<_> = group.iter().map(|message| message.lane.source).collect();
+    let passed: Vec<_> = verify_group(&hub, group)
+        .iter()
+        .map(Option::is_some)
+        .collect();
+    assert_eq!((sources, passed), (vec![0, 1], vec![false, true]));
+    assert!(liar.take_fine() >= LEAST_FINE && honest.take_fine().is_zero());
+
+    let strangers = next(&hub);
+    send(&hub, &honest, certificate);
+    assert_eq!(gather(&hub, strangers).len(), 1);
 }

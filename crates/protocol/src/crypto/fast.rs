@@ -38,26 +38,27 @@ pub fn hash_each<const N: usize>(messages: impl Iterator<Item = [u8; N]>) -> Vec
     hashes.into_iter().map(|hash| Digest(hash.0)).collect()
 }
 
-/// Whether every one of `claims` holds under the domain `namespace`.
-pub fn verify(namespace: &[u8], claims: &[Claim<'_>]) -> bool {
-    let items: Vec<(VerifyingKey, Signature, &[u8])> = claims
+/// Whether every one of `claims` holds, each under its own domain.
+pub fn verify(claims: &[(&str, Claim<'_>)]) -> bool {
+    let items: Vec<(&[u8], VerifyingKey, &[u8], Signature)> = claims
         .iter()
-        .map(|claim| {
+        .map(|(domain, claim)| {
             (
+                domain.as_bytes(),
                 from_bytes(&claim.signer.0),
-                from_bytes(&claim.signature.0),
                 claim.message,
+                from_bytes(&claim.signature.0),
             )
         })
         .collect();
-    if let [(key, signature, message)] = &items[..] {
+    if let [(namespace, key, message, signature)] = &items[..] {
         return key.verify(namespace, message, signature);
     }
 
     VerifyingKey::verify_batch(
         &mut rand::rng(),
         &items,
-        |_, (public_key, signature, message)| BatchEntry {
+        |_, (namespace, public_key, message, signature)| BatchEntry {
             namespace,
             message,
             public_key,

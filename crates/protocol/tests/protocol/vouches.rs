@@ -95,3 +95,43 @@ fn nothing_but_a_batch_can_be_vouched_for() {
         Err(Invalid::Encoding)
     );
 }
+
+#[test]
+fn asks_that_are_checked_together_get_the_verdicts_that_they_would_alone() {
+    let certify = |votes| Ask {
+        id: 0,
+        request: Request::Certify(Certificate {
+            header: batch().batch.header(),
+            votes,
+        }),
+    };
+    let quorum = votes(&[0, 1, 2], &batch());
+    let asks = [
+        ask(batch()),
+        ask(forged()),
+        certify(quorum.clone()),
+        certify(spoilt(&quorum, |votes| votes[2].voter = 3)),
+    ];
+    let alone = asks.clone().map(|ask| ask.verified(&network()));
+    assert_eq!(
+        alone.each_ref().map(Result::is_ok),
+        [true, false, true, false]
+    );
+
+    // The memo is shared by all the subsets, so a failed check must leave nothing in it.
+    for network in [
+        network(),
+        network().with_backend(Backend::Conservative),
+        network().with_memo(64),
+    ] {
+        for subset in (0..16).rev() {
+            let chosen = || (0..4).filter(move |at| subset >> at & 1 == 1);
+            let together = chosen().map(|at| asks[at].clone().well_formed(&network).unwrap());
+            let expected: Vec<_> = chosen().map(|at| alone[at].clone()).collect();
+            assert_eq!(
+                WellFormed::verify_all(&network, together.collect()),
+                expected
+            );
+        }
+    }
+}

@@ -1,0 +1,123 @@
+//! Checking the signatures of several messages in one equation.
+//!
+//! A batch check has a large fixed cost, and it decodes each key only once. So a certificate's 67 votes cost over
+//! a third less beside a batch's signatures than alone. Verifying a message therefore has two steps: check its form
+//! and list the signatures that it relies on, and then check that list, alone or joined with others.
+
+use crate::{
+    Address, Claim, Invalid, Network, Signature, Verified, Verify,
+    verify::require,
+    wire::{Ask, Request},
+};
+use std::ops::Range;
+
+/// Signatures that have yet to be checked.
+#[derive(Debug, Default)]
+#[must_use = "no signature has been checked yet"]
+pub(crate) struct Claims {
+    listed: Vec<Listed>,
+    /// What they sign, end to end.
+    messages: Vec<u8>,
+}
+
+#[derive(Debug)]
+struct Listed {
+    domain: &'static str,
+    signer: Address,
+    message: Range<usize>,
+    signature: Signature,
+}
+
+impl Claims {
+    /// An empty list, with room for `count` messages of `message_bytes` each.
+    pub fn with_capacity(count: usize, message_bytes: usize) -> Self {
+        Self {
+            listed: Vec::with_capacity(count),
+            messages: Vec::with_capacity(count * message_bytes),
+        }
+    }
+
+    pub fn push(&mut self, domain: &'static str, claim: Claim<'_>) {
+        let start = self.messages.len();
+        self.messages.extend_from_slice(claim.message);
+        self.listed.push(Listed {
+            domain,
+            signer: *claim.signer,
+            message: start..self.messages.len(),
+            signature: *claim.signature,
+        });
+    }
+
+    /// Checks every signature.
+    pub fn check(&self, network: &Network) -> Result<(), Invalid> {
+        let claims: Vec<_> = self.iter().collect();
+        require(network.holds(&claims), Invalid::Signature)
+    }
+
+    fn iter(&self) -> impl Iterator<Item = (&str, Claim<'_>)> {
+        self.listed.iter().map(|listed| {
+            let claim = Claim {
+                signer: &listed.signer,
+                message: &self.messages[listed.message.clone()],
+                signature: &listed.signature,
+            };
+            (listed.domain, claim)
+        })
+    }
+}
+
+/// An ask that is valid if the signatures listed with it are. It cannot be read until they have been checked.
+#[derive(Debug)]
+pub struct WellFormed {
+    pub(crate) ask: Ask,
+    pub(crate) claims: Claims,
+}
+
+impl Ask {
+    /// Makes all the checks of [`Verify::verify`], except that a batch's or a certificate's signatures are only listed.
+    pub fn well_formed(self, network: &Network) -> Result<WellFormed, Invalid> {
+        let claims = match &self.request {
+            Request::Vote(signed) => signed.claims(network)?,
+            Request::Certify(certificate) => certificate.claims(network)?,
+            _ => {
+                self.verify(network)?;
+                Claims::default()
+            }
+        };
+        Ok(WellFormed { ask: self, claims })
+    }
+}
+
+impl WellFormed {
+    /// How many signatures remain to be checked.
+    pub fn signatures(&self) -> usize {
+        self.claims.listed.len()
+    }
+
+    /// Checks its signatures.
+    pub fn verified(self, network: &Network) -> Result<Verified<Ask>, Invalid> {
+        self.claims.check(network)?;
+        Ok(Verified(self.ask))
+    }
+
+    /// Gives each of `asks` the verdict of [`Self::verified`]. That is quicker if all are valid. If one is not, the
+    /// joint check cannot say which, so each is then checked alone.
+    pub fn verify_all(network: &Network, asks: Vec<Self>) -> Vec<Result<Verified<Ask>, Invalid>> {
+        let all_hold = asks.len() > 1 && {
+            let mut claims = Vec::with_capacity(asks.iter().map(Self::signatures).sum());
+            for ask in &asks {
+                claims.extend(ask.claims.iter());
+            }
+            network.holds(&claims)
+        };
+
+        let verdict = |well_formed: Self| {
+            if all_hold {
+                Ok(Verified(well_formed.ask))
+            } else {
+                well_formed.verified(network)
+            }
+        };
+        asks.into_iter().map(verdict).collect()
+    }
+}
