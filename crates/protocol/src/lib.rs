@@ -53,7 +53,11 @@ pub type Millis = u64;
 
 /// The canonical bytes of `value`.
 pub fn encode(value: &impl borsh::BorshSerialize) -> Vec<u8> {
-    borsh::to_vec(value).expect("writing to a vector cannot fail")
+    // Counting first is cheaper than moving the bytes each time that the vector grows.
+    let length = borsh::object_length(value).expect("counting cannot fail");
+    let mut bytes = Vec::with_capacity(length);
+    value.serialize(&mut bytes).expect("writing to a vector cannot fail");
+    bytes
 }
 
 /// The value whose canonical bytes are exactly `bytes`. Checks no signature.

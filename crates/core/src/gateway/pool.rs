@@ -168,6 +168,15 @@ impl Pool {
         Ok(())
     }
 
+    /// Brings these senders into the processor's cache. They have not been touched for a round trip, and in a loop that
+    /// does nothing else their cache misses overlap.
+    pub fn warm<'a>(&self, addresses: impl Iterator<Item = &'a Address>) {
+        for sender in addresses.filter_map(|address| self.senders.get(address)) {
+            let first = &sender.transfers[0];
+            std::hint::black_box((sender.progressed, first.sequence(), first.arrived));
+        }
+    }
+
     /// Takes out the transfer at `slot`, if `is_wanted`, and lets its successors go on.
     pub fn take(
         &mut self,

@@ -35,6 +35,10 @@ const BURST: usize = 4_096;
 /// How long new work is taken in before votes and timers get a turn.
 const INTAKE_TURN: Duration = Duration::from_millis(4);
 
+/// Under load the thread wakes no more often than this. To be woken for each vote or request would cost both threads
+/// more than the message itself does, and payments then wait far longer than this for their batch.
+const NAP: Duration = Duration::from_millis(2);
+
 type Once<T> = oneshot::Sender<Result<T, Failure>>;
 
 pub enum Message {
@@ -167,7 +171,11 @@ impl Driver {
                 self.padding.send(self.now.0, &self.links),
             ];
             let deadline = others.into_iter().flatten().fold(timer, Instant::min);
+
             let wait = if self.deferred.is_empty() {
+                // With little load no batch is ever held back, so a lone payment meets no nap.
+                let nap_until = deadline.min(batch_at).min(self.now.0 + NAP);
+                std::thread::sleep(nap_until.saturating_duration_since(Instant::now()));
                 deadline.saturating_duration_since(Instant::now())
             } else {
                 Duration::ZERO

@@ -2,7 +2,7 @@
 
 use crate::Tls;
 use lantern_net::FileError;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject as _};
+use rustls::{CipherSuite, crypto::aws_lc_rs, pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject as _}};
 use std::sync::Arc;
 use tokio_rustls::TlsAcceptor;
 
@@ -12,8 +12,11 @@ pub fn acceptor(Tls { certificate, key }: &Tls) -> Result<TlsAcceptor, FileError
     let secret = PrivateKeyDer::from_pem_file(key)
         .map_err(|_| FileError::new(key, "cannot read a PEM key"))?;
 
-    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
-    let mut config = rustls::ServerConfig::builder_with_provider(provider)
+    // Its handshake hashes with SHA-384, for which processors have no instructions. Every client has AES-128 too.
+    let mut provider = aws_lc_rs::default_provider();
+    provider.cipher_suites.retain(|suite| suite.suite() != CipherSuite::TLS13_AES_256_GCM_SHA384);
+
+    let mut config = rustls::ServerConfig::builder_with_provider(Arc::new(provider))
         .with_safe_default_protocol_versions()
         .and_then(|builder| {
             builder
@@ -22,5 +25,9 @@ pub fn acceptor(Tls { certificate, key }: &Tls) -> Result<TlsAcceptor, FileError
         })
         .map_err(|error| FileError::new(certificate, error))?;
     config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
+
+    // Wallets keep their own sessions. A cache here would have forgotten each of them within a second.
+    config.ticketer = aws_lc_rs::Ticketer::new().map_err(|error| FileError::new(key, error))?;
+    config.send_tls13_tickets = 1;
     Ok(Arc::new(config).into())
 }

@@ -156,6 +156,8 @@ impl Args {
 
         run.clock.reach(0).await;
         let before = used()?;
+        run.route.sent.store(0, Ordering::Relaxed);
+        run.route.received.store(0, Ordering::Relaxed);
         let waits: Result<Vec<_>> = payers.join_all().await.into_iter().collect();
         let after = used()?;
 
@@ -229,7 +231,7 @@ impl Run {
     }
 
     async fn pay(self: Arc<Self>) -> Result<Latencies> {
-        let mut connection = None;
+        let mut connection = self.route.prepare().await?;
         let mut waits = Latencies::default();
         loop {
             let index = self.next.fetch_add(1, Ordering::Relaxed);

@@ -73,16 +73,18 @@ impl Route {
 
     /// Writes a new certificate to `folder`, and trusts only that from now on. Returns the gateway's settings for it.
     pub fn secure(&mut self, folder: &Path) -> Result<Tls> {
-        let identity = rcgen::generate_simple_self_signed([self.address.ip().to_string()])?;
+        let key = rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?;
+        let names = rcgen::CertificateParams::new([self.address.ip().to_string()])?;
+        let certificate = names.self_signed(&key)?;
         let files = Tls {
             certificate: folder.join("chain.pem"),
             key: folder.join("key.pem"),
         };
-        fs::write(&files.certificate, identity.cert.pem())?;
-        fs::write(&files.key, identity.signing_key.serialize_pem())?;
+        fs::write(&files.certificate, certificate.pem())?;
+        fs::write(&files.key, key.serialize_pem())?;
 
         let mut roots = RootCertStore::empty();
-        roots.add(identity.cert.der().clone())?;
+        roots.add(certificate.der().clone())?;
         let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
         let mut config = ClientConfig::builder_with_provider(provider)
             .with_safe_default_protocol_versions()?
@@ -91,6 +93,14 @@ impl Route {
         config.resumption = Resumption::disabled();
         self.tls = Some(Arc::new(config).into());
         Ok(files)
+    }
+
+    /// The connection that a wallet has before its first payment, if wallets keep theirs.
+    pub async fn prepare(&self) -> Result<Option<Connection>> {
+        if self.habits.new_connections {
+            return Ok(None);
+        }
+        self.connect().await.map(Some)
     }
 
     /// Asks for the receipt of `signed`, on the `kept` connection if there is one. The receipt is not verified.
