@@ -56,7 +56,9 @@ pub fn encode(value: &impl borsh::BorshSerialize) -> Vec<u8> {
     // Counting first is cheaper than moving the bytes each time that the vector grows.
     let length = borsh::object_length(value).expect("counting cannot fail");
     let mut bytes = Vec::with_capacity(length);
-    value.serialize(&mut bytes).expect("writing to a vector cannot fail");
+    value
+        .serialize(&mut bytes)
+        .expect("writing to a vector cannot fail");
     bytes
 }
 

@@ -150,6 +150,11 @@ impl Siblings {
         self.is_passing
     }
 
+    /// How many gateways would share a backlog, this one included unless it is cut off.
+    pub fn homes(&self) -> usize {
+        self.homes.len()
+    }
+
     pub fn can_be_home(&self, sibling: SiblingId) -> bool {
         self.homes.iter().any(|(home, _)| *home == Some(sibling))
     }

@@ -31,8 +31,12 @@ const FULL_RATE: u64 = 8_000;
 /// A batch this large leaves at once: waiting would make its signatures no cheaper to check.
 const FULL_BATCH: usize = 2_048;
 
-/// A validator votes only once it has checked a whole batch, so the window must hold several for it to stay busy.
-const BATCHES_IN_A_WINDOW: usize = 8;
+/// A validator votes only once it has checked a whole batch, so it must be sent several at a time to stay busy. Siblings
+/// share a backlog, and so share these too. Any more would only be smaller, and cost more for each transfer.
+const BATCHES_AT_A_VALIDATOR: usize = 8;
+
+/// With fewer than this, a gateway's window would stand half empty each time that a batch ended.
+const FEWEST_BATCHES_IN_A_WINDOW: usize = 3;
 
 /// The most rounds at once. Beyond half of this, those that only listen for late votes are dropped.
 const MAX_ROUNDS: usize = 4_096;
@@ -238,7 +242,7 @@ impl Submit {
         if !context.peers.has_quorum() || self.rounds.len() >= MAX_ROUNDS {
             return None;
         }
-        if queue.len().min(queue.free(self.window())) >= self.full_batch() {
+        if queue.len().min(queue.free(self.window())) >= self.full_batch(context) {
             return Some(0);
         }
         Some(self.paced(context))
@@ -251,7 +255,7 @@ impl Submit {
         // ends frees only its own places.
         let in_a_backlog = context
             .batch_interval()
-            .max(context.settings.queueing_ms / BATCHES_IN_A_WINDOW as Millis);
+            .max(context.settings.queueing_ms / batches_in_a_window(context) as Millis);
         let least = if self.has_backlog(context) {
             in_a_backlog
         } else {
@@ -294,8 +298,8 @@ impl Submit {
         context.siblings.flush(context.now, &mut context.effects);
     }
 
-    fn full_batch(&self) -> usize {
-        FULL_BATCH.min(self.window() / BATCHES_IN_A_WINDOW)
+    fn full_batch(&self, context: &Context) -> usize {
+        FULL_BATCH.min(self.window() / batches_in_a_window(context))
     }
 
     fn has_backlog(&self, context: &Context) -> bool {
@@ -344,7 +348,7 @@ impl Submit {
     fn issue(&mut self, context: &mut Context) {
         let allowance = Allowance {
             window: self.window(),
-            transfers: self.full_batch(),
+            transfers: self.full_batch(context),
             repeats: if context.siblings.is_backlog(context.now) {
                 0
             } else {
@@ -427,6 +431,8 @@ impl Submit {
             }
         }
 
+        self.pool
+            .warm(gained.iter().map(|&leaf| &batch.transfers()[leaf].sender));
         let prover = &prover;
         let confirmed = gained
             .iter()
@@ -559,4 +565,8 @@ impl Submit {
         }
         found.tell_askers(context);
     }
+}
+
+fn batches_in_a_window(context: &Context) -> usize {
+    (BATCHES_AT_A_VALIDATOR / context.siblings.homes().max(1)).max(FEWEST_BATCHES_IN_A_WINDOW)
 }

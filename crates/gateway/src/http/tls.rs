@@ -2,7 +2,11 @@
 
 use crate::Tls;
 use lantern_net::FileError;
-use rustls::{CipherSuite, crypto::aws_lc_rs, pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject as _}};
+use rustls::{
+    CipherSuite,
+    crypto::aws_lc_rs,
+    pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject as _},
+};
 use std::sync::Arc;
 use tokio_rustls::TlsAcceptor;
 
@@ -14,7 +18,9 @@ pub fn acceptor(Tls { certificate, key }: &Tls) -> Result<TlsAcceptor, FileError
 
     // Its handshake hashes with SHA-384, for which processors have no instructions. Every client has AES-128 too.
     let mut provider = aws_lc_rs::default_provider();
-    provider.cipher_suites.retain(|suite| suite.suite() != CipherSuite::TLS13_AES_256_GCM_SHA384);
+    provider
+        .cipher_suites
+        .retain(|suite| suite.suite() != CipherSuite::TLS13_AES_256_GCM_SHA384);
 
     let mut config = rustls::ServerConfig::builder_with_provider(Arc::new(provider))
         .with_safe_default_protocol_versions()
