@@ -9,7 +9,7 @@ pub struct Quorum {
     pub batch: u64,
     /// The validators whose votes are in the receipts.
     pub voters: Vec<ValidatorId>,
-    /// How long each of the transfers had been in the pool when the batch left.
+    /// How long each of the transfers had waited when the batch left.
     pub queued: Vec<Millis>,
 }
 

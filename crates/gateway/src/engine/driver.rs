@@ -47,6 +47,8 @@ pub enum Message {
     Submit {
         client: Client,
         ticket: Ticket,
+        /// When the engine was handed them, so that their wait for this thread counts in their time.
+        came: Instant,
         transfers: Vec<SignedTransfer>,
         sink: Option<Sink>,
         room: Room,
@@ -213,6 +215,7 @@ impl Driver {
             Message::Submit {
                 client,
                 ticket,
+                came,
                 transfers,
                 sink,
                 room: _room,
@@ -221,7 +224,11 @@ impl Driver {
                 self.admit(Submission {
                     client,
                     ticket,
-                    since: self.now.1.steady,
+                    since: self
+                        .now
+                        .1
+                        .steady
+                        .min((came - self.started).as_millis() as u64),
                     transfers,
                 });
             }

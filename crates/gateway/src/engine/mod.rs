@@ -34,6 +34,7 @@ use std::{
         Arc,
         atomic::{AtomicU64, Ordering},
     },
+    time::Instant,
 };
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch::Receiver};
 
@@ -146,11 +147,13 @@ impl Engine {
     /// from the queue, though it may be confirmed all the same.
     pub async fn pay(&self, signed: SignedTransfer) -> Result<Receipt, Problem> {
         signed.transfer.check_fields().map_err(invalid)?;
+        let came = Instant::now();
         let (sink, result) = oneshot::channel();
         let (client, ticket, room) = (self.client, self.ticket(), self.room(1).await);
         self.send(Message::Submit {
             client,
             ticket,
+            came,
             transfers: vec![signed],
             sink: Some(Sink::Once(sink)),
             room,
@@ -268,7 +271,7 @@ impl Engine {
     /// The network, as this engine sees it.
     pub async fn status(&self) -> Result<NetworkStatus, Problem> {
         Ok(NetworkStatus {
-            breakdown: self.tracer().breakdown(std::time::Instant::now()),
+            breakdown: self.tracer().breakdown(Instant::now()),
             ..self.snapshot().await?.status
         })
     }
@@ -413,10 +416,12 @@ impl Submitter {
     ) {
         let Self { ref engine, ticket } = *self;
         if !transfers.is_empty() {
+            let came = Instant::now();
             let room = engine.room(transfers.len().min(INBOX)).await;
             engine.send(Message::Submit {
                 client: engine.client,
                 ticket,
+                came,
                 transfers,
                 sink: None,
                 room,
