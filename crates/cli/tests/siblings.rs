@@ -56,12 +56,15 @@ fn start_siblings(net: &mut Net) -> ([SecretKey; 2], SocketAddr) {
 
 /// Passes `signed` as a sibling would. The encoding is that of `SiblingMessage::Pass`.
 async fn pass(dialer: Dialer, signed: SignedTransfer) -> Connection {
-    let (pass, client, weight, age) = (2u8, 0u64, 1u32, 0u64);
+    let (pass, client, weight, age, waited) = (2u8, 0u64, 1u32, 0u64, 0u64);
     let mut connection = dialer.connect().await.unwrap();
     // A stranger may have been hung up on already.
     let _ = connection
         .writer
-        .write(&[Frame::new(&(pass, vec![(signed, client, weight, age)]))])
+        .write(&[Frame::new(&(
+            pass,
+            vec![(signed, client, weight, age, waited)],
+        ))])
         .await;
     connection
 }

@@ -132,6 +132,7 @@ impl Gateway {
         context.advance(now);
         let by = Submitter {
             since,
+            arrived: since,
             ..submitter(context, client, ticket)
         };
         self.submit.submit(context, by, transfers);
@@ -297,5 +298,6 @@ fn submitter(context: &Context, client: Client, ticket: Ticket) -> Submitter {
         owner: Owner { client, weight },
         ticket,
         since: context.now,
+        arrived: context.now,
     }
 }

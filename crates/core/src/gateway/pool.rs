@@ -52,8 +52,10 @@ pub enum Unpooled {
 pub struct Submitter {
     pub owner: Owner,
     pub ticket: Ticket,
-    /// Since when it has waited, here or at a sibling.
+    /// Since when its sender has waited, here or at a sibling. That decides its turn.
     pub since: Millis,
+    /// When the transfer itself came, here or to a sibling. That is only reported.
+    pub arrived: Millis,
 }
 
 /// What may go in one batch.

@@ -69,6 +69,8 @@ pub struct Passed {
     pub(super) owner: Owner,
     /// How long its sender has waited, so that it keeps its turn.
     pub(super) age: Millis,
+    /// How long this transfer has waited. That is less, if its sender was waiting already.
+    pub(super) waited: Millis,
 }
 
 #[derive(Clone, Default)]

@@ -182,6 +182,7 @@ impl Submit {
                             owner: passed.owner,
                             ticket,
                             since,
+                            arrived: context.now.saturating_sub(passed.waited),
                         },
                         &[passed.signed],
                     );

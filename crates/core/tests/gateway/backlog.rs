@@ -175,6 +175,21 @@ fn a_gateway_that_is_cut_off_from_the_validators_pays_through_its_sibling() {
 }
 
 #[test]
+fn a_passed_transfer_is_traced_with_its_own_wait_and_not_its_senders() {
+    let mut world = siblings();
+    set_links(&mut world, 0..2, 0..2, false);
+    for sequence in 0..2 {
+        world.submit(0, 1, vec![world.transfer(1, sequence, 2, 1)]);
+        world.run(1_000);
+    }
+
+    // Both have waited at the first gateway, and now only its sibling can batch them.
+    set_links(&mut world, 1..2, 0..2, true);
+    world.run(3_000);
+    assert_eq!(world.queued[0] - world.queued[1], 1_000);
+}
+
+#[test]
 fn a_refusal_at_the_home_reaches_the_wallet() {
     let mut world = siblings();
     set_links(&mut world, 0..1, 0..2, false);

@@ -48,6 +48,8 @@ pub struct World {
     pub confirmed: Vec<(Transfer, Millis)>,
     /// For each of those, how long its batch took.
     pub voting_times: Vec<Millis>,
+    /// How long the gateways say that each transfer waited for the batch that confirmed it.
+    pub queued: Vec<Millis>,
     pub unconfirmed: Vec<(Slot, Failure)>,
     /// Every effect but those two.
     pub effects: Vec<Effect>,
@@ -106,6 +108,7 @@ impl World {
             unanswered: BTreeSet::new(),
             confirmed: Vec::new(),
             voting_times: Vec::new(),
+            queued: Vec::new(),
             are_siblings_cut: false,
             unconfirmed: Vec::new(),
             effects: Vec::new(),
@@ -317,6 +320,9 @@ impl World {
 
     fn tick(&mut self, gateway: usize) {
         self.gateways[gateway].tick(self.time());
+        for quorum in self.gateways[gateway].quorums() {
+            self.queued.extend(&quorum.queued);
+        }
         while let Some(effect) = self.gateways[gateway].poll() {
             match effect {
                 Effect::Confirmed { ticket, bundle } => {

@@ -33,7 +33,7 @@ impl Pooled {
     pub(super) fn new(signed: SignedTransfer, by: Submitter) -> Self {
         Self {
             signed,
-            arrived: by.since,
+            arrived: by.arrived,
             client: by.owner.client,
             tickets: smallvec![by.ticket],
         }
@@ -318,6 +318,7 @@ impl Sender {
             signed: pooled.signed,
             owner: self.owner,
             age: now - self.turn,
+            waited: now - pooled.arrived,
         }
     }
 
