@@ -124,3 +124,6 @@ impl Safety {
         self.chain.advance_horizon(now);
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -98,3 +98,6 @@ impl Safety {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -53,6 +53,9 @@ mod time;
 mod vote;
 mod wal;
 
+#[cfg(test)]
+mod fixture;
+
 pub use chain::Attempt;
 pub use query::Spendable;
 pub use record::{Cursors, Record, entry_weight};

@@ -93,3 +93,6 @@ impl Safety {
         self.forgotten.largest()
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -82,3 +82,6 @@ pub fn entry_weight(entry: &Entry) -> usize {
     };
     size_of_val(entry.transfers()) + proof
 }
+
+#[cfg(test)]
+mod tests;

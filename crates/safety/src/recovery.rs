@@ -350,3 +350,6 @@ impl Safety {
         self.wal.append(Record::Recovery(self.recovery.state))
     }
 }
+
+#[cfg(test)]
+mod tests;

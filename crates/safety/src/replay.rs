@@ -271,3 +271,6 @@ impl Safety {
         self.wal.append(Record::Jump(transfers))
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -276,3 +276,6 @@ impl Safety {
         rows
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -40,3 +40,6 @@ impl Safety {
         Signed::new(&self.network, self.me, &self.key, statement)
     }
 }
+
+#[cfg(test)]
+mod tests;

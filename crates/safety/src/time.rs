@@ -78,3 +78,6 @@ impl Div<u64> for Duration {
         Self(self.0 / divisor)
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -309,3 +309,6 @@ impl Safety {
         self.locks.warm(senders.map(|(sender, _)| sender));
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -169,3 +169,6 @@ impl Safety {
         self.wal.synced = self.wal.synced.max(index);
     }
 }
+
+#[cfg(test)]
+mod tests;

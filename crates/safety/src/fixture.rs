@@ -1,0 +1,265 @@
+//! For the unit tests: validator 0 of four, with a disk and a clock. Transfers bear no real signatures, since this crate
+//! takes them as verified.
+
+pub use crate::*;
+pub use lantern_protocol::{
+    wire::{Held, Phase, Refusal, Rejection, Report},
+    *,
+};
+pub use std::sync::Arc;
+
+pub const ALICE: Address = Address([0x11; 32]);
+pub const BOB: Address = Address([0x22; 32]);
+/// She has no account at first.
+pub const CAROL: Address = Address([0x33; 32]);
+
+pub const RESERVE: u64 = 10;
+/// What Alice and Bob can each spend at first.
+pub const FUNDS: u64 = 1_000;
+pub const SKEW: Duration = Duration(2_000);
+pub const DELAY: Duration = Duration(3_000);
+
+pub fn key(validator: ValidatorId) -> SecretKey {
+    SecretKey::from_seed(&[validator as u8; 32])
+}
+
+pub fn state(transfers: u64) -> State {
+    State {
+        transfers,
+        accounts: 2,
+        manifest: Digest::default(),
+    }
+}
+
+pub fn network() -> Arc<Network> {
+    let member = |id| Member {
+        name: format!("v{id}"),
+        key: key(id).address(),
+    };
+    let genesis = Genesis {
+        version: Genesis::VERSION,
+        name: "unit".into(),
+        test: true,
+        decimals: 0,
+        epoch: 0,
+        validators: (0..4).map(member).collect(),
+        parameters: Parameters {
+            skew_ms: SKEW.0,
+            delay_ms: DELAY.0,
+            reserve: RESERVE,
+            ..Parameters::default()
+        },
+        supply: 2 * (FUNDS + RESERVE),
+        state: state(0),
+        asset: String::new(),
+    };
+    Arc::new(Network::new(genesis).unwrap())
+}
+
+pub fn opening_accounts() -> Vec<Account> {
+    let account = |address| Account {
+        address,
+        balance: FUNDS + RESERVE,
+        ..Account::default()
+    };
+    vec![account(ALICE), account(BOB)]
+}
+
+pub fn pay(sender: Address, sequence: u64, recipient: Address, amount: u64) -> SignedTransfer {
+    let transfer = Transfer {
+        sender,
+        sequence,
+        recipient,
+        amount,
+        reference: Reference::default(),
+    };
+    let signature = Signature([0; 64]);
+    SignedTransfer {
+        transfer,
+        signature,
+    }
+}
+
+/// Alice pays Bob.
+pub fn alice(sequence: u64, amount: u64) -> SignedTransfer {
+    pay(ALICE, sequence, BOB, amount)
+}
+
+/// Bob pays Alice.
+pub fn bob(sequence: u64, amount: u64) -> SignedTransfer {
+    pay(BOB, sequence, ALICE, amount)
+}
+
+/// Alice pays Bob one unit in each of these slots.
+pub fn alices_run(sequences: std::ops::Range<u64>) -> Vec<SignedTransfer> {
+    sequences.map(|sequence| alice(sequence, 1)).collect()
+}
+
+pub fn alice_equivocates(sequence: u64) -> Equivocation {
+    Equivocation {
+        first: alice(sequence, 1),
+        second: alice(sequence, 2),
+    }
+}
+
+pub fn batch(issued: WallTime, transfers: &[SignedTransfer]) -> SignedBatch {
+    SignedBatch::new(issued.0, transfers.to_vec()).unwrap()
+}
+
+/// The batch, with the other three validators' votes for all of it but the `shortfalls`.
+pub fn entry(signed: &SignedBatch, shortfalls: &[Shortfall]) -> Entry {
+    let vote = |voter| Vote {
+        voter,
+        shortfalls: shortfalls.into(),
+        signature: Signature([0; 64]),
+    };
+    let certificate = Certificate {
+        header: signed.batch.header(),
+        votes: (1..4).map(vote).collect(),
+    };
+    Entry::Batch(signed.batch.clone(), certificate)
+}
+
+/// The whole report of a peer whose feed is empty.
+pub fn report(held: impl IntoIterator<Item = impl Into<Held>>) -> Report {
+    Report {
+        position: Position::default(),
+        held: held.into_iter().map(Into::into).collect(),
+        more: false,
+        yours: None,
+    }
+}
+
+pub fn no_locks() -> Report {
+    report(Vec::<Held>::new())
+}
+
+pub fn replay(accounts: &[Account], from: LogIndex) -> Replay {
+    let setup = Setup {
+        network: network(),
+        me: 0,
+        key: key(0),
+        hasher: Hasher::with_seeds(1, 2, 3, 4),
+        secret: [7; 16],
+    };
+    let mut replay = Replay::new(setup, 2, from);
+    replay.load_accounts(accounts);
+    replay
+}
+
+pub struct Node {
+    pub safety: Safety,
+    /// The durable records.
+    pub disk: Vec<Record>,
+    pub now: Now,
+}
+
+impl Node {
+    /// One that votes, on a log that is durable.
+    pub fn voting() -> Self {
+        Self::start(vec![Record::Founded]).joined()
+    }
+
+    /// One that has lost its disk.
+    pub fn wiped() -> Self {
+        Self::start(Vec::new())
+    }
+
+    pub fn start(disk: Vec<Record>) -> Self {
+        Self::start_on(&opening_accounts(), LogIndex(0), disk)
+    }
+
+    /// Starts on a checkpoint of these `accounts`, which covers the records before `from`.
+    pub fn start_on(accounts: &[Account], from: LogIndex, disk: Vec<Record>) -> Self {
+        let mut replay = replay(accounts, from);
+        for record in &disk[from.0 as usize..] {
+            let batch_at = |index: LogIndex| disk[index.0 as usize].batch().cloned();
+            replay.record(record.clone(), batch_at).unwrap();
+        }
+
+        let now = Now {
+            wall: WallTime(1_000_000),
+            steady: Instant(500),
+        };
+        let safety = replay.finish(now.wall);
+        Self { safety, disk, now }
+    }
+
+    /// Hears from each peer that it holds no locks, and waits until new batches are beyond any fence.
+    pub fn joined(mut self) -> Self {
+        for peer in 1..4 {
+            self.adopt(peer, &no_locks()).unwrap();
+        }
+        assert!(self.safety.try_join(self.now.steady));
+        self.sync();
+        self.wait(SKEW + Duration(1));
+        self
+    }
+
+    /// Loses all that was not synced, and starts again.
+    pub fn crash(self) -> Self {
+        Self::start(self.disk)
+    }
+
+    pub fn wait(&mut self, duration: Duration) {
+        self.now.wall = self.now.wall + duration;
+        self.now.steady = self.now.steady + duration;
+    }
+
+    /// Makes the log durable. Returns the records that were new.
+    pub fn sync(&mut self) -> Vec<Record> {
+        let new: Vec<_> = std::iter::from_fn(|| self.safety.take_record()).collect();
+        self.disk.extend(new.clone());
+        self.safety.on_synced(LogIndex(self.disk.len() as u64));
+        new
+    }
+
+    pub fn open<T>(&mut self, pending: Pending<T>) -> T {
+        self.sync();
+        self.safety.wal().release(pending).unwrap()
+    }
+
+    pub fn vote(&mut self, transfers: &[SignedTransfer]) -> Accepted {
+        let signed = batch(self.now.wall, transfers);
+        self.safety.vote(self.now, &signed).unwrap().1
+    }
+
+    /// Votes on one run. Returns how many of its transfers were accepted, and why no more, unless all were.
+    pub fn refusal(&mut self, run: &[SignedTransfer]) -> Option<(u16, Refusal)> {
+        let mut accepted = self.vote(run);
+        Some((
+            accepted.shortfalls.pop()?.accepted,
+            accepted.refusals.pop()?,
+        ))
+    }
+
+    pub fn settle(&mut self, transfers: &[SignedTransfer]) -> Settled {
+        self.settle_entry(
+            entry(&batch(self.now.wall, transfers), &[]),
+            Known::default(),
+        )
+    }
+
+    pub fn settle_entry(&mut self, entry: Entry, known: Known) -> Settled {
+        let certified = CertifiedEntry::new(&self.safety.network, Arc::new(entry));
+        self.safety.settle(certified, known)
+    }
+
+    pub fn adopt(&mut self, peer: ValidatorId, report: &Report) -> Result<Adopted, ImpossibleLock> {
+        self.safety.adopt_report(peer, report, report.position)
+    }
+
+    /// What the account can spend.
+    pub fn funds(&self, account: Address) -> u64 {
+        self.safety.spendable(&account).amount
+    }
+
+    pub fn locked(&self, sender: Address) -> Vec<SignedTransfer> {
+        let locked = self.safety.locks().of(&sender);
+        locked.into_iter().flat_map(Locked::candidates).collect()
+    }
+}
+
+pub fn conflict(with: SignedTransfer) -> Refusal {
+    Refusal::Conflict(Box::new(with))
+}

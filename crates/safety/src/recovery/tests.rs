@@ -1,0 +1,337 @@
+use crate::fixture::*;
+use lantern_protocol::wire::MAX_REPORT;
+
+fn may_vote(node: &mut Node, issued: WallTime) -> Result<(), Rejection> {
+    let signed = batch(issued, &[bob(0, 1)]);
+    node.safety.vote(node.now, &signed).map(drop)
+}
+
+fn fence(node: &mut Node, at: WallTime, after: Option<Slot>) -> Result<Report, Rejection> {
+    let report = node
+        .safety
+        .report_locks(node.now.wall, Some(at), after, None)?;
+    Ok(node.open(report))
+}
+
+#[test]
+fn an_empty_or_suspect_log_means_recovery() {
+    let phase = |disk: &[Record]| Node::start(disk.to_vec()).safety.phase();
+    assert_eq!(phase(&[]), Phase::Recovering);
+    assert_eq!(phase(&[Record::Founded]), Phase::Joining);
+    assert_eq!(
+        phase(&[Record::Founded, Record::Suspect]),
+        Phase::Recovering
+    );
+}
+
+#[test]
+fn recovery_fences_off_every_batch_that_a_forgotten_vote_can_be_on() {
+    let mut before = Node::voting();
+    let latest = before.now.wall + SKEW;
+    assert_eq!(may_vote(&mut before, latest), Ok(()));
+    assert_eq!(
+        may_vote(&mut before, latest + Duration(1)),
+        Err(Rejection::Early)
+    );
+
+    let mut after = Node::wiped();
+    let fence = after.now.wall + SKEW;
+    assert_eq!(after.safety.fence_to_request(), Some(fence));
+    assert_eq!(may_vote(&mut after, fence), Err(Rejection::NotReady));
+
+    let mut after = after.joined();
+    assert_eq!(after.safety.fence_to_request(), None);
+    assert_eq!(may_vote(&mut after, fence), Err(Rejection::Fenced));
+    assert_eq!(may_vote(&mut after, fence + Duration(1)), Ok(()));
+}
+
+#[test]
+fn each_recovery_is_a_later_incarnation_even_if_the_clock_stands_still() {
+    let first = Node::wiped().joined();
+    let second = Node::start([first.disk, vec![Record::Suspect]].concat());
+    assert!(second.safety.position().incarnation > first.safety.position().incarnation);
+}
+
+#[test]
+fn a_recovery_needs_a_quorum_of_the_others_and_a_restart_counts_itself() {
+    for (mut node, needed) in [(Node::wiped(), 3), (Node::voting().crash(), 2)] {
+        for peer in 1..=needed {
+            assert!(!node.safety.try_join(node.now.steady));
+
+            // A peer counts once, however often it reports.
+            node.adopt(peer, &no_locks()).unwrap();
+            node.adopt(peer, &no_locks()).unwrap();
+        }
+        assert!(node.safety.try_join(node.now.steady));
+        assert!(!node.safety.try_join(node.now.steady));
+        assert_eq!(node.safety.phase(), Phase::Voting);
+    }
+}
+
+#[test]
+fn a_crash_does_not_end_a_recovery_and_nor_does_resuming() {
+    let mut node = Node::wiped();
+    node.sync();
+    let fence = node.safety.fence_to_request();
+
+    let mut node = node.crash();
+    assert!(!node.safety.resume(node.now.steady));
+    assert_eq!(node.safety.fence_to_request(), fence);
+
+    let mut node = node.joined().crash();
+    assert!(node.safety.resume(node.now.steady));
+    assert_eq!(node.safety.phase(), Phase::Voting);
+}
+
+#[test]
+fn a_fence_is_durable_before_its_report_leaves_and_never_falls() {
+    let mut node = Node::voting();
+    let at = node.now.wall - DELAY;
+    assert_eq!(
+        fence(&mut node, at + Duration(1), None),
+        Err(Rejection::Early)
+    );
+
+    let report = node
+        .safety
+        .report_locks(node.now.wall, Some(at), None, None);
+    assert!(!node.safety.wal().is_durable(&report.unwrap()));
+    fence(&mut node, at - Duration(5), None).unwrap();
+
+    let mut node = node.crash();
+    assert_eq!(fence(&mut node, at, None), Err(Rejection::NotReady));
+    assert_eq!(may_vote(&mut node.joined(), at), Err(Rejection::Fenced));
+}
+
+#[test]
+fn a_report_holds_every_lock_that_had_a_vote_by_the_fence() {
+    let mut node = Node::voting();
+    let at = node.now.wall;
+    node.wait(Duration(1));
+    node.vote(&[alice(0, 1), bob(0, 1)]);
+
+    // Alice's lock was taken after the fence's time, but then it gets a vote in an older batch too.
+    let older = batch(at, &[alice(0, 1)]);
+    node.safety.vote(node.now, &older).map(drop).unwrap();
+    node.sync();
+
+    let mut node = node.crash().joined();
+    node.wait(DELAY + Duration(1));
+    let report = fence(&mut node, at, None).unwrap();
+    assert_eq!(report.held, [alice(0, 1).into()]);
+    assert_eq!(
+        (report.position, report.more),
+        (node.safety.position(), false)
+    );
+    assert_eq!(
+        fence(&mut node, at + Duration(1), None).unwrap().held.len(),
+        2
+    );
+}
+
+#[test]
+fn a_long_report_comes_in_pages_that_leave_nothing_out() {
+    let sender = |number: u16| {
+        Address(
+            *Digest::of(&[&number.to_le_bytes()])
+                .0
+                .first_chunk()
+                .unwrap(),
+        )
+    };
+    let mut senders: Vec<_> = (0..2 * MAX_REPORT as u16 + 9).map(sender).collect();
+    senders.sort_unstable();
+    let account = |&address| Account {
+        address,
+        ..opening_accounts()[0]
+    };
+    let accounts: Vec<_> = senders.iter().map(account).collect();
+
+    let mut node = Node::start_on(&accounts, LogIndex(0), vec![Record::Founded]).joined();
+    let transfers: Vec<_> = senders
+        .iter()
+        .map(|&from| pay(from, 0, BOB, RESERVE))
+        .collect();
+    for chunk in transfers.chunks(MAX_REPORT) {
+        node.vote(chunk);
+    }
+    let at = node.now.wall;
+    node.wait(DELAY);
+
+    let mut recovering = Node::start_on(&accounts, LogIndex(0), Vec::new());
+    let mut after = None;
+    for is_last in [false, false, true] {
+        let page = fence(&mut node, at, after).unwrap();
+        after = recovering.adopt(1, &page).unwrap().next_page;
+        assert_eq!(recovering.safety.peers_reported(), usize::from(is_last));
+    }
+    assert_eq!(recovering.safety.locks().accounts(), senders.len());
+}
+
+#[test]
+fn an_adopted_lock_binds_outlives_a_crash_and_is_passed_on() {
+    let mut node = Node::wiped();
+    let adopted = node.adopt(1, &report([alice(0, 1)])).unwrap();
+    assert_eq!((adopted.senders, adopted.plain), (vec![ALICE], 1));
+    assert_eq!(
+        node.adopt(2, &report([alice(0, 1)])),
+        Ok(Adopted::default())
+    );
+    node.sync();
+
+    let mut node = node.crash().joined();
+    assert_eq!(
+        node.refusal(&[alice(0, 2)]),
+        Some((0, conflict(alice(0, 1))))
+    );
+    assert_eq!(node.refusal(&[alice(0, 1)]), None);
+    assert_eq!(fence(&mut node, WallTime(1), None).unwrap().held.len(), 1);
+}
+
+#[test]
+fn where_peers_disagree_no_transfer_gets_a_vote() {
+    let mut node = Node::wiped();
+    node.adopt(1, &report([alice(0, 1)])).unwrap();
+    let adopted = node.adopt(2, &report([alice(0, 2)])).unwrap();
+    assert_eq!((adopted.conflicting, adopted.equivocations), (1, 1));
+    assert_eq!(node.safety.largest_forgotten_amount(), 0);
+    node.sync();
+
+    let mut node = node.crash().joined();
+    for amount in 1..=3 {
+        assert!(matches!(
+            node.refusal(&[alice(0, amount)]),
+            Some((0, Refusal::Conflict(_)))
+        ));
+    }
+}
+
+#[test]
+fn a_third_transfer_in_a_slot_is_dropped_but_its_size_is_bounded() {
+    let third = report([alice(0, 3)]);
+    let second_hand = report([Held {
+        has_more: true,
+        ..alice(0, 1).into()
+    }]);
+    for last in [third, second_hand] {
+        let mut node = Node::wiped();
+        node.adopt(1, &report([alice(0, 1)])).unwrap();
+        node.adopt(2, &report([alice(0, 2)])).unwrap();
+        node.adopt(3, &last).unwrap();
+        assert_eq!(node.locked(ALICE).len(), 2);
+        assert_eq!(node.safety.largest_forgotten_amount(), FUNDS);
+        node.sync();
+
+        let mut node = node.crash();
+        assert_eq!(node.safety.largest_forgotten_amount(), FUNDS);
+        node.settle(&[alice(0, 3)]);
+        assert_eq!(node.safety.largest_forgotten_amount(), 0);
+        assert_eq!(node.safety.relog_bytes(), 0);
+    }
+}
+
+#[test]
+fn a_settled_slot_is_not_locked_again() {
+    let mut node = Node::wiped();
+    node.settle(&[alice(0, 1)]);
+    node.adopt(1, &report(alices_run(0..2))).unwrap();
+    assert_eq!(node.locked(ALICE), [alice(1, 1)]);
+}
+
+#[test]
+fn a_report_with_a_lock_that_no_honest_peer_can_hold_is_refused_whole() {
+    let mut node = Node::wiped();
+    node.settle(&[pay(ALICE, 0, BOB.stake_address(), RESERVE)]);
+
+    for impossible in [alice(17, 1), bob(32, 1), pay(CAROL, 0, BOB, 1)] {
+        assert_eq!(
+            node.adopt(1, &report([alice(1, 1), impossible])),
+            Err(ImpossibleLock)
+        );
+    }
+    assert_eq!(
+        (node.safety.locks().accounts(), node.safety.peers_reported()),
+        (0, 0)
+    );
+    assert!(node.adopt(1, &report([alice(16, 1), bob(31, 1)])).is_ok());
+}
+
+#[test]
+#[should_panic(expected = "are settled here")]
+fn a_report_cannot_be_adopted_before_its_feed_has_been_followed() {
+    let mut report = no_locks();
+    report.position.index = 1;
+    let _ = Node::wiped()
+        .safety
+        .adopt_report(1, &report, Position::default());
+}
+
+#[test]
+fn an_ordinary_restart_adopts_no_locks() {
+    let mut node = Node::voting().crash();
+    node.adopt(1, &report([alice(0, 1)])).unwrap();
+    assert_eq!(node.locked(ALICE), []);
+}
+
+#[test]
+fn a_position_that_we_signed_beyond_our_log_shows_an_old_disk() {
+    let mut node = Node::voting();
+    let backup = node.disk.clone();
+    let at_backup = node.safety.signed_end().unwrap();
+    node.vote(&[alice(0, 1)]);
+    assert_eq!(
+        node.safety.signed_end().unwrap(),
+        at_backup,
+        "it signs only what is durable"
+    );
+    node.sync();
+    let later = node.safety.signed_end().unwrap();
+    assert!(!node.safety.check_for_old_disk(node.now.wall, &later));
+
+    // The restart's own records take the log past that position, and a second crash must not hide it.
+    let mut old = Node::start(backup);
+    old.sync();
+    let mut old = old.crash();
+    old.adopt(1, &no_locks()).unwrap();
+
+    let anothers = Signed::new(&network(), 1, &key(1), later.statement);
+    let forged = Signed {
+        signer: 0,
+        ..anothers
+    };
+    for no_proof in [at_backup, anothers, forged] {
+        assert!(!old.safety.check_for_old_disk(old.now.wall, &no_proof));
+    }
+    assert!(old.safety.check_for_old_disk(old.now.wall, &later));
+    assert_eq!(
+        (old.safety.phase(), old.safety.peers_reported()),
+        (Phase::Recovering, 0)
+    );
+}
+
+#[test]
+fn no_position_is_signed_until_joining_is_durable() {
+    let mut node = Node::voting().crash();
+    node.sync();
+    assert_eq!(node.safety.signed_end(), None);
+
+    node.safety.resume(node.now.steady);
+    assert_eq!(node.safety.signed_end(), None);
+    node.sync();
+    assert_eq!(
+        node.safety.signed_end().unwrap().statement.index,
+        node.disk.len() as u64
+    );
+}
+
+/// The golden file's sample is all zeros, which would not show two of these fields swapped.
+#[test]
+fn the_recovery_state_keeps_its_bytes() {
+    let state = RecoveryState {
+        incarnation: WallTime(1),
+        fence: WallTime(2),
+        is_recovering: false,
+        end_at_restart: Some(LogIndex(3)),
+    };
+    assert_eq!(encode(&state), encode(&(1u64, 2u64, false, Some(3u64))));
+}

@@ -1,0 +1,171 @@
+use crate::fixture::*;
+
+#[test]
+fn a_vote_locks_logs_and_signs_exactly_what_it_accepts() {
+    let mut node = Node::voting();
+    let signed = batch(node.now.wall, &[alice(0, 1), alice(1, 2), bob(1, 3)]);
+    let (vote, accepted) = node.safety.vote(node.now, &signed).unwrap();
+
+    assert_eq!(node.locked(ALICE), [alice(0, 1), alice(1, 2)]);
+    assert_eq!(node.locked(BOB), []);
+    assert_eq!(accepted.newly_locked, vec![0..2; 1]);
+    assert_eq!(accepted.revoted, 0);
+
+    let vote = node.open(vote);
+    assert_eq!(
+        *vote.shortfalls,
+        [Shortfall {
+            run: 1,
+            accepted: 0
+        }]
+    );
+    assert!(
+        matches!(node.disk.last(), Some(Record::Voted(logged, short)) if *logged == signed && **short == *vote.shortfalls)
+    );
+    Vote::verify_all(&network(), &signed.batch.header(), &[vote]).unwrap();
+}
+
+#[test]
+fn a_locked_slot_refuses_every_other_transfer_and_all_behind_it() {
+    let mut node = Node::voting();
+    node.vote(&[alice(0, 1), alice(1, 1)]);
+
+    let accepted = node.vote(&[alice(0, 1), alice(1, 2), alice(2, 1)]);
+    assert_eq!(
+        accepted.shortfalls,
+        [Shortfall {
+            run: 0,
+            accepted: 1
+        }]
+    );
+    assert_eq!(accepted.refusals, [conflict(alice(1, 1))]);
+    assert_eq!(accepted.equivocations, [alice_equivocates(1)]);
+    assert_eq!(node.locked(ALICE), [alice(0, 1), alice(1, 1)]);
+
+    // The equivocation releases nothing.
+    assert_eq!(node.refusal(&[alice(0, 1), alice(1, 1)]), None);
+}
+
+#[test]
+fn a_run_must_continue_its_accounts_sequence() {
+    let mut node = Node::voting();
+    node.vote(&[alice(0, 1)]);
+    assert_eq!(
+        node.refusal(&[alice(1, 1)]),
+        Some((0, Refusal::Gap { next: 0 }))
+    );
+
+    node.settle(&[alice(0, 1)]);
+    assert_eq!(node.refusal(&[alice(1, 1)]), None);
+}
+
+#[test]
+fn a_runs_transfers_together_may_spend_all_but_the_reserve() {
+    let run = [alice(0, FUNDS - 5), alice(1, 5), alice(2, 1)];
+    let unfunded = Refusal::Unfunded { available: 0 };
+    assert_eq!(Node::voting().refusal(&run), Some((2, unfunded)));
+}
+
+#[test]
+fn a_credit_that_is_only_locked_funds_nothing() {
+    let mut node = Node::voting();
+    node.vote(&[bob(0, 1)]);
+    let unfunded = Refusal::Unfunded { available: FUNDS };
+    assert_eq!(node.refusal(&[alice(0, FUNDS + 1)]), Some((0, unfunded)));
+
+    node.settle(&[bob(0, 1)]);
+    assert_eq!(node.refusal(&[alice(0, FUNDS + 1)]), None);
+}
+
+#[test]
+fn it_takes_the_reserve_to_open_an_account() {
+    let mut node = Node::voting();
+    let small = pay(ALICE, 0, CAROL, RESERVE - 1);
+    assert_eq!(node.refusal(&[small]), Some((0, Refusal::Unopened)));
+    assert_eq!(node.refusal(&[pay(ALICE, 0, CAROL, RESERVE)]), None);
+}
+
+#[test]
+fn a_vote_covers_the_depth_that_a_stake_has_bought() {
+    let mut node = Node::voting();
+    assert_eq!(node.refusal(&alices_run(0..16)), None);
+    assert_eq!(
+        node.refusal(&alices_run(0..40)),
+        Some((16, Refusal::TooDeep { depth: 16 }))
+    );
+
+    node.settle(&[pay(BOB, 0, ALICE.stake_address(), RESERVE)]);
+    assert_eq!(node.safety.depth(&ALICE), 32);
+    assert_eq!(
+        node.refusal(&alices_run(0..40)),
+        Some((32, Refusal::TooDeep { depth: 32 }))
+    );
+}
+
+#[test]
+fn a_settled_slot_gets_a_vote_only_for_the_transfer_that_settled() {
+    let mut node = Node::voting();
+    node.settle(&[alice(0, FUNDS - 1)]);
+    assert_eq!(
+        node.refusal(&[alice(0, 1), alice(1, 1)]),
+        Some((0, Refusal::Settled))
+    );
+
+    // The settled transfer is neither paid for again, nor locked again.
+    let accepted = node.vote(&[alice(0, FUNDS - 1), alice(1, 1)]);
+    assert_eq!(accepted.refusals, []);
+    assert_eq!(accepted.revoted, 1);
+    assert_eq!(node.locked(ALICE), [alice(1, 1)]);
+}
+
+#[test]
+fn after_our_lock_has_lost_even_the_winner_gets_no_vote() {
+    let mut node = Node::voting();
+    node.vote(&[alice(0, 1)]);
+    node.settle(&[alice(0, 2)]);
+
+    for amount in [1, 2] {
+        let accepted = node.vote(&[alice(0, amount)]);
+        assert_eq!(accepted.refusals, [Refusal::Settled]);
+        assert_eq!(accepted.revoted, 0);
+    }
+}
+
+#[test]
+fn only_new_locks_cost_disk() {
+    let mut node = Node::voting();
+    node.vote(&alices_run(0..3));
+    node.sync();
+
+    node.vote(&alices_run(0..3));
+    assert!(node.sync().is_empty());
+
+    let mut mostly_old = alices_run(0..3);
+    mostly_old.push(bob(0, 1));
+    assert_eq!(node.vote(&mostly_old).record, None);
+    let part = batch(node.now.wall, &[bob(0, 1)]);
+    assert!(matches!(&node.sync()[..], [Record::Voted(logged, _)] if *logged == part));
+}
+
+#[test]
+fn a_batch_that_is_half_new_is_logged_whole() {
+    let mut node = Node::voting();
+    let half_refused = [alices_run(0..3), vec![bob(5, 1), bob(6, 1), bob(7, 1)]].concat();
+    assert!(node.vote(&half_refused).record.is_some());
+}
+
+#[test]
+fn locking_without_voting_binds_as_a_vote_does() {
+    let mut node = Node::voting();
+    let signed = batch(node.now.wall, &[alice(0, 1)]);
+    node.safety.lock_without_voting(node.now, &signed).unwrap();
+    node.sync();
+
+    let mut node = node.crash();
+    let early = node.safety.lock_without_voting(node.now, &signed);
+    assert_eq!(early.unwrap_err(), Rejection::NotReady);
+    assert_eq!(
+        node.joined().refusal(&[alice(0, 2)]),
+        Some((0, conflict(alice(0, 1))))
+    );
+}
