@@ -141,6 +141,11 @@ pub fn replay(accounts: &[Account], from: LogIndex) -> Replay {
         key: key(0),
         hasher: Hasher::with_seeds(1, 2, 3, 4),
         secret: [7; 16],
+        caches: CacheSizes {
+            history_generations: 2,
+            pinned_transfers: 100,
+            stake_addresses: 2,
+        },
     };
     let mut replay = Replay::new(setup, 2, from);
     replay.load_accounts(accounts);

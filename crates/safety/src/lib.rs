@@ -60,7 +60,7 @@ pub use chain::Attempt;
 pub use query::Spendable;
 pub use record::{Cursors, Record, entry_weight};
 pub use recovery::{Adopted, ImpossibleLock, RecoveryState};
-pub use replay::{Listed, MissingBatch, Replay, Setup};
+pub use replay::{CacheSizes, Listed, MissingBatch, Replay, Setup};
 pub use settle::{CertifiedEntry, IndexedEntry, Known, Settled};
 pub use sign::LogClaim;
 pub use state::{

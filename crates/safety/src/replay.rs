@@ -34,6 +34,19 @@ pub struct Setup {
     pub hasher: Hasher,
     /// Secret random bytes, new for each start, which key the fingerprints of settled transfers.
     pub secret: [u8; 16],
+    /// The sizes of its caches.
+    pub caches: CacheSizes,
+}
+
+/// How much to remember, of what can be forgotten without harm.
+#[derive(Clone, Copy, Debug)]
+pub struct CacheSizes {
+    /// How many generations of settled slots are remembered. Each has up to 700,000.
+    pub history_generations: usize,
+    /// The most transfers in the batches that locks refer into, before the oldest locks are copied out.
+    pub pinned_transfers: usize,
+    /// How many senders' stake addresses are remembered.
+    pub stake_addresses: usize,
 }
 
 /// An entry that is in the log, as the feed needs to know it.
@@ -69,6 +82,7 @@ impl Replay {
             key,
             hasher,
             secret,
+            caches,
         } = setup;
         assert_eq!(
             network.key(me),
@@ -78,12 +92,12 @@ impl Replay {
 
         let safety = Safety {
             ledger: Ledger::new(hasher.clone(), accounts),
-            locks: Locks::new(hasher.clone()),
+            locks: Locks::new(hasher.clone(), caches.pinned_transfers),
             parked: Parked::new(hasher.clone(), network.size()),
-            history: History::new(hasher.clone(), &secret),
+            history: History::new(hasher.clone(), &secret, caches.history_generations),
             equivocations: Equivocations::new(hasher.clone()),
             forgotten: Default::default(),
-            stake_addresses: StakeAddresses::new(hasher),
+            stake_addresses: StakeAddresses::new(hasher, caches.stake_addresses),
             recovery: Default::default(),
             chain: Default::default(),
             wal: Wal::new(from),

@@ -8,7 +8,7 @@ use super::{
     disk::{Base, Disk, read_batch},
     event::Event,
     replica::{Feed, Parts, Replica},
-    tuning::restore::CACHED_BATCHES,
+    tuning::{SAFETY_CACHES, restore::CACHED_BATCHES},
 };
 use crate::Time;
 use lantern_protocol::{
@@ -68,6 +68,7 @@ impl Restore {
             network: identity.network.clone(),
             me: identity.me,
             key: identity.key,
+            caches: SAFETY_CACHES,
             hasher: hasher.clone(),
             secret: *secret(b"history")
                 .first_chunk()

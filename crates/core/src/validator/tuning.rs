@@ -3,7 +3,7 @@
 //! None of them bears on safety: a bad value costs time or memory, and never a right answer. The few times that
 //! validators must agree on are parameters of the genesis instead. "The full load" is 150,000 transfers a second.
 
-use lantern_safety::Duration;
+use lantern_safety::{CacheSizes, Duration};
 
 /// Records that no message waits for are synced this long after the last sync, since peers can follow only those.
 pub const SYNC_INTERVAL: Duration = Duration(25);
@@ -11,6 +11,16 @@ pub const SYNC_INTERVAL: Duration = Duration(25);
 /// Timeouts stretch by the time that gateways' messages wait for us, since what we lack may be among them. But only by
 /// this much, or a flood could stop us catching up.
 pub const MAX_QUEUE_DELAY: Duration = Duration(3_000);
+
+/// The caches inside the safety core.
+pub const SAFETY_CACHES: CacheSizes = CacheSizes {
+    // Eleven million slots: over a minute of the full load, in which a wallet that missed its receipt can ask again.
+    history_generations: 16,
+    // 42 MB, and well over a second of the full load, by when nearly every lock has settled.
+    pinned_transfers: 1 << 18,
+    // Only senders with runs of over 16 need one, and at the full load fewer than this can be busy at once.
+    stake_addresses: 1 << 14,
+};
 
 /// Starting from the disk.
 pub mod restore {

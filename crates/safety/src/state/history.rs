@@ -9,8 +9,6 @@ use lantern_protocol::{Slot, Transfer};
 use siphasher::sip::SipHasher13;
 use std::{collections::VecDeque, num::NonZeroU64};
 
-/// This many of the largest generations hold eleven million slots, which is over a minute of the full load.
-const GENERATIONS: usize = 16;
 /// Each generation is twice the size of the last, up to the largest, so that a small network's history is small.
 const FIRST_GENERATION: usize = 170;
 /// Two thirds of an index of 2^20 cells. Most searches fail in most generations, and a fuller index makes those long.
@@ -74,14 +72,16 @@ pub(crate) struct History {
     secret: SipHasher13,
     /// Newest first. Only the newest has room.
     generations: VecDeque<Generation>,
+    max_generations: usize,
 }
 
 impl History {
-    pub fn new(hasher: Hasher, secret: &[u8; 16]) -> Self {
+    pub fn new(hasher: Hasher, secret: &[u8; 16], max_generations: usize) -> Self {
         Self {
             hasher,
             secret: SipHasher13::new_with_key(secret),
             generations: [Generation::new(FIRST_GENERATION)].into(),
+            max_generations,
         }
     }
 
@@ -98,7 +98,7 @@ impl History {
 
         if self.generations[0].is_full() {
             let size = LARGEST_GENERATION.min(2 * self.generations[0].size);
-            self.generations.truncate(GENERATIONS - 1);
+            self.generations.truncate(self.max_generations - 1);
             self.generations.push_front(Generation::new(size));
         }
     }

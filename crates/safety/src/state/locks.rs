@@ -24,9 +24,6 @@ use lantern_protocol::{
 use pinned::{Number, Pinned};
 use std::{collections::VecDeque, hint::black_box, ops::Range};
 
-/// The most transfers in the batches that locks refer into: 42 MB, and well over a second of the full load.
-const MAX_PINNED: usize = 1 << 18;
-
 /// What a signed transfer takes in the log, and what a lock takes beside its transfers.
 const SIGNED_BYTES: usize = Transfer::SIZE + 64;
 const LOCK_BYTES: usize = 10;
@@ -163,8 +160,8 @@ pub struct Locks {
 }
 
 impl Locks {
-    pub(crate) fn new(hasher: Hasher) -> Self {
-        let pinned = Pinned::new(MAX_PINNED);
+    pub(crate) fn new(hasher: Hasher, max_pinned: usize) -> Self {
+        let pinned = Pinned::new(max_pinned);
         Self {
             hasher,
             accounts: HashTable::new(),

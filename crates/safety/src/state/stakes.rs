@@ -6,24 +6,27 @@
 use super::{Hasher, Map};
 use lantern_protocol::Address;
 
-/// With this many, all are forgotten. The senders that are still busy are soon back.
-const MAX_KEPT: usize = 1 << 14;
-
 #[derive(Debug)]
-pub(crate) struct StakeAddresses(Map<Address, Address>);
+pub(crate) struct StakeAddresses {
+    by_sender: Map<Address, Address>,
+    capacity: usize,
+}
 
 impl StakeAddresses {
-    pub fn new(hasher: Hasher) -> Self {
-        Self(Map::with_hasher(hasher))
+    pub fn new(hasher: Hasher, capacity: usize) -> Self {
+        Self {
+            by_sender: Map::with_hasher(hasher),
+            capacity,
+        }
     }
 
     pub fn of(&mut self, sender: &Address) -> Address {
-        if self.0.len() == MAX_KEPT {
-            self.0.clear();
+        // The senders that are still busy are soon back.
+        if self.by_sender.len() >= self.capacity {
+            self.by_sender.clear();
         }
-        *self
-            .0
-            .entry(*sender)
-            .or_insert_with(|| sender.stake_address())
+
+        let entry = self.by_sender.entry(*sender);
+        *entry.or_insert_with(|| sender.stake_address())
     }
 }

@@ -112,12 +112,9 @@ fn compare(locks: &Locks, model: &Model) {
 
 #[test]
 fn locks_are_the_same_however_few_batches_stay_pinned() {
-    for max_pinned in [0, 40, 200, MAX_PINNED] {
+    for max_pinned in [0, 40, 200, 1 << 18] {
         let hasher = Hasher::with_seeds(1, 2, 3, 4);
-        let mut locks = Locks {
-            pinned: Pinned::new(max_pinned),
-            ..Locks::new(hasher.clone())
-        };
+        let mut locks = Locks::new(hasher.clone(), max_pinned);
         let mut model = Model::default();
         let mut draws = 0..;
         let mut random = |below| hasher.hash_one(draws.next()) % below;
