@@ -5,7 +5,6 @@
 
 pub mod gateway;
 mod limits;
-mod postage;
 pub mod validator;
 
 use lantern_protocol::Millis;

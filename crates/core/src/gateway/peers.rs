@@ -2,7 +2,7 @@
 //! first, how long a batch may take, and what the status page shows.
 
 use super::{context::AskId, round::LIFETIME};
-use crate::postage::Postage;
+use crate::limits::RelayLimit;
 use lantern_protocol::{
     Millis, Network, Position, ValidatorId,
     api::ValidatorView,
@@ -46,7 +46,7 @@ struct Peer {
     mistimed: Option<Millis>,
     /// When it was last offered a relay.
     relayed: Option<Millis>,
-    postage: Postage,
+    relay_limit: RelayLimit,
 }
 
 pub struct Peers {
@@ -248,8 +248,8 @@ impl Peers {
             .map(|peer| &mut peer.relayed)
     }
 
-    pub fn postage(&mut self, writer: ValidatorId) -> &mut Postage {
-        &mut self.peers[usize::from(writer)].postage
+    pub fn relay_limit(&mut self, writer: ValidatorId) -> &mut RelayLimit {
+        &mut self.peers[usize::from(writer)].relay_limit
     }
 
     /// How many transfers `f + 1` validators say that they have settled, so no liar can inflate it.

@@ -57,7 +57,7 @@ pub fn carry(context: &mut Context, from: ValidatorId, letter: Signed<Letter>) {
         && letter.signer == from
         && to != from
         && context.peers.is_up(to)
-        && context.peers.postage(from).pay(
+        && context.peers.relay_limit(from).pay(
             &context.network,
             letter.statement.mail.len(),
             lantern_safety::Instant(now),

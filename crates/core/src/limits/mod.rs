@@ -4,7 +4,9 @@
 mod backoff;
 mod bounded_map;
 mod rate_limit;
+mod relay_limit;
 
 pub(crate) use backoff::Backoff;
 pub(crate) use bounded_map::BoundedMap;
 pub(crate) use rate_limit::RateLimit;
+pub(crate) use relay_limit::RelayLimit;

@@ -2,13 +2,13 @@
 //!
 //! Anyone may offer to relay, and anyone who relays may drop what it is given. So a letter goes to up to three
 //! relays: the one that last brought an answer, a listed gateway, and one of the rest, the last two in turn.
-//! Strangers' offers cannot push out a listed gateway's, or use up its bytes.
+//! Unauthenticated callers' offers cannot push out a listed gateway's, or use up its bytes.
 //!
 //! A letter that answers is charged to the validator that asked. A relay's link also carries votes, and a
 //! Byzantine validator could otherwise fill it by asking for a checkpoint's chunks, at 200 bytes a time.
 
 use crate::{
-    postage::Postage,
+    limits::RelayLimit,
     validator::{
         caller::{Connection, Return, Source},
         tuning::net::{MAX_UNLISTED_RELAYS, OFFER_LASTS},
@@ -26,9 +26,9 @@ struct Offer {
     reaches: Vec<ValidatorId>,
 }
 
-/// Whose postage pays for a letter that asks.
+/// Whose rate limit pays for a letter that asks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Purse {
+enum Payer {
     Gateway(u16),
     Proven,
     /// Offers are free to make, so all other relays share one.
@@ -46,8 +46,8 @@ enum Route {
 /// off catches up quickly. Half is in equal parts, so that Byzantine validators cannot take it all.
 #[derive(Debug, Default)]
 struct Allowance {
-    common: Postage,
-    own: BTreeMap<ValidatorId, Postage>,
+    common: RelayLimit,
+    own: BTreeMap<ValidatorId, RelayLimit>,
 }
 
 #[derive(Debug, Default)]
@@ -58,7 +58,7 @@ pub(super) struct Relays {
     unlisted: VecDeque<Offer>,
     /// The relay that last brought an answer.
     proven: Option<Connection>,
-    postage: BTreeMap<Purse, Postage>,
+    limits: BTreeMap<Payer, RelayLimit>,
     allowances: BTreeMap<Route, Allowance>,
 }
 
@@ -107,7 +107,7 @@ impl Relays {
         self.proven = Some(connection);
     }
 
-    /// The relays for a letter that asks `peer`, of those whose postage can `pay` for it.
+    /// The relays for a letter that asks `peer`, of those whose rate limit can `pay` for it.
     ///
     /// A lost letter counts against its addressee. So the proven relay always gets a copy, or one relay that drops
     /// its turns would make every peer look as if it stalls.
@@ -115,7 +115,7 @@ impl Relays {
         &mut self,
         peer: ValidatorId,
         now: Instant,
-        mut pay: impl FnMut(&mut Postage) -> bool,
+        mut pay: impl FnMut(&mut RelayLimit) -> bool,
     ) -> Vec<Return> {
         let proven = self.proven;
         let mut chosen = Vec::new();
@@ -140,12 +140,12 @@ impl Relays {
         }
 
         chosen.retain(|way| {
-            let purse = match way.source {
-                Source::Gateway(gateway) => Purse::Gateway(gateway),
-                _ if Some(way.connection) == proven => Purse::Proven,
-                _ => Purse::Unproven,
+            let payer = match way.source {
+                Source::Gateway(gateway) => Payer::Gateway(gateway),
+                _ if Some(way.connection) == proven => Payer::Proven,
+                _ => Payer::Unproven,
             };
-            pay(self.postage.entry(purse).or_default())
+            pay(self.limits.entry(payer).or_default())
         });
         chosen
     }
