@@ -255,7 +255,7 @@ impl Network {
     }
 
     /// Who may propose a cut at `time`, if anyone, and from when. Cuts come only at the start of a turn, so
-    /// that the slowest signer has the rest of it. Two understudies follow, in case no cut has come.
+    /// that the slowest signer has the rest of it. Two backup proposers follow, in case no cut has come.
     pub fn proposer(&self, time: Millis) -> Option<(ValidatorId, Millis)> {
         const PROPOSERS: u64 = 3;
         let length = self.parameters().checkpoint_turn_ms;

@@ -127,7 +127,7 @@ impl Cluster {
         }
     }
 
-    /// A validator on duty sends its own vote nowhere but in the certificate.
+    /// A collector sends its own vote nowhere but in the certificate.
     fn watch_own_vote(&mut self, from: Party, certificate: &Certificate) {
         if let Some(vote) = certificate.votes.iter().find(|vote| vote.voter == from) {
             self.watch_vote(from, &certificate.header, vote);

@@ -1,5 +1,5 @@
 //! Says that it votes, and lists its feed, so that others count on it. Then it answers nothing else, and
-//! does nothing on duty.
+//! does nothing as a collector.
 
 use super::{Lie, Mouth, To};
 use lantern_core::validator::{Audience, Effect};

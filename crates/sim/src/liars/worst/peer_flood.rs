@@ -126,7 +126,7 @@ impl PeerFlood {
                 peer.open_finishes += 1;
             }
 
-            // As if it were on duty. The peer checks every signature, and keeps the batch for a certificate that never
+            // As if it were a collector. The peer checks every signature, and keeps the batch for a certificate that never
             // comes, beside those of the gateways.
             if peer.open_votes < OPEN_VOTES {
                 let batch = batch.get_or_insert_with(|| overheard.batch(mouth.now.wall));
