@@ -4,6 +4,7 @@ import { parseAddress, stakeAddress, type Address } from "./address.ts";
 import { demand, LanternError } from "./errors.ts";
 import { follow, type FeedOptions, type PaymentEvent } from "./feed.ts";
 import { Gateways, Problem, problemsIn, type Attempt } from "./gateways.ts";
+import { Indexer } from "./history.ts";
 import type { Network, Stake } from "./network.ts";
 import { newQuery, verifyRead, verifyUndecided } from "./read.ts";
 import type { Balance, ReadProof, SignedPage, Undecided } from "./read.ts";
@@ -21,14 +22,19 @@ export interface ClientOptions {
   timeoutMs?: number;
   /** The bearer token for each gateway that gave you one, by its URL. Keep tokens out of web pages. */
   tokens?: Record<string, string>;
+  /** The URLs of indexers, where wallets find their history, and receipts that validators have pruned. */
+  indexers?: string[];
 }
 
 export class Client {
   readonly network: Network;
+  readonly indexers: Indexer[];
   readonly #gateways: Gateways;
   readonly #timeoutMs: number;
 
-  constructor(network: Network, gateways: string[], { timeoutMs = 20_000, tokens }: ClientOptions = {}) {
+  constructor(network: Network, gateways: string[], options: ClientOptions = {}) {
+    const { timeoutMs = 20_000, tokens, indexers = [] } = options;
+    this.indexers = indexers.map((url) => new Indexer(network, url, timeoutMs));
     this.network = network;
     this.#gateways = new Gateways(gateways, tokens);
     this.#timeoutMs = timeoutMs;
@@ -111,13 +117,15 @@ export class Client {
     }
   }
 
-  /** The receipt for `slot`, if a gateway can find one now. */
+  /** The receipt for `slot`, if a gateway or an indexer can find one now. */
   async receipt(slot: Slot): Promise<Receipt> {
     const wanted = { sender: parseAddress(slot.sender), sequence: slot.sequence };
     const receipts = this.#each(async (gateway, signal) =>
       this.#receiptFor(wanted, await this.#gateways.requestReceipt(receiptUrl(gateway, wanted), signal)),
     );
-    return Promise.any(receipts).catch((cause: AggregateError) => {
+    const kept = () => Promise.any(this.indexers.map((indexer) => indexer.receipt(wanted)));
+    const anywhere = Promise.any(receipts).catch((cause) => kept().catch(() => Promise.reject(cause)));
+    return anywhere.catch((cause: AggregateError) => {
       const absent = (it: unknown) =>
         it instanceof Problem && ["not_found", "receipt_expired"].includes(it.code);
       throw new LanternError(cause.errors.some(absent) ? "not_found" : "unreachable", { cause });

@@ -21,10 +21,14 @@ const MESSAGES = {
   unopened: "This is too little to open the recipient's account. Nothing was paid. Send more.",
   depth_costs_more: "That depth costs more than was agreed. Nothing was paid.",
   unreachable: "The network cannot be reached. Nothing was lost. Check your connection, then try again.",
+  no_history: "The indexer cannot be reached, or is busy. Try again in a moment.",
   not_found: "No gateway has this receipt. It may not exist yet, or may no longer be kept.",
   pending:
     "This payment is not confirmed yet, but it can still go through, so do not pay again. Only this " +
     "wallet is sure to hold it: keep the wallet, which sends it again whenever it is open.",
+  unsure:
+    "This wallet lacks some of the account's past payments, so it cannot tell whether this was paid before. " +
+    "Nothing new was paid. Try again in a moment.",
   blocked: "An earlier payment has to finish first. Nothing new was paid. Try again later.",
   beaten: "Another wallet with the same key paid at the same moment. This payment did not happen.",
   contested:

@@ -20,8 +20,9 @@ export class Outbox {
   readonly #store: Store;
   readonly #claims: string;
   readonly #receipts: string;
-  /** Claims never change, so they can be remembered. */
+  /** Claims and receipts never change, so they can be remembered. */
   readonly #known = new Map<number, Transfer>();
+  readonly #closed = new Map<number, Receipt>();
 
   constructor(store: Store, network: string, account: string) {
     this.#store = store;
@@ -49,6 +50,15 @@ export class Outbox {
   }
 
   async receipt(sequence: number): Promise<Receipt | undefined> {
-    return (await this.#store.read(this.#receipts, `${sequence}`)) as Receipt | undefined;
+    const receipt =
+      this.#closed.get(sequence) ??
+      ((await this.#store.read(this.#receipts, `${sequence}`)) as Receipt | undefined);
+    if (receipt) this.#closed.set(sequence, receipt);
+    return receipt;
+  }
+
+  async receipts(): Promise<Receipt[]> {
+    for (const name of await this.#store.list(this.#receipts)) await this.receipt(Number(name));
+    return [...this.#closed.values()];
   }
 }

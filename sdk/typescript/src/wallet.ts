@@ -15,6 +15,7 @@ import { Outbox, type Store } from "./outbox.ts";
 import type { Balance } from "./read.ts";
 import type { Receipt } from "./receipt.ts";
 import { checkShop } from "./shop.ts";
+import { Statement } from "./statement.ts";
 import { NO_REFERENCE, signTransfer, transferId, type Transfer } from "./transfer.ts";
 
 /** How many of the latest slots `sync` fetches missing receipts for. */
@@ -36,6 +37,8 @@ export type Sent =
 
 export class Wallet {
   readonly address: Address;
+  /** Every payment from or to the account, whichever copy of the key made it. */
+  readonly statement: Statement;
   readonly #client: Client;
   readonly #key: Key;
   readonly #outbox: Outbox;
@@ -49,11 +52,12 @@ export class Wallet {
     this.#client = client;
     this.#key = key;
     this.#outbox = new Outbox(store, client.network.id, key.address);
+    this.statement = new Statement(client, key.address, store, this.#outbox);
   }
 
   /**
    * Pays, and returns the verified receipt. With a reference it is safe to call again, even after a
-   * crash: the same recipient, amount and reference are paid once.
+   * crash: the same recipient, amount and reference are paid once. After a restore that takes an indexer.
    */
   async pay(payment: Payment): Promise<Receipt> {
     const recipient = parseAddress(payment.recipient);
@@ -79,6 +83,9 @@ export class Wallet {
         });
         // Catching up takes time, in which this very payment may have turned up.
         if (await earlier(await this.#outbox.claims())) continue;
+        const elsewhere =
+          once && (await this.#sentElsewhere(balance)).find(({ inclusion }) => same(inclusion.transfer));
+        if (elsewhere) return elsewhere;
         await this.#checkFunds(balance, recipient, payment.amount);
         const transfer = { sender: this.address, sequence: balance.next, recipient, amount, reference };
         if (await this.#outbox.claim(transfer)) return this.#confirm(transfer);
@@ -156,6 +163,29 @@ export class Wallet {
       await this.#outbox.claim(transfer);
     const latest = Array.from({ length: Math.min(next, RECALL) }, (_, back) => next - 1 - back);
     await Promise.all(latest.map((sequence) => this.#recall(sequence)));
+  }
+
+  /**
+   * What the account has sent, if the outbox lacks some of it. With indexers to ask, this refuses to go on until it
+   * has every slot's receipt, since the one that is missing may be the payment that is about to be repeated.
+   */
+  async #sentElsewhere({ next }: Balance): Promise<Receipt[]> {
+    if (this.#client.indexers.length === 0) return [];
+    const sent = async () =>
+      (await this.statement.receipts()).filter(({ inclusion }) => inclusion.transfer.sender === this.address);
+    const isWhole = async () => {
+      const transfers = [
+        ...(await this.#outbox.claims()),
+        ...(await sent()).map(({ inclusion }) => inclusion.transfer),
+      ];
+      return (
+        new Set(transfers.map(({ sequence }) => sequence).filter((sequence) => sequence < next)).size === next
+      );
+    };
+
+    if (!(await isWhole())) await this.statement.reconcile();
+    if (!(await isWhole())) throw new LanternError("unsure");
+    return sent();
   }
 
   async #recall(sequence: number): Promise<void> {

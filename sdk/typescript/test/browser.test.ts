@@ -4,12 +4,21 @@ import assert from "node:assert/strict";
 import { readFile } from "node:fs/promises";
 import { test, type TestContext } from "node:test";
 import type { Page } from "playwright-core";
-import { Client, formatLink, Key, signTransfer, verifyReceipt, Wallet } from "../src/index.ts";
+import {
+  Client,
+  formatLink,
+  Key,
+  SHOP_KEYS_PATH,
+  signLink,
+  signTransfer,
+  verifyReceipt,
+  Wallet,
+} from "../src/index.ts";
 import { fileStore } from "../src/node.ts";
-import { certifyRun, gateway, Ledger, type Twist } from "./support/fake.ts";
-import { reference, scratch } from "./support/harness.ts";
+import { certifyRun, gateway, indexer, Ledger, type Twist } from "./support/fake.ts";
+import { reference, scratch, serve } from "./support/harness.ts";
 import { alerted, balance, create, heading, openWallet, press, unlock } from "./support/page.ts";
-import { alice, carol, network, NOBODY } from "./support/vectors.ts";
+import { alice, carol, key, network, NOBODY } from "./support/vectors.ts";
 
 const link = (order: number, more = {}) =>
   formatLink(network, {
@@ -20,11 +29,12 @@ const link = (order: number, more = {}) =>
     ...more,
   });
 
-async function setUp(t: TestContext, twist?: Twist) {
+async function setUp(t: TestContext, twist?: Twist, hasIndexer = false) {
   const ledger = new Ledger();
   const gateways = [await gateway(t, ledger, twist)];
   const faucet = new Wallet(new Client(network, gateways), alice, fileStore(scratch(t)));
-  const { url, profile } = await openWallet(t, network.genesis, gateways, faucet, 10_000n);
+  const indexers = hasIndexer ? [await indexer(t, ledger)] : [];
+  const { url, profile } = await openWallet(t, network.genesis, gateways, faucet, 10_000n, indexers);
   return { ledger, url, profile, page: await (await profile()).newPage() };
 }
 
@@ -254,4 +264,89 @@ test("a restore warns of signed payments that nothing holds", async (t) => {
   await press(page, "Restore from a recovery phrase");
   await page.getByText(/cannot be found.*can still go through/).waitFor();
   await look(page, "restore");
+});
+
+test("a shop is named only by its own signature, is remembered, and a look-alike is pointed out", async (t) => {
+  const { ledger, url, page } = await setUp(t);
+  const shops = { "https://harbortea.example": key(0x50), "https://harb0r-tea.example": key(0x51) };
+  for (const [origin, { address }] of Object.entries(shops)) {
+    const headers = { "access-control-allow-origin": "*" };
+    await page.route(`${origin}/**`, (route) => route.fulfill({ body: "Back at the shop" }));
+    await page.route(origin + SHOP_KEYS_PATH, (route) =>
+      route.fulfill({ json: { link_keys: [address] }, headers }),
+    );
+  }
+  const open = (order: number, seed: number, origin: string) => {
+    const bare = {
+      recipient: carol.address,
+      amount: 1250n,
+      reference: reference(order),
+      label: "Harbor Tea",
+    };
+    const signed = signLink(network, key(seed), bare, { origin, returnPath: "/orders/1" });
+    return page.goto(`${url}/#${formatLink(network, signed)}`);
+  };
+  await createFunded(page, url);
+
+  await open(1, 0x51, "https://harbortea.example");
+  await alerted(page, /forged or altered/);
+  await open(1, 0x50, await serve(t, async (_, response) => response.writeHead(404).end()));
+  await page.getByText(/Not checked.*could not be asked/).waitFor();
+  assert.equal(await page.getByText("signed the link").count(), 0);
+
+  await open(1, 0x50, "https://harbortea.example");
+  await heading(page, "harbortea.example");
+  await page.getByText("has not paid it before").waitFor();
+  await press(page, "Pay 12.50");
+  await heading(page, "Paid");
+  await look(page, "shop-paid");
+  await press(page, "Return to harbortea.example");
+  await page.waitForURL("https://harbortea.example/orders/1");
+
+  await open(2, 0x50, "https://harbortea.example");
+  await unlock(page);
+  await page.getByText("You have paid it once").waitFor();
+  await look(page, "shop");
+  await open(2, 0x51, "https://harb0r-tea.example");
+  await alerted(page, /This is not harbortea.example/);
+  assert.equal(await page.getByRole("heading", { name: /Harbor Tea/ }).count(), 0);
+  await look(page, "look-alike");
+  await press(page, "Cancel");
+  await page.getByRole("button", { name: /harbortea.example.*12.50/ }).waitFor();
+  assert.equal(ledger.transfers.length, 2);
+});
+
+test("with an indexer, a restored wallet shows all its history, and never follows a feed", async (t) => {
+  let feedEvents = 0;
+  const pruned: Twist = (answer, path) => {
+    if (path.endsWith("/payments")) feedEvents++;
+    return path.includes("/receipts/") ? "not_found" : answer;
+  };
+  const { ledger, url, page, profile } = await setUp(t, pruned, true);
+  await page.goto(url);
+  const phrase = await create(page);
+  await press(page, "Get test funds");
+  await page.goto(`${url}/#${encodeURIComponent(`web+${link(1)}`)}`);
+  await press(page, "Pay 12.50");
+  await heading(page, "Paid");
+  await page.goto(`${url}/#lantern:${carol.address}?amount=3`);
+  await press(page, "Pay 3.00");
+  await page.getByLabel("Your name for this address").fill("Carol");
+  await press(page, "Done");
+  await page.getByText("Complete: these payments add up").waitFor();
+  await press(page, "Pay");
+  await page.getByRole("button", { name: "Carol" }).waitFor();
+  await look(page, "recent");
+
+  const other = await (await profile()).newPage();
+  await other.goto(url);
+  await press(other, "Restore from a recovery phrase");
+  await other.getByLabel("Recovery phrase").fill(phrase);
+  await unlock(other, "another passphrase");
+  await other.getByText("Complete: these payments add up").waitFor();
+  assert.deepEqual(await other.locator(".sum").allTextContents(), ["−3.00", "−12.50", "+100.00"]);
+  await look(other, "restored");
+  await other.goto(`${url}/#${link(1)}`);
+  await heading(other, "You have paid this before");
+  assert.deepEqual([feedEvents, ledger.transfers.length], [0, 3]);
 });

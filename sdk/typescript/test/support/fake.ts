@@ -176,3 +176,25 @@ function feed(ledger: Ledger, url: URL, response: ServerResponse, twist: Twist):
   response.on("close", () => ledger.off("settled", send));
   send();
 }
+
+/** An indexer of `ledger`, whose pages hold two payments. `twist` sees each page. */
+export function indexer(t: TestContext, ledger: Ledger, twist: Twist = (answer) => answer): Promise<string> {
+  return serve(t, async (request, response) => {
+    response.setHeader("access-control-allow-origin", "*");
+    const { pathname, searchParams } = new URL(request.url!, "http://indexer");
+    if (pathname.endsWith("/opening")) return response.end(JSON.stringify(twist({ balance: "0" }, pathname)));
+    if (pathname !== "/v1/transfers") return response.writeHead(404).end('{"code":"not_found"}');
+
+    const all = ledger.receipts.filter(({ inclusion: { transfer } }) =>
+      [transfer.sender, transfer.recipient].includes(searchParams.get("account")!),
+    );
+    const from = Number(searchParams.get("cursor"));
+    const bundles = all
+      .slice(from, from + 2)
+      .map(({ inclusion, certificate }) => ({ inclusions: [inclusion], certificate }));
+    const end = from + bundles.length;
+    return response.end(
+      JSON.stringify(twist({ bundles, cursor: `${end}`, more: end < all.length }, pathname)),
+    );
+  });
+}

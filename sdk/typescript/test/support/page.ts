@@ -12,12 +12,16 @@ const TYPES: Record<string, string> = {
   ".html": "text/html",
   ".js": "text/javascript",
   ".css": "text/css",
+  ".json": "application/json",
   ".svg": "image/svg+xml",
 };
 export const PASSPHRASE = "correct horse";
 
-export async function launch(t: TestContext) {
-  const browser = await chromium.launch({ executablePath: process.env.CHROMIUM ?? "/usr/bin/chromium" });
+export async function launch(t: TestContext, args: string[] = []) {
+  const browser = await chromium.launch({
+    executablePath: process.env.CHROMIUM ?? "/usr/bin/chromium",
+    args,
+  });
   t.after(() => browser.close());
   return browser;
 }
@@ -28,10 +32,11 @@ export async function openWallet(
   gateways: string[],
   faucet: Wallet,
   gift: bigint,
+  indexers: string[] = [],
 ) {
   const url = await serve(t, async (request, response) => {
     if (request.url === "/config.json")
-      return response.end(JSON.stringify({ genesis, gateways, faucet: "faucet" }));
+      return response.end(JSON.stringify({ genesis, gateways, indexers, faucet: "faucet" }));
     if (request.url === "/faucet") {
       const { address } = (await json(request)) as { address: string };
       return response.end(JSON.stringify(await faucet.pay({ recipient: address, amount: gift })));
@@ -55,7 +60,10 @@ export const heading = (page: Page, name: string) =>
   page.getByRole("heading", { name, exact: true }).waitFor();
 export const alerted = (page: Page, hasText: RegExp) => page.getByRole("alert").filter({ hasText }).waitFor();
 export const balance = (page: Page, amount: string) =>
-  page.locator(`#balance:text-is("${amount}")`).waitFor();
+  page
+    .locator("#balance")
+    .filter({ hasText: new RegExp(`^${amount}( |$)`) })
+    .waitFor();
 
 /** Makes a wallet, and returns its recovery phrase. */
 export async function create(page: Page): Promise<string> {

@@ -1,64 +1,74 @@
 // An unlocked wallet, and what the screens show of it. All of that has been verified in this browser.
 
-import { sha256 } from "@noble/hashes/sha2.js";
-import { bytesToHex, utf8ToBytes } from "@noble/hashes/utils.js";
 import { browserStore } from "../../src/browser.ts";
-import { hasCode, transferId, Wallet } from "../../src/index.ts";
-import type { Balance, Client, Key, Network, Receipt, Sent, Store, Transfer } from "../../src/index.ts";
-import { receiptsOf, type Bundle } from "../../src/receipt.ts";
+import { hasCode, Wallet } from "../../src/index.ts";
+import type {
+  Balance,
+  Client,
+  Comparison,
+  Key,
+  Network,
+  Receipt,
+  Sent,
+  Store,
+  Transfer,
+} from "../../src/index.ts";
 import { sleep } from "../../src/time.ts";
 import type { Config } from "./config.ts";
 import { explain, Plain } from "./dom.ts";
+import { Payees } from "./payees.ts";
 
-const REFRESH_MS = 10_000;
-const HISTORY = 50;
+/** How often an idle wallet on show reads its balance. */
+const IDLE_MS = 10_000;
+/** How often it does while someone waits: to be paid, or for a new payment's receipt to reach an indexer. */
+const EAGER_MS = 1500;
+/** How long such a wait counts. A receipt that has not come by then is not merely late. */
+const LATE_MS = 8000;
 
 export type Activity = Sent | { state: "received"; transfer: Transfer; receipt: Receipt };
-
-/** What a quorum read counts, and this wallet has no receipts for. */
-export interface Unlisted {
-  sent: bigint;
-  received: bigint;
-}
 
 export class Account {
   readonly network: Network;
   readonly wallet: Wallet;
+  readonly payees: Payees;
   readonly faucet?: string;
+  readonly explorer?: string;
   balance?: Balance;
-  /** The latest payments, newest first. */
+  /** Every payment that it knows of, newest first. */
   activity: Activity[] = [];
-  /** Whether the wallet holds older payments than those. */
-  hasOlder = false;
-  unlisted: Unlisted = { sent: 0n, received: 0n };
+  /** How those compare with the latest quorum read. */
+  comparison?: Comparison;
   /** Why the last refresh failed, if it did. */
   trouble = "";
   /** Set by the screen on show. */
   onChange = () => {};
+  /** Set by a screen on which someone waits to be paid. */
+  isExpecting = () => false;
   readonly #client: Client;
-  readonly #store: Store;
-  readonly #received: string;
-  /** The names of the stored bundles that have been read into `#receipts`. */
-  readonly #bundles = new Set<string>();
-  readonly #receipts = new Map<string, Receipt>();
+  /** When the activity last added up, or a receipt last came. */
+  #progressed = Date.now();
   #refreshing?: Promise<void>;
   #stale = false;
 
-  private constructor({ client, faucet }: Config, key: Key, store: Store) {
+  private constructor({ client, faucet, explorer }: Config, key: Key, store: Store) {
     this.network = client.network;
     this.wallet = new Wallet(client, key, store);
+    this.payees = new Payees(`${client.network.id}/${key.address}/payees`);
     this.faucet = faucet;
+    this.explorer = explorer;
     this.#client = client;
-    this.#store = store;
-    this.#received = `${client.network.id}/${key.address}/bundles`;
   }
 
   static async open(config: Config, key: Key): Promise<Account> {
     const account = new Account(config, key, await browserStore());
     await account.#loadActivity();
     void account.#poll();
-    void account.#follow();
     return account;
+  }
+
+  /** Whether the activity lacks something that may well be on its way. */
+  get isCatchingUp(): boolean {
+    return !this.comparison?.addsUp && Date.now() - this.#progressed < LATE_MS;
   }
 
   /** Resolves once a refresh that began after this call has ended. Calls made meanwhile share one. */
@@ -81,80 +91,54 @@ export class Account {
   async #refreshWhileStale(): Promise<void> {
     while (this.#stale) {
       this.#stale = false;
+      const known = this.activity.length;
+      const wasWhole = this.comparison?.addsUp;
       try {
-        [this.balance, this.trouble] = [await this.wallet.sync(), ""];
+        this.comparison = await this.wallet.statement.reconcile(() => this.#read());
       } catch (error) {
         this.trouble = explain(error);
-        // An account that cannot send still has a balance.
-        if (hasCode(error, "pending", "contested")) {
-          this.balance = await this.#client.balance(this.wallet.address).catch(() => this.balance);
-        }
       }
       await this.#loadActivity();
+      if (wasWhole || this.activity.length > known) this.#progressed = Date.now();
+      this.onChange();
     }
     this.#refreshing = undefined;
   }
 
+  /** Shows the balance at once, since fetching a long history can take a while. */
+  async #read(): Promise<Balance> {
+    try {
+      this.balance = await this.wallet.sync();
+      this.trouble = "";
+    } catch (error) {
+      // An account that cannot send still has a balance.
+      if (!hasCode(error, "pending", "contested")) throw error;
+      this.trouble = explain(error);
+      this.balance = await this.#client.balance(this.wallet.address);
+    }
+    this.onChange();
+    return this.balance;
+  }
+
   async #poll(): Promise<void> {
-    for (; ; await sleep(REFRESH_MS)) {
-      if (!document.hidden || !this.balance) await this.refresh();
+    document.addEventListener("visibilitychange", () => document.hidden || this.refresh());
+    for (let due = 0; ; await sleep(EAGER_MS)) {
+      const isDue = Date.now() >= due || this.isCatchingUp || this.isExpecting();
+      if (!isDue || (document.hidden && this.balance)) continue;
+      await this.refresh();
+      due = Date.now() + IDLE_MS;
     }
-  }
-
-  async #follow(): Promise<void> {
-    const cursor = localStorage.getItem(this.#received) ?? "oldest";
-    for await (const event of this.#client.subscribe(this.wallet.address, { cursor })) {
-      for (const bundle of event.bundles) await this.#keep(bundle);
-      localStorage.setItem(this.#received, event.cursor);
-      if (event.receipts.length > 0) void this.refresh();
-    }
-  }
-
-  /** Stores a bundle whole, if it holds a new payment. It is named by its payments, so that tabs store it once. */
-  async #keep(bundle: Bundle): Promise<void> {
-    const ids = bundle.inclusions.map(({ transfer }) => transferId(transfer));
-    if (ids.every((id) => this.#receipts.has(id))) return;
-
-    const name = bytesToHex(sha256(utf8ToBytes(ids.join())));
-    await this.#store.create(this.#received, name, bundle);
-    this.#index(name, bundle);
-  }
-
-  #index(name: string, bundle: Bundle): void {
-    this.#bundles.add(name);
-    for (const receipt of receiptsOf(bundle))
-      this.#receipts.set(transferId(receipt.inclusion.transfer), receipt);
   }
 
   async #loadActivity(): Promise<void> {
-    for (const name of await this.#store.list(this.#received)) {
-      if (!this.#bundles.has(name))
-        this.#index(name, (await this.#store.read(this.#received, name)) as Bundle);
-    }
-    const received = [...this.#receipts.values()].map((receipt): Activity => ({
-      state: "received",
-      transfer: receipt.inclusion.transfer,
-      receipt,
-    }));
-    const rank = (it: Activity) => issued(it) ?? (it.state === "pending" ? Number.MAX_VALUE : 0);
-    const all = [...(await this.wallet.history(Infinity)), ...received];
-    this.activity = all.sort((a, b) => rank(b) - rank(a)).slice(0, HISTORY);
-    this.hasOlder = all.length > HISTORY;
-    if (this.balance) {
-      this.unlisted = {
-        sent: beyond(this.balance.debited, all, "confirmed"),
-        received: beyond(this.balance.credited, all, "received"),
-      };
-    }
-    this.onChange();
+    const proved = (await this.wallet.statement.receipts()).map((receipt): Activity => {
+      const { transfer } = receipt.inclusion;
+      return { state: transfer.sender === this.wallet.address ? "confirmed" : "received", transfer, receipt };
+    });
+    const unproved = (await this.wallet.history(Infinity)).filter(({ state }) => state !== "confirmed");
+    const pending = unproved.filter(({ state }) => state === "pending");
+    this.activity = [...pending, ...proved, ...unproved.filter(({ state }) => state !== "pending")];
   }
-}
-
-/** How much of a read's `counter` the payments in `state` leave unexplained. Some may be newer than the read. */
-function beyond(counter: bigint, all: Activity[], state: Activity["state"]): bigint {
-  const proved = all.filter((activity) => activity.state === state);
-  const total = proved.reduce((sum, { transfer }) => sum + BigInt(transfer.amount), 0n);
-  return counter > total ? counter - total : 0n;
 }
 
 /** When its batch was issued, by the gateway's clock. */

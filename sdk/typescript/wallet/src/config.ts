@@ -7,14 +7,25 @@ export interface Config {
   client: Client;
   /** Where to post `{"address": …}` for test funds. */
   faucet?: string;
+  /** Where anyone can look a payment up. */
+  explorer?: string;
+}
+
+interface Json {
+  genesis: Genesis;
+  gateways: string[];
+  indexers?: string[];
+  faucet?: string;
 }
 
 export async function loadConfig(): Promise<Config> {
   const response = await fetch("config.json", { cache: "no-store" }).catch(() => undefined);
   if (!response?.ok)
     throw new Plain("The wallet cannot load its config.json. Check your connection, then reload.");
-  const { genesis, gateways, faucet }: { genesis: Genesis; gateways: string[]; faucet?: string } =
-    await response.json();
-  const urls = gateways.map((gateway) => new URL(gateway, location.href).href);
-  return { client: new Client(new Network(genesis), urls, { timeoutMs: 10_000 }), faucet };
+  const { genesis, gateways, indexers = [], faucet }: Json = await response.json();
+
+  const absolute = (url: string) => new URL(url, location.href).href;
+  const options = { timeoutMs: 10_000, indexers: indexers.map(absolute) };
+  const client = new Client(new Network(genesis), gateways.map(absolute), options);
+  return { client, faucet, explorer: client.indexers[0]?.url };
 }

@@ -1,6 +1,8 @@
 // The few pieces that every screen is made of. Text only ever enters the page as text, never as markup.
 
-import { LanternError } from "../../src/index.ts";
+import { LanternError } from "../../src/errors.ts";
+import type { Network } from "../../src/network.ts";
+import type { Receipt } from "../../src/receipt.ts";
 
 type Child = Node | string | false | undefined;
 type Elements = HTMLElementTagNameMap;
@@ -19,7 +21,10 @@ export function h<T extends keyof Elements>(
 /** Replaces the screen, and moves the focus to it. */
 export function show(screen: HTMLElement): void {
   document.querySelector("main")!.replaceChildren(screen);
-  (screen.querySelector<HTMLElement>("input, textarea") ?? screen.querySelector("h1"))?.focus();
+  (
+    screen.querySelector<HTMLElement>("input:not([hidden], .optional), textarea") ??
+    screen.querySelector("h1")
+  )?.focus();
 }
 
 export const title = (text: string) => h("h1", { tabIndex: -1 }, text);
@@ -66,4 +71,24 @@ export function facts(rows: Record<string, Child>): HTMLElement {
 
 export function time(ms: number): string {
   return new Date(ms).toLocaleString(undefined, { dateStyle: "medium", timeStyle: "short" });
+}
+
+export const short = (address: string) => `${address.slice(0, 7)}…${address.slice(-4)}`;
+
+/** A large amount, with the asset's name set smaller. */
+export function money(network: Network, amount: bigint | string): Node[] {
+  const { asset } = network.genesis;
+  return [new Text(network.formatAmount(amount)), ...(asset ? [h("small", {}, ` ${asset}`)] : [])];
+}
+
+export function saveReceipt(receipt: Receipt): void {
+  const { sender, sequence } = receipt.inclusion.transfer;
+  const href = `data:application/json,${encodeURIComponent(JSON.stringify(receipt, null, 2))}`;
+  h("a", { href, download: `receipt-${sender.slice(0, 12)}-${sequence}.json` }).click();
+}
+
+/** Names the network in the page's header. */
+export function showNetwork({ genesis: { name, test } }: Network): void {
+  const textContent = test ? `Test money · ${name}` : name;
+  Object.assign(document.getElementById("network")!, { hidden: false, textContent });
 }

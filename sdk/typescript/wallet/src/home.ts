@@ -3,36 +3,29 @@
 import encodeQR from "qr";
 import { formatLink } from "../../src/index.ts";
 import { issued, type Account, type Activity } from "./account.ts";
-import { button, card, h, show, time, title, warning } from "./dom.ts";
+import { button, card, h, money, short, show, time, title, warning } from "./dom.ts";
 import { askWhom } from "./pay.ts";
+import { hostOf, shopOf, type Payees } from "./payees.ts";
 import { showActivity, STATES } from "./receipt.ts";
+import { showScanner } from "./scan.ts";
+
+/** How many more payments are drawn at a time. */
+const PAGE = 50;
 
 export function showHome(account: Account): void {
-  const { network } = account;
-  const [amount, proof, trouble, alert] = [
-    h("p", { className: "amount", id: "balance" }),
-    h("small"),
-    warning(),
-    warning(),
-  ];
-  const list = h("ul", { className: "history" });
-  const empty = h("p", {}, "No payments yet.");
-  const omissions = h("p", { className: "note" });
-  const older = h("small", {}, "Older payments are not shown.");
-  let drawn = "";
+  const amount = h("p", { className: "amount", id: "balance" });
+  const proof = h("small");
+  const trouble = warning();
+  const alert = warning();
+  const activity = activityCard(account);
+
   account.onChange = () => {
-    const { balance, activity } = account;
-    amount.textContent = balance ? network.formatAmount(balance.amount) : "…";
+    const { balance } = account;
+    amount.replaceChildren(...(balance ? money(account.network, balance.amount) : ["…"]));
     proof.className = balance && !account.trouble ? "good" : "";
     proof.textContent = vouch(account);
     trouble.textContent = account.trouble;
-    omissions.textContent = describeUnlisted(account);
-    empty.hidden = !balance || activity.length > 0 || omissions.textContent !== "";
-    older.hidden = !account.hasOlder;
-    // Redrawing an unchanged list would take the focus away from someone using the keyboard.
-    const contents = JSON.stringify(activity.map(({ state, transfer }) => [state, transfer]));
-    if (contents !== drawn) list.replaceChildren(...activity.map((it) => h("li", {}, row(account, it))));
-    drawn = contents;
+    activity.draw();
   };
   account.onChange();
 
@@ -41,23 +34,53 @@ export function showHome(account: Account): void {
     { className: "card purse" },
     h("div", { ariaLive: "polite" }, title("Balance"), amount, proof),
     trouble,
+    button("Scan to pay", "primary", () => showScanner(account)),
     h(
       "div",
       { className: "pair" },
-      button("Pay", "primary", () => askWhom(account)),
+      button("Pay", "", () => askWhom(account)),
       button("Receive", "", () => showAddress(account)),
     ),
-    !!account.faucet && button("Get test funds", "", () => account.getTestFunds(), alert),
+    !!account.faucet && button("Get test funds", "quiet", () => account.getTestFunds(), alert),
     alert,
   );
-  show(
-    h(
-      "div",
-      { className: "home" },
-      purse,
-      h("section", { className: "card" }, h("h2", {}, "Activity"), omissions, empty, list, older),
-    ),
-  );
+  show(h("div", { className: "home" }, purse, activity.element));
+}
+
+function activityCard(account: Account) {
+  const list = h("ul", { className: "history" });
+  const empty = h("p", {}, "No payments yet.");
+  const verdict = h("p");
+  const opening = h("small");
+  let shown = PAGE;
+  let drawn = "";
+
+  const draw = () => {
+    const { activity, comparison, network } = account;
+    Object.assign(verdict, judgeActivity(account));
+    empty.hidden = activity.length > 0 || !comparison?.addsUp;
+    older.hidden = activity.length <= shown;
+    const held = account.wallet.statement.opening;
+    opening.textContent = held > 0n ? `The account opened with ${network.formatMoney(held)}.` : "";
+
+    // Redrawing an unchanged list would take the focus away from someone using the keyboard.
+    const visible = activity.slice(0, shown);
+    const contents = JSON.stringify(visible.map(({ state, transfer }) => [state, transfer]));
+    if (contents === drawn) return;
+    const { book } = account.payees;
+    list.replaceChildren(...visible.map((payment) => h("li", {}, row(account, book, payment))));
+    drawn = contents;
+  };
+  const older = button("Show older payments", "quiet", () => {
+    shown += PAGE;
+    draw();
+  });
+
+  const heading = h("h2", {}, "Activity");
+  return {
+    draw,
+    element: h("section", { className: "card" }, heading, verdict, empty, list, older, opening),
+  };
 }
 
 function vouch({ balance, trouble, network }: Account): string {
@@ -67,22 +90,32 @@ function vouch({ balance, trouble, network }: Account): string {
   return `✓ Signed by at least ${network.quorum} of ${network.genesis.validators.length} validators${undecided}`;
 }
 
-function describeUnlisted({ unlisted, network }: Account): string {
-  const parts = [];
-  if (unlisted.sent > 0n) parts.push(`${network.formatAmount(unlisted.sent)} that was sent`);
-  if (unlisted.received > 0n) parts.push(`${network.formatAmount(unlisted.received)} that was received`);
-  if (parts.length === 0) return "";
+/** Says whether the list is the account's whole history. */
+function judgeActivity({ comparison, activity, network, isCatchingUp }: Account) {
+  if (comparison?.addsUp) {
+    const textContent = activity.length > 0 ? "✓ Complete: these payments add up to the balance." : "";
+    return { className: "verdict good", textContent };
+  }
 
-  return (
+  const { sent = 0n, received = 0n } = comparison?.unlisted ?? {};
+  const parts = [];
+  if (sent > 0n) parts.push(`${network.formatMoney(sent)} that was sent`);
+  if (received > 0n) parts.push(`${network.formatMoney(received)} that was received`);
+  if (isCatchingUp || parts.length === 0)
+    return { className: "verdict", textContent: "Checking against the balance…" };
+
+  const textContent =
     `This list does not add up to the balance: this wallet has no receipts for ${parts.join(", or for ")}. ` +
-    "The balance counts everything. Receipts can be late, or too old for the network to keep."
-  );
+    "The balance counts everything. Receipts can be late, withheld, or kept by no indexer in reach.";
+  return { className: "note", textContent };
 }
 
-function row(account: Account, activity: Activity): HTMLElement {
-  const { sender, recipient, amount } = activity.transfer;
+function row(account: Account, book: Payees["book"], activity: Activity): HTMLElement {
+  const { transfer } = activity;
   const incoming = activity.state === "received";
-  const [other, when] = [incoming ? sender : recipient, issued(activity)];
+  const other = incoming ? transfer.sender : transfer.recipient;
+  const shop = !incoming && shopOf(book, transfer);
+  const when = issued(activity);
   return h(
     "button",
     { onclick: () => showActivity(account, activity) },
@@ -90,13 +123,14 @@ function row(account: Account, activity: Activity): HTMLElement {
     h(
       "span",
       {},
-      `${incoming ? "From" : "To"} ${other.slice(0, 7)}…${other.slice(-4)}`,
+      shop ? hostOf(shop) : `${incoming ? "From" : "To"} ${book.names[other] || short(other)}`,
       h("small", {}, when ? time(when) : STATES[activity.state].name),
     ),
     h(
       "span",
-      { className: incoming ? "good" : activity.state === "beaten" ? "void" : "" },
-      `${incoming ? "+" : "−"}${account.network.formatAmount(amount)}`,
+      { className: `sum ${incoming ? "good" : activity.state === "beaten" ? "void" : ""}` },
+      incoming ? "+" : "−",
+      ...money(account.network, transfer.amount),
     ),
   );
 }
@@ -108,9 +142,20 @@ function showAddress(account: Account): void {
     await navigator.clipboard.writeText(address);
     copy.textContent = "Copied";
   });
+
+  // Whoever shows this code is waiting to see the money come.
+  const arrival = h("p", { className: "verdict good", role: "status" });
+  const before = account.balance?.credited;
+  account.isExpecting = () => arrival.isConnected;
+  account.onChange = () => {
+    const arrived = before === undefined ? 0n : account.balance!.credited - before;
+    if (arrived > 0n) arrival.textContent = `✓ ${account.network.formatMoney(arrived)} has arrived.`;
+  };
+
   show(
     card(
       "Receive",
+      arrival,
       h("img", {
         className: "code",
         alt: "Your address as a QR code",

@@ -2,18 +2,14 @@
 
 import { Account } from "./account.ts";
 import { loadConfig } from "./config.ts";
-import { button, card, explain, h, show } from "./dom.ts";
+import { button, card, explain, h, show, showNetwork } from "./dom.ts";
 import { showHome } from "./home.ts";
 import { openLink } from "./pay.ts";
 import { obtainKey } from "./unlock.ts";
 
 try {
   const config = await loadConfig();
-  const { name, test } = config.client.network.genesis;
-  Object.assign(document.getElementById("network")!, {
-    hidden: false,
-    textContent: test ? `Test money · ${name}` : name,
-  });
+  showNetwork(config.client.network);
   const account = await Account.open(config, await obtainKey());
   const route = () => {
     const link = location.hash.slice(1);

@@ -2,44 +2,69 @@
 
 import {
   checkRecipient,
+  checkShop,
   hasCode,
   hasExpired,
   LanternError,
   NO_REFERENCE,
   parseLink,
 } from "../../src/index.ts";
-import type { Link, Payment, Sent, Transfer } from "../../src/index.ts";
-import type { Account } from "./account.ts";
-import { button, card, explain, facts, h, show, time, warning } from "./dom.ts";
+import type { Link, Payment, Transfer } from "../../src/index.ts";
+import type { Account, Activity } from "./account.ts";
+import { button, card, explain, facts, h, money, short, show, time, warning } from "./dom.ts";
 import { showHome } from "./home.ts";
-import { showActivity } from "./receipt.ts";
+import { hostOf, resembles, shopOf } from "./payees.ts";
+import { showActivity, type Exit } from "./receipt.ts";
 
 /** A label is cut to this many characters, so that it cannot push the address off the screen. */
 const MAX_LABEL = 80;
+/** How many earlier payees are offered. */
+const RECENT = 5;
+
+/** A link, and the origin of the shop that is proved to have signed it. */
+type Checked = Link & { signer?: string };
 
 export function askWhom(account: Account): void {
-  const [alert, input] = [
-    warning(),
-    h("input", {
-      autocomplete: "off",
-      autocapitalize: "off",
-      spellcheck: false,
-      placeholder: "lantern:… or lp1…",
-    }),
-  ];
+  const alert = warning();
+  const input = h("input", {
+    autocomplete: "off",
+    autocapitalize: "off",
+    spellcheck: false,
+    placeholder: "lantern:… or lp1…",
+  });
+
+  // A payment with a reference was for one order, and a shop could not match another to anything.
+  const plain = sent(account).filter(({ transfer }) => transfer.reference === NO_REFERENCE);
+  const { names } = account.payees.book;
+  const recent = [...new Set(plain.map(({ transfer }) => transfer.recipient))].slice(0, RECENT);
+  const again = recent.map((address) =>
+    button(names[address] || short(address), "chip", () => review(account, address), alert),
+  );
+
+  // Browsers let a page handle only schemes that start with `web+`, and ask the user first.
+  const register = () =>
+    navigator.registerProtocolHandler("web+lantern", `${location.origin}${location.pathname}#%s`);
   show(
     card(
       "Pay",
       h("label", {}, "Payment link or address", input),
       alert,
       button("Continue", "primary", () => review(account, input.value), alert),
+      recent.length > 0 && h("div", { className: "chips" }, h("h2", {}, "Paid before"), ...again),
+      "registerProtocolHandler" in navigator &&
+        button("Open payment links in this wallet", "quiet", register, alert),
       button("Back", "quiet", () => showHome(account)),
     ),
   );
 }
 
-/** Opens a link that came in the page's address. */
+function sent({ activity }: Account): Activity[] {
+  return activity.filter(({ state }) => state === "confirmed");
+}
+
+/** Opens a link that came in the page's address, or from the camera. */
 export async function openLink(account: Account, input: string): Promise<void> {
+  show(card("Checking the link…"));
   try {
     await review(account, input);
   } catch (error) {
@@ -56,13 +81,21 @@ export async function openLink(account: Account, input: string): Promise<void> {
 }
 
 async function review(account: Account, input: string): Promise<void> {
-  // A link may come on its own, escaped, or at the end of a wallet's address.
-  const bare = input.trim().replace(/^https?:[^#]*#/i, "");
-  const link = parseLink(account.network, /^lantern%3a/i.test(bare) ? decodeURIComponent(bare) : bare);
+  const link: Checked = parseLink(account.network, input);
   checkRecipient(account.wallet.address, link.recipient);
+  // A shop that cannot be asked leaves the link no worse than an unsigned one. A forgery is refused.
+  link.signer = await checkShop(account.network, link).catch((error) => {
+    if (!hasCode(error, "shop_unreachable")) throw error;
+    return undefined;
+  });
 
-  const history = await account.wallet.history(Infinity);
-  const earlier = history.filter(({ state, transfer }) => state !== "beaten" && paysFor(link, transfer));
+  const unproved = (await account.wallet.history(Infinity)).filter(({ state }) => state !== "confirmed");
+  const proved = (await account.wallet.statement.receipts())
+    .filter(({ inclusion }) => inclusion.transfer.sender === account.wallet.address)
+    .map((receipt): Activity => ({ state: "confirmed", transfer: receipt.inclusion.transfer, receipt }));
+  const earlier = [...unproved, ...proved].filter(
+    ({ state, transfer }) => state !== "beaten" && paysFor(link, transfer),
+  );
   const unfinished = earlier.find(({ state }) => state !== "confirmed");
   if (unfinished) return showActivity(account, unfinished);
   if (earlier.length > 0) return offerRepeat(account, link, earlier);
@@ -75,15 +108,18 @@ async function review(account: Account, input: string): Promise<void> {
  * The link for the second half of an order is the same as a link for the first half, opened again. Only the
  * shop knows which this is, so the wallet says what it has paid, and lets the payer choose.
  */
-function offerRepeat(account: Account, link: Link, earlier: Sent[]): void {
-  const amount = account.network.formatAmount(link.amount!);
-  const times = earlier.length === 1 ? "once" : `${earlier.length} times`;
+function offerRepeat(account: Account, link: Checked, earlier: Activity[]): void {
+  const amount = account.network.formatMoney(link.amount!);
   const alert = warning();
   const payAgain = () => pay(account, { ...link, amount: link.amount!, again: true });
   show(
     card(
       "You have paid this before",
-      h("p", {}, `This wallet has paid ${amount} to this address, with this reference, ${times}.`),
+      h(
+        "p",
+        {},
+        `This wallet has paid ${amount} to this address, with this reference, ${count(earlier.length)}.`,
+      ),
       facts({ To: h("code", {}, link.recipient), Reference: h("code", {}, link.reference) }),
       h("p", {}, `Pay again only if the shop shows that another ${amount} is still due.`),
       alert,
@@ -94,15 +130,49 @@ function offerRepeat(account: Account, link: Link, earlier: Sent[]): void {
   );
 }
 
-/** Nobody signs a link, so its label must not look like something that the wallet has checked. */
-function describeLabel(label: string): HTMLElement {
+function cleanLabel(label: string): HTMLElement {
   const letters = [...label.replace(/[\p{Cc}\p{Cf}]/gu, "")];
-  const shown = letters.slice(0, MAX_LABEL).join("") + (letters.length > MAX_LABEL ? "…" : "");
-  const caution = "”. Anyone can write any name in a link. The money goes to the address above.";
-  return h("p", { className: "note" }, "Not checked: the link calls itself “", h("bdi", {}, shown), caution);
+  return h("bdi", {}, letters.slice(0, MAX_LABEL).join("") + (letters.length > MAX_LABEL ? "…" : ""));
 }
 
-function offerPayment(account: Account, link: Link): void {
+/** What an unsigned link says of itself must not look like something that the wallet has checked. */
+function describeUnchecked({ label, shop }: Link): HTMLElement | undefined {
+  if (label === undefined && !shop) return undefined;
+  return h(
+    "p",
+    { className: "note" },
+    "Not checked: ",
+    shop && "the shop that this link names could not be asked whether it signed it. ",
+    ...(label === undefined ? [] : ["the link calls itself “", cleanLabel(label), "”. "]),
+    "Anyone can write any name in a link. The money goes to the address above.",
+  );
+}
+
+/** A look-alike can sign its own links too, so the host is the headline, with what this wallet knows of it. */
+function describeShop(account: Account, origin: string, label?: string): HTMLElement {
+  const { book } = account.payees;
+  const paid = sent(account).flatMap(({ transfer }) => shopOf(book, transfer) ?? []);
+  const times = paid.filter((known) => known === origin).length;
+  const twin = times === 0 && paid.find((known) => resembles(origin, known));
+  return h(
+    "div",
+    { className: "shop" },
+    h("h2", {}, hostOf(origin)),
+    h("small", { className: "good" }, "✓ This website signed the link"),
+    h("small", {}, times === 0 ? "This wallet has not paid it before." : `You have paid it ${count(times)}.`),
+    !!label && h("small", {}, "It calls itself “", cleanLabel(label), "”."),
+    !!twin &&
+      h(
+        "p",
+        { className: "alert", role: "alert" },
+        `This is not ${hostOf(twin)}, which you have paid before.`,
+      ),
+  );
+}
+
+const count = (times: number) => (times === 1 ? "once" : `${times} times`);
+
+function offerPayment(account: Account, link: Checked): void {
   const { network } = account;
   const doubt = h("p", { className: "note" });
   const [alert, balance] = [warning(), h("span")];
@@ -118,13 +188,15 @@ function offerPayment(account: Account, link: Link): void {
     const amount = link.amount ?? network.parseAmount(typed.value);
     await Promise.allSettled([funding]);
     // A link with no amount, such as an exchange's deposit link, is meant to be paid many times.
-    await pay(account, { ...link, amount, again: link.amount === undefined });
+    // So is any link, by a payer who has been told that the wallet cannot know whether it was paid.
+    await pay(account, { ...link, amount, again: link.amount === undefined || doubt.textContent !== "" });
   };
   account.onChange = () => {
     const held = account.balance?.amount;
-    balance.textContent = held === undefined ? "…" : network.formatAmount(held);
+    balance.textContent = held === undefined ? "…" : network.formatMoney(held);
     funds.hidden = !account.faucet || (held !== undefined && held >= (link.amount ?? 1n));
-    const mayBeRepeat = link.reference !== undefined && account.unlisted.sent >= (link.amount ?? 1n);
+    const unlisted = account.isCatchingUp ? 0n : (account.comparison?.unlisted.sent ?? 0n);
+    const mayBeRepeat = link.reference !== undefined && link.amount !== undefined && unlisted > 0n;
     doubt.textContent = mayBeRepeat
       ? "This wallet lacks some of the account's past payments, so it cannot tell whether you have paid this before."
       : "";
@@ -133,20 +205,22 @@ function offerPayment(account: Account, link: Link): void {
   show(
     card(
       "Check this payment",
+      !!link.signer && describeShop(account, link.signer, link.label),
       link.amount
-        ? h("p", { className: "amount" }, network.formatAmount(link.amount))
-        : h("label", {}, "Amount", typed),
+        ? h("p", { className: "amount" }, ...money(network, link.amount))
+        : h("label", {}, network.genesis.asset ? `Amount, in ${network.genesis.asset}` : "Amount", typed),
       facts({
+        "Saved as": account.payees.book.names[link.recipient],
         To: h("code", {}, link.recipient),
         Reference: link.reference && h("code", {}, link.reference),
         "Pay by": link.expires !== undefined && time(link.expires * 1000),
         "Your balance": balance,
       }),
-      link.label !== undefined && describeLabel(link.label),
+      !link.signer && describeUnchecked(link),
       doubt,
       alert,
       funds,
-      button(link.amount ? `Pay ${network.formatAmount(link.amount)}` : "Pay now", "primary", confirm, alert),
+      button(link.amount ? `Pay ${network.formatMoney(link.amount)}` : "Pay now", "primary", confirm, alert),
       button("Cancel", "quiet", () => showHome(account)),
     ),
   );
@@ -161,18 +235,28 @@ function paysFor(link: Link, { recipient, amount, reference }: Transfer) {
   );
 }
 
-/** A checkout page opens the wallet in a tab of its own, so closing that returns the payer to the shop. */
-function leave(account: Account): void {
-  if (new URLSearchParams(location.search).get("from") === "checkout") close();
-  // A browser may refuse to close a tab.
-  showHome(account);
+function exitFor(account: Account, { signer, shop }: Checked): Exit {
+  // A checkout page opens the wallet in a tab of its own, so closing that returns the payer to the shop.
+  const isOverCheckout = new URLSearchParams(location.search).get("from") === "checkout";
+  // Only a page of the shop that signed the link is offered, so no link can send the payer to a stranger's.
+  const page = signer && shop?.returnPath && signer + shop.returnPath;
+  const go = () => {
+    if (isOverCheckout) close();
+    // A browser may refuse to close a tab.
+    if (page) location.assign(page);
+    else showHome(account);
+  };
+  return { label: page ? `Return to ${hostOf(signer)}` : "Done", go };
 }
 
-async function pay(account: Account, payment: Payment): Promise<void> {
+async function pay(account: Account, payment: Payment & Checked): Promise<void> {
+  const { recipient, reference = NO_REFERENCE, signer } = payment;
+  // Noted first, so that a payment that is left pending still has its name when it goes through.
+  if (signer && reference !== NO_REFERENCE) account.payees.rememberShop({ recipient, reference }, signer);
   try {
     const receipt = await account.wallet.pay(payment);
     const { transfer } = receipt.inclusion;
-    showActivity(account, { state: "confirmed", transfer, receipt }, () => leave(account));
+    showActivity(account, { state: "confirmed", transfer, receipt }, exitFor(account, payment));
   } catch (error) {
     if (!hasCode(error, "pending", "contested")) throw error;
     // The payment may still go through, so the button that would make a second one has to go.

@@ -1,9 +1,10 @@
 // One payment, with its receipt if it has one.
 
-import { NO_REFERENCE, type Receipt } from "../../src/index.ts";
+import { NO_REFERENCE, transferId } from "../../src/index.ts";
 import { issued, type Account, type Activity } from "./account.ts";
-import { button, card, facts, h, show, time } from "./dom.ts";
+import { button, card, facts, h, money, saveReceipt, show, time } from "./dom.ts";
 import { showHome } from "./home.ts";
+import { hostOf, shopOf } from "./payees.ts";
 
 const FINAL = "This is final. The receipt proves it to anyone, even offline.";
 
@@ -27,30 +28,47 @@ export const STATES = {
   },
 };
 
-export function showActivity(account: Account, activity: Activity, done = () => showHome(account)): void {
-  const { network } = account;
-  const { sender, recipient, amount, reference } = activity.transfer;
-  const [receipt, when] = ["receipt" in activity && activity.receipt, issued(activity)];
+/** The way on from a payment. */
+export interface Exit {
+  label: string;
+  go: () => void;
+}
+
+export function showActivity(account: Account, activity: Activity, exit?: Exit): void {
+  const { network, payees, explorer } = account;
+  const { transfer } = activity;
+  const receipt = "receipt" in activity && activity.receipt;
+  const when = issued(activity);
+  const isIncoming = activity.state === "received";
+  const other = isIncoming ? transfer.sender : transfer.recipient;
+  const shop = !isIncoming && shopOf(payees.book, transfer);
+
+  const name = h("input", { className: "optional", value: payees.book.names[other] ?? "", maxLength: 40 });
+  name.oninput = () => payees.rename(other, name.value);
+  const lookUp = { href: `${explorer}/#/payment/${transferId(transfer)}`, target: "_blank", rel: "noopener" };
+
   const screen = card(
     STATES[activity.state].name,
-    h("p", { className: "amount" }, network.formatAmount(amount)),
+    h("p", { className: "amount" }, ...money(network, transfer.amount)),
     h("p", {}, STATES[activity.state].meaning),
     facts({
-      ...(activity.state === "received" ? { From: h("code", {}, sender) } : { To: h("code", {}, recipient) }),
-      Reference: reference !== NO_REFERENCE && h("code", {}, reference),
+      Shop: shop && h("strong", {}, hostOf(shop)),
+      [isIncoming ? "From" : "To"]: h("code", {}, other),
+      Reference: transfer.reference !== NO_REFERENCE && h("code", {}, transfer.reference),
       Time: when !== undefined && time(when),
       "Signed by":
         receipt && `${receipt.certificate.votes.length} of ${network.genesis.validators.length} validators`,
     }),
-    button("Done", "primary", done),
-    receipt && button("Save receipt", "quiet", () => save(receipt)),
+    !shop && h("label", {}, "Your name for this address", name),
+    button(exit?.label ?? "Done", "primary", exit?.go ?? (() => showHome(account))),
+    h(
+      "div",
+      { className: "row" },
+      exit && exit.label !== "Done" && button("Go to wallet", "quiet", () => showHome(account)),
+      receipt && button("Save receipt", "quiet", () => saveReceipt(receipt)),
+      receipt && !exit && !!explorer && h("a", { className: "quiet", ...lookUp }, "See in explorer"),
+    ),
   );
   if (receipt) screen.prepend(h("div", { className: "tick", ariaHidden: "true" }, "✓"));
   show(screen);
-}
-
-function save(receipt: Receipt): void {
-  const { sender, sequence } = receipt.inclusion.transfer;
-  const href = `data:application/json,${encodeURIComponent(JSON.stringify(receipt, null, 2))}`;
-  h("a", { href, download: `receipt-${sender.slice(0, 12)}-${sequence}.json` }).click();
 }

@@ -1,0 +1,103 @@
+// An account's statement, between two days.
+
+import { parseAddress, type Address } from "../../src/address.ts";
+import type { Search } from "../../src/history.ts";
+import { h, money, title } from "../../wallet/src/dom.ts";
+import { figure, paymentList, type Row, type Site } from "./parts.ts";
+
+export async function accountPage(site: Site, name: string): Promise<HTMLElement> {
+  const account = parseAddress(name);
+  const opening = await site.indexer.opening(account);
+
+  const direction = h(
+    "select",
+    { ariaLabel: "Direction" },
+    new Option("In and out", ""),
+    new Option("In", "in"),
+    new Option("Out", "out"),
+  );
+  const from = h("input", { type: "date", className: "optional" });
+  const to = h("input", { type: "date", className: "optional" });
+  const figures = h("div", { className: "figures" });
+  const download = h("a", { download: `statement-${account.slice(0, 12)}.csv` }, "Download CSV");
+  const results = h("div");
+
+  const draw = () => {
+    const period = { since: midnight(from.value, 0), until: midnight(to.value, 1) };
+    const search: Search = {
+      account,
+      direction: (direction.value || undefined) as Search["direction"],
+      ...period,
+    };
+    const given = Object.entries(period).flatMap(([key, ms]) => (ms === undefined ? [] : `${key}=${ms}`));
+    download.href = `v1/accounts/${account}/statement.csv?${given.join("&")}`;
+
+    const isUnfiltered = given.length === 0 && !search.direction;
+    const list = paymentList(site, search, (rows, isAll) => {
+      // An answer for filters that have since changed must not set the sums.
+      if (list.element.parentNode !== results) return;
+      figures.replaceChildren(...sums(site, account, rows, isAll, isUnfiltered ? opening : undefined));
+    });
+    results.replaceChildren(list.element);
+    return list.loaded;
+  };
+  direction.onchange = from.onchange = to.onchange = draw;
+  await draw();
+
+  return h(
+    "div",
+    { className: "stack" },
+    h(
+      "section",
+      { className: "card purse" },
+      h("div", {}, title("Account"), h("code", { className: "address" }, account)),
+      figures,
+      h("small", {}, "As this indexer lists it. A wallet checks these sums against a quorum of validators."),
+    ),
+    h(
+      "section",
+      { className: "card" },
+      h("div", { className: "heading" }, h("h2", {}, "Statement"), download),
+      h(
+        "div",
+        { className: "filters" },
+        h("label", {}, "Show", direction),
+        h("label", {}, "From", from),
+        h("label", {}, "To", to),
+      ),
+      results,
+    ),
+  );
+}
+
+/** The start of the day that is `days` after `date`, in the reader's own time zone. */
+function midnight(date: string, days: number): number | undefined {
+  if (!date) return undefined;
+  const start = new Date(`${date}T00:00`);
+  return Math.max(0, start.setDate(start.getDate() + days));
+}
+
+/** A balance is shown only if every payment is listed, since anything less would be a wrong one. */
+function sums(
+  { network }: Site,
+  account: Address,
+  rows: Row[],
+  isAll: boolean,
+  opening?: bigint,
+): HTMLElement[] {
+  const total = (side: "sender" | "recipient") =>
+    rows.reduce((sum, { transfer }) => sum + (transfer[side] === account ? BigInt(transfer.amount) : 0n), 0n);
+  const received = total("recipient");
+  const sent = total("sender");
+  const scope = isAll ? "" : `, in the ${rows.length} shown`;
+
+  const shown = [
+    figure(`Received${scope}`, ...money(network, received)),
+    figure(`Sent${scope}`, ...money(network, sent)),
+  ];
+  if (opening) shown.unshift(figure("Opened with", ...money(network, opening)));
+  const balance = (opening ?? 0n) + received - sent;
+  if (isAll && opening !== undefined && balance >= 0n)
+    shown.unshift(figure("Balance", ...money(network, balance)));
+  return shown;
+}

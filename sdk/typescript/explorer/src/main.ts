@@ -1,0 +1,64 @@
+// The explorer, which an indexer serves. Its lists are the indexer's word, and a payment's own page is verified here.
+//
+// The genesis comes from the same indexer, and so does this program. So the check guards against a damaged database
+// or a lying validator, and not against whoever runs the indexer. For that, save the receipt and verify it elsewhere.
+
+import { Indexer } from "../../src/history.ts";
+import { Network, type Genesis } from "../../src/network.ts";
+import { button, card, h, show, showNetwork, warning } from "../../wallet/src/dom.ts";
+import { accountPage } from "./account.ts";
+import { describe, type Site } from "./parts.ts";
+import { overviewPage } from "./overview.ts";
+import { paymentPage, referencePage } from "./payment.ts";
+import { routeFor } from "./search.ts";
+
+function pageFor(site: Site, hash: string): Promise<HTMLElement> {
+  const [, kind, name = "", sequence] = hash.split("/");
+  if (kind === "account") return accountPage(site, name);
+  if (kind === "reference") return referencePage(site, name);
+  if (kind === "payment")
+    return paymentPage(site, sequence ? { sender: name, sequence: Number(sequence) } : name);
+  return overviewPage(site);
+}
+
+function failure(error: unknown): HTMLElement {
+  return card("Nothing to show", h("p", { className: "alert", role: "alert" }, describe(error)));
+}
+
+function searchBox({ network }: Site): HTMLElement {
+  const alert = warning();
+  const input = h("input", {
+    type: "search",
+    ariaLabel: "Search",
+    placeholder: "Address, payment id or reference",
+    autocomplete: "off",
+    autocapitalize: "off",
+    spellcheck: false,
+  });
+  const find = () => {
+    const route = routeFor(network, input.value);
+    // Someone who searches again is waiting for a payment to appear.
+    if (location.hash === route) dispatchEvent(new Event("hashchange"));
+    else location.hash = route;
+  };
+  return h("form", { className: "search" }, input, button("Find", "primary", find, alert), alert);
+}
+
+try {
+  const url = new URL(".", location.href).href;
+  const network = new Network((await (await fetch("v1/network")).json()) as Genesis);
+  const site = { network, indexer: new Indexer(network, url) };
+  showNetwork(network);
+  document.querySelector("search")!.append(searchBox(site));
+
+  const route = async () => {
+    const { hash } = location;
+    const page = await pageFor(site, hash).catch(failure);
+    // A slow page must not replace one that was asked for after it.
+    if (hash === location.hash) show(page);
+  };
+  addEventListener("hashchange", route);
+  await route();
+} catch (error) {
+  show(failure(error));
+}

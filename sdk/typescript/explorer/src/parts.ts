@@ -1,0 +1,88 @@
+// What the explorer's pages share.
+
+import type { Address } from "../../src/address.ts";
+import { LanternError } from "../../src/errors.ts";
+import type { Indexer, Listing, Search } from "../../src/history.ts";
+import type { Network } from "../../src/network.ts";
+import { h, money, Plain, short } from "../../wallet/src/dom.ts";
+
+/** How many rows are fetched at a time. */
+const PAGE = 25;
+/** An indexer bounds its work for one page, so a page can be empty. This many are tried before a person is asked. */
+const EMPTY_PAGES = 20;
+
+export interface Site {
+  network: Network;
+  indexer: Indexer;
+}
+
+export type Row = Listing["transfers"][number];
+
+export function describe(error: unknown): string {
+  if (error instanceof LanternError || error instanceof Plain) return error.message;
+  console.error(error);
+  return "The indexer's answer could not be read. Check your connection, then reload.";
+}
+
+export const moment = (ms: number) =>
+  new Date(ms).toLocaleString(undefined, { dateStyle: "medium", timeStyle: "medium" });
+
+export const addressLink = (address: Address) =>
+  h("a", { href: `#/account/${address}` }, h("code", {}, address));
+
+/** The results of `search`, with a button for more. `onPage` is told of all that is listed so far. */
+export function paymentList(site: Site, search: Search, onPage?: (rows: Row[], isAll: boolean) => void) {
+  const list = h("ul", { className: "history" });
+  const status = h("p", { role: "status" });
+  const more = h("button", { className: "quiet", type: "button", hidden: true }, "Show more");
+  const rows = new Map<string, Row>();
+  let cursor: string | undefined;
+
+  const fetchPage = async () => {
+    for (let tries = 1; ; tries++) {
+      const page = await site.indexer.list({ limit: PAGE, ...search, cursor });
+      cursor = page.cursor;
+      if (page.transfers.length > 0 || !page.more || tries === EMPTY_PAGES) return page;
+    }
+  };
+  const extend = async () => {
+    more.disabled = true;
+    try {
+      const page = await fetchPage();
+      const fresh = page.transfers.filter(({ id }) => !rows.has(id));
+      fresh.forEach((row) => rows.set(row.id, row));
+      list.append(...fresh.map((row) => h("li", {}, rowLink(site, row, search.account))));
+      more.hidden = !page.more;
+      status.textContent = rows.size === 0 && !page.more ? "No payments." : "";
+      onPage?.([...rows.values()], !page.more);
+    } catch (error) {
+      more.hidden = false;
+      status.textContent = describe(error);
+    }
+    more.disabled = false;
+  };
+  more.onclick = extend;
+
+  return { loaded: extend(), element: h("div", { className: "results" }, list, status, more) };
+}
+
+function rowLink({ network }: Site, { id, transfer, issued }: Row, account?: Address): HTMLElement {
+  const { sender, recipient, amount } = transfer;
+  const view =
+    account === undefined || sender === recipient
+      ? { arrow: "→", who: `${short(sender)} → ${short(recipient)}`, sign: "" }
+      : account === recipient
+        ? { arrow: "↓", who: `From ${short(sender)}`, sign: "+" }
+        : { arrow: "↑", who: `To ${short(recipient)}`, sign: "−" };
+  return h(
+    "a",
+    { href: `#/payment/${id}` },
+    h("span", { className: "arrow", ariaHidden: "true" }, view.arrow),
+    h("span", {}, view.who, h("small", {}, moment(issued))),
+    h("span", { className: view.sign === "+" ? "sum good" : "sum" }, view.sign, ...money(network, amount)),
+  );
+}
+
+export function figure(name: string, ...value: (Node | string)[]): HTMLElement {
+  return h("div", { className: "figure" }, h("small", {}, name), h("strong", {}, ...value));
+}

@@ -1,0 +1,75 @@
+// One payment. All that this page shows comes from its receipt, and only once that has verified.
+
+import { hex } from "../../src/bytes.ts";
+import { NO_REFERENCE, transferId, type Slot } from "../../src/transfer.ts";
+import { button, card, facts, h, money, saveReceipt, title } from "../../wallet/src/dom.ts";
+import { addressLink, moment, paymentList, type Site } from "./parts.ts";
+
+export async function paymentPage({ network, indexer }: Site, wanted: string | Slot): Promise<HTMLElement> {
+  const receipt = await indexer.receipt(wanted);
+  const { transfer } = receipt.inclusion;
+  const { header, votes } = receipt.certificate;
+  const { validators } = network.genesis;
+  const signers = votes.map(({ voter }) => validators[voter]!.name).join(", ");
+
+  const page = card(
+    "Payment",
+    h("p", { className: "amount" }, ...money(network, transfer.amount)),
+    h(
+      "p",
+      { className: "proof" },
+      h("strong", { className: "good" }, "✓ Receipt verified in this browser"),
+      `It is final: ${votes.length} of ${validators.length} validators signed its batch, and ${network.quorum} are enough.`,
+    ),
+    facts({
+      From: addressLink(transfer.sender),
+      To: addressLink(transfer.recipient),
+      Reference:
+        transfer.reference !== NO_REFERENCE &&
+        h("a", { href: `#/reference/${transfer.reference}` }, h("code", {}, transfer.reference)),
+      Sequence: `${transfer.sequence}`,
+      Issued: h(
+        "span",
+        {},
+        moment(header.issued),
+        h("small", {}, "by the clock of the gateway that sent it"),
+      ),
+      Id: h("code", {}, transferId(transfer)),
+    }),
+    h(
+      "details",
+      {},
+      h("summary", {}, "What was checked"),
+      h(
+        "p",
+        {},
+        `The signatures of ${signers}, and the Merkle path from this payment to the batch that they signed.`,
+      ),
+      h(
+        "p",
+        {},
+        "This page and the list of validators came from this indexer. To rely on neither, save the receipt and run ",
+        h("code", {}, "lantern verify"),
+        ".",
+      ),
+      h("p", {}, "The network's id is ", h("code", {}, network.id), "."),
+    ),
+    button("Save receipt", "", () => saveReceipt(receipt)),
+  );
+  page.classList.add("payment");
+  return page;
+}
+
+export async function referencePage(site: Site, reference: string): Promise<HTMLElement> {
+  hex(reference, 16);
+  const results = paymentList(site, { reference });
+  await results.loaded;
+  return h(
+    "section",
+    { className: "card payment" },
+    title("Reference"),
+    h("code", {}, reference),
+    h("small", {}, "Anyone can put any reference on a payment, so open each and check whom it paid."),
+    results.element,
+  );
+}
