@@ -28,6 +28,8 @@ enum Command {
         #[arg(long)]
         test: bool,
     },
+    /// Print a gateway.toml that explains every setting
+    Template,
     /// Make a bearer token for a client, and print the lines that list it in gateway.toml
     Token {
         /// What the operator calls the client
@@ -42,6 +44,7 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
     match args.command {
         None => Ok(lantern_gateway::run(Config::load(&args.config)?).await?),
         Some(Command::Key { file, test }) => show_key(&file, test, out),
+        Some(Command::Template) => out.template(include_str!("../../../deploy/gateway.toml")),
         Some(Command::Token { name, weight }) => make_token(name, weight, out),
     }
 }

@@ -1,7 +1,7 @@
 //! `lantern history`: what the wallet has sent, and the receipts of what it was paid.
 //!
-//! The rows come from the wallet's folder, which knows nothing of another copy of its key, or of the time
-//! before a restore. So they are compared with a quorum read, and any difference is stated.
+//! The wallet's folder knows nothing of another copy of its key, or of the time before a restore. So its rows are
+//! compared with a quorum read. What they lack is fetched from an indexer, and any difference that remains is stated.
 
 use crate::{
     options::{ClientOptions, WalletOptions},
@@ -11,7 +11,9 @@ use crate::{
 use anyhow::{Result, bail, ensure};
 use lantern_client::{Error, Fate, Received, Sent, Wallet};
 use lantern_net::NetworkFolder;
-use lantern_protocol::{Address, Digest, Manifest, Network, decode, decode_chunk};
+use lantern_protocol::{
+    Address, Digest, Manifest, Network, decode, decode_chunk, history::Direction,
+};
 use serde_json::json;
 use std::{fs, path::Path, time::Duration};
 
@@ -20,7 +22,7 @@ pub struct Args {
     /// How many of the latest transfers to show
     #[arg(long, default_value_t = 20)]
     limit: u32,
-    /// The longest time to spend collecting payments from the feed. Zero works offline, and checks nothing
+    /// How long to wait for rows that are missing. Zero works offline, and checks nothing
     #[arg(long, default_value_t = 5, value_name = "SECONDS")]
     collect: u32,
     #[command(flatten)]
@@ -51,7 +53,12 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
         ));
     }
 
-    let opening = opening_balance(args.client.network_folder(), network, wallet.address());
+    let mut opening = opening_balance(args.client.network_folder(), network, wallet.address());
+    if opening.is_none()
+        && let Some(history) = wallet.client().history()
+    {
+        opening = history.opening(wallet.address()).await.ok();
+    }
     let comparison =
         collect_and_compare(&wallet, opening, Duration::from_secs(args.collect.into())).await;
     print_rows(&wallet, limit, out).await?;
@@ -70,6 +77,20 @@ async fn collect_and_compare(
     opening: Option<u64>,
     time: Duration,
 ) -> Result<Comparison, Error> {
+    if wallet.client().history().is_some() {
+        // The goal is fixed now, or the history of an account that is paid all the time would never end.
+        let goal = wallet.client().read(wallet.address()).await?.counters;
+        let has_reached = async || {
+            let listed = wallet.listed().await?;
+            Ok(listed.sent >= goal.debited
+                && listed.received + u128::from(opening.unwrap_or(0)) >= goal.credited)
+        };
+        wallet
+            .recall(&[Direction::Out, Direction::In], time, has_reached)
+            .await?;
+    }
+
+    // A gateway's feed has only the last few minutes, and only what was received.
     let before = Comparison::make(wallet, opening).await?;
     if before.unlisted_in == 0 {
         return Ok(before);
@@ -100,7 +121,7 @@ impl Comparison {
         if self.unlisted_out > 0 {
             differences.push(format!(
                 "What was sent differs by {}: another copy of this key has paid, this wallet was restored, or a \
-                 pending row has gone through.",
+                 pending row has gone through. An --indexer can show it.",
                 prose::amount(network, self.unlisted_out)
             ));
         }
@@ -180,7 +201,7 @@ async fn print_rows(wallet: &Wallet, limit: usize, out: Output) -> Result<()> {
         let transfer = *receipt.transfer();
         let amount = format!("+{}", prose::amount(network, transfer.amount));
         let text = format!(
-            "{amount:>14}  from {}{}",
+            "{amount:>18}  from {}{}",
             transfer.sender,
             prose::purpose(&transfer)
         );
@@ -209,7 +230,7 @@ async fn print_rows(wallet: &Wallet, limit: usize, out: Output) -> Result<()> {
             prose::purpose(&transfer),
         );
         let text = format!(
-            "{amount:>14}  to   {}{purpose} (sequence {}{note})",
+            "{amount:>18}  to   {}{purpose} (sequence {}{note})",
             transfer.recipient, transfer.sequence
         );
         let value = json!({
@@ -217,6 +238,20 @@ async fn print_rows(wallet: &Wallet, limit: usize, out: Output) -> Result<()> {
             "fate": fate,
         });
         lines.push((time, value, text));
+
+        if fate == Fate::Beaten
+            && let Some(winner) = wallet.receipt(transfer.sequence).await?
+        {
+            let winner = winner.transfer();
+            let amount = format!("-{}", prose::amount(network, winner.amount));
+            let text = format!(
+                "{amount:>18}  to   {}{} (in its place)",
+                winner.recipient,
+                prose::purpose(winner)
+            );
+            let value = json!({ "direction": "out", "time": time, "transfer": winner, "fate": Fate::Confirmed });
+            lines.push((time, value, text));
+        }
     }
     lines.sort_by_key(|(time, ..)| *time);
     if lines.len() > limit && !out.json {

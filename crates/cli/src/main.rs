@@ -7,6 +7,7 @@ mod options;
 mod output;
 mod outsider;
 mod prose;
+mod seen;
 mod sums;
 mod table;
 
@@ -18,6 +19,7 @@ mod finish;
 mod history;
 mod pay;
 mod payout;
+mod prune;
 mod receipt;
 mod stake;
 mod verify;
@@ -26,7 +28,6 @@ mod watch;
 
 // Founding and checking a network.
 mod audit;
-mod export;
 mod genesis;
 mod localnet;
 
@@ -85,6 +86,8 @@ enum Command {
     Deliver(deliver::Args),
     /// Finish the wallet's pending transfers, or anyone's signed transfer
     Finish(finish::Args),
+    /// Drop old receipts from the wallet's folder
+    Prune(prune::Args),
 
     // Founding and checking a network.
     /// Run a whole test network on this machine
@@ -94,13 +97,11 @@ enum Command {
     Genesis(genesis::Args),
     /// Check, as an outsider, that all balances add up to the supply
     Audit(audit::Args),
-    /// Write every certified transfer, with its proof, to a file
-    Export(export::Args),
     // Running a network.
     /// Create a new validator's store, once
     Init(validator::Args),
     /// Run a validator
-    Validator(validator::Args),
+    Validator(validator::RunArgs),
     /// Declare that a validator's store may be old, as after restoring a backup
     Recover(validator::Args),
 
@@ -129,16 +130,16 @@ async fn run(command: Command, out: Output) -> anyhow::Result<()> {
         Command::Receipt(args) => receipt::run(args, out).await,
         Command::Verify(args) => verify::run(args, out),
         Command::Deliver(args) => deliver::run(args, out).await,
+        Command::Prune(args) => prune::run(args, out).await,
         Command::Finish(args) => finish::run(args, out).await,
 
         // Founding and checking a network.
         Command::Localnet(args) => localnet::run(args, out).await,
         Command::Genesis(args) => genesis::run(args, out),
         Command::Audit(args) => audit::run(args, out).await,
-        Command::Export(args) => export::run(args, out).await,
         // Running a network.
         Command::Init(args) => validator::init(args, out),
-        Command::Validator(args) => validator::run(args).await,
+        Command::Validator(args) => validator::run(args, out).await,
         Command::Recover(args) => validator::recover(args, out),
 
         Command::Gateway(args) => gateway::run(args, out).await,

@@ -4,7 +4,7 @@
 //! other users of the machine could read.
 
 use anyhow::{Context as _, Result, anyhow};
-use lantern_client::{Client, KeyFile, Review, Wallet};
+use lantern_client::{Client, KeyFile, Payment, Review, Wallet};
 use lantern_gateway::{Config, Server};
 use lantern_net::NetworkFolder;
 use lantern_protocol::{Address, Network};
@@ -53,6 +53,9 @@ pub struct ClientOptions {
     /// A gateway to use in place of those in peers.toml; may be repeated
     #[arg(long, value_name = "URL")]
     gateway: Vec<String>,
+    /// An indexer to use in place of those in peers.toml; may be repeated
+    #[arg(long, value_name = "URL")]
+    indexer: Vec<String>,
     /// Speak to the validators, with no gateway
     #[arg(long, conflicts_with = "gateway")]
     direct: bool,
@@ -91,7 +94,19 @@ impl ClientOptions {
                 .map_err(|error| anyhow!("{}: {}", cannot_read(path), error.message()))?;
             client = with_tokens(client, &tokens)?;
         }
-        Ok(client.with_patience(Duration::from_secs(self.timeout.into())))
+        let client = client.with_patience(Duration::from_secs(self.timeout.into()));
+        Ok(client.with_indexers(&self.indexers())?)
+    }
+
+    fn indexers(&self) -> Vec<String> {
+        if !self.indexer.is_empty() {
+            return self.indexer.clone();
+        }
+        // With --gateway, the folder need hold only the genesis.
+        self.folder
+            .load()
+            .map(|folder| folder.peers.indexers)
+            .unwrap_or_default()
     }
 
     /// Runs a gateway of our own on a loopback port, until the command ends. The client trusts it no more than any other.
@@ -164,19 +179,40 @@ pub struct RepeatOptions {
     /// You have checked that this was not paid from another copy of the wallet, or before a restore
     #[arg(long)]
     not_paid_before: bool,
+    /// You have checked that the transfers in the history that look like this are this, so pay only the rest
+    #[arg(long, conflicts_with = "not_paid_before")]
+    paid_before: bool,
 }
 
 impl RepeatOptions {
-    /// Refuses to sign what another folder with this key may have paid, unless the user has checked.
-    pub fn check(&self, review: Review) -> Result<()> {
+    /// Reviews `payments`, and refuses to go on if another folder with this key may have paid some, unless the user
+    /// has checked.
+    pub async fn review(&self, wallet: &Wallet, payments: &[Payment]) -> Result<Review> {
+        let review = wallet.review(payments).await?;
+        if self.not_paid_before {
+            return Ok(review);
+        }
         anyhow::ensure!(
-            self.not_paid_before || review.signed_elsewhere == 0,
-            "this account signed {} transfers that this wallet has no names for, before a restore or in another \
-             copy, so this may have been paid already. Nothing new was signed. Check with your records or the \
-             recipients, and if it was not paid, add --not-paid-before",
+            review.signed_elsewhere == 0,
+            "this account signed {} transfers before a restore or in another copy, and no indexer has shown them, \
+             so this may have been paid already. Nothing new was signed. Name an indexer with --indexer. Or check \
+             with your records or the recipients, and if it was not paid, add --not-paid-before",
             review.signed_elsewhere
         );
-        Ok(())
+
+        let Some(&(index, sequence)) = review.alike.first() else {
+            return Ok(review);
+        };
+        anyhow::ensure!(
+            self.paid_before,
+            "{} of these payments match transfers that were signed before a restore or in another copy, such as \
+             number {} and `lantern receipt {sequence}`. Nothing new was signed. If those were these very payments, \
+             add --paid-before, and only the rest are paid. If not, add --not-paid-before",
+            review.alike.len(),
+            index + 1,
+        );
+        wallet.take_as_paid(payments, &review).await?;
+        Ok(wallet.review(payments).await?)
     }
 }
 

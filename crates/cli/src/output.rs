@@ -60,6 +60,12 @@ impl Output {
         let _ = writeln!(stdout(), "{text}");
     }
 
+    /// Prints a settings file for someone to save and edit.
+    pub fn template(self, text: &str) -> anyhow::Result<()> {
+        self.print(&json!({ "template": text }), text.trim_end());
+        Ok(())
+    }
+
     /// A progress bar, which shows only on a terminal and vanishes when dropped.
     pub fn progress(self, what: &'static str, length: u64) -> ProgressBar {
         let style = ProgressStyle::with_template("{msg:>10} {wide_bar} {percent:>3}%, {eta} left");

@@ -50,6 +50,15 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
     let wallet = args.wallet.open(client)?;
     wallet.check_recipient(payment.recipient)?;
 
+    let payment = payment.stamped(wallet.address());
+    if args.id.is_some() {
+        args.repeat
+            .review(&wallet, slice::from_ref(&payment))
+            .await?;
+    } else if payment.key.is_some() {
+        review_order(&wallet, slice::from_ref(&payment)).await?;
+    }
+
     let repeat = is_repeat(&wallet, &payment).await?;
     ensure!(
         repeat || !link.has_expired(),
@@ -62,17 +71,6 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
     };
     if let Some(path) = &args.receipt {
         check_receipt_file(path, &wallet, &payment).await?;
-    }
-    if payment.key.is_some() {
-        let review = wallet.review(slice::from_ref(&payment)).await?;
-        if args.id.is_some() {
-            args.repeat.check(review)?;
-        } else if review.signed_elsewhere > 0 {
-            // The shop's page shows whether its order is paid, so a link needs no more than a warning.
-            tracing::warn!(
-                "this wallet cannot tell whether another copy of its key has paid this link"
-            );
-        }
     }
 
     let wallet = if repeat {
@@ -108,6 +106,19 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
         tracing::warn!(
             "{error:#}; get the receipt with `lantern receipt {}`",
             receipt.transfer().sequence
+        );
+    }
+    Ok(())
+}
+
+/// A link's reference names one order, so a transfer from elsewhere that looks the same has paid it.
+async fn review_order(wallet: &Wallet, order: &[Payment]) -> Result<()> {
+    let review = wallet.review(order).await?;
+    wallet.take_as_paid(order, &review).await?;
+    if review.alike.is_empty() && review.signed_elsewhere > 0 {
+        // The shop's page shows whether its order is paid, so a link needs no more than a warning.
+        tracing::warn!(
+            "this wallet cannot tell whether another copy of its key has paid this link"
         );
     }
     Ok(())

@@ -2,7 +2,7 @@
 //!
 //! Each row's key is the payout's id and the row's number. The id is the operator's to choose: one taken
 //! from the file's name or contents would change with a rename or an edit, and pay everybody again.
-//! Keys live in the wallet's folder, so a restored wallet does not know them, and refuses to guess.
+//! A row with no reference is stamped with its key, so a restored wallet finds it in the account's history.
 
 use crate::{
     options::{ClientOptions, RepeatOptions, WalletOptions},
@@ -49,13 +49,15 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
         })
     })?;
     for (payment, row) in payments.iter_mut().zip(1..) {
-        payment.key = Some(format!("payout/{}/{row}", args.id));
+        let key = Some(format!("payout/{}/{row}", args.id));
+        *payment = Payment { key, ..*payment }.stamped(wallet.address());
     }
 
-    let review = wallet.review(&payments).await.map_err(advise)?;
-    args.repeat.check(review)?;
+    let review = args.repeat.review(&wallet, &payments).await;
+    let review = review.map_err(|error| error.downcast().map_or_else(|other| other, advise))?;
 
     let wallet = args.wallet.unlock(wallet)?;
+    let already = payments.len() - review.unsigned;
     args.stake.offer(&wallet, &payments, review, out).await?;
 
     let bar = out.progress("paying", payments.len() as u64);
@@ -64,7 +66,7 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
         .await
         .map_err(advise)?;
     drop(bar);
-    report(&network, &sent, out)
+    report(&network, &sent, already, out)
 }
 
 fn advise(error: Error) -> anyhow::Error {
@@ -77,7 +79,7 @@ fn advise(error: Error) -> anyhow::Error {
     anyhow::Error::new(error).context(advice)
 }
 
-fn report(network: &Network, sent: &[Sent], out: Output) -> Result<()> {
+fn report(network: &Network, sent: &[Sent], already: usize, out: Output) -> Result<()> {
     let rows = |fate| {
         sent.iter()
             .zip(1u64..)
@@ -96,13 +98,14 @@ fn report(network: &Network, sent: &[Sent], out: Output) -> Result<()> {
         .map(|sent| u128::from(sent.signed.transfer.amount))
         .sum();
     let receipts = rows(Fate::Confirmed).count();
-    let value = json!({ "rows": sent.len(), "total": total.to_string(), "receipts": receipts });
+    let value = json!({ "rows": sent.len(), "total": total.to_string(), "receipts": receipts, "signed_before": already });
     let total = prose::amount(network, total);
     out.print(
         &value,
         format!(
-            "{} rows, {total} in all. {receipts} are paid, with receipts.",
-            sent.len()
+            "{} rows, {total} in all. {receipts} are paid, with receipts. {} were signed now.",
+            sent.len(),
+            sent.len() - already
         ),
     );
 

@@ -12,6 +12,21 @@ pub struct Args {
     config: PathBuf,
 }
 
+#[derive(clap::Args)]
+#[command(args_conflicts_with_subcommands = true)]
+pub struct RunArgs {
+    #[command(flatten)]
+    args: Args,
+    #[command(subcommand)]
+    command: Option<Command>,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Print a validator.toml that explains every setting
+    Template,
+}
+
 pub fn init(args: Args, out: Output) -> anyhow::Result<()> {
     let config = Config::load(&args.config)?;
     let (validator, store) = (lantern_node::init(&config)?, config.store.display());
@@ -25,7 +40,11 @@ pub fn init(args: Args, out: Output) -> anyhow::Result<()> {
     Ok(())
 }
 
-pub async fn run(args: Args) -> anyhow::Result<()> {
+pub async fn run(RunArgs { args, command }: RunArgs, out: Output) -> anyhow::Result<()> {
+    if let Some(Command::Template) = command {
+        return out.template(include_str!("../../../deploy/validator.toml"));
+    }
+
     // Keep freed memory. Giving it back splits huge pages, and a validator soon needs it again.
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, -1);
     Ok(lantern_node::run(Config::load(&args.config)?).await?)

@@ -11,7 +11,7 @@ const RESTORE_WARNING: &str = "\
     If you still have the old wallet, run `lantern finish` there, and then stop using it.\n\
     This one finishes the transfers that validators hold. One that was signed, but that no validator accepted,\n\
     cannot be found. Whoever kept it can still put it through until this wallet pays, and if the two collide, the\n\
-    account can freeze for good. This wallet also has no record of which payments and payouts were made.";
+    account can freeze for good. `lantern history` fetches its past payments, if it knows of an indexer.";
 
 #[derive(clap::Subcommand)]
 pub enum Args {

@@ -1,10 +1,10 @@
 //! `lantern watch`: prints each payment to an account as it is certified, with its receipt verified.
 
 use crate::{
-    export::Seen,
     options::{ClientOptions, WalletOptions},
     output::Output,
     prose,
+    seen::Seen,
 };
 use anyhow::Result;
 use lantern_protocol::Address;

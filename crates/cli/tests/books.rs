@@ -1,4 +1,4 @@
-//! `lantern audit` and `lantern export`, as an outsider runs them.
+//! `lantern audit`, as an outsider runs it.
 
 mod harness;
 
@@ -33,34 +33,4 @@ fn an_audit_adds_a_checkpoint_up_to_the_supply() {
     assert_eq!(net.run("audit").ok()["supply"], supply);
     net.kill_all();
     net.run("audit").fails("no validator answered");
-}
-
-#[test]
-fn an_export_holds_each_transfer_once_across_a_crash_and_a_change_of_validator() {
-    let mut net = Net::start("");
-    let export = |net: &Net, total: u64| {
-        eventually("all is exported", || {
-            net.run("export books.jsonl").ok()["total"] == total
-        });
-        assert_eq!(
-            net.run("verify --export books.jsonl").ok()["transfers"],
-            total
-        );
-    };
-    pay(&net, "a", 30);
-    export(&net, 30);
-    let whole = fs::read_to_string(net.path("books.jsonl")).unwrap();
-    fs::write(net.path("books.jsonl"), format!("{whole}{}", &whole[..100])).unwrap();
-    net.kill(Validator(0));
-    pay(&net, "b", 20);
-    export(&net, 50);
-
-    fs::write(
-        net.path("forged.jsonl"),
-        whole.replacen("\"amount\":\"1\"", "\"amount\":\"2\"", 1),
-    )
-    .unwrap();
-    net.run("verify --export forged.jsonl")
-        .fails("line 1 proves nothing");
-    net.run("export rows.csv").fails("not an export");
 }

@@ -2,7 +2,7 @@
 
 mod harness;
 
-use harness::{Net, Outcome, Server::*, eventually};
+use harness::{Net, Outcome};
 use lantern_protocol::Address;
 use serde_json::Value;
 use std::fs;
@@ -109,54 +109,6 @@ fn an_old_backup_does_not_pay_the_rest_of_a_payout_again() {
     net.run("payout wages.csv --id january --wallet backup")
         .fails("--not-paid-before");
     assert_eq!(net.balance(net.address("bob")), 100_500);
-}
-
-#[test]
-fn an_incomplete_export_is_not_a_success_and_does_not_verify_as_whole() {
-    let mut net = Net::start("--checkpoint-bytes 1000");
-    write_wages(&net, 50);
-    net.run("payout wages.csv --id january").ok();
-    eventually("a checkpoint holds the payments", || {
-        net.run("audit").lines[0]["state"]["transfers"] == 50
-    });
-
-    // A validator that starts again from a checkpoint holds none of the transfers before it.
-    net.kill(Validator(0));
-    let config =
-        lantern_node::Config::load(&net.path("localnet/validators/0/validator.toml")).unwrap();
-    fs::remove_dir_all(&config.store).unwrap();
-    net.launch(Validator(0));
-    eventually("a validator has a gap", || {
-        _ = fs::remove_file(net.path("books.jsonl"));
-        let export = net.run("export books.jsonl --validator 0");
-        let has_gap = export.lines[0]["gap"] == true;
-        assert!(
-            !has_gap || export.code == INCOMPLETE,
-            "it exited with {:?}",
-            export.code
-        );
-        has_gap
-    });
-    assert_eq!(net.run("verify --export books.jsonl").code, INCOMPLETE);
-}
-
-#[test]
-fn an_export_with_a_line_cut_out_or_repeated_does_not_verify() {
-    let net = Net::start("");
-    for total in 1..=2 {
-        net.run(&format!("pay {} 1", net.address("bob"))).ok();
-        eventually("it is exported", || {
-            net.run("export books.jsonl").lines[0]["total"] == total
-        });
-    }
-    let whole = fs::read_to_string(net.path("books.jsonl")).unwrap();
-    let (_, second) = whole.split_once('\n').unwrap();
-
-    fs::write(net.path("cut.jsonl"), second).unwrap();
-    assert_eq!(net.run("verify --export cut.jsonl").code, INCOMPLETE);
-    fs::write(net.path("twice.jsonl"), format!("{whole}{second}")).unwrap();
-    net.run("verify --export twice.jsonl")
-        .fails("line 3 repeats");
 }
 
 #[test]

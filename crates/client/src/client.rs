@@ -40,6 +40,7 @@ pub struct Client {
     hedge: Duration,
     copy_after: Duration,
     patience: Duration,
+    history: Option<Arc<History>>,
 }
 
 impl Client {
@@ -56,6 +57,7 @@ impl Client {
             hedge: Duration::from_millis(400),
             copy_after: retry::COPY_AFTER,
             patience: Duration::from_secs(30),
+            history: None,
         })
     }
 
@@ -89,6 +91,23 @@ impl Client {
             gateways: gateways.into(),
             ..self
         })
+    }
+
+    /// Names indexers, where it finds receipts that validators have pruned, and where a wallet finds its history.
+    pub fn with_indexers(self, urls: &[impl AsRef<str>]) -> Result<Self, Error> {
+        if urls.is_empty() {
+            return Ok(self);
+        }
+        let history = History::new(self.network.clone(), urls)?.with_patience(self.patience);
+        Ok(Self {
+            history: Some(history.into()),
+            ..self
+        })
+    }
+
+    /// Its indexers, if it has any.
+    pub fn history(&self) -> Option<&History> {
+        self.history.as_deref()
     }
 
     /// What everything is verified against.
@@ -140,15 +159,20 @@ impl Client {
             .map_err(Error::Pending)?
     }
 
-    /// Fetches the receipt for `slot`. That none is found does not prove that none exists.
+    /// Fetches the receipt for `slot`, from a gateway or else an indexer. That none is found does not prove that none exists.
     pub async fn receipt(&self, slot: Slot) -> Result<Verified<Receipt>, Error> {
         let attempt = |gateway| async move { self.receipt_at(&gateway, slot).await };
-        self.race(self.hedge, attempt)
-            .await
-            .map_err(|hint| match hint.code {
-                Some(Code::NotFound | Code::ReceiptExpired) => Error::NoReceipt(hint),
-                _ => Error::Unanswered(hint),
-            })
+        let recent = self.race(self.hedge, attempt).await;
+        if recent.is_err()
+            && let Some(history) = self.history()
+            && let Ok(receipt) = history.receipt(slot).await
+        {
+            return Ok(receipt);
+        }
+        recent.map_err(|hint| match hint.code {
+            Some(Code::NotFound | Code::ReceiptExpired) => Error::NoReceipt(hint),
+            _ => Error::Unanswered(hint),
+        })
     }
 
     /// Hands a receipt to the validators. The answer is the gateway's word; a quorum read is the proof.

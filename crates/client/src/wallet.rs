@@ -7,6 +7,7 @@
 mod key_file;
 mod outbox;
 mod phrase;
+mod recall;
 mod review;
 mod send;
 mod sign;
@@ -47,7 +48,7 @@ pub struct Payment {
 pub enum Fate {
     /// Unknown. The wallet sends it again with its next payment, or when told to finish.
     Pending,
-    /// The wallet holds its receipt.
+    /// The wallet has verified its receipt.
     Confirmed,
     /// A quorum read showed its slot settled, after the network had let go of the receipt.
     Settled,
@@ -58,11 +59,12 @@ pub enum Fate {
 /// A transfer in the outbox.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Sent {
-    /// The transfer. Anyone who is given this can finish it.
+    /// The transfer. Anyone who is given this can finish it. The signature is all zeros if the wallet learnt of the
+    /// transfer from its receipt, which holds none.
     pub signed: SignedTransfer,
     /// The key of its [`Payment`].
     pub key: Option<String>,
-    /// When it entered the outbox, in seconds since the Unix epoch.
+    /// When it entered the outbox, or else when its batch was issued, in seconds since the Unix epoch.
     pub time: u64,
     /// What has become of it.
     pub fate: Fate,
@@ -195,6 +197,16 @@ impl Wallet {
                 .await?;
         }
         Ok(())
+    }
+
+    /// Drops the receipts of confirmed transfers that are at least `age` old, and returns how many. Their rows and
+    /// keys stay, so nothing can be paid twice. Only an indexer may have those receipts afterwards.
+    pub async fn prune(&self, age: Duration) -> Result<usize, Error> {
+        let outbox = self.outbox.clone();
+        let task = tokio::task::spawn_blocking(move || {
+            outbox.lock().expect("no holder panics").prune(age)
+        });
+        task.await.expect("pruning does not panic")
     }
 
     /// Runs a transaction where waiting for the disk, or for another process, holds up no other task.

@@ -87,6 +87,11 @@ impl History {
         })
     }
 
+    /// The URL of its first indexer. A follower keeps a cursor for [each](Self::each).
+    pub fn url(&self) -> &str {
+        &self.0.gateways[0].url
+    }
+
     /// One page of `search`. Its `proofs` is ignored, since this always asks for them.
     pub async fn page(&self, search: &Search) -> Result<HistoryPage, Error> {
         let search = &Search {

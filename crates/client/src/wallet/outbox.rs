@@ -7,13 +7,15 @@
 use super::{Fate, Listed, Received, Sent};
 use crate::{Error, Paid};
 use borsh::{BorshDeserialize, BorshSerialize};
-use lantern_protocol::{Bundle, Inclusion, Receipt, SignedTransfer, decode, encode};
+use lantern_protocol::{
+    Bundle, Inclusion, Receipt, Signature, SignedTransfer, Transfer, decode, encode,
+};
 use rusqlite::{
     Connection, OptionalExtension as _, Result, Row, TransactionBehavior, params, types::Type,
 };
 use std::{ops::Range, path::Path, time::Duration};
 
-const VERSION: u32 = 2;
+const VERSION: u32 = 3;
 
 const SCHEMA: &str = "
     CREATE TABLE account (tally BLOB, cursor TEXT);
@@ -38,6 +40,9 @@ const SCHEMA: &str = "
         position INTEGER NOT NULL
     );";
 
+/// What version 3 added: where each indexer was left.
+const PLACES: &str = "CREATE TABLE places (source TEXT PRIMARY KEY, cursor TEXT NOT NULL);";
+
 /// What the account's counters will be once all that it has signed has settled.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Tally {
@@ -59,12 +64,36 @@ impl Outbox {
         let mut outbox = Self(connection);
         outbox.transact(|Books(db)| {
             match db.pragma_query_value(None, "user_version", |row| row.get(0))? {
-                0 => Ok(db.execute_batch(&format!("{SCHEMA} PRAGMA user_version = {VERSION};"))?),
+                0 => Ok(db.execute_batch(&format!(
+                    "{SCHEMA} {PLACES} PRAGMA user_version = {VERSION};"
+                ))?),
+                2 => Ok(db.execute_batch(&format!("{PLACES} PRAGMA user_version = {VERSION};"))?),
                 VERSION => Ok(()),
                 _ => Err(Error::Damaged(path.into())),
             }
         })?;
         Ok(outbox)
+    }
+
+    /// Drops the receipts of confirmed transfers that are at least `age` old, and gives the room back to the disk.
+    pub fn prune(&mut self, age: Duration) -> Result<usize, Error> {
+        let dropped = self.transact(|Books(db)| {
+            let forget = "UPDATE sent SET bundle = NULL, position = NULL
+                          WHERE fate = 'confirmed' AND bundle NOTNULL AND time <= unixepoch() - ?";
+            let dropped = db.execute(forget, [age.as_secs()])?;
+            // Without these, SQLite would scan both tables for each bundle, to check that nothing refers to it.
+            db.execute_batch(
+                "CREATE INDEX sent_bundles ON sent (bundle);
+                 CREATE INDEX received_bundles ON received (bundle);
+                 DELETE FROM bundles
+                 WHERE id NOT IN (SELECT bundle FROM sent WHERE bundle NOTNULL UNION SELECT bundle FROM received);
+                 DROP INDEX sent_bundles;
+                 DROP INDEX received_bundles;",
+            )?;
+            Ok(dropped)
+        })?;
+        self.0.execute_batch("VACUUM")?;
+        Ok(dropped)
     }
 
     /// Runs `work` alone. Either all that it wrote is on disk when this returns, or none of it is.
@@ -117,12 +146,72 @@ impl Books<'_> {
             .map(drop)
     }
 
-    /// How many of these slots hold a transfer that this outbox signed, and that no other has beaten.
-    pub fn signed_here(&self, sequences: Range<u64>) -> Result<u64> {
-        let count = "SELECT count(*) FROM sent
-                     WHERE sequence >= ? AND sequence < ? AND NOT signed_elsewhere AND fate != 'beaten'";
+    /// How many of these slots hold a transfer that no other has beaten.
+    pub fn known(&self, sequences: Range<u64>) -> Result<u64> {
+        let count =
+            "SELECT count(*) FROM sent WHERE sequence >= ? AND sequence < ? AND fate != 'beaten'";
         self.0
             .query_row(count, [sequences.start, sequences.end], |row| row.get(0))
+    }
+
+    /// The transfers in these slots that were signed elsewhere, and that have no key.
+    pub fn unnamed(&self, sequences: Range<u64>) -> Result<Vec<Transfer>> {
+        let mut select = self.0.prepare(
+            "SELECT signed FROM sent
+             WHERE sequence >= ? AND sequence < ? AND signed_elsewhere AND key ISNULL AND fate != 'beaten'",
+        )?;
+        let transfer = |row: &Row<'_>| Ok(column::<SignedTransfer>(row, 0)?.transfer);
+        select
+            .query_map([sequences.start, sequences.end], transfer)?
+            .collect()
+    }
+
+    /// Gives `key` to a transfer that has none.
+    pub fn name(&self, sequence: u64, key: &str) -> Result<()> {
+        let mut update = self
+            .0
+            .prepare_cached("UPDATE sent SET key = ? WHERE sequence = ? AND key ISNULL")?;
+        update.execute(params![key, sequence]).map(drop)
+    }
+
+    /// Takes in verified receipts for the account's own slots, wherever they were signed. Says whether any was new.
+    pub fn recall(&self, bundle: &Bundle) -> Result<bool> {
+        let mut insert = self.0.prepare_cached(
+            "INSERT OR IGNORE INTO sent (sequence, signed, time, signed_elsewhere) VALUES (?, ?, ?, TRUE)",
+        )?;
+        let mut is_open = self
+            .0
+            .prepare_cached("SELECT fate IN ('pending', 'settled') FROM sent WHERE sequence = ?")?;
+
+        let time = bundle.certificate.header.issued / 1000;
+        let mut is_new = false;
+        for &Inclusion { transfer, .. } in &bundle.inclusions {
+            // The row is decided in this same transaction, so the blank signature is never sent.
+            let signed = SignedTransfer {
+                transfer,
+                signature: Signature::default(),
+            };
+            insert.execute(params![transfer.sequence, encode(&signed), time])?;
+            is_new |= is_open.query_row([transfer.sequence], |row| row.get::<_, bool>(0))?;
+        }
+        if is_new {
+            self.decide(bundle)?;
+        }
+        Ok(is_new)
+    }
+
+    /// The cursor at which an indexer was left.
+    pub fn place(&self, source: &str) -> Result<Option<String>> {
+        let select = "SELECT cursor FROM places WHERE source = ?";
+        self.0
+            .query_row(select, [source], |row| row.get(0))
+            .optional()
+    }
+
+    pub fn set_place(&self, source: &str, cursor: &str) -> Result<()> {
+        self.0
+            .execute("REPLACE INTO places VALUES (?, ?)", [source, cursor])
+            .map(drop)
     }
 
     /// Adds up every row that is known to have moved money.
@@ -134,6 +223,14 @@ impl Books<'_> {
             .prepare("SELECT signed FROM sent WHERE fate IN ('confirmed', 'settled')")?;
         for signed in sent.query_map([], |row| column::<SignedTransfer>(row, 0))? {
             listed.sent += u128::from(signed?.transfer.amount);
+        }
+
+        // The transfer that beat one of ours moved money too, and only its receipt is here.
+        let mut beaten = self
+            .0
+            .prepare("SELECT bundle, position FROM sent WHERE fate = 'beaten'")?;
+        for winner in beaten.query_map([], |row| self.receipt_at(row, &mut None))? {
+            listed.sent += u128::from(winner?.transfer().amount);
         }
 
         let mut received = self.0.prepare("SELECT amount FROM received")?;
@@ -219,36 +316,44 @@ impl Books<'_> {
 
     /// Stores payments to the account, and the cursor past them. Returns the sum of those that were new.
     pub fn receive(&self, paid: &Paid) -> Result<u128> {
-        let mut sum = 0;
-        let mut insert = self
-            .0
-            .prepare_cached("INSERT OR IGNORE INTO received VALUES (?, ?, ?, ?, ?)")?;
-        for bundle in &paid.bundles {
-            let id = self.store(bundle)?;
-            let time = bundle.certificate.header.issued / 1000;
-            for (position, inclusion) in bundle.inclusions.iter().enumerate() {
-                let inserted = insert.execute(params![
-                    encode(&inclusion.transfer.slot()),
-                    encode(&inclusion.transfer.amount),
-                    time,
-                    id,
-                    position
-                ])?;
-                if inserted > 0 {
-                    sum += u128::from(inclusion.transfer.amount);
-                }
-            }
-        }
         self.0
             .execute("UPDATE account SET cursor = ?", [&paid.cursor])?;
+        paid.bundles.iter().map(|bundle| self.credit(bundle)).sum()
+    }
+
+    /// Stores verified payments to the account, and returns the sum of those that were new.
+    pub fn credit(&self, bundle: &Bundle) -> Result<u128> {
+        let mut is_held = self
+            .0
+            .prepare_cached("SELECT 1 FROM received WHERE slot = ?")?;
+        let mut insert = self
+            .0
+            .prepare_cached("INSERT INTO received VALUES (?, ?, ?, ?, ?)")?;
+
+        let time = bundle.certificate.header.issued / 1000;
+        let mut stored = None;
+        let mut sum = 0;
+        for (position, Inclusion { transfer, .. }) in bundle.inclusions.iter().enumerate() {
+            let slot = encode(&transfer.slot());
+            if is_held.exists([&slot])? {
+                continue;
+            }
+            // Feeds and indexers repeat themselves, and a bundle of repeats is not worth its room.
+            let id = match stored {
+                Some(id) => id,
+                None => *stored.insert(self.store(bundle)?),
+            };
+            insert.execute(params![slot, encode(&transfer.amount), time, id, position])?;
+            sum += u128::from(transfer.amount);
+        }
         Ok(sum)
     }
 
     /// The newest payments to the account, newest first.
     pub fn received(&self, limit: usize) -> Result<Vec<Received>> {
-        let mut select = self
-            .0
-            .prepare("SELECT bundle, position, time FROM received ORDER BY rowid DESC LIMIT ?")?;
+        let mut select = self.0.prepare(
+            "SELECT bundle, position, time FROM received ORDER BY time DESC, rowid DESC LIMIT ?",
+        )?;
         let mut last = None;
         let received = |row: &Row<'_>| {
             Ok(Received {

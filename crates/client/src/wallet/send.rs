@@ -3,7 +3,7 @@
 use super::{Payment, Sent, Wallet, sync::Synced};
 use crate::{Error, Hint};
 use lantern_protocol::{
-    Bundle, MAX_RUN, Receipt, SignedTransfer, Verified, Verify as _, api::Code,
+    Bundle, MAX_RUN, Receipt, SignedTransfer, Transfer, Verified, Verify as _, api::Code,
 };
 use tokio::time::timeout;
 
@@ -18,8 +18,21 @@ impl Wallet {
                 Ok(receipt.verified(self.client.network())?)
             }
             Some(receipt) => Err(Error::Beaten(Box::new(receipt))),
-            None => Err(Error::ReceiptExpired),
+            None => self.pruned_receipt(&transfer).await,
         }
+    }
+
+    /// The receipt of a settled transfer that the outbox has none for.
+    async fn pruned_receipt(&self, transfer: &Transfer) -> Result<Verified<Receipt>, Error> {
+        let history = self.client.history().ok_or(Error::ReceiptExpired)?;
+        let receipt = history
+            .receipt(transfer.slot())
+            .await
+            .or(Err(Error::ReceiptExpired))?;
+        if receipt.transfer() != transfer {
+            return Err(Error::Beaten(Box::new(receipt.into_inner())));
+        }
+        Ok(receipt)
     }
 
     /// Pays many, one longest run at a time, and tells `progress` how many are done. Signs nothing unless the

@@ -35,20 +35,6 @@ impl Seen {
         self.0.insert(start, end);
         true
     }
-
-    pub fn count(&self) -> u64 {
-        self.0.iter().map(|(start, end)| end - start.sequence).sum()
-    }
-
-    /// How many slots it lacks that must have settled, since a later one of their account is certified.
-    pub fn missing(&self) -> u64 {
-        let ends: BTreeMap<_, _> = self
-            .0
-            .iter()
-            .map(|(start, &end)| (start.sender, end))
-            .collect();
-        ends.values().sum::<u64>() - self.count()
-    }
 }
 
 #[cfg(test)]
@@ -68,9 +54,8 @@ mod tests {
                 .into_iter()
                 .all(|slot| seen.insert(slot))
         );
-        assert_eq!((seen.count(), seen.missing()), (4, 1));
         assert!(seen.insert(slot(1, 2)));
         assert!((0..4).all(|sequence| !seen.insert(slot(1, sequence))));
-        assert_eq!((seen.count(), seen.missing(), seen.0.len()), (5, 0, 2));
+        assert_eq!(seen.0.len(), 2);
     }
 }

@@ -1,0 +1,97 @@
+//! Learning from indexers what the account sent and received, as after a restore.
+//!
+//! Only transfers with verified receipts enter the outbox, so an indexer can add nothing false. It can leave
+//! something out. So each caller compares the result with a quorum read, and asks the next indexer if it falls short.
+
+use super::Wallet;
+use crate::{Error, History};
+use lantern_protocol::history::{Direction, MAX_LIMIT, Order, Search};
+use std::time::Duration;
+use tokio::time::{Instant, sleep, timeout};
+
+/// How long to wait before asking again for what no indexer has yet. A new payment takes a moment to reach one.
+const LAG_PAUSE: Duration = Duration::from_millis(500);
+
+impl Wallet {
+    /// Copies the account's transfers in `directions` from its client's indexers, until `is_whole` says that none
+    /// is missing, or until `patience` passes with nothing new. Returns the last verdict.
+    pub async fn recall(
+        &self,
+        directions: &[Direction],
+        patience: Duration,
+        is_whole: impl AsyncFn() -> Result<bool, Error>,
+    ) -> Result<bool, Error> {
+        let history = self.client.history().ok_or(Error::NoIndexer)?;
+        let mut progressed = Instant::now();
+        loop {
+            for indexer in history.each() {
+                if is_whole().await? {
+                    return Ok(true);
+                }
+                for &direction in directions {
+                    if self.copy(&indexer, direction, patience).await? {
+                        progressed = Instant::now();
+                    }
+                }
+            }
+
+            let is_done = is_whole().await?;
+            if is_done || progressed.elapsed() >= patience {
+                return Ok(is_done);
+            }
+            sleep(LAG_PAUSE).await;
+        }
+    }
+
+    /// Reads on from where this indexer was left, and says whether anything was new. A liar could send pages for
+    /// ever, so it is left once `patience` passes with nothing new.
+    async fn copy(
+        &self,
+        indexer: &History,
+        direction: Direction,
+        patience: Duration,
+    ) -> Result<bool, Error> {
+        let source = format!("{direction:?} {}", indexer.url());
+        let mut progressed = Instant::now();
+        let mut has_learnt = false;
+        loop {
+            let name = source.clone();
+            let search = Search {
+                direction: Some(direction),
+                order: Order::Oldest,
+                cursor: self.transact(move |books| Ok(books.place(&name)?)).await?,
+                limit: Some(MAX_LIMIT),
+                ..Search::account(self.address())
+            };
+            let left = patience.saturating_sub(progressed.elapsed());
+            let Ok(Ok(page)) = timeout(left, indexer.page(&search)).await else {
+                tracing::warn!(
+                    "the indexer at {} gave no page that could be verified",
+                    indexer.url()
+                );
+                return Ok(has_learnt);
+            };
+
+            let name = source.clone();
+            let more = page.more;
+            let store = self.transact(move |books| {
+                let mut is_new = false;
+                for bundle in &page.bundles {
+                    is_new |= match direction {
+                        Direction::In => books.credit(bundle)? > 0,
+                        Direction::Out => books.recall(bundle)?,
+                    };
+                }
+                books.set_place(&name, &page.cursor)?;
+                Ok(is_new)
+            });
+            if store.await? {
+                has_learnt = true;
+                progressed = Instant::now();
+            }
+            if !more {
+                return Ok(has_learnt);
+            }
+        }
+    }
+}
