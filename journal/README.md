@@ -53,6 +53,8 @@ the day that it was written. [The design](../docs/design.md) describes the syste
 
 - [A wallet that cannot sign twice](wallet-outbox.md): the outbox, and how much can safely be spent.
 - [Saying what a wallet does not know](what-a-wallet-does-not-know.md): short histories, repeated payouts, and partial answers.
+- [What a shop's name is](naming-a-shop.md): signed links, the asset's name, and reading a QR code at a till.
+- [Paying nobody twice after a restore](restoring-from-history.md): stamps, what cannot be known, and the export that went.
 - [Offering a stake](offering-a-stake.md): how much depth a payout is offered, and how a script consents.
 - [A client that trusts no gateway](trusting-no-gateway.md): racing gateways, and believing only proof.
 - [One retry policy](one-retry-policy.md): staying with one gateway, and what counts as its failure.

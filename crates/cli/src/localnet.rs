@@ -4,6 +4,7 @@
 
 mod folder;
 pub mod processes;
+mod reach;
 mod shop;
 
 use crate::{options::write_json, output::Output, prose};
@@ -13,8 +14,9 @@ use lantern_client::{Client, KeyFile, Payment, Wallet};
 use lantern_net::{NetworkFolder, stop_signal};
 use lantern_protocol::Parameters;
 use processes::Processes;
+use reach::Reach;
 use serde_json::json;
-use std::{path::PathBuf, time::Duration};
+use std::{net::Ipv4Addr, path::PathBuf, time::Duration};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -36,6 +38,13 @@ pub struct Args {
     /// How much log makes a checkpoint due, on a new network
     #[arg(long, default_value_t = 64 << 20)]
     checkpoint_bytes: u64,
+    /// Also run an indexer, with its explorer. A shop always has one
+    #[arg(long)]
+    indexer: bool,
+    /// Let phones, and anyone else on this network, reach the gateways, the explorer and the shop [default: at this
+    /// machine's own address]
+    #[arg(long, value_name = "IP", require_equals = true)]
+    phone: Option<Option<Ipv4Addr>>,
     /// Write the folder and stop, so that you can start each process yourself
     #[arg(long)]
     prepare: bool,
@@ -52,7 +61,9 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
         ..Parameters::default()
     };
     let folder = Folder::open(&args.dir, args.validators, parameters, out)?;
-    let network = folder.assign_ports(args.gateways, args.port)?;
+    let reach = Reach::new(args.phone)?;
+    let has_indexer = args.indexer || args.shop.is_wanted();
+    let network = folder.assign_ports(args.gateways, args.port, has_indexer, reach)?;
     if args.prepare {
         let prose = format!(
             "Wrote {}. Start each of its servers with its --config.",
@@ -68,7 +79,7 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
     let stop = stop_signal()?;
     let mut processes = Processes::default();
     let outcome = tokio::select! {
-        outcome = serve(&folder, &network, &args.shop, &mut processes, out) => outcome,
+        outcome = serve(&folder, &network, &args.shop, reach, &mut processes, out) => outcome,
         () = stop => Ok(()),
     };
     processes.stop().await;
@@ -84,6 +95,7 @@ async fn serve(
     folder: &Folder,
     network: &NetworkFolder,
     shop: &shop::Args,
+    reach: Reach,
     processes: &mut Processes,
     out: Output,
 ) -> Result<()> {
@@ -92,6 +104,10 @@ async fn serve(
     }
     for gateway in 0..network.peers.gateways.len() {
         processes.start("gateway", &folder.gateway(gateway))?;
+    }
+    for url in &network.peers.indexers {
+        let listen = reach.listen(url.trim_start_matches("http://").parse()?);
+        processes.start_indexer(&folder.network(), &folder.path().join("history"), listen)?;
     }
     tokio::select! {
         paid = first_payment(folder, network, processes.pids(), out) => paid?,
@@ -105,7 +121,7 @@ async fn serve(
         }
     };
     tokio::select! {
-        outcome = shop::serve(shop, folder, network, out) => outcome,
+        outcome = shop::serve(shop, folder, network, reach, out) => outcome,
         never = report_exits => never,
     }
 }
@@ -139,8 +155,13 @@ async fn first_payment(
         std::env::args().next().unwrap_or_default(),
         &peers.gateways[0],
     );
+    let explorer = peers
+        .indexers
+        .first()
+        .map(|url| format!("\nFind any payment in the explorer, at {url}"));
+    let explorer = explorer.unwrap_or_default();
     let prose = format!(
-        "Lantern Pay is running: {} validators, and a gateway at {gateway}\n\n\
+        "Lantern Pay is running: {} validators, and a gateway at {gateway}{explorer}\n\n\
          Alice paid Bob, and the receipt is verified:\n{}\nA quorum read says that Bob holds {balance}.\n\n\
          Try this in another terminal:\n  export LANTERN_NETWORK={} LANTERN_WALLET={}\n  \
          {lantern} pay {bob} 5\n  {lantern} balance\n  {lantern} history\n  {lantern} verify {}\n  \

@@ -10,14 +10,6 @@ use std::fs;
 /// The exit code of a command whose answer is true, but not whole.
 const INCOMPLETE: Option<i32> = Some(3);
 
-/// Restores Alice's key from its phrase, into the folder `restored`. Returns what the command said.
-fn restore_alice(net: &Net) -> Value {
-    let phrase = net.run("wallet phrase").ok();
-    fs::write(net.path("phrase"), phrase["phrase"].as_str().unwrap()).unwrap();
-    let mut restore = net.command("wallet restore --test --wallet restored");
-    Outcome::of(restore.stdin(fs::File::open(net.path("phrase")).unwrap())).ok()
-}
-
 /// Writes `wages.csv`, which pays Bob 1.00 in each row.
 fn write_wages(net: &Net, rows: usize) {
     fs::write(
@@ -52,7 +44,7 @@ fn history_says_when_its_rows_do_not_add_up_to_a_quorum_read() {
         (Some(0), &true.into())
     );
 
-    restore_alice(&net);
+    net.restore_alice();
     net.run(&format!("pay {bob} 7 --wallet restored")).ok();
     for (wallet, unlisted) in [("localnet/wallets/alice", "700"), ("restored", "500")] {
         let history = net.run(&format!("history --collect 120 --wallet {wallet}"));
@@ -75,7 +67,7 @@ fn a_restored_wallet_repeats_no_payout_or_named_payment_unless_told_to() {
     net.run("payout wages.csv --id january").ok();
     net.run(&format!("pay {bob} 1 --id rent")).ok();
 
-    restore_alice(&net);
+    net.restore_alice();
     net.run("payout wages.csv --id january --wallet restored")
         .fails("--not-paid-before");
     net.run(&format!("pay {bob} 1 --id rent --wallet restored"))
@@ -138,7 +130,7 @@ fn a_restore_warns_of_signed_transfers_that_nothing_holds() {
     );
 
     assert!(
-        restore_alice(&net)["warning"]
+        net.restore_alice()["warning"]
             .as_str()
             .unwrap()
             .contains("cannot be found")

@@ -51,7 +51,7 @@ fn the_first_payment_verifies_with_the_network_stopped() {
 
 #[test]
 fn the_commands_work_in_order() {
-    let net = Net::start(AS_LOCALNET);
+    let net = Net::start(&format!("{AS_LOCALNET} --indexer"));
     run(&net, &blocks(WALLETS, "sh\n").concat());
     assert_eq!(
         net.balance(net.address("shop")),

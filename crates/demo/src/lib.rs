@@ -18,15 +18,23 @@ pub fn router(
     merchant: Arc<Merchant>,
     faucet: Wallet,
     gateways: &[String],
+    indexers: &[String],
     browser_wallet: Option<&Path>,
 ) -> Router {
     let genesis = faucet.client().network().genesis().clone();
     let unit = 10u64.pow(genesis.decimals.into());
     let mut site = (merchant.router())
-        .merge(shop::router(merchant, unit, browser_wallet.is_some()))
+        .merge(shop::router(
+            merchant,
+            unit,
+            browser_wallet.is_some(),
+            indexers.first().cloned(),
+        ))
         .merge(faucet::router(faucet, unit));
     if let Some(folder) = browser_wallet {
-        let config = Json(json!({ "genesis": genesis, "gateways": gateways, "faucet": "/faucet" }));
+        let config = Json(
+            json!({ "genesis": genesis, "gateways": gateways, "indexers": indexers, "faucet": "/faucet" }),
+        );
         site = site.route(&format!("{WALLET_PATH}config.json"), get(config));
         site = site.nest_service(WALLET_PATH, ServeDir::new(folder));
     }

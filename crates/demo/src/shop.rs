@@ -46,6 +46,8 @@ struct Shop {
     merchant: Arc<Merchant>,
     unit: u64,
     has_wallet: bool,
+    /// The URL of an indexer.
+    explorer: Option<String>,
 }
 
 impl Shop {
@@ -67,7 +69,12 @@ struct Visit {
     invoice: Option<String>,
 }
 
-pub fn router(merchant: Arc<Merchant>, unit: u64, has_wallet: bool) -> Router {
+pub fn router(
+    merchant: Arc<Merchant>,
+    unit: u64,
+    has_wallet: bool,
+    explorer: Option<String>,
+) -> Router {
     Router::new()
         .route("/", get(front))
         .route("/buy/{tea}", post(buy))
@@ -82,6 +89,7 @@ pub fn router(merchant: Arc<Merchant>, unit: u64, has_wallet: bool) -> Router {
             merchant,
             unit,
             has_wallet,
+            explorer,
         }))
 }
 

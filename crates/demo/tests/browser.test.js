@@ -2,37 +2,19 @@
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
-import { join } from "node:path";
 import { test } from "node:test";
 import readQr from "jsqr";
-import { chromium } from "playwright-core";
 import { PNG } from "pngjs";
+import { DESKTOP, launch, look, PHONE, visit } from "./browser.js";
 import { startDemo } from "./demo.js";
-
-const DESKTOP = { viewport: { width: 1100, height: 720 }, deviceScaleFactor: 2 };
-const PHONE = { viewport: { width: 360, height: 740 }, deviceScaleFactor: 2, isMobile: true };
 
 test("the demo, with one validator down", { timeout: 600_000 }, async (t) => {
   const demo = await startDemo(t);
   process.kill(demo.pids[0], "SIGKILL");
-  const browser = await chromium.launch({ executablePath: process.env.CHROMIUM });
-  t.after(() => browser.close());
-
-  /** Opens the shop. Any script error, refused content or request that leaves this machine fails `t`. */
-  async function visit(t, device) {
-    const [context, complaints] = [await browser.newContext(device), []];
-    context.setDefaultTimeout(90_000);
-    context.on("weberror", (error) => complaints.push(error.error().message));
-    context.on("console", (line) => line.text().includes("Content Security") && complaints.push(line.text()));
-    context.on("request", (it) => new URL(it.url()).hostname !== "127.0.0.1" && complaints.push(it.url()));
-    t.after(() => assert.deepEqual(complaints, []));
-    const page = await context.newPage();
-    await page.goto(demo.shop);
-    return page;
-  }
+  const browser = await launch(t);
 
   await t.test("a new browser wallet pays, and the checkout turns to paid", async (t) => {
-    const page = await visit(t, DESKTOP);
+    const page = await visit(t, browser, DESKTOP, demo.shop);
     await look(page, "shop");
     await tabTo(page, "Buy for 12.50 TEST");
     await page.keyboard.press("Enter");
@@ -46,8 +28,8 @@ test("the demo, with one validator down", { timeout: 600_000 }, async (t) => {
       await wallet.getByRole("button", { name }).click();
     }
     await wallet.getByRole("heading", { name: "Paid" }).waitFor();
-    // "Done" closes the wallet's tab, which leaves the payer at the shop.
-    await wallet.getByRole("button", { name: "Done" }).focus();
+    // Returning closes the wallet's tab, which leaves the payer at the shop.
+    await wallet.getByRole("button", { name: "Return to" }).focus();
     await Promise.all([wallet.waitForEvent("close"), wallet.keyboard.down("Enter").catch(() => {})]);
 
     await page.getByRole("heading", { name: "Paid", exact: true }).waitFor();
@@ -56,12 +38,15 @@ test("the demo, with one validator down", { timeout: 600_000 }, async (t) => {
     await tabTo(page, "Return to Harbor Tea");
     await page.keyboard.press("Enter");
     await page.getByText("Harbor Oolong, 100 g is paid for").waitFor();
+    await look(page, "thanks");
+    await page.getByRole("link", { name: "Find the payment in the explorer" }).click();
+    await page.getByRole("link", { name: /12\.50 TEST/ }).waitFor();
   });
 
   await t.test("on a phone, the QR code scans and a part payment shows", async (t) => {
     const lantern = (...words) => execFileSync(process.env.LANTERN, words, { cwd: demo.folder });
     const pay = (link) => lantern("pay", link, "--wallet", "localnet/wallets/alice");
-    const page = await visit(t, PHONE);
+    const page = await visit(t, browser, PHONE, demo.shop);
     await look(page, "phone-shop");
     await page.getByRole("button", { name: "Buy for 9.00" }).click();
     const link = await scan(page);
@@ -90,11 +75,4 @@ async function tabTo(page, text) {
 async function scan(page) {
   const { data, width, height } = PNG.sync.read(await page.getByRole("img", { name: "QR code" }).screenshot());
   return readQr(new Uint8ClampedArray(data), width, height).data;
-}
-
-/** Checks that the page fits its screen, and keeps a picture if asked to. */
-async function look(page, name) {
-  assert.ok((await page.evaluate(() => document.documentElement.scrollWidth)) <= page.viewportSize().width);
-  const folder = process.env.SCREENSHOTS;
-  if (folder) await page.screenshot({ path: join(folder, `${name}.png`), fullPage: true, animations: "disabled" });
 }

@@ -1,6 +1,6 @@
 // Starts the demo as a newcomer does, in a folder of its own.
 
-import { spawn } from "node:child_process";
+import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { mkdtemp, rm } from "node:fs/promises";
 import { tmpdir } from "node:os";
@@ -10,18 +10,24 @@ import { fileURLToPath } from "node:url";
 
 export const root = fileURLToPath(new URL("../../..", import.meta.url));
 
-/** Resolves once the shop is open, with its URL, the servers' process ids and the folder. */
-export async function startDemo(test, env = process.env) {
+/** Resolves once the shop is open, with its URL, the servers' process ids and the folder. `prepare` gets that first. */
+export async function startDemo(test, { options: more = [], prepare } = {}) {
   const folder = await mkdtemp(join(tmpdir(), "lantern-demo-"));
-  const options = ["--json", "--dir", join(folder, "localnet"), "--port", "0", "--shop-port", "0"];
-  const demo = spawn(join(root, "scripts/demo"), options, { env, stdio: ["ignore", "pipe", "inherit"] });
+  prepare?.(folder);
+  const options = ["--json", "--dir", join(folder, "localnet"), "--port", "0", "--shop-port", "0", ...more];
+  const demo = spawn(join(root, "scripts/demo"), options, { stdio: ["ignore", "pipe", "inherit"] });
   const exit = once(demo, "exit");
   test.after(async () => {
     demo.kill();
     await exit;
     await rm(folder, { recursive: true });
   });
-  const said = { folder };
+  /** Runs a command of `lantern` in that folder, and returns its JSON. */
+  const lantern = (...words) => {
+    const patient = { ...process.env, LANTERN_TIMEOUT: "120" };
+    return JSON.parse(execFileSync(process.env.LANTERN, [...words, "--json"], { cwd: folder, env: patient }));
+  };
+  const said = { folder, lantern };
   for await (const line of createInterface(demo.stdout)) {
     if (Object.assign(said, JSON.parse(line)).shop) return said;
   }

@@ -1,7 +1,6 @@
 // The gateway's status page, in real Chromium, while validators fail.
 
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
 import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
@@ -11,7 +10,7 @@ import { startDemo } from "./demo.js";
 test("the status page", { timeout: 600_000 }, async (t) => {
   const demo = await startDemo(t);
   const [gateway] = readFileSync(join(demo.folder, "localnet/network/peers.toml"), "utf8").match(/http:[^"]*/);
-  const lantern = (...words) => JSON.parse(execFileSync(process.env.LANTERN, [...words, "--json"], { cwd: demo.folder }));
+  const { lantern } = demo;
   const browser = await chromium.launch({ executablePath: process.env.CHROMIUM });
   t.after(() => browser.close());
   const [page, complaints] = [await browser.newPage({ viewport: { width: 1100, height: 720 } }), []];

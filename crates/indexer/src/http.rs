@@ -1,5 +1,6 @@
 //! The public API, and the admin port. The routes and their OpenAPI document come from one list.
 
+mod explorer;
 mod problem;
 mod routes;
 mod statement;
@@ -79,6 +80,7 @@ pub async fn serve(shared: Arc<Shared>, listener: TcpListener, stop: impl Future
             "/v1/openapi.json",
             get(([(CONTENT_TYPE, "application/json")], openapi_json())),
         )
+        .merge(explorer::router())
         .fallback(async || Fault::not_found("there is no such route; see /v1/openapi.json"))
         .method_not_allowed_fallback(async || Fault::wrong_method())
         .layer(cors)

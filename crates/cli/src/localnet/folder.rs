@@ -1,5 +1,6 @@
-//! A localnet's folder: `network/`, `validators/N/`, `gateways/N/` and `wallets/NAME/`. All keys are test keys.
+//! A localnet's folder: `network/`, `validators/N/`, `gateways/N/`, `history/` and `wallets/NAME/`. All keys are test keys.
 
+use super::reach::Reach;
 use crate::{genesis::balances::Balances, options::create_folder, output::Output};
 use anyhow::{Context as _, Result, ensure};
 use lantern_client::Phrase;
@@ -21,6 +22,7 @@ const WALLETS: [(&str, u64); 4] = [
     ("shop", 1_000),
     ("faucet", 999_997_000),
 ];
+const INDEXER_PORT: u16 = 7404;
 const LOCK: &str = "localnet.lock";
 
 /// What the wallet called `name` holds at genesis.
@@ -148,15 +150,22 @@ impl Folder {
     }
 
     /// Gives every server a port that is free now. Addresses are no part of the genesis.
-    pub fn assign_ports(&self, gateways: u16, preferred: u16) -> Result<NetworkFolder> {
+    pub fn assign_ports(
+        &self,
+        gateways: u16,
+        preferred: u16,
+        has_indexer: bool,
+        reach: Reach,
+    ) -> Result<NetworkFolder> {
         let mut folder = NetworkFolder::load(&self.network())?;
         let mut ports = Ports::default();
         folder.peers = Peers::default();
         for index in 0..gateways.into() {
-            let (path, listen) = (
+            let (path, local) = (
                 self.gateway(index),
                 ports.take(if index == 0 { preferred } else { 0 })?,
             );
+            let listen = reach.listen(local);
             fs::create_dir_all(path.with_file_name(""))?;
             let mut config = lantern_gateway::Config::new("../../network", listen);
             if path.exists() {
@@ -166,7 +175,11 @@ impl Folder {
                 };
             }
             config.save(&path)?;
-            folder.peers.gateways.push(format!("http://{listen}"));
+            folder.peers.gateways.push(format!("http://{local}"));
+        }
+        if has_indexer {
+            let local = ports.take(if preferred == 0 { 0 } else { INDEXER_PORT })?;
+            folder.peers.indexers.push(format!("http://{local}"));
         }
         for id in folder.network.validators() {
             let mut config: lantern_node::Config = lantern_net::read_toml(&self.validator(id))?;

@@ -4,7 +4,15 @@
 use crate::options::cannot_write;
 use anyhow::{Context as _, Result};
 use rustix::process::{Signal, getpid, kill_process};
-use std::{fs::File, io, path::Path, process::Stdio, time::Duration};
+use std::{
+    ffi::OsStr,
+    fs::File,
+    io,
+    net::SocketAddr,
+    path::{Path, PathBuf},
+    process::Stdio,
+    time::Duration,
+};
 use tokio::{
     process::{ChildStdin, Command},
     task::JoinSet,
@@ -33,15 +41,38 @@ pub struct Processes {
 impl Processes {
     /// Runs `lantern COMMAND --config CONFIG`, with its log beside its settings.
     pub fn start(&mut self, command: &'static str, config: &Path) -> Result<()> {
-        let path = config.with_extension("log");
+        self.spawn(
+            command,
+            &["--config".as_ref(), config.as_ref()],
+            config.with_extension("log"),
+        )
+    }
+
+    /// Runs `lantern indexer`, with its log beside its `data`.
+    pub fn start_indexer(&mut self, network: &Path, data: &Path, listen: SocketAddr) -> Result<()> {
+        let listen = format!("--listen={listen}");
+        let args = [
+            "--network".as_ref(),
+            network.as_ref(),
+            "--data".as_ref(),
+            data.as_ref(),
+            listen.as_ref(),
+        ];
+        self.spawn("indexer", &args, data.with_extension("log"))
+    }
+
+    /// Runs `lantern COMMAND ARGS`, with its log at `path`.
+    fn spawn(&mut self, command: &'static str, args: &[&OsStr], path: PathBuf) -> Result<()> {
         let log = File::options()
             .append(true)
             .create(true)
             .open(&path)
             .with_context(|| cannot_write(&path))?;
         let mut child = Command::new(std::env::current_exe()?)
-            .args([command, "--config"])
-            .arg(config)
+            .arg(command)
+            .args(args)
+            // A test network's history must not go to a real database.
+            .env_remove("LANTERN_CLICKHOUSE")
             .env(TETHERED, "1")
             .stdin(Stdio::piped())
             .stdout(log.try_clone()?)
@@ -58,7 +89,7 @@ impl Processes {
                 .await
                 .map_or_else(|error| error.to_string(), |status| status.to_string());
             format!(
-                "a {command} has stopped ({status}); its log is {}",
+                "one {command} has stopped ({status}); its log is {}",
                 path.display()
             )
         });

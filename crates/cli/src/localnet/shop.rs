@@ -1,6 +1,9 @@
 //! A localnet's demo shop, with its merchant service, a faucet and the browser wallet.
 
-use super::folder::{Folder, Ports, opening_balance};
+use super::{
+    folder::{Folder, Ports, opening_balance},
+    reach::{Reach, qr_code},
+};
 use crate::output::Output;
 use anyhow::Result;
 use lantern_client::{Client, Wallet};
@@ -25,11 +28,18 @@ pub struct Args {
     browser_wallet: Option<PathBuf>,
 }
 
+impl Args {
+    pub fn is_wanted(&self) -> bool {
+        self.shop
+    }
+}
+
 /// Serves the shop, if it was asked for, for as long as the localnet runs.
 pub async fn serve(
     args: &Args,
     folder: &Folder,
     network: &NetworkFolder,
+    reach: Reach,
     out: Output,
 ) -> Result<()> {
     if !args.shop {
@@ -38,11 +48,13 @@ pub async fn serve(
     let client = Client::new(network.network.clone(), &network.peers.gateways)?;
     let wallet = |name| Wallet::open(&folder.wallet(name), client.clone());
     let (shop, faucet) = (wallet("shop")?, wallet("faucet")?);
-    let listen = Ports::default().take(args.shop_port)?;
+    let local = Ports::default().take(args.shop_port)?;
+    let listen = reach.listen(local);
     let listener = TcpListener::bind(listen).await?;
     let config = Config {
         opening_balance: opening_balance("shop").into(),
         database: folder.path().join("shop.db").display().to_string(),
+        public_url: reach.url(&format!("http://{local}")),
         browser_wallet_url: args.browser_wallet.is_some().then(|| WALLET_PATH.into()),
         ..Config::new(
             "Harbor Tea".into(),
@@ -53,15 +65,27 @@ pub async fn serve(
     };
     let url = config.public_url.clone();
     let merchant = Merchant::open(config, client, Some(shop)).await?;
+    let for_browsers = |urls: &[String]| Vec::from_iter(urls.iter().map(|url| reach.url(url)));
+    let indexers = for_browsers(&network.peers.indexers);
     let site = lantern_demo::router(
         merchant.clone(),
         faucet,
-        &network.peers.gateways,
+        &for_browsers(&network.peers.gateways),
+        &indexers,
         args.browser_wallet.as_deref(),
     );
+
+    let for_phones = if reach.is_public() {
+        format!(
+            "Or point a phone on this network at this code. Anyone on it can reach the demo.\n\n{}",
+            qr_code(&url)?
+        )
+    } else {
+        "To pay with a phone, start this again with --phone.".into()
+    };
     out.print(
-        &json!({ "shop": url }),
-        format!("\nThe shop is open. Buy something at {url}"),
+        &json!({ "shop": url, "explorer": indexers.first() }),
+        format!("\nThe shop is open. Buy something at {url}\n{for_phones}"),
     );
     Ok(merchant.serve(listener, site).await?)
 }

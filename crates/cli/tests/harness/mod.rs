@@ -111,6 +111,8 @@ impl Drop for Process {
 pub enum Server {
     Validator(u16),
     Gateway(usize),
+    /// Only on a network that was founded with `--indexer`.
+    Indexer,
 }
 
 /// The folder of a localnet, with each server under the test's control. Alice and Bob open with 1000.00.
@@ -128,7 +130,12 @@ fn ports(dir: &Path, folder: &NetworkFolder) -> BTreeSet<u16> {
         .network
         .validators()
         .map(|id| config(id).unwrap().admin.port());
-    let public = folder.peers.validators.iter().chain(&folder.peers.gateways);
+    let public = folder
+        .peers
+        .validators
+        .iter()
+        .chain(&folder.peers.gateways)
+        .chain(&folder.peers.indexers);
     public
         .map(|address| address.rsplit_once(':').unwrap().1.parse().unwrap())
         .chain(admins)
@@ -173,25 +180,31 @@ impl Net {
             .validators()
             .for_each(|id| net.launch(Server::Validator(id)));
         (0..net.folder.peers.gateways.len()).for_each(|index| net.launch(Server::Gateway(index)));
+        if !net.folder.peers.indexers.is_empty() {
+            net.launch(Server::Indexer);
+        }
         net.balance(net.address("alice"));
         net
     }
 
     pub fn launch(&mut self, server: Server) {
-        let (command, config) = match server {
-            Server::Validator(id) => (
-                "validator",
-                format!("localnet/validators/{id}/validator.toml"),
-            ),
+        let command = match server {
+            Server::Validator(id) => {
+                format!("validator --config localnet/validators/{id}/validator.toml")
+            }
             Server::Gateway(index) => {
-                ("gateway", format!("localnet/gateways/{index}/gateway.toml"))
+                format!("gateway --config localnet/gateways/{index}/gateway.toml")
+            }
+            Server::Indexer => {
+                let listen = self.folder.peers.indexers[0].trim_start_matches("http://");
+                format!("indexer --data localnet/history --listen {listen}")
             }
         };
         let log = File::options()
             .append(true)
             .create(true)
             .open(self.path(&format!("{server:?}.log")));
-        let mut command = self.command(&format!("{command} --config {config}"));
+        let mut command = self.command(&command);
         command
             .env("LANTERN_TETHERED", "1")
             .stdin(Stdio::piped())
@@ -250,6 +263,14 @@ impl Net {
 
     pub fn address(&self, wallet: &str) -> Address {
         self.key(wallet).address()
+    }
+
+    /// Restores Alice's key from its phrase, into the folder `restored`. Returns what the command said.
+    pub fn restore_alice(&self) -> Value {
+        let phrase = self.run("wallet phrase").ok();
+        std::fs::write(self.path("phrase"), phrase["phrase"].as_str().unwrap()).unwrap();
+        let mut restore = self.command("wallet restore --test --wallet restored");
+        Outcome::of(restore.stdin(File::open(self.path("phrase")).unwrap())).ok()
     }
 
     /// Signs behind the back of `wallet`.

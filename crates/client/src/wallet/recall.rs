@@ -12,6 +12,10 @@ use tokio::time::{Instant, sleep, timeout};
 /// How long to wait before asking again for what no indexer has yet. A new payment takes a moment to reach one.
 const LAG_PAUSE: Duration = Duration::from_millis(500);
 
+/// How long an indexer may at first go without showing anything new, before the next is asked. It doubles with each
+/// round, so a dead indexer costs little, and a slow one is still heard.
+const FIRST_TURN: Duration = Duration::from_secs(1);
+
 impl Wallet {
     /// Copies the account's transfers in `directions` from its client's indexers, until `is_whole` says that none
     /// is missing, or until `patience` passes with nothing new. Returns the last verdict.
@@ -23,13 +27,14 @@ impl Wallet {
     ) -> Result<bool, Error> {
         let history = self.client.history().ok_or(Error::NoIndexer)?;
         let mut progressed = Instant::now();
+        let mut turn = FIRST_TURN;
         loop {
             for indexer in history.each() {
                 if is_whole().await? {
                     return Ok(true);
                 }
                 for &direction in directions {
-                    if self.copy(&indexer, direction, patience).await? {
+                    if self.copy(&indexer, direction, turn).await? {
                         progressed = Instant::now();
                     }
                 }
@@ -39,17 +44,18 @@ impl Wallet {
             if is_done || progressed.elapsed() >= patience {
                 return Ok(is_done);
             }
+            turn = (2 * turn).min(patience);
             sleep(LAG_PAUSE).await;
         }
     }
 
     /// Reads on from where this indexer was left, and says whether anything was new. A liar could send pages for
-    /// ever, so it is left once `patience` passes with nothing new.
+    /// ever, so it is left once `turn` passes with nothing new.
     async fn copy(
         &self,
         indexer: &History,
         direction: Direction,
-        patience: Duration,
+        turn: Duration,
     ) -> Result<bool, Error> {
         let source = format!("{direction:?} {}", indexer.url());
         let mut progressed = Instant::now();
@@ -63,10 +69,10 @@ impl Wallet {
                 limit: Some(MAX_LIMIT),
                 ..Search::account(self.address())
             };
-            let left = patience.saturating_sub(progressed.elapsed());
+            let left = turn.saturating_sub(progressed.elapsed());
             let Ok(Ok(page)) = timeout(left, indexer.page(&search)).await else {
                 tracing::warn!(
-                    "the indexer at {} gave no page that could be verified",
+                    "the indexer at {} gave no page that could be verified in {turn:?}",
                     indexer.url()
                 );
                 return Ok(has_learnt);

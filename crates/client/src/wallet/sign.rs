@@ -137,7 +137,15 @@ pub(super) fn lookup(
         return Ok(None);
     };
     let transfer = sent.signed.transfer;
-    if payment.transfer(transfer.sender, transfer.sequence) != transfer {
+
+    // One program may stamp a payment that another, sharing this folder, signed with no reference.
+    let signed = Payment {
+        recipient: transfer.recipient,
+        amount: transfer.amount,
+        reference: transfer.reference,
+        key: Some(key.clone()),
+    };
+    if signed.stamped(transfer.sender) != payment.clone().stamped(transfer.sender) {
         return Err(Error::KeyReused(key.clone()));
     }
     Ok(Some(sent.signed))

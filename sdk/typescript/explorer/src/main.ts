@@ -30,7 +30,7 @@ function searchBox({ network }: Site): HTMLElement {
   const input = h("input", {
     type: "search",
     ariaLabel: "Search",
-    placeholder: "Address, payment id or reference",
+    placeholder: "Address, id or reference",
     autocomplete: "off",
     autocapitalize: "off",
     spellcheck: false,

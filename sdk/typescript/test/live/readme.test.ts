@@ -13,14 +13,14 @@ import { localnet } from "../support/localnet.ts";
 const PACKAGE = fileURLToPath(new URL("../..", import.meta.url));
 
 test("the README's examples print what it says", async (t) => {
-  const { cwd, gateways, lantern } = await localnet(t, "--reserve", "0.01");
+  const { cwd, gateways, indexers, lantern } = await localnet(t, "--reserve", "0.01", "--indexer");
   const blocks = readFileSync(join(PACKAGE, "README.md"), "utf8").matchAll(/^```js\n(.*?)^```/gms);
   const program = [...blocks].map(([, code]) => code).join("\n");
   writeFileSync(join(cwd, "example.mjs"), program);
   mkdirSync(join(cwd, "node_modules"));
   symlinkSync(PACKAGE, join(cwd, "node_modules/lantern-pay"));
 
-  const env = { ...process.env, GATEWAY: gateways[0] };
+  const env = { ...process.env, GATEWAY: gateways[0], INDEXER: indexers![0] };
   const example = spawn(process.execPath, ["example.mjs"], {
     cwd,
     env,
@@ -39,5 +39,5 @@ test("the README's examples print what it says", async (t) => {
     printed,
     [...program.matchAll(/console\.log.*; \/\/ (.*)/g)].map(([, said]) => said),
   );
-  assert.equal(printed.length, 6);
+  assert.equal(printed.length, 8);
 });

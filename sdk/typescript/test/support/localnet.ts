@@ -31,7 +31,8 @@ export async function localnet(t: TestContext, ...options: string[]) {
   });
   const failed = exited.then(() => Promise.reject(new Error("lantern localnet stopped")));
   const [line] = await Promise.race([once(createInterface(child.stdout), "line"), failed]);
-  const ready: { network: string; peers: { gateways: string[] }; pids: number[] } = JSON.parse(line);
+  const ready: { network: string; peers: { gateways: string[]; indexers?: string[] }; pids: number[] } =
+    JSON.parse(line);
 
   const genesis = JSON.parse(readFileSync(join(cwd, "localnet/network/genesis.json"), "utf8"));
   const network = new Network(genesis, ready.network);
@@ -48,5 +49,5 @@ export async function localnet(t: TestContext, ...options: string[]) {
     return { phrase, key, wallet: new Wallet(client, key, fileStore(join(cwd, "outbox"))) };
   };
   // The four validators come first, then the gateways.
-  return { cwd, network, client, gateways: ready.peers.gateways, pids: ready.pids, lantern, funded };
+  return { cwd, network, client, ...ready.peers, pids: ready.pids, lantern, funded };
 }

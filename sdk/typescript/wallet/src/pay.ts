@@ -51,8 +51,7 @@ export function askWhom(account: Account): void {
       alert,
       button("Continue", "primary", () => review(account, input.value), alert),
       recent.length > 0 && h("div", { className: "chips" }, h("h2", {}, "Paid before"), ...again),
-      "registerProtocolHandler" in navigator &&
-        button("Open payment links in this wallet", "quiet", register, alert),
+      "registerProtocolHandler" in navigator && button("Always open links here", "quiet", register, alert),
       button("Back", "quiet", () => showHome(account)),
     ),
   );
