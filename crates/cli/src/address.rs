@@ -4,8 +4,8 @@ use crate::{
     options::{FolderOptions, WalletOptions},
     output::Output,
 };
-use anyhow::Result;
-use lantern_client::{PaymentLink, parse_amount};
+use anyhow::{Context as _, Result};
+use lantern_client::{PaymentLink, ShopKeys, parse_amount};
 use lantern_protocol::Reference;
 use serde_json::json;
 
@@ -17,6 +17,9 @@ pub struct Args {
     /// What the link shows the payer
     #[arg(long, requires = "amount")]
     label: Option<String>,
+    /// Sign the link as this shop, such as https://tea.example, with the wallet's key
+    #[arg(long, requires = "amount", value_name = "URL")]
+    shop: Option<String>,
     #[command(flatten)]
     wallet: WalletOptions,
     #[command(flatten)]
@@ -32,14 +35,32 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     let network = args.folder.genesis()?;
     let amount = Some(parse_amount(&amount, network.genesis().decimals)?);
     let reference = Some(Reference(rand::random()));
-    let link = PaymentLink {
+    let mut link = PaymentLink {
         recipient,
         amount,
         reference,
         label: args.label,
         ..PaymentLink::default()
+    };
+
+    if let Some(shop) = &args.shop {
+        let origin = shop.trim_end_matches('/');
+        let key = args.wallet.key()?;
+        let form = "--shop must be a web address with no path, such as https://tea.example";
+        link = link
+            .signed(&network, &key, origin, None)
+            .ok()
+            .context(form)?;
+        let keys = json!(ShopKeys {
+            link_keys: vec![recipient]
+        });
+        tracing::info!(
+            "wallets believe this once {origin}{} serves {keys} to any origin",
+            ShopKeys::PATH
+        );
     }
-    .to_uri(&network);
+
+    let link = link.to_uri(&network);
     out.print(
         &json!({ "address": recipient, "reference": reference, "link": link }),
         &link,

@@ -7,7 +7,7 @@ use anyhow::{Context as _, Result, anyhow};
 use lantern_client::{Client, KeyFile, Payment, Review, Wallet};
 use lantern_gateway::{Config, Server};
 use lantern_net::NetworkFolder;
-use lantern_protocol::{Address, Network};
+use lantern_protocol::{Address, Network, SecretKey};
 use serde::{Serialize, de::DeserializeOwned};
 use std::{
     collections::BTreeMap,
@@ -149,6 +149,17 @@ impl WalletOptions {
 
     pub fn key_file(&self) -> Result<KeyFile> {
         Ok(KeyFile::load(&self.folder())?)
+    }
+
+    /// The wallet's key, for signing anything but a transfer. Only a [`Wallet`] can sign those safely.
+    pub fn key(&self) -> Result<SecretKey> {
+        let file = self.key_file()?;
+        let passphrase = if file.is_test() {
+            Zeroizing::default()
+        } else {
+            self.passphrase("Passphrase: ")?
+        };
+        Ok(file.key(&passphrase)?)
     }
 
     /// `address` if one was given, and otherwise the wallet's.

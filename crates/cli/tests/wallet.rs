@@ -219,3 +219,50 @@ async fn a_payout_that_is_killed_again_and_again_pays_each_row_once() {
     assert_eq!(net.run("balance").ok()["next"], ROWS);
     (0..10).for_each(|row| assert_eq!(net.balance(recipient(row)), ROWS / 10));
 }
+
+#[test]
+fn a_signed_link_whose_shop_cannot_be_asked_is_paid_only_on_purpose() {
+    let net = Net::start("");
+    let shop = net.address("shop");
+    let made = net
+        .run("address --wallet localnet/wallets/shop --amount 2 --shop http://127.0.0.1:2")
+        .ok();
+    let link = made["link"].as_str().unwrap();
+    let keys = lantern_client::ShopKeys {
+        link_keys: vec![shop],
+    };
+    assert!(
+        PaymentLink::parse(link, net.network())
+            .unwrap()
+            .is_signed_by(net.network(), &keys)
+    );
+
+    net.run(&format!("pay {link}")).fails("could not be asked");
+    assert_eq!(net.balance(shop), 100_000);
+    net.run(&format!("pay {link} --unchecked")).ok();
+
+    // A deposit link has no amount, and is paid each time.
+    let deposit = format!("pay lantern:{shop}?reference={} 3", "de".repeat(16));
+    net.run(&deposit).ok();
+    net.run(&deposit).ok();
+    assert_eq!(net.balance(shop), 100_800);
+}
+
+#[test]
+fn the_servers_print_settings_that_they_can_read() {
+    let folder = tempfile::tempdir().unwrap();
+    let template = |server: &str| {
+        let printed = harness::lantern(folder.path(), &format!("{server} template")).output();
+        let path = folder.path().join(server);
+        fs::write(&path, printed.unwrap().stdout).unwrap();
+        path
+    };
+    let validator = template("validator");
+    assert!(
+        fs::read_to_string(&validator)
+            .unwrap()
+            .contains("disk_budget_mib")
+    );
+    lantern_node::Config::load(&validator).unwrap();
+    lantern_gateway::Config::load(&template("gateway")).unwrap();
+}

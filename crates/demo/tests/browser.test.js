@@ -45,7 +45,7 @@ test("the demo, with one validator down", { timeout: 600_000 }, async (t) => {
 
   await t.test("on a phone, the QR code scans and a part payment shows", async (t) => {
     const lantern = (...words) => execFileSync(process.env.LANTERN, words, { cwd: demo.folder });
-    const pay = (link) => lantern("pay", link, "--wallet", "localnet/wallets/alice");
+    const pay = (link, ...more) => lantern("pay", link, ...more, "--wallet", "localnet/wallets/alice");
     const page = await visit(t, browser, PHONE, demo.shop);
     await look(page, "phone-shop");
     await page.getByRole("button", { name: "Buy for 9.00" }).click();
@@ -56,7 +56,9 @@ test("the demo, with one validator down", { timeout: 600_000 }, async (t) => {
     await page.getByRole("heading", { name: "5.00 TEST is still to pay" }).waitFor();
     await page.emulateMedia({ colorScheme: "dark" });
     await look(page, "phone-partial");
-    pay(await scan(page));
+    const rest = await scan(page);
+    assert.throws(() => pay(rest, "--shop", "https://tea.example"), /did not sign this link/);
+    assert.match(`${pay(rest, "--shop", demo.shop)}`, /which signed the link/);
     await page.getByRole("heading", { name: "Paid", exact: true }).waitFor();
     assert.equal(await page.getByText("too much").count(), 0);
     await look(page, "phone-paid");

@@ -11,13 +11,13 @@ import { startDemo } from "./demo.js";
 const LAN = "198.51.100.7";
 
 /** What a hand-held camera makes of the till's screen: askew, soft, washed out, and compressed. */
-async function photograph(browser, till) {
+async function photograph(browser, till, degrees = 7) {
   const code = await till.getByRole("img", { name: "QR code" }).screenshot();
   const camera = await browser.newPage({ viewport: { width: 1280, height: 720 } });
   await camera.setContent(`
     <body style="margin: 0; height: 720px; display: grid; place-items: center; background: linear-gradient(#987, #345)">
       <img src="data:image/png;base64,${code.toString("base64")}" style="width: 480px; border: 30px solid white;
-        transform: perspective(1400px) rotateY(12deg) rotate(7deg); filter: blur(0.8px) contrast(0.6)">`);
+        transform: perspective(1400px) rotateY(12deg) rotate(${degrees}deg); filter: blur(0.8px) contrast(0.6)">`);
   return camera.screenshot({ type: "jpeg", quality: 60 });
 }
 
@@ -56,7 +56,7 @@ test("the wallet pays from a camera's picture of the QR code", { timeout: 600_00
   const fakeCamera = ["--use-fake-ui-for-media-stream", "--use-fake-device-for-media-stream"];
   const browser = await launch(t, [...fakeCamera, `--use-file-for-fake-video-capture=${video}`]);
   const till = await order(t, browser, demo);
-  const film = (frame) => writeFileSync(video, Buffer.concat([frame, frame]));
+  const film = (...frames) => writeFileSync(video, Buffer.concat(frames));
   const phone = await fundedWallet(t, browser, demo);
   await look(phone, "till-home");
 
@@ -69,7 +69,7 @@ test("the wallet pays from a camera's picture of the QR code", { timeout: 600_00
   await phone.getByRole("button", { name: "Back" }).click();
   await phone.waitForFunction((stream) => !stream.active, stream);
 
-  film(await photograph(browser, till));
+  film(await photograph(browser, till, 7), await photograph(browser, till, -4));
   await phone.getByRole("button", { name: "Scan to pay" }).click();
   await payAndReturn(phone, till, demo);
 });

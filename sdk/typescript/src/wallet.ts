@@ -25,6 +25,8 @@ export interface Payment extends Link {
   amount: bigint;
   /** Pay even if this wallet has already paid the same recipient, amount and reference. */
   again?: boolean;
+  /** Pay even if the wallet cannot tell whether another copy of its key has. This wallet still pays once. */
+  notPaidBefore?: boolean;
 }
 
 /**
@@ -84,7 +86,9 @@ export class Wallet {
         // Catching up takes time, in which this very payment may have turned up.
         if (await earlier(await this.#outbox.claims())) continue;
         const elsewhere =
-          once && (await this.#sentElsewhere(balance)).find(({ inclusion }) => same(inclusion.transfer));
+          once &&
+          !payment.notPaidBefore &&
+          (await this.#sentElsewhere(balance)).find(({ inclusion }) => same(inclusion.transfer));
         if (elsewhere) return elsewhere;
         await this.#checkFunds(balance, recipient, payment.amount);
         const transfer = { sender: this.address, sequence: balance.next, recipient, amount, reference };

@@ -143,7 +143,8 @@ impl KeyFile {
         }
     }
 
-    pub(super) fn key(&self, passphrase: &str) -> Result<SecretKey, Error> {
+    /// The secret key. Sign transfers only through a [`Wallet`](super::Wallet), which never signs twice for a slot.
+    pub fn key(&self, passphrase: &str) -> Result<SecretKey, Error> {
         let key = self.phrase(passphrase)?.key(self.account);
         (key.address() == self.address)
             .then_some(key)

@@ -187,8 +187,9 @@ function offerPayment(account: Account, link: Checked): void {
     const amount = link.amount ?? network.parseAmount(typed.value);
     await Promise.allSettled([funding]);
     // A link with no amount, such as an exchange's deposit link, is meant to be paid many times.
-    // So is any link, by a payer who has been told that the wallet cannot know whether it was paid.
-    await pay(account, { ...link, amount, again: link.amount === undefined || doubt.textContent !== "" });
+    const again = link.amount === undefined;
+    // A payer who goes on after the warning has made up their own mind.
+    await pay(account, { ...link, amount, again, notPaidBefore: doubt.textContent !== "" });
   };
   account.onChange = () => {
     const held = account.balance?.amount;
