@@ -396,3 +396,13 @@ A second reviewer, who compared them separately, agrees.
 ## Anyone may follow a feed
 An indexer is a stranger, and now asks `Follow` and `Fetch`. `bad_input_is_refused_and_changes_nothing` used `Follow` as its example
 of a request that only validators may make. It now uses `Report`, and still demands `Forbidden`. It had not failed. Verdict: pending.
+
+## Amounts have a name, links are signed, and the export is gone
+By the change's own writer. [The reasons](naming-a-shop.md), and [for the export](restoring-from-history.md). Verdict: pending.
+
+| Old test | New test | Why it is as strict |
+|---|---|---|
+| TypeScript `the browser wallet pays a link with one validator down` | The same name | It failed, waiting for a button called "Pay 12.50". That is now "Pay 12.50 TEST". The fault, the waits and the sums are the same. Its helper accepts the asset's name after a balance |
+| `the demo, with one validator down` | The same name | The same change of words, and "Done" is now "Return to". It paid part of an invoice by editing the link, which must now be refused, so it demands that, and then pays with the signature taken off |
+| Two messages in `cli/tests/{wallet,stakes}.rs` | The same names | They expect the asset's name too |
+| Three tests of `lantern export`, in `cli/tests/{books,candour}.rs` | None | They had not failed. The command is gone |

@@ -138,7 +138,7 @@ test("the browser wallet pays a link with one validator down", async (t) => {
   await create(page);
   await press(page, "Get test funds");
   await page.getByText("100.00").waitFor();
-  await press(page, "Pay 12.50");
+  await press(page, "Pay 12.50 TEST");
   await heading(page, "Paid");
   await press(page, "Done");
   await balance(page, "87.50");

@@ -126,7 +126,8 @@ export class Account {
       const isDue = Date.now() >= due || this.isCatchingUp || this.isExpecting();
       if (!isDue || (document.hidden && this.balance)) continue;
       await this.refresh();
-      due = Date.now() + IDLE_MS;
+      // One more turn follows a wait, so that the screen learns that it is over.
+      due = this.isCatchingUp ? 0 : Date.now() + IDLE_MS;
     }
   }
 
