@@ -29,6 +29,9 @@ const TICKS_PER_QUEUE: u32 = 4;
 /// A tick also seems long if the process was paused in it.
 const LONGEST_REST: Duration = Duration::from_millis(500);
 
+/// Verifying threads get a new clone of the locator this often, since an old one misses some new accounts.
+const LOCATOR_LASTS: Duration = Duration::from_secs(5);
+
 /// Strangers get an eighth of this thread while listed gateways have work.
 const STRANGERS_SHARE: u32 = 8;
 
@@ -49,6 +52,7 @@ struct Driver<'a> {
     jobs: Jobs,
     pruner: Pruner,
     next_tick: Instant,
+    next_locator: Instant,
     /// While the rules have the result of a lookup: the room that was set aside for its answer.
     answers_room: Option<Room>,
 }
@@ -68,6 +72,7 @@ pub(crate) fn drive(
         jobs: Jobs::start(storage.clone()),
         pruner: Pruner::start(storage.clone(), keep_from(&*machine)),
         next_tick: Instant::now(),
+        next_locator: Instant::now(),
         answers_room: None,
         machine,
     };
@@ -79,6 +84,7 @@ pub(crate) fn drive(
         }
     };
     *storage.hub.status.lock() = None;
+    *storage.hub.locator.lock() = None;
     *storage.hub.rejects_batches.lock() = None;
     driver.writer.finish();
     driver.jobs.finish();
@@ -96,7 +102,12 @@ impl Driver<'_> {
             self.tick()?;
         }
         match self.hub.verified.pop(Some(self.next_tick)) {
-            Ok(Some(Work::Message(lane, input, _grant, _ahead))) => self.handle(lane, input),
+            Ok(Some(Work::Message(lane, input, _grant, _ahead, located))) => {
+                if let Some(located) = located {
+                    self.machine.handle(self.hub.now(), Input::Located(located));
+                }
+                self.handle(lane, input)
+            }
             Ok(Some(Work::Disk(load, input))) if load == self.load => self.handle(Lane::OWN, input),
             Ok(Some(Work::Found(load, lane, done, room))) if load == self.load => {
                 self.answers_room = Some(room);
@@ -129,6 +140,12 @@ impl Driver<'_> {
         self.next_tick = now + rest.clamp(Duration::from_millis(TICK), LONGEST_REST);
         *self.hub.status.lock() = Some((self.machine.validator().status(), now));
         self.pruner.permit(keep_from(&*self.machine));
+
+        if now >= self.next_locator {
+            self.next_locator = now + LOCATOR_LASTS;
+            let locator = Arc::new(self.machine.validator().locator().clone());
+            *self.hub.locator.lock() = Some(locator);
+        }
         Continue(())
     }
 

@@ -13,7 +13,7 @@ use crate::{
 };
 use lantern_core::{
     Time,
-    validator::{Done, Input, Validator},
+    validator::{Done, Input, Located, Locator, Validator},
 };
 use lantern_net::Grant;
 use lantern_protocol::{
@@ -33,8 +33,8 @@ const BUSY_FOR: Duration = Duration::from_secs(1);
 
 /// Something for the thread that runs the rules.
 pub(crate) enum Work {
-    /// An ask or an answer.
-    Message(Lane, Input, Grant, Option<Ahead>),
+    /// An ask or an answer. A listed gateway's has its part in the headway, and the rows of its batch if it has one.
+    Message(Lane, Input, Grant, Option<Ahead>, Option<Located>),
     /// News from the disk, for the load with this number. After a reload it is no longer true.
     Disk(u64, Input),
     /// A lookup ended, for the load with this number. Its answer has room.
@@ -57,6 +57,8 @@ pub(crate) struct Hub {
     pub status: Mutex<Option<(Status, Instant)>>,
     /// Why the rules would turn down any batch just now.
     pub rejects_batches: Mutex<Option<Rejection>>,
+    /// What verifying threads find accounts with. Nothing while the ledger loads.
+    pub locator: Mutex<Option<Arc<Locator>>>,
     /// When a listed gateway last sent a batch.
     pub last_listed_batch: Mutex<Option<Instant>>,
     started: Instant,
@@ -76,6 +78,7 @@ impl Hub {
             metrics: Metrics::new(&network),
             status: Mutex::default(),
             rejects_batches: Mutex::default(),
+            locator: Mutex::default(),
             started: Instant::now(),
             config,
             network,

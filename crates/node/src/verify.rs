@@ -17,7 +17,7 @@ use crate::{
     sleepers::Urgency,
     timings::Timings,
 };
-use lantern_core::validator::{Caller, Input};
+use lantern_core::validator::{Caller, Input, Located};
 use lantern_net::Grant;
 use lantern_protocol::{
     Entry, Invalid, Network, ValidatorId, Verify, WellFormed, decode,
@@ -454,11 +454,36 @@ fn conclude(
     if let (Some((id, BATCH)), Some(timings)) = (peek(&message.bytes), message.inlet.timings()) {
         timings.verified(id, message.arrived, started);
     }
-    let ahead = (lane.class == Class::Gateway).then(|| {
-        hub.headway
-            .add(lane.source as usize, message.bytes.len(), message.arrived)
-    });
-    Some(Work::Message(lane, input, message.grant, ahead))
+    if lane.class != Class::Gateway {
+        return Some(Work::Message(lane, input, message.grant, None, None));
+    }
+
+    let located = locate(hub, &input);
+    let ahead = hub
+        .headway
+        .add(lane.source as usize, message.bytes.len(), message.arrived);
+    Some(Work::Message(
+        lane,
+        input,
+        message.grant,
+        Some(ahead),
+        located,
+    ))
+}
+
+/// If `input` carries a batch, finds its accounts, which the rules' one thread would otherwise have to.
+fn locate(hub: &Hub, input: &Input) -> Option<Located> {
+    let Input::Ask(_, ask) = input else {
+        return None;
+    };
+    let batch = match &ask.request {
+        Request::Vote(signed) => &signed.batch,
+        Request::Deliver(Entry::Batch(batch, _)) => batch,
+        _ => return None,
+    };
+
+    let locator = hub.locator.lock().clone()?;
+    Some(locator.locate(batch))
 }
 
 /// Fines whoever is to blame for an `invalid` message, which `took` this long to find out.

@@ -65,7 +65,8 @@ pub use settle::{CertifiedEntry, IndexedEntry, Known, Settled};
 pub use sign::LogClaim;
 pub use state::{
     Hasher, Map,
-    ledger::{Ledger, Rows, SHARDS, shard_of},
+    ledger::{Ledger, SHARDS, shard_of},
+    locator::{Located, Locator, Rows},
     locks::{Lock, Locked, Locks},
     parked::Parked,
 };
@@ -96,6 +97,8 @@ pub struct Safety {
     /// The slots in which recovery met more conflicting transfers than it kept.
     forgotten: state::forgotten::Forgotten,
     stake_addresses: state::stakes::StakeAddresses,
+    /// Where the next batch's accounts are, if another thread has found that out.
+    expected: Option<Located>,
 
     /// The fence, and whether it may vote yet.
     recovery: recovery::Recovery,

@@ -1,6 +1,6 @@
 //! What the rest of the validator may read. Nothing here changes any state.
 
-use crate::{Ledger, Locks, LogIndex, Parked, Safety, Wal, state::ledger::Row};
+use crate::{Ledger, Locks, LogIndex, Parked, Safety, Wal, state::locator::Row};
 use lantern_protocol::{Account, Address, Entry, SignedTransfer, Slot};
 
 /// What an account may send next.
@@ -77,10 +77,14 @@ impl Safety {
 
     /// Whether all that a verified `entry` certifies has settled.
     pub fn has_settled(&self, entry: &Entry) -> bool {
-        entry.certified(&self.network).into_iter().all(|run| {
-            let last = &entry.transfers()[run.end - 1];
-            last.sequence < self.ledger.next(&last.sender)
-        })
+        // Lookups are quicker in groups, but the first group usually gives the answer.
+        const GROUP: usize = 64;
+
+        let runs = entry.certified(&self.network).into_iter();
+        let lasts: Vec<_> = runs.map(|run| &entry.transfers()[run.end - 1]).collect();
+        lasts
+            .chunks(GROUP)
+            .all(|lasts| self.ledger.has_passed(lasts))
     }
 
     /// The record of the entry that settled `slot`, if that was recent enough to be remembered.

@@ -11,7 +11,7 @@ use crate::{
     Safety, Wal, WallTime,
     equivocation::Equivocations,
     settle::Origin,
-    state::{history::History, stakes::StakeAddresses},
+    state::{history::History, prefetch::Prefetcher, stakes::StakeAddresses},
 };
 use lantern_protocol::{
     Account, Batch, Entry, EntryId, Equivocation, Listing, Network, SecretKey, ValidatorId,
@@ -98,6 +98,7 @@ impl Replay {
             equivocations: Equivocations::new(hasher.clone()),
             forgotten: Default::default(),
             stake_addresses: StakeAddresses::new(hasher, caches.stake_addresses),
+            expected: None,
             recovery: Default::default(),
             chain: Default::default(),
             wal: Wal::new(from),
@@ -149,13 +150,12 @@ impl Replay {
         match record {
             Record::Voted(signed, shortfalls) => {
                 let transfers = signed.batch.transfers();
-                let rows = safety.locate(transfers);
-                let senders = transfers.iter().zip(rows);
-                (safety.ledger)
-                    .warm(senders.map(|(transfer, rows)| (&transfer.sender, rows.sender)));
+                let rows = safety.take_rows(&signed.batch);
+                let mut prefetcher = Prefetcher::for_voting(transfers, &rows, 0);
 
                 let prefixes = signed.batch.prefixes(&shortfalls);
                 for prefix in prefixes.filter(|prefix| !prefix.is_empty()) {
+                    prefetcher.advance(safety, prefix.start);
                     let next = safety.ledger.next(&transfers[prefix.start].sender);
                     safety.lock_run(Instant::ZERO, &signed, prefix, next);
                 }

@@ -9,12 +9,12 @@
 
 use crate::{
     LogIndex, Record, Rows, Safety,
-    state::ledger::{Applied, WARM},
+    state::{ledger::Applied, prefetch::Prefetcher},
 };
 use lantern_protocol::{
     Address, Batch, Entry, EntryId, Equivocation, Leaves, Listing, Network, Transfer, ValidatorId,
 };
-use std::{ops::Range, sync::Arc};
+use std::{borrow::Cow, ops::Range, sync::Arc};
 
 /// A verified entry, with the transfers that a quorum of its votes covers.
 #[derive(Debug)]
@@ -158,10 +158,13 @@ impl Safety {
             index,
         };
         let transfers = entry.entry.transfers();
-        let mut leaves: Vec<_> = certified.runs.into_iter().flatten().collect();
-        if let Some(open) = known.open {
-            leaves.retain(|&leaf| open.contains(leaf));
-        }
+        let leaves = certified.runs.into_iter().flatten();
+        let leaves = leaves.filter(|&leaf| known.open.is_none_or(|open| open.contains(leaf)));
+        let rows = match (known.rows, &*entry.entry) {
+            (Some(rows), _) => Cow::Borrowed(rows),
+            (None, Entry::Batch(batch, _)) => Cow::Owned(self.take_rows(batch)),
+            (None, Entry::Receipt(_)) => Cow::Owned(self.ledger.locator().rows(transfers)),
+        };
 
         let mut settling = Settling {
             origin,
@@ -169,7 +172,7 @@ impl Safety {
             settled: Settled {
                 entry: entry.clone(),
                 listing: certified.listing,
-                applied: Vec::new(),
+                applied: Vec::with_capacity(transfers.len()),
                 repeated: Vec::new(),
                 has_parked: false,
                 woken: Vec::new(),
@@ -177,16 +180,15 @@ impl Safety {
                 beaten: 0,
             },
         };
-        for leaves in leaves.chunks(WARM) {
-            let rows = self.warm_for_settling(transfers, known.rows, leaves);
-            for (&leaf, rows) in leaves.iter().zip(rows) {
-                match self.apply(&transfers[leaf], rows, index, &mut settling) {
-                    Applied::Now => settling.settled.applied.push(leaf as u16),
-                    Applied::Before => settling.settled.repeated.push(leaf as u16),
-                    Applied::NotYet => {
-                        let is_new = self.parked.insert(&entry, leaf, known.fetched_from);
-                        settling.settled.has_parked |= is_new;
-                    }
+        let mut prefetcher = Prefetcher::for_settling(transfers, &rows);
+        for leaf in leaves {
+            prefetcher.advance(self, leaf);
+            match self.apply(&transfers[leaf], rows[leaf], index, &mut settling) {
+                Applied::Now => settling.settled.applied.push(leaf as u16),
+                Applied::Before => settling.settled.repeated.push(leaf as u16),
+                Applied::NotYet => {
+                    let is_new = self.parked.insert(&entry, leaf, known.fetched_from);
+                    settling.settled.has_parked |= is_new;
                 }
             }
         }
@@ -249,31 +251,6 @@ impl Safety {
             }
             self.parked.remove_first(&sender);
         }
-    }
-
-    /// Brings all that it takes to apply `leaves` into the processor's cache, and returns their rows.
-    fn warm_for_settling(
-        &self,
-        transfers: &[Transfer],
-        known: Option<&[Rows]>,
-        leaves: &[usize],
-    ) -> Vec<Rows> {
-        let ahead = leaves.iter().map(|&leaf| &transfers[leaf]);
-        let rows = match known {
-            Some(known) => leaves.iter().map(|&leaf| known[leaf]).collect(),
-            None => self.ledger.locate(ahead.clone()),
-        };
-
-        self.locks
-            .warm(ahead.clone().map(|transfer| &transfer.sender));
-        self.ledger
-            .warm(ahead.zip(&rows).flat_map(|(transfer, rows)| {
-                [
-                    (&transfer.sender, rows.sender),
-                    (&transfer.recipient, rows.recipient),
-                ]
-            }));
-        rows
     }
 }
 

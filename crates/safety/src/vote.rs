@@ -15,10 +15,7 @@
 
 use crate::{
     Instant, LogIndex, Now, Pending, Record, Rows, Safety, Spendable, WallTime,
-    state::{
-        ledger::{Row, WARM},
-        locks::Locking,
-    },
+    state::{locator::Row, locks::Locking, prefetch::Prefetcher},
 };
 use lantern_protocol::{
     BASE_DEPTH, Equivocation, Shortfall, SignedBatch, Transfer, Vote,
@@ -93,16 +90,14 @@ impl Safety {
     /// Finds the longest valid prefix of each run. A batch has one run for each sender, so runs cannot affect each other.
     fn check_runs(&mut self, signed: &SignedBatch) -> (Vec<Prefix>, Accepted) {
         let transfers = signed.batch.transfers();
-        let runs: Vec<_> = signed.batch.runs().collect();
-        let rows = self.locate(transfers);
+        let rows = self.take_rows(&signed.batch);
+        let reserve = self.network.parameters().reserve;
+        let mut prefetcher = Prefetcher::for_voting(transfers, &rows, reserve);
 
-        let mut prefixes = Vec::with_capacity(runs.len());
+        let mut prefixes = Vec::with_capacity(transfers.len());
         let mut accepted = Accepted::default();
-        for (number, run) in runs.iter().enumerate() {
-            if number.is_multiple_of(WARM) {
-                let ahead = &runs[number..runs.len().min(number + WARM)];
-                self.warm_for_vote(transfers, &rows, ahead);
-            }
+        for (number, run) in signed.batch.runs().enumerate() {
+            run.clone().for_each(|leaf| prefetcher.advance(self, leaf));
 
             let first = &transfers[run.start];
             let account = self.ledger.get_at(&first.sender, rows[run.start].sender);
@@ -229,7 +224,8 @@ impl Safety {
         prefixes: Vec<Prefix>,
         accepted: &mut Accepted,
     ) -> Vec<Range<usize>> {
-        let mut changed = Vec::new();
+        let mut changed = Vec::with_capacity(prefixes.len());
+        accepted.newly_locked.reserve(prefixes.len());
         for prefix in prefixes {
             let leaves = prefix.leaves;
             let locking = self.lock_run(now, signed, leaves.clone(), prefix.next_sequence);
@@ -282,31 +278,6 @@ impl Safety {
             self.wal.append(Record::Voted(part, Vec::new()));
         }
         None
-    }
-
-    /// The rows of each of `transfers`.
-    pub(crate) fn locate(&self, transfers: &[Transfer]) -> Vec<Rows> {
-        let mut rows = Vec::with_capacity(transfers.len());
-        for chunk in transfers.chunks(WARM) {
-            rows.extend(self.ledger.locate(chunk.iter()));
-        }
-        rows
-    }
-
-    /// Brings all that it takes to check `runs` into the processor's cache. It changes nothing.
-    fn warm_for_vote(&self, transfers: &[Transfer], rows: &[Rows], runs: &[Range<usize>]) {
-        let senders = runs
-            .iter()
-            .map(|run| (&transfers[run.start].sender, rows[run.start].sender));
-        let small = runs
-            .iter()
-            .cloned()
-            .flatten()
-            .filter(|&leaf| !self.can_open_account(&transfers[leaf]));
-        let recipients = small.map(|leaf| (&transfers[leaf].recipient, rows[leaf].recipient));
-
-        self.ledger.warm(senders.clone().chain(recipients));
-        self.locks.warm(senders.map(|(sender, _)| sender));
     }
 }
 

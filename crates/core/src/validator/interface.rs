@@ -16,7 +16,7 @@ use lantern_protocol::{
     Millis, ValidatorId, Verified,
     wire::{Answer, Ask},
 };
-use lantern_safety::Record;
+use lantern_safety::{Located, Record};
 
 /// How often a driver sends [`Input::Tick`]. Slower only delays things.
 pub const TICK: Millis = 10;
@@ -37,6 +37,9 @@ pub enum Input {
     /// How long gateways' messages now wait between arriving and being handled. A driver with no queue need
     /// never send this.
     Queue(Millis),
+    /// Where the accounts are of the batch in the next input, as a clone of [`locator`](super::Validator::locator)
+    /// found them. It only saves time, so a driver with one thread need never send this.
+    Located(Located),
     /// A job ended.
     Done(Done),
     /// Time passed.

@@ -36,7 +36,7 @@ pub use disk::{Base, Disk, Room};
 pub use event::Event;
 pub use interface::{Audience, Effect, Input, TICK};
 pub use jobs::{Done, Job};
-pub use lantern_safety::{Lock, LogIndex, Record, RecoveryState};
+pub use lantern_safety::{Located, Locator, Lock, LogIndex, Record, RecoveryState};
 pub use restore::{Damaged, Identity, Restore};
 pub use tuning::{follow::poll_interval, replica::PARKED_BYTES};
 
@@ -102,6 +102,7 @@ impl Machine for Validator {
             Input::Pruned(first) => self.replica.on_pruned(LogIndex(first)),
             Input::Room(room) => self.replica.set_room(room),
             Input::Queue(delay) => self.replica.set_queue_delay(Duration(delay)),
+            Input::Located(located) => self.replica.expect(located),
             Input::Done(Done(outcome)) => self.on_done(outcome),
             Input::Tick => self.tick(),
         }
@@ -406,6 +407,11 @@ impl Validator {
     /// The checkpoint that its log is replayed on, and how far the log may be pruned.
     pub fn base(&self) -> Option<&Base> {
         self.replica.base()
+    }
+
+    /// What finds a batch's accounts, for [`Input::Located`].
+    pub fn locator(&self) -> &Locator {
+        self.replica.safety().ledger().locator()
     }
 
     /// How things stand.

@@ -3,16 +3,18 @@
 //! A general hash table keeps its tags apart from its values, which is two cache misses for a lookup. Here
 //! they share a cell of four bytes: the place takes the low bits that it needs, and the tag the rest.
 
-/// Starts to load the cache line that holds `value`, and does not wait for it. A miss takes as long as the rules
-/// take over a whole transfer, but dozens can be under way at once.
-pub(super) fn prefetch<T>(value: &T) {
-    prefetch_index::prefetch_index(std::slice::from_ref(value), 0);
-}
+use super::prefetch::prefetch;
+use std::sync::{
+    Arc,
+    atomic::{AtomicU32, Ordering::Relaxed},
+};
 
 /// The first cell is tried at the hash's low bits, then each that follows. Zero is an empty cell.
+///
+/// A clone shares the cells, so that another thread can search them. Only the original is ever pushed to.
 #[derive(Clone, Debug)]
 pub(super) struct Index {
-    cells: Vec<u32>,
+    cells: Arc<[AtomicU32]>,
     len: usize,
 }
 
@@ -22,7 +24,7 @@ impl Index {
         let size = (items + items / 4 + 2).next_power_of_two();
         assert!(u32::try_from(size).is_ok(), "a place fits in a cell");
         Self {
-            cells: vec![0; size],
+            cells: (0..size).map(|_| AtomicU32::new(0)).collect(),
             len: 0,
         }
     }
@@ -41,17 +43,17 @@ impl Index {
         assert!(!self.is_full(), "there is room");
         let empty = self
             .search(hash)
-            .find(|&at| self.cells[at] == 0)
+            .find(|&at| self.cells[at].load(Relaxed) == 0)
             .expect("some cells stay empty");
         self.len += 1;
-        self.cells[empty] = self.tag(hash) | self.len as u32;
+        self.cells[empty].store(self.tag(hash) | self.len as u32, Relaxed);
     }
 
     /// The places of all items that have `hash`, and rarely of others.
     pub fn places(&self, hash: u64) -> impl Iterator<Item = usize> {
         let cells = self
             .search(hash)
-            .map(|at| self.cells[at])
+            .map(|at| self.cells[at].load(Relaxed))
             .take_while(|&cell| cell != 0);
         let untagged = cells.map(move |cell| (cell ^ self.tag(hash)) as usize);
         untagged

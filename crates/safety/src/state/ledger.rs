@@ -3,54 +3,21 @@
 //!
 //! Accounts are split into shards by their first bits. Growing an index then never stalls a vote, and a
 //! checkpoint can walk the accounts in order of address, a shard at a time.
-//!
-//! The ledger is far larger than any cache, so its cost is the wait for memory: once for the index, and once for the
-//! account. A batch's [`Rows`] are therefore looked up together, and kept from its vote until it settles.
 
 use super::{
     Hasher,
-    index::{Index, prefetch},
+    index::Index,
+    locator::{Locator, Row, Rows},
+    prefetch::prefetch,
 };
 use lantern_protocol::{Account, Address, Transfer};
 
 /// How many shards there are.
 pub const SHARDS: usize = 1024;
 
-/// How many transfers' accounts to warm at a time. Many more, and the first are cold again when used.
-pub(crate) const WARM: usize = 256;
-
 /// The shard that holds `address`. Shards are in order of address.
 pub fn shard_of(address: &Address) -> usize {
     usize::from(u16::from_be_bytes([address.0[0], address.0[1]]) >> 6)
-}
-
-/// Where an account probably is in its shard. The address there is always compared, so a wrong row only costs a search.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Row(u32);
-
-impl Row {
-    pub(crate) const UNKNOWN: Self = Self(u32::MAX);
-}
-
-/// The rows of a transfer's two accounts.
-#[derive(Clone, Copy, Debug)]
-pub struct Rows {
-    pub(crate) sender: Row,
-    pub(crate) recipient: Row,
-}
-
-impl Rows {
-    pub(crate) const UNKNOWN: Self = Self {
-        sender: Row::UNKNOWN,
-        recipient: Row::UNKNOWN,
-    };
-}
-
-/// A dense list and an index into it take two thirds of the memory of one table of accounts.
-#[derive(Debug)]
-struct Shard {
-    accounts: Pages,
-    index: Index,
 }
 
 /// A list that grows without moving. Shards fill at the same pace, so if each moved to a larger block, none
@@ -127,8 +94,9 @@ impl Pages {
 /// Every account.
 #[derive(Debug)]
 pub struct Ledger {
-    hasher: Hasher,
-    shards: Vec<Shard>,
+    /// A dense list and an index into it take two thirds of the memory of one table of accounts.
+    shards: Vec<Pages>,
+    locator: Locator,
     accounts: u64,
     transfers: u64,
 }
@@ -146,13 +114,13 @@ impl Ledger {
     /// An empty ledger, with room for about `accounts`.
     pub(crate) fn new(hasher: Hasher, accounts: u64) -> Self {
         let expected = accounts as usize / SHARDS;
-        let shard = |_| Shard {
-            accounts: Pages::new(expected),
-            index: Index::new(expected * 33 / 32),
-        };
+        let index = |_| Index::new(expected * 33 / 32);
         Self {
-            hasher,
-            shards: (0..SHARDS).map(shard).collect(),
+            shards: (0..SHARDS).map(|_| Pages::new(expected)).collect(),
+            locator: Locator {
+                hasher,
+                shards: (0..SHARDS).map(index).collect(),
+            },
             accounts: 0,
             transfers: 0,
         }
@@ -170,14 +138,14 @@ impl Ledger {
 
     /// The accounts of one shard, a page at a time.
     pub fn shard(&self, shard: usize) -> impl Iterator<Item = &[Account]> {
-        self.shards[shard].accounts.iter()
+        self.shards[shard].iter()
     }
 
     /// A copy of the shards from `start` on, until it has `accounts` or all. Also returns where it stopped.
     pub fn copy(&self, start: usize, accounts: u32) -> (Vec<Account>, usize) {
         let (mut copy, mut end) = (Vec::new(), start);
         while end < SHARDS && copy.len() < accounts as usize {
-            copy.reserve(self.shards[end].index.len());
+            copy.reserve(self.locator.shards[end].len());
             self.shard(end)
                 .for_each(|page| copy.extend_from_slice(page));
             end += 1;
@@ -192,9 +160,7 @@ impl Ledger {
 
     /// The same as [`Self::get`], and quicker if `row` is right.
     pub(crate) fn get_at(&self, address: &Address, row: Row) -> Option<&Account> {
-        self.shards[shard_of(address)]
-            .accounts
-            .get(self.find(address, row)?)
+        self.shards[shard_of(address)].get(self.find(address, row)?)
     }
 
     /// The account's next sequence.
@@ -202,66 +168,56 @@ impl Ledger {
         self.get(address).map_or(0, |account| account.next)
     }
 
-    /// The rows of about [`WARM`] transfers. Finding one takes three loads, each of which needs the one before: the
-    /// address, its shard, and a cell of that shard's index. So each step is started for all before any is waited for.
-    pub(crate) fn locate<'a>(&self, transfers: impl Iterator<Item = &'a Transfer>) -> Vec<Rows> {
-        let transfers: Vec<_> = transfers.collect();
-        for transfer in &transfers {
-            prefetch(&transfer.sender);
-            prefetch(&transfer.recipient);
-        }
-
-        let search = |address| {
-            let shard = &self.shards[shard_of(address)];
-            prefetch(&shard.index);
-            prefetch(&shard.accounts.first);
-            (&shard.index, self.hasher.hash_one(address))
-        };
-        let searches: Vec<_> = transfers
-            .iter()
-            .map(|transfer| [search(&transfer.sender), search(&transfer.recipient)])
-            .collect();
-        for (index, hash) in searches.as_flattened() {
-            index.prefetch(*hash);
-        }
-
-        let row = |(index, hash): (&Index, u64)| {
-            index
-                .places(hash)
-                .next()
-                .map_or(Row::UNKNOWN, |at| Row(at as u32))
-        };
-        searches
-            .into_iter()
-            .map(|[sender, recipient]| Rows {
-                sender: row(sender),
-                recipient: row(recipient),
-            })
-            .collect()
+    /// What finds accounts' rows. A clone of it may be used on any thread.
+    pub fn locator(&self) -> &Locator {
+        &self.locator
     }
 
-    /// Brings accounts into the processor's cache, with their misses overlapping as in [`Self::locate`].
-    pub(crate) fn warm<'a>(&self, wanted: impl Iterator<Item = (&'a Address, Row)>) {
-        wanted.for_each(|(address, Row(at))| {
-            if let Some(account) = self.shards[shard_of(address)].accounts.get(at as usize) {
-                // An account may lie across two cache lines.
-                prefetch(&account.debited);
-                prefetch(&account.address.0[31]);
-            }
-        });
+    /// Whether every one of up to a few hundred `transfers` has its slot settled.
+    pub(crate) fn has_passed(&self, transfers: &[&Transfer]) -> bool {
+        let senders = transfers.iter().map(|transfer| &transfer.sender);
+        let rows = self.locator.find_each(senders.clone());
+        for (sender, &row) in senders.zip(&rows) {
+            self.prefetch(sender, row);
+        }
+
+        transfers.iter().zip(rows).all(|(transfer, row)| {
+            self.get_at(&transfer.sender, row)
+                .is_some_and(|account| transfer.sequence < account.next)
+        })
+    }
+
+    pub(super) fn prefetch_shard(&self, address: &Address) {
+        prefetch(&self.shards[shard_of(address)].first);
+    }
+
+    /// Starts to load the account at a row. If there is none, it starts on the search for `address` instead.
+    #[inline]
+    pub(super) fn prefetch(&self, address: &Address, Row(at): Row) {
+        if let Some(account) = self.shards[shard_of(address)].get(at as usize) {
+            // An account may lie across two cache lines.
+            prefetch(&account.debited);
+            prefetch(&account.address.0[31]);
+        } else {
+            let (index, hash) = self.locator.search(address);
+            index.prefetch(hash);
+        }
     }
 
     /// Adds an account that does not exist yet.
     pub(crate) fn insert(&mut self, account: Account) {
-        let Shard { accounts, index } = &mut self.shards[shard_of(&account.address)];
+        let shard = shard_of(&account.address);
+        let accounts = &mut self.shards[shard];
+        let index = &mut self.locator.shards[shard];
+        let hasher = &self.locator.hasher;
+
         if index.is_full() {
             *index = Index::new(index.len() + 1);
-            accounts
-                .iter()
-                .flatten()
-                .for_each(|it| index.push(self.hasher.hash_one(it.address)));
+            for earlier in accounts.iter().flatten() {
+                index.push(hasher.hash_one(earlier.address));
+            }
         }
-        index.push(self.hasher.hash_one(account.address));
+        index.push(hasher.hash_one(account.address));
         accounts.push(account);
         self.accounts += 1;
         self.transfers += account.next;
@@ -297,11 +253,11 @@ impl Ledger {
 
     fn get_mut(&mut self, address: &Address, row: Row) -> Option<&mut Account> {
         let at = self.find(address, row)?;
-        self.shards[shard_of(address)].accounts.get_mut(at)
+        self.shards[shard_of(address)].get_mut(at)
     }
 
     fn find(&self, address: &Address, Row(probable): Row) -> Option<usize> {
-        let Shard { accounts, index } = &self.shards[shard_of(address)];
+        let accounts = &self.shards[shard_of(address)];
         let is_at = |at: usize| {
             accounts
                 .get(at)
@@ -310,9 +266,9 @@ impl Ledger {
         if is_at(probable as usize) {
             return Some(probable as usize);
         }
-        index
-            .places(self.hasher.hash_one(address))
-            .find(|&at| is_at(at))
+
+        let (index, hash) = self.locator.search(address);
+        index.places(hash).find(|&at| is_at(at))
     }
 }
 
@@ -387,4 +343,23 @@ fn pages_keep_their_order_however_many_accounts_were_expected() {
             assert_eq!(pages.get_mut(at).map(|account| account.next), next);
         }
     }
+}
+
+#[test]
+fn a_clone_of_the_locator_finds_later_accounts_until_their_shard_outgrows_its_index() {
+    let account = |number: u8| Account {
+        address: Address(std::array::from_fn(|at| if at == 31 { number } else { 7 })),
+        ..Account::default()
+    };
+    let mut ledger = Ledger::new(Hasher::with_seeds(1, 2, 3, 4), 10 * SHARDS as u64);
+    let early = ledger.locator().clone();
+    (0..100).for_each(|number| ledger.insert(account(number)));
+
+    let row =
+        |locator: &Locator, number| locator.find_each([&account(number).address].into_iter())[0].0;
+    assert_eq!(
+        [5, 99].map(|number| row(&early, number)),
+        [5, Row::UNKNOWN.0]
+    );
+    assert_eq!([5, 99].map(|number| row(ledger.locator(), number)), [5, 99]);
 }

@@ -11,18 +11,19 @@
 
 mod account;
 mod pinned;
+mod table;
 
 pub use account::Locked;
 
 use crate::{Hasher, Instant, Safety, WallTime};
 use account::{Account, Copies, Form};
 use borsh::{BorshDeserialize, BorshSerialize};
-use hashbrown::{HashTable, hash_table::Entry};
 use lantern_protocol::{
     Address, Equivocation, SignedBatch, SignedTransfer, Slot, Transfer, wire::Held,
 };
 use pinned::{Number, Pinned};
-use std::{collections::VecDeque, hint::black_box, ops::Range};
+use std::{collections::VecDeque, ops::Range};
+use table::{Place, Table};
 
 /// What a signed transfer takes in the log, and what a lock takes beside its transfers.
 const SIGNED_BYTES: usize = Transfer::SIZE + 64;
@@ -154,7 +155,7 @@ impl Totals {
 #[derive(Debug)]
 pub struct Locks {
     hasher: Hasher,
-    accounts: HashTable<Account>,
+    accounts: Table,
     pinned: Pinned,
     totals: Totals,
 }
@@ -164,7 +165,7 @@ impl Locks {
         let pinned = Pinned::new(max_pinned);
         Self {
             hasher,
-            accounts: HashTable::new(),
+            accounts: Table::new(),
             pinned,
             totals: Totals::default(),
         }
@@ -189,20 +190,22 @@ impl Locks {
 
     /// The open locks of `sender`, if it has any.
     pub fn of(&self, sender: &Address) -> Option<Locked<'_>> {
-        let hash = self.hasher.hash_one(sender);
-        let account = self
-            .accounts
-            .find(hash, is_of(sender, hash, &self.pinned))?;
+        let account = self.accounts.get(self.find(sender)?);
         Some(account.locked(&self.pinned))
     }
 
+    #[inline]
+    fn find(&self, sender: &Address) -> Option<Place> {
+        let is_senders = |account: &Account| account.sender(&self.pinned) == sender;
+        self.accounts.find(self.hasher.hash_one(sender), is_senders)
+    }
+
     pub(crate) fn set_tried_at(&mut self, sender: &Address, at: Instant) {
-        let hash = self.hasher.hash_one(sender);
-        if let Some(account) = self
-            .accounts
-            .find_mut(hash, is_of(sender, hash, &self.pinned))
-        {
-            account.copies(&mut self.pinned).tried_at = at;
+        if let Some(place) = self.find(sender) {
+            self.accounts
+                .get_mut(place)
+                .copies(&mut self.pinned)
+                .tried_at = at;
         }
     }
 
@@ -240,58 +243,27 @@ impl Locks {
         later.take(limit).map(|lock| lock.held()).collect()
     }
 
-    /// Brings the locks of `senders` into the processor's cache, as `Ledger::warm` does their accounts.
-    pub(crate) fn warm<'a>(&self, senders: impl Iterator<Item = &'a Address>) {
-        let mut accounts = Vec::with_capacity(senders.size_hint().0);
-        accounts.extend(
-            senders.filter_map(|it| self.accounts.iter_hash(self.hasher.hash_one(it)).next()),
-        );
-        black_box(accounts.iter().fold(0, |sum, account| sum ^ account.hash));
-
-        let copied = accounts.iter().filter_map(|account| match &account.form {
-            Form::InBatch { .. } => None,
-            Form::Copied(copies) => copies.locks.front(),
-        });
-        // A lock lies across several cache lines.
-        black_box(copied.fold(
-            0,
-            |sum,
-             Lock {
-                 signed: SignedTransfer { transfer, .. },
-                 issued,
-                 ..
-             }| {
-                sum ^ u64::from(transfer.sender.0[0])
-                    ^ transfer.amount
-                    ^ transfer.sequence
-                    ^ issued.0
-            },
-        ));
+    /// Starts to load the place in the table where the locks of `sender` are, or would be.
+    pub(super) fn prefetch(&self, sender: &Address) {
+        self.accounts.prefetch(self.hasher.hash_one(sender));
     }
 
     /// The locks of `sender`, for adding at least one, and the totals that must count it.
     fn open(&mut self, sender: Address) -> (&mut Copies, &mut Totals) {
-        let hash = self.hasher.hash_one(sender);
-        let entry = self
-            .accounts
-            .entry(hash, is_of(&sender, hash, &self.pinned), |account| {
-                account.hash
-            });
-        let account = entry.or_insert_with(|| {
+        let place = self.find(&sender).unwrap_or_else(|| {
             let copies = Copies {
                 sender,
                 locks: VecDeque::new(),
                 tried_at: Instant::ZERO,
             };
-            Account {
-                hash,
+            self.accounts.insert(Account {
+                hash: self.hasher.hash_one(sender),
                 form: Form::Copied(Box::new(copies)),
-            }
+            })
         });
-        (
-            account.into_mut().copies(&mut self.pinned),
-            &mut self.totals,
-        )
+
+        let copies = self.accounts.get_mut(place).copies(&mut self.pinned);
+        (copies, &mut self.totals)
     }
 
     /// Locks the `leaves` of `signed`, which are one or more of one run.
@@ -302,22 +274,17 @@ impl Locks {
         now: Instant,
     ) -> Locking {
         let sender = &signed.batch.transfers()[leaves.start].sender;
-        let hash = self.hasher.hash_one(sender);
-        let place = match self
-            .accounts
-            .entry(hash, is_of(sender, hash, &self.pinned), |account| {
-                account.hash
-            }) {
-            Entry::Vacant(place) => place,
-            Entry::Occupied(_) => return self.lock_beside_others(signed, leaves, now),
-        };
+        if self.find(sender).is_some() {
+            return self.lock_beside_others(signed, leaves, now);
+        }
 
+        let hash = self.hasher.hash_one(sender);
         let number = self.pinned.pin(signed, now);
         let form = Form::InBatch {
             number,
             leaves: leaves.start as u16..leaves.end as u16,
         };
-        place.insert(Account { hash, form });
+        self.accounts.insert(Account { hash, form });
         self.totals.bytes += leaves.len() * PLAIN_LOCK_BYTES;
 
         while let Some(oldest) = self.pinned.excess() {
@@ -366,12 +333,8 @@ impl Locks {
         for run in batch.runs() {
             let hash = self.hasher.hash_one(batch.transfers()[run.start].sender);
             let is_in_batch = |account: &Account| matches!(account.form, Form::InBatch { number, .. } if number == batch_number);
-            for account in self
-                .accounts
-                .iter_hash_mut(hash)
-                .filter(|account| is_in_batch(account))
-            {
-                account.copies(&mut self.pinned);
+            if let Some(place) = self.accounts.find(hash, is_in_batch) {
+                self.accounts.get_mut(place).copies(&mut self.pinned);
             }
         }
     }
@@ -401,15 +364,11 @@ impl Locks {
 
     /// Drops the lock on the slot that `settled` took. Returns whether that lock was on another transfer.
     pub(crate) fn release(&mut self, settled: &Transfer) -> bool {
-        let hash = self.hasher.hash_one(settled.sender);
-        let Ok(mut account) = self
-            .accounts
-            .find_entry(hash, is_of(&settled.sender, hash, &self.pinned))
-        else {
+        let Some(place) = self.find(&settled.sender) else {
             return false;
         };
 
-        match &mut account.get_mut().form {
+        match &mut self.accounts.get_mut(place).form {
             Form::InBatch { number, leaves } => {
                 let locked =
                     &self.pinned.get(*number).signed.batch.transfers()[usize::from(leaves.start)];
@@ -422,7 +381,7 @@ impl Locks {
                 leaves.start += 1;
                 if leaves.start == leaves.end {
                     self.pinned.unpin(*number);
-                    account.remove();
+                    self.accounts.remove(place);
                 }
                 is_beaten
             }
@@ -436,7 +395,7 @@ impl Locks {
 
                 self.totals.remove(&lock);
                 if copies.locks.is_empty() {
-                    account.remove();
+                    self.accounts.remove(place);
                 }
                 lock.against(settled).is_some()
             }
@@ -449,11 +408,6 @@ impl Safety {
     pub fn set_tried_at(&mut self, sender: &Address, at: Instant) {
         self.locks.set_tried_at(sender, at);
     }
-}
-
-/// The test for the account of `sender`, whose address has that `hash`.
-fn is_of(sender: &Address, hash: u64, pinned: &Pinned) -> impl Fn(&Account) -> bool {
-    move |account| account.hash == hash && account.sender(pinned) == sender
 }
 
 #[cfg(test)]

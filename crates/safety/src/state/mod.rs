@@ -4,8 +4,10 @@ pub mod forgotten;
 pub mod history;
 mod index;
 pub mod ledger;
+pub mod locator;
 pub mod locks;
 pub mod parked;
+pub mod prefetch;
 pub mod stakes;
 
 /// It gets a secret key at each start, so that nobody can choose keys that collide, and a simulation still repeats.

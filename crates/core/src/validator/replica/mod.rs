@@ -35,8 +35,8 @@ use lantern_protocol::{
     wire::{Phase, Refusal, Rejection, Report},
 };
 use lantern_safety::{
-    Accepted, Cursors, Duration, Hasher, ImpossibleLock, Instant, LogIndex, Now, Pending, Record,
-    Safety, WallTime,
+    Accepted, Cursors, Duration, Hasher, ImpossibleLock, Instant, Located, LogIndex, Now, Pending,
+    Record, Safety, WallTime,
 };
 use outlines::Outlines;
 use std::{collections::VecDeque, iter::repeat_n, sync::Arc};
@@ -175,6 +175,10 @@ impl Replica {
 
     pub fn set_room(&mut self, room: Room) {
         self.room = room;
+    }
+
+    pub fn expect(&mut self, located: Located) {
+        self.safety.expect(located);
     }
 
     pub fn count(&mut self, event: Event) {
