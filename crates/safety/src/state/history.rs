@@ -13,8 +13,8 @@ use std::{collections::VecDeque, num::NonZeroU64};
 const FIRST_GENERATION: usize = 170;
 /// Two thirds of an index of 2^20 cells. Most searches fail in most generations, and a fuller index makes those long.
 const LARGEST_GENERATION: usize = FIRST_GENERATION << 12;
-/// A slot enters the index when this many more have settled. By then its cell has been loaded into the cache.
-const INDEX_LAG: usize = 32;
+/// How many slots enter the index together, so that their cache misses overlap.
+const INDEXED_TOGETHER: usize = 128;
 
 #[derive(Clone, Copy, Debug)]
 struct Settled {
@@ -48,12 +48,16 @@ impl Generation {
     }
 
     fn push(&mut self, settled: Settled) {
-        self.index.prefetch(settled.slot);
         self.slots.push(settled);
 
-        let lag = if self.is_full() { 0 } else { INDEX_LAG };
-        while self.index.len() + lag < self.slots.len() {
-            self.index.push(self.slots[self.index.len()].slot);
+        let unindexed = &self.slots[self.index.len()..];
+        if unindexed.len() == INDEXED_TOGETHER || self.is_full() {
+            for settled in unindexed {
+                self.index.prefetch(settled.slot);
+            }
+            for settled in unindexed {
+                self.index.push(settled.slot);
+            }
         }
     }
 

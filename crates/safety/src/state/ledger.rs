@@ -177,30 +177,40 @@ impl Ledger {
     pub(crate) fn has_passed(&self, transfers: &[&Transfer]) -> bool {
         let senders = transfers.iter().map(|transfer| &transfer.sender);
         let rows = self.locator.find_each(senders.clone());
-        for (sender, &row) in senders.zip(&rows) {
-            self.prefetch(sender, row);
+        let wanted: Vec<_> = senders.zip(rows).collect();
+        self.prefetch(&wanted);
+
+        transfers
+            .iter()
+            .zip(wanted)
+            .all(|(transfer, (sender, row))| {
+                self.get_at(sender, row)
+                    .is_some_and(|account| transfer.sequence < account.next)
+            })
+    }
+
+    /// Starts to load the account at each row. Where there is none, it starts on the search for the address instead.
+    pub(super) fn prefetch(&self, wanted: &[(&Address, Row)]) {
+        for (address, _) in wanted {
+            prefetch(&self.shards[shard_of(address)].first);
         }
 
-        transfers.iter().zip(rows).all(|(transfer, row)| {
-            self.get_at(&transfer.sender, row)
-                .is_some_and(|account| transfer.sequence < account.next)
-        })
-    }
+        let mut accounts = Vec::with_capacity(wanted.len());
+        let mut searches = Vec::new();
+        for &(address, Row(at)) in wanted {
+            match self.shards[shard_of(address)].get(at as usize) {
+                Some(account) => accounts.push(account),
+                None => searches.push(self.locator.search(address)),
+            }
+        }
 
-    pub(super) fn prefetch_shard(&self, address: &Address) {
-        prefetch(&self.shards[shard_of(address)].first);
-    }
-
-    /// Starts to load the account at a row. If there is none, it starts on the search for `address` instead.
-    #[inline]
-    pub(super) fn prefetch(&self, address: &Address, Row(at): Row) {
-        if let Some(account) = self.shards[shard_of(address)].get(at as usize) {
+        for (index, hash) in searches {
+            index.prefetch(hash);
+        }
+        for account in accounts {
             // An account may lie across two cache lines.
             prefetch(&account.debited);
             prefetch(&account.address.0[31]);
-        } else {
-            let (index, hash) = self.locator.search(address);
-            index.prefetch(hash);
         }
     }
 

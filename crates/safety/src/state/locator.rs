@@ -79,11 +79,10 @@ impl Locator {
     /// The row of each of up to a few hundred `addresses`.
     pub(super) fn find_each<'a>(&self, addresses: impl Iterator<Item = &'a Address>) -> Vec<Row> {
         let mut searches = Vec::with_capacity(TOGETHER);
-        addresses.for_each(|address| {
-            let (index, hash) = self.search(address);
-            index.prefetch(hash);
-            searches.push((index, hash));
-        });
+        addresses.for_each(|address| searches.push(self.search(address)));
+        for (index, hash) in &searches {
+            index.prefetch(*hash);
+        }
 
         let first_row = |(index, hash): (&Index, u64)| match index.places(hash).next() {
             Some(place) => Row(place as u32),

@@ -243,9 +243,13 @@ impl Locks {
         later.take(limit).map(|lock| lock.held()).collect()
     }
 
-    /// Starts to load the place in the table where the locks of `sender` are, or would be.
-    pub(super) fn prefetch(&self, sender: &Address) {
-        self.accounts.prefetch(self.hasher.hash_one(sender));
+    /// Starts to load the places in the table where the senders of `transfers` are, or would be.
+    pub(super) fn prefetch(&self, transfers: &[Transfer]) {
+        let hash = |transfer: &Transfer| self.hasher.hash_one(transfer.sender);
+        let hashes: Vec<_> = transfers.iter().map(hash).collect();
+        for hash in hashes {
+            self.accounts.prefetch(hash);
+        }
     }
 
     /// The locks of `sender`, for adding at least one, and the totals that must count it.

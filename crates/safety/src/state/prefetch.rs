@@ -1,14 +1,16 @@
-//! Loading what a transfer will need while earlier ones are being handled. Nothing here changes any state.
+//! Loading what a group of transfers will need, before they are handled. Nothing here changes any state.
 //!
-//! The ledger is far larger than any cache, and one miss takes about as long as all the rest of a transfer. But
-//! dozens of misses can be under way at once, and behind other work.
+//! The ledger is far larger than any cache, and one miss takes about as long as all the rest of a transfer. Many misses
+//! can be under way at once, but only if they are asked for back to back: much of a miss is the translation of its
+//! address, and the processor runs only a few hundred instructions past a prefetch that waits for one.
 
 use super::locator::Rows;
 use crate::Safety;
 use lantern_protocol::Transfer;
+use std::ops::Range;
 
-/// How many transfers before its turn an account is asked for. That is a few microseconds.
-const AHEAD: usize = 16;
+/// How many transfers are loaded together. With many more, the first would be cold again when they are used.
+const GROUP: usize = 256;
 
 /// Starts to load the cache line that holds `value`, and does not wait for it.
 pub(super) fn prefetch<T>(value: &T) {
@@ -48,26 +50,27 @@ impl<'a> Prefetcher<'a> {
     /// Takes note that the pass has come to `leaf`.
     #[inline]
     pub fn advance(&mut self, safety: &Safety, leaf: usize) {
-        let end = self.transfers.len().min(leaf + AHEAD);
-        for leaf in self.next.max(leaf)..end {
-            // An account is found through its shard, and that through the transfer, so those are asked for earlier.
-            if let Some(later) = self.transfers.get(leaf + AHEAD) {
-                prefetch(&later.sender);
-                prefetch(&later.recipient);
-            }
-            if let Some(later) = self.transfers.get(leaf + AHEAD / 2) {
-                safety.ledger.prefetch_shard(&later.sender);
-                safety.ledger.prefetch_shard(&later.recipient);
-            }
+        if leaf >= self.next {
+            self.next = self.transfers.len().min(leaf + GROUP);
+            self.load(safety, leaf..self.next);
+        }
+    }
 
-            let transfer = &self.transfers[leaf];
-            let rows = self.rows[leaf];
-            safety.locks.prefetch(&transfer.sender);
-            safety.ledger.prefetch(&transfer.sender, rows.sender);
+    fn load(&self, safety: &Safety, leaves: Range<usize>) {
+        let transfers = &self.transfers[leaves.clone()];
+        for transfer in transfers {
+            prefetch(&transfer.sender);
+            prefetch(&transfer.recipient);
+        }
+
+        let mut accounts = Vec::with_capacity(2 * transfers.len());
+        for (transfer, rows) in transfers.iter().zip(&self.rows[leaves]) {
+            accounts.push((&transfer.sender, rows.sender));
             if Some(transfer.amount) <= self.recipients_up_to {
-                safety.ledger.prefetch(&transfer.recipient, rows.recipient);
+                accounts.push((&transfer.recipient, rows.recipient));
             }
         }
-        self.next = end;
+        safety.ledger.prefetch(&accounts);
+        safety.locks.prefetch(transfers);
     }
 }
