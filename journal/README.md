@@ -62,6 +62,7 @@ the day that it was written. [The design](../docs/design.md) describes the syste
 - [Verifying in JavaScript](verifying-in-javascript.md): what a second client showed about the first.
 - [Two thousand invoices a second](merchant-batched-writes.md): one writer, and one transaction for all that waits.
 - [When may an invoice expire?](merchant-missing-payments.md): only after a quorum read, and not while its payment may be missing.
+- [A treasury whose database can forget](treasury.md): one transaction, a send log, and waiting for every instance.
 
 ## Checking and measuring
 

@@ -406,3 +406,14 @@ By the change's own writer. [The reasons](naming-a-shop.md), and [for the export
 | `the demo, with one validator down` | The same name | The same change of words, and "Done" is now "Return to". It paid part of an invoice by editing the link, which must now be refused, so it demands that, and then pays with the signature taken off |
 | Two messages in `cli/tests/{wallet,stakes}.rs` | The same names | They expect the asset's name too |
 | Three tests of `lantern export`, in `cli/tests/{books,candour}.rs` | None | They had not failed. The command is gone |
+
+## A refund is now a payout
+[The reasons](treasury.md). None of these had failed.
+
+| Test | What changed |
+|---|---|
+| `a_refund_from_an_empty_till_is_called_pending_and_stuck_until_it_is_confirmed` | It demands the new status `awaiting_funds` where it demanded `unsigned`, and one more event, `payout.discovered`, for the takings that the owner removed by hand. |
+| `a_wallet_restored_from_its_phrase_does_not_send_a_refund_again` | It loses the send log as well as the outbox. |
+| The tests' gateway | It has the stream, since payouts go as runs. Given a transfer for a slot that is decided, it answers with the winner's receipt, where its handler panicked. Every test now ends by checking that it was never sent two transfers for one slot. |
+
+Verdict: pending.

@@ -15,12 +15,14 @@ mod table;
 mod address;
 mod balance;
 mod deliver;
+mod draft;
 mod finish;
 mod history;
 mod pay;
 mod payout;
 mod prune;
 mod receipt;
+mod sign;
 mod stake;
 mod verify;
 mod wallet;
@@ -88,6 +90,10 @@ enum Command {
     Finish(finish::Args),
     /// Drop old receipts from the wallet's folder
     Prune(prune::Args),
+    /// Prepare a transfer for a key that is on a machine with no network
+    Draft(draft::Args),
+    /// Sign a draft, offline
+    Sign(sign::Args),
 
     // Founding and checking a network.
     /// Run a whole test network on this machine
@@ -112,7 +118,7 @@ enum Command {
     /// Show how each validator stands, and how many more can fail
     Status(status::Args),
     // Taking payments.
-    /// Run a shop's service: invoices, a checkout page, webhooks and refunds
+    /// Run a shop's or an exchange's service: invoices, deposits, payouts and a dashboard
     Merchant(merchant::Args),
 }
 
@@ -132,6 +138,8 @@ async fn run(command: Command, out: Output) -> anyhow::Result<()> {
         Command::Deliver(args) => deliver::run(args, out).await,
         Command::Prune(args) => prune::run(args, out).await,
         Command::Finish(args) => finish::run(args, out).await,
+        Command::Draft(args) => draft::run(args, out).await,
+        Command::Sign(args) => sign::run(args, out),
 
         // Founding and checking a network.
         Command::Localnet(args) => localnet::run(args, out).await,

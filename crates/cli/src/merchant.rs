@@ -1,4 +1,4 @@
-//! `lantern merchant`: the service that a shop runs to take payments.
+//! `lantern merchant`: the service that a shop or an exchange runs to take payments, and to make them.
 
 use crate::{
     options::{FolderOptions, cannot_write, passphrase, with_tokens},
@@ -6,9 +6,9 @@ use crate::{
 };
 use anyhow::{Context as _, Result};
 use lantern_client::{Client, KeyFile, Wallet};
-use lantern_merchant::{Config, Endpoint, Merchant};
+use lantern_merchant::{ApiKey, Config, Endpoint, Merchant, Scope};
 use lantern_net::NetworkFolder;
-use lantern_protocol::Address;
+use lantern_protocol::{Address, Counters};
 use serde_json::json;
 use std::{
     fs::File,
@@ -16,7 +16,7 @@ use std::{
     net::SocketAddr,
     os::unix::fs::OpenOptionsExt as _,
     path::{Path, PathBuf, absolute},
-    time::Duration,
+    time::{Duration, SystemTime, UNIX_EPOCH},
 };
 use tokio::net::TcpListener;
 
@@ -41,6 +41,19 @@ pub struct Args {
 enum Command {
     /// Write the settings, with a new API key and webhook secret
     Init(Init),
+    /// Add an API key to the settings, and print its secret
+    Key(NewKey),
+    /// Keep the service from signing until an operator resumes it, as after restoring a whole machine
+    Halt,
+}
+
+#[derive(clap::Args)]
+struct NewKey {
+    /// What the books will call it, such as till-1
+    name: String,
+    /// What it may do: any of read, invoices, deposits, refunds, payouts, approve and operate
+    #[arg(long, required = true, value_delimiter = ',')]
+    scopes: Vec<Scope>,
 }
 
 #[derive(clap::Args)]
@@ -48,7 +61,7 @@ struct Init {
     /// The shop's name, as payers see it
     #[arg(long)]
     name: String,
-    /// The wallet that is paid, and that sends refunds
+    /// The wallet that is paid, and that sends refunds and payouts
     #[arg(long, value_name = "FOLDER", required_unless_present = "account")]
     wallet: Option<PathBuf>,
     /// The address that is paid, for a service that holds no key and cannot refund
@@ -82,12 +95,21 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
     if let Some(Command::Init(init)) = args.command {
         return init.write(&args.config, out).await;
     }
-    let config = Config::load(&args.config)?;
+    let mut config = Config::load(&args.config)?;
     let NetworkFolder { network, peers } = NetworkFolder::load(&config.network)?;
+    if config.indexers.is_empty() {
+        config.indexers = peers.indexers;
+    }
     let client = with_tokens(
         Client::new(network, &peers.gateways)?,
         &config.gateway_tokens,
     )?;
+    match args.command {
+        Some(Command::Key(key)) => return key.add(&args.config, config, &client, out),
+        Some(Command::Halt) => return halt(config, client, out).await,
+        _ => {}
+    }
+
     let wallet = match config
         .wallet
         .as_ref()
@@ -110,25 +132,59 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
         public_url,
         ..
     } = merchant.config();
-    let prose = format!("{name} takes payments to {account}\nat {public_url}");
+    let prose = format!(
+        "{name} takes payments to {account}\nat {public_url}\nThe dashboard is at {public_url}/dashboard/"
+    );
     out.print(&json!({ "account": account, "url": public_url }), prose);
     // Any signal may end it: a crash loses nothing, so there is no other way to stop.
     Ok(merchant.clone().serve(listener, merchant.router()).await?)
 }
 
+async fn halt(config: Config, client: Client, out: Output) -> Result<()> {
+    let merchant = Merchant::open(config, client, None).await?;
+    merchant.halt("`lantern merchant halt` was run.").await?;
+    let prose = "Halted. Nothing will be signed until POST /v1/treasury/resume.";
+    out.print(&json!({ "halted": true }), prose);
+    Ok(())
+}
+
+impl NewKey {
+    fn add(self, path: &Path, mut config: Config, client: &Client, out: Output) -> Result<()> {
+        let (key, secret) = ApiKey::generate(self.name, self.scopes);
+        // Appended, so that the rest of the file stays as its owner wrote it.
+        let entry = format!("\n[[keys]]\n{}", toml::to_string(&key)?);
+        config.keys.push(key);
+        config.check(client.network())?;
+        let file = File::options().append(true).open(path);
+        file.and_then(|mut file| file.write_all(entry.as_bytes()))
+            .with_context(|| cannot_write(path))?;
+
+        let prose = format!(
+            "{secret}\nOnly its hash is kept, so copy it now. It works once the service has restarted. To revoke \
+             it, delete its entry from {}, and restart.",
+            path.display()
+        );
+        out.print(&json!({ "api_key": secret }), prose);
+        Ok(())
+    }
+}
+
 impl Init {
-    /// What the account was credited before the shop opened. The service would otherwise report it missing.
-    async fn opening_balance(&self, account: Address) -> Result<u128> {
+    /// What the account did before the books were opened. The service would otherwise search for it.
+    async fn opening(&self, account: Address) -> Result<Counters> {
         let NetworkFolder { network, peers } = self.folder.load()?;
-        if let Some(given) = self.opening_balance {
-            return Ok(given);
+        if let Some(credited) = self.opening_balance {
+            return Ok(Counters {
+                credited,
+                ..Counters::default()
+            });
         }
         let patience = Duration::from_secs(self.timeout.into());
         let client = Client::new(network, &peers.gateways)?.with_patience(patience);
         let balance = client.read(account).await.context(
             "cannot learn what the account was credited so far; give --opening-balance, which is 0 for a new wallet",
         )?;
-        Ok(balance.counters.credited)
+        Ok(balance.counters)
     }
 
     async fn write(self, path: &Path, out: Output) -> Result<()> {
@@ -142,7 +198,9 @@ impl Init {
             .account
             .or(of_wallet)
             .expect("clap requires one of the two");
-        let opening_balance = self.opening_balance(account).await?;
+        // A payment that the read misses was issued at most this long before it, unless someone held it back.
+        let opened_at = (SystemTime::now() - Duration::from_secs(60)).duration_since(UNIX_EPOCH)?;
+        let opening = self.opening(account).await?;
 
         let mut config = Config::new(
             self.name,
@@ -150,7 +208,10 @@ impl Init {
             account,
             self.listen,
         );
-        config.opening_balance = opening_balance;
+        config.opening_balance = opening.credited;
+        config.opening_sequence = opening.next;
+        config.opening_spent = opening.debited;
+        config.opened_at = (opening.credited > 0).then_some(opened_at.as_millis() as u64);
         config.wallet = self.wallet.map(absolute).transpose()?;
         config.webhook = self.webhook.map(Endpoint::new);
         config.database = self.database.unwrap_or(config.database);

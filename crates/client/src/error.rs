@@ -1,6 +1,6 @@
 //! What can go wrong. An unknown outcome is *pending*, never failed.
 
-use lantern_protocol::{Address, Equivocation, Invalid, Receipt, api::Code};
+use lantern_protocol::{Address, Equivocation, Invalid, Receipt, SignedTransfer, api::Code};
 use std::{fmt, io, path::PathBuf};
 
 /// Why a gateway did not deliver, in its own words or ours. It proves nothing.
@@ -69,6 +69,14 @@ pub enum Error {
          the address again"
     )]
     Unspendable(Address),
+    #[error("{0}; nothing was signed")]
+    BadDraft(&'static str),
+    #[error(
+        "this wallet has already signed another transfer with sequence {}, and a second could freeze the \
+         account for good; nothing was signed. Finish that one, and then make a new draft",
+        .0.transfer.sequence
+    )]
+    SlotTaken(Box<SignedTransfer>),
     #[error("that depth costs {price}, which is more than was agreed; nothing was signed")]
     DepthCostsMore { price: String },
     #[error("the key `{0}` already names a different payment; nothing was signed")]
@@ -117,7 +125,9 @@ impl Error {
             Self::ReceiptExpired => "receipt_expired",
             Self::Beaten(_) => "beaten",
             Self::Unanswered(_) | Self::NoHistory(_) => "unanswered",
+            Self::SlotTaken(_) => "slot_taken",
             Self::Invalid(_)
+            | Self::BadDraft(_)
             | Self::Url(_)
             | Self::Token(..)
             | Self::NoGateway

@@ -17,4 +17,7 @@ pub use client::{
 pub use error::{Error, Hint};
 pub use link::{LinkError, PaymentLink, ShopClaim, ShopKeys};
 pub use stake::Stake;
-pub use wallet::{Fate, KeyFile, Listed, Payment, Phrase, Received, Review, Sent, Wallet, slip10};
+pub use wallet::{
+    Draft, Fate, KeyFile, Listed, OfflineWallet, Payment, Phrase, Received, Review, Sent, Wallet,
+    slip10,
+};

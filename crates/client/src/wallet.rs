@@ -5,6 +5,7 @@
 //! what it signed in a durable outbox (`outbox.rs`), and sends only from there (`send.rs`).
 
 mod key_file;
+mod offline;
 mod outbox;
 mod phrase;
 mod recall;
@@ -14,11 +15,12 @@ mod sign;
 mod sync;
 
 pub use key_file::KeyFile;
+pub use offline::{Draft, OfflineWallet};
 pub use phrase::{Phrase, slip10};
 pub use review::Review;
 
 use crate::{Client, Error};
-use lantern_protocol::{Address, Receipt, Reference, SecretKey, SignedTransfer};
+use lantern_protocol::{Address, Network, Receipt, Reference, SecretKey, SignedTransfer};
 use outbox::{Books, Outbox};
 use serde::Serialize;
 use std::{
@@ -93,6 +95,7 @@ pub struct Listed {
 #[derive(Clone)]
 pub struct Wallet {
     client: Client,
+    folder: Arc<Path>,
     file: Arc<KeyFile>,
     key: Option<Arc<SecretKey>>,
     outbox: Arc<Mutex<Outbox>>,
@@ -104,19 +107,15 @@ impl Wallet {
     /// Opens the wallet that [`KeyFile::create`] made in `folder`. Unless its key is a test key, it can do
     /// all but sign until it is [unlocked](Self::unlock).
     pub fn open(folder: &Path, client: Client) -> Result<Self, Error> {
-        let file = KeyFile::load(folder)?;
-        if file.is_test() && !client.network().genesis().test {
-            return Err(Error::TestKey);
-        }
+        let (file, outbox) = open_folder(folder, client.network())?;
         let key = file
             .is_test()
             .then(|| file.key(""))
             .transpose()?
             .map(Arc::new);
-        let outbox =
-            Outbox::open(&folder.join(format!("outbox-{}.sqlite", client.network().id())))?;
         Ok(Self {
             client,
+            folder: folder.into(),
             file: file.into(),
             key,
             outbox: Mutex::new(outbox).into(),
@@ -140,6 +139,11 @@ impl Wallet {
     /// Its address.
     pub fn address(&self) -> Address {
         self.file.address()
+    }
+
+    /// The folder that holds it.
+    pub fn folder(&self) -> &Path {
+        &self.folder
     }
 
     /// Its connection to the network.
@@ -220,4 +224,14 @@ impl Wallet {
         });
         task.await.expect("a transaction does not panic")
     }
+}
+
+/// The key file in `folder`, and its outbox for `network`.
+fn open_folder(folder: &Path, network: &Network) -> Result<(KeyFile, Outbox), Error> {
+    let file = KeyFile::load(folder)?;
+    if file.is_test() && !network.genesis().test {
+        return Err(Error::TestKey);
+    }
+    let outbox = Outbox::open(&folder.join(format!("outbox-{}.sqlite", network.id())))?;
+    Ok((file, outbox))
 }

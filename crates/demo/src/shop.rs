@@ -113,6 +113,7 @@ async fn buy(State(shop): State<Arc<Shop>>, Path(id): Path<String>) -> Result<Re
         order_id: None,
         return_url: Some(shop.merchant.config().public_url.clone()),
         expires_in: 900,
+        metadata: Default::default(),
     };
     let invoice = shop.merchant.open_invoice(terms, None).await?;
     Ok(Redirect::to(&shop.merchant.checkout_url(&invoice)))

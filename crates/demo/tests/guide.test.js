@@ -1,20 +1,22 @@
-// Runs docs/merchants.md: its `sh` blocks in order, as one script, beside its `js` block. Each line of a
+// Runs each guide: its `sh` blocks in order, as one script, beside its `js` block. Each line of a
 // `text` block must then appear in the output, in order, where `…` stands for anything.
 
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { readFile, symlink, writeFile } from "node:fs/promises";
-import { createServer } from "node:net";
 import { dirname, join } from "node:path";
 import { text } from "node:stream/consumers";
 import { test } from "node:test";
-import { root, startDemo } from "./demo.js";
+import { freePort, root, startDemo } from "./demo.js";
 
-test("the merchant's guide does what it says", { timeout: 600_000 }, async (t) => {
+test("the merchant's guide does what it says", { timeout: 600_000 }, (t) => follow(t, "docs/merchants.md"));
+test("the exchange's guide does what it says", { timeout: 600_000 }, (t) => follow(t, "docs/exchanges.md"));
+
+async function follow(t, path) {
   const { folder } = await startDemo(t);
-  let guide = await readFile(join(root, "docs/merchants.md"), "utf8");
-  for (const port of ["7370", "3000"]) guide = guide.replaceAll(port, await freePort());
+  let guide = await readFile(join(root, path), "utf8");
+  for (const port of ["7370", "3000"]) guide = guide.replaceAll(new RegExp(`\\b${port}\\b`, "g"), await freePort());
   const blocks = (kind) => [...guide.matchAll(new RegExp(`^\`\`\`${kind}\n(.*?)^\`\`\``, "gms"))].map((it) => it[1]);
   await writeFile(join(folder, "shop.mjs"), blocks("js").join("\n"));
   await symlink(join(root, "crates/demo/tests/node_modules"), join(folder, "node_modules"));
@@ -30,12 +32,4 @@ test("the merchant's guide does what it says", { timeout: 600_000 }, async (t) =
     assert.ok(rest.includes(piece), `"${piece}" is missing from:\n${rest}`);
     rest = rest.slice(rest.indexOf(piece) + piece.length);
   }
-});
-
-async function freePort() {
-  const server = createServer().listen(0, "127.0.0.1");
-  await once(server, "listening");
-  const { port } = server.address();
-  await once(server.close(), "close");
-  return port;
 }

@@ -14,4 +14,5 @@ pub mod scenario;
 pub mod sim;
 pub mod solo;
 pub mod state;
+pub mod treasury;
 pub mod up;

@@ -51,6 +51,8 @@ enum Command {
     Solo(Box<commands::solo::Args>),
     /// Open and pay invoices at one merchant service, kill it, and check that each was paid once.
     Merchant(commands::merchant::Args),
+    /// Ask for withdrawals while the service and its database fail, and check that each was paid once.
+    Treasury(commands::treasury::Args),
     /// Run validators, gateways, wallets and liars in simulated time, under faults that each seed chooses.
     Sim(commands::sim::Args),
     /// Pay one gateway with a request for each payment, as wallets do.
@@ -86,6 +88,7 @@ fn main() -> Result<ExitCode> {
         Command::Scenario(args) => until_stopped(commands::scenario::run(*args, json)),
         Command::Solo(args) => until_stopped(commands::solo::run(*args, json)),
         Command::Merchant(args) => until_stopped(args.run()),
+        Command::Treasury(args) => until_stopped(args.run()),
         Command::Sim(args) => commands::sim::run(args, json),
         Command::Requests(args) => until_stopped(args.run()),
         Command::Floor(args) => until_stopped(commands::floor::run(args, json)),

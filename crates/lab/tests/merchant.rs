@@ -13,3 +13,11 @@ fn no_invoice_is_lost_or_paid_twice_across_kills() {
     assert_clean(&result, 800);
     assert_eq!(result["paid"], 800);
 }
+
+#[test]
+fn no_withdrawal_is_lost_or_paid_twice_across_kills_and_a_restore() {
+    let (_alone, folder) = (alone(), tempdir().unwrap());
+    let line = "treasury --validators 4 --wallets 100 --rate 200 --seconds 4 --out out \
+        --at 0.5:kill --at 1:back-up --at 2:kill --at 3:restore";
+    assert_clean(&succeed(folder.path(), line), 800);
+}

@@ -1,34 +1,42 @@
-//! The books: invoices, payments, refunds and events, in SQLite or PostgreSQL.
+//! The books: invoices, payments, payouts and events, in SQLite or PostgreSQL.
 //!
 //! Every change is one [`Write`]: a transaction that holds the change, the events that tell of it, and
 //! the feed's cursor. So a crash leaves all three or none. Writes happen one at a time, and each
 //! carries a whole batch, so that thousands of invoices a second cost a few dozen syncs.
 
+mod deposits;
 mod invoices;
+mod migrations;
 mod payments;
+mod payouts;
 mod reconciling;
-mod refunds;
+mod search;
+mod slots;
 mod sql;
+mod standing;
 
+pub use deposits::LinkOrder;
 pub use invoices::{HELD, Order};
+pub use payouts::{DAY_MS, PENDING};
 pub use reconciling::Comparison;
-pub use refunds::{PENDING, Progress};
+pub use search::{Filter, Listed};
+pub use slots::Signing;
 pub use sql::Record;
+pub use standing::{CheckIn, TreasuryState};
 
 use crate::{
-    Config, Error, Invoice, now,
-    records::{Event, Kind, Totals, Webhook},
+    Config, Error, Invoice, Payout, now,
+    records::{Event, Kind, Totals, Treasury, Webhook},
     timestamp,
     watchers::Watchers,
 };
 use lantern_protocol::{Digest, Millis, Network, Reference};
-use serde::{Deserialize, Serialize};
+use migrations::VERSION;
+use serde::Serialize;
 use serde_json::Value;
-use sqlx::{Any, AnyPool, Executor, Transaction, any::AnyPoolOptions};
+use sqlx::{Any, AnyConnection, AnyPool, Executor, Transaction, any::AnyPoolOptions};
+use std::collections::HashSet;
 use tokio::sync::{Mutex, MutexGuard, Notify};
-
-/// The version of `schema.sql`. Books of any other are refused.
-const VERSION: u64 = 2;
 
 /// How many connections to the database serve reads.
 pub const READERS: u32 = 6;
@@ -42,21 +50,37 @@ const SQLITE_SETTINGS: &str = "PRAGMA busy_timeout = 10000; PRAGMA journal_mode 
 
 /// A plan made while a table was small would go on scanning all of it. Forbidding scans inflates the
 /// estimated cost of those that remain, which must not then be compiled.
-const POSTGRES_SETTINGS: &str = "SET enable_seqscan = off; SET jit = off";
+const POSTGRES_SETTINGS: &str = "SET enable_seqscan = off; SET jit = off; \
+    SELECT set_config('synchronous_commit', 'on', false) WHERE current_setting('synchronous_commit') = 'off'";
+
+/// An instance that is paused in the middle of a write holds the lock that every write needs. So a writer waits
+/// only this long, and then ends the other's transaction with `EVICT_PAUSED_WRITERS`, which undoes it.
+const POSTGRES_WRITER_SETTINGS: &str =
+    "SET application_name = 'lantern merchant writer'; SET lock_timeout = '3s'";
+
+const EVICT_PAUSED_WRITERS: &str = "SELECT count(pg_terminate_backend(pid)) FROM pg_stat_activity \
+    WHERE datname = current_database() AND application_name = 'lantern merchant writer' \
+    AND wait_event_type = 'Client' AND xact_start < now() - interval '3 seconds'";
+
+/// PostgreSQL's code for a wait that reached `lock_timeout`.
+const LOCK_NOT_AVAILABLE: &str = "55P03";
 
 /// The merchant's database.
 pub struct Books {
     readers: AnyPool,
     /// A pool of one, which readers cannot exhaust. The mutex keeps notices in the order of commits.
     writer: Mutex<AnyPool>,
-    /// Payments smaller than this may be dust.
-    dust_below: u64,
+    config: Config,
+    /// What every account of the network must keep.
+    reserve: u64,
+    /// How many decimals the network's amounts have.
+    decimals: u8,
     /// Told of each invoice that changed, after the commit.
     pub watchers: Watchers,
     /// Rung when an event has become due.
     pub new_events: Notify,
-    /// Rung when a refund has been asked for.
-    pub new_refunds: Notify,
+    /// Rung when a payout is ready to be signed.
+    pub new_payouts: Notify,
 }
 
 impl Books {
@@ -65,55 +89,45 @@ impl Books {
         sqlx::any::install_default_drivers();
         config.make_database_private()?;
         let url = &config.database_url();
-        let writer = connect(url, 1).await?;
-        check_version(&writer).await?;
 
-        let mut db = writer.begin().await?;
-        db.execute(include_str!("books/schema.sql")).await?;
-        let stored = sql::select::<Totals>(&mut db, "", &[]).await?.pop();
-        let mut totals = stored.unwrap_or_else(|| first_totals(config, network.id()));
-        if (totals.id, totals.network) != (config.account, network.id()) {
-            let owner = format!("account {} on network {}", totals.id, totals.network);
-            return Err(Error::Setup(format!(
-                "This database belongs to {owner}. Use another database."
-            )));
-        }
-
-        // The overlap was measured against the old setting. The next quorum read measures it again.
-        if totals.opening_balance != config.opening_balance {
-            totals.opening_balance = config.opening_balance;
-            totals.counted_twice = 0;
-        }
-        sql::put(&mut db, &[totals]).await?;
+        // On a connection of its own, since PostgreSQL refuses a prepared statement whose table has changed.
+        let setup = connect(url, 1, "").await?;
+        let mut db = setup.begin().await?;
+        migrations::migrate(&mut db).await?;
+        open_totals(&mut db, config, network.id()).await?;
+        open_treasury(&mut db, config).await?;
         db.commit().await?;
 
-        Ok(Self {
-            readers: connect(url, READERS).await?,
-            writer: Mutex::new(writer),
-            dust_below: config.dust_below.unwrap_or(network.parameters().reserve),
+        let books = Self {
+            readers: connect(url, READERS, "").await?,
+            writer: Mutex::new(connect(url, 1, POSTGRES_WRITER_SETTINGS).await?),
+            config: config.clone(),
+            reserve: network.parameters().reserve,
+            decimals: network.genesis().decimals,
             watchers: Watchers::default(),
             new_events: Notify::new(),
-            new_refunds: Notify::new(),
-        })
+            new_payouts: Notify::new(),
+        };
+        setup.close().await;
+
+        // The overlap was measured against the old setting. The next quorum read measures it again.
+        let mut write = books.write().await?;
+        if write.totals.opening_balance != config.opening_balance {
+            write.totals.opening_balance = config.opening_balance;
+            write.totals.counted_twice = 0;
+        }
+        write.commit().await?;
+        Ok(books)
+    }
+
+    /// Runs `sql`, which gives one number.
+    pub async fn count(&self, sql: &'static str) -> Result<i64, Error> {
+        Ok(sql::count(&mut *self.readers.acquire().await?, sql).await?)
     }
 
     /// The records that `clause` picks.
     pub async fn select<R: Record>(&self, clause: &str, values: &[Value]) -> Result<Vec<R>, Error> {
         Ok(sql::select(&mut *self.readers.acquire().await?, clause, values).await?)
-    }
-
-    /// One page of the invoices or refunds that meet `condition`, oldest first. It starts after the
-    /// record with the given time of creation and id.
-    pub async fn page<R: Record>(
-        &self,
-        condition: &str,
-        after: Option<(Millis, Reference)>,
-    ) -> Result<Vec<R>, Error> {
-        let (time, id) = after.map_or((0, String::new()), |(time, id)| (time, id.to_string()));
-        let clause = format!(
-            "WHERE {condition} AND (created_at, id) > ($1, $2) ORDER BY created_at, id LIMIT {PAGE}"
-        );
-        self.select(&clause, &[time.into(), id.into()]).await
     }
 
     /// The record with `id`.
@@ -133,28 +147,49 @@ impl Books {
 
     /// The totals.
     pub async fn totals(&self) -> Result<Totals, Error> {
-        self.select("", &[])
-            .await?
-            .pop()
-            .ok_or(sqlx::Error::RowNotFound.into())
+        Ok(sql::only(&mut *self.readers.acquire().await?).await?)
     }
 
     /// Stores how attempts to deliver `events` went, or when they are next due.
     pub async fn update_events(&self, events: &[Event]) -> Result<(), Error> {
         let mut write = self.write().await?;
-        sql::put(&mut write.db, events).await?;
+
+        // A database that has gone back in time no longer has some, and will give their numbers to others.
+        let ids: Vec<_> = events.iter().map(|event| &event.id).collect();
+        let known = sql::find::<Event>(&mut write.db, "id", &ids).await?;
+        let known: HashSet<_> = known.into_iter().map(|event| event.id).collect();
+        let events = events.iter().filter(|event| known.contains(&event.id));
+
+        sql::put(&mut write.db, &events.cloned().collect::<Vec<_>>()).await?;
         write.commit().await
     }
 
     async fn write(&self) -> Result<Write<'_>, Error> {
         let turn = self.writer.lock().await;
-        let mut db = turn.begin().await?;
-        // Takes the database's own lock, in case another process writes too.
-        let lock = "UPDATE totals SET events = events RETURNING *".into();
-        let totals = sql::run(&mut db, lock, &[])
-            .await?
-            .pop()
-            .ok_or(sqlx::Error::RowNotFound)?;
+        let (db, totals) = loop {
+            let mut db = turn.begin().await?;
+            // Takes the database's own lock, in case another instance writes too.
+            let lock = "UPDATE totals SET events = events RETURNING *".into();
+            match sql::run::<Totals>(&mut db, lock, &[]).await {
+                Ok(mut rows) => break (db, rows.pop().ok_or(sqlx::Error::RowNotFound)?),
+                Err(sqlx::Error::Database(error))
+                    if error.code().as_deref() == Some(LOCK_NOT_AVAILABLE) =>
+                {
+                    db.rollback().await?;
+                    if self.count(EVICT_PAUSED_WRITERS).await? > 0 {
+                        tracing::warn!(
+                            "another instance stalled in a write, which has been undone"
+                        );
+                    }
+                }
+                Err(error) => return Err(error.into()),
+            }
+        };
+        // A newer program has migrated the books, or an older backup has been restored.
+        if totals.version != VERSION {
+            return Err(migrations::refusal(totals.version));
+        }
+
         Ok(Write {
             books: self,
             db,
@@ -165,6 +200,58 @@ impl Books {
             events: vec![],
         })
     }
+}
+
+/// Creates the totals, or checks that they are this account's and gives them this version.
+async fn open_totals(
+    db: &mut AnyConnection,
+    config: &Config,
+    network: Digest,
+) -> Result<(), Error> {
+    let stored = sql::select::<Totals>(db, "", &[]).await?.pop();
+    let is_current = stored
+        .as_ref()
+        .is_some_and(|totals| totals.version == VERSION);
+    let mut totals = stored.unwrap_or_else(|| first_totals(config, network));
+    if (totals.id, totals.network) != (config.account, network) {
+        let owner = format!("account {} on network {}", totals.id, totals.network);
+        return Err(Error::Setup(format!(
+            "This database belongs to {owner}. Use another database."
+        )));
+    }
+
+    // Another instance may be writing to books that are current, and this holds no lock on them.
+    if !is_current {
+        totals.version = VERSION;
+        sql::put(db, &[totals]).await?;
+    }
+    Ok(())
+}
+
+/// Creates the treasury's row, if there is none.
+async fn open_treasury(db: &mut AnyConnection, config: &Config) -> Result<(), Error> {
+    if !sql::select::<Treasury>(db, "", &[]).await?.is_empty() {
+        return Ok(());
+    }
+    let migrated: Vec<Payout> = sql::select(db, "WHERE confirmed_at IS NOT NULL", &[]).await?;
+    let refunded: u128 = migrated
+        .iter()
+        .map(|refund| u128::from(refund.amount))
+        .sum();
+    let treasury = Treasury {
+        id: config.account,
+        salt: Reference(rand::random()),
+        next_sequence: config.opening_sequence,
+        certified_below: config.opening_sequence,
+        remembered_below: config.opening_sequence,
+        forgotten_below: 0,
+        opening_spent: config.opening_spent,
+        spent: config.opening_spent + refunded,
+        halted: None,
+        day: 0,
+        spent_today: 0,
+    };
+    Ok(sql::put(db, &[treasury]).await?)
 }
 
 fn first_totals(config: &Config, network: Digest) -> Totals {
@@ -184,44 +271,21 @@ fn first_totals(config: &Config, network: Digest) -> Totals {
     }
 }
 
-/// The one column of the totals that every version must understand. Version 1 did not have it.
-#[derive(Serialize, Deserialize)]
-struct Stamp {
-    version: Option<u64>,
-}
-
-impl Record for Stamp {
-    const TABLE: &str = Totals::TABLE;
-    const NAME: &str = "version";
-}
-
-/// Refuses books of another version, before anything is written to them.
-async fn check_version(pool: &AnyPool) -> Result<(), Error> {
-    // A new database has no such table. Any other failure will happen again in the caller's next step.
-    let stamps = sql::select::<Stamp>(&mut *pool.acquire().await?, "", &[])
-        .await
-        .unwrap_or_default();
-    match stamps.first().map(|stamp| stamp.version.unwrap_or(1)) {
-        None | Some(VERSION) => Ok(()),
-        Some(found) => Err(Error::Setup(format!(
-            "This database has version {found} of the books, and this program reads version {VERSION}. \
-             Nothing was changed. Download its statement with the program that wrote it, and then name a \
-             new `database`."
-        ))),
-    }
-}
-
-async fn connect(url: &str, connections: u32) -> Result<AnyPool, sqlx::Error> {
+/// Opens a pool. Its connections to PostgreSQL get `postgres_settings` beside the usual ones.
+async fn connect(
+    url: &str,
+    connections: u32,
+    postgres_settings: &'static str,
+) -> Result<AnyPool, sqlx::Error> {
     let options = AnyPoolOptions::new()
         .max_connections(connections)
-        .after_connect(|db, _| {
+        .after_connect(move |db, _| {
             Box::pin(async move {
-                let settings = if sql::is_sqlite(db) {
-                    SQLITE_SETTINGS
-                } else {
-                    POSTGRES_SETTINGS
-                };
-                db.execute(settings).await.map(drop)
+                if sql::is_sqlite(db) {
+                    return db.execute(SQLITE_SETTINGS).await.map(drop);
+                }
+                db.execute(POSTGRES_SETTINGS).await?;
+                db.execute(postgres_settings).await.map(drop)
             })
         });
     options.connect(url).await
@@ -264,7 +328,9 @@ impl Write<'_> {
         sql::put(&mut self.db, &self.events).await?;
         sql::put(&mut self.db, &[self.totals]).await?;
         self.db.commit().await?;
-        self.books.watchers.tell(&self.invoices);
+        self.books
+            .watchers
+            .tell(self.invoices.iter().map(|invoice| invoice.id));
         if !self.events.is_empty() {
             self.books.new_events.notify_one();
         }

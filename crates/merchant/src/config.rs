@@ -1,10 +1,10 @@
 //! `merchant.toml`. It holds secrets, so it has no `Debug`.
 
-use crate::{Endpoint, Error, links::LinkKey};
-use lantern_protocol::{Address, decimal};
+use crate::{ApiKey, Endpoint, Error, keys::OWNER, links::LinkKey, records::Amount};
+use lantern_protocol::{Address, Network, decimal};
 use serde::{Deserialize, Serialize};
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fs::{self, File, Permissions},
     io::ErrorKind,
     net::{IpAddr, SocketAddr},
@@ -28,10 +28,23 @@ pub struct Config {
     /// What the account had been credited when the books were opened, and any sum since given up as missing.
     #[serde(default, with = "decimal")]
     pub opening_balance: u128,
+    /// How many transfers the account had sent when the books were opened.
+    #[serde(default)]
+    pub opening_sequence: u64,
+    /// Their sum.
+    #[serde(default, with = "decimal")]
+    pub opening_spent: u128,
+    /// The history is read from this time on, in milliseconds since 1970. Earlier payments are in `opening_balance`.
+    pub opened_at: Option<u64>,
+    /// The history services to ask for what validators have pruned. `lantern merchant` defaults to the network folder's.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub indexers: Vec<String>,
     /// Payments smaller than this many units may be dust. By default, the network's reserve.
     pub dust_below: Option<u64>,
-    /// The account's wallet, for refunds.
+    /// The account's wallet, for payouts and refunds.
     pub wallet: Option<PathBuf>,
+    /// This instance's name, which must outlast restarts. By default, the machine's name and the port.
+    pub instance: Option<String>,
     /// Where to listen.
     pub listen: SocketAddr,
     /// Where payers reach that.
@@ -43,7 +56,7 @@ pub struct Config {
     pub browser_wallet_url: Option<String>,
     /// The secret that signs payment links, so that wallets show `public_url` as the shop's name. It moves no money.
     pub link_key: Option<LinkKey>,
-    /// The secret that the shop's requests carry.
+    /// The owner's API key, which has every scope.
     pub api_key: String,
     /// A SQLite file, or a `postgres://` URL.
     pub database: String,
@@ -52,6 +65,43 @@ pub struct Config {
     /// The bearer token for each gateway that gave this shop one, by its URL.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub gateway_tokens: BTreeMap<String, String>,
+    /// Above these, a second API key must approve.
+    #[serde(default, skip_serializing_if = "Limits::is_unset")]
+    pub limits: Limits,
+    /// Where sweeps go.
+    pub cold: Option<Cold>,
+    /// The other API keys.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub keys: Vec<ApiKey>,
+}
+
+/// How much may be paid out on one API key's word. Refunds count, and sweeps do not.
+#[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Limits {
+    /// The most for one payout.
+    pub per_payout: Option<Amount>,
+    /// The most for all payouts in one day, in UTC.
+    pub per_day: Option<Amount>,
+}
+
+impl Limits {
+    fn is_unset(&self) -> bool {
+        self.per_payout.is_none() && self.per_day.is_none()
+    }
+}
+
+/// An account whose key is on no machine with a network.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Cold {
+    /// Its address.
+    pub account: Address,
+    /// When the service could spend more than this, it sweeps by itself.
+    pub sweep_above: Option<Amount>,
+    /// What such a sweep leaves.
+    #[serde(default)]
+    pub sweep_down_to: Amount,
 }
 
 impl Config {
@@ -62,17 +112,25 @@ impl Config {
             network,
             account,
             opening_balance: 0,
+            opening_sequence: 0,
+            opening_spent: 0,
+            opened_at: None,
+            indexers: Vec::new(),
             dust_below: None,
             wallet: None,
+            instance: None,
             listen,
             public_url: format!("http://{listen}"),
             proxies: Vec::new(),
             browser_wallet_url: None,
             link_key: Some(LinkKey::generate()),
-            api_key: format!("key_{}", hex::encode(rand::random::<[u8; 24]>())),
+            api_key: ApiKey::new_secret(),
             database: "merchant.db".into(),
             webhook: None,
             gateway_tokens: BTreeMap::new(),
+            limits: Limits::default(),
+            cold: None,
+            keys: Vec::new(),
         }
     }
 
@@ -92,13 +150,53 @@ impl Config {
         Ok(config)
     }
 
-    pub(crate) fn check(&self) -> Result<(), Error> {
+    /// Refuses settings that contradict each other, or that would put money at risk.
+    pub fn check(&self, network: &Network) -> Result<(), Error> {
+        let refuse = |reason: &str| Err(Error::Setup(reason.into()));
         if self.api_key.len() < 24 {
-            return Err(Error::Setup(
-                "The `api_key` could be guessed. Use 24 characters or more.".into(),
-            ));
+            return refuse("The `api_key` could be guessed. Use 24 characters or more.");
+        }
+        if !self.instance.iter().all(|name| is_plain(name)) {
+            return refuse("An `instance` is named with letters, digits, `-` and `_`.");
+        }
+
+        // An approval must come from another key, and keys are told apart by name.
+        let mut names = BTreeSet::from([OWNER]);
+        let mut hashes = BTreeSet::from([ApiKey::hash(&self.api_key)]);
+        for key in &self.keys {
+            if !is_plain(&key.name) || !names.insert(&key.name) || !hashes.insert(key.sha256) {
+                return refuse(
+                    "Each key needs its own secret, and its own name of letters, digits, `-` and `_`.",
+                );
+            }
+        }
+
+        let Some(cold) = &self.cold else {
+            return Ok(());
+        };
+        if cold.account == self.account || !cold.account.is_point() || cold.account.is_weak() {
+            return refuse("The cold `account` must be the address of another wallet.");
+        }
+        // A smaller sweep could not open the cold account, and would hold its slot, and all later ones, for ever.
+        let least = u128::from(cold.sweep_down_to.0) + u128::from(network.parameters().reserve);
+        if cold
+            .sweep_above
+            .is_some_and(|above| u128::from(above.0) < least)
+        {
+            return refuse(
+                "`sweep_above` must exceed `sweep_down_to` by at least the network's reserve.",
+            );
         }
         Ok(())
+    }
+
+    pub(crate) fn instance_name(&self) -> String {
+        self.instance.clone().unwrap_or_else(|| {
+            let system = rustix::system::uname();
+            let machine = system.nodename().to_string_lossy();
+            let machine = machine.replace(|letter: char| !letter.is_ascii_alphanumeric(), "-");
+            format!("{machine}-{}", self.listen.port())
+        })
     }
 
     /// Creates a SQLite database that only its owner can read, or makes an existing one so. It lists who
@@ -154,4 +252,10 @@ impl Config {
     fn is_postgres(&self) -> bool {
         self.database.starts_with("postgres://") || self.database.starts_with("postgresql://")
     }
+}
+
+/// Whether `name` can go into a path, a URL and a cookie as it is.
+fn is_plain(name: &str) -> bool {
+    let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"-_".contains(&byte);
+    (1..=64).contains(&name.len()) && name.bytes().all(is_allowed)
 }

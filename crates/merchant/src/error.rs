@@ -7,7 +7,8 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use lantern_http::Refusal;
-use serde_json::json;
+use serde::Serialize;
+use utoipa::ToSchema;
 
 /// What went wrong.
 #[derive(Debug, thiserror::Error)]
@@ -18,6 +19,18 @@ pub enum Error {
     /// The API key is missing or wrong.
     #[error("The API key is missing or wrong.")]
     Unauthorized,
+    /// The API key may not do this.
+    #[error("{0}")]
+    Forbidden(String),
+    /// The books may have gone back in time, and do not yet know all that the account has sent.
+    #[error("The books are still learning what the account has sent, so nothing was changed.")]
+    CatchingUp,
+    /// The request needs the account's key.
+    #[error("This service holds no key. Set `wallet` in merchant.toml.")]
+    NoKey,
+    /// The send log cannot be read or written.
+    #[error("Cannot use the send log in {0}: {1}")]
+    SendLog(std::path::PathBuf, std::io::Error),
     /// There is no such record.
     #[error("There is no such {0}.")]
     NotFound(&'static str),
@@ -30,7 +43,7 @@ pub enum Error {
     /// A refund is not possible.
     #[error("{0}")]
     NotRefundable(String),
-    /// A refund can no longer be taken back.
+    /// A payout can no longer be taken back.
     #[error("{0}")]
     NotCancellable(&'static str),
     /// The route exists, with another method.
@@ -60,7 +73,18 @@ impl Error {
             Self::Unauthorized => (
                 401,
                 "unauthorized",
-                "Send `Authorization: Bearer` and the `api_key`.",
+                "Send `Authorization: Bearer` and an API key.",
+            ),
+            Self::Forbidden(_) => (403, "forbidden", "Use a key that may do this."),
+            Self::NoKey => (
+                409,
+                "no_key",
+                "Nothing was sent. Pay by hand, or give the service the wallet.",
+            ),
+            Self::CatchingUp => (
+                503,
+                "catching_up",
+                "Send it again in a moment. If this lasts, see /v1/treasury.",
             ),
             Self::NotFound(_) => (404, "not_found", "Check the id."),
             Self::WrongMethod => (
@@ -68,11 +92,7 @@ impl Error {
                 "wrong_method",
                 "Use a method that the `Allow` header names.",
             ),
-            Self::NotCancellable(_) => (
-                409,
-                "not_cancellable",
-                "Look the refund up, and wait for it.",
-            ),
+            Self::NotCancellable(_) => (409, "not_cancellable", "Look it up, and wait for it."),
             Self::Unfinished => (408, "unfinished", "Send the same request again."),
             Self::KeyReused => (
                 409,
@@ -94,7 +114,7 @@ impl Error {
                 "overloaded",
                 "Send the same request again in a moment.",
             ),
-            Self::Database(_) | Self::Client(_) | Self::Setup(_) => (
+            Self::Database(_) | Self::Client(_) | Self::Setup(_) | Self::SendLog(..) => (
                 503,
                 "unavailable",
                 "Send the same request again, with the same idempotency key.",
@@ -103,28 +123,57 @@ impl Error {
     }
 }
 
-impl IntoResponse for Error {
-    fn into_response(self) -> Response {
-        let (status, code, next) = self.advice();
-        let detail = if !matches!(self, Self::Database(_)) {
-            self.to_string()
+/// An error, in the form of RFC 9457.
+#[derive(Serialize, ToSchema)]
+pub(crate) struct Problem {
+    /// What programs should match on.
+    pub code: &'static str,
+    /// The HTTP status.
+    pub status: u16,
+    /// That status, in words.
+    pub title: Option<&'static str>,
+    /// What happened.
+    pub detail: String,
+    /// What to do next.
+    pub next: &'static str,
+    /// Whether sending the same request again can help.
+    pub retry: bool,
+}
+
+impl Problem {
+    pub fn http_status(&self) -> StatusCode {
+        StatusCode::from_u16(self.status).expect("each status in `advice` is valid")
+    }
+}
+
+impl From<Error> for Problem {
+    fn from(error: Error) -> Self {
+        let (status, code, next) = error.advice();
+        let detail = if !matches!(error, Error::Database(_)) {
+            error.to_string()
         } else {
             // The public reaches some routes, and a database's words are not for them.
-            tracing::error!("{self}");
+            tracing::error!("{error}");
             "The service cannot use its database.".into()
         };
-        let retry = status == 408 || status >= 429;
-        let http = StatusCode::from_u16(status).expect("each status above is valid");
-        let title = http.canonical_reason();
-        let problem = json!({
-            "code": code, "status": status, "title": title, "detail": detail, "next": next, "retry": retry
-        });
-        (
-            http,
-            [(CONTENT_TYPE, "application/problem+json")],
-            Json(problem),
-        )
-            .into_response()
+        Self {
+            code,
+            status,
+            title: StatusCode::from_u16(status)
+                .ok()
+                .and_then(|status| status.canonical_reason()),
+            detail,
+            next,
+            retry: status == 408 || status >= 429,
+        }
+    }
+}
+
+impl IntoResponse for Error {
+    fn into_response(self) -> Response {
+        let problem = Problem::from(self);
+        let kind = [(CONTENT_TYPE, "application/problem+json")];
+        (problem.http_status(), kind, Json(problem)).into_response()
     }
 }
 

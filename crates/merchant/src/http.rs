@@ -1,40 +1,52 @@
-//! The routes. Those under `/v1` are the shop's, and need its key. The rest are the payer's: an
-//! invoice's id cannot be guessed, and shows only what the checkout page does.
+//! The routes. Those under `/v1` need an API key, and those under `/dashboard` a session that was begun with
+//! one. The rest are the payer's: an invoice's id cannot be guessed, and shows only what the checkout page does.
 //!
-//! The key is also the shop's token at the server, so its connections and bytes are apart from the public's.
+//! Each key is also a token at the server, so its connections and bytes are apart from the public's.
 
 mod api;
 mod checkout;
+mod dashboard;
+mod health;
+mod openapi;
+mod payouts;
 mod statement;
 
-use crate::{Config, Error, Merchant};
+pub use openapi::openapi_json;
+
+use crate::{ApiKey, Config, Error, Merchant, keys::Caller};
 use axum::{
-    Router,
-    extract::{Request, State},
-    http::{HeaderValue, header},
+    Json, Router,
+    extract::{
+        Query, Request, State,
+        rejection::{JsonRejection, QueryRejection},
+    },
+    http::{HeaderMap, HeaderValue, header},
     middleware::{Next, from_fn_with_state, map_response},
     response::{IntoResponse, Response},
-    routing::{get, post},
+    routing::get,
 };
 use lantern_http::{Access, Limits, Server, Token};
-use lantern_protocol::Digest;
 use std::sync::Arc;
-use subtle::ConstantTimeEq;
 use tokio::net::TcpListener;
+use utoipa_axum::{router::OpenApiRouter, routes};
 
 type Service = State<Arc<Merchant>>;
+type Key = axum::Extension<Caller>;
+type Answer<T> = Result<Json<T>, Error>;
+type Body<T> = Result<Json<T>, JsonRejection>;
+type Options<T> = Result<Query<T>, QueryRejection>;
 
 /// The browser itself refuses any outside request, any inline script, and any frame around the page.
 const POLICY: &str =
-    "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
+    "default-src 'self'; base-uri 'none'; form-action 'self'; frame-ancestors 'none'";
 
 /// Room for a receipt with the longest run before its transfer. It is also the most that axum would parse.
 const RECEIPT_BYTES: usize = 2 << 20;
 
-/// Room for an invoice's three texts, even if every character is escaped.
-const BODY_BYTES: usize = 16 << 10;
+/// Room for an invoice's texts and metadata, even if every character is escaped.
+const BODY_BYTES: usize = 32 << 10;
 
-/// The shop gets as many bytes as the whole public, in which one address has a quarter.
+/// Each key gets as many bytes as the whole public, in which one address has a quarter.
 const SHOP_WEIGHT: u32 = 4;
 
 /// The server for the routes, or for a site that includes them.
@@ -46,10 +58,13 @@ pub fn server(listener: TcpListener, config: &Config) -> Server {
             BODY_BYTES
         }
     };
-    let shop = Token {
-        hash: Digest::of(&[config.api_key.as_bytes()]),
-        weight: SHOP_WEIGHT,
-    };
+    let hashes = config.keys.iter().map(|key| key.sha256);
+    let tokens = hashes
+        .chain([ApiKey::hash(&config.api_key)])
+        .map(|hash| Token {
+            hash,
+            weight: SHOP_WEIGHT,
+        });
     Server::new(
         listener,
         Limits {
@@ -58,28 +73,46 @@ pub fn server(listener: TcpListener, config: &Config) -> Server {
         },
     )
     .with_access(Access {
-        tokens: vec![shop],
+        tokens: tokens.collect(),
         proxies: config.proxies.clone(),
     })
     .with_refusals(|refusal| Error::from(refusal).into_response())
 }
 
+/// The routes under `/v1`.
+fn api() -> OpenApiRouter<Arc<Merchant>> {
+    OpenApiRouter::new()
+        .routes(routes!(api::open_invoice, api::invoices))
+        .routes(routes!(api::invoice))
+        .routes(routes!(api::cancel_invoice))
+        .routes(routes!(api::open_deposit_link, api::deposit_links))
+        .routes(routes!(api::payments))
+        .routes(routes!(api::payment))
+        .routes(routes!(api::receipt))
+        .routes(routes!(api::take_receipt))
+        .routes(routes!(payouts::open_refund, payouts::refunds))
+        .routes(routes!(payouts::refund))
+        .routes(routes!(payouts::cancel_refund))
+        .routes(routes!(payouts::open_payout, payouts::payouts))
+        .routes(routes!(payouts::payout))
+        .routes(routes!(payouts::payout_receipt))
+        .routes(routes!(payouts::approve_payout))
+        .routes(routes!(payouts::cancel_payout))
+        .routes(routes!(payouts::sweep))
+        .routes(routes!(payouts::treasury))
+        .routes(routes!(payouts::halt))
+        .routes(routes!(payouts::resume))
+        .routes(routes!(payouts::retire))
+        .routes(routes!(payouts::write_off))
+        .routes(routes!(api::events))
+        .routes(routes!(api::resend_event))
+        .routes(routes!(api::account))
+        .routes(routes!(statement::download))
+        .routes(routes!(health::metrics))
+}
+
 pub fn router(merchant: Arc<Merchant>) -> Router {
-    let shop = Router::new()
-        .route("/invoices", post(api::open_invoice).get(api::invoices))
-        .route("/invoices/{id}", get(api::invoice))
-        .route("/invoices/{id}/cancel", post(api::cancel_invoice))
-        .route("/payments", get(api::payments))
-        .route("/payments/{id}", get(api::payment))
-        .route("/payments/{id}/receipt", get(api::receipt))
-        .route("/receipts", post(api::take_receipt))
-        .route("/refunds", post(api::open_refund).get(api::refunds))
-        .route("/refunds/{id}", get(api::refund))
-        .route("/refunds/{id}/cancel", post(api::cancel_refund))
-        .route("/events", get(api::events))
-        .route("/events/{id}/resend", post(api::resend_event))
-        .route("/account", get(api::account))
-        .route("/statement.csv", get(statement::download))
+    let shop = Router::from(api())
         .fallback(async || Error::NotFound("route"))
         .method_not_allowed_fallback(async || Error::WrongMethod)
         .layer(from_fn_with_state(merchant.clone(), authenticate));
@@ -89,27 +122,37 @@ pub fn router(merchant: Arc<Merchant>) -> Router {
         .route("/pay/{id}/events", get(checkout::events))
         .route("/assets/{name}", get(checkout::asset))
         .route(lantern_client::ShopKeys::PATH, get(crate::links::keys))
-        .route("/health", get(api::health))
+        .route("/health", get(health::health))
+        .route(
+            "/openapi.json",
+            get(async || ([(header::CONTENT_TYPE, "application/json")], openapi_json())),
+        )
+        .merge(dashboard::router())
         .layer(map_response(harden))
         .with_state(merchant)
 }
 
 async fn authenticate(
     State(merchant): Service,
-    request: Request,
+    mut request: Request,
     next: Next,
 ) -> Result<Response, Error> {
     let header = request.headers().get(header::AUTHORIZATION);
-    let key = header
-        .and_then(|value| value.as_bytes().strip_prefix(b"Bearer "))
-        .unwrap_or_default();
-    // Hashed first, so that not even the key's length shows in the time taken.
-    let [given, expected] =
-        [key, merchant.config.api_key.as_bytes()].map(|key| Digest::of(&[key]).0);
-    if given.ct_eq(&expected).into() {
-        Ok(next.run(request).await)
-    } else {
-        Err(Error::Unauthorized)
+    let secret = header.and_then(|value| value.to_str().ok()?.strip_prefix("Bearer "));
+    let caller = Caller::by_secret(&merchant.config, secret.unwrap_or_default());
+    request
+        .extensions_mut()
+        .insert(caller.ok_or(Error::Unauthorized)?);
+    Ok(next.run(request).await)
+}
+
+fn idempotency_key(headers: &HeaderMap) -> Result<Option<String>, Error> {
+    match headers.get("idempotency-key").map(|key| key.to_str()) {
+        None => Ok(None),
+        Some(Ok(key)) if (1..=255).contains(&key.len()) => Ok(Some(key.into())),
+        Some(_) => Err(Error::Invalid(
+            "An `Idempotency-Key` has 1 to 255 ASCII characters.".into(),
+        )),
     }
 }
 

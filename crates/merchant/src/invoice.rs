@@ -7,19 +7,23 @@
 //! No payment closes an invoice as expired, however late it is: payments are learnt in any order, so one
 //! that was made in time may still follow. Only reconciling does that, or the shop.
 
-use crate::{Error, records::Kind};
+use crate::{
+    Error,
+    records::{Amount, Kind, Metadata, check_text},
+};
 use lantern_protocol::{Millis, Reference, decimal};
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 const MAX_LIFETIME_SECONDS: u64 = 366 * 24 * 3600;
-const MAX_TEXT: usize = 500;
 
 /// What a shop asks for.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Terms {
     /// The price, in the smallest unit.
     #[serde(with = "decimal")]
+    #[schema(value_type = Amount)]
     pub amount: u64,
     /// What is sold. The payer sees it.
     #[serde(default)]
@@ -31,6 +35,9 @@ pub struct Terms {
     /// How many seconds the payer has.
     #[serde(default = "quarter_of_an_hour")]
     pub expires_in: u64,
+    /// The shop's own notes.
+    #[serde(default)]
+    pub metadata: Metadata,
 }
 
 fn quarter_of_an_hour() -> u64 {
@@ -50,9 +57,9 @@ impl Terms {
             .into_iter()
             .chain(&self.order_id)
             .chain(&self.return_url);
-        if texts.any(|text| text.len() > MAX_TEXT || text.contains(char::is_control)) {
-            return invalid("A text may have at most 500 bytes, and no control characters.");
-        }
+        texts.try_for_each(|text| check_text(text))?;
+        self.metadata.check()?;
+
         // It becomes a link, where any other scheme could run a script.
         let is_web = |url: &String| url.starts_with("https://") || url.starts_with("http://");
         if !self.return_url.iter().all(is_web) {
@@ -63,7 +70,7 @@ impl Terms {
 }
 
 /// Whether to hand the goods over.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Status {
     /// Not yet.
@@ -75,7 +82,7 @@ pub enum Status {
 }
 
 /// How the money received differs from what was asked for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Exception {
     /// Too little.
@@ -89,7 +96,7 @@ pub enum Exception {
 }
 
 /// Why an invoice is still open after its deadline. Either way, it may have been paid in time.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Hold {
     /// A quorum says that the account was paid more than any feed has shown.
@@ -99,7 +106,7 @@ pub enum Hold {
 }
 
 /// A request for payment.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Invoice {
     /// Random, and the reference that a payment must carry.
     pub id: Reference,
@@ -111,18 +118,23 @@ pub struct Invoice {
     pub hold: Option<Hold>,
     /// The price.
     #[serde(with = "decimal")]
+    #[schema(value_type = Amount)]
     pub amount: u64,
     /// The sum of its payments.
     #[serde(with = "decimal")]
+    #[schema(value_type = Amount)]
     pub received: u128,
     /// The part of that which was paid too late to count towards the price.
     #[serde(with = "decimal")]
+    #[schema(value_type = Amount)]
     pub received_late: u128,
     /// The sum of their confirmed refunds.
     #[serde(with = "decimal")]
+    #[schema(value_type = Amount)]
     pub refunded: u128,
     /// The sum of their pending refunds. The payer does not have this money yet.
     #[serde(with = "decimal")]
+    #[schema(value_type = Amount)]
     pub refunding: u128,
     /// What is sold.
     pub description: String,
@@ -130,16 +142,18 @@ pub struct Invoice {
     pub order_id: Option<String>,
     /// Where the checkout page sends the payer afterwards.
     pub return_url: Option<String>,
+    /// The shop's own notes.
+    pub metadata: Metadata,
     /// The key of the request that made it.
     pub idempotency_key: Option<String>,
     /// When it was made.
-    pub created_at: Millis,
+    pub created_at: u64,
     /// Its deadline.
-    pub expires_at: Millis,
+    pub expires_at: u64,
     /// When it became paid.
-    pub paid_at: Option<Millis>,
+    pub paid_at: Option<u64>,
     /// When it became expired. That is before its deadline if the shop cancelled it.
-    pub expired_at: Option<Millis>,
+    pub expired_at: Option<u64>,
 }
 
 impl Invoice {
@@ -157,6 +171,7 @@ impl Invoice {
             description: terms.description,
             order_id: terms.order_id,
             return_url: terms.return_url,
+            metadata: terms.metadata,
             idempotency_key,
             created_at: now,
             expires_at: now + terms.expires_in * 1000,
@@ -171,6 +186,7 @@ impl Invoice {
             description: self.description.clone(),
             order_id: self.order_id.clone(),
             return_url: self.return_url.clone(),
+            metadata: self.metadata.clone(),
             expires_in: (self.expires_at - self.created_at) / 1000,
         }
     }

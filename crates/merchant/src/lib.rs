@@ -1,13 +1,14 @@
-//! The service that a shop runs to take Lantern Pay: invoices, a checkout page, webhooks and refunds.
+//! The service that a shop or an exchange runs: invoices, a checkout page, deposits, payouts and a back office.
 //!
-//! It trusts no gateway. An invoice is paid only by receipts verified here, against the genesis, and a
-//! quorum read shows when a feed has kept some back. All that it knows is in its books, so it may be
-//! killed at any moment. `docs/merchants.md` is the guide.
+//! It trusts no gateway. A payment counts only on a receipt verified here, against the genesis, and a
+//! quorum read shows when a feed has kept some back. It may be killed at any moment. `docs/merchants.md` and
+//! `docs/exchanges.md` are the guides, and `treasury.rs` says why it never signs twice for a slot.
 //!
 //! ```text
 //! shop ──order──▶ desk ──▶ ┌───────┐ ──▶ webhooks ──▶ shop
 //! gateway ──────▶ feed ──▶ │ books │ ──▶ checkout ──▶ payer
-//! quorum ──▶ reconcile ──▶ └───────┘ ──▶ refunds ───▶ wallet
+//! indexer ───▶ history ──▶ │       │ ◀─▶ dashboard
+//! quorum ──▶ reconcile ──▶ └───────┘ ◀─▶ treasury ──▶ send log ──▶ gateway
 //! ```
 
 mod books;
@@ -15,25 +16,32 @@ mod config;
 mod desk;
 mod error;
 mod feed;
+mod history;
 mod http;
 mod invoice;
+mod keys;
 mod links;
+mod orders;
+mod payout;
 mod reconcile;
 pub mod records;
-mod refunds;
+mod treasury;
 mod watchers;
 mod webhooks;
 
-pub use config::Config;
+pub use config::{Cold, Config, Limits};
 pub use error::Error;
+pub use http::openapi_json;
 pub use invoice::{Exception, Hold, Invoice, Status, Terms};
+pub use keys::{ApiKey, Scope};
+pub use payout::{Payout, PayoutKind, PayoutStatus};
 pub use webhooks::Endpoint;
 
-use books::Books;
+use books::{Books, Order};
 use desk::Desk;
+use history::Indexer;
 use lantern_client::{Client, PaymentLink, Wallet, format_money};
 use lantern_protocol::Millis;
-use refunds::Till;
 use std::{
     sync::Arc,
     time::{Duration, SystemTime, UNIX_EPOCH},
@@ -43,16 +51,21 @@ use tokio::{
     sync::{Semaphore, watch},
     task::JoinSet,
 };
+use treasury::Signer;
 use webhooks::Courier;
 
 /// One shop's service.
 pub struct Merchant {
     config: Config,
     client: Client,
-    till: Option<Till>,
+    indexers: Vec<Indexer>,
+    signer: Option<Signer>,
     courier: Option<Courier>,
     books: Books,
-    desk: Desk,
+    invoice_desk: Desk<Order, Invoice>,
+    payout_desk: Desk<Payout, Payout>,
+    /// Whether this is the instance that signs, sends and delivers webhooks. One without a key always is.
+    is_leader: watch::Sender<bool>,
     /// Held by whoever reads the books for a caller without the key.
     public_reads: Semaphore,
     /// The index of the gateway that the feed starts at.
@@ -60,13 +73,13 @@ pub struct Merchant {
 }
 
 impl Merchant {
-    /// Opens the books. Without a `wallet` the service holds no key, and cannot refund.
+    /// Opens the books. Without a `wallet` the service holds no key, and cannot pay.
     pub async fn open(
         config: Config,
         client: Client,
         wallet: Option<Wallet>,
     ) -> Result<Arc<Self>, Error> {
-        config.check()?;
+        config.check(client.network())?;
         if wallet
             .as_ref()
             .is_some_and(|wallet| wallet.address() != config.account)
@@ -77,13 +90,19 @@ impl Merchant {
         }
         let courier = config.webhook.as_ref().map(Courier::new).transpose()?;
         let books = Books::open(&config, client.network()).await?;
+        let signer = wallet
+            .map(|wallet| Signer::open(wallet, &config))
+            .transpose()?;
         Ok(Arc::new(Self {
+            indexers: Indexer::all(&config, client.network())?,
+            is_leader: watch::Sender::new(signer.is_none()),
             config,
             client,
-            till: wallet.map(Till::new),
+            signer,
             courier,
             books,
-            desk: Desk::new(),
+            invoice_desk: Desk::new(),
+            payout_desk: Desk::new(),
             public_reads: Semaphore::new(books::READERS as usize / 2),
             gateway: watch::Sender::new(0),
         }))
@@ -101,15 +120,27 @@ impl Merchant {
         site: axum::Router,
     ) -> std::io::Result<()> {
         let mut tasks = JoinSet::new();
-        tasks.spawn(keep("desk", self.clone(), desk::serve));
+        tasks.spawn(keep("invoices", self.clone(), orders::take_invoices));
+        tasks.spawn(keep("payouts", self.clone(), orders::take_payouts));
         tasks.spawn(keep("feed", self.clone(), feed::follow));
+        tasks.spawn(keep("history", self.clone(), history::follow));
         tasks.spawn(keep("reconcile", self.clone(), reconcile::run));
-        tasks.spawn(keep("refunds", self.clone(), refunds::send));
+        tasks.spawn(keep("treasury", self.clone(), treasury::run));
+        tasks.spawn(keep("heartbeat", self.clone(), treasury::heartbeat));
         tasks.spawn(keep("webhooks", self.clone(), webhooks::deliver));
         http::server(listener, &self.config)
             .serve(site, std::future::pending())
             .await;
         Ok(())
+    }
+
+    /// Stops all signing, on every instance, until an operator resumes.
+    pub async fn halt(&self, reason: &str) -> Result<(), Error> {
+        self.books.halt(reason).await
+    }
+
+    fn signer(&self) -> Result<&Signer, Error> {
+        self.signer.as_ref().ok_or(Error::NoKey)
     }
 
     /// How it is set up.
@@ -154,6 +185,17 @@ impl Merchant {
         };
         (invoice.status == Status::Open && now() < invoice.expires_at)
             .then(|| self.link_to_uri(link, Some(&self.checkout_url(invoice))))
+    }
+
+    /// The link that a customer pays any amount to, any number of times.
+    fn deposit_uri(&self, link: &records::DepositLink) -> String {
+        let link = PaymentLink {
+            recipient: self.config.account,
+            reference: Some(link.id),
+            label: Some(self.config.name.clone()),
+            ..PaymentLink::default()
+        };
+        self.link_to_uri(link, None)
     }
 
     /// `units` as people read it, with the asset's name.

@@ -46,6 +46,7 @@ pub async fn run(merchant: Arc<Merchant>) -> Result<(), Error> {
             began,
             credited,
             explained_before: before.explained(),
+            counted_twice_before: before.counted_twice,
         };
         let missing = books.reconcile(&comparison).await?;
         if missing > known_missing {

@@ -1,10 +1,48 @@
-//! What the books hold beside invoices. Each record has one form: its row, and its JSON in the API.
+//! What the books hold beside invoices and payouts. Each record has one form: its row, and its JSON in the API.
 
-use lantern_protocol::{Address, Digest, Millis, Reference, Slot, decimal};
+use crate::Error;
+use lantern_protocol::{Address, Digest, Reference, Slot, decimal};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use utoipa::ToSchema;
+
+const MAX_TEXT_BYTES: usize = 500;
+const MAX_METADATA_ENTRIES: usize = 20;
+const MAX_METADATA_BYTES: usize = 2_000;
+
+/// An amount, in the smallest unit. It is a string, since JavaScript's numbers would round it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[schema(value_type = String, pattern = "^[0-9]+$")]
+pub struct Amount(#[serde(with = "decimal")] pub u64);
+
+/// Names and texts of the caller's choice: up to 20, of 2,000 bytes in all. Payers never see them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Metadata(pub BTreeMap<String, String>);
+
+impl Metadata {
+    pub(crate) fn check(&self) -> Result<(), Error> {
+        let mut texts = self.0.iter().flat_map(|(name, text)| [name, text]);
+        let bytes: usize = texts.clone().map(String::len).sum();
+        if self.0.len() > MAX_METADATA_ENTRIES || bytes > MAX_METADATA_BYTES {
+            return Err(Error::Invalid(
+                "`metadata` may have at most 20 entries, of 2,000 bytes in all.".into(),
+            ));
+        }
+        texts.try_for_each(|text| check_text(text))
+    }
+}
+
+pub(crate) fn check_text(text: &str) -> Result<(), Error> {
+    if text.len() > MAX_TEXT_BYTES || text.contains(char::is_control) {
+        return Err(Error::Invalid(
+            "A text may have at most 500 bytes, and no control characters.".into(),
+        ));
+    }
+    Ok(())
+}
 
 /// A certified transfer to the merchant.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Payment {
     /// Its slot, as `sender-sequence`. At most one transfer is ever certified for a slot.
     pub id: String,
@@ -14,19 +52,24 @@ pub struct Payment {
     pub sender: Address,
     /// How much.
     #[serde(with = "decimal")]
+    #[schema(value_type = Amount)]
     pub amount: u64,
     /// The sum of its confirmed refunds.
     #[serde(with = "decimal")]
+    #[schema(value_type = Amount)]
     pub refunded: u64,
     /// The sum of its pending refunds.
     #[serde(with = "decimal")]
+    #[schema(value_type = Amount)]
     pub refunding: u64,
     /// The reference that it carried.
     pub reference: Reference,
     /// The invoice with that reference, if there is one.
     pub invoice: Option<Reference>,
+    /// The customer whose deposit link has that reference, if there is one.
+    pub customer: Option<String>,
     /// When it was recorded.
-    pub created_at: Millis,
+    pub created_at: u64,
 }
 
 impl Payment {
@@ -36,48 +79,25 @@ impl Payment {
     }
 }
 
-/// How far a refund has got. It is *pending* while it is unsigned or signed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum RefundStatus {
-    /// No transfer exists that could pay it, so it can still be cancelled.
-    Unsigned,
-    /// Its transfer is signed. Anyone who has seen that can finish it, so it cannot be taken back.
-    Signed,
-    /// The payer has the money.
-    Confirmed,
-    /// It was never sent, and never will be.
-    Cancelled,
-}
-
-/// Money going back to a payer.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Refund {
-    /// The reference that its transfer carries.
+/// A customer's standing address for deposits.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct DepositLink {
+    /// The reference that the customer's payments carry.
     pub id: Reference,
-    /// How far it has got.
-    pub status: RefundStatus,
-    /// Why the last attempt failed, while it is pending. The service keeps trying.
-    pub problem: Option<String>,
-    /// The sequence number of its transfer, once that is signed.
-    pub sequence: Option<u64>,
-    /// The payment that it returns.
-    pub payment: String,
-    /// That payment's invoice.
-    pub invoice: Option<Reference>,
-    /// That payment's sender.
-    pub recipient: Address,
-    /// How much.
+    /// The caller's own name for the customer.
+    pub customer: String,
+    /// The caller's own notes.
+    pub metadata: Metadata,
+    /// The sum of its payments.
     #[serde(with = "decimal")]
-    pub amount: u64,
-    /// When it was asked for.
-    pub created_at: Millis,
-    /// When it was confirmed.
-    pub confirmed_at: Option<Millis>,
+    #[schema(value_type = Amount)]
+    pub received: u128,
+    /// When it was made.
+    pub created_at: u64,
 }
 
 /// What an event tells.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub enum Kind {
     /// Hand the goods over. An invoice has at most one such event.
     #[serde(rename = "invoice.paid")]
@@ -112,6 +132,27 @@ pub enum Kind {
     /// A refund could not be sent, for the first time.
     #[serde(rename = "refund.stuck")]
     RefundStuck,
+    /// Money came through a deposit link. Credit the customer, once for each payment's `id`.
+    #[serde(rename = "deposit.received")]
+    DepositReceived,
+    /// A payout or a refund needs a second API key's approval.
+    #[serde(rename = "payout.awaiting_approval")]
+    PayoutAwaitingApproval,
+    /// A withdrawal or a sweep lacks funds, or could not be sent, for the first time.
+    #[serde(rename = "payout.stuck")]
+    PayoutStuck,
+    /// A withdrawal or a sweep has its receipt.
+    #[serde(rename = "payout.confirmed")]
+    PayoutConfirmed,
+    /// A withdrawal or a sweep was cancelled.
+    #[serde(rename = "payout.cancelled")]
+    PayoutCancelled,
+    /// The account sent money that the books had no request for.
+    #[serde(rename = "payout.discovered")]
+    PayoutDiscovered,
+    /// Nothing is signed until an operator resumes.
+    #[serde(rename = "treasury.halted")]
+    TreasuryHalted,
 }
 
 /// Something that the shop must be told, and how the telling has gone.
@@ -126,9 +167,9 @@ pub struct Event {
     /// How many attempts have ended.
     pub attempts: u32,
     /// When the next is due, unless it was delivered or given up.
-    pub due_at: Option<Millis>,
+    pub due_at: Option<u64>,
     /// When the shop took it.
-    pub delivered_at: Option<Millis>,
+    pub delivered_at: Option<u64>,
     /// Why the last attempt failed.
     pub error: Option<String>,
 }
@@ -146,7 +187,7 @@ pub struct Webhook<T> {
 }
 
 /// The one row that sums the books up. Every write locks it first, so writes happen one at a time.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Totals {
     /// The merchant's account.
     pub id: Address,
@@ -162,20 +203,24 @@ pub struct Totals {
     pub events: u64,
     /// The sum of all payments.
     #[serde(with = "decimal")]
+    #[schema(value_type = Amount)]
     pub received: u128,
     /// The setting of that name, as it was at the last start.
     #[serde(with = "decimal")]
+    #[schema(value_type = Amount)]
     pub opening_balance: u128,
     /// The part of the opening balance that the feed has shown after all, and so is in `received` too.
     #[serde(with = "decimal")]
+    #[schema(value_type = Amount)]
     pub counted_twice: u128,
     /// What a quorum says was credited beyond all that, and no search has found.
     #[serde(with = "decimal")]
+    #[schema(value_type = Amount)]
     pub missing: u128,
     /// When a sign last came that the books lack a payment, unless a quorum has since shown them whole.
-    pub doubted_at: Option<Millis>,
+    pub doubted_at: Option<u64>,
     /// When a quorum read was last compared with the books.
-    pub reconciled_at: Option<Millis>,
+    pub reconciled_at: Option<u64>,
 }
 
 impl Totals {
@@ -192,4 +237,69 @@ pub(crate) struct StoredBundle {
     pub id: u64,
     /// The bundle's canonical bytes, in base64.
     pub bytes: String,
+}
+
+/// As [`StoredBundle`], for payouts.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PayoutBundle {
+    /// The first sequence number that it proves.
+    pub id: u64,
+    pub bytes: String,
+}
+
+/// A signed transfer whose slot is not yet decided.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct OutboxRow {
+    /// Its sequence number.
+    pub id: u64,
+    /// Its canonical bytes, in base64.
+    pub bytes: String,
+}
+
+/// The one row that sums up what the account has sent.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Treasury {
+    pub id: Address,
+    /// Random. It keeps outsiders from working out a customer's deposit link.
+    pub salt: Reference,
+    /// The books account for every slot below this one.
+    pub next_sequence: u64,
+    /// A quorum has shown every slot below this one decided.
+    pub certified_below: u64,
+    /// The books or a send log remember the signing of the slot just below this one.
+    pub remembered_below: u64,
+    /// The slot just below this one is the last whose transfer the books had forgotten, and have learned again.
+    pub forgotten_below: u64,
+    /// What the account had sent when the books were opened.
+    #[serde(with = "decimal")]
+    pub opening_spent: u128,
+    /// That, and every confirmed payout.
+    #[serde(with = "decimal")]
+    pub spent: u128,
+    /// Why nothing may be signed until an operator resumes.
+    pub halted: Option<String>,
+    /// The day that `spent_today` is for, in days since the Unix epoch.
+    pub day: u64,
+    /// The sum of that day's payouts that needed no approval.
+    #[serde(with = "decimal")]
+    pub spent_today: u128,
+}
+
+/// One copy of the service that holds the key.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Instance {
+    /// Its name, and the id of its send log.
+    pub id: String,
+    /// The database's lineage when it last checked in.
+    pub lineage: String,
+    /// Its last heartbeat.
+    pub seen_at: u64,
+}
+
+/// Where one indexer's history resumes.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct HistoryCursor {
+    /// The indexer's URL.
+    pub id: String,
+    pub cursor: String,
 }

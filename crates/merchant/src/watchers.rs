@@ -3,7 +3,6 @@
 //! It has no limit of its own, which strangers could fill. Each waiter is a request under way, and the
 //! server bounds those, and evicts among them.
 
-use crate::Invoice;
 use lantern_protocol::Reference;
 use std::{
     collections::HashMap,
@@ -29,12 +28,9 @@ impl Watchers {
     }
 
     /// Rings for each of `changed`.
-    pub fn tell(&self, changed: &[Invoice]) {
+    pub fn tell(&self, changed: impl IntoIterator<Item = Reference>) {
         let watched = self.lock();
-        for sender in changed
-            .iter()
-            .filter_map(|invoice| watched.get(&invoice.id))
-        {
+        for sender in changed.into_iter().filter_map(|id| watched.get(&id)) {
             sender.send_replace(());
         }
     }

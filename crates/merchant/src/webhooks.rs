@@ -3,7 +3,7 @@
 //! The events table is the queue. An event stays due until the shop's answer is stored, so a crash
 //! can repeat an event, with the same id and body, but never lose one.
 
-use crate::{Error, Merchant, books::Books, now, records::Event};
+use crate::{Error, Merchant, now, records::Event};
 use base64::{Engine, prelude::BASE64_STANDARD};
 use hmac::{Hmac, KeyInit, Mac};
 use reqwest::{Client, Url, header::CONTENT_TYPE, redirect::Policy};
@@ -78,7 +78,7 @@ pub async fn deliver(merchant: Arc<Merchant>) -> Result<(), Error> {
         }
         Ok(())
     };
-    tokio::try_join!(courier.dispatch(books, ended, numbers), store).map(drop)
+    tokio::try_join!(courier.dispatch(&merchant, ended, numbers), store).map(drop)
 }
 
 /// Delivers events to one endpoint.
@@ -115,13 +115,18 @@ impl Courier {
     /// held, and not tried again, until its number comes back as `stored`.
     async fn dispatch(
         &self,
-        books: &Books,
+        merchant: &Merchant,
         ended: Sender<Event>,
         mut stored: Receiver<u64>,
     ) -> Result<(), Error> {
+        let books = &merchant.books;
+        let mut is_leader = merchant.is_leader.subscribe();
         let (mut attempts, mut held) = (JoinSet::new(), HashSet::new());
         let (mut after, mut rewind_at) = ((0, 0), Instant::now());
         loop {
+            // Otherwise every instance would deliver every event.
+            is_leader.wait_for(|&leads| leads).await.ok();
+
             // Only before the query, whose rows would otherwise be stale.
             while let Ok(number) = stored.try_recv() {
                 held.remove(&number);

@@ -53,6 +53,7 @@ pub async fn serve(
     let listener = TcpListener::bind(listen).await?;
     let config = Config {
         opening_balance: opening_balance("shop").into(),
+        indexers: network.peers.indexers.clone(),
         database: folder.path().join("shop.db").display().to_string(),
         public_url: reach.url(&format!("http://{local}")),
         browser_wallet_url: args.browser_wallet.is_some().then(|| WALLET_PATH.into()),

@@ -37,10 +37,16 @@ impl Client {
             nonce: Nonce(rand::random()),
             account,
         };
+        Ok(self.prove(query).await?.0)
+    }
+
+    /// Answers `query`, whose nonce must be new, and keeps the proof, for a machine with no network to check.
+    pub(crate) async fn prove(&self, query: Query) -> Result<(Balance, ReadProof), Error> {
         let attempt = |gateway: Gateway| async move {
             let proof: ReadProof = gateway.post("/v1/reads", &query).await?;
             proof
                 .verify(&self.network, &query)
+                .map(|balance| (balance, proof))
                 .map_err(|invalid| gateway.lied(invalid))
         };
         self.race(2 * self.hedge, attempt)
@@ -132,7 +138,7 @@ impl Client {
     }
 
     /// Looks through every gateway, since any one may hide what the account has signed.
-    pub(crate) async fn survey(&self, account: Address) -> Result<Vec<AccountView>, Error> {
+    pub async fn survey(&self, account: Address) -> Result<Vec<AccountView>, Error> {
         let others = self
             .gateways
             .iter()

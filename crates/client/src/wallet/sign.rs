@@ -18,6 +18,13 @@ impl Wallet {
         self.sign_first(payments.len(), payments).await
     }
 
+    /// Signs `transfer`, checks nothing and remembers nothing. **The caller takes over the outbox's duty:** to
+    /// store the result before anyone sees it, and never to sign anything else for its slot.
+    pub fn sign_unrecorded(&self, transfer: Transfer) -> Result<SignedTransfer, Error> {
+        let key = self.key.as_ref().ok_or(Error::Locked)?;
+        Ok(transfer.sign(self.client.network(), key))
+    }
+
     /// Signs the first `count` of `payments`, but only if all of them could settle.
     pub(super) async fn sign_first(
         &self,
@@ -104,7 +111,7 @@ impl Wallet {
 }
 
 impl Payment {
-    fn transfer(&self, sender: Address, sequence: u64) -> Transfer {
+    pub(super) fn transfer(&self, sender: Address, sequence: u64) -> Transfer {
         Transfer {
             sender,
             sequence,
@@ -156,7 +163,12 @@ pub(super) fn available(network: &Network, credited: u128, tally: Tally) -> u128
     credited.saturating_sub(tally.debited + u128::from(network.parameters().reserve))
 }
 
-fn afford(network: &Network, credited: u128, tally: Tally, needed: u128) -> Result<(), Error> {
+pub(super) fn afford(
+    network: &Network,
+    credited: u128,
+    tally: Tally,
+    needed: u128,
+) -> Result<(), Error> {
     let available = available(network, credited, tally);
     if needed <= available {
         return Ok(());

@@ -11,7 +11,7 @@
 use super::{Books, Write, sql};
 use crate::{
     Error, Invoice,
-    records::{Kind, Payment, StoredBundle},
+    records::{DepositLink, HistoryCursor, Kind, Payment, StoredBundle},
 };
 use base64::{Engine, prelude::BASE64_STANDARD};
 use lantern_protocol::{
@@ -20,6 +20,11 @@ use lantern_protocol::{
 use std::collections::{HashMap, HashSet};
 
 const MAX_CURSOR: usize = 4096;
+
+/// A gateway or an indexer chose `cursor`, and one that the database refused would stop its payments for good.
+fn can_be_stored(cursor: &str) -> bool {
+    cursor.len() <= MAX_CURSOR && !cursor.contains('\0')
+}
 
 struct Counted {
     payment: Payment,
@@ -34,16 +39,54 @@ impl Books {
         cursor: Option<&str>,
     ) -> Result<usize, Error> {
         let mut write = self.write().await?;
+        if let Some(cursor) = cursor.filter(|cursor| can_be_stored(cursor)) {
+            write.totals.feed_cursor = Some(cursor.into());
+        }
+        self.record_in(write, bundles).await
+    }
+
+    /// As [`Self::record`], for the page of an indexer's history that leads from the cursor `start` to `cursor`.
+    pub async fn record_history(
+        &self,
+        bundles: &[Verified<Bundle>],
+        start: Option<String>,
+        cursor: HistoryCursor,
+    ) -> Result<usize, Error> {
+        let mut write = self.write().await?;
+
+        // If the database has gone back in time since `start` was read, it lacks the pages before this one.
+        let stored = sql::find::<HistoryCursor>(&mut write.db, "id", &[&cursor.id])
+            .await?
+            .pop();
+        if stored.map(|stored| stored.cursor) == start && can_be_stored(&cursor.cursor) {
+            sql::put(&mut write.db, &[cursor]).await?;
+        }
+        self.record_in(write, bundles).await
+    }
+
+    async fn record_in(
+        &self,
+        mut write: Write<'_>,
+        bundles: &[Verified<Bundle>],
+    ) -> Result<usize, Error> {
+        let named = bundles.iter().flat_map(|bundle| &bundle.inclusions);
+        let named: Vec<_> = named
+            .map(|inclusion| inclusion.transfer.reference)
+            .collect();
         let bundles = write.keep_new(bundles).await?;
         let inclusions = bundles.iter().flat_map(|bundle| &bundle.inclusions);
         let references: Vec<_> = inclusions
             .map(|inclusion| inclusion.transfer.reference)
             .collect();
         let found = sql::find::<Invoice>(&mut write.db, "id", &references).await?;
-        let mut invoices = found
+        let mut invoices: HashMap<_, _> = found
             .into_iter()
             .map(|invoice| (invoice.id, invoice))
             .collect();
+        let mut others = references;
+        others.retain(|reference| !invoices.contains_key(reference));
+        let found = sql::find::<DepositLink>(&mut write.db, "id", &others).await?;
+        let mut links = found.into_iter().map(|link| (link.id, link)).collect();
 
         let (mut payments, mut stored) = (Vec::new(), Vec::new());
         for mut bundle in bundles {
@@ -52,7 +95,7 @@ impl Books {
             let made_at = bundle.certificate.header.issued.min(write.now);
             bundle.inclusions.retain(|inclusion| {
                 let Counted { payment, is_dust } =
-                    write.count(&inclusion.transfer, made_at, &mut invoices);
+                    write.count(&inclusion.transfer, made_at, &mut invoices, &mut links);
                 payments.push(payment);
                 !is_dust
             });
@@ -65,14 +108,12 @@ impl Books {
         }
         sql::put(&mut write.db, &payments).await?;
         sql::put(&mut write.db, &stored).await?;
+        sql::put(&mut write.db, &links.into_values().collect::<Vec<_>>()).await?;
         write.invoices.extend(invoices.into_values());
-        // A gateway chose it, and one that the database refused would stop the feed for good.
-        if let Some(cursor) =
-            cursor.filter(|cursor| cursor.len() <= MAX_CURSOR && !cursor.contains('\0'))
-        {
-            write.totals.feed_cursor = Some(cursor.into());
-        }
         write.commit().await?;
+
+        // Another instance may have recorded a payment first, and its watchers are not ours.
+        self.watchers.tell(named);
         Ok(payments.len())
     }
 
@@ -121,11 +162,12 @@ impl Write<'_> {
         transfer: &Transfer,
         made_at: Millis,
         invoices: &mut HashMap<Reference, Invoice>,
+        links: &mut HashMap<Reference, DepositLink>,
     ) -> Counted {
         self.totals.payments += 1;
         self.totals.received += u128::from(transfer.amount);
         let invoice = invoices.get_mut(&transfer.reference);
-        let payment = Payment {
+        let mut payment = Payment {
             id: Payment::id_of(transfer.slot()),
             number: self.totals.payments,
             sender: transfer.sender,
@@ -134,12 +176,14 @@ impl Write<'_> {
             refunding: 0,
             reference: transfer.reference,
             invoice: invoice.as_ref().map(|invoice| invoice.id),
+            customer: None,
             created_at: self.now,
         };
 
-        let mut is_dust = transfer.amount < self.books.dust_below;
-        match invoice {
-            Some(invoice) => {
+        let dust_below = self.books.config.dust_below.unwrap_or(self.books.reserve);
+        let mut is_dust = transfer.amount < dust_below;
+        match (invoice, links.get_mut(&transfer.reference)) {
+            (Some(invoice), _) => {
                 let before = (invoice.status, invoice.exception);
                 let events = invoice.receive(transfer.amount, made_at, self.now);
                 is_dust &= (invoice.status, invoice.exception) == before;
@@ -147,8 +191,10 @@ impl Write<'_> {
                     events.into_iter().for_each(|kind| self.tell(kind, invoice));
                 }
             }
-            None if is_dust => {}
-            None => self.tell(Kind::PaymentUnmatched, &payment),
+            // A customer is owed even the smallest deposit.
+            (None, Some(link)) => self.deposit(&mut payment, link),
+            (None, None) if is_dust => {}
+            (None, None) => self.tell(Kind::PaymentUnmatched, &payment),
         }
         Counted { payment, is_dust }
     }

@@ -35,6 +35,8 @@ pub struct Comparison {
     pub credited: u128,
     /// How much the books could explain before the read began.
     pub explained_before: u128,
+    /// How much of the opening balance they counted twice then.
+    pub counted_twice_before: u128,
 }
 
 impl Comparison {
@@ -76,7 +78,11 @@ impl Books {
         let surplus = comparison
             .explained_before
             .saturating_sub(comparison.credited);
-        totals.counted_twice = (totals.counted_twice + surplus).min(totals.opening_balance);
+        // Not added to the present figure, since another instance may have measured the same surplus.
+        let counted_twice = totals
+            .counted_twice
+            .max(comparison.counted_twice_before + surplus);
+        totals.counted_twice = counted_twice.min(totals.opening_balance);
 
         let missing = comparison.credited.saturating_sub(totals.explained());
         let is_news = missing > totals.missing;

@@ -4,8 +4,11 @@
 //! all that differs between SQLite and PostgreSQL. Statements are built from our own names only.
 
 use crate::{
-    Invoice,
-    records::{Event, Payment, Refund, StoredBundle, Totals},
+    Invoice, Payout,
+    records::{
+        DepositLink, Event, HistoryCursor, Instance, OutboxRow, Payment, PayoutBundle,
+        StoredBundle, Totals, Treasury,
+    },
 };
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::{Map, Value, json};
@@ -30,7 +33,13 @@ macro_rules! records {
 records! {
     Invoice: "invoice" in "invoices",
     Payment: "payment" in "payments",
-    Refund: "refund" in "refunds",
+    Payout: "payout" in "payouts",
+    DepositLink: "deposit link" in "deposit_links",
+    OutboxRow: "signed transfer" in "outbox",
+    PayoutBundle: "receipt" in "payout_bundles",
+    Treasury: "treasury" in "treasury",
+    HistoryCursor: "cursor" in "history_cursors",
+    Instance: "instance" in "instances",
     Event: "event" in "events",
     StoredBundle: "receipt" in "bundles",
     Totals: "account" in "totals"
@@ -64,6 +73,37 @@ pub async fn select<R: Record>(
     values: &[Value],
 ) -> Result<Vec<R>, Error> {
     run(db, format!("SELECT * FROM {} {clause}", R::TABLE), values).await
+}
+
+/// The one record of a table that has only one.
+pub async fn only<R: Record>(db: &mut AnyConnection) -> Result<R, Error> {
+    select(db, "", &[]).await?.pop().ok_or(Error::RowNotFound)
+}
+
+/// Runs `sql`, which gives one number.
+pub async fn count(db: &mut AnyConnection, sql: &'static str) -> Result<i64, Error> {
+    sqlx::query_scalar(sql).fetch_one(db).await
+}
+
+/// Deletes the records with `ids`, which is a list.
+pub async fn delete<R: Record>(
+    db: &mut AnyConnection,
+    ids: &(impl Serialize + Sync),
+) -> Result<(), Error> {
+    let table = R::TABLE;
+    let rows: Vec<_> = json!(ids)
+        .as_array()
+        .into_iter()
+        .flatten()
+        .map(|id| json!({ "id": id }))
+        .collect();
+    let among = if is_sqlite(db) {
+        "SELECT value ->> 'id' FROM json_each($1)".into()
+    } else {
+        format!("SELECT id FROM json_populate_recordset(NULL::{table}, $1::json)")
+    };
+    let sql = format!("DELETE FROM {table} WHERE id IN ({among})");
+    run::<R>(db, sql, &[to_parameter(&rows)]).await.map(drop)
 }
 
 /// The records whose text `column` is one of `keys`.
@@ -127,6 +167,10 @@ fn from_row<R: Record>(row: &AnyRow) -> Result<R, Error> {
     let mut fields = Map::new();
     for column in row.columns() {
         let value = match row.try_get::<Option<String>, _>(column.ordinal()) {
+            // The one column that holds more than a number or a text.
+            Ok(Some(text)) if column.name() == "metadata" => {
+                serde_json::from_str(&text).map_err(|error| Error::Decode(error.into()))?
+            }
             Ok(text) => text.into(),
             Err(_) => row.try_get::<Option<i64>, _>(column.ordinal())?.into(),
         };

@@ -1,41 +1,36 @@
-//! The shop's API. Every request is safe to repeat, given the same idempotency key.
+//! The API for money that comes in. Every request is safe to repeat, given the same idempotency key.
+//!
+//! Each handler's documentation is its entry in the OpenAPI file.
 
-use super::Service;
+use super::{Answer, Body, Key, Options, Service, idempotency_key};
 use crate::{
-    Error, Invoice, Merchant, Status, Terms,
-    books::{Books, HELD, PENDING},
+    Error, Invoice, Merchant, Scope, Status, Terms,
+    books::{Filter, LinkOrder, PAGE},
     now,
-    records::{Event, Payment, Refund, Totals},
+    records::{DepositLink, Event, Kind, Metadata, Payment, Totals, check_text},
 };
 use axum::{
     Json,
-    extract::{
-        Path, Query, State,
-        rejection::{JsonRejection, QueryRejection},
-    },
-    http::{HeaderMap, StatusCode},
+    extract::{Path, Query, State},
+    http::HeaderMap,
 };
-use lantern_protocol::{Bundle, Receipt, Reference, Verify, decimal};
+use lantern_protocol::{Bundle, Receipt, Verify};
 use serde::{Deserialize, Serialize};
-use serde_json::{Value, json};
+use serde_json::Value;
 use std::time::Duration;
 use tokio::time::{Instant, timeout_at};
+use utoipa::{IntoParams, ToSchema};
 
 const MAX_WAIT_SECONDS: u64 = 60;
-const PAGE: &str = "ORDER BY number LIMIT 1000";
-/// Reconciling runs every few seconds, and a refund takes about one. A minute for either is an outage.
-const STALE_MS: u64 = 60_000;
-
-type Answer<T> = Result<Json<T>, Error>;
-type Body<T> = Result<Json<T>, JsonRejection>;
-type Options<T> = Result<Query<T>, QueryRejection>;
 
 /// An invoice, with the ways to pay it.
-#[derive(Serialize)]
+#[derive(Serialize, ToSchema)]
 pub struct Payable {
     #[serde(flatten)]
     invoice: Invoice,
+    /// The page to send the payer to.
     checkout_url: String,
+    /// The link that pays what is due, while anything should be paid.
     payment_link: Option<String>,
 }
 
@@ -48,127 +43,228 @@ fn payable(merchant: &Merchant, invoice: Invoice) -> Answer<Payable> {
     }))
 }
 
-fn idempotency_key(headers: &HeaderMap) -> Result<Option<String>, Error> {
-    match headers.get("idempotency-key").map(|key| key.to_str()) {
-        None => Ok(None),
-        Some(Ok(key)) if (1..=255).contains(&key.len()) => Ok(Some(key.into())),
-        Some(_) => Err(Error::Invalid(
-            "An `Idempotency-Key` has 1 to 255 ASCII characters.".into(),
-        )),
-    }
-}
-
-fn invoice_id(id: &str) -> Result<Reference, Error> {
-    id.parse().or(Err(Error::NotFound("invoice")))
-}
-
+/// Open an invoice
+///
+/// Scope: `invoices`.
+#[utoipa::path(
+    post, path = "/invoices", tag = "Invoices", request_body = Terms,
+    params(("Idempotency-Key" = Option<String>, Header, description = "The same key gives the same invoice")),
+    responses((status = 200, description = "The invoice", body = Payable)),
+)]
 pub async fn open_invoice(
     State(merchant): Service,
+    caller: Key,
     headers: HeaderMap,
     terms: Body<Terms>,
 ) -> Answer<Payable> {
-    payable(
-        &merchant,
-        merchant
-            .open_invoice(terms?.0, idempotency_key(&headers)?)
-            .await?,
-    )
+    caller.needs(&[Scope::Invoices])?;
+    let invoice = merchant
+        .open_invoice(terms?.0, idempotency_key(&headers)?)
+        .await?;
+    payable(&merchant, invoice)
 }
 
-#[derive(Deserialize)]
+#[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
 pub struct Patience {
-    /// How many seconds to wait for the invoice to close.
+    /// How many seconds to wait for it to close, up to 60.
     #[serde(default)]
     wait: u64,
 }
 
-pub async fn invoice(
-    State(merchant): Service,
-    Path(id): Path<String>,
-    options: Options<Patience>,
-) -> Answer<Payable> {
-    let deadline = Instant::now() + Duration::from_secs(options?.wait.min(MAX_WAIT_SECONDS));
-    let mut changes = merchant.books.watchers.watch(invoice_id(&id)?);
-    loop {
-        let invoice = merchant.invoice(&id).await?;
-        if invoice.status != Status::Open || timeout_at(deadline, changes.changed()).await.is_err()
-        {
-            return payable(&merchant, invoice);
-        }
+impl Patience {
+    pub fn deadline(&self) -> Instant {
+        Instant::now() + Duration::from_secs(self.wait.min(MAX_WAIT_SECONDS))
     }
 }
 
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct InvoicePage {
-    after: Option<String>,
-    #[serde(default)]
-    held: bool,
+/// An invoice
+///
+/// Scope: `read` or `invoices`.
+#[utoipa::path(
+    get, path = "/invoices/{id}", tag = "Invoices", params(("id" = String, Path), Patience),
+    responses((status = 200, description = "The invoice", body = Payable)),
+)]
+pub async fn invoice(
+    State(merchant): Service,
+    caller: Key,
+    Path(id): Path<String>,
+    options: Options<Patience>,
+) -> Answer<Payable> {
+    caller.needs(&[Scope::Read, Scope::Invoices])?;
+    let deadline = options?.deadline();
+    let reference = id.parse().or(Err(Error::NotFound("invoice")))?;
+
+    let mut changes = merchant.books.watchers.watch(reference);
+    loop {
+        let invoice = merchant.invoice(&id).await?;
+        if invoice.status != Status::Open || deadline <= Instant::now() {
+            return payable(&merchant, invoice);
+        }
+        timeout_at(deadline, changes.changed()).await.ok();
+    }
 }
 
+/// List and search invoices
+///
+/// Scope: `read`.
+#[utoipa::path(
+    get, path = "/invoices", tag = "Invoices", params(Filter),
+    responses((status = 200, description = "One page", body = Vec<Invoice>)),
+)]
 pub async fn invoices(
     State(merchant): Service,
-    options: Options<InvoicePage>,
+    caller: Key,
+    filter: Options<Filter>,
 ) -> Answer<Vec<Invoice>> {
-    let Query(InvoicePage { after, held }) = options?;
-    let last = match after {
-        Some(id) => Some(merchant.invoice(&id).await?),
-        None => None,
-    };
-    let condition = if held { HELD } else { "true" };
-    merchant
-        .books
-        .page(condition, last.map(|last| (last.created_at, last.id)))
-        .await
-        .map(Json)
+    caller.needs(&[Scope::Read])?;
+    merchant.books.list(&filter?.0).await.map(Json)
 }
 
-pub async fn cancel_invoice(State(merchant): Service, Path(id): Path<String>) -> Answer<Payable> {
-    payable(
-        &merchant,
-        merchant.books.cancel_invoice(invoice_id(&id)?).await?,
-    )
+/// Cancel an invoice
+///
+/// It becomes expired, unless it was paid first. Scope: `invoices`.
+#[utoipa::path(
+    post, path = "/invoices/{id}/cancel", tag = "Invoices", params(("id" = String, Path)),
+    responses((status = 200, description = "The invoice", body = Payable)),
+)]
+pub async fn cancel_invoice(
+    State(merchant): Service,
+    caller: Key,
+    Path(id): Path<String>,
+) -> Answer<Payable> {
+    payable(&merchant, merchant.cancel_invoice(&caller, &id).await?)
 }
 
-#[derive(Deserialize)]
+#[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
-pub struct PaymentPage {
-    #[serde(default)]
-    after: u64,
-    invoice: Option<Reference>,
+pub struct DepositLinkRequest {
+    /// Your own name for the customer.
+    customer: String,
+    /// It replaces the link's metadata, if it is given.
+    metadata: Option<Metadata>,
 }
 
+/// A deposit link, with the way to pay it.
+#[derive(Serialize, ToSchema)]
+pub struct PayableLink {
+    #[serde(flatten)]
+    link: DepositLink,
+    /// What to give the customer. It takes any amount, any number of times.
+    payment_link: String,
+}
+
+fn payable_link(merchant: &Merchant, link: DepositLink) -> PayableLink {
+    PayableLink {
+        payment_link: merchant.deposit_uri(&link),
+        link,
+    }
+}
+
+/// Get a customer's deposit link
+///
+/// The same customer always gets the same link. Scope: `deposits`.
+#[utoipa::path(
+    post, path = "/deposit-links", tag = "Deposits", request_body = DepositLinkRequest,
+    responses((status = 200, description = "The link", body = PayableLink)),
+)]
+pub async fn open_deposit_link(
+    State(merchant): Service,
+    caller: Key,
+    request: Body<DepositLinkRequest>,
+) -> Answer<PayableLink> {
+    caller.needs(&[Scope::Deposits])?;
+    let Json(DepositLinkRequest { customer, metadata }) = request?;
+    if customer.is_empty() {
+        return Err(Error::Invalid("`customer` cannot be empty.".into()));
+    }
+    check_text(&customer)?;
+    metadata.as_ref().map_or(Ok(()), Metadata::check)?;
+
+    let order = LinkOrder { customer, metadata };
+    let link = merchant.books.open_deposit_link(order).await?;
+    Ok(Json(payable_link(&merchant, link)))
+}
+
+/// List and search deposit links
+///
+/// Scope: `read`.
+#[utoipa::path(
+    get, path = "/deposit-links", tag = "Deposits", params(Filter),
+    responses((status = 200, description = "One page", body = Vec<DepositLink>)),
+)]
+pub async fn deposit_links(
+    State(merchant): Service,
+    caller: Key,
+    filter: Options<Filter>,
+) -> Answer<Vec<DepositLink>> {
+    caller.needs(&[Scope::Read])?;
+    merchant.books.list(&filter?.0).await.map(Json)
+}
+
+/// List and search payments
+///
+/// Deposits are those with a `customer`. Scope: `read`.
+#[utoipa::path(
+    get, path = "/payments", tag = "Payments", params(Filter),
+    responses((status = 200, description = "One page", body = Vec<Payment>)),
+)]
 pub async fn payments(
     State(merchant): Service,
-    options: Options<PaymentPage>,
+    caller: Key,
+    filter: Options<Filter>,
 ) -> Answer<Vec<Payment>> {
-    let Query(PaymentPage { after, invoice }) = options?;
-    let (filter, values) = match invoice {
-        Some(invoice) => ("AND invoice = $2", vec![json!(after), json!(invoice)]),
-        None => ("", vec![json!(after)]),
-    };
-    merchant
-        .books
-        .select(&format!("WHERE number > $1 {filter} {PAGE}"), &values)
-        .await
-        .map(Json)
+    caller.needs(&[Scope::Read])?;
+    merchant.books.list(&filter?.0).await.map(Json)
 }
 
-pub async fn payment(State(merchant): Service, Path(id): Path<String>) -> Answer<Payment> {
+/// A payment
+///
+/// Scope: `read`.
+#[utoipa::path(
+    get, path = "/payments/{id}", tag = "Payments", params(("id" = String, Path)),
+    responses((status = 200, description = "The payment", body = Payment)),
+)]
+pub async fn payment(
+    State(merchant): Service,
+    caller: Key,
+    Path(id): Path<String>,
+) -> Answer<Payment> {
+    caller.needs(&[Scope::Read])?;
     merchant.books.get(&id).await.map(Json)
 }
 
-pub async fn receipt(State(merchant): Service, Path(id): Path<String>) -> Answer<Receipt> {
-    merchant
-        .books
-        .receipt(&merchant.books.get(&id).await?)
-        .await
-        .map(Json)
+/// A payment's receipt
+///
+/// Dust has none. Scope: `read`.
+#[utoipa::path(
+    get, path = "/payments/{id}/receipt", tag = "Payments", params(("id" = String, Path)),
+    responses((status = 200, description = "The receipt", body = Receipt)),
+)]
+pub async fn receipt(
+    State(merchant): Service,
+    caller: Key,
+    Path(id): Path<String>,
+) -> Answer<Receipt> {
+    caller.needs(&[Scope::Read])?;
+    let payment = merchant.books.get(&id).await?;
+    merchant.books.receipt(&payment).await.map(Json)
 }
 
-/// Takes a receipt that a payer handed over, which no feed may ever have had.
-pub async fn take_receipt(State(merchant): Service, receipt: Body<Receipt>) -> Answer<Payment> {
+/// Hand in a payer's receipt
+///
+/// No feed may ever have had it. It is recorded, and delivered to the validators. Scope: `invoices` or `deposits`.
+#[utoipa::path(
+    post, path = "/receipts", tag = "Payments", request_body = Receipt,
+    responses((status = 200, description = "Its payment", body = Payment)),
+)]
+pub async fn take_receipt(
+    State(merchant): Service,
+    caller: Key,
+    receipt: Body<Receipt>,
+) -> Answer<Payment> {
+    caller.needs(&[Scope::Invoices, Scope::Deposits])?;
     let Json(receipt) = receipt?;
     let bundle = Bundle {
         inclusions: vec![receipt.inclusion.clone()],
@@ -180,110 +276,99 @@ pub async fn take_receipt(State(merchant): Service, receipt: Body<Receipt>) -> A
     if receipt.transfer().recipient != merchant.config.account {
         return Err(Error::BadReceipt("is for a payment to someone else"));
     }
+
     merchant.books.record(&[bundle], None).await?;
-    let payment = merchant
-        .books
-        .get(&Payment::id_of(receipt.transfer().slot()))
-        .await?;
+    let id = Payment::id_of(receipt.transfer().slot());
+    let payment = merchant.books.get(&id).await?;
+
     // The certificate may be in no validator's hands, and until it is the money cannot be spent.
     merchant.client.deliver(&receipt).await?;
     Ok(Json(payment))
 }
 
-#[derive(Deserialize)]
+#[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
-pub struct RefundOrder {
-    payment: String,
-    amount: Option<Amount>,
-}
-
-#[derive(Deserialize)]
-struct Amount(#[serde(with = "decimal")] u64);
-
-pub async fn open_refund(
-    State(merchant): Service,
-    headers: HeaderMap,
-    order: Body<RefundOrder>,
-) -> Answer<Refund> {
-    let Json(RefundOrder { payment, amount }) = order?;
-    let amount = amount.map(|Amount(amount)| amount);
-    let key = idempotency_key(&headers)?;
-    let key = key.ok_or(Error::Invalid(
-        "A refund needs an `Idempotency-Key` header.".into(),
-    ))?;
-    if merchant.till.is_none() {
-        return Err(Error::NotRefundable(
-            "This service holds no key. Set `wallet` in merchant.toml.".into(),
-        ));
-    }
-    let payment: Payment = merchant.books.get(&payment).await?;
-    merchant
-        .books
-        .open_refund(&key, &payment.id, amount)
-        .await
-        .map(Json)
-}
-
-pub async fn refund(State(merchant): Service, Path(id): Path<String>) -> Answer<Refund> {
-    merchant.books.get(&id).await.map(Json)
-}
-
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct RefundPage {
-    after: Option<String>,
-    #[serde(default)]
-    pending: bool,
-}
-
-pub async fn refunds(
-    State(merchant): Service,
-    options: Options<RefundPage>,
-) -> Answer<Vec<Refund>> {
-    let Query(RefundPage { after, pending }) = options?;
-    let last = match after {
-        Some(id) => Some(merchant.books.get::<Refund>(&id).await?),
-        None => None,
-    };
-    let condition = if pending { PENDING } else { "true" };
-    merchant
-        .books
-        .page(condition, last.map(|last| (last.created_at, last.id)))
-        .await
-        .map(Json)
-}
-
-pub async fn cancel_refund(State(merchant): Service, Path(id): Path<String>) -> Answer<Refund> {
-    let refund: Refund = merchant.books.get(&id).await?;
-    let no_wallet = "Only the wallet knows whether it was signed. Set `wallet` in merchant.toml.";
-    let till = merchant
-        .till
-        .as_ref()
-        .ok_or(Error::NotCancellable(no_wallet))?;
-    till.cancel(&merchant.books, refund.id).await.map(Json)
-}
-
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
 pub struct EventPage {
+    /// The `number` of the last event of the page before.
     #[serde(default)]
     after: u64,
 }
 
-pub async fn events(State(merchant): Service, options: Options<EventPage>) -> Answer<Vec<Value>> {
-    let clause = format!("WHERE number > $1 {PAGE}");
-    Ok(Json(
-        merchant
-            .books
-            .select(&clause, &[options?.after.into()])
-            .await?
-            .iter()
-            .map(unfolded)
-            .collect(),
-    ))
+/// An event, and how its delivery has gone.
+#[derive(Serialize, ToSchema)]
+pub struct Delivery {
+    /// The `webhook-id` of every attempt.
+    id: String,
+    /// Its place among the events, from 1, without gaps.
+    number: u64,
+    body: Option<EventBody>,
+    /// How many attempts have ended.
+    attempts: u32,
+    /// When the next is due, unless it was delivered or given up.
+    due_at: Option<u64>,
+    /// When it was taken.
+    delivered_at: Option<u64>,
+    /// Why the last attempt failed.
+    error: Option<String>,
 }
 
-pub async fn resend_event(State(merchant): Service, Path(id): Path<String>) -> Answer<Value> {
+/// The body of a webhook.
+#[derive(Serialize, Deserialize, ToSchema)]
+struct EventBody {
+    r#type: Kind,
+    /// When it happened, in RFC 3339.
+    timestamp: String,
+    /// The invoice, payment or payout that it happened to, as that was just afterwards.
+    data: Value,
+}
+
+impl From<Event> for Delivery {
+    fn from(event: Event) -> Self {
+        Self {
+            id: event.id,
+            number: event.number,
+            body: serde_json::from_str(&event.body).ok(),
+            attempts: event.attempts,
+            due_at: event.due_at,
+            delivered_at: event.delivered_at,
+            error: event.error,
+        }
+    }
+}
+
+/// List events
+///
+/// Scope: `read`.
+#[utoipa::path(
+    get, path = "/events", tag = "Books", params(EventPage),
+    responses((status = 200, description = "Up to 1,000, oldest first", body = Vec<Delivery>)),
+)]
+pub async fn events(
+    State(merchant): Service,
+    caller: Key,
+    options: Options<EventPage>,
+) -> Answer<Vec<Delivery>> {
+    caller.needs(&[Scope::Read])?;
+    let Query(EventPage { after }) = options?;
+    let clause = format!("WHERE number > $1 ORDER BY number LIMIT {PAGE}");
+    let events: Vec<Event> = merchant.books.select(&clause, &[after.into()]).await?;
+    Ok(Json(events.into_iter().map(Delivery::from).collect()))
+}
+
+/// Send an event again
+///
+/// Scope: `operate`.
+#[utoipa::path(
+    post, path = "/events/{id}/resend", tag = "Books", params(("id" = String, Path)),
+    responses((status = 200, description = "The event, due again", body = Delivery)),
+)]
+pub async fn resend_event(
+    State(merchant): Service,
+    caller: Key,
+    Path(id): Path<String>,
+) -> Answer<Delivery> {
+    caller.needs(&[Scope::Operate])?;
     let event = Event {
         attempts: 0,
         due_at: Some(now()),
@@ -293,59 +378,17 @@ pub async fn resend_event(State(merchant): Service, Path(id): Path<String>) -> A
         .books
         .update_events(std::slice::from_ref(&event))
         .await?;
-    Ok(Json(unfolded(&event)))
+    Ok(Json(event.into()))
 }
 
-/// An event, with its body as JSON rather than as a string of it.
-fn unfolded(event: &Event) -> Value {
-    let mut value = json!(event);
-    value["body"] = serde_json::from_str(&event.body).unwrap_or_default();
-    value
-}
-
-pub async fn account(State(merchant): Service) -> Answer<Totals> {
+/// The totals of what came in
+///
+/// Scope: `read`.
+#[utoipa::path(
+    get, path = "/account", tag = "Books",
+    responses((status = 200, description = "The totals, and what is `missing`", body = Totals)),
+)]
+pub async fn account(State(merchant): Service, caller: Key) -> Answer<Totals> {
+    caller.needs(&[Scope::Read])?;
     merchant.books.totals().await.map(Json)
-}
-
-/// Whether the database and a quorum both answer and agree, and nothing waits for a person. Anyone may
-/// ask, so it gives no sums and no ids.
-pub async fn health(State(merchant): Service) -> Result<(StatusCode, String), Error> {
-    let troubles = merchant.for_the_public(troubles(&merchant.books)).await?;
-    if troubles.is_empty() {
-        return Ok((StatusCode::OK, "ok\n".into()));
-    }
-    Ok((StatusCode::SERVICE_UNAVAILABLE, troubles))
-}
-
-/// A line for each thing that is wrong.
-async fn troubles(books: &Books) -> Result<String, Error> {
-    let stale = now().saturating_sub(STALE_MS);
-    let totals = books.totals().await?;
-    let held: Vec<Invoice> = books.select(&format!("WHERE {HELD} LIMIT 1"), &[]).await?;
-    let stuck = format!("WHERE {PENDING} AND (problem IS NOT NULL OR created_at < $1) LIMIT 1");
-    let stuck: Vec<Refund> = books.select(&stuck, &[stale.into()]).await?;
-
-    let checks = [
-        (
-            totals.reconciled_at < Some(stale),
-            "The books have not been compared with a quorum lately.\n",
-        ),
-        (
-            totals.missing > 0,
-            "Payments are missing from the books. See /v1/account.\n",
-        ),
-        (
-            !held.is_empty(),
-            "An invoice is held open past its deadline. See /v1/invoices?held=true.\n",
-        ),
-        (
-            !stuck.is_empty(),
-            "A refund is stuck. See /v1/refunds?pending=true.\n",
-        ),
-    ];
-    Ok(checks
-        .iter()
-        .filter(|(fails, _)| *fails)
-        .map(|(_, words)| *words)
-        .collect())
 }

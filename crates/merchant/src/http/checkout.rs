@@ -91,7 +91,7 @@ impl<'a> Card<'a> {
         } else {
             amount.into()
         };
-        (received - refunded - refunding).saturating_sub(owed)
+        received.saturating_sub(refunded + refunding + owed)
     }
 
     fn return_url(&self) -> Option<Url> {
@@ -193,6 +193,7 @@ pub async fn events(
 pub async fn asset(Path(name): Path<String>) -> Result<impl IntoResponse, Error> {
     let (kind, text) = match name.as_str() {
         "checkout.css" => ("text/css", include_str!("../../assets/checkout.css")),
+        "dashboard.css" => ("text/css", include_str!("../../assets/dashboard.css")),
         "checkout.js" => ("text/javascript", include_str!("../../assets/checkout.js")),
         "lantern.svg" => ("image/svg+xml", include_str!("../../assets/lantern.svg")),
         _ => return Err(Error::NotFound("file")),

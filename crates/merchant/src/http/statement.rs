@@ -1,60 +1,78 @@
-//! The statement: every payment, then every confirmed refund, as CSV. It is streamed a page at a time,
-//! and a failure breaks the connection, so a short statement never looks whole.
+//! The statement: the opening balance, every payment, and then every confirmed payout, as CSV. Its amounts add
+//! up to the balance. It is streamed a page at a time, and a failure breaks the connection, so a short statement
+//! never looks whole.
 
-use super::Service;
-use crate::{
-    Error, Invoice, Merchant,
-    records::{Payment, Refund},
-    timestamp,
-};
+use super::{Key, Options, Service};
+use crate::{Error, Invoice, Merchant, Payout, PayoutKind, Scope, records::Payment, timestamp};
 use axum::{
     body::Body,
-    extract::{Query, State, rejection::QueryRejection},
+    extract::{Query, State},
     http::header::CONTENT_TYPE,
-    response::IntoResponse,
+    response::{IntoResponse, Response},
 };
 use futures_util::stream;
 use jiff::Timestamp;
+use lantern_client::format_amount;
 use lantern_protocol::{Address, Millis, Reference};
 use serde::Deserialize;
 use serde_json::{Value, json};
-use std::collections::HashMap;
+use std::{collections::HashMap, sync::Arc};
+use utoipa::IntoParams;
 
-const HEADER: &str = "time,type,id,invoice,order_id,counterparty,amount\n";
+const HEADER: &str = "time,type,id,invoice,order_id,counterparty,amount,customer\n";
 const PAYMENTS: &str =
     "WHERE created_at >= $1 AND created_at < $2 AND number > $3 ORDER BY number LIMIT 1000";
-const REFUNDS: &str = "WHERE confirmed_at >= $1 AND confirmed_at < $2 AND (confirmed_at, id) > ($3, $4) \
+const PAYOUTS: &str = "WHERE confirmed_at >= $1 AND confirmed_at < $2 AND (confirmed_at, id) > ($3, $4) \
     ORDER BY confirmed_at, id LIMIT 1000";
 
-/// Days in UTC: the first, and the one after the last.
-#[derive(Deserialize)]
+#[derive(Default, Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
 pub struct Period {
+    /// The first day, such as 2027-01-01, in UTC. Without it, the statement starts with the opening balance.
     from: Option<String>,
+    /// The day after the last.
     until: Option<String>,
 }
 
 /// What comes next.
 enum Place {
     Header,
+    Opening,
     Payments(u64),
-    Refunds(Millis, String),
+    Payouts(Millis, String),
 }
 
+#[derive(Default)]
 struct Line {
-    time: Millis,
-    is_refund: bool,
+    time: Option<Millis>,
+    kind: &'static str,
     id: String,
     invoice: Option<Reference>,
-    counterparty: Address,
-    amount: u64,
+    counterparty: Option<Address>,
+    is_debit: bool,
+    amount: u128,
+    customer: Option<String>,
 }
 
+/// The statement
+///
+/// Scope: `read`.
+#[utoipa::path(
+    get, path = "/statement.csv", tag = "Books", params(Period),
+    responses((status = 200, description = "Payments, then payouts", body = String, content_type = "text/csv")),
+)]
 pub async fn download(
     State(merchant): Service,
-    period: Result<Query<Period>, QueryRejection>,
-) -> Result<impl IntoResponse, Error> {
-    let Query(Period { from, until }) = period?;
+    caller: Key,
+    period: Options<Period>,
+) -> Result<Response, Error> {
+    caller.needs(&[Scope::Read])?;
+    let Query(period) = period?;
+    respond(merchant, period)
+}
+
+pub fn respond(merchant: Arc<Merchant>, Period { from, until }: Period) -> Result<Response, Error> {
     let period = [
         from.map_or(Ok(0), midnight)?,
         until.map_or(Ok(i64::MAX), midnight)?,
@@ -63,10 +81,8 @@ pub async fn download(
         let merchant = merchant.clone();
         async move { page(&merchant, period.map(Value::from), place).await }
     });
-    Ok((
-        [(CONTENT_TYPE, "text/csv; charset=utf-8")],
-        Body::from_stream(pages),
-    ))
+    let kind = [(CONTENT_TYPE, "text/csv; charset=utf-8")];
+    Ok((kind, Body::from_stream(pages)).into_response())
 }
 
 fn midnight(day: String) -> Result<i64, Error> {
@@ -80,35 +96,52 @@ async fn page(
     [from, until]: [Value; 2],
     place: Place,
 ) -> Result<Option<(Vec<u8>, Place)>, Error> {
+    let books = &merchant.books;
     let (lines, next): (Vec<_>, _) = match place {
+        Place::Header if from == 0 => return Ok(Some((HEADER.into(), Place::Opening))),
         Place::Header => return Ok(Some((HEADER.into(), Place::Payments(0)))),
+        Place::Opening => (
+            opening(merchant).await?.into_iter().collect(),
+            Place::Payments(0),
+        ),
         Place::Payments(after) => {
-            let payments: Vec<Payment> = merchant
-                .books
-                .select(PAYMENTS, &[from, until, after.into()])
-                .await?;
+            let payments: Vec<Payment> =
+                books.select(PAYMENTS, &[from, until, after.into()]).await?;
             let next = payments.last().map(|last| Place::Payments(last.number));
+            let lines = payments
+                .into_iter()
+                .map(|payment| Line::of_payment(merchant, payment));
             (
-                payments.into_iter().map(Line::from).collect(),
-                next.unwrap_or(Place::Refunds(0, String::new())),
+                lines.collect(),
+                next.unwrap_or(Place::Payouts(0, String::new())),
             )
         }
-        Place::Refunds(time, id) => {
-            let refunds: Vec<Refund> = merchant
-                .books
-                .select(REFUNDS, &[from, until, json!(time), json!(id)])
+        Place::Payouts(time, id) => {
+            let payouts: Vec<Payout> = books
+                .select(PAYOUTS, &[from, until, json!(time), json!(id)])
                 .await?;
-            let lines: Vec<_> = refunds.into_iter().map(Line::from).collect();
-            let Some(next) = lines
-                .last()
-                .map(|last| Place::Refunds(last.time, last.id.clone()))
-            else {
+            let Some(last) = payouts.last() else {
                 return Ok(None);
             };
-            (lines, next)
+            let next = Place::Payouts(last.confirmed_at.unwrap_or_default(), last.id.to_string());
+            (payouts.into_iter().map(Line::of_payout).collect(), next)
         }
     };
     Ok(Some((write(merchant, lines).await?, next)))
+}
+
+/// What the account held when the books were opened, less any part of that which they list as payments.
+async fn opening(merchant: &Merchant) -> Result<Option<Line>, Error> {
+    let totals = merchant.books.totals().await?;
+    let credited = totals.opening_balance - totals.counted_twice;
+    let spent = merchant.books.standing().await?.treasury.opening_spent;
+    let line = Line {
+        kind: "opening",
+        is_debit: spent > credited,
+        amount: credited.abs_diff(spent),
+        ..Line::default()
+    };
+    Ok((line.amount > 0).then_some(line))
 }
 
 async fn write(merchant: &Merchant, lines: Vec<Line>) -> Result<Vec<u8>, Error> {
@@ -116,42 +149,23 @@ async fn write(merchant: &Merchant, lines: Vec<Line>) -> Result<Vec<u8>, Error> 
     let invoices: Vec<Invoice> = merchant.books.find(&ids).await?;
     let orders: HashMap<_, _> = invoices
         .into_iter()
-        .filter_map(|it| Some((it.id, it.order_id?)))
+        .filter_map(|invoice| Some((invoice.id, invoice.order_id?)))
         .collect();
+
+    let decimals = merchant.client.network().genesis().decimals;
     let mut csv = csv::Writer::from_writer(Vec::new());
-    for Line {
-        time,
-        is_refund,
-        id,
-        invoice,
-        counterparty,
-        amount,
-    } in lines
-    {
-        let order = invoice
-            .and_then(|invoice| orders.get(&invoice))
-            .map_or("", String::as_str);
-        // A spreadsheet would run it as a formula.
-        let order = if order.starts_with(['=', '+', '-', '@']) {
-            format!("'{order}")
-        } else {
-            order.into()
-        };
-        let (kind, sign) = if is_refund {
-            ("refund", "-")
-        } else {
-            ("payment", "")
-        };
-        let decimals = merchant.client.network().genesis().decimals;
-        let amount = format!("{sign}{}", lantern_client::format_amount(amount, decimals));
+    for line in lines {
+        let order = line.invoice.and_then(|invoice| orders.get(&invoice));
+        let sign = if line.is_debit { "-" } else { "" };
         let row = (
-            timestamp(time),
-            kind,
-            id,
-            invoice,
-            order,
-            counterparty,
-            amount,
+            line.time.map(timestamp),
+            line.kind,
+            line.id,
+            line.invoice,
+            order.map(|order| inert(order)),
+            line.counterparty,
+            format!("{sign}{}", format_amount(line.amount, decimals)),
+            line.customer.as_deref().map(inert),
         );
         csv.serialize(row)
             .expect("a row is flat, and a vector takes any write");
@@ -159,47 +173,51 @@ async fn write(merchant: &Merchant, lines: Vec<Line>) -> Result<Vec<u8>, Error> 
     Ok(csv.into_inner().expect("a vector takes any write"))
 }
 
-impl From<Payment> for Line {
-    fn from(
-        Payment {
-            id,
-            sender,
-            amount,
-            invoice,
-            created_at,
-            ..
-        }: Payment,
-    ) -> Self {
+/// `text`, in a form that a spreadsheet will not run as a formula.
+fn inert(text: &str) -> String {
+    if text.starts_with(['=', '+', '-', '@']) {
+        format!("'{text}")
+    } else {
+        text.into()
+    }
+}
+
+impl Line {
+    fn of_payment(merchant: &Merchant, payment: Payment) -> Self {
         Self {
-            time: created_at,
-            is_refund: false,
-            id,
-            invoice,
-            counterparty: sender,
-            amount,
+            time: Some(payment.created_at),
+            kind: payment_kind(merchant, &payment),
+            id: payment.id,
+            invoice: payment.invoice,
+            counterparty: Some(payment.sender),
+            is_debit: false,
+            amount: payment.amount.into(),
+            customer: payment.customer,
+        }
+    }
+
+    fn of_payout(payout: Payout) -> Self {
+        Self {
+            time: payout.confirmed_at,
+            kind: payout.kind.into(),
+            id: payout.id.to_string(),
+            invoice: payout.invoice,
+            counterparty: (payout.kind != PayoutKind::WrittenOff).then_some(payout.recipient),
+            is_debit: true,
+            amount: payout.amount.into(),
+            customer: payout.customer,
         }
     }
 }
 
-impl From<Refund> for Line {
-    fn from(
-        Refund {
-            id,
-            recipient,
-            amount,
-            invoice,
-            confirmed_at,
-            ..
-        }: Refund,
-    ) -> Self {
-        let time = confirmed_at.unwrap_or_default();
-        Self {
-            time,
-            is_refund: true,
-            id: id.to_string(),
-            invoice,
-            counterparty: recipient,
-            amount,
-        }
+/// What the statement calls `payment`.
+pub fn payment_kind(merchant: &Merchant, payment: &Payment) -> &'static str {
+    let cold = merchant.config.cold.as_ref();
+    if payment.customer.is_some() {
+        "deposit"
+    } else if cold.is_some_and(|cold| cold.account == payment.sender) {
+        "refill"
+    } else {
+        "payment"
     }
 }

@@ -3,7 +3,10 @@
 
 use axum::{
     Json, Router,
-    extract::{Path, Query as Options, State},
+    extract::{
+        Path, Query as Options, State, WebSocketUpgrade,
+        ws::{Message, WebSocket},
+    },
     http::StatusCode,
     response::{IntoResponse, Sse, sse::Event},
     routing::{get, post},
@@ -12,7 +15,7 @@ use futures_util::stream;
 use lantern_protocol::{api::PaymentEvent, *};
 use serde_json::json;
 use std::{
-    collections::HashMap,
+    collections::{HashMap, HashSet},
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
@@ -36,6 +39,12 @@ pub fn now() -> Millis {
 pub struct Committee {
     pub network: Network,
     pub ledger: watch::Sender<HashMap<Slot, Transfer>>,
+    /// Every signed transfer that any gateway was ever sent.
+    pub seen: watch::Sender<HashSet<Transfer>>,
+    /// While it is set, gateways keep what they are sent from the validators.
+    pub holds_transfers: watch::Sender<bool>,
+    /// Receipts with a lower sequence number are no longer kept.
+    pub pruned_below: watch::Sender<u64>,
 }
 
 impl Committee {
@@ -61,6 +70,9 @@ impl Committee {
         Arc::new(Self {
             network: Network::new(genesis).unwrap(),
             ledger: watch::Sender::default(),
+            seen: watch::Sender::default(),
+            holds_transfers: watch::Sender::default(),
+            pruned_below: watch::Sender::default(),
         })
     }
 
@@ -166,6 +178,12 @@ impl Gateway {
             .route("/v1/reads", post(read))
             .route("/v1/transfers", post(pay))
             .route(
+                "/v1/stream",
+                get(async |State(gateway), upgrade: WebSocketUpgrade| {
+                    upgrade.on_upgrade(|socket| pay_all(gateway, socket))
+                }),
+            )
+            .route(
                 "/v1/receipts",
                 post(async || Json(json!({"state": wire::Delivery::Settled}))),
             )
@@ -194,21 +212,60 @@ async fn read(State(gateway): State<Gateway>, Json(query): Json<Query>) -> Json<
     Json(proof)
 }
 
+impl Gateway {
+    /// The receipt for the slot of each of `run`, whichever transfer has won it.
+    async fn submit(&self, run: &[SignedTransfer]) -> Vec<Receipt> {
+        let committee = &self.committee;
+        let transfers = run.iter().map(|signed| signed.transfer);
+        committee
+            .seen
+            .send_modify(|seen| seen.extend(transfers.clone()));
+        let mut holds = committee.holds_transfers.subscribe();
+        holds.wait_for(|holds| !holds).await.unwrap();
+
+        let winner = |transfer: Transfer| {
+            *committee
+                .ledger
+                .borrow()
+                .get(&transfer.slot())
+                .unwrap_or(&transfer)
+        };
+        let receipts = transfers
+            .map(|transfer| committee.certify(winner(transfer), now()))
+            .collect();
+        self.is_mute
+            .subscribe()
+            .wait_for(|is_mute| !is_mute)
+            .await
+            .unwrap();
+        receipts
+    }
+}
+
 async fn pay(State(gateway): State<Gateway>, Json(signed): Json<SignedTransfer>) -> Json<Receipt> {
-    let receipt = gateway.committee.certify(signed.transfer, now());
-    gateway
-        .is_mute
-        .subscribe()
-        .wait_for(|is_mute| !is_mute)
-        .await
-        .unwrap();
-    Json(receipt)
+    Json(gateway.submit(&[signed]).await.remove(0))
+}
+
+async fn pay_all(gateway: Gateway, mut socket: WebSocket) {
+    while let Some(Ok(Message::Binary(bytes))) = socket.recv().await {
+        let request = api::StreamRequest::decode(&bytes).unwrap();
+        for receipt in gateway.submit(&request.transfers).await {
+            let outcome = api::Outcome::Confirmed(Bundle {
+                inclusions: vec![receipt.inclusion],
+                certificate: receipt.certificate,
+            });
+            socket.send(Message::binary(encode(&outcome))).await.ok();
+        }
+    }
 }
 
 async fn receipt(
     State(gateway): State<Gateway>,
     Path((sender, sequence)): Path<(Address, u64)>,
 ) -> Result<Json<Receipt>, StatusCode> {
+    if sequence < *gateway.committee.pruned_below.borrow() {
+        return Err(StatusCode::NOT_FOUND);
+    }
     let transfer = gateway
         .committee
         .ledger

@@ -1,9 +1,12 @@
 //! The service through its HTTP API, against gateways that lie. `scripts/test-postgres` runs the same
 //! tests on PostgreSQL.
 
+mod amnesia;
 mod api;
 mod gateway;
 mod missing;
+mod office;
 mod payments;
 mod refunds;
 mod shop;
+mod treasury;

@@ -86,7 +86,7 @@ async fn a_refund_from_an_empty_till_is_called_pending_and_stuck_until_it_is_con
     assert!(shop.text("/health").await.contains("refund is stuck"));
     assert_eq!(
         shop.get("/v1/refunds?pending=true").await[0]["status"],
-        "unsigned"
+        "awaiting_funds"
     );
 
     sale(&shop).await;
@@ -105,6 +105,7 @@ async fn a_refund_from_an_empty_till_is_called_pending_and_stuck_until_it_is_con
         shop.events().await,
         [
             "invoice.paid",
+            "payout.discovered",
             "refund.stuck",
             "invoice.paid",
             "refund.confirmed"

@@ -7,14 +7,14 @@ use axum::{
     routing::post,
 };
 use lantern_client::{Client, KeyFile, Phrase, Wallet};
-use lantern_merchant::{Config, Endpoint, Merchant};
+use lantern_merchant::{ApiKey, Config, Endpoint, Merchant, Scope};
 use lantern_protocol::{Receipt, Transfer};
 use serde_json::{Value, json};
 use sqlx::{
     AssertSqlSafe, Connection, Executor, PgConnection, SqliteConnection,
     sqlite::SqliteConnectOptions,
 };
-use std::{sync::Arc, time::Duration};
+use std::{collections::HashSet, sync::Arc, time::Duration};
 use tempfile::TempDir;
 use tokio::{net::TcpListener, sync::watch, task::JoinSet};
 
@@ -98,6 +98,7 @@ impl Shop {
         };
         let config = Config {
             database: database(&folder).await,
+            instance: Some("a".into()),
             webhook: Some(Endpoint::new(
                 serve(Router::new().route("/", post(take))).await,
             )),
@@ -157,13 +158,15 @@ impl Shop {
     }
 
     pub async fn post(&self, path: &str, key: &str, body: Value) -> Value {
+        self.post_as(&self.config.api_key, path, key, body).await
+    }
+
+    pub async fn post_as(&self, api_key: &str, path: &str, key: &str, body: Value) -> Value {
         let request = self
             .http
             .post(format!("{}{path}", self.config.public_url))
             .json(&body);
-        let request = request
-            .bearer_auth(&self.config.api_key)
-            .header("idempotency-key", key);
+        let request = request.bearer_auth(api_key).header("idempotency-key", key);
         request.send().await.unwrap().json().await.unwrap()
     }
 
@@ -236,11 +239,15 @@ impl Shop {
             if entry.file_name().to_string_lossy().starts_with("outbox") {
                 std::fs::remove_file(entry.path()).unwrap();
             }
+            if entry.file_name().to_string_lossy().starts_with("send-logs") {
+                std::fs::remove_dir_all(entry.path()).unwrap();
+            }
         }
     }
 
     /// Runs `sql` on the service's database.
-    pub async fn execute(&self, sql: &'static str) {
+    pub async fn execute(&self, sql: &str) {
+        let sql = AssertSqlSafe(sql.to_owned());
         let database = &self.config.database;
         if database.starts_with("postgres://") {
             PgConnection::connect(database)
@@ -269,5 +276,146 @@ impl Shop {
             .iter()
             .map(|it| it["body"]["type"].clone())
             .collect()
+    }
+}
+
+/// For tests of money that goes out.
+impl Shop {
+    /// A shop whose account has been paid `amount`.
+    pub async fn funded(amount: u64) -> Self {
+        let shop = Self::open().await;
+        shop.pay(&"0".repeat(32), amount);
+        shop.once("/v1/account", "received", &amount.to_string())
+            .await;
+        eventually(async || shop.get("/v1/treasury").await["instances"].get(0).map(drop)).await;
+        shop
+    }
+
+    pub async fn restart(&mut self) {
+        self.stop().await;
+        self.start().await;
+    }
+
+    /// Adds an API key, and gives its secret.
+    pub async fn add_key(&mut self, name: &str, scopes: &[Scope]) -> String {
+        let (key, secret) = ApiKey::generate(name.into(), scopes.into());
+        self.config.keys.push(key);
+        self.restart().await;
+        secret
+    }
+
+    pub fn is_on_postgres(&self) -> bool {
+        self.config.database.starts_with("postgres://")
+    }
+
+    /// Copies the database, and gives what `database` must be to use the copy.
+    pub async fn back_up(&mut self) -> String {
+        let copy = format!("{}_{}", self.config.database, rand::random::<u32>());
+        if !self.is_on_postgres() {
+            self.execute(&format!("VACUUM INTO '{copy}'")).await;
+            return copy;
+        }
+
+        // A template must have no sessions.
+        self.stop().await;
+        let (server, original) = self.config.database.rsplit_once('/').unwrap();
+        let name = copy.rsplit_once('/').unwrap().1;
+        let mut db = PgConnection::connect(&format!("{server}/postgres"))
+            .await
+            .unwrap();
+        let statements = [
+            format!(
+                "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = '{original}'"
+            ),
+            format!("CREATE DATABASE {name} TEMPLATE {original}"),
+        ];
+        for statement in statements {
+            db.execute(AssertSqlSafe(statement)).await.unwrap();
+        }
+        self.start().await;
+        copy
+    }
+
+    /// Does what an operator must once an instance's send log is lost for good.
+    pub async fn retire_the_absent(&self) {
+        for instance in self.get("/v1/treasury").await["instances"]
+            .as_array()
+            .unwrap()
+        {
+            if instance["checked_in"] == false {
+                let path = format!(
+                    "/v1/treasury/instances/{}",
+                    instance["id"].as_str().unwrap()
+                );
+                self.act(&path, "retire").await;
+            }
+        }
+    }
+
+    pub async fn act(&self, path: &str, verb: &str) -> Value {
+        self.post(&format!("{path}/{verb}"), "k", json!({})).await
+    }
+
+    pub async fn count(&self, list: &str) -> usize {
+        self.get(list).await.as_array().unwrap().len()
+    }
+
+    /// Asks for a withdrawal, and gives its path.
+    pub async fn withdraw(&self, idempotency_key: &str, amount: u64) -> String {
+        let request = json!({"recipient": key(8).address(), "amount": amount.to_string()});
+        let payout = self.post("/v1/payouts", idempotency_key, request).await;
+        format!("/v1/payouts/{}", payout["id"].as_str().unwrap())
+    }
+
+    /// Asks for a withdrawal, and gives it once it is confirmed.
+    pub async fn paid(&self, idempotency_key: &str, amount: u64) -> Value {
+        self.once(
+            &self.withdraw(idempotency_key, amount).await,
+            "status",
+            "confirmed",
+        )
+        .await
+    }
+
+    /// The amounts that the account has sent, by the committee's ledger, in order.
+    pub fn sent(&self) -> Vec<u64> {
+        let mut sent: Vec<_> = self.committee.ledger.borrow().values().copied().collect();
+        sent.retain(|transfer| transfer.sender == self.config.account);
+        sent.sort_by_key(Transfer::slot);
+        sent.iter().map(|transfer| transfer.amount).collect()
+    }
+
+    /// Each line's type, and its amount in units.
+    pub async fn statement(&self) -> Vec<(String, i64)> {
+        let statement = self.text("/v1/statement.csv").await;
+        let rows = csv::Reader::from_reader(statement.as_bytes()).into_records();
+        let line =
+            |row: csv::StringRecord| (row[1].into(), row[6].replace('.', "").parse().unwrap());
+        rows.map(Result::unwrap).map(line).collect()
+    }
+
+    /// The statement adds up to the ledger's balance.
+    pub async fn assert_balanced(&self) {
+        let ledger = self.committee.ledger.borrow().clone();
+        let credits = ledger
+            .values()
+            .filter(|transfer| transfer.recipient == self.config.account);
+        let credited: u64 = credits.map(|transfer| transfer.amount).sum();
+        self.once("/v1/account", "received", &credited.to_string())
+            .await;
+        let stated: i64 = self.statement().await.iter().map(|(_, units)| units).sum();
+        assert_eq!(stated as u64, credited - self.sent().iter().sum::<u64>());
+    }
+}
+
+/// Every test ends by checking that no gateway has seen two transfers for one slot.
+impl Drop for Shop {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            return;
+        }
+        let seen = self.committee.seen.borrow().clone();
+        let slots: HashSet<_> = seen.iter().map(Transfer::slot).collect();
+        assert_eq!(slots.len(), seen.len(), "a slot was signed twice: {seen:?}");
     }
 }

@@ -1,8 +1,7 @@
 -- The same statements serve SQLite and PostgreSQL. Times are milliseconds since the Unix epoch.
 -- Amounts are decimal text, because neither database has an unsigned 64-bit integer.
--- Any change here needs a new `VERSION` in books.rs.
 
-CREATE TABLE IF NOT EXISTS totals (
+CREATE TABLE totals (
     id TEXT PRIMARY KEY,
     version BIGINT NOT NULL,
     network TEXT NOT NULL,
@@ -17,7 +16,7 @@ CREATE TABLE IF NOT EXISTS totals (
     reconciled_at BIGINT
 );
 
-CREATE TABLE IF NOT EXISTS invoices (
+CREATE TABLE invoices (
     id TEXT PRIMARY KEY,
     status TEXT NOT NULL,
     exception TEXT,
@@ -36,11 +35,11 @@ CREATE TABLE IF NOT EXISTS invoices (
     paid_at BIGINT,
     expired_at BIGINT
 );
-CREATE INDEX IF NOT EXISTS open_invoices ON invoices (expires_at, id) WHERE status = 'open';
-CREATE INDEX IF NOT EXISTS invoices_by_age ON invoices (created_at, id);
-CREATE INDEX IF NOT EXISTS held_invoices ON invoices (created_at, id) WHERE hold IS NOT NULL;
+CREATE INDEX open_invoices ON invoices (expires_at, id) WHERE status = 'open';
+CREATE INDEX invoices_by_age ON invoices (created_at, id);
+CREATE INDEX held_invoices ON invoices (created_at, id) WHERE hold IS NOT NULL;
 
-CREATE TABLE IF NOT EXISTS payments (
+CREATE TABLE payments (
     id TEXT PRIMARY KEY,
     number BIGINT NOT NULL UNIQUE,
     sender TEXT NOT NULL,
@@ -51,14 +50,14 @@ CREATE TABLE IF NOT EXISTS payments (
     invoice TEXT,
     created_at BIGINT NOT NULL
 );
-CREATE INDEX IF NOT EXISTS payments_by_invoice ON payments (invoice, number);
+CREATE INDEX payments_by_invoice ON payments (invoice, number);
 
-CREATE TABLE IF NOT EXISTS bundles (
+CREATE TABLE bundles (
     id BIGINT PRIMARY KEY,
     bytes TEXT NOT NULL
 );
 
-CREATE TABLE IF NOT EXISTS refunds (
+CREATE TABLE refunds (
     id TEXT PRIMARY KEY,
     status TEXT NOT NULL,
     problem TEXT,
@@ -70,11 +69,11 @@ CREATE TABLE IF NOT EXISTS refunds (
     created_at BIGINT NOT NULL,
     confirmed_at BIGINT
 );
-CREATE INDEX IF NOT EXISTS refunds_by_confirmation ON refunds (confirmed_at, id);
-CREATE INDEX IF NOT EXISTS refunds_by_age ON refunds (created_at, id);
-CREATE INDEX IF NOT EXISTS pending_refunds ON refunds (created_at, id) WHERE status IN ('unsigned', 'signed');
+CREATE INDEX refunds_by_confirmation ON refunds (confirmed_at, id);
+CREATE INDEX refunds_by_age ON refunds (created_at, id);
+CREATE INDEX pending_refunds ON refunds (created_at, id) WHERE status IN ('unsigned', 'signed');
 
-CREATE TABLE IF NOT EXISTS events (
+CREATE TABLE events (
     id TEXT PRIMARY KEY,
     number BIGINT NOT NULL UNIQUE,
     body TEXT NOT NULL,
@@ -83,4 +82,4 @@ CREATE TABLE IF NOT EXISTS events (
     delivered_at BIGINT,
     error TEXT
 );
-CREATE INDEX IF NOT EXISTS due_events ON events (due_at, number) WHERE due_at IS NOT NULL;
+CREATE INDEX due_events ON events (due_at, number) WHERE due_at IS NOT NULL;

@@ -1,0 +1,94 @@
+//! `lantern sign`: signs a draft, on a machine that has only the wallet and the genesis.
+
+use crate::{
+    options::{FolderOptions, WalletOptions, read_json, write_json},
+    output::Output,
+};
+use anyhow::{Result, ensure};
+use lantern_client::{Draft, Error, OfflineWallet, format_money};
+use lantern_protocol::{Network, Transfer};
+use std::{
+    io::{IsTerminal as _, stdin},
+    path::PathBuf,
+};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The file that `lantern draft` wrote
+    draft: PathBuf,
+    /// Where to save the signed transfer
+    #[arg(long, default_value = "signed.json", value_name = "FILE")]
+    out: PathBuf,
+    /// Sign without asking
+    #[arg(long)]
+    yes: bool,
+    #[command(flatten)]
+    wallet: WalletOptions,
+    #[command(flatten)]
+    folder: FolderOptions,
+}
+
+pub fn run(args: Args, out: Output) -> Result<()> {
+    let network = args.folder.genesis()?;
+    let draft: Draft = read_json(&args.draft, "a draft")?;
+    draft.check(&network)?;
+    let description = describe(&network, &draft.transfer);
+    let mut wallet = OfflineWallet::open(&args.wallet.folder(), network)?;
+
+    // The machine that made the draft may have been broken into, and only a person can tell.
+    if !args.yes {
+        confirm(&description)?;
+    }
+    let passphrase = wallet
+        .is_locked()
+        .then(|| args.wallet.passphrase("Passphrase: "));
+    let passphrase = passphrase.transpose()?.unwrap_or_default();
+
+    let path = args.out.display();
+    let signed = match wallet.sign(&draft, &passphrase) {
+        // Its owner may have lost the file, and the account can do nothing until that transfer is finished.
+        Err(Error::SlotTaken(earlier)) => {
+            let file = args
+                .out
+                .with_file_name(format!("earlier-{}.json", earlier.transfer.sequence));
+            write_json(&file, &*earlier)?;
+            let advice = format!("the earlier transfer is in {}", file.display());
+            return Err(anyhow::Error::from(Error::SlotTaken(earlier)).context(advice));
+        }
+        signed => signed?,
+    };
+    write_json(&args.out, &signed)?;
+
+    let prose = format!(
+        "{description}\nSigned. Take {path} to a machine with a network, and run `lantern finish {path}` there."
+    );
+    out.print(&signed, prose);
+    Ok(())
+}
+
+fn confirm(description: &str) -> Result<()> {
+    ensure!(
+        stdin().is_terminal(),
+        "cannot ask whether to sign; without a terminal, check the draft and add --yes"
+    );
+    eprint!("{description}\nA signature cannot be taken back. Type yes to sign: ");
+    let mut answer = String::new();
+    stdin().read_line(&mut answer)?;
+    ensure!(answer.trim() == "yes", "nothing was signed");
+    Ok(())
+}
+
+/// All that a signature would cover.
+pub fn describe(network: &Network, transfer: &Transfer) -> String {
+    let Transfer {
+        sender,
+        sequence,
+        recipient,
+        amount,
+        reference,
+    } = transfer;
+    let amount = format_money(*amount, network);
+    format!(
+        "  amount     {amount}\n  to         {recipient}\n  from       {sender}\n  sequence   {sequence}\n  reference  {reference}"
+    )
+}

@@ -1,0 +1,161 @@
+//! Signing on a machine with no network.
+//!
+//! A machine that has one makes a [`Draft`]: a transfer, with a quorum's proof of the account's next slot and its
+//! funds. The offline wallet trusts that machine for nothing. It checks the proof against the genesis, and it keeps
+//! the same outbox as any wallet, so it signs one transfer for a slot however many drafts name it.
+
+use super::{
+    KeyFile,
+    outbox::{Outbox, Tally},
+    sign::afford,
+};
+use crate::{Client, Error, Payment};
+use lantern_protocol::{
+    Address, Counters, Network, Nonce, Query, ReadProof, SignedTransfer, Transfer,
+};
+use serde::{Deserialize, Serialize};
+use std::path::Path;
+
+/// An unsigned transfer, with the proof that it can settle.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Draft {
+    /// The transfer.
+    pub transfer: Transfer,
+    /// The nonce of the quorum read.
+    nonce: Nonce,
+    /// The quorum's answer.
+    proof: ReadProof,
+}
+
+impl Client {
+    /// Drafts `payment` for the next slot of `sender`. It needs no key.
+    pub async fn draft(&self, sender: Address, payment: &Payment) -> Result<Draft, Error> {
+        let views = self.survey(sender).await?;
+        let nonce = Nonce(rand::random());
+        let query = Query {
+            nonce,
+            account: sender,
+        };
+        let (balance, proof) = self.prove(query).await?;
+        let next = balance.counters.next;
+
+        // The offline wallet knows of such a transfer only if it signed it, and was not restored since.
+        let mut locked = views.into_iter().flat_map(|view| view.pending);
+        if let Some(signed) = locked.find(|signed| signed.transfer.sequence == next) {
+            return Err(Error::SlotTaken(Box::new(signed)));
+        }
+
+        let draft = Draft {
+            transfer: payment.transfer(sender, next),
+            nonce,
+            proof,
+        };
+        draft.check(self.network())?;
+        Ok(draft)
+    }
+}
+
+impl Draft {
+    /// Checks that the transfer can settle. Once signed, one that could not would hold its slot for ever.
+    pub fn check(&self, network: &Network) -> Result<Counters, Error> {
+        let transfer = &self.transfer;
+        let query = Query {
+            nonce: self.nonce,
+            account: transfer.sender,
+        };
+        let counters = self.proof.verify(network, &query)?.counters;
+        if transfer.sequence != counters.next {
+            return Err(Error::BadDraft(
+                "the draft's sequence is not the one that its proof shows",
+            ));
+        }
+
+        transfer.check_fields()?;
+        if !transfer.recipient.is_point() {
+            return Err(Error::Unspendable(transfer.recipient));
+        }
+        if transfer.amount < network.parameters().reserve {
+            return Err(Error::BadDraft(
+                "a draft is for at least the network's reserve, since less cannot open an account",
+            ));
+        }
+
+        // Credits only grow, and the slot fixes all debits before it, so an old proof is as good as a new one.
+        let tally = Tally {
+            next: counters.next,
+            debited: counters.debited,
+        };
+        afford(network, counters.credited, tally, transfer.amount.into())?;
+        Ok(counters)
+    }
+}
+
+/// A wallet that only signs.
+pub struct OfflineWallet {
+    network: Network,
+    file: KeyFile,
+    outbox: Outbox,
+}
+
+impl OfflineWallet {
+    /// Opens the wallet that [`KeyFile::create`] made in `folder`.
+    pub fn open(folder: &Path, network: Network) -> Result<Self, Error> {
+        let (file, outbox) = super::open_folder(folder, &network)?;
+        Ok(Self {
+            network,
+            file,
+            outbox,
+        })
+    }
+
+    /// Whether it needs a passphrase to sign.
+    pub fn is_locked(&self) -> bool {
+        !self.file.is_test()
+    }
+
+    /// Signs `draft`, and stores the result before returning it. The same draft gives the same transfer again.
+    pub fn sign(&mut self, draft: &Draft, passphrase: &str) -> Result<SignedTransfer, Error> {
+        let transfer = draft.transfer;
+        if transfer.sender != self.file.address() {
+            return Err(Error::BadDraft(
+                "the draft is for another account than this wallet's",
+            ));
+        }
+        let counters = draft.check(&self.network)?;
+        let key = self.file.key(passphrase)?;
+
+        self.outbox.transact(|books| {
+            match books.by_sequence(transfer.sequence)? {
+                Some(sent) if sent.signed.transfer == transfer => return Ok(sent.signed),
+                Some(sent) => return Err(Error::SlotTaken(Box::new(sent.signed))),
+                None => {}
+            }
+            let ours = books.tally()?.unwrap_or_default();
+            if transfer.sequence < ours.next {
+                return Err(Error::BadDraft(
+                    "the draft is for a slot that this wallet has passed",
+                ));
+            }
+            // A proof that was made while our last transfer settled may count its slot and not its amount.
+            let before = Tally {
+                next: transfer.sequence,
+                debited: counters.debited.max(ours.debited),
+            };
+            afford(
+                &self.network,
+                counters.credited,
+                before,
+                transfer.amount.into(),
+            )?;
+
+            let signed = transfer.sign(&self.network, &key);
+            books.insert(None, &signed)?;
+            books.set_tally(Tally {
+                next: transfer.sequence + 1,
+                debited: before.debited + u128::from(transfer.amount),
+            })?;
+            Ok(signed)
+        })
+    }
+}

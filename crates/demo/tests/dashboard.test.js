@@ -1,0 +1,123 @@
+// The back office, in real Chromium, on a phone and on a desktop.
+
+import assert from "node:assert/strict";
+import { execFileSync, spawn } from "node:child_process";
+import { appendFileSync } from "node:fs";
+import { join } from "node:path";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { chromium } from "playwright-core";
+import { freePort, startDemo } from "./demo.js";
+
+const SIZES = { desktop: { width: 1280, height: 800 }, phone: { width: 360, height: 740 } };
+
+test("the dashboard", { timeout: 600_000 }, async (t) => {
+  const { folder: cwd } = await startDemo(t);
+  const lantern = (...words) => JSON.parse(execFileSync(process.env.LANTERN, [...words, "--json"], { cwd }));
+  const alice = ["--wallet", "localnet/wallets/alice"];
+  const { address } = lantern("address", ...alice);
+
+  lantern("wallet", "create", "--test", "--wallet", "till");
+  const listen = `127.0.0.1:${await freePort()}`;
+  const { url, api_key: owner } = lantern("merchant", "init", "--name", "Corner Books", "--wallet", "till", "--listen", listen);
+  appendFileSync(join(cwd, "merchant.toml"), '\n[limits]\nper_payout = "5000"\n');
+  const keyWith = (name, scopes) => lantern("merchant", "key", name, "--scopes", scopes).api_key;
+  const [till, manager] = [keyWith("till", "invoices"), keyWith("manager", "read,refunds,approve,operate")];
+  const service = spawn(process.env.LANTERN, ["merchant"], { cwd, stdio: "ignore" });
+  t.after(() => service.kill());
+  while (!(await fetch(`${url}/health`).catch(() => null))?.ok) await sleep(100);
+
+  async function api(path, body) {
+    const headers = { authorization: `Bearer ${owner}`, "content-type": "application/json", "idempotency-key": crypto.randomUUID() };
+    const response = await fetch(`${url}/v1/${path}`, { headers, ...(body && { method: "POST", body: JSON.stringify(body) }) });
+    assert.ok(response.ok, path);
+    return response.json();
+  }
+  async function sell(description, order_id, amount) {
+    const invoice = await api("invoices", { description, order_id, amount, metadata: { till: "front" } });
+    lantern("pay", invoice.payment_link, ...alice);
+    return api(`invoices/${invoice.id}?wait=60`);
+  }
+  lantern("pay", (await api("deposit-links", { customer: "alice" })).payment_link, "250.00", ...alice);
+  const sale = await sell("Moby-Dick", "1001", "1250");
+  await sell("The Sea, the Sea <b>and a title that is much too long for any one line of a table</b>", "1002", "1800");
+  await api("invoices", { description: "Treasure Island", order_id: "1003", amount: "899" });
+  const large = await api("payouts", { recipient: address, amount: "12000", customer: "alice" });
+
+  const browser = await chromium.launch({ executablePath: process.env.CHROMIUM });
+  t.after(() => browser.close());
+  const [page, complaints] = [await browser.newPage({ viewport: SIZES.desktop }), []];
+  page.setDefaultTimeout(90_000);
+  page.on("console", (line) => line.text().includes("Content Security") && complaints.push(line.text()));
+  const press = (name) => page.getByRole("button", { name, exact: true }).click();
+  const open = (name) => page.getByRole("link", { name, exact: true }).first().click();
+  const unfold = (name) => page.locator("summary", { hasText: name }).click();
+
+  /** Checks that the page fits each screen, and keeps pictures if asked to. */
+  async function look(name) {
+    for (const size of ["phone", "desktop"]) {
+      await page.setViewportSize(SIZES[size]);
+      assert.ok((await page.evaluate(() => document.documentElement.scrollWidth)) <= SIZES[size].width, `${name} on a ${size}`);
+      const folder = process.env.SCREENSHOTS;
+      if (folder) await page.screenshot({ path: join(folder, `dashboard-${name}-${size}.png`), fullPage: true });
+    }
+  }
+
+  await page.goto(`${url}/dashboard`);
+  await page.getByLabel("API key").fill(till);
+  await press("Log in");
+  await page.getByRole("alert").waitFor();
+  await look("login");
+  await page.getByLabel("API key").fill(manager);
+  await press("Log in");
+  await page.getByRole("heading", { name: "Awaiting approval" }).waitFor();
+  await look("overview");
+
+  await open("Invoices");
+  await look("invoices");
+  await page.getByRole("searchbox").fill("moby");
+  await press("Search");
+  await page.waitForURL(/q=moby/);
+  assert.equal(await page.locator("tbody tr").count(), 1);
+  await open("Moby-Dick");
+  await unfold("Refund");
+  await page.getByLabel("Amount").fill("2.50");
+  await look("invoice");
+  await press("Send refund");
+  await page.locator(".badge", { hasText: "Confirmed" }).waitFor();
+  await look("refund");
+  assert.equal((await api(`invoices/${sale.id}`)).refunded, "250");
+
+  await open("Payouts");
+  await look("payouts");
+  await open("Withdrawal");
+  await unfold("Approve");
+  await page.emulateMedia({ colorScheme: "dark" });
+  await look("payout");
+  await page.emulateMedia({ colorScheme: "light" });
+  await press("Approve and send");
+  await page.locator(".badge", { hasText: "Confirmed" }).waitFor();
+  assert.equal((await api(`payouts/${large.id}`)).approved_by, "manager");
+
+  for (const [link, name] of [
+    ["Refunds", "refunds"],
+    ["Payments", "payments"],
+    ["Payment 1", "payment"],
+    ["Deposit links", "links"],
+    ["alice", "customer"],
+  ]) {
+    await open(link);
+    await look(name);
+  }
+
+  await open("Overview");
+  await unfold("Halt payouts");
+  await press("Halt now");
+  await page.getByText("The treasury is not signing.").waitFor();
+  await look("halted");
+
+  await press("Log out");
+  await page.goto(`${url}/dashboard/invoices`);
+  await page.getByLabel("API key").waitFor();
+  assert.deepEqual(complaints, []);
+});

@@ -1,0 +1,61 @@
+//! Deposit links. Each customer has one, for ever, and every payment with its reference is theirs.
+//!
+//! The reference is a salted hash of the customer's name. Nobody outside can tell whose it is, and books that
+//! were restored from before a link was made give the same link when it is asked for again.
+
+use super::{Books, Write, sql};
+use crate::{
+    Error,
+    payout::hashed_reference,
+    records::{DepositLink, Kind, Metadata, Payment, Treasury},
+};
+
+/// A request for a customer's link.
+pub struct LinkOrder {
+    pub customer: String,
+    /// It replaces the link's metadata, if it is given.
+    pub metadata: Option<Metadata>,
+}
+
+impl Books {
+    /// Gives the customer's link, which is made if it does not exist.
+    pub async fn open_deposit_link(&self, order: LinkOrder) -> Result<DepositLink, Error> {
+        let mut write = self.write().await?;
+        let Treasury { salt, .. } = sql::only(&mut write.db).await?;
+        let id = hashed_reference(&[b"lantern/deposit", &salt.0, order.customer.as_bytes()]);
+
+        let known = sql::find::<DepositLink>(&mut write.db, "id", &[id])
+            .await?
+            .pop();
+        let mut link = known.unwrap_or(DepositLink {
+            id,
+            customer: order.customer,
+            metadata: Metadata::default(),
+            received: 0,
+            created_at: write.now,
+        });
+        link.metadata = order.metadata.unwrap_or(link.metadata);
+
+        // Payments that came while restored books lacked the link.
+        let unmatched =
+            "WHERE invoice IS NULL AND reference = $1 AND customer IS NULL ORDER BY number";
+        let mut payments: Vec<Payment> =
+            sql::select(&mut write.db, unmatched, &[id.to_string().into()]).await?;
+        for payment in &mut payments {
+            write.deposit(payment, &mut link);
+        }
+
+        sql::put(&mut write.db, &payments).await?;
+        sql::put(&mut write.db, std::slice::from_ref(&link)).await?;
+        write.commit().await?;
+        Ok(link)
+    }
+}
+
+impl Write<'_> {
+    pub(super) fn deposit(&mut self, payment: &mut Payment, link: &mut DepositLink) {
+        payment.customer = Some(link.customer.clone());
+        link.received += u128::from(payment.amount);
+        self.tell(Kind::DepositReceived, payment);
+    }
+}

@@ -1,0 +1,79 @@
+//! Bringing a database's tables up to this program's version.
+//!
+//! Each step is a file in `migrations/`, whose statements serve both SQLite and PostgreSQL. A file that has
+//! been released never changes. All steps that are due run in one transaction, so a crash or a refusal leaves
+//! the database as it was.
+
+use super::sql::{self, Record};
+use crate::{Error, records::Totals};
+use serde::{Deserialize, Serialize};
+use sqlx::{AnyConnection, Executor};
+
+/// Each step, with the version that it leads to. Version 1 was never released, and cannot be migrated.
+const STEPS: [(u64, &str); 2] = [
+    (2, include_str!("../../migrations/2-invoices.sql")),
+    (3, include_str!("../../migrations/3-treasury.sql")),
+];
+
+/// The version that this program reads and writes.
+pub const VERSION: u64 = STEPS[STEPS.len() - 1].0;
+
+/// The one column of the totals that every version must understand. Version 1 did not have it.
+#[derive(Serialize, Deserialize)]
+struct Stamp {
+    version: Option<u64>,
+}
+
+impl Record for Stamp {
+    const TABLE: &str = Totals::TABLE;
+    const NAME: &str = "version";
+}
+
+/// Runs the steps that are due, inside the caller's transaction. The caller stores the new version.
+pub async fn migrate(db: &mut AnyConnection) -> Result<(), Error> {
+    let found = version(db).await?;
+    if found == 1 || found > VERSION {
+        return Err(refusal(found));
+    }
+
+    // Version 2 kept signed refunds in the wallet's folder, which this version never reads them from.
+    let pending = "SELECT count(*) FROM refunds WHERE status IN ('unsigned', 'signed')";
+    if found == 2 && sql::count(db, pending).await? > 0 {
+        return Err(Error::Setup(
+            "This database has pending refunds. Nothing was changed. Let the program that wrote it send \
+             or cancel them, and then upgrade."
+                .into(),
+        ));
+    }
+
+    for (version, statements) in STEPS {
+        if version > found {
+            db.execute(statements).await?;
+        }
+    }
+    Ok(())
+}
+
+/// The database's version, or zero if it is empty.
+async fn version(db: &mut AnyConnection) -> Result<u64, Error> {
+    let has_totals = if sql::is_sqlite(db) {
+        "SELECT count(*) FROM sqlite_schema WHERE name = 'totals'"
+    } else {
+        // Instances that start together take turns. The number means nothing.
+        db.execute("SELECT pg_advisory_xact_lock(7370)").await?;
+        "SELECT count(*) FROM pg_tables WHERE tablename = 'totals' AND schemaname = current_schema()"
+    };
+    if sql::count(db, has_totals).await? == 0 {
+        return Ok(0);
+    }
+
+    let stamps: Vec<Stamp> = sql::select(db, "LIMIT 1", &[]).await?;
+    Ok(stamps.first().and_then(|stamp| stamp.version).unwrap_or(1))
+}
+
+pub fn refusal(found: u64) -> Error {
+    Error::Setup(format!(
+        "This database has version {found} of the books, and this program reads versions 2 to {VERSION}. \
+         Nothing was changed. Use the program that wrote it."
+    ))
+}

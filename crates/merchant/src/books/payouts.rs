@@ -1,0 +1,413 @@
+//! Asking for payouts, approving them and cancelling them.
+//!
+//! An idempotency key names one payout, for ever. Every change to a payout goes through
+//! [`PayoutWrite::save`], which keeps the sums that depend on it, and raises its event. So a refund counts as
+//! `refunded` only in the write that confirms it, and the day's limit cannot drift from the payouts.
+
+use super::{Books, Write, sql};
+use crate::{
+    Error, Invoice, Payout, PayoutKind, PayoutStatus, Status,
+    records::{Kind, Payment, Treasury},
+};
+use lantern_protocol::Reference;
+use std::collections::{BTreeMap, HashMap};
+
+/// Picks the payouts that are still to be paid.
+pub const PENDING: &str = "confirmed_at IS NULL \
+    AND status IN ('awaiting_approval', 'unsigned', 'awaiting_funds', 'signed')";
+
+pub const DAY_MS: u64 = 24 * 3600 * 1000;
+
+impl Books {
+    /// Gives each request its payout: a new one, or the one that its id already has.
+    pub async fn open_payouts(
+        &self,
+        requests: &[Payout],
+    ) -> Result<Vec<Result<Payout, Error>>, Error> {
+        let mut write = self.write_payouts().await?;
+        let ids: Vec<_> = requests.iter().map(|request| request.id).collect();
+        let mut known = write.by_id(&ids).await?;
+
+        let mut answers = Vec::new();
+        for request in requests {
+            let answer = write.open(request, known.get(&request.id));
+            if let Ok(payout) = &answer {
+                known.insert(payout.id, payout.clone());
+            }
+            answers.push(answer);
+        }
+        write.commit().await?;
+        Ok(answers)
+    }
+
+    /// Promises to return `amount` of `payment`, or all that is left of it. A payment's refunds go to its
+    /// sender, and never sum to more than it.
+    pub async fn open_refund(
+        &self,
+        key: &str,
+        payment: &str,
+        amount: Option<u64>,
+        requested_by: &str,
+    ) -> Result<Payout, Error> {
+        let id = Payout::id_of(PayoutKind::Refund, key);
+        let mut write = self.write_payouts().await?;
+        let db = &mut write.inner.db;
+        let found = sql::find::<Payment>(db, "id", &[payment]).await?.pop();
+        let payment = found.ok_or(Error::NotFound("payment"))?;
+        let invoices = sql::find::<Invoice>(db, "id", payment.invoice.as_slice()).await?;
+        let known = write.by_id(&[id]).await?.remove(&id);
+
+        let left = (payment.amount - payment.refunded).saturating_sub(payment.refunding);
+        let amount = amount.or(known.as_ref().map(|known| known.amount));
+        let amount = amount.unwrap_or(left);
+        if known.is_none() && !(1..=left).contains(&amount) {
+            return Err(Error::NotRefundable(format!(
+                "{amount} was asked for, and {left} is left to refund."
+            )));
+        }
+        // Otherwise money that had gone back would still count towards the price.
+        if known.is_none()
+            && invoices
+                .iter()
+                .any(|invoice| invoice.status == Status::Open)
+        {
+            return Err(Error::NotRefundable(
+                "Its invoice is still open. Cancel that first.".into(),
+            ));
+        }
+
+        let request = Payout {
+            customer: payment.customer,
+            payment: Some(payment.id),
+            invoice: payment.invoice,
+            requested_by: Some(requested_by.into()),
+            ..Payout::new(id, PayoutKind::Refund, payment.sender, amount, 0)
+        };
+        let refund = write.open(&request, known.as_ref())?;
+        write.commit().await?;
+        Ok(refund)
+    }
+
+    /// Lets a payout that awaits approval be signed.
+    pub async fn approve_payout(&self, id: Reference, approver: &str) -> Result<Payout, Error> {
+        let mut write = self.write_payouts().await?;
+        let payout = write.get(id).await?;
+        if payout.requested_by.as_deref() == Some(approver) {
+            return Err(Error::Forbidden(
+                "The key that asked for a payout cannot approve it.".into(),
+            ));
+        }
+        if payout.status != PayoutStatus::AwaitingApproval {
+            return Ok(payout);
+        }
+
+        let approved = Payout {
+            approved_by: Some(approver.into()),
+            approved_at: Some(write.inner.now),
+            ..payout.moved_to(PayoutStatus::Unsigned)
+        };
+        write.save(Some(&payout), approved.clone());
+        write.commit().await?;
+        Ok(approved)
+    }
+
+    /// Takes back a payout that has not been signed. Signing takes the same lock, so only one of the two
+    /// can happen.
+    pub async fn cancel_payout(&self, id: Reference) -> Result<Payout, Error> {
+        let mut write = self.write_payouts().await?;
+        let payout = write.get(id).await?;
+        if payout.status == PayoutStatus::Cancelled {
+            return Ok(payout);
+        }
+        if !payout.is_cancellable() {
+            return Err(Error::NotCancellable(
+                "This is signed, and a signature cannot be taken back.",
+            ));
+        }
+        // Books that may have gone back in time cannot say that it was never signed.
+        if !write.standing().await?.is_current() {
+            return Err(Error::CatchingUp);
+        }
+
+        let twins = write.discovered_like(std::slice::from_ref(&payout)).await?;
+        if payout.status != PayoutStatus::AwaitingApproval && write.hold_if_paid(&payout, &twins) {
+            write.commit().await?;
+            return Err(Error::NotCancellable(
+                "This may have been paid before a restore. Read its `problem` first.",
+            ));
+        }
+
+        let cancelled = payout.moved_to(PayoutStatus::Cancelled);
+        write.save(Some(&payout), cancelled.clone());
+        write.commit().await?;
+        Ok(cancelled)
+    }
+
+    pub(super) async fn write_payouts(&self) -> Result<PayoutWrite<'_>, Error> {
+        let mut inner = self.write().await?;
+        let mut treasury: Treasury = sql::only(&mut inner.db).await?;
+        let stored = treasury.clone();
+
+        // It never goes back, so an instance whose clock is behind cannot start a day twice.
+        if treasury.day < inner.now / DAY_MS {
+            treasury.day = inner.now / DAY_MS;
+            treasury.spent_today = 0;
+        }
+        Ok(PayoutWrite {
+            inner,
+            treasury,
+            stored,
+            changes: BTreeMap::new(),
+        })
+    }
+}
+
+/// One transaction that may change payouts. Dropping it changes nothing.
+pub(super) struct PayoutWrite<'a> {
+    pub inner: Write<'a>,
+    pub treasury: Treasury,
+    /// The treasury as the database has it.
+    stored: Treasury,
+    changes: BTreeMap<Reference, Change>,
+}
+
+struct Change {
+    stored: Option<Payout>,
+    latest: Payout,
+}
+
+impl PayoutWrite<'_> {
+    /// The payouts that have any of `ids`, as they were when the write began.
+    pub async fn by_id(&mut self, ids: &[Reference]) -> Result<HashMap<Reference, Payout>, Error> {
+        let found = sql::find::<Payout>(&mut self.inner.db, "id", ids).await?;
+        Ok(found
+            .into_iter()
+            .map(|payout| (payout.id, payout))
+            .collect())
+    }
+
+    async fn get(&mut self, id: Reference) -> Result<Payout, Error> {
+        let found = self.by_id(&[id]).await?.remove(&id);
+        found.ok_or(Error::NotFound("payout"))
+    }
+
+    /// What this write has made of the payout with `id`, if it has touched it.
+    pub fn latest(&self, id: Reference) -> Option<&Payout> {
+        self.changes.get(&id).map(|change| &change.latest)
+    }
+
+    /// Every payout that this write has touched.
+    pub fn changed(&self) -> impl Iterator<Item = &Payout> {
+        self.changes.values().map(|change| &change.latest)
+    }
+
+    /// Answers `request`, given the payout that its id already has.
+    pub fn open(&mut self, request: &Payout, known: Option<&Payout>) -> Result<Payout, Error> {
+        let Some(known) = known else {
+            let mut payout = Payout {
+                created_at: self.inner.now,
+                ..request.clone()
+            };
+            if let Some(reason) = self.needs_approval(&payout) {
+                payout = payout.held_in(PayoutStatus::AwaitingApproval, reason);
+            }
+            self.save(None, payout.clone());
+            return Ok(payout);
+        };
+
+        let terms = |payout: &Payout| (payout.recipient, payout.amount, payout.reference);
+        if terms(known) != terms(request) {
+            return Err(Error::KeyReused);
+        }
+        if known.requested_by.is_some() {
+            let is_repeat = known.payment == request.payment
+                && known.customer == request.customer
+                && known.metadata == request.metadata;
+            return is_repeat.then(|| known.clone()).ok_or(Error::KeyReused);
+        }
+
+        // The books had forgotten this request, and have since learned of its transfer.
+        let claimed = Payout {
+            kind: request.kind,
+            customer: request.customer.clone(),
+            metadata: request.metadata.clone(),
+            payment: request.payment.clone(),
+            invoice: request.invoice,
+            requested_by: request.requested_by.clone(),
+            ..known.clone()
+        };
+        self.save(Some(known), claimed.clone());
+        Ok(claimed)
+    }
+
+    fn needs_approval(&self, payout: &Payout) -> Option<&'static str> {
+        // A sweep can only go to the cold account, so a thief gains nothing by one.
+        if payout.kind == PayoutKind::Sweep {
+            return None;
+        }
+        let limits = &self.inner.books.config.limits;
+        let today = self.treasury.spent_today + u128::from(payout.amount);
+
+        if limits
+            .per_payout
+            .is_some_and(|limit| payout.amount > limit.0)
+        {
+            Some("it is above the limit for one payout")
+        } else if limits.per_day.is_some_and(|limit| today > limit.0.into()) {
+            Some("it would take today's payouts above the limit for one day")
+        } else {
+            None
+        }
+    }
+
+    /// How much of today's limit `payout` uses.
+    fn counts_today(&self, payout: &Payout) -> u128 {
+        let counts = payout.created_at / DAY_MS >= self.treasury.day
+            && payout.approved_by.is_none()
+            && !matches!(payout.kind, PayoutKind::Sweep | PayoutKind::WrittenOff)
+            && !matches!(
+                payout.status,
+                PayoutStatus::AwaitingApproval | PayoutStatus::Cancelled
+            );
+        if counts { payout.amount.into() } else { 0 }
+    }
+
+    /// Replaces `before` with `after`. `before` is what the books, or this write, last said of it.
+    pub fn save(&mut self, before: Option<&Payout>, after: Payout) {
+        let released = before.map_or(0, |before| self.counts_today(before));
+        self.treasury.spent_today =
+            (self.treasury.spent_today + self.counts_today(&after)).saturating_sub(released);
+        self.treasury.spent += paid(&after);
+        self.treasury.spent -= before.map_or(0, paid);
+
+        if let Some(kind) = news(before, &after) {
+            self.inner.tell(kind, &after);
+        }
+
+        let stored = match self.changes.remove(&after.id) {
+            Some(earlier) => earlier.stored,
+            None => before.cloned(),
+        };
+        let change = Change {
+            stored,
+            latest: after,
+        };
+        self.changes.insert(change.latest.id, change);
+    }
+
+    /// Commits, unless nothing has changed.
+    pub async fn commit(self) -> Result<(), Error> {
+        if self.changes.is_empty() && self.treasury == self.stored {
+            return Ok(self.inner.db.rollback().await?);
+        }
+        self.commit_anyway().await
+    }
+
+    /// Commits a write that has changed other tables too.
+    pub async fn commit_anyway(mut self) -> Result<(), Error> {
+        self.halt_if_logs_are_behind().await?;
+        let changes: Vec<_> = self.changes.into_values().collect();
+        count_refunds(&mut self.inner, &changes).await?;
+
+        // A payout that has lost its slot must let go of it before the winner's row takes it.
+        let mut payouts: Vec<_> = changes.into_iter().map(|change| change.latest).collect();
+        payouts.sort_by_key(|payout| payout.sequence);
+        sql::put(&mut self.inner.db, &payouts).await?;
+        if self.treasury != self.stored {
+            sql::put(&mut self.inner.db, &[self.treasury]).await?;
+        }
+
+        let books = self.inner.books;
+        self.inner.commit().await?;
+        if payouts
+            .iter()
+            .any(|payout| payout.status == PayoutStatus::Unsigned)
+        {
+            books.new_payouts.notify_one();
+        }
+        Ok(())
+    }
+}
+
+fn paid(payout: &Payout) -> u128 {
+    let is_paid = payout.status == PayoutStatus::Confirmed;
+    if is_paid { payout.amount.into() } else { 0 }
+}
+
+/// The event that a change raises, if it raises one.
+fn news(before: Option<&Payout>, after: &Payout) -> Option<Kind> {
+    let has_moved = before.is_none_or(|before| before.status != after.status);
+    let was_fine = before.is_none_or(|before| before.problem.is_none());
+    let is_refund = after.kind == PayoutKind::Refund;
+
+    match after.status {
+        PayoutStatus::Confirmed if has_moved => Some(match after.kind {
+            PayoutKind::Refund => Kind::RefundConfirmed,
+            PayoutKind::Discovered | PayoutKind::WrittenOff => Kind::PayoutDiscovered,
+            PayoutKind::Withdrawal | PayoutKind::Sweep => Kind::PayoutConfirmed,
+        }),
+        PayoutStatus::AwaitingApproval if has_moved => Some(Kind::PayoutAwaitingApproval),
+        PayoutStatus::Cancelled if has_moved && !is_refund => Some(Kind::PayoutCancelled),
+        PayoutStatus::AwaitingFunds | PayoutStatus::Signed
+            if was_fine && after.problem.is_some() =>
+        {
+            Some(if is_refund {
+                Kind::RefundStuck
+            } else {
+                Kind::PayoutStuck
+            })
+        }
+        _ => None,
+    }
+}
+
+/// What one refund adds to its payment's and its invoice's sums.
+#[derive(Clone, Copy, Default, PartialEq)]
+struct Refunded {
+    pending: u64,
+    confirmed: u64,
+}
+
+impl Refunded {
+    fn by(payout: Option<&Payout>) -> Self {
+        match payout.filter(|payout| payout.payment.is_some()) {
+            Some(refund) if refund.is_pending() => Self {
+                pending: refund.amount,
+                confirmed: 0,
+            },
+            Some(refund) if refund.status == PayoutStatus::Confirmed => Self {
+                pending: 0,
+                confirmed: refund.amount,
+            },
+            _ => Self::default(),
+        }
+    }
+}
+
+/// Brings `refunding` and `refunded` up to date, on the payments and invoices that `changes` concern.
+async fn count_refunds(write: &mut Write<'_>, changes: &[Change]) -> Result<(), Error> {
+    let mut invoices = HashMap::new();
+    for Change { stored, latest } in changes {
+        let old = Refunded::by(stored.as_ref());
+        let new = Refunded::by(Some(latest));
+        if old == new {
+            continue;
+        }
+
+        let db = &mut write.db;
+        for mut payment in sql::find::<Payment>(db, "id", latest.payment.as_slice()).await? {
+            payment.refunding = payment.refunding - old.pending + new.pending;
+            // A discovered refund can be claimed for a payment that was refunded again after the restore.
+            payment.refunded = (payment.refunded.saturating_add(new.confirmed)).min(payment.amount);
+            sql::put(db, &[payment]).await?;
+        }
+        for invoice in sql::find::<Invoice>(db, "id", latest.invoice.as_slice()).await? {
+            let invoice = invoices.entry(invoice.id).or_insert(invoice);
+            invoice.refunding =
+                invoice.refunding - u128::from(old.pending) + u128::from(new.pending);
+            invoice.refunded += u128::from(new.confirmed);
+        }
+    }
+    write.invoices.extend(invoices.into_values());
+    Ok(())
+}

@@ -1,0 +1,496 @@
+//! The account's slots: signing for them, and recording how they were decided.
+//!
+//! **One transaction takes a slot, marks its payout as signed, and stores the signed bytes.** Every write holds
+//! the database's lock, so however many instances run, and wherever one is paused or killed, a signature is
+//! either in the outbox with its slot taken, or has never left the function that made it.
+//!
+//! A run is signed only when the outbox is empty, and a quorum agrees on the next slot. So at most one run is
+//! undecided at a time, which is all that `treasury/send_log.rs` has to remember. And the funds are exact: a
+//! quorum's count of all that was credited, less all that was ever sent.
+
+use super::{Books, payouts::PayoutWrite, sql};
+use crate::{
+    Error, Payout, PayoutKind, PayoutStatus,
+    records::{OutboxRow, PayoutBundle},
+};
+use base64::{Engine, prelude::BASE64_STANDARD};
+use lantern_client::format_amount;
+use lantern_protocol::{
+    Bundle, Counters, MAX_RUN, Millis, Receipt, Reference, SignedTransfer, Transfer, Verified,
+    decode, encode,
+};
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap},
+    ops::Range,
+};
+
+const UNSIGNED: &str = "WHERE confirmed_at IS NULL AND status = 'unsigned'";
+
+/// Picks the payouts that lacked funds, and that `$1` would cover. The cast may round, so look again.
+const AFFORDABLE: &str = "WHERE confirmed_at IS NULL AND status = 'awaiting_funds' \
+    AND CAST(amount AS NUMERIC) <= CAST($1 AS NUMERIC)";
+
+const OLDEST_FIRST: &str = "ORDER BY created_at, id";
+
+/// Receipts from racing gateways can interleave, so a payout's may lie this many bundles back.
+const BUNDLES_TO_SEARCH: usize = 8;
+
+/// What came of an attempt to sign.
+pub enum Signing {
+    /// The payouts that were due have been dealt with. Any that were signed are in the outbox.
+    Done,
+    /// The network has certified transfers in these slots that the books lack.
+    Behind(Range<u64>),
+    /// Nothing may be signed for now.
+    Barred,
+}
+
+impl Books {
+    /// Whether any payout is waiting to be signed.
+    pub async fn has_unsigned(&self) -> Result<bool, Error> {
+        let clause = format!("{UNSIGNED} LIMIT 1");
+        Ok(!self.select::<Payout>(&clause, &[]).await?.is_empty())
+    }
+
+    /// The first run of signed transfers whose slots are not yet decided.
+    pub async fn outbox(&self) -> Result<Vec<SignedTransfer>, Error> {
+        let clause = format!("ORDER BY id LIMIT {MAX_RUN}");
+        let rows: Vec<OutboxRow> = self.select(&clause, &[]).await?;
+        let first = rows.first().map_or(0, |row| row.id);
+        let run = (first..).zip(rows).take_while(|(id, row)| row.id == *id);
+        run.map(|(_, row)| from_base64(&row.bytes)).collect()
+    }
+
+    /// Signs the payouts that are due, as one run. `network` is from a quorum read, and `sent_below` is the
+    /// slot after the last that `instance` has ever sent.
+    pub async fn sign(
+        &self,
+        network: Counters,
+        instance: &str,
+        sent_below: u64,
+        sign: impl Fn(Transfer) -> Result<SignedTransfer, Error>,
+    ) -> Result<Signing, Error> {
+        let mut write = self.write_payouts().await?;
+        let standing = write.standing().await?;
+        let undecided = sql::count(&mut write.inner.db, "SELECT count(*) FROM outbox").await?;
+        if !standing.has_checked_in(instance) || !standing.absent.is_empty() || undecided > 0 {
+            return Ok(Signing::Barred);
+        }
+
+        let next = write.treasury.next_sequence;
+        let certified_below = write.treasury.certified_below.max(network.next);
+        if next < certified_below {
+            write.treasury.certified_below = certified_below;
+            write.commit().await?;
+            return Ok(Signing::Behind(next..certified_below));
+        }
+        // The read is older than the books if another instance has just had a run confirmed.
+        if write.treasury.halted.is_some() || network.next < next || next < sent_below {
+            return Ok(Signing::Barred);
+        }
+
+        let spent = write.treasury.spent.max(network.debited);
+        let available = network
+            .credited
+            .saturating_sub(spent + u128::from(self.reserve));
+        let run = write.choose(available).await?;
+
+        let mut rows = Vec::new();
+        for (sequence, payout) in (next..).zip(run) {
+            let signed = sign(payout.transfer(self.config.account, sequence))?;
+            rows.push(outbox_row(&signed));
+            let after = Payout {
+                sequence: Some(sequence),
+                ..payout.moved_to(PayoutStatus::Signed)
+            };
+            write.save(Some(&payout), after);
+            write.treasury.remembered_below = sequence + 1;
+        }
+        sql::put(&mut write.inner.db, &rows).await?;
+        write.commit().await?;
+        Ok(Signing::Done)
+    }
+
+    /// Takes into the outbox transfers that were signed for the account, if the books lack their slots.
+    pub async fn adopt(&self, signed: &[SignedTransfer]) -> Result<(), Error> {
+        let mut write = self.write_payouts().await?;
+        write.adopt(signed).await?;
+        write.commit().await
+    }
+
+    /// Records the account's own transfers that `bundles` prove, whoever signed them. A receipt proves the
+    /// transfers before it in its run too.
+    pub async fn decide(&self, bundles: &[Verified<Bundle>]) -> Result<(), Error> {
+        let mut write = self.write_payouts().await?;
+        let mut certified = BTreeMap::new();
+        let mut own = Vec::new();
+        for bundle in bundles {
+            let mut bundle = Bundle::clone(bundle);
+            let inclusions = &mut bundle.inclusions;
+            inclusions.retain(|inclusion| inclusion.transfer.sender == self.config.account);
+
+            let issued = bundle.certificate.header.issued.min(write.inner.now);
+            for inclusion in inclusions.iter().rev() {
+                if !certified.contains_key(&inclusion.transfer.sequence) {
+                    let run = inclusion.transfers();
+                    certified.extend(run.map(|transfer| (transfer.sequence, (transfer, issued))));
+                }
+            }
+            own.push(bundle);
+        }
+
+        let mut decided = write.confirm(certified.into_values().collect()).await?;
+        let mut stored = Vec::new();
+        for mut bundle in own {
+            let inclusions = &mut bundle.inclusions;
+            inclusions.retain(|inclusion| decided.remove(&inclusion.transfer.sequence));
+            let sequences = inclusions
+                .iter()
+                .map(|inclusion| inclusion.transfer.sequence);
+            if let Some(id) = sequences.min() {
+                let bytes = BASE64_STANDARD.encode(encode(&bundle));
+                stored.push(PayoutBundle { id, bytes });
+            }
+        }
+        sql::put(&mut write.inner.db, &stored).await?;
+        write.commit().await
+    }
+
+    /// Confirms transfers from the outbox whose slots a quorum shows settled, and whose receipts are gone.
+    pub async fn confirm_without_receipts(&self, settled: &[Transfer]) -> Result<(), Error> {
+        let mut write = self.write_payouts().await?;
+        let now = write.inner.now;
+        let settled = settled.iter().map(|&transfer| (transfer, now)).collect();
+        write.confirm(settled).await?;
+        write.commit().await
+    }
+
+    /// Notes why the signed payouts in `slots` have not gone through.
+    pub async fn note_stuck(&self, slots: Range<u64>, problem: &str) -> Result<(), Error> {
+        let mut write = self.write_payouts().await?;
+        for payout in write.by_slot(slots).await?.into_values() {
+            if payout.status == PayoutStatus::Signed && payout.problem.is_none() {
+                write.save(Some(&payout), payout.held_in(payout.status, problem));
+            }
+        }
+        write.commit().await
+    }
+
+    /// The receipt that `payout` was confirmed on, if the books have it.
+    pub async fn payout_receipt(&self, payout: &Payout) -> Result<Receipt, Error> {
+        let sequence = payout.sequence.ok_or(Error::NotFound("receipt"))?;
+        let latest = format!("WHERE id <= $1 ORDER BY id DESC LIMIT {BUNDLES_TO_SEARCH}");
+        for stored in self
+            .select::<PayoutBundle>(&latest, &[sequence.into()])
+            .await?
+        {
+            let bundle: Bundle = from_base64(&stored.bytes)?;
+            let mut inclusions = bundle.inclusions.into_iter();
+            if let Some(inclusion) = inclusions.find(|each| each.transfer.sequence == sequence) {
+                return Ok(Receipt {
+                    inclusion,
+                    certificate: bundle.certificate,
+                });
+            }
+        }
+        Err(Error::NotFound("receipt"))
+    }
+}
+
+impl PayoutWrite<'_> {
+    /// The payouts to sign next, oldest first. One that `available` cannot cover holds up no smaller one.
+    async fn choose(&mut self, mut available: u128) -> Result<Vec<Payout>, Error> {
+        let db = &mut self.inner.db;
+        let clause = format!("{AFFORDABLE} {OLDEST_FIRST} LIMIT {MAX_RUN}");
+        let mut due: Vec<Payout> =
+            sql::select(db, &clause, &[available.to_string().into()]).await?;
+        let clause = format!("{UNSIGNED} {OLDEST_FIRST} LIMIT {}", MAX_RUN - due.len());
+        due.extend(sql::select(db, &clause, &[]).await?);
+
+        let has_room_for_sweep = due.len() < MAX_RUN;
+        let discovered = self.discovered_like(&due).await?;
+        let mut run = Vec::new();
+        for payout in due {
+            if self.hold_if_paid(&payout, &discovered) {
+                continue;
+            }
+            if let Some(left) = available.checked_sub(payout.amount.into()) {
+                available = left;
+                run.push(payout);
+            } else if payout.status == PayoutStatus::Unsigned {
+                let decimals = self.inner.books.decimals;
+                let problem = format!(
+                    "it needs {}, and the account could spend only {}",
+                    format_amount(payout.amount, decimals),
+                    format_amount(available, decimals)
+                );
+                let held = payout.held_in(PayoutStatus::AwaitingFunds, &problem);
+                self.save(Some(&payout), held);
+            }
+        }
+
+        if has_room_for_sweep {
+            run.extend(self.sweep(available).await?);
+        }
+        Ok(run)
+    }
+
+    /// The discovered payouts that share a reference with any of `due` whose reference is not its id.
+    pub(super) async fn discovered_like(&mut self, due: &[Payout]) -> Result<Vec<Payout>, Error> {
+        let named = due.iter().filter(|payout| payout.reference != payout.id);
+        let references: Vec<_> = named.map(|payout| payout.reference).collect();
+        let column = "kind = 'discovered' AND reference";
+        Ok(sql::find(&mut self.inner.db, column, &references).await?)
+    }
+
+    /// Sends `payout` back for approval if one of `discovered` may be its transfer. Says whether it did.
+    pub(super) fn hold_if_paid(&mut self, payout: &Payout, discovered: &[Payout]) -> bool {
+        let Some(twin) = discovered.iter().find(|twin| may_have_paid(twin, payout)) else {
+            return false;
+        };
+        let problem = format!("payout {} may have paid it before a restore", twin.id);
+        self.save(
+            Some(payout),
+            payout.held_in(PayoutStatus::AwaitingApproval, &problem),
+        );
+        true
+    }
+
+    /// A new sweep, if more is `available` than the settings allow, and no payout is waiting for funds.
+    async fn sweep(&mut self, available: u128) -> Result<Option<Payout>, Error> {
+        let Some(cold) = &self.inner.books.config.cold else {
+            return Ok(None);
+        };
+        if cold
+            .sweep_above
+            .is_none_or(|most| available <= most.0.into())
+        {
+            return Ok(None);
+        }
+        let short =
+            "SELECT count(*) FROM payouts WHERE confirmed_at IS NULL AND status = 'awaiting_funds'";
+        let is_short = |payout: &Payout| payout.status == PayoutStatus::AwaitingFunds;
+        if self.changed().any(is_short) || sql::count(&mut self.inner.db, short).await? > 0 {
+            return Ok(None);
+        }
+
+        let excess = available - u128::from(cold.sweep_down_to.0);
+        let amount = u64::try_from(excess).unwrap_or(u64::MAX);
+        let id = Reference(rand::random());
+        let sweep = Payout::new(id, PayoutKind::Sweep, cold.account, amount, self.inner.now);
+        self.save(None, sweep.clone());
+        Ok(Some(sweep))
+    }
+
+    /// The payouts that held any of `slots` when the write began.
+    async fn by_slot(&mut self, slots: Range<u64>) -> Result<HashMap<u64, Payout>, Error> {
+        let clause = "WHERE sequence IS NOT NULL AND sequence >= $1 AND sequence < $2";
+        let bounds = [slots.start.into(), slots.end.into()];
+        let found: Vec<Payout> = sql::select(&mut self.inner.db, clause, &bounds).await?;
+        let by_slot = |payout: Payout| Some((payout.sequence?, payout));
+        Ok(found.into_iter().filter_map(by_slot).collect())
+    }
+
+    /// As [`Books::adopt`]. `signed` is in order of slot.
+    pub(super) async fn adopt(&mut self, signed: &[SignedTransfer]) -> Result<(), Error> {
+        let next = self.treasury.next_sequence;
+        let signed = &signed[signed.partition_point(|signed| signed.transfer.sequence < next)..];
+        let transfers: Vec<_> = signed.iter().map(|signed| signed.transfer).collect();
+        let holders = self.by_slot(span(&transfers)).await?;
+        let named = self.named_by(&transfers).await?;
+
+        let mut rows = Vec::new();
+        for signed in signed {
+            if !holders.contains_key(&signed.transfer.sequence) {
+                self.take_slot(
+                    &signed.transfer,
+                    &named,
+                    PayoutStatus::Signed,
+                    self.inner.now,
+                );
+                rows.push(outbox_row(signed));
+            }
+        }
+        Ok(sql::put(&mut self.inner.db, &rows).await?)
+    }
+
+    /// Confirms each transfer, given with the time of its batch, in order of slot. Says which slots were news.
+    async fn confirm(
+        &mut self,
+        mut certified: Vec<(Transfer, Millis)>,
+    ) -> Result<BTreeSet<u64>, Error> {
+        certified.retain(|(transfer, _)| transfer.sequence >= self.treasury.next_sequence);
+        let transfers: Vec<_> = certified.iter().map(|&(transfer, _)| transfer).collect();
+        let slots = span(&transfers);
+        let holders = self.by_slot(slots.clone()).await?;
+        let is_foreign = |transfer: &&Transfer| {
+            let holder = holders.get(&transfer.sequence);
+            holder.is_none_or(|holder| !holder.is_paid_by(transfer))
+        };
+        let foreign: Vec<_> = transfers.iter().filter(is_foreign).copied().collect();
+        let named = self.named_by(&foreign).await?;
+
+        let mut decided = BTreeSet::new();
+        for (transfer, issued) in certified {
+            match holders.get(&transfer.sequence) {
+                Some(holder) if holder.status == PayoutStatus::Confirmed => continue,
+                Some(holder) if holder.is_paid_by(&transfer) => {
+                    let after = Payout {
+                        confirmed_at: Some(self.inner.now),
+                        ..holder.moved_to(PayoutStatus::Confirmed)
+                    };
+                    self.save(Some(holder), after);
+                }
+                holder => {
+                    if let Some(beaten) = holder {
+                        self.release(beaten);
+                    }
+                    self.take_slot(&transfer, &named, PayoutStatus::Confirmed, issued);
+                }
+            }
+            decided.insert(transfer.sequence);
+        }
+
+        if !decided.is_empty() {
+            sql::delete::<OutboxRow>(&mut self.inner.db, &decided).await?;
+            self.advance(&decided).await?;
+        }
+        Ok(decided)
+    }
+
+    /// Another transfer was certified for this payout's slot, so its own can never move money.
+    fn release(&mut self, beaten: &Payout) {
+        // What the books did not ask for, they do not sign again.
+        let status = if beaten.kind == PayoutKind::Discovered {
+            PayoutStatus::Cancelled
+        } else {
+            PayoutStatus::Unsigned
+        };
+        let after = Payout {
+            sequence: None,
+            ..beaten.moved_to(status)
+        };
+        self.save(Some(beaten), after);
+    }
+
+    /// Moves `next_sequence` past every slot that is confirmed: in this write, as `decided` are, or earlier.
+    pub(super) async fn advance(&mut self, decided: &BTreeSet<u64>) -> Result<(), Error> {
+        loop {
+            while decided.contains(&self.treasury.next_sequence) {
+                self.treasury.next_sequence += 1;
+            }
+            let next = self.treasury.next_sequence;
+            let holders = self.by_slot(next..next + MAX_RUN as u64).await?;
+            let is_confirmed = |sequence: &u64| {
+                let holder = holders.get(sequence);
+                holder.is_some_and(|holder| holder.status == PayoutStatus::Confirmed)
+            };
+            let passed = (next..).take_while(is_confirmed).count() as u64;
+            if passed == 0 {
+                return Ok(());
+            }
+            self.treasury.next_sequence += passed;
+        }
+    }
+
+    /// The payouts whose ids are the references of `transfers`.
+    async fn named_by(
+        &mut self,
+        transfers: &[Transfer],
+    ) -> Result<HashMap<Reference, Payout>, Error> {
+        let references: Vec<_> = transfers
+            .iter()
+            .map(|transfer| transfer.reference)
+            .collect();
+        self.by_id(&references).await
+    }
+
+    /// Records a transfer that the books did not know to be signed: under the payout that it names, or else as
+    /// a discovered one.
+    fn take_slot(
+        &mut self,
+        transfer: &Transfer,
+        named: &HashMap<Reference, Payout>,
+        status: PayoutStatus,
+        issued: Millis,
+    ) {
+        // Every transfer that this service signs has a reference. One without was made by hand.
+        let has_reference = transfer.reference != Reference::default();
+        if has_reference {
+            self.treasury.forgotten_below =
+                self.treasury.forgotten_below.max(transfer.sequence + 1);
+        }
+
+        let namesake = self
+            .latest(transfer.reference)
+            .or(named.get(&transfer.reference));
+        let namesake = namesake.cloned();
+        let is_its_own =
+            |payout: &&Payout| payout.sequence.is_none() && payout.is_paid_by(transfer);
+        let own = namesake.as_ref().filter(is_its_own);
+
+        // Its idempotency key has been paid already, on other terms.
+        let is_displaced = |payout: &&Payout| own.is_none() && payout.is_cancellable();
+        if let Some(displaced) = namesake.as_ref().filter(is_displaced) {
+            self.save(Some(displaced), displaced.moved_to(PayoutStatus::Cancelled));
+        }
+
+        let id = if has_reference && namesake.is_none() {
+            transfer.reference
+        } else {
+            Payout::id_of(PayoutKind::Discovered, &transfer.id().to_string())
+        };
+        let cold = self.inner.books.config.cold.as_ref();
+        let kind = if cold.is_some_and(|cold| cold.account == transfer.recipient) {
+            PayoutKind::Sweep
+        } else {
+            PayoutKind::Discovered
+        };
+        let discovered = Payout {
+            reference: transfer.reference,
+            ..Payout::new(id, kind, transfer.recipient, transfer.amount, issued)
+        };
+
+        let after = Payout {
+            sequence: Some(transfer.sequence),
+            confirmed_at: (status == PayoutStatus::Confirmed).then_some(self.inner.now),
+            ..own.unwrap_or(&discovered).moved_to(status)
+        };
+        self.save(own, after);
+    }
+}
+
+/// Whether `discovered` could be the transfer of `payout`, and nobody has approved `payout` knowing of it. A
+/// transfer with a reference of the caller's choice does not say which request it paid.
+fn may_have_paid(discovered: &Payout, payout: &Payout) -> bool {
+    discovered.status != PayoutStatus::Cancelled
+        && discovered.reference == payout.reference
+        && discovered.recipient == payout.recipient
+        && discovered.amount == payout.amount
+        && discovered
+            .confirmed_at
+            .is_none_or(|found| payout.approved_at < Some(found))
+}
+
+/// The slots from the first of `transfers` through the last.
+fn span(transfers: &[Transfer]) -> Range<u64> {
+    match (transfers.first(), transfers.last()) {
+        (Some(first), Some(last)) => first.sequence..last.sequence + 1,
+        _ => 0..0,
+    }
+}
+
+fn outbox_row(signed: &SignedTransfer) -> OutboxRow {
+    OutboxRow {
+        id: signed.transfer.sequence,
+        bytes: BASE64_STANDARD.encode(encode(signed)),
+    }
+}
+
+fn from_base64<T: borsh::BorshDeserialize>(text: &str) -> Result<T, Error> {
+    let damaged = |error: Box<dyn std::error::Error + Send + Sync>| sqlx::Error::Decode(error);
+    let bytes = BASE64_STANDARD
+        .decode(text)
+        .map_err(|error| damaged(error.into()))?;
+    Ok(decode(&bytes).map_err(|error| damaged(error.into()))?)
+}

@@ -1,0 +1,173 @@
+//! The dashboard. Its pages are drawn here, whole, and it has no scripts.
+//!
+//! One logs in with an API key, and can then do just what that key can do through the API: every action goes
+//! through `orders.rs`. A form carries its own idempotency key, so sending it twice refunds once.
+
+mod pages;
+mod session;
+mod view;
+
+use super::{Options, Service, statement};
+use crate::{Error, Merchant, Scope, books::Filter, error::Problem};
+use axum::{
+    Form, Router,
+    extract::{Path, State, rejection::FormRejection},
+    http::header::CONTENT_DISPOSITION,
+    response::{Html, IntoResponse, Redirect, Response},
+    routing::{get, post},
+};
+use lantern_client::parse_amount;
+use serde::Deserialize;
+use session::Session;
+use std::sync::Arc;
+use view::{Frame, Notice, Page};
+
+const HOME: &str = "/dashboard/";
+
+pub fn router() -> Router<Arc<Merchant>> {
+    Router::new()
+        .route("/dashboard", get(Redirect::to(HOME)))
+        .route(HOME, get(overview))
+        .route("/dashboard/login", get(session::form).post(session::log_in))
+        .route("/dashboard/logout", post(session::log_out))
+        .route("/dashboard/act", post(act))
+        .route("/dashboard/statement.csv", get(download))
+        .route("/dashboard/{list}", get(list))
+        .route("/dashboard/{list}/{id}", get(record))
+}
+
+/// Draws `page`, or else why there is none.
+fn draw(merchant: &Merchant, session: &Session, page: Result<Page, Error>) -> Response {
+    let (status, page) = match page.map_err(Problem::from) {
+        Ok(page) => (axum::http::StatusCode::OK, page),
+        Err(problem) => {
+            let page = Page {
+                title: "That did not work".into(),
+                notices: vec![Notice::new(&problem.detail, HOME)],
+                ..Page::default()
+            };
+            (problem.http_status(), page)
+        }
+    };
+    (
+        status,
+        Html(
+            Frame {
+                merchant,
+                session,
+                page,
+            }
+            .to_string(),
+        ),
+    )
+        .into_response()
+}
+
+async fn overview(State(merchant): Service, session: Session) -> Response {
+    draw(
+        &merchant,
+        &session,
+        pages::overview(&merchant, &session.caller).await,
+    )
+}
+
+async fn list(
+    State(merchant): Service,
+    session: Session,
+    Path(list): Path<String>,
+    filter: Options<Filter>,
+) -> Response {
+    let page = async { pages::list(&merchant, &list, filter?.0).await };
+    draw(&merchant, &session, page.await)
+}
+
+async fn record(
+    State(merchant): Service,
+    session: Session,
+    Path((list, id)): Path<(String, String)>,
+) -> Response {
+    let caller = &session.caller;
+    let page = match list.as_str() {
+        "invoices" => pages::invoice(&merchant, caller, &id).await,
+        "payments" => pages::payment(&merchant, caller, &id).await,
+        "payouts" => pages::payout(&merchant, caller, &id).await,
+        "deposit-links" => pages::deposit_link(&merchant, &id).await,
+        _ => Err(Error::NotFound("page")),
+    };
+    draw(&merchant, &session, page)
+}
+
+async fn download(State(merchant): Service, _: Session) -> Result<impl IntoResponse, Error> {
+    let csv = statement::respond(merchant, statement::Period::default())?;
+    Ok(([(CONTENT_DISPOSITION, "attachment")], csv))
+}
+
+/// What a button does.
+#[derive(Clone, Copy, PartialEq, Deserialize, strum::Display)]
+enum Verb {
+    Refund,
+    CancelInvoice,
+    Approve,
+    CancelPayout,
+    Halt,
+    Resume,
+}
+
+#[derive(Deserialize)]
+struct Submitted {
+    token: String,
+    verb: Verb,
+    id: String,
+    key: String,
+    #[serde(default)]
+    amount: String,
+}
+
+async fn act(
+    State(merchant): Service,
+    session: Session,
+    form: Result<Form<Submitted>, FormRejection>,
+) -> Response {
+    let outcome = async {
+        let Form(form) = form.map_err(|rejection| Error::Invalid(rejection.body_text()))?;
+        session.check(&form.token)?;
+        perform(&merchant, &session, form).await
+    };
+    match outcome.await {
+        Ok(path) => Redirect::to(&format!("{HOME}{path}")).into_response(),
+        Err(error) => draw(&merchant, &session, Err(error)),
+    }
+}
+
+/// Does what `form` asks, and says which page shows the result.
+async fn perform(
+    merchant: &Merchant,
+    Session { caller, .. }: &Session,
+    form: Submitted,
+) -> Result<String, Error> {
+    let payout = match form.verb {
+        Verb::Refund => {
+            let amount = parse_amount(
+                form.amount.trim(),
+                merchant.client.network().genesis().decimals,
+            );
+            let amount = amount
+                .map_err(|error| Error::Invalid(format!("Nothing was refunded: {error}.")))?;
+            merchant
+                .open_refund(caller, &form.key, &form.id, Some(amount))
+                .await?
+        }
+        Verb::Approve => merchant.approve_payout(caller, &form.id).await?,
+        Verb::CancelPayout => merchant.cancel_payout(caller, &form.id).await?,
+        Verb::CancelInvoice => {
+            let invoice = merchant.cancel_invoice(caller, &form.id).await?;
+            return Ok(format!("invoices/{}", invoice.id));
+        }
+        Verb::Halt => return merchant.halt_for(caller).await.map(|()| String::new()),
+        Verb::Resume => {
+            caller.needs(&[Scope::Operate])?;
+            return merchant.books.resume().await.map(|()| String::new());
+        }
+    };
+    Ok(format!("payouts/{}", payout.id))
+}

@@ -1,0 +1,477 @@
+//! What each page of the dashboard shows. A button appears only if the caller's key may use it.
+
+use super::{
+    HOME, Verb,
+    view::{
+        Action, Cell, Notice, Page, Row, SECTIONS, Search, Table, invoice_badge, invoice_name,
+        payout_badge,
+    },
+};
+use crate::{
+    Error, Invoice, Merchant, Payout, PayoutKind, PayoutStatus, Scope, Status,
+    books::{Filter, Listed, TreasuryState},
+    http::{health::troubles, payouts::TreasuryView},
+    keys::Caller,
+    orders::scope_of,
+    records::{DepositLink, Metadata, Payment},
+};
+use lantern_client::format_amount;
+use reqwest::Url;
+
+const ROWS_IN_A_LIST: usize = 50;
+const ROWS_IN_THE_OVERVIEW: usize = 5;
+
+const INVOICE_STATUSES: &[&str] = &["open", "paid", "expired"];
+const PAYOUT_STATUSES: &[&str] = &[
+    "awaiting_approval",
+    "awaiting_funds",
+    "unsigned",
+    "signed",
+    "confirmed",
+    "cancelled",
+];
+
+fn newest(limit: usize) -> Filter {
+    Filter {
+        newest: true,
+        limit: Some(limit),
+        ..Filter::default()
+    }
+}
+
+/// A record's fields, without those that it lacks.
+#[derive(Default)]
+struct Facts(Vec<(String, Cell)>);
+
+impl Facts {
+    fn with(mut self, name: &str, cell: impl Into<Option<Cell>>) -> Self {
+        self.0.extend(cell.into().map(|cell| (name.into(), cell)));
+        self
+    }
+
+    fn with_sum(self, name: &str, merchant: &Merchant, units: impl Into<u128>) -> Self {
+        let units = units.into();
+        self.with(name, (units > 0).then(|| Cell::money(merchant, units)))
+    }
+
+    fn with_metadata(self, metadata: &Metadata) -> Self {
+        let entries = metadata.0.iter();
+        entries.fold(self, |facts, (name, text)| {
+            facts.with(name, Cell::text(text))
+        })
+    }
+}
+
+pub async fn overview(merchant: &Merchant, caller: &Caller) -> Result<Page, Error> {
+    let books = &merchant.books;
+    let treasury = TreasuryView::of(merchant).await?;
+    let totals = books.totals().await?;
+
+    let troubles = troubles(merchant).await?.into_iter();
+    let mut notices: Vec<_> = troubles
+        .map(|trouble| {
+            let list = if trouble.see.contains('?') {
+                trouble.see
+            } else {
+                ""
+            };
+            Notice::new(trouble.words, format!("{HOME}{list}"))
+        })
+        .collect();
+    notices.extend(
+        treasury
+            .halted
+            .iter()
+            .map(|reason| Notice::new(reason, HOME)),
+    );
+
+    let is_signing = treasury.state == TreasuryState::Signing;
+    let state = Cell::badge(
+        treasury.state,
+        if is_signing {
+            "badge good"
+        } else {
+            "badge warn"
+        },
+    );
+    let tiles = vec![
+        ("Balance", Cell::money(merchant, treasury.balance)),
+        ("Received in all", Cell::money(merchant, totals.received)),
+        (
+            "Towards today's limit",
+            Cell::money(merchant, treasury.spent_today),
+        ),
+        (
+            "Treasury",
+            if merchant.signer.is_some() {
+                state
+            } else {
+                Cell::badge("holds_no_key", "badge")
+            },
+        ),
+    ];
+
+    let switch = if treasury.halted.is_some() {
+        let warning =
+            "First cancel every pending payout that was paid or cancelled before a restore.";
+        Action::new(Verb::Resume, "", "Resume payouts", warning)
+    } else {
+        Action::new(
+            Verb::Halt,
+            "",
+            "Halt payouts",
+            "Nothing more is signed until someone resumes.",
+        )
+    };
+
+    Ok(Page {
+        section: Some(""),
+        title: "Overview".into(),
+        notices,
+        tiles,
+        actions: caller
+            .has(Scope::Operate)
+            .then_some(switch)
+            .into_iter()
+            .collect(),
+        tables: latest(merchant).await?,
+        ..Page::default()
+    })
+}
+
+/// The overview's tables, without those that would be empty.
+async fn latest(merchant: &Merchant) -> Result<Vec<Table>, Error> {
+    let books = &merchant.books;
+    let awaiting = Filter {
+        status: Some("awaiting_approval".into()),
+        ..newest(ROWS_IN_THE_OVERVIEW)
+    };
+    let latest = newest(ROWS_IN_THE_OVERVIEW);
+    let with_all = |table, list: &str| Table {
+        more: Some(("See all", format!("{HOME}{list}"))),
+        ..table
+    };
+    let mut tables = vec![
+        with_all(
+            Table::of(
+                "Awaiting approval",
+                merchant,
+                &books.list::<Payout>(&awaiting).await?,
+            ),
+            "payouts?status=awaiting_approval",
+        ),
+        with_all(
+            Table::of(
+                "Latest invoices",
+                merchant,
+                &books.list::<Invoice>(&latest).await?,
+            ),
+            "invoices",
+        ),
+        with_all(
+            Table::of(
+                "Latest payments",
+                merchant,
+                &books.list::<Payment>(&latest).await?,
+            ),
+            "payments",
+        ),
+        with_all(
+            Table::of(
+                "Latest payouts",
+                merchant,
+                &books.list::<Payout>(&latest).await?,
+            ),
+            "payouts",
+        ),
+    ];
+    tables.retain(|table| !table.rows.is_empty());
+    Ok(tables)
+}
+
+pub async fn list(merchant: &Merchant, section: &str, asked: Filter) -> Result<Page, Error> {
+    let known = SECTIONS.into_iter().find(|(path, _)| *path == section);
+    let (section, title) = known.ok_or(Error::NotFound("page"))?;
+    let filter = Filter {
+        // The form sends an empty status for "any".
+        status: asked.status.filter(|status| !status.is_empty()),
+        kind: (section == "refunds").then(|| "refund".into()),
+        q: asked.q,
+        after: asked.after,
+        held: asked.held,
+        pending: asked.pending,
+        ..newest(ROWS_IN_A_LIST)
+    };
+
+    let (table, hint, statuses) = match section {
+        "invoices" => (
+            page_of::<Invoice>(merchant, &filter).await?,
+            "Order, description or id",
+            INVOICE_STATUSES,
+        ),
+        "payments" => (
+            page_of::<Payment>(merchant, &filter).await?,
+            "Sender, customer, invoice or id",
+            &[][..],
+        ),
+        "deposit-links" => (
+            page_of::<DepositLink>(merchant, &filter).await?,
+            "Customer or reference",
+            &[][..],
+        ),
+        _ => (
+            page_of::<Payout>(merchant, &filter).await?,
+            "Recipient, customer or id",
+            PAYOUT_STATUSES,
+        ),
+    };
+    Ok(Page {
+        section: Some(section),
+        title: title.into(),
+        search: Some(Search {
+            words: filter.q.unwrap_or_default(),
+            hint,
+            status: filter.status.unwrap_or_default(),
+            statuses,
+        }),
+        tables: vec![table],
+        ..Page::default()
+    })
+}
+
+async fn page_of<R: Listed + Row>(merchant: &Merchant, filter: &Filter) -> Result<Table, Error> {
+    let records = merchant.books.list::<R>(filter).await?;
+    let older = records.get(ROWS_IN_A_LIST - 1).map(|last| {
+        let mut url = Url::parse("http://any").expect("this is a URL");
+        url.query_pairs_mut()
+            .append_pair("q", filter.q.as_deref().unwrap_or_default())
+            .append_pair("status", filter.status.as_deref().unwrap_or_default())
+            .append_pair("held", &filter.held.to_string())
+            .append_pair("pending", &filter.pending.to_string())
+            .append_pair("after", &last.cursor());
+        ("Older", format!("?{}", url.query().unwrap_or_default()))
+    });
+    Ok(Table {
+        more: older,
+        ..Table::of("", merchant, &records)
+    })
+}
+
+/// The form that refunds what is left of `payment`, if anything is, and `caller` may.
+fn refund_form(
+    merchant: &Merchant,
+    caller: &Caller,
+    payment: &Payment,
+    label: &str,
+) -> Option<Action> {
+    let left = (payment.amount - payment.refunded).saturating_sub(payment.refunding);
+    let explanation = format!("It goes back to {}, and cannot be undone.", payment.sender);
+    let form = Action {
+        amount: Some(format_amount(
+            left,
+            merchant.client.network().genesis().decimals,
+        )),
+        ..Action::new(Verb::Refund, &payment.id, label, explanation)
+    };
+    (left > 0 && caller.has(Scope::Refunds) && merchant.signer.is_some()).then_some(form)
+}
+
+pub async fn invoice(merchant: &Merchant, caller: &Caller, id: &str) -> Result<Page, Error> {
+    let invoice = merchant.invoice(id).await?;
+    let its_own = Filter {
+        invoice: Some(id.into()),
+        ..newest(ROWS_IN_A_LIST)
+    };
+    let payments = merchant.books.list::<Payment>(&its_own).await?;
+    let refunds = merchant.books.list::<Payout>(&its_own).await?;
+
+    let mut actions = Vec::new();
+    if invoice.status != Status::Open {
+        for payment in &payments {
+            let label = match payments.len() {
+                1 => "Refund".into(),
+                _ => format!("Refund payment {}", payment.number),
+            };
+            actions.extend(refund_form(merchant, caller, payment, &label));
+        }
+    } else if caller.has(Scope::Invoices) {
+        let explanation =
+            "It expires now. Money that comes later is recorded, and can be refunded.";
+        actions.push(Action::new(
+            Verb::CancelInvoice,
+            id,
+            "Cancel invoice",
+            explanation,
+        ));
+    }
+
+    let facts = Facts::default()
+        .with("For", Cell::text(invoice_name(&invoice)))
+        .with("Order", invoice.order_id.as_ref().map(Cell::text))
+        .with_sum("Received", merchant, invoice.received)
+        .with_sum("Refund pending", merchant, invoice.refunding)
+        .with_sum("Refunded", merchant, invoice.refunded)
+        .with("Opened", Cell::time(invoice.created_at))
+        .with("Deadline", Cell::time(invoice.expires_at))
+        .with("Paid", invoice.paid_at.map(Cell::time))
+        .with("Id", Cell::code(invoice.id))
+        .with(
+            "Payer's page",
+            Cell::text("Open the checkout").leading_to(merchant.checkout_url(&invoice)),
+        )
+        .with_metadata(&invoice.metadata);
+    let mut tables = vec![
+        Table::of("Payments", merchant, &payments),
+        Table::of("Refunds", merchant, &refunds),
+    ];
+    tables.retain(|table| !table.rows.is_empty());
+
+    Ok(Page {
+        section: Some("invoices"),
+        eyebrow: "Invoice",
+        title: merchant.money(invoice.amount.into()),
+        badges: vec![invoice_badge(&invoice)],
+        actions,
+        facts: facts.0,
+        tables,
+        ..Page::default()
+    })
+}
+
+pub async fn payment(merchant: &Merchant, caller: &Caller, id: &str) -> Result<Page, Error> {
+    let payment: Payment = merchant.books.get(id).await?;
+    let its_own = Filter {
+        payment: Some(id.into()),
+        ..newest(ROWS_IN_A_LIST)
+    };
+    let refunds = merchant.books.list::<Payout>(&its_own).await?;
+
+    let customer = payment.customer.as_ref().map(Cell::text);
+    let facts = Facts::default()
+        .with("From", Cell::code(payment.sender))
+        .with(
+            "Customer",
+            customer.map(|cell| cell.link("deposit-links", payment.reference)),
+        )
+        .with(
+            "Invoice",
+            payment
+                .invoice
+                .map(|id| Cell::code(id).link("invoices", id)),
+        )
+        .with_sum("Refund pending", merchant, payment.refunding)
+        .with_sum("Refunded", merchant, payment.refunded)
+        .with("Recorded", Cell::time(payment.created_at))
+        .with("Reference", Cell::code(payment.reference))
+        .with("Id", Cell::code(&payment.id));
+    let refunds = (!refunds.is_empty()).then(|| Table::of("Refunds", merchant, &refunds));
+
+    Ok(Page {
+        section: Some("payments"),
+        eyebrow: "Payment",
+        title: merchant.money(payment.amount.into()),
+        actions: refund_form(merchant, caller, &payment, "Refund")
+            .into_iter()
+            .collect(),
+        facts: facts.0,
+        tables: refunds.into_iter().collect(),
+        ..Page::default()
+    })
+}
+
+pub async fn payout(merchant: &Merchant, caller: &Caller, id: &str) -> Result<Page, Error> {
+    let payout: Payout = merchant.books.get(id).await?;
+    let amount = merchant.money(payout.amount.into());
+
+    let mut actions = Vec::new();
+    let is_second_key =
+        caller.has(Scope::Approve) && payout.requested_by.as_deref() != Some(caller.name());
+    if payout.status == PayoutStatus::AwaitingApproval && is_second_key {
+        let explanation = format!(
+            "{amount} goes to {}, and cannot be taken back.",
+            payout.recipient
+        );
+        actions.push(Action::new(Verb::Approve, id, "Approve", explanation));
+    }
+    if payout.is_cancellable() && caller.needs(&[scope_of(&payout), Scope::Approve]).is_ok() {
+        actions.push(Action::new(
+            Verb::CancelPayout,
+            id,
+            "Cancel payout",
+            "It will never be sent.",
+        ));
+    }
+
+    let facts = Facts::default()
+        .with("To", Cell::code(payout.recipient))
+        .with("Customer", payout.customer.as_ref().map(Cell::text))
+        .with(
+            "Invoice",
+            payout.invoice.map(|id| Cell::code(id).link("invoices", id)),
+        )
+        .with(
+            "Payment",
+            payout
+                .payment
+                .as_ref()
+                .map(|id| Cell::short(id).link("payments", id)),
+        )
+        .with("Asked for", Cell::time(payout.created_at))
+        .with("By the key", payout.requested_by.as_ref().map(Cell::text))
+        .with("Approved by", payout.approved_by.as_ref().map(Cell::text))
+        .with("Confirmed", payout.confirmed_at.map(Cell::time))
+        .with("Sequence", payout.sequence.map(Cell::text))
+        .with(
+            "Reference",
+            (payout.reference != payout.id).then(|| Cell::code(payout.reference)),
+        )
+        .with("Id", Cell::code(payout.id))
+        .with_metadata(&payout.metadata);
+
+    let is_refund = payout.kind == PayoutKind::Refund;
+    let problem = payout
+        .problem
+        .iter()
+        .map(|problem| format!("It is waiting, because {problem}."));
+    Ok(Page {
+        section: Some(if is_refund { "refunds" } else { "payouts" }),
+        eyebrow: payout.kind.into(),
+        title: amount,
+        badges: vec![payout_badge(&payout)],
+        is_live: payout.is_pending() && payout.problem.is_none(),
+        notices: problem.map(|text| Notice::new(text, HOME)).collect(),
+        actions,
+        facts: facts.0,
+        ..Page::default()
+    })
+}
+
+pub async fn deposit_link(merchant: &Merchant, id: &str) -> Result<Page, Error> {
+    let link: DepositLink = merchant.books.get(id).await?;
+    let theirs = Filter {
+        customer: Some(link.customer.clone()),
+        ..newest(ROWS_IN_A_LIST)
+    };
+    let deposits = merchant.books.list::<Payment>(&theirs).await?;
+    let payouts = merchant.books.list::<Payout>(&theirs).await?;
+
+    let facts = Facts::default()
+        .with("Received", Cell::money(merchant, link.received))
+        .with("Made", Cell::time(link.created_at))
+        .with(
+            "Link",
+            Cell::styled(merchant.deposit_uri(&link), "code line"),
+        )
+        .with_metadata(&link.metadata);
+    Ok(Page {
+        section: Some("deposit-links"),
+        eyebrow: "Customer",
+        title: link.customer,
+        facts: facts.0,
+        tables: vec![
+            Table::of("Deposits", merchant, &deposits),
+            Table::of("Payouts", merchant, &payouts),
+        ],
+        ..Page::default()
+    })
+}

@@ -1,0 +1,147 @@
+//! Logging in. A session is a cookie that names a key and a time, with a MAC over both and over the key's hash.
+//!
+//! Nothing is stored, so a session holds at every instance, and it ends when its key is revoked or its time is up.
+//! Logging out only deletes the browser's cookie. Every form carries a token that is derived from the cookie, so
+//! another site cannot submit one.
+
+use super::HOME;
+use crate::{Config, Error, Merchant, Scope, http::Service, keys::Caller, now};
+use askama::Template;
+use axum::{
+    Form,
+    extract::{FromRequestParts, State},
+    http::{
+        StatusCode,
+        header::{COOKIE, SET_COOKIE},
+        request::Parts,
+    },
+    response::{Html, IntoResponse, Redirect, Response},
+};
+use hmac::{Hmac, KeyInit, Mac};
+use serde::Deserialize;
+use sha2::Sha256;
+use std::sync::Arc;
+use subtle::ConstantTimeEq;
+
+const NAME: &str = "lantern_session";
+const LOGIN: &str = "/dashboard/login";
+
+/// One working day.
+const LIFETIME_SECONDS: u64 = 8 * 3600;
+
+/// Someone who has logged in.
+pub struct Session {
+    pub caller: Caller,
+    /// What their forms must carry.
+    pub token: String,
+}
+
+impl Session {
+    fn from_cookie(config: &Config, cookie: &str) -> Option<Self> {
+        let mut fields = cookie.split('.');
+        let name = fields.next()?;
+        let expires: u64 = fields.next()?.parse().ok()?;
+        let caller = Caller::all(config).find(|caller| caller.name() == name)?;
+
+        let is_genuine = is_same(cookie, &cookie_for(config, &caller, expires));
+        (is_genuine && now() < expires && caller.has(Scope::Read)).then(|| Self {
+            token: mac(config, &format!("form {cookie}")),
+            caller,
+        })
+    }
+
+    pub fn check(&self, token: &str) -> Result<(), Error> {
+        let refusal =
+            Error::Forbidden("This form is from another session. Open the page again.".into());
+        is_same(token, &self.token).then_some(()).ok_or(refusal)
+    }
+}
+
+impl FromRequestParts<Arc<Merchant>> for Session {
+    type Rejection = Redirect;
+
+    async fn from_request_parts(
+        parts: &mut Parts,
+        merchant: &Arc<Merchant>,
+    ) -> Result<Self, Redirect> {
+        let headers = parts.headers.get_all(COOKIE).iter();
+        let cookies = headers.flat_map(|header| header.to_str().unwrap_or_default().split(';'));
+        cookies
+            .filter_map(|cookie| cookie.trim().strip_prefix(NAME)?.strip_prefix('='))
+            .find_map(|cookie| Self::from_cookie(&merchant.config, cookie))
+            .ok_or(Redirect::to(LOGIN))
+    }
+}
+
+fn cookie_for(config: &Config, caller: &Caller, expires: u64) -> String {
+    let claim = format!("{}.{expires}", caller.name());
+    let tag = mac(config, &format!("session {claim} {}", caller.0.sha256));
+    format!("{claim}.{tag}")
+}
+
+fn mac(config: &Config, text: &str) -> String {
+    let key = Hmac::<Sha256>::new_from_slice(config.api_key.as_bytes());
+    let key = key.expect("HMAC takes a key of any length");
+    hex::encode(key.chain_update(text).finalize().into_bytes())
+}
+
+fn is_same(given: &str, expected: &str) -> bool {
+    given.as_bytes().ct_eq(expected.as_bytes()).into()
+}
+
+fn set_cookie(config: &Config, value: &str, seconds: u64, then: &str) -> Response {
+    let secure = if config.public_url.starts_with("https://") {
+        "; Secure"
+    } else {
+        ""
+    };
+    let cookie = format!(
+        "{NAME}={value}; Path=/dashboard; Max-Age={seconds}; HttpOnly; SameSite=Strict{secure}"
+    );
+    ([(SET_COOKIE, cookie)], Redirect::to(then)).into_response()
+}
+
+#[derive(Template)]
+#[template(path = "dashboard/login.html")]
+struct Login<'a> {
+    name: &'a str,
+    refusal: Option<&'a str>,
+}
+
+fn login_page(merchant: &Merchant, refusal: Option<&str>) -> Html<String> {
+    let name = &merchant.config.name;
+    Html(Login { name, refusal }.to_string())
+}
+
+pub async fn form(State(merchant): Service) -> Html<String> {
+    login_page(&merchant, None)
+}
+
+#[derive(Deserialize)]
+pub struct Credentials {
+    key: String,
+}
+
+pub async fn log_in(
+    State(merchant): Service,
+    Form(Credentials { key }): Form<Credentials>,
+) -> Response {
+    let config = &merchant.config;
+    let refusal = match Caller::by_secret(config, key.trim()) {
+        Some(caller) if caller.has(Scope::Read) => {
+            let cookie = cookie_for(config, &caller, now() + LIFETIME_SECONDS * 1000);
+            return set_cookie(config, &cookie, LIFETIME_SECONDS, HOME);
+        }
+        Some(_) => "This key lacks the scope “read”, which the dashboard needs.",
+        None => "This is not one of the service's keys.",
+    };
+    (
+        StatusCode::UNAUTHORIZED,
+        login_page(&merchant, Some(refusal)),
+    )
+        .into_response()
+}
+
+pub async fn log_out(State(merchant): Service, _: Session) -> Response {
+    set_cookie(&merchant.config, "", 0, LOGIN)
+}

@@ -1,0 +1,331 @@
+//! The parts that every page of the dashboard is made of, and how each record looks as a row.
+
+use super::{HOME, Verb, session::Session};
+use crate::{
+    Invoice, Merchant, Payout, PayoutStatus, Status,
+    http::statement::payment_kind,
+    records::{DepositLink, Payment},
+};
+use askama::Template;
+use lantern_protocol::Millis;
+use serde::Serialize;
+use std::fmt::Display;
+
+/// The navigation: each section's path, and its name.
+pub const SECTIONS: [(&str, &str); 6] = [
+    ("", "Overview"),
+    ("invoices", "Invoices"),
+    ("payments", "Payments"),
+    ("refunds", "Refunds"),
+    ("payouts", "Payouts"),
+    ("deposit-links", "Deposit links"),
+];
+
+#[derive(Template)]
+#[template(path = "dashboard/page.html")]
+pub struct Frame<'a> {
+    pub merchant: &'a Merchant,
+    pub session: &'a Session,
+    pub page: Page,
+}
+
+#[derive(Default)]
+pub struct Page {
+    /// The path of the section that it belongs to.
+    pub section: Option<&'static str>,
+    /// What kind of record it shows, above the title.
+    pub eyebrow: &'static str,
+    pub title: String,
+    pub badges: Vec<Cell>,
+    /// Whether it is about to change, and so reloads itself.
+    pub is_live: bool,
+    pub notices: Vec<Notice>,
+    pub tiles: Vec<(&'static str, Cell)>,
+    pub search: Option<Search>,
+    pub actions: Vec<Action>,
+    pub facts: Vec<(String, Cell)>,
+    pub tables: Vec<Table>,
+}
+
+pub struct Notice {
+    pub text: String,
+    pub href: Option<String>,
+}
+
+impl Notice {
+    pub fn new(text: impl Display, href: impl Display) -> Self {
+        Self {
+            text: text.to_string(),
+            href: Some(href.to_string()).filter(|href| href != HOME),
+        }
+    }
+}
+
+pub struct Search {
+    pub words: String,
+    pub hint: &'static str,
+    pub status: String,
+    pub statuses: &'static [&'static str],
+}
+
+/// A button that opens a form, so that nothing happens on one click.
+pub struct Action {
+    pub verb: Verb,
+    pub id: String,
+    pub label: String,
+    pub explanation: String,
+    pub confirmation: &'static str,
+    /// What the form's amount starts as, if it has one.
+    pub amount: Option<String>,
+    /// The form's idempotency key.
+    pub key: String,
+}
+
+impl Action {
+    pub fn new(verb: Verb, id: impl Display, label: &str, explanation: impl Display) -> Self {
+        Self {
+            verb,
+            id: id.to_string(),
+            label: label.into(),
+            explanation: explanation.to_string(),
+            confirmation: match verb {
+                Verb::Refund => "Send refund",
+                Verb::Approve => "Approve and send",
+                Verb::CancelInvoice | Verb::CancelPayout => "Yes, cancel it",
+                Verb::Halt => "Halt now",
+                Verb::Resume => "Resume now",
+            },
+            amount: None,
+            key: format!("dashboard-{:032x}", rand::random::<u128>()),
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Table {
+    pub title: &'static str,
+    pub columns: &'static [&'static str],
+    pub rows: Vec<Vec<Cell>>,
+    /// A link below it: its words, and where it leads.
+    pub more: Option<(&'static str, String)>,
+}
+
+impl Table {
+    pub fn of<R: Row>(title: &'static str, merchant: &Merchant, records: &[R]) -> Self {
+        Self {
+            title,
+            columns: R::COLUMNS,
+            rows: records
+                .iter()
+                .map(|record| record.cells(merchant))
+                .collect(),
+            more: None,
+        }
+    }
+}
+
+#[derive(Template, Default)]
+#[template(path = "dashboard/cell.html")]
+pub struct Cell {
+    text: String,
+    /// Its CSS classes.
+    pub style: &'static str,
+    href: Option<String>,
+}
+
+impl Cell {
+    pub fn text(text: impl Display) -> Self {
+        Self::styled(text, "")
+    }
+
+    pub fn styled(text: impl Display, style: &'static str) -> Self {
+        Self {
+            text: text.to_string(),
+            style,
+            href: None,
+        }
+    }
+
+    /// An id or an address, whole.
+    pub fn code(text: impl Display) -> Self {
+        Self::styled(text, "code")
+    }
+
+    /// An id or an address, with its middle left out.
+    pub fn short(text: impl Display) -> Self {
+        let text = text.to_string();
+        Self::code(format!("{}…{}", &text[..10], &text[text.len() - 6..]))
+    }
+
+    pub fn money(merchant: &Merchant, units: impl Into<u128>) -> Self {
+        Self::styled(merchant.money(units.into()), "money")
+    }
+
+    pub fn time(time: Millis) -> Self {
+        let time = jiff::Timestamp::from_millisecond(time as i64).unwrap_or_default();
+        Self::styled(time.strftime("%-d %b %Y, %H:%M:%S UTC"), "time")
+    }
+
+    /// `style` is `badge`, with perhaps `good`, `warn` or `busy`.
+    pub fn badge(name: impl Serialize, style: &'static str) -> Self {
+        Self::styled(
+            in_words(serde_json::json!(name).as_str().unwrap_or_default()),
+            style,
+        )
+    }
+
+    pub fn link(self, list: &str, id: impl Display) -> Self {
+        self.leading_to(format!("{HOME}{list}/{id}"))
+    }
+
+    pub fn leading_to(self, href: String) -> Self {
+        Self {
+            href: Some(href),
+            ..self
+        }
+    }
+}
+
+/// `awaiting_funds` as "Awaiting funds".
+pub fn in_words(name: &str) -> String {
+    let mut words = name.replace('_', " ");
+    if let Some(first) = words.get_mut(..1) {
+        first.make_ascii_uppercase();
+    }
+    words
+}
+
+/// A record as a row. The first cell leads to its page, and the last is its amount.
+pub trait Row {
+    const COLUMNS: &[&str];
+
+    fn cells(&self, merchant: &Merchant) -> Vec<Cell>;
+
+    /// What `after` must be for the page that follows it.
+    fn cursor(&self) -> String;
+}
+
+pub fn invoice_badge(invoice: &Invoice) -> Cell {
+    let status = serde_json::json!(invoice.status);
+    match (invoice.status, invoice.exception, invoice.hold) {
+        (_, _, Some(_)) => Cell::badge("held", "badge warn"),
+        (_, Some(exception), _) => {
+            let both = format!("{status}, {}", serde_json::json!(exception));
+            Cell::badge(both.replace('"', ""), "badge warn")
+        }
+        (Status::Paid, ..) if invoice.refunded == invoice.received => {
+            Cell::badge("refunded", "badge")
+        }
+        (Status::Paid, ..) if invoice.refunded > 0 => Cell::badge("partly_refunded", "badge good"),
+        (Status::Paid, ..) => Cell::badge(status, "badge good"),
+        (Status::Open, ..) => Cell::badge(status, "badge busy"),
+        (Status::Expired, ..) => Cell::badge(status, "badge"),
+    }
+}
+
+pub fn payout_badge(payout: &Payout) -> Cell {
+    let style = match payout.status {
+        PayoutStatus::Confirmed => "badge good",
+        PayoutStatus::Cancelled => "badge",
+        _ if payout.problem.is_some() => "badge warn",
+        _ => "badge busy",
+    };
+    Cell::badge(payout.status, style)
+}
+
+pub fn invoice_name(invoice: &Invoice) -> &str {
+    if invoice.description.is_empty() {
+        "Invoice"
+    } else {
+        &invoice.description
+    }
+}
+
+impl Row for Invoice {
+    const COLUMNS: &[&str] = &["For", "Order", "Opened", "Status", "Amount"];
+
+    fn cells(&self, merchant: &Merchant) -> Vec<Cell> {
+        vec![
+            Cell::text(invoice_name(self)).link("invoices", self.id),
+            self.order_id
+                .as_ref()
+                .map_or_else(|| Cell::short(self.id), Cell::text),
+            Cell::time(self.created_at),
+            invoice_badge(self),
+            Cell::money(merchant, self.amount),
+        ]
+    }
+
+    fn cursor(&self) -> String {
+        self.id.to_string()
+    }
+}
+
+impl Row for Payment {
+    const COLUMNS: &[&str] = &["Payment", "From", "Recorded", "Kind", "Amount"];
+
+    fn cells(&self, merchant: &Merchant) -> Vec<Cell> {
+        let kind = match payment_kind(merchant, self) {
+            "payment" if self.invoice.is_none() => Cell::badge("unmatched", "badge warn"),
+            "payment" => Cell::badge("sale", "badge good"),
+            "deposit" => Cell::badge("deposit", "badge good"),
+            kind => Cell::badge(kind, "badge"),
+        };
+        vec![
+            Cell::text(format!("Payment {}", self.number)).link("payments", &self.id),
+            self.customer
+                .as_ref()
+                .map_or_else(|| Cell::short(self.sender), Cell::text),
+            Cell::time(self.created_at),
+            kind,
+            Cell::money(merchant, self.amount),
+        ]
+    }
+
+    fn cursor(&self) -> String {
+        self.number.to_string()
+    }
+}
+
+impl Row for Payout {
+    const COLUMNS: &[&str] = &["Kind", "To", "Asked for", "Status", "Amount"];
+
+    fn cells(&self, merchant: &Merchant) -> Vec<Cell> {
+        vec![
+            Cell::text(in_words(self.kind.into())).link("payouts", self.id),
+            self.customer
+                .as_ref()
+                .map_or_else(|| Cell::short(self.recipient), Cell::text),
+            Cell::time(self.created_at),
+            payout_badge(self),
+            Cell::money(merchant, self.amount),
+        ]
+    }
+
+    fn cursor(&self) -> String {
+        self.id.to_string()
+    }
+}
+
+impl Row for DepositLink {
+    const COLUMNS: &[&str] = &["Customer", "Reference", "Made", "Use", "Received"];
+
+    fn cells(&self, merchant: &Merchant) -> Vec<Cell> {
+        let usage = if self.received > 0 {
+            Cell::badge("used", "badge good")
+        } else {
+            Cell::badge("unused", "badge")
+        };
+        vec![
+            Cell::text(&self.customer).link("deposit-links", self.id),
+            Cell::short(self.id),
+            Cell::time(self.created_at),
+            usage,
+            Cell::money(merchant, self.received),
+        ]
+    }
+
+    fn cursor(&self) -> String {
+        self.id.to_string()
+    }
+}

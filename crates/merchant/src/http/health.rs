@@ -1,0 +1,209 @@
+//! What monitors ask. All of it comes from the books, so every instance gives the same answer.
+
+use super::{Key, Service, payouts::TreasuryView};
+use crate::{
+    Error, Invoice, Merchant, Payout, Scope,
+    books::{HELD, TreasuryState},
+    now,
+};
+use axum::{
+    extract::State,
+    http::{StatusCode, header::CONTENT_TYPE},
+    response::IntoResponse,
+};
+use prometheus_client::{
+    encoding::text::encode,
+    metrics::{counter::ConstCounter, gauge::ConstGauge},
+    registry::Registry,
+};
+
+/// Reconciling runs every few seconds, and a payout takes about one. A minute for either is an outage.
+const STALE_MS: u64 = 60_000;
+
+/// Picks the payouts that nobody means to wait, and that have a problem or have been due since before `$1`.
+const STUCK: &str = "confirmed_at IS NULL AND status IN ('unsigned', 'awaiting_funds', 'signed') \
+    AND (problem IS NOT NULL OR coalesce(approved_at, created_at) < $1)";
+
+/// Each gauge that is a count of rows: its name, its help, and its query.
+const COUNTS: [(&str, &str, &str); 6] = [
+    (
+        "invoices_open",
+        "Invoices that are open",
+        "SELECT count(*) FROM invoices WHERE status = 'open'",
+    ),
+    (
+        "invoices_held",
+        "Invoices that are held open past their deadline",
+        "SELECT count(*) FROM invoices WHERE hold IS NOT NULL",
+    ),
+    (
+        "payouts_awaiting_approval",
+        "Payouts that a second key must approve",
+        "SELECT count(*) FROM payouts WHERE confirmed_at IS NULL AND status = 'awaiting_approval'",
+    ),
+    (
+        "payouts_awaiting_funds",
+        "Payouts that the account cannot cover",
+        "SELECT count(*) FROM payouts WHERE confirmed_at IS NULL AND status = 'awaiting_funds'",
+    ),
+    (
+        "payouts_under_way",
+        "Payouts that are about to be signed, or signed and not confirmed",
+        "SELECT count(*) FROM payouts WHERE confirmed_at IS NULL AND status IN ('unsigned', 'signed')",
+    ),
+    (
+        "webhooks_due",
+        "Events that are yet to be delivered",
+        "SELECT count(*) FROM events WHERE due_at IS NOT NULL",
+    ),
+];
+
+/// Something that needs a person.
+pub struct Trouble {
+    pub words: &'static str,
+    /// The list or the record that shows more, in the API and in the dashboard alike.
+    pub see: &'static str,
+}
+
+/// Whether the database and a quorum both answer and agree, and nothing waits for a person. Anyone may
+/// ask, so it gives no sums and no ids.
+pub async fn health(State(merchant): Service) -> Result<(StatusCode, String), Error> {
+    let troubles = merchant.for_the_public(troubles(&merchant)).await?;
+    if troubles.is_empty() {
+        return Ok((StatusCode::OK, "ok\n".into()));
+    }
+    let line = |Trouble { words, see }| format!("{words} See /v1/{see}.\n");
+    Ok((
+        StatusCode::SERVICE_UNAVAILABLE,
+        troubles.into_iter().map(line).collect(),
+    ))
+}
+
+pub async fn troubles(merchant: &Merchant) -> Result<Vec<Trouble>, Error> {
+    let books = &merchant.books;
+    let stale = now().saturating_sub(STALE_MS);
+    let totals = books.totals().await?;
+    let state = books.standing().await?.state();
+    let held: Vec<Invoice> = books.select(&format!("WHERE {HELD} LIMIT 1"), &[]).await?;
+    let is_stuck = async |kind: &str| {
+        let clause = format!("WHERE {STUCK} AND kind {kind} LIMIT 1");
+        let found = books.select::<Payout>(&clause, &[stale.into()]).await;
+        found.map(|found| !found.is_empty())
+    };
+
+    let checks = [
+        (
+            totals.reconciled_at < Some(stale),
+            "The books have not been compared with a quorum lately.",
+            "account",
+        ),
+        (
+            totals.missing > 0,
+            "Payments are missing from the books.",
+            "account",
+        ),
+        (
+            !held.is_empty(),
+            "An invoice is held open past its deadline.",
+            "invoices?held=true",
+        ),
+        (
+            is_stuck("= 'refund'").await?,
+            "A refund is stuck.",
+            "refunds?pending=true",
+        ),
+        (
+            is_stuck("<> 'refund'").await?,
+            "A payout is stuck.",
+            "payouts?pending=true",
+        ),
+        (
+            state != TreasuryState::Signing,
+            "The treasury is not signing.",
+            "treasury",
+        ),
+    ];
+    let failed = checks.into_iter().filter(|(fails, ..)| *fails);
+    Ok(failed
+        .map(|(_, words, see)| Trouble { words, see })
+        .collect())
+}
+
+/// Metrics
+///
+/// For Prometheus. Amounts are in the smallest unit. Scope: `read`.
+#[utoipa::path(
+    get, path = "/metrics", tag = "Books",
+    responses((status = 200, description = "OpenMetrics text", body = String, content_type = "application/openmetrics-text")),
+)]
+pub async fn metrics(State(merchant): Service, caller: Key) -> Result<impl IntoResponse, Error> {
+    caller.needs(&[Scope::Read])?;
+    let totals = merchant.books.totals().await?;
+    let treasury = TreasuryView::of(&merchant).await?;
+    let is_healthy = troubles(&merchant).await?.is_empty();
+
+    let mut registry = Registry::with_prefix("lantern_merchant");
+    for (name, help, query) in COUNTS {
+        registry.register(
+            name,
+            help,
+            ConstGauge::new(merchant.books.count(query).await?),
+        );
+    }
+
+    let counters = [
+        ("payments", "Payments in the books", totals.payments),
+        (
+            "transfers_sent",
+            "Transfers that the account has sent",
+            treasury.next_sequence,
+        ),
+        ("events", "Events raised", totals.events),
+    ];
+    for (name, help, value) in counters {
+        registry.register(name, help, ConstCounter::new(value));
+    }
+
+    let reconciled = totals.reconciled_at.unwrap_or_default() as f64 / 1000.0;
+    let gauges = [
+        ("healthy", "Whether /health says ok", f64::from(is_healthy)),
+        (
+            "leader",
+            "Whether this instance is the one that signs",
+            f64::from(*merchant.is_leader.borrow()),
+        ),
+        (
+            "signing",
+            "Whether the treasury signs",
+            f64::from(treasury.state == TreasuryState::Signing),
+        ),
+        (
+            "balance",
+            "The balance, by the books",
+            treasury.balance as f64,
+        ),
+        (
+            "spent_today",
+            "How much of today's limit is used",
+            treasury.spent_today as f64,
+        ),
+        (
+            "missing",
+            "What a quorum says was paid in beyond the books",
+            totals.missing as f64,
+        ),
+        (
+            "reconciled_timestamp_seconds",
+            "When the books were last compared with a quorum",
+            reconciled,
+        ),
+    ];
+    for (name, help, value) in gauges {
+        registry.register(name, help, ConstGauge::new(value));
+    }
+
+    let mut text = String::new();
+    encode(&mut text, &registry).expect("a string takes any write");
+    let kind = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+    Ok(([(CONTENT_TYPE, kind)], text))
+}

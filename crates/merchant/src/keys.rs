@@ -1,0 +1,118 @@
+//! API keys, and what each may do.
+//!
+//! Keys are in the settings and not in the books, so that restoring a backup cannot bring back one that was
+//! revoked. Only their hashes are kept.
+
+use crate::{Config, Error};
+use lantern_protocol::Digest;
+use serde::{Deserialize, Serialize};
+use strum::{Display, EnumString, VariantArray};
+use subtle::ConstantTimeEq;
+
+/// The name of the settings' `api_key`.
+pub const OWNER: &str = "owner";
+
+/// Something that a key may do.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Display, EnumString, VariantArray,
+)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum Scope {
+    /// List and search everything, download statements, scrape metrics, and use the dashboard.
+    Read,
+    /// Open, look up and cancel invoices, and hand in receipts. This is all that a till needs.
+    Invoices,
+    /// Make deposit links.
+    Deposits,
+    /// Ask for refunds, look them up and cancel them.
+    Refunds,
+    /// Ask for withdrawals and sweeps, look them up and cancel them.
+    Payouts,
+    /// Approve or cancel payouts that other keys asked for.
+    Approve,
+    /// Halt and resume the treasury, and send events again.
+    Operate,
+}
+
+/// One entry of `[[keys]]`.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ApiKey {
+    /// What the books call it.
+    pub name: String,
+    /// The hash of its secret.
+    pub sha256: Digest,
+    /// What it may do.
+    pub scopes: Vec<Scope>,
+}
+
+impl ApiKey {
+    /// A new key, and its secret.
+    pub fn generate(name: String, scopes: Vec<Scope>) -> (Self, String) {
+        let secret = Self::new_secret();
+        let sha256 = Self::hash(&secret);
+        (
+            Self {
+                name,
+                sha256,
+                scopes,
+            },
+            secret,
+        )
+    }
+
+    pub(crate) fn new_secret() -> String {
+        format!("key_{}", hex::encode(rand::random::<[u8; 24]>()))
+    }
+
+    pub(crate) fn hash(secret: &str) -> Digest {
+        Digest::of(&[secret.as_bytes()])
+    }
+}
+
+/// Whoever has shown a key.
+#[derive(Clone)]
+pub struct Caller(pub ApiKey);
+
+impl Caller {
+    /// Every key that `config` knows.
+    pub fn all(config: &Config) -> impl Iterator<Item = Self> {
+        let owner = ApiKey {
+            name: OWNER.into(),
+            sha256: ApiKey::hash(&config.api_key),
+            scopes: Scope::VARIANTS.into(),
+        };
+        [owner]
+            .into_iter()
+            .chain(config.keys.iter().cloned())
+            .map(Self)
+    }
+
+    pub fn by_secret(config: &Config, secret: &str) -> Option<Self> {
+        // Hashed first, so that not even the key's length shows in the time taken.
+        let hash = ApiKey::hash(secret);
+        Self::all(config).find(|caller| caller.0.sha256.0.ct_eq(&hash.0).into())
+    }
+
+    pub fn name(&self) -> &str {
+        &self.0.name
+    }
+
+    pub fn has(&self, scope: Scope) -> bool {
+        self.0.scopes.contains(&scope)
+    }
+
+    /// Refuses a caller who has none of `scopes`.
+    pub fn needs(&self, scopes: &[Scope]) -> Result<(), Error> {
+        if scopes.iter().any(|&scope| self.has(scope)) {
+            return Ok(());
+        }
+        let names: Vec<_> = scopes.iter().map(|scope| format!("`{scope}`")).collect();
+        Err(Error::Forbidden(format!(
+            "The key `{}` lacks the scope {}.",
+            self.name(),
+            names.join(" or ")
+        )))
+    }
+}

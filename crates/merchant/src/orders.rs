@@ -1,0 +1,142 @@
+//! What the API and the dashboard can ask for, and who may.
+//!
+//! A payout is checked here for all that does not depend on the account's funds. Once signed, a transfer that
+//! validators refuse would hold its slot, and so every later payout, for ever.
+
+use crate::{
+    Error, Invoice, Merchant, Payout, PayoutKind, Scope, Terms,
+    books::Order,
+    keys::Caller,
+    records::{Payment, check_text},
+};
+use lantern_protocol::Reference;
+use std::sync::Arc;
+
+impl Merchant {
+    /// Opens an invoice, or gives the one that `idempotency_key` already has.
+    pub async fn open_invoice(
+        &self,
+        terms: Terms,
+        idempotency_key: Option<String>,
+    ) -> Result<Invoice, Error> {
+        terms.check()?;
+        let order = Order {
+            terms,
+            idempotency_key,
+        };
+        self.invoice_desk.place(order).await
+    }
+
+    pub(crate) async fn cancel_invoice(&self, caller: &Caller, id: &str) -> Result<Invoice, Error> {
+        caller.needs(&[Scope::Invoices])?;
+        self.books.cancel_invoice(self.invoice(id).await?.id).await
+    }
+
+    /// Opens a withdrawal or a sweep, or gives the one that its id already has.
+    pub(crate) async fn open_payout(
+        &self,
+        caller: &Caller,
+        request: Payout,
+    ) -> Result<Payout, Error> {
+        caller.needs(&[Scope::Payouts])?;
+        request.customer.as_deref().map_or(Ok(()), check_text)?;
+        request.metadata.check()?;
+        self.check_transfer(&request).await?;
+
+        let request = Payout {
+            requested_by: Some(caller.name().into()),
+            ..request
+        };
+        self.payout_desk.place(request).await
+    }
+
+    async fn check_transfer(&self, payout: &Payout) -> Result<(), Error> {
+        let wallet = &self.signer()?.wallet;
+        let invalid = |reason: &dyn std::fmt::Display| {
+            Error::Invalid(format!("This cannot be paid: {reason}."))
+        };
+
+        let transfer = payout.transfer(self.config.account, 0);
+        transfer.check_fields().map_err(|error| invalid(&error))?;
+        wallet
+            .check_recipient(payout.recipient)
+            .map_err(|error| invalid(&error))?;
+        if payout.recipient == self.config.account {
+            return Err(invalid(&"the recipient is this service's own account"));
+        }
+        // That is how a transfer that was made by hand is told from one of ours.
+        if payout.reference == Reference::default() {
+            return Err(invalid(
+                &"a `reference` cannot be all zeros, so leave it out",
+            ));
+        }
+
+        // An account that has been opened stays open, so this need not be checked again at signing.
+        let reserve = self.client.network().parameters().reserve;
+        if payout.amount < reserve
+            && self.client.read(payout.recipient).await?.counters.credited == 0
+        {
+            let reserve = self.money(reserve.into());
+            return Err(invalid(&format!(
+                "the recipient is a new account, which takes {reserve} to open"
+            )));
+        }
+        Ok(())
+    }
+
+    /// Asks for `amount` of a payment to be returned, or all that is left of it.
+    pub(crate) async fn open_refund(
+        &self,
+        caller: &Caller,
+        key: &str,
+        payment: &str,
+        amount: Option<u64>,
+    ) -> Result<Payout, Error> {
+        caller.needs(&[Scope::Refunds])?;
+        self.signer()?;
+        let payment: Payment = self.books.get(payment).await?;
+        self.books
+            .open_refund(key, &payment.id, amount, caller.name())
+            .await
+    }
+
+    pub(crate) async fn approve_payout(&self, caller: &Caller, id: &str) -> Result<Payout, Error> {
+        caller.needs(&[Scope::Approve])?;
+        let payout: Payout = self.books.get(id).await?;
+        self.books.approve_payout(payout.id, caller.name()).await
+    }
+
+    pub(crate) async fn halt_for(&self, caller: &Caller) -> Result<(), Error> {
+        caller.needs(&[Scope::Operate])?;
+        self.halt(&format!("It was halted with the key {}.", caller.name()))
+            .await
+    }
+
+    /// Takes back a payout that has not been signed.
+    pub(crate) async fn cancel_payout(&self, caller: &Caller, id: &str) -> Result<Payout, Error> {
+        let payout: Payout = self.books.get(id).await?;
+        caller.needs(&[scope_of(&payout), Scope::Approve])?;
+        self.signer()?.cancel(&self.books, payout.id).await
+    }
+}
+
+/// The scope that asks for payouts like this one.
+pub fn scope_of(payout: &Payout) -> Scope {
+    if payout.kind == PayoutKind::Refund {
+        Scope::Refunds
+    } else {
+        Scope::Payouts
+    }
+}
+
+pub async fn take_invoices(merchant: Arc<Merchant>) -> Result<(), Error> {
+    let books = &merchant.books;
+    let write = |orders: Vec<Order>| async move { books.open_invoices(&orders).await };
+    merchant.invoice_desk.serve(write).await
+}
+
+pub async fn take_payouts(merchant: Arc<Merchant>) -> Result<(), Error> {
+    let books = &merchant.books;
+    let write = |requests: Vec<Payout>| async move { books.open_payouts(&requests).await };
+    merchant.payout_desk.serve(write).await
+}

@@ -1,0 +1,190 @@
+//! Payouts: every transfer from the account, be it a withdrawal, a refund or a sweep.
+//!
+//! ```text
+//! awaiting_approval ──▶ unsigned ──▶ signed ──▶ confirmed
+//!         │              │   ▲
+//!         │              ▼   │
+//!         │          awaiting_funds
+//!         ▼              │
+//!     cancelled ◀────────┘  (from any status before `signed`)
+//! ```
+//!
+//! A payout's id is a hash of its idempotency key, and its transfer carries the id as its reference. So the
+//! network's history says which requests were paid, even to books that have forgotten them.
+
+use crate::records::{Amount, Metadata};
+use lantern_protocol::{Address, Digest, Millis, Reference, Transfer, decimal};
+use serde::{Deserialize, Serialize};
+use strum::IntoStaticStr;
+use utoipa::ToSchema;
+
+/// Why money leaves the account.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, IntoStaticStr)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum PayoutKind {
+    /// It was asked for with `POST /v1/payouts`.
+    Withdrawal,
+    /// It returns some or all of a payment.
+    Refund,
+    /// It goes to cold storage.
+    Sweep,
+    /// The account sent it, and the books had no request for it: they were restored, or the key was used
+    /// elsewhere. If its request is repeated, it takes that request's kind.
+    Discovered,
+    /// It stands for transfers whose receipts could not be found. Only their sum is known.
+    WrittenOff,
+}
+
+/// How far a payout has got. It is *pending* until it is confirmed or cancelled.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, IntoStaticStr)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum PayoutStatus {
+    /// A second API key must approve it. `problem` says why.
+    AwaitingApproval,
+    /// It is about to be signed.
+    Unsigned,
+    /// The account cannot cover it. It is signed as soon as the account can.
+    AwaitingFunds,
+    /// Its transfer is signed. Anyone who has seen that can finish it, so it cannot be taken back.
+    Signed,
+    /// The recipient has the money.
+    Confirmed,
+    /// It was never sent, and never will be.
+    Cancelled,
+}
+
+/// Money that leaves the account.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Payout {
+    /// A hash of its idempotency key.
+    pub id: Reference,
+    /// Why the money leaves.
+    pub kind: PayoutKind,
+    /// How far it has got.
+    pub status: PayoutStatus,
+    /// What holds it up, while it is pending.
+    pub problem: Option<String>,
+    /// Who is paid.
+    pub recipient: Address,
+    /// How much.
+    #[serde(with = "decimal")]
+    #[schema(value_type = Amount)]
+    pub amount: u64,
+    /// The reference that its transfer carries: its id, unless the request named another.
+    pub reference: Reference,
+    /// The customer who withdraws.
+    pub customer: Option<String>,
+    /// The caller's own notes.
+    pub metadata: Metadata,
+    /// The payment that a refund returns.
+    pub payment: Option<String>,
+    /// That payment's invoice.
+    pub invoice: Option<Reference>,
+    /// The sequence number of its transfer, once that is signed.
+    pub sequence: Option<u64>,
+    /// The name of the API key that asked for it.
+    pub requested_by: Option<String>,
+    /// The name of the API key that approved it.
+    pub approved_by: Option<String>,
+    /// When it was asked for.
+    pub created_at: u64,
+    /// When it was approved.
+    pub approved_at: Option<u64>,
+    /// When the books recorded its receipt.
+    pub confirmed_at: Option<u64>,
+}
+
+impl Payout {
+    /// An unsigned payout with nothing but its terms.
+    pub(crate) fn new(
+        id: Reference,
+        kind: PayoutKind,
+        recipient: Address,
+        amount: u64,
+        now: Millis,
+    ) -> Self {
+        Self {
+            id,
+            kind,
+            status: PayoutStatus::Unsigned,
+            problem: None,
+            recipient,
+            amount,
+            reference: id,
+            customer: None,
+            metadata: Metadata::default(),
+            payment: None,
+            invoice: None,
+            sequence: None,
+            requested_by: None,
+            approved_by: None,
+            created_at: now,
+            approved_at: None,
+            confirmed_at: None,
+        }
+    }
+
+    /// The id that `key` has among payouts of `kind`.
+    pub(crate) fn id_of(kind: PayoutKind, key: &str) -> Reference {
+        let domain: &[u8] = match kind {
+            PayoutKind::Withdrawal => b"lantern/payout",
+            PayoutKind::Refund => b"lantern/refund",
+            PayoutKind::Sweep => b"lantern/sweep",
+            PayoutKind::Discovered | PayoutKind::WrittenOff => b"lantern/slot",
+        };
+        hashed_reference(&[domain, key.as_bytes()])
+    }
+
+    /// Whether it is still to be paid, and no transfer exists that could pay it.
+    pub fn is_cancellable(&self) -> bool {
+        use PayoutStatus::*;
+        matches!(self.status, AwaitingApproval | Unsigned | AwaitingFunds)
+    }
+
+    /// Whether it is neither confirmed nor cancelled.
+    pub fn is_pending(&self) -> bool {
+        self.is_cancellable() || self.status == PayoutStatus::Signed
+    }
+
+    /// Whether `transfer`, which is from the account, moves what this asks for.
+    pub(crate) fn is_paid_by(&self, transfer: &Transfer) -> bool {
+        self.transfer(transfer.sender, transfer.sequence) == *transfer
+    }
+
+    pub(crate) fn transfer(&self, sender: Address, sequence: u64) -> Transfer {
+        Transfer {
+            sender,
+            sequence,
+            recipient: self.recipient,
+            amount: self.amount,
+            reference: self.reference,
+        }
+    }
+
+    /// A copy that has moved on to `status`, with nothing holding it up.
+    pub(crate) fn moved_to(&self, status: PayoutStatus) -> Self {
+        Self {
+            status,
+            problem: None,
+            ..self.clone()
+        }
+    }
+
+    /// A copy that waits in `status`, because of `problem`.
+    pub(crate) fn held_in(&self, status: PayoutStatus, problem: &str) -> Self {
+        Self {
+            status,
+            // It may quote a gateway, and PostgreSQL refuses a NUL.
+            problem: Some(problem.replace(char::is_control, " ")),
+            ..self.clone()
+        }
+    }
+}
+
+pub(crate) fn hashed_reference(parts: &[&[u8]]) -> Reference {
+    let digest = Digest::of(parts);
+    let start = digest.0.first_chunk();
+    Reference(*start.expect("a digest is longer than a reference"))
+}

@@ -1,0 +1,87 @@
+//! Learning what the account sent in slots that the books lack.
+//!
+//! Only verified receipts count, so no source need be trusted. A source can withhold one, and then the books
+//! stay behind, and nothing is signed.
+
+use crate::{
+    Error, Merchant,
+    history::{Indexer, PAGE},
+};
+use lantern_protocol::{
+    Bundle, Slot, Verify as _,
+    history::{Direction, Search},
+};
+use std::ops::Range;
+
+/// An honest indexer's pages hold at least this many transfers on average. A liar could otherwise page for ever.
+const LEAST_IN_A_PAGE: u64 = 10;
+
+/// Records the transfer in each of `slots` whose receipt can be found.
+pub async fn learn(merchant: &Merchant, slots: Range<u64>) -> Result<(), Error> {
+    let lacking = async || {
+        let next = merchant.books.standing().await?.treasury.next_sequence;
+        Ok::<_, Error>(slots.start.max(next)..slots.end)
+    };
+    for indexer in &merchant.indexers {
+        from_history(merchant, indexer, lacking().await?).await?;
+    }
+    from_gateways(merchant, lacking().await?).await
+}
+
+/// Reads what the account sent, newest first, until a whole page lies before `slots`.
+async fn from_history(
+    merchant: &Merchant,
+    indexer: &Indexer,
+    slots: Range<u64>,
+) -> Result<(), Error> {
+    let mut search = Search {
+        direction: Some(Direction::Out),
+        limit: Some(PAGE),
+        ..Search::account(merchant.config.account)
+    };
+    let most_pages = slots
+        .end
+        .saturating_sub(slots.start)
+        .div_ceil(LEAST_IN_A_PAGE);
+    for _ in 0..most_pages {
+        let Ok(page) = indexer.history.page(&search).await else {
+            break;
+        };
+        merchant.books.decide(&page.bundles).await?;
+
+        let newest = page
+            .records
+            .iter()
+            .map(|record| record.transfer.sequence)
+            .max();
+        if !page.more || newest.is_some_and(|newest| newest < slots.start) {
+            break;
+        }
+        search.cursor = Some(page.cursor);
+    }
+    Ok(())
+}
+
+/// Works backwards, because validators prune the oldest receipts first, and because each receipt also proves
+/// the transfers before it in its run.
+async fn from_gateways(merchant: &Merchant, mut slots: Range<u64>) -> Result<(), Error> {
+    let Merchant { client, books, .. } = merchant;
+    while let Some(sequence) = slots.next_back() {
+        let sender = merchant.config.account;
+        let Ok(receipt) = client.receipt(Slot { sender, sequence }).await else {
+            return Ok(());
+        };
+        let receipt = receipt.into_inner();
+        slots.end = sequence.saturating_sub(receipt.inclusion.offset().into());
+
+        let bundle = Bundle {
+            inclusions: vec![receipt.inclusion],
+            certificate: receipt.certificate,
+        };
+        let bundle = bundle.verified(client.network());
+        books
+            .decide(&[bundle.map_err(lantern_client::Error::from)?])
+            .await?;
+    }
+    Ok(())
+}

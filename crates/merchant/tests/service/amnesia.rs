@@ -1,0 +1,213 @@
+//! Books that have gone back in time. No slot is signed twice, and nobody is paid twice.
+
+use crate::{
+    gateway::{key, now},
+    shop::{Shop, eventually},
+};
+use serde_json::json;
+
+impl Shop {
+    async fn treasury_once(&self, state: &str) {
+        self.once("/v1/treasury", "state", state).await;
+    }
+
+    /// Has a payout signed and handed to a gateway, which shows it to no validator.
+    async fn pocket(&self, key: &str, amount: u64) -> String {
+        self.committee.holds_transfers.send_replace(true);
+        let seen = self.committee.seen.borrow().len();
+        let path = self.withdraw(key, amount).await;
+        eventually(async || (self.committee.seen.borrow().len() > seen).then_some(())).await;
+        path
+    }
+
+    /// Gives the service time for anything wrong that it might do.
+    async fn linger(&self) {
+        self.reconciled_after(now()).await;
+    }
+}
+
+#[tokio::test]
+async fn a_forgotten_signature_that_no_validator_has_seen_is_sent_again_from_the_send_log() {
+    let mut shop = Shop::funded(10_000).await;
+    let backup = shop.back_up().await;
+    shop.paid("first", 100).await;
+    let pocketed = shop.pocket("second", 200).await;
+
+    shop.stop().await;
+    shop.config.database = backup;
+    shop.start().await;
+    let new = shop.withdraw("third", 300).await;
+    shop.linger().await;
+    shop.committee.holds_transfers.send_replace(false);
+
+    shop.once(&new, "status", "confirmed").await;
+    assert_eq!(shop.get(&pocketed).await["kind"], "discovered");
+    assert_eq!(shop.paid("first", 100).await["kind"], "withdrawal");
+    assert_eq!(shop.paid("second", 200).await["sequence"], 1);
+    assert_eq!(shop.sent(), [100, 200, 300]);
+    shop.assert_balanced().await;
+}
+
+#[tokio::test]
+async fn a_forgotten_cancellation_holds() {
+    let mut shop = Shop::funded(1_000).await;
+    let old = shop.withdraw("old", 2_000).await;
+    let backup = shop.back_up().await;
+    let new = shop.withdraw("new", 2_000).await;
+    for path in [&old, &new] {
+        assert_eq!(shop.act(path, "cancel").await["status"], "cancelled");
+    }
+
+    shop.stop().await;
+    shop.config.database = backup;
+    shop.pay(&"0".repeat(32), 10_000);
+    shop.start().await;
+    shop.withdraw("new", 2_000).await;
+    shop.paid("last", 100).await;
+    assert_eq!(shop.sent(), [100]);
+}
+
+#[tokio::test]
+async fn with_the_send_log_lost_too_it_learns_from_the_network_and_halts() {
+    let mut shop = Shop::funded(1_000).await;
+    let waiting = shop.withdraw("waiting", 2_000).await;
+    let backup = shop.back_up().await;
+    shop.pay(&"0".repeat(32), 10_000);
+    shop.once(&waiting, "status", "confirmed").await;
+    let payment = shop.get("/v1/payments").await[0]["id"].clone();
+    let refund = json!({"payment": payment, "amount": "600"});
+    shop.post("/v1/refunds", "refund", refund.clone()).await;
+    shop.once("/v1/treasury", "balance", "8400").await;
+
+    shop.stop().await;
+    shop.config.database = backup;
+    shop.lose_outbox();
+    shop.start().await;
+    // The restored books say that it was never signed, and a cancellation would give the money back twice.
+    assert_ne!(shop.act(&waiting, "cancel").await["status"], "cancelled");
+    let new = shop.withdraw("new", 300).await;
+    shop.retire_the_absent().await;
+
+    shop.treasury_once("halted").await;
+    shop.linger().await;
+    assert_eq!(shop.get(&waiting).await["status"], "confirmed");
+    assert_eq!(shop.get(&new).await["status"], "unsigned");
+    assert_eq!(
+        shop.post("/v1/refunds", "refund", refund).await["status"],
+        "confirmed"
+    );
+    assert_eq!(shop.get("/v1/payments").await[0]["refunded"], "600");
+
+    shop.act("/v1/treasury", "resume").await;
+    shop.once(&new, "status", "confirmed").await;
+    assert_eq!(shop.sent(), [2_000, 600, 300]);
+    shop.assert_balanced().await;
+}
+
+#[tokio::test]
+async fn what_it_cannot_learn_stops_it_until_an_operator_writes_that_off() {
+    let mut shop = Shop::funded(10_000).await;
+    let backup = shop.back_up().await;
+    for (key, amount) in [("a", 100), ("b", 200), ("c", 400)] {
+        shop.paid(key, amount).await;
+    }
+
+    shop.stop().await;
+    shop.config.database = backup;
+    shop.committee.pruned_below.send_replace(2);
+    shop.start().await;
+    let new = shop.withdraw("d", 800).await;
+    shop.treasury_once("learning").await;
+    shop.linger().await;
+    assert_eq!(shop.get(&new).await["status"], "unsigned");
+    assert_eq!(
+        shop.act("/v1/treasury", "resume").await["code"],
+        "catching_up"
+    );
+
+    let write_off = async || {
+        shop.act("/v1/treasury", "write-off").await["halted"]
+            .as_str()
+            .map(drop)
+    };
+    eventually(write_off).await;
+    assert_eq!(
+        shop.get("/v1/payouts?kind=written_off").await[0]["amount"],
+        "300"
+    );
+    shop.act("/v1/treasury", "resume").await;
+    assert_eq!(shop.once(&new, "status", "confirmed").await["sequence"], 3);
+    shop.assert_balanced().await;
+}
+
+#[tokio::test]
+async fn a_payout_with_a_reference_of_its_own_needs_approval_if_it_may_have_been_paid() {
+    let mut shop = Shop::funded(10_000).await;
+    let backup = shop.back_up().await;
+    let request =
+        json!({"recipient": key(8).address(), "amount": "100", "reference": "ab".repeat(16)});
+    let payout = shop.post("/v1/payouts", "a", request.clone()).await;
+    let path = format!("/v1/payouts/{}", payout["id"].as_str().unwrap());
+    shop.once(&path, "status", "confirmed").await;
+
+    shop.stop().await;
+    shop.config.database = backup;
+    shop.start().await;
+    shop.post("/v1/payouts", "a", request).await;
+    shop.once(&path, "status", "awaiting_approval").await;
+    assert_eq!(shop.sent(), [100]);
+}
+
+#[tokio::test]
+async fn a_forgotten_deposit_link_comes_back_the_same_with_its_payments() {
+    let mut shop = Shop::open().await;
+    let backup = shop.back_up().await;
+    let order = json!({"customer": "ada"});
+    let link = shop.post("/v1/deposit-links", "k", order.clone()).await;
+
+    shop.stop().await;
+    shop.config.database = backup;
+    shop.pay(link["id"].as_str().unwrap(), 700);
+    shop.start().await;
+    shop.once("/v1/account", "received", "700").await;
+    let again = shop.post("/v1/deposit-links", "k", order).await;
+    assert_eq!(
+        [&again["id"], &again["received"]],
+        [&link["id"], &json!("700")]
+    );
+    assert_eq!(
+        shop.events().await,
+        ["payment.unmatched", "deposit.received"]
+    );
+}
+
+/// Only PostgreSQL has a lineage, and only it can serve two machines.
+#[tokio::test]
+async fn after_a_failover_nobody_signs_until_the_instance_with_the_forgotten_signature_is_back() {
+    let mut shop = Shop::funded(10_000).await;
+    if !shop.is_on_postgres() {
+        return;
+    }
+    shop.paid("first", 100).await;
+    let replica = shop.back_up().await;
+    shop.pocket("second", 200).await;
+
+    // Instance `a` is stopped with that signature in a gateway's hands, and the replica has never heard of it.
+    shop.stop().await;
+    shop.config.database = replica;
+    shop.config.instance = Some("b".into());
+    shop.start().await;
+    let new = shop.withdraw("third", 300).await;
+    shop.linger().await;
+    shop.treasury_once("awaiting_instances").await;
+    assert_eq!(shop.get(&new).await["status"], "unsigned");
+    assert_eq!(shop.act(&new, "cancel").await["code"], "catching_up");
+
+    shop.config.instance = Some("a".into());
+    shop.start().await;
+    shop.linger().await;
+    shop.committee.holds_transfers.send_replace(false);
+    shop.once(&new, "status", "confirmed").await;
+    assert_eq!(shop.sent(), [100, 200, 300]);
+    shop.assert_balanced().await;
+}

@@ -1,0 +1,242 @@
+//! Searching, logging in, migrating, and the files that describe the service.
+
+use crate::{gateway::key, shop::Shop};
+use lantern_merchant::{Merchant, Scope, openapi_json};
+use reqwest::{Client, StatusCode, redirect::Policy};
+use serde_json::json;
+
+#[tokio::test]
+async fn invoices_are_found_by_order_words_metadata_and_payment() {
+    let shop = Shop::open().await;
+    let terms = json!({"amount": "5", "description": "100% Oolong", "order_id": "A-1", "metadata": {"till": "harbour"}});
+    let invoice = shop.post("/v1/invoices", "a", terms).await;
+    let id = invoice["id"].as_str().unwrap();
+    shop.post(
+        "/v1/invoices",
+        "b",
+        json!({"amount": "5", "description": "1000 Assam"}),
+    )
+    .await;
+    shop.pay(id, 5);
+    shop.invoice_once(id, "status", "paid").await;
+    let payment = shop
+        .get(&format!("/v1/payments?q={}", key(9).address()))
+        .await[0]["id"]
+        .clone();
+
+    let by_id = format!("q={id}");
+    let by_payment = format!("q={}", payment.as_str().unwrap());
+    for query in [
+        "q=oolong",
+        "q=100%25",
+        "q=harb",
+        "order_id=A-1",
+        "status=paid",
+        &by_id,
+        &by_payment,
+    ] {
+        let found = shop.get(&format!("/v1/invoices?{query}")).await;
+        assert_eq!(found.as_array().unwrap().len(), 1, "{query}");
+        assert_eq!(found[0]["metadata"], json!({"till": "harbour"}), "{query}");
+    }
+    for query in ["q=%27%3B--", "q=%00", "q=oolong&status=open"] {
+        assert_eq!(
+            shop.count(&format!("/v1/invoices?{query}")).await,
+            0,
+            "{query}"
+        );
+    }
+    assert_eq!(
+        shop.get("/v1/invoices?pending=true").await["code"],
+        "invalid"
+    );
+
+    let all = shop.get("/v1/invoices").await;
+    assert_eq!(
+        shop.get("/v1/invoices?newest=true&limit=1").await,
+        json!([all[1]])
+    );
+    let older = format!(
+        "/v1/invoices?newest=true&after={}",
+        all[1]["id"].as_str().unwrap()
+    );
+    assert_eq!(shop.get(&older).await, json!([all[0]]));
+    assert!(
+        shop.text("/v1/metrics")
+            .await
+            .contains("lantern_merchant_invoices_open 1\n")
+    );
+}
+
+/// A browser that follows no redirect.
+struct Visitor<'a> {
+    shop: &'a Shop,
+    cookie: String,
+}
+
+impl Visitor<'_> {
+    async fn send(&self, path: &str, form: Option<String>) -> reqwest::Response {
+        let http = Client::builder().redirect(Policy::none()).build().unwrap();
+        let url = format!("{}/dashboard/{path}", self.shop.config.public_url);
+        let request = match form {
+            Some(form) => http
+                .post(url)
+                .header("content-type", "application/x-www-form-urlencoded")
+                .body(form),
+            None => http.get(url),
+        };
+        request.header("cookie", &self.cookie).send().await.unwrap()
+    }
+
+    /// Logs in, and gives the token that its forms carry.
+    async fn log_in(&mut self, secret: &str) -> Option<String> {
+        let answer = self.send("login", Some(format!("key={secret}"))).await;
+        let cookie = answer.headers().get("set-cookie")?.to_str().unwrap();
+        self.cookie = cookie.split(';').next().unwrap().into();
+        let page = self.send("", None).await.text().await.unwrap();
+        Some(page.split_once(r#"name="token" value=""#)?.1[..64].into())
+    }
+}
+
+#[tokio::test]
+async fn the_dashboard_allows_what_the_key_does_and_only_from_its_own_forms() {
+    let mut shop = Shop::funded(1_000).await;
+    let till = shop.add_key("till", &[Scope::Invoices]).await;
+    let operator = shop
+        .add_key("operator", &[Scope::Read, Scope::Operate])
+        .await;
+    let payment = shop.get("/v1/payments").await[0]["id"]
+        .as_str()
+        .unwrap()
+        .to_owned();
+    let refund = |token: &str| {
+        Some(format!(
+            "token={token}&verb=Refund&id={payment}&key=once&amount=2.50"
+        ))
+    };
+
+    let mut visitor = Visitor {
+        shop: &shop,
+        cookie: String::new(),
+    };
+    for secret in ["wrong", &till] {
+        assert_eq!(visitor.log_in(secret).await, None);
+    }
+    for path in [
+        "",
+        "payments",
+        &format!("payments/{payment}"),
+        "statement.csv",
+    ] {
+        assert_eq!(
+            visitor.send(path, None).await.headers()["location"],
+            "/dashboard/login"
+        );
+    }
+
+    let operators_token = visitor.log_in(&operator).await.unwrap();
+    let operators_cookie = visitor.cookie.clone();
+    assert_eq!(
+        visitor.send("act", refund(&operators_token)).await.status(),
+        StatusCode::FORBIDDEN
+    );
+    visitor.cookie = visitor.cookie.replace("operator", "owner");
+    assert_eq!(visitor.send("", None).await.status(), StatusCode::SEE_OTHER);
+
+    let token = visitor.log_in(&shop.config.api_key).await.unwrap();
+    assert_eq!(
+        visitor.send("act", refund(&operators_token)).await.status(),
+        StatusCode::FORBIDDEN
+    );
+    assert_eq!(shop.count("/v1/refunds").await, 0);
+    for _ in 0..2 {
+        assert_eq!(
+            visitor.send("act", refund(&token)).await.status(),
+            StatusCode::SEE_OTHER
+        );
+    }
+    assert_eq!(shop.count("/v1/refunds").await, 1);
+
+    // Revoking a key ends its sessions.
+    shop.config.keys.clear();
+    shop.restart().await;
+    let visitor = Visitor {
+        shop: &shop,
+        cookie: operators_cookie,
+    };
+    assert_eq!(visitor.send("", None).await.status(), StatusCode::SEE_OTHER);
+}
+
+#[tokio::test]
+async fn books_of_the_second_version_are_migrated_once_no_refund_is_pending() {
+    let mut shop = Shop::funded(1_000).await;
+    let payment = shop.get("/v1/payments").await[0]["id"].clone();
+    let order = json!({"payment": payment, "amount": "300"});
+    shop.post("/v1/refunds", "a", order.clone()).await;
+    shop.once("/v1/treasury", "balance", "700").await;
+    shop.stop().await;
+    shop.lose_outbox();
+
+    // The same sale and refund, in the tables of version 2.
+    let mut script = String::from(
+        "CREATE TABLE old_totals AS SELECT * FROM totals;
+         CREATE TABLE old_payments AS SELECT id, number, sender, amount, refunded, refunding, reference, invoice,
+             created_at FROM payments;
+         CREATE TABLE old_refunds AS SELECT id, status, problem, sequence, payment, invoice, recipient, amount,
+             created_at, confirmed_at FROM payouts;",
+    );
+    let tables = "totals invoices payments bundles events deposit_links payouts outbox payout_bundles treasury \
+        instances history_cursors";
+    script.extend(
+        tables
+            .split_whitespace()
+            .map(|table| format!("DROP TABLE {table};")),
+    );
+    script += include_str!("../../migrations/2-invoices.sql");
+    script.extend(
+        ["totals", "payments", "refunds"]
+            .map(|table| format!("INSERT INTO {table} SELECT * FROM old_{table};")),
+    );
+    shop.execute(&script).await;
+
+    for (change, words) in [
+        ("UPDATE totals SET version = 4", "has version 4"),
+        (
+            "UPDATE totals SET version = 2; UPDATE refunds SET status = 'signed'",
+            "pending refunds",
+        ),
+    ] {
+        shop.execute(change).await;
+        let refusal = Merchant::open(shop.config.clone(), shop.client.clone(), None)
+            .await
+            .err()
+            .unwrap();
+        assert!(refusal.to_string().contains(words), "{refusal}");
+    }
+
+    shop.execute("UPDATE refunds SET status = 'confirmed'")
+        .await;
+    shop.committee.pruned_below.send_replace(1);
+    shop.start().await;
+    assert_eq!(
+        shop.post("/v1/refunds", "a", order).await["status"],
+        "confirmed"
+    );
+    assert_eq!(shop.paid("b", 100).await["sequence"], 1);
+    shop.assert_balanced().await;
+}
+
+#[test]
+fn the_openapi_file_is_current() {
+    let path = concat!(
+        env!("CARGO_MANIFEST_DIR"),
+        "/../../docs/merchant-openapi.json"
+    );
+    if std::env::var_os("UPDATE").is_some() {
+        std::fs::write(path, openapi_json()).unwrap();
+    }
+    assert!(
+        std::fs::read_to_string(path).unwrap() == openapi_json(),
+        "run `UPDATE=1 cargo test --workspace --test service openapi`"
+    );
+}

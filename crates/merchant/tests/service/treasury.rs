@@ -1,0 +1,234 @@
+//! Deposits, payouts, limits and keys, with a database that forgets nothing.
+
+use crate::{
+    gateway::{key, now},
+    shop::Shop,
+};
+use futures_util::future::join_all;
+use lantern_merchant::{Cold, Limits, Scope, records::Amount};
+use lantern_protocol::Transfer;
+use serde_json::json;
+
+#[tokio::test]
+async fn a_deposit_link_stands_and_each_payment_to_it_is_announced() {
+    let shop = Shop::open().await;
+    let order = json!({"customer": "ada", "metadata": {"tier": "gold"}});
+    let link = shop.post("/v1/deposit-links", "k", order).await;
+    let again = shop
+        .post("/v1/deposit-links", "k", json!({"customer": "ada"}))
+        .await;
+    let other = shop
+        .post("/v1/deposit-links", "k", json!({"customer": "bo"}))
+        .await;
+    assert_eq!(link, again);
+    assert_ne!(link["id"], other["id"]);
+    assert!(!link["payment_link"].as_str().unwrap().contains("amount"));
+
+    let reference = link["id"].as_str().unwrap();
+    shop.show(&shop.pay(reference, 700));
+    shop.pay(reference, 700);
+    shop.once("/v1/account", "received", "1400").await;
+    assert_eq!(shop.events().await, ["deposit.received"; 2]);
+    assert_eq!(
+        shop.get("/v1/events").await[1]["body"]["data"]["customer"],
+        "ada"
+    );
+    assert_eq!(
+        shop.get("/v1/deposit-links?q=GOLD").await[0]["received"],
+        "1400"
+    );
+    assert_eq!(shop.count("/v1/payments?customer=ada").await, 2);
+    assert_eq!(shop.count("/v1/payments?customer=bo").await, 0);
+}
+
+#[tokio::test]
+async fn an_idempotency_key_names_one_payout() {
+    let shop = Shop::funded(10_000).await;
+    let keys: Vec<_> = (0..90).map(|request| (request % 30).to_string()).collect();
+    for path in join_all(keys.iter().map(|key| shop.withdraw(key, 100))).await {
+        shop.once(&path, "status", "confirmed").await;
+    }
+    assert_eq!(shop.sent().len(), 30);
+
+    let path = shop.withdraw("7", 100).await;
+    let receipt = shop.get(&format!("{path}/receipt")).await;
+    assert_eq!(
+        receipt["inclusion"]["transfer"]["reference"],
+        shop.get(&path).await["id"]
+    );
+    let more = json!({"recipient": key(8).address(), "amount": "101"});
+    assert_eq!(
+        shop.post("/v1/payouts", "7", more).await["code"],
+        "key_reused"
+    );
+    shop.assert_balanced().await;
+}
+
+#[tokio::test]
+async fn a_payout_that_could_never_settle_is_refused() {
+    let shop = Shop::funded(1_000).await;
+    let recipient = key(8).address();
+    let bad = [
+        json!({"recipient": recipient, "amount": "0"}),
+        json!({"recipient": recipient.stake_address(), "amount": "5"}),
+        json!({"recipient": shop.config.account, "amount": "5"}),
+        json!({"recipient": recipient, "amount": "5", "reference": "0".repeat(32)}),
+        json!({"recipient": recipient, "amount": "5", "metadata": {"a": "\0"}}),
+    ];
+    for request in bad {
+        let answer = shop.post("/v1/payouts", "k", request.clone()).await;
+        assert_eq!(answer["code"], "invalid", "{request}");
+    }
+    assert_eq!(shop.count("/v1/payouts").await, 0);
+}
+
+#[tokio::test]
+async fn a_payout_waits_for_funds_holds_up_no_other_and_can_be_cancelled_meanwhile() {
+    let shop = Shop::funded(1_000).await;
+    let waiting = shop.withdraw("large", 1_500).await;
+    let cancelled = shop.withdraw("larger", 1_600).await;
+    shop.once(&waiting, "status", "awaiting_funds").await;
+    shop.once(&cancelled, "status", "awaiting_funds").await;
+    shop.paid("small", 100).await;
+    assert!(shop.text("/health").await.contains("payout is stuck"));
+    assert_eq!(shop.act(&cancelled, "cancel").await["status"], "cancelled");
+
+    shop.pay(&"0".repeat(32), 5_000);
+    shop.once(&waiting, "status", "confirmed").await;
+    assert_eq!(
+        shop.act(&waiting, "cancel").await["code"],
+        "not_cancellable"
+    );
+    assert_eq!(shop.sent(), [100, 1_500]);
+    shop.assert_balanced().await;
+}
+
+#[tokio::test]
+async fn above_a_limit_a_second_key_must_approve() {
+    let mut shop = Shop::funded(10_000).await;
+    shop.config.limits = Limits {
+        per_payout: Some(Amount(500)),
+        per_day: Some(Amount(1_000)),
+    };
+    let approver = shop.add_key("finance", &[Scope::Approve]).await;
+
+    let large = shop.withdraw("large", 501).await;
+    assert_eq!(shop.get(&large).await["status"], "awaiting_approval");
+    // The owner's key has every scope, but it is the one that asked.
+    assert_eq!(shop.act(&large, "approve").await["code"], "forbidden");
+
+    // Asked for all at once, exactly the day's limit goes through, unless midnight falls among them.
+    let day = now() / 86_400_000;
+    join_all(["a", "b", "c", "d", "e"].map(|key| shop.withdraw(key, 250))).await;
+    let held = shop.count("/v1/payouts?status=awaiting_approval").await;
+    assert!(held == 2 || now() / 86_400_000 != day);
+
+    let approved = shop
+        .post_as(&approver, &format!("{large}/approve"), "k", json!({}))
+        .await;
+    assert_eq!(approved["approved_by"], "finance");
+    shop.once(&large, "status", "confirmed").await;
+}
+
+#[tokio::test]
+async fn a_till_can_sell_and_do_nothing_else() {
+    let mut shop = Shop::funded(1_000).await;
+    let till = shop.add_key("till", &[Scope::Invoices]).await;
+    let invoice = shop
+        .post_as(&till, "/v1/invoices", "k", json!({"amount": "5"}))
+        .await;
+    assert_eq!(invoice["status"], "open");
+
+    let payment = &shop.get("/v1/payments").await[0]["id"];
+    let payout = shop.withdraw("waits", 5_000).await;
+    let attempts = [
+        ("/v1/refunds", json!({"payment": payment})),
+        (
+            "/v1/payouts",
+            json!({"recipient": key(8).address(), "amount": "5"}),
+        ),
+        ("/v1/deposit-links", json!({"customer": "ada"})),
+        (&format!("{payout}/approve"), json!({})),
+        (&format!("{payout}/cancel"), json!({})),
+        ("/v1/treasury/halt", json!({})),
+        ("/v1/treasury/resume", json!({})),
+        ("/v1/treasury/write-off", json!({})),
+        ("/v1/treasury/instances/any/retire", json!({})),
+        ("/v1/events/any/resend", json!({})),
+    ];
+    for (path, body) in attempts {
+        assert_eq!(
+            shop.post_as(&till, path, "k", body).await["code"],
+            "forbidden",
+            "{path}"
+        );
+    }
+
+    shop.config.api_key = till;
+    let lists = "invoices payments refunds payouts deposit-links events account treasury metrics statement.csv";
+    for list in lists.split(' ') {
+        assert_eq!(
+            shop.get(&format!("/v1/{list}")).await["code"],
+            "forbidden",
+            "{list}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn what_is_above_the_ceiling_is_swept_and_the_statement_shows_it() {
+    let mut shop = Shop::funded(1_000).await;
+    let cold = key(6).address();
+    shop.config.limits.per_payout = Some(Amount(1));
+    shop.config.cold = Some(Cold {
+        account: cold,
+        sweep_above: Some(Amount(2_000)),
+        sweep_down_to: Amount(500),
+    });
+    shop.restart().await;
+
+    shop.post("/v1/sweeps", "by-hand", json!({"amount": "300"}))
+        .await;
+    shop.once("/v1/treasury", "balance", "700").await;
+    let refill = Transfer {
+        sender: cold,
+        ..shop.transfer(&"0".repeat(32), 1_301)
+    };
+    shop.show(&shop.committee.certify(refill, now()));
+    shop.once("/v1/account", "received", "2301").await;
+    shop.once("/v1/treasury", "balance", "500").await;
+
+    let lines = [
+        ("payment", 1_000),
+        ("refill", 1_301),
+        ("sweep", -300),
+        ("sweep", -1_501),
+    ];
+    assert_eq!(
+        shop.statement().await,
+        lines.map(|(kind, units)| (kind.into(), units))
+    );
+    shop.assert_balanced().await;
+}
+
+#[tokio::test]
+async fn a_payout_whose_slot_is_taken_from_elsewhere_is_paid_in_the_next() {
+    let shop = Shop::funded(1_000).await;
+    shop.committee.holds_transfers.send_replace(true);
+    let path = shop.withdraw("a", 100).await;
+    shop.once(&path, "status", "signed").await;
+
+    let by_hand = Transfer {
+        sender: shop.config.account,
+        sequence: 0,
+        recipient: key(7).address(),
+        amount: 50,
+        reference: Default::default(),
+    };
+    shop.committee.certify(by_hand, now());
+    shop.committee.holds_transfers.send_replace(false);
+
+    assert_eq!(shop.once(&path, "status", "confirmed").await["sequence"], 1);
+    assert_eq!(shop.sent(), [50, 100]);
+    shop.assert_balanced().await;
+}
