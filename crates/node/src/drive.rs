@@ -86,6 +86,7 @@ pub(crate) fn drive(
     *storage.hub.status.lock() = None;
     *storage.hub.locator.lock() = None;
     *storage.hub.rejects_batches.lock() = None;
+    *storage.hub.fence.lock() = None;
     driver.writer.finish();
     driver.jobs.finish();
     driver.pruner.finish();
@@ -160,6 +161,7 @@ impl Driver<'_> {
             timings.handled(id, started);
         }
         *self.hub.rejects_batches.lock() = self.machine.validator().rejects_batches();
+        *self.hub.fence.lock() = Some(self.machine.validator().fence());
         while let Some(effect) = self.machine.poll() {
             self.carry_out(effect)?;
         }

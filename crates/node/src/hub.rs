@@ -59,6 +59,8 @@ pub(crate) struct Hub {
     pub rejects_batches: Mutex<Option<Rejection>>,
     /// What verifying threads find accounts with. Nothing while the ledger loads.
     pub locator: Mutex<Option<Arc<Locator>>>,
+    /// The rules' fence, once they have loaded.
+    pub fence: Mutex<Option<lantern_protocol::Millis>>,
     /// When a listed gateway last sent a batch.
     pub last_listed_batch: Mutex<Option<Instant>>,
     started: Instant,
@@ -79,6 +81,7 @@ impl Hub {
             status: Mutex::default(),
             rejects_batches: Mutex::default(),
             locator: Mutex::default(),
+            fence: Mutex::default(),
             started: Instant::now(),
             config,
             network,

@@ -16,6 +16,7 @@ use crate::{
 use lantern_core::validator::{Done, Input, Job};
 use lantern_net::Grant;
 use std::{
+    collections::HashMap,
     sync::{Arc, mpsc},
     thread::JoinHandle,
     time::{Duration, Instant},
@@ -150,27 +151,26 @@ pub(crate) async fn start_lookups(
     connected: &Arc<Connected>,
     mut lookups: UnboundedReceiver<Lookup>,
 ) {
-    let turns = if connected.lane.class == Class::Gateway {
-        GATEWAYS_TURNS
-    } else {
-        TURNS
-    };
-    let turns = Arc::new(Semaphore::new(turns));
+    // A letter is charged to its author, and takes none of its carrier's turns. It needs turns all the same, since
+    // each lookup that waits for room keeps waking to look for some.
+    let mut turns = HashMap::new();
     let mut waiting = JoinSet::new();
     while let Some(lookup) = lookups.recv().await {
+        let count = if lookup.lane.class == Class::Gateway {
+            GATEWAYS_TURNS
+        } else {
+            TURNS
+        };
+        let turns = turns
+            .entry(lookup.payer.identity)
+            .or_insert_with(|| Arc::new(Semaphore::new(count)));
         waiting.spawn(start_lookup(lookup, connected.clone(), turns.clone()));
         while waiting.try_join_next().is_some() {}
     }
 }
 
 async fn start_lookup(lookup: Lookup, connected: Arc<Connected>, turns: Arc<Semaphore>) {
-    // One that is charged to a letter's author takes nothing of the carrier's.
-    let is_carriers = lookup.payer.identity == connected.payer.identity;
-    let turn = if is_carriers {
-        turns.acquire_owned().await.ok()
-    } else {
-        None
-    };
+    let turn = turns.acquire_owned().await.ok();
     let grant = lookup
         .payer
         .lookups

@@ -187,13 +187,16 @@ impl Inlet {
             .push_with(urgency, lane, estimate(&message.bytes), message);
     }
 
-    /// Whether `message` is of no use any more, because its caller has hung up. A certificate settles payments
-    /// whoever hears the answer, and a listed gateway's needs the batch before it.
+    /// Whether `message` is of no use any more, because its caller has hung up. A gateway that dials again sends
+    /// its open batches again. But a certificate settles payments whoever hears the answer, and needs its batch.
     fn has_abandoned(&self, message: &[u8]) -> bool {
         let is_closed = matches!(&self.origin, Origin::Caller(connected) if connected.is_closed());
         is_closed
-            && self.lane.class != Class::Gateway
-            && !matches!(peek(message), Some((_, CERTIFICATE | DELIVERY)))
+            && match peek(message) {
+                Some((_, CERTIFICATE | DELIVERY)) => false,
+                Some((id, BATCH)) => !matches!(self.waiting.lock().get(&id), Some(Some(_))),
+                _ => true,
+            }
     }
 
     fn timings(&self) -> Option<&Timings> {
@@ -239,6 +242,14 @@ impl Inlet {
 fn peek(ask: &[u8]) -> Option<(u64, u8)> {
     let (id, request) = ask.split_first_chunk()?;
     Some((u64::from_le_bytes(*id), *request.first()?))
+}
+
+/// If `ask` is a batch, when it claims to have been issued. That is its first field.
+fn time_of_issue(ask: &[u8]) -> Option<u64> {
+    let [_, _, _, _, _, _, _, _, BATCH, ref batch @ ..] = *ask else {
+        return None;
+    };
+    batch.first_chunk().copied().map(u64::from_le_bytes)
 }
 
 /// If `ask` is a letter, the validator that it claims to be from. The signer is the first field.
@@ -419,6 +430,11 @@ fn open(hub: &Hub, message: &Unverified, now: Instant) -> Opened {
         None if batch.is_some() && lane.class != Class::Gateway && waited > SHED_AFTER => {
             hub.metrics.shed.inc();
             inlet.reject(hub, bytes, Rejection::Busy);
+            return Opened::Dropped;
+        }
+        // After an outage, Byzantine validators will have fenced off every batch that waited through it.
+        None if time_of_issue(bytes).is_some_and(|issued| Some(issued) <= *hub.fence.lock()) => {
+            inlet.reject(hub, bytes, Rejection::Fenced);
             return Opened::Dropped;
         }
         None => decode::<Ask>(bytes).and_then(|ask| ask.well_formed(&hub.network)),

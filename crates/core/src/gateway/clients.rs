@@ -25,6 +25,10 @@ const MAX_DEBT: Millis = 5_000;
 const ALLOWANCE: u64 = 10;
 const SAVINGS: Millis = 1_000;
 
+/// How many senders a second each share of a client may take over from other clients. A wallet needs one. Without
+/// a limit, whoever sent copies of a whole backlog on a new connection would have them served ahead of older transfers.
+const MAX_TAKEN_OVER: usize = 16;
+
 /// The client that submitted a transfer, and how many shares it gets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Owner {
@@ -57,6 +61,8 @@ struct Quota {
     earned: usize,
     /// The time, in units of allowance, by which its calls will have been paid for.
     spent_until: u64,
+    /// How many senders it has taken over in this second.
+    taken_over: usize,
 }
 
 #[derive(Default)]
@@ -161,6 +167,13 @@ impl Clients {
             .map_or(0, |quota| quota.stalled_senders / 4)
     }
 
+    /// Whether the owner may move one more sender to its own line. If so, that is counted.
+    pub fn may_take_over(&mut self, owner: Owner) -> bool {
+        let quota = self.quotas.entry(owner.client).or_default();
+        quota.taken_over += 1;
+        quota.taken_over <= MAX_TAKEN_OVER * owner.weight()
+    }
+
     /// Takes the `cost` of a call from the client's allowance.
     pub fn charge(&mut self, now: Millis, client: Client, cost: u64) -> Result<(), Failure> {
         let quota = self.quotas.entry(client).or_default();
@@ -176,6 +189,7 @@ impl Clients {
     pub fn forget_idle(&mut self, now: Millis) {
         self.quotas.retain(|_, quota| {
             quota.earned -= quota.earned.div_ceil(8);
+            quota.taken_over = 0;
             let owes = quota.debt_until > now || quota.spent_until > now * ALLOWANCE;
             owes || quota.held + quota.stalled + quota.earned > 0
         });

@@ -404,7 +404,7 @@ impl Pool {
                     .take(length)
                     .map(|pooled| pooled.signed),
             );
-            to_look_up.extend(sender.end_of_replays());
+            to_look_up.extend(sender.end_of_replays(length));
         }
         (batch, to_look_up)
     }

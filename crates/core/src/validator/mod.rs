@@ -387,6 +387,11 @@ impl Validator {
         self.replica.rejects_batches()
     }
 
+    /// It turns down batches that were issued at this time of day or before. A driver may say that itself too.
+    pub fn fence(&self) -> lantern_protocol::Millis {
+        self.replica.safety().fence().0
+    }
+
     /// One account, with its locks and its proof.
     pub fn look(&self, address: &Address) -> Look {
         serve::account_info(&self.replica, address)

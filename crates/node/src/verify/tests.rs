@@ -187,6 +187,16 @@ fn a_short_vouch_is_refused_and_fined() {
 }
 
 #[test]
+fn a_batch_that_is_fenced_off_is_refused_before_its_signatures_are_checked() {
+    let (hub, gateway) = listed();
+    let [batch, _] = forgery(&hub, 7, 2);
+    assert!(fine_for(&hub, &gateway, batch.clone()) >= LEAST_FINE);
+
+    *hub.fence.lock() = Some(0);
+    assert_eq!(fine_for(&hub, &gateway, batch), Duration::ZERO);
+}
+
+#[test]
 fn a_strangers_vouch_is_not_used() {
     let hub = hub();
     assert!(!passes(&hub, &dial(&hub, 0, 0), forgery(&hub, 7, 2)));

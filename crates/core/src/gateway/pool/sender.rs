@@ -267,14 +267,16 @@ impl Sender {
         self.transfers.back().expect("it is never empty").client
     }
 
-    /// If other clients' transfers are ahead of all that the last client submitted, the slot just before those.
-    /// If that is settled, the ones ahead are replays.
-    pub fn end_of_replays(&self) -> Option<Slot> {
+    /// If other clients' transfers are ahead of all that the last client submitted, the slot just before those. If that
+    /// is settled, the ones ahead are replays. A lookup is dear, so there is none while the replays would do no harm:
+    /// while a run of this `length` reaches past them, and validators still vote for them.
+    pub fn end_of_replays(&self, length: usize) -> Option<Slot> {
         let own = self
             .transfers
             .iter()
             .position(|pooled| pooled.client == self.last_client())?;
-        (own > 0).then(|| Slot {
+        let is_held_up = own >= length || self.settled_runs > 0;
+        (own > 0 && is_held_up).then(|| Slot {
             sender: self.address,
             sequence: self.transfers[own].sequence() - 1,
         })
@@ -415,7 +417,9 @@ impl Schedule {
             (context.clients.held_by(owner.client) + self.queue.len_of(owner.client))
                 / owner.weight()
         };
-        let is_lighter = by.owner != sender.owner && burden(by.owner) < burden(sender.owner) / 2;
+        let is_lighter = by.owner != sender.owner
+            && burden(by.owner) < burden(sender.owner) / 2
+            && context.clients.may_take_over(by.owner);
         let is_away = matches!(sender.state, State::Away { .. });
         let is_from_sibling = context.siblings.holder(by.ticket).is_some();
         if !is_lighter && by.since >= sender.turn && !(is_away && is_from_sibling) {
