@@ -51,6 +51,7 @@ the day that it was written. [The design](../docs/design.md) describes the syste
 
 ## Wallets and merchants
 
+- [What the libraries link](fewer-dependencies.md): a smaller SDK, and the easy fix that would have lost AVX-512.
 - [A wallet that cannot sign twice](wallet-outbox.md): the outbox, and how much can safely be spent.
 - [Saying what a wallet does not know](what-a-wallet-does-not-know.md): short histories, repeated payouts, and partial answers.
 - [What a shop's name is](naming-a-shop.md): signed links, the asset's name, and reading a QR code at a till.
@@ -66,6 +67,7 @@ the day that it was written. [The design](../docs/design.md) describes the syste
 
 ## Checking and measuring
 
+- [Explaining every slow payment](explaining-slow-payments.md): whose vote came last and why, with no trust in clocks.
 - [A hostile reading of the validator](hostile-review.md): the holes that it found, and their fixes.
 - [Tests that were changed after they failed](replaced-tests.md): each checked by someone else, and two undone.
 - [Bugs that the simulator found](bugs-found.md): each with its seed, and the wrong guesses.
