@@ -40,6 +40,11 @@ test("the status page", { timeout: 600_000 }, async (t) => {
   await page.getByLabel("Receipt").fill(receipt);
   await page.getByRole("button", { name: "Check" }).click();
   await page.getByText("Valid. This transfer is final.").waitFor();
+
+  // Once this gateway has confirmed a payment, the page says whose vote it waited for.
+  lantern("pay", address, "1", "--wallet", "localnet/wallets/bob", "--gateway", gateway);
+  await page.getByRole("heading", { name: "Where payments spend their time" }).waitFor();
+  await page.getByRole("cell", { name: /\(id \d\)/ }).first().waitFor();
   await look("status.png");
 
   process.kill(demo.pids[0], "SIGKILL");
