@@ -6,10 +6,8 @@ import { appendFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { chromium } from "playwright-core";
+import { DESKTOP, launch, look as lookAt, PHONE, visit } from "./browser.js";
 import { freePort, startDemo } from "./demo.js";
-
-const SIZES = { desktop: { width: 1280, height: 800 }, phone: { width: 360, height: 740 } };
 
 test("the dashboard", { timeout: 600_000 }, async (t) => {
   const { folder: cwd } = await startDemo(t);
@@ -44,26 +42,18 @@ test("the dashboard", { timeout: 600_000 }, async (t) => {
   await api("invoices", { description: "Treasure Island", order_id: "1003", amount: "899" });
   const large = await api("payouts", { recipient: address, amount: "12000", customer: "alice" });
 
-  const browser = await chromium.launch({ executablePath: process.env.CHROMIUM });
-  t.after(() => browser.close());
-  const [page, complaints] = [await browser.newPage({ viewport: SIZES.desktop }), []];
-  page.setDefaultTimeout(90_000);
-  page.on("console", (line) => line.text().includes("Content Security") && complaints.push(line.text()));
+  const page = await visit(t, await launch(t), DESKTOP, `${url}/dashboard`);
   const press = (name) => page.getByRole("button", { name, exact: true }).click();
   const open = (name) => page.getByRole("link", { name, exact: true }).first().click();
   const unfold = (name) => page.locator("summary", { hasText: name }).click();
 
-  /** Checks that the page fits each screen, and keeps pictures if asked to. */
   async function look(name) {
-    for (const size of ["phone", "desktop"]) {
-      await page.setViewportSize(SIZES[size]);
-      assert.ok((await page.evaluate(() => document.documentElement.scrollWidth)) <= SIZES[size].width, `${name} on a ${size}`);
-      const folder = process.env.SCREENSHOTS;
-      if (folder) await page.screenshot({ path: join(folder, `dashboard-${name}-${size}.png`), fullPage: true });
+    for (const [size, { viewport }] of Object.entries({ phone: PHONE, desktop: DESKTOP })) {
+      await page.setViewportSize(viewport);
+      await lookAt(page, `dashboard-${name}-${size}`);
     }
   }
 
-  await page.goto(`${url}/dashboard`);
   await page.getByLabel("API key").fill(till);
   await press("Log in");
   await page.getByRole("alert").waitFor();
@@ -119,5 +109,4 @@ test("the dashboard", { timeout: 600_000 }, async (t) => {
   await press("Log out");
   await page.goto(`${url}/dashboard/invoices`);
   await page.getByLabel("API key").waitFor();
-  assert.deepEqual(complaints, []);
 });

@@ -49,7 +49,7 @@ async function payAndReturn(phone, till, demo) {
   assert.equal(phone.url(), till.url());
 }
 
-test("the wallet pays from a camera's picture of the QR code", { timeout: 600_000 }, async (t) => {
+test("the wallet pays from a camera's picture of the QR code, and the dashboard refunds it", { timeout: 600_000 }, async (t) => {
   const demo = await startDemo(t);
   // Chromium opens this file when a page starts the camera.
   const video = join(demo.folder, "camera.mjpeg");
@@ -72,6 +72,19 @@ test("the wallet pays from a camera's picture of the QR code", { timeout: 600_00
   film(await photograph(browser, till, 7), await photograph(browser, till, -4));
   await phone.getByRole("button", { name: "Scan to pay" }).click();
   await payAndReturn(phone, till, demo);
+
+  const office = await visit(t, browser, DESKTOP, `${demo.shop}/dashboard/`);
+  await office.getByLabel("API key").fill(demo.api_key);
+  await office.getByRole("button", { name: "Log in" }).click();
+  await office.getByRole("link", { name: "Invoices", exact: true }).click();
+  await office.getByRole("searchbox").fill(till.url().split("/").pop());
+  await Promise.all([office.waitForURL(/q=/), office.getByRole("button", { name: "Search" }).click()]);
+  await office.getByRole("link", { name: "Harbor Oolong" }).click();
+  await office.locator("summary", { hasText: "Refund" }).click();
+  await office.getByRole("button", { name: "Send refund" }).click();
+  await office.locator(".badge", { hasText: "Confirmed" }).waitFor();
+  await till.reload();
+  await till.getByText("Refunded").waitFor();
 });
 
 test("with --phone, a phone on the same network pays, though it has no HTTPS", { timeout: 600_000 }, async (t) => {

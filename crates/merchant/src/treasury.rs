@@ -22,6 +22,7 @@ use crate::{
     Config, Error, Merchant, Payout,
     books::{Books, CheckIn, Signing},
     now,
+    records::Instance,
 };
 use lantern_client::{Error as ClientError, Hint, Wallet};
 use lantern_protocol::{Bundle, MAX_RUN, Reference, SignedTransfer, Verify as _, api::Code};
@@ -41,6 +42,9 @@ const POLL: Duration = Duration::from_millis(100);
 const IDLE_READ: Duration = Duration::from_secs(1);
 
 const HEARTBEAT: Duration = Duration::from_secs(1);
+
+/// Long enough for a look to be tried at several gateways.
+const LOOK_PATIENCE: Duration = Duration::from_secs(2);
 
 /// How long the leader may miss its heartbeats before the next instance takes over.
 const TAKEOVER_MS: u64 = 4_000;
@@ -85,26 +89,32 @@ impl Signer {
     }
 }
 
-/// Keeps this instance's heartbeat, and works out whether it leads: the first by id of those that are running.
+/// Keeps this instance's heartbeat, and works out whether it leads: the first by id of those that can work.
 pub async fn heartbeat(merchant: Arc<Merchant>) -> Result<(), Error> {
-    let Some(signer) = &merchant.signer else {
+    let Merchant {
+        books,
+        client,
+        signer: Some(signer),
+        ..
+    } = &*merchant
+    else {
         return Ok(());
     };
-    signer
-        .has_checked_in
-        .subscribe()
-        .wait_for(|&has| has)
-        .await
-        .ok();
     loop {
-        let instances = merchant.books.heartbeat(&signer.instance).await?;
-        let mut running = instances
-            .iter()
-            .filter(|each| now() < each.seen_at + TAKEOVER_MS);
-        let leads = running
-            .next()
-            .is_some_and(|first| first.id == signer.instance);
-        merchant.is_leader.send_replace(leads);
+        // An instance that is cut off from the gateways must let another take over.
+        let look = timeout(LOOK_PATIENCE, client.look(signer.wallet.address())).await;
+        if look.is_ok_and(|view| view.is_ok()) {
+            books.heartbeat(&signer.instance).await?;
+        }
+
+        // If none can work, all lead, so that webhooks are delivered while the network is down.
+        let working = "WHERE seen_at > $1 ORDER BY id LIMIT 1";
+        let first: Vec<Instance> = books
+            .select(working, &[(now() - TAKEOVER_MS).into()])
+            .await?;
+        merchant
+            .is_leader
+            .send_replace(first.iter().all(|first| first.id == signer.instance));
         sleep(HEARTBEAT).await;
     }
 }

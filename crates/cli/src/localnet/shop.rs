@@ -65,6 +65,7 @@ pub async fn serve(
         )
     };
     let url = config.public_url.clone();
+    let api_key = config.api_key.clone();
     let merchant = Merchant::open(config, client, Some(shop)).await?;
     let for_browsers = |urls: &[String]| Vec::from_iter(urls.iter().map(|url| reach.url(url)));
     let indexers = for_browsers(&network.peers.indexers);
@@ -85,8 +86,8 @@ pub async fn serve(
         "To pay with a phone, start this again with --phone.".into()
     };
     out.print(
-        &json!({ "shop": url, "explorer": indexers.first() }),
-        format!("\nThe shop is open. Buy something at {url}\n{for_phones}"),
+        &json!({ "shop": url, "api_key": api_key, "explorer": indexers.first() }),
+        format!("\nThe shop is open. Buy something at {url}\nIts back office is at {url}/dashboard/ and takes the key {api_key}\n{for_phones}"),
     );
     Ok(merchant.serve(listener, site).await?)
 }

@@ -131,14 +131,12 @@ impl Books {
         write.commit_anyway().await
     }
 
-    /// Notes that `instance` is running. Returns all instances, in order of id.
-    pub async fn heartbeat(&self, instance: &str) -> Result<Vec<Instance>, Error> {
+    /// Notes that `instance` is running, and can reach a gateway.
+    pub async fn heartbeat(&self, instance: &str) -> Result<(), Error> {
         let mut write = self.write().await?;
         let update = "UPDATE instances SET seen_at = $1 WHERE id = $2".into();
         sql::run::<Instance>(&mut write.db, update, &[now().into(), instance.into()]).await?;
-        let instances = sql::select(&mut write.db, "ORDER BY id", &[]).await?;
-        write.commit().await?;
-        Ok(instances)
+        write.commit().await
     }
 
     /// Stops all signing, on every instance, until [`Self::resume`].

@@ -5,6 +5,7 @@ use crate::{
     shop::Shop,
 };
 use futures_util::future::join_all;
+use lantern_client::Client;
 use lantern_merchant::{Cold, Limits, Scope, records::Amount};
 use lantern_protocol::Transfer;
 use serde_json::json;
@@ -231,4 +232,19 @@ async fn a_payout_whose_slot_is_taken_from_elsewhere_is_paid_in_the_next() {
     assert_eq!(shop.once(&path, "status", "confirmed").await["sequence"], 1);
     assert_eq!(shop.sent(), [50, 100]);
     shop.assert_balanced().await;
+}
+
+#[tokio::test]
+async fn an_instance_that_reaches_no_gateway_lets_another_sign() {
+    let mut shop = Shop::funded(1_000).await;
+    let connected = shop.client.clone();
+    shop.client = Client::new(connected.network().clone(), &["http://127.0.0.1:1"]).unwrap();
+    shop.restart().await;
+    let path = shop.withdraw("a", 100).await;
+
+    // The first instance keeps running, and its name comes first.
+    shop.client = connected;
+    shop.config.instance = Some("b".into());
+    shop.start().await;
+    shop.once(&path, "status", "confirmed").await;
 }
