@@ -9,6 +9,8 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { DESKTOP, launch, look as lookAt, PHONE, visit } from "./browser.js";
 import { freePort, startDemo } from "./demo.js";
 
+const WIDE = { viewport: { width: 1280, height: 800 } };
+
 test("the dashboard", { timeout: 600_000 }, async (t) => {
   const { folder: cwd } = await startDemo(t);
   const lantern = (...words) => JSON.parse(execFileSync(process.env.LANTERN, [...words, "--json"], { cwd }));
@@ -48,7 +50,7 @@ test("the dashboard", { timeout: 600_000 }, async (t) => {
   const unfold = (name) => page.locator("summary", { hasText: name }).click();
 
   async function look(name) {
-    for (const [size, { viewport }] of Object.entries({ phone: PHONE, desktop: DESKTOP })) {
+    for (const [size, { viewport }] of Object.entries({ phone: PHONE, desktop: DESKTOP, wide: WIDE })) {
       await page.setViewportSize(viewport);
       await lookAt(page, `dashboard-${name}-${size}`);
     }
