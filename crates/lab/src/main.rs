@@ -9,6 +9,7 @@ mod examine;
 mod faults;
 mod floor;
 mod grants;
+mod history;
 mod line;
 mod load;
 mod measure;
@@ -53,6 +54,8 @@ enum Command {
     Merchant(commands::merchant::Args),
     /// Ask for withdrawals while the service and its database fail, and check that each was paid once.
     Treasury(commands::treasury::Args),
+    /// A bench with an indexer beside it: kill that once, time it, and check that it holds each payment once.
+    History(Box<history::Args>),
     /// Run validators, gateways, wallets and liars in simulated time, under faults that each seed chooses.
     Sim(commands::sim::Args),
     /// Pay one gateway with a request for each payment, as wallets do.
@@ -89,6 +92,7 @@ fn main() -> Result<ExitCode> {
         Command::Solo(args) => until_stopped(commands::solo::run(*args, json)),
         Command::Merchant(args) => until_stopped(args.run()),
         Command::Treasury(args) => until_stopped(args.run()),
+        Command::History(args) => until_stopped(history::run(*args, json)),
         Command::Sim(args) => commands::sim::run(args, json),
         Command::Requests(args) => until_stopped(args.run()),
         Command::Floor(args) => until_stopped(commands::floor::run(args, json)),

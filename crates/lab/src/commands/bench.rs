@@ -3,6 +3,7 @@
 use crate::{
     examine::Examiner,
     faults::{self, Episode, inject},
+    history::{Indexer, Trial},
     load::{self, Armed, Load},
     measure::{Clock, Micros, SECOND, unix_ms},
     pressure::{self, Pressure},
@@ -52,7 +53,7 @@ pub struct Args {
     cache: Option<PathBuf>,
     /// Where to write the results and the logs. The stores are here too, until the run ends.
     #[arg(long)]
-    out: PathBuf,
+    pub out: PathBuf,
 }
 
 /// All that is decided before anything starts.
@@ -73,11 +74,20 @@ pub async fn run(args: Args, json: bool) -> Result<ExitCode> {
 }
 
 /// Starts a network, drives it, lets it settle, and checks the record. `scenario` adds what options cannot say.
+pub async fn play(args: Args, scenario: &Scenario) -> Result<Report> {
+    play_beside(args, scenario, None).await
+}
+
+/// The same, and if there is to be a `history`, tries an indexer too. That uses these ClickHouse servers, or else SQLite.
 #[allow(
     clippy::too_many_lines,
     reason = "it is one run, from start to end, in order"
 )]
-pub async fn play(args: Args, scenario: &Scenario) -> Result<Report> {
+pub async fn play_beside(
+    args: Args,
+    scenario: &Scenario,
+    history: Option<&[String]>,
+) -> Result<Report> {
     let Design {
         spec,
         mut pressure,
@@ -113,6 +123,10 @@ pub async fn play(args: Args, scenario: &Scenario) -> Result<Report> {
     validator_cores
         .iter()
         .try_for_each(|cores| host.deal(cores))?;
+
+    let logs = args.out.join("logs");
+    let indexer = history.map(|clickhouse| Indexer::start(&host.files, clickhouse, &logs));
+    let indexer = OptionFuture::from(indexer).await.transpose()?;
 
     let pressure_route = links.route(&folder, Dialer::Clients(0))?;
     pressure.arm(&pressure_route, span).await?;
@@ -162,6 +176,12 @@ pub async fn play(args: Args, scenario: &Scenario) -> Result<Report> {
         .into_iter()
         .map(|(record, load)| (record, tokio::spawn(load)))
         .unzip();
+    let trial = indexer
+        .map(|indexer| indexer.put_on_trial(&host.files, clock, span))
+        .transpose()?;
+    if let Some(trial) = &trial {
+        records.iter().for_each(|record| record.tap(trial.tap()));
+    }
     let pressed = pressure.start(
         host.files.clone(),
         pressure_route,
@@ -185,6 +205,9 @@ pub async fn play(args: Args, scenario: &Scenario) -> Result<Report> {
     eprintln!("letting the network settle");
     host.note_deaths();
     let state = final_state(&host.files, comparison).await?;
+    let findings = OptionFuture::from(trial.map(Trial::end))
+        .await
+        .transpose()?;
     drop(host);
 
     let mut summaries = try_join_all(ended.into_iter().map(load::Ended::summary)).await?;
@@ -200,7 +223,14 @@ pub async fn play(args: Args, scenario: &Scenario) -> Result<Report> {
     if let Some(lag_ms) = relay_lag_ms {
         more["relay_lag_ms"] = json!(lag_ms);
     }
-    Ok(Report::new(summaries, vec![state], &opening)?.with(more))
+    let mut history_figures = json!({});
+    if let Some(findings) = findings {
+        summaries[0].violations.extend(findings.violations);
+        history_figures = findings.figures;
+    }
+    Ok(Report::new(summaries, vec![state], &opening)?
+        .with(more)
+        .with(history_figures))
 }
 
 impl Args {

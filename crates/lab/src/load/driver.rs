@@ -283,6 +283,7 @@ impl Driver {
         timeline.at(now).receipts += ended.len() as u64;
         for Due { row, signed, .. } in &ended {
             timeline.at(row.at_us).confirm.finish(now - row.at_us);
+            self.run.record.confirmed(&signed.transfer, row.at_us);
             if self.is_sampled(signed) {
                 self.run.tasks.spawn(probe::settle(
                     self.run.clone(),

@@ -5,13 +5,16 @@
 use crate::measure::{Clock, Micros};
 use anyhow::{Context, Result, anyhow};
 use lantern_checker::{Event, Fault, Recorder, Setup, Summary, Team};
-use lantern_protocol::ValidatorId;
+use lantern_protocol::{Transfer, ValidatorId};
 use std::{
     fs::File,
     io::BufWriter,
     num::NonZeroU8,
     path::Path,
-    sync::mpsc::{Receiver, SyncSender, TryRecvError, sync_channel},
+    sync::{
+        Arc, OnceLock,
+        mpsc::{Receiver, SyncSender, TryRecvError, sync_channel},
+    },
     thread::{JoinHandle, sleep},
     time::Duration,
 };
@@ -35,7 +38,11 @@ pub struct Record {
     queue: SyncSender<Option<(Micros, Event)>>,
     /// The validators that lost their disks, in order.
     amnesias: watch::Sender<Vec<ValidatorId>>,
+    tap: Arc<OnceLock<Tap>>,
 }
+
+/// Is told of each honest payment that is confirmed, and when that was due.
+type Tap = Box<dyn Fn(&Transfer, Micros) + Send + Sync>;
 
 /// The checker at work.
 pub struct Checking {
@@ -51,6 +58,18 @@ impl Record {
         }
         // If the checker has failed, `finish` says why.
         _ = self.queue.send(Some((self.clock.now(), event)));
+    }
+
+    /// From now on, tells `tap` of each honest payment that is confirmed.
+    pub fn tap(&self, tap: impl Fn(&Transfer, Micros) + Send + Sync + 'static) {
+        assert!(self.tap.set(Box::new(tap)).is_ok(), "a record has one tap");
+    }
+
+    /// Tells the tap, if there is one, of a payment that was `due` then and is now confirmed.
+    pub fn confirmed(&self, transfer: &Transfer, due: Micros) {
+        if let Some(tap) = self.tap.get() {
+            tap(transfer, due);
+        }
     }
 
     /// How many disks have been lost so far.
@@ -107,6 +126,7 @@ impl Checking {
             clock,
             queue: self.queue.clone(),
             amnesias: watch::Sender::default(),
+            tap: Arc::default(),
         }
     }
 
