@@ -209,3 +209,14 @@ fn no_node_outlives_a_lab_that_is_killed() {
         listening() == 0
     }));
 }
+
+#[test]
+fn an_indexer_that_is_killed_beside_a_liar_holds_each_payment_once() {
+    let (_alone, folder) = (alone(), tempdir().unwrap());
+    let network = "history --validators 4 --wallets 20000 --out out --seed 1 --faulty 1:lying";
+    let result = succeed(folder.path(), &format!("{network} --rate 300 --seconds 4"));
+    assert_clean(&result, 1_200);
+    assert!(result["indexed"].as_u64() >= Some(1_200), "{result}");
+    assert_eq!([&result["missing"], &result["repeated"]], [0, 0]);
+    assert!(result["lag_with_kill_ms"]["max"].is_number(), "{result}");
+}

@@ -5,6 +5,7 @@ mod budget;
 mod cluster;
 mod crashes;
 mod disks;
+mod indexing;
 mod operating;
 mod pockets;
 mod strangers;

@@ -1,0 +1,144 @@
+//! Crashes, and a database that fails, loses rows or is altered.
+
+use crate::{
+    indexer::{Indexer, by_slot, eventually, query},
+    world::World,
+};
+use lantern_indexer::Database;
+use lantern_protocol::history::{Order, Search};
+use std::time::Duration;
+
+#[tokio::test]
+async fn crashes_at_any_moment_lose_nothing_and_repeat_nothing() {
+    let world = World::new().await;
+    let mut indexer = Indexer::start(&world);
+    for round in 0..8 {
+        // Enough in all that parts of the ledger are saved, and loaded again.
+        world.pay(5_000);
+        tokio::time::sleep(Duration::from_millis(60 * round)).await;
+        indexer = Indexer::on(&world, indexer.crash().await, &[]);
+        if round % 2 == 1 {
+            indexer.caught_up(&world).await;
+        }
+    }
+    let saved = "SELECT count(*) FROM notes WHERE name LIKE 'ledger%'";
+    eventually("a saved part", async || {
+        (query(&indexer.database, saved).await > 0).then_some(())
+    })
+    .await;
+
+    // Every feed starts again, so each transfer comes a second time.
+    world
+        .script
+        .lock()
+        .feeds
+        .iter_mut()
+        .for_each(|feed| feed.incarnation = 1);
+    let indexer = Indexer::on(&world, indexer.crash().await, &[]);
+    world.pay(1);
+    world.checkpoint();
+    indexer.proved_complete(&world).await;
+    assert_eq!(
+        query(&indexer.database, "SELECT count(*) FROM transfers").await,
+        40_001
+    );
+}
+
+/// Changes the transfers whose amount is 3. ClickHouse does that in the background.
+async fn alter(database: &Database, change: Option<&str>) {
+    let sql = match (database, change) {
+        (Database::Sqlite(_), None) => "DELETE FROM transfers".into(),
+        (Database::Sqlite(_), Some(change)) => format!("UPDATE transfers SET {change}"),
+        (Database::ClickHouse(_), None) => "ALTER TABLE transfers DELETE".into(),
+        (Database::ClickHouse(_), Some(change)) => format!("ALTER TABLE transfers UPDATE {change}"),
+    };
+    let chosen = "WHERE amount = 3 AND sender != recipient";
+    query(database, &format!("{sql} {chosen}")).await;
+    let left = format!("SELECT count(*) FROM transfers {chosen}");
+    eventually("the change", async || {
+        (query(database, &left).await == 0).then_some(())
+    })
+    .await;
+}
+
+/// An indexer that holds one transfer for 3, among others.
+async fn holding_a_three(world: &World) -> Indexer {
+    let indexer = Indexer::start(world);
+    world.pay(2);
+    world.publish(world.certify(vec![world.transfer(4, 5, 3)], 1, &[]));
+    indexer.caught_up(world).await;
+    indexer
+}
+
+#[tokio::test]
+async fn a_row_that_the_database_loses_is_noticed_at_the_next_checkpoint_and_fetched_again() {
+    let world = World::new().await;
+    let indexer = holding_a_three(&world).await;
+    let mut follower = Search {
+        order: Order::Oldest,
+        ..Search::default()
+    };
+    indexer.list(&mut follower).await;
+
+    alter(&indexer.database, None).await;
+    world.checkpoint();
+    indexer.proved_complete(&world).await;
+    assert_eq!(
+        by_slot(indexer.list(&mut Search::default()).await),
+        by_slot(world.certified())
+    );
+    assert_eq!(indexer.list(&mut follower).await, world.certified()[2..]);
+}
+
+#[tokio::test]
+async fn an_altered_row_fails_the_audit() {
+    for (change, words) in [("amount = 4", "debits"), ("recipient = sender", "credits")] {
+        let world = World::new().await;
+        let indexer = holding_a_three(&world).await;
+        alter(&indexer.database, Some(change)).await;
+        world.checkpoint();
+        let status = indexer
+            .wait_for("a failed audit", |status| status.damage.is_some())
+            .await;
+        assert!(status.damage.unwrap().contains(words) && status.complete.is_none());
+    }
+}
+
+#[tokio::test]
+async fn it_waits_for_a_sqlite_file_that_takes_no_more_and_says_so() {
+    let world = World::new().await;
+    let indexer = Indexer::on(
+        &world,
+        Database::Sqlite(world.root.path().join("data")),
+        &[],
+    );
+    world.pay(10);
+    indexer.caught_up(&world).await;
+
+    // It fails at the end of a commit, when the other tables have been written.
+    let trigger = "CREATE TRIGGER no_room BEFORE INSERT ON spans BEGIN SELECT RAISE(FAIL, 'the disk is full'); END";
+    query(&indexer.database, trigger).await;
+    world.pay(10);
+    let status = indexer
+        .wait_for("waiting", |status| status.waiting.is_some())
+        .await;
+    assert!(status.waiting.unwrap().contains("the disk is full"));
+    world.pay(10);
+    assert_eq!(indexer.list(&mut Search::default()).await.len(), 10);
+
+    query(&indexer.database, "DROP TRIGGER no_room").await;
+    indexer.assert_exact(&world).await;
+    indexer
+        .wait_for("the end of the wait", |status| status.waiting.is_none())
+        .await;
+}
+
+#[tokio::test]
+async fn another_networks_database_is_refused() {
+    let world = World::new().await;
+    let database = holding_a_three(&world).await.crash().await;
+    let failure = Indexer::on(&World::new().await, database, &[])
+        .failure()
+        .await;
+    assert!(failure.contains("another network's history"), "{failure}");
+}

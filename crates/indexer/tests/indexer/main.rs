@@ -1,0 +1,11 @@
+//! A real indexer, against scripted validators on real sockets.
+//!
+//! These use SQLite, unless `LANTERN_TEST_CLICKHOUSE` lists servers, with commas between them. `scripts/test-clickhouse`
+//! runs them so, with the ignored ones that only ClickHouse needs.
+
+mod clickhouse;
+mod indexer;
+mod losses;
+mod searches;
+mod sources;
+mod world;

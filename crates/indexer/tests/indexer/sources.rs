@@ -1,0 +1,144 @@
+//! Validators and peers that lie, prune, or lose their disks.
+
+use crate::{
+    indexer::{Indexer, new_database},
+    world::{Conduct, Feed, World},
+};
+use axum::{Router, routing::get};
+use lantern_protocol::{
+    Slot, Transfer, encode,
+    history::{Entries, Holes},
+};
+use std::collections::BTreeSet;
+
+#[tokio::test]
+async fn one_honest_validator_is_enough() {
+    let world = World::new().await;
+    let conducts = [
+        Conduct::Stalls,
+        Conduct::Forges,
+        Conduct::Hides,
+        Conduct::Hides,
+    ];
+    for (feed, conduct) in world.script.lock().feeds.iter_mut().zip(conducts) {
+        feed.conduct = conduct;
+    }
+    world.pay(30);
+    world.checkpoint();
+
+    // The liars get every chance to be first.
+    let indexer = Indexer::start(&world);
+    let status = indexer
+        .wait_for("an audit", |status| status.checked.is_some())
+        .await;
+    assert_eq!(
+        (status.transfers, status.missing, status.complete),
+        (0, 30, None)
+    );
+
+    world.script.lock().feeds[3].conduct = Conduct::Honest;
+    indexer.proved_complete(&world).await;
+    indexer.assert_exact(&world).await;
+}
+
+#[tokio::test]
+async fn validators_that_lose_their_disks_are_followed_from_their_new_start() {
+    let world = World::new().await;
+    let indexer = Indexer::start(&world);
+    (0..5).for_each(|_| drop(world.pay(10)));
+    indexer.caught_up(&world).await;
+
+    for feed in &mut world.script.lock().feeds {
+        *feed = Feed {
+            incarnation: 9,
+            entries: feed.entries.split_off(3),
+            ..Feed::default()
+        };
+    }
+    world.pay(10);
+    world.checkpoint();
+    indexer.proved_complete(&world).await;
+    indexer.assert_exact(&world).await;
+}
+
+/// An indexer that was down while validators pruned, and the transfers that it missed. A `peer` misses none.
+async fn with_holes(world: &World, peer: Option<&Indexer>) -> (Indexer, Vec<Transfer>) {
+    let indexer = Indexer::start(world);
+    world.pay(25);
+    world.checkpoint();
+    indexer.proved_complete(world).await;
+    let database = indexer.crash().await;
+
+    let missed = (0..5).flat_map(|_| world.pay(13)).collect();
+    if let Some(peer) = peer {
+        peer.caught_up(world).await;
+    }
+    world.prune();
+    world.pay(8);
+    (Indexer::on(world, database, &[]), missed)
+}
+
+#[tokio::test]
+async fn what_was_pruned_meanwhile_comes_from_an_archive() {
+    let world = World::new().await;
+    world.script.lock().feeds[2].is_archive = true;
+    let (indexer, _) = with_holes(&world, None).await;
+    indexer.assert_exact(&world).await;
+    world.checkpoint();
+    indexer.proved_complete(&world).await;
+}
+
+#[tokio::test]
+async fn holes_are_named_exactly_and_filled_from_a_peer_beside_a_lying_one() {
+    let world = World::new().await;
+    let peer = Indexer::start(&world);
+    let (indexer, missed) = with_holes(&world, Some(&peer)).await;
+
+    indexer
+        .wait_for("the holes", |status| {
+            status.missing == missed.len() as u64 && status.transfers == 33
+        })
+        .await;
+    let Holes { holes, after } = indexer.get("holes").await;
+    let slots = holes.iter().flat_map(|hole| {
+        (hole.from..hole.until).map(|sequence| Slot {
+            sender: hole.sender,
+            sequence,
+        })
+    });
+    assert_eq!(
+        (Vec::from_iter(slots), after),
+        (
+            Vec::from_iter(BTreeSet::from_iter(missed.iter().map(Transfer::slot))),
+            None
+        )
+    );
+
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let liar = format!("http://{}", listener.local_addr().unwrap());
+    let mut forged = world.certify(missed[..1].to_vec(), 1, &[]);
+    if let lantern_protocol::Entry::Batch(_, certificate) = &mut forged {
+        certificate.votes[0].signature.0[0] ^= 1;
+    }
+    let page = Entries {
+        entries: vec![forged],
+        after: u64::MAX,
+    };
+    tokio::spawn(axum::serve(listener, Router::new().fallback(get(encode(&page)))).into_future());
+
+    let indexer = Indexer::on(&world, indexer.crash().await, &[&liar, &peer.url]);
+    indexer.assert_exact(&world).await;
+    assert!(
+        indexer
+            .list(&mut Default::default())
+            .await
+            .iter()
+            .all(|&(_, issued)| issued != 1)
+    );
+
+    // An indexer that has lost its whole disk is the same case.
+    let fresh = Indexer::on(&world, new_database(&world), &[&peer.url]);
+    fresh.assert_exact(&world).await;
+    world.checkpoint();
+    fresh.proved_complete(&world).await;
+}
