@@ -147,3 +147,44 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 20m
         exp_samples: [{ labels: '{alertname="ValidatorSignedTwice"}', value: 1 }]
+
+  - interval: 1m
+    input_series:
+      - { series: 'up{job="lantern-indexer"}', values: 0x20 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{ labels: '{alertname="IndexerDown"}', value: 1 }]
+
+  - interval: 1m
+    input_series:
+      - { series: 'lantern_indexer_waiting', values: 1x20 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{ labels: '{alertname="IndexerWaiting"}', value: 1 }]
+
+  - interval: 1m
+    input_series:
+      - { series: 'lantern_indexer_behind', values: 9x20 }
+      - { series: 'lantern_indexer_transfers', values: 5x20 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{ labels: '{alertname="IndexerBehind"}', value: 1 }]
+
+  - interval: 1m
+    input_series:
+      - { series: 'lantern_indexer_missing', values: 3x20 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{ labels: '{alertname="HistoryHasHoles"}', value: 1 }]
+
+  - interval: 1m
+    input_series:
+      - { series: 'lantern_indexer_damaged', values: 1x20 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{ labels: '{alertname="HistoryDamaged"}', value: 1 }]

@@ -121,3 +121,39 @@ groups:
         labels: { severity: page }
         annotations:
           summary: A validator signed two transfers for one slot. The gateway's status page has the proof.
+
+  - name: lantern-indexer
+    rules:
+      - alert: IndexerDown
+        expr: up{job="lantern-indexer"} == 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: The indexer does not answer. Validators keep what it is missing for only a few minutes.
+
+      - alert: IndexerWaiting
+        expr: lantern_indexer_waiting == 1
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: The database is down or full, and /v1/status says which. Validators keep the backlog for only a few minutes.
+
+      - alert: IndexerBehind
+        expr: lantern_indexer_behind > 0 and lantern_indexer_behind > 60 * deriv(lantern_indexer_transfers[5m])
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: It is over a minute's transfers behind the validators.
+
+      - alert: HistoryHasHoles
+        expr: lantern_indexer_missing > 0
+        for: 10m
+        labels: { severity: page }
+        annotations:
+          summary: It lacks transfers of a checkpoint, and /v1/holes names them. Give it a --peer that has them.
+
+      - alert: HistoryDamaged
+        expr: lantern_indexer_damaged == 1
+        labels: { severity: page }
+        annotations:
+          summary: The stored transfers do not add up to a checkpoint. Fill a new database from a peer.

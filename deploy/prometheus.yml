@@ -12,3 +12,6 @@ scrape_configs:
   - job_name: lantern-gateway
     static_configs:
       - targets: ["127.0.0.1:7402"]
+  - job_name: lantern-indexer
+    static_configs:
+      - targets: ["127.0.0.1:7405"]

@@ -20,7 +20,7 @@ use crate::{
     store::{Key, Row, Salt, StoreError},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
-use futures_util::{StreamExt as _, stream};
+use futures_util::{StreamExt as _, TryStreamExt as _, stream};
 use lantern_protocol::{
     Account, Checkpoint, Digest, Manifest, StateClaim, Transfer, ValidatorId, Verified, decode,
     decode_chunk,
@@ -35,8 +35,7 @@ use tokio::{sync::watch, time::sleep};
 /// How many chunks of a checkpoint are fetched at once, each from another validator.
 const CHUNKS_AT_ONCE: usize = 4;
 
-/// How many rows are read back at once, and how many of those are looked up while the intake waits.
-const SCAN_ROWS: usize = 1 << 17;
+/// How many rows are looked up in the ledger at a time, while the intake waits.
 const LOOKUPS_AT_ONCE: usize = 1 << 12;
 
 /// How often the audit looks whether its holes have been filled, or tries again for a checkpoint that it could not fetch.
@@ -242,13 +241,11 @@ impl Auditor {
         };
 
         let start = last.map_or(view.head.first, |last| last.frontier);
-        let mut unread = Window::new(start, view.head.last);
-        while let Some(window) = unread {
-            let (rows, rest) = shared.insist(|| view.store.scan(window, SCAN_ROWS)).await?;
+        let mut pieces = shared.scan(&view.store, Window::new(start, view.head.last));
+        while let Some(rows) = pieces.try_next().await? {
             let intake = self.intake.clone();
             let salt = self.salt;
             tally = blocking(move || tally.count(&intake, salt, &rows)).await;
-            unread = rest;
         }
 
         let Tally { held, first_beyond } = tally;

@@ -11,7 +11,7 @@ pub enum Database {
     /// In a SQLite file in this folder, which is made if it is missing.
     Sqlite(PathBuf),
     /// On these ClickHouse servers, each given as `http://USER:PASSWORD@HOST:8123/DATABASE`. Each is one shard.
-    /// More may be added later, but none may be left out.
+    /// More may be added later, but none may be left out. One that ends in `#cold` takes no new transfers.
     ClickHouse(Vec<String>),
 }
 

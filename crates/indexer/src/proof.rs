@@ -54,7 +54,7 @@ impl Proof {
         }
     }
 
-    /// The receipts for the `wanted` transfers, given all of the entry's `rows` in order.
+    /// The receipts for those of the entry's `rows` that are `wanted`. It needs all of its rows, in order.
     pub fn bundle(self, rows: &[Row], wanted: &HashSet<Transfer>) -> Result<Bundle, Invalid> {
         match self {
             Self::Batch(certificate, others) => {
@@ -68,9 +68,14 @@ impl Proof {
                     .retain(|inclusion| wanted.contains(&inclusion.transfer));
                 Ok(bundle)
             }
-            Self::Run(receipt) => receipt
-                .bundle(|transfer| wanted.contains(transfer))
-                .ok_or(Invalid::Root),
+            Self::Run(receipt) => {
+                // The run may begin with transfers that another entry brought first.
+                let own = rows.iter().map(|row| &row.transfer);
+                let chosen: HashSet<_> = own.filter(|transfer| wanted.contains(transfer)).collect();
+                receipt
+                    .bundle(|transfer| chosen.contains(transfer))
+                    .ok_or(Invalid::Root)
+            }
         }
     }
 

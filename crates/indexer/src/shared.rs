@@ -5,11 +5,18 @@ use crate::{
     genesis::GenesisState,
     intake::Intake,
     metrics::Metrics,
-    position,
-    store::{Head, Store, StoreError},
+    position::{self, Window},
+    store::{Head, Row, Store, StoreError},
+};
+use futures_util::{
+    StreamExt as _, TryStreamExt as _,
+    stream::{self, BoxStream},
 };
 use lantern_net::NetworkFolder;
-use lantern_protocol::{Network, history::IndexerStatus};
+use lantern_protocol::{
+    Network,
+    history::{IndexerStatus, Order},
+};
 use parking_lot::Mutex;
 use std::{
     sync::Arc,
@@ -21,6 +28,9 @@ const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 /// A validator that has not answered for this long no longer counts as followed.
 const HEARD_WITHIN: Duration = Duration::from_secs(5);
+
+/// How many pieces of a scan the database works on at once.
+const PIECES_AT_ONCE: usize = 3;
 
 /// The database, as far as its last whole commit.
 #[derive(Clone)]
@@ -102,6 +112,30 @@ impl Shared {
             None if before.is_some() => tracing::info!("the database works again"),
             _ => {}
         }
+    }
+
+    /// Every row of `window`, in order and a piece at a time. It waits for a database that is down.
+    pub fn scan<'a>(
+        &'a self,
+        store: &'a Store,
+        window: Option<Window>,
+    ) -> BoxStream<'a, Result<Vec<Row>, StoreError>> {
+        let plan = move |unplanned: Option<Window>| async move {
+            let Some(window) = unplanned else {
+                return Ok::<_, StoreError>(None);
+            };
+            let pieces = self.insist(|| store.pieces(window)).await?;
+            let rest = pieces
+                .last()
+                .and_then(|piece| window.beyond(Order::Oldest, piece.last));
+            Ok(Some((stream::iter(pieces).map(Ok::<_, StoreError>), rest)))
+        };
+        let read = move |piece: Window| async move {
+            let piece = [piece];
+            self.insist(|| store.rows(&piece)).await
+        };
+        let pieces = stream::try_unfold(window, plan).try_flatten();
+        pieces.map_ok(read).try_buffered(PIECES_AT_ONCE).boxed()
     }
 
     /// Repeats `attempt` for as long as the database is down or full, and says meanwhile that it is waiting.

@@ -38,6 +38,10 @@ const FORMAT: u16 = 1;
 /// A search stops between two steps once it has taken this long, and says how far it got.
 const SEARCH_TIME: Duration = Duration::from_millis(500);
 
+/// A long window is read in pieces of about this many rows. They are planned from this many commits' ends at a time.
+const PIECE_ROWS: u64 = 1 << 16;
+const MAX_ENDS: usize = 1 << 12;
+
 /// What can go wrong with the database.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum StoreError {
@@ -257,19 +261,31 @@ impl Store {
         }
         let mut rows = on_engine!(self.rows(windows))?;
         rows.sort_by_key(|row| row.position);
+        // A month that is being moved is on two shards for a while.
+        rows.dedup_by_key(|row| row.position);
         Ok(rows)
     }
 
-    /// About the first `limit` rows of `window`, and the rest of the window.
-    pub async fn scan(&self, window: Window, limit: usize) -> Result<(Vec<Row>, Option<Window>)> {
-        let found = self
-            .find(&Filter::default(), window, Order::Oldest, limit)
-            .await?;
-        let filled = found
-            .positions
-            .last()
-            .map(|&last| window.through(Order::Oldest, last));
-        Ok((self.rows(filled.as_slice()).await?, found.rest))
+    /// Cuts the start of `window` into pieces that are small enough to read at once. There is at least one.
+    pub async fn pieces(&self, window: Window) -> Result<Vec<Window>> {
+        let mut ends = on_engine!(self.ends(window))?;
+        ends.sort_unstable();
+        let is_all = ends.len() < MAX_ENDS;
+        ends.truncate(MAX_ENDS);
+
+        let mut pieces = Vec::new();
+        let mut first = window.first;
+        let mut rows = 0;
+        for (number, &(last, transfers)) in ends.iter().enumerate() {
+            rows += transfers;
+            if rows >= PIECE_ROWS || number + 1 == MAX_ENDS {
+                pieces.push(Window { first, last });
+                first = last + 1;
+                rows = 0;
+            }
+        }
+        pieces.extend(Window::new(first, window.last).filter(|_| is_all));
+        Ok(pieces)
     }
 
     /// The encoded proofs of the entries at these positions, in any order.

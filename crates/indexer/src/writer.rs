@@ -16,6 +16,7 @@ use crate::{
     store::{Commit, Head, Store, StoreError},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
+use futures_util::TryStreamExt as _;
 use lantern_client::History;
 use lantern_protocol::{Entry, decode, encode};
 use std::{
@@ -27,9 +28,6 @@ use tokio::{task::JoinSet, time::sleep};
 
 /// The most transfers in a commit, give or take one entry. ClickHouse inserts a million rows at once, and no more.
 const COMMIT_TRANSFERS: usize = 400_000;
-
-/// How many rows are read at once, to bring the ledger up to date.
-const REPLAY_ROWS: usize = 1 << 18;
 
 /// The whole ledger is saved once for each this many transfers, or for each sender if there are more of those. So saving
 /// it costs less than storing the transfers, and a restart reads no more transfers than it would senders.
@@ -82,7 +80,11 @@ async fn session(
     let view = View { store, head };
     *shared.view.lock() = Some(view.clone());
 
-    let (ledger, progress) = load(shared, &view, trusts_notes).await?;
+    let Notes {
+        ledger,
+        heads,
+        progress,
+    } = load(shared, &view, trusts_notes).await?;
     {
         let mut status = shared.status.lock();
         status.complete = progress.proved.as_ref().map(Proved::milestone);
@@ -90,7 +92,7 @@ async fn session(
     }
     let mut cursors = progress.cursors.clone();
     cursors.resize(network.size(), Cursor::default());
-    let intake = Arc::new(Intake::new(shared.clone(), ledger, cursors));
+    let intake = Arc::new(Intake::new(shared.clone(), *ledger, cursors));
     let checkpoints = Arc::new(Checkpoints::new(progress.proved));
     *shared.intake.lock() = Some(intake.clone());
     tracing::info!(transfers = head.transfers, "following the validators");
@@ -113,8 +115,8 @@ async fn session(
     let writer = Writer {
         intake,
         checkpoints,
-        next_part: rand::random_range(0..PARTS),
-        part_saved_at: head.transfers,
+        next_part: (0..PARTS).min_by_key(|&part| heads[part].last).unwrap_or(0),
+        part_saved_at: heads.iter().map(|head| head.transfers).max().unwrap_or(0),
         progress,
         progress_saved: Instant::now(),
         view,
@@ -126,12 +128,8 @@ async fn session(
     }
 }
 
-/// The ledger of all that the store holds, and the progress that was last saved.
-async fn load(
-    shared: &Shared,
-    view: &View,
-    trusts_notes: bool,
-) -> Result<(Ledger, Progress), StoreError> {
+/// The notes, with their ledger brought up to all that the store holds.
+async fn load(shared: &Shared, view: &View, trusts_notes: bool) -> Result<Notes, StoreError> {
     let store = &view.store;
     let notes = shared.insist(|| Notes::read(store)).await?;
     let is_sound = trusts_notes && shared.insist(|| notes.match_the_rows(store)).await?;
@@ -154,9 +152,8 @@ async fn load(
     };
 
     let oldest = heads.iter().map(|head| head.last).min().unwrap_or(0);
-    let mut unread = Window::new(view.head.first.max(oldest + 1), view.head.last);
-    while let Some(window) = unread {
-        let (rows, rest) = shared.insist(|| store.scan(window, REPLAY_ROWS)).await?;
+    let mut pieces = shared.scan(store, Window::new(oldest + 1, view.head.last));
+    while let Some(rows) = pieces.try_next().await? {
         ledger = blocking(move || {
             let unsaved = rows
                 .iter()
@@ -165,9 +162,12 @@ async fn load(
             ledger
         })
         .await;
-        unread = rest;
     }
-    Ok((*ledger, progress))
+    Ok(Notes {
+        ledger,
+        heads,
+        progress,
+    })
 }
 
 /// What the notes say. One that is missing or empty says that nothing is held.
@@ -266,6 +266,8 @@ impl Writer {
         let salt = self.view.store.salt;
         let commit = Arc::new(blocking(move || Commit::new(salt, start, &entries)).await);
         shared.insist(|| self.view.store.append(&commit)).await?;
+
+        tracing::debug!(transfers = commit.head().transfers, took = ?began.elapsed(), "committed");
 
         self.used = commit.head().last;
         self.view.head = self.view.head.and(commit.head());

@@ -1,7 +1,8 @@
 //! The history on one or more ClickHouse servers.
 //!
 //! **Shards.** Each commit goes whole to the next server in turn, and each query goes to all of them. So the busiest
-//! account is spread as evenly as any other, and a server can be added without moving a row.
+//! account is spread as evenly as any other, and a server can be added without moving a row. It does not matter
+//! which server a row is on, so old months can be moved to a *cold* one, which takes no commits.
 //!
 //! **Commits.** There are no transactions, but one insert is atomic. A commit is four, in this order:
 //!
@@ -15,7 +16,8 @@ mod block;
 mod shard;
 
 use super::{
-    Commit, Filter, Found, Head, Label, Result, Row, SEARCH_TIME, StoreError, arrange, commit::Span,
+    Commit, Filter, Found, Head, Label, MAX_ENDS, Result, Row, SEARCH_TIME, StoreError, arrange,
+    commit::Span,
 };
 use crate::position::{self, PER_MILLISECOND, Position, Window};
 use block::{Block, Columns};
@@ -27,6 +29,7 @@ use lantern_protocol::{
 use parking_lot::Mutex;
 use shard::Shard;
 use std::{
+    collections::BTreeMap,
     ops::Range,
     sync::Arc,
     time::{Duration, Instant},
@@ -54,8 +57,8 @@ pub struct ClickHouse {
 
 #[derive(Default)]
 struct Writing {
-    /// The last position on each shard.
-    lasts: Vec<Position>,
+    /// The last position on each shard that takes commits, by its number.
+    lasts: BTreeMap<usize, Position>,
     /// Whether the commit under way has been tried before.
     is_retry: bool,
 }
@@ -119,6 +122,12 @@ impl ClickHouse {
             }
         }
 
+        if shards.iter().all(|shard| shard.is_cold) {
+            return Err(StoreError::Unusable(
+                "every ClickHouse shard is marked #cold, so none can be written".into(),
+            ));
+        }
+
         let writing = Mutex::default();
         Ok((Self { shards, writing }, label))
     }
@@ -136,31 +145,37 @@ impl ClickHouse {
 
     pub async fn recover(&self) -> Result<Position> {
         let mut lasts = Vec::new();
-        let mut used = 0;
         for shard in &self.shards {
-            let shown = shard
-                .number_after_inserts("spans", "SELECT max(last) FROM spans")
-                .await?;
-            let beyond =
-                |table| format!("SELECT max(position) FROM {table} WHERE position > {shown}");
+            lasts.push(
+                shard
+                    .number_after_inserts("spans", "SELECT max(last) FROM spans")
+                    .await?,
+            );
+        }
+
+        // Commits are made one at a time, so only the very last can be unfinished.
+        let shown = lasts.iter().copied().max().unwrap_or(0);
+        let beyond = |table| format!("SELECT max(position) FROM {table} WHERE position > {shown}");
+        let mut used = shown;
+        for (shard, last) in self.shards.iter().zip(&mut lasts) {
             let stored = shard
                 .number_after_inserts("transfers", &beyond("transfers"))
                 .await?;
             if stored > shown {
                 let sql = format!("SELECT {ROW_COLUMNS} FROM transfers WHERE position > {shown}");
                 insert_spans(shard, &Span::of(&shard.select(&sql, row).await?)).await?;
+                *last = stored;
             }
-
-            let last = shown.max(stored);
-            used = used.max(last).max(
+            used = used.max(stored).max(
                 shard
                     .number_after_inserts("proofs", &beyond("proofs"))
                     .await?,
             );
-            lasts.push(last);
         }
+
+        let is_open = |(number, _): &(usize, Position)| !self.shards[*number].is_cold;
         *self.writing.lock() = Writing {
-            lasts,
+            lasts: lasts.into_iter().enumerate().filter(is_open).collect(),
             is_retry: false,
         };
         Ok(used)
@@ -207,7 +222,7 @@ impl ClickHouse {
         }
 
         let mut writing = self.writing.lock();
-        writing.lasts[number] = added.last;
+        writing.lasts.insert(number, added.last);
         writing.is_retry = false;
         Ok(())
     }
@@ -275,6 +290,17 @@ impl ClickHouse {
         .await
     }
 
+    /// Each shard's first positions in `window` at which a span ends, each with the size of that span.
+    pub async fn ends(&self, Window { first, last }: Window) -> Result<Vec<(Position, u64)>> {
+        let sql = format!(
+            "SELECT last, transfers FROM spans WHERE last >= {first} AND last <= {last} ORDER BY last LIMIT {MAX_ENDS}"
+        );
+        self.select(&sql, |columns, row| {
+            columns.number(0, row).zip(columns.number(1, row))
+        })
+        .await
+    }
+
     pub async fn proofs(&self, entries: &[Position]) -> Result<Vec<(Position, Vec<u8>)>> {
         let entries = list(entries.iter().copied());
         let sql = format!("SELECT position, proof FROM proofs WHERE position IN ({entries})");
@@ -319,8 +345,8 @@ impl Writing {
     /// Begins an attempt. Returns the shard that has waited longest for a commit, which is the same until one
     /// succeeds. With it come its last position, and whether this is a retry.
     fn begin(&mut self) -> (usize, Position, bool) {
-        let oldest = self.lasts.iter().enumerate().min_by_key(|&(_, last)| last);
-        let (number, &last) = oldest.expect("the store was recovered, and has a shard");
+        let oldest = self.lasts.iter().min_by_key(|&(_, last)| last);
+        let (&number, &last) = oldest.expect("the store was recovered, and has a shard");
         (number, last, std::mem::replace(&mut self.is_retry, true))
     }
 }

@@ -5,7 +5,8 @@
 //! a search pays one descent of the tree for each era that it crosses.
 
 use super::{
-    Commit, Filter, Found, Head, Label, Result, Row, SEARCH_TIME, StoreError, arrange, commit::Span,
+    Commit, Filter, Found, Head, Label, MAX_ENDS, Result, Row, SEARCH_TIME, StoreError, arrange,
+    commit::Span,
 };
 use crate::position::{Position, Window};
 use lantern_protocol::{
@@ -158,6 +159,20 @@ impl Sqlite {
                 }
             }
             Ok(rows)
+        })
+        .await
+    }
+
+    /// The first positions in `window` at which an era ends, each with the size of that era.
+    pub async fn ends(&self, window: Window) -> Result<Vec<(Position, u64)>> {
+        self.read(move |reader| {
+            let sql =
+                "SELECT last, transfers FROM eras WHERE last BETWEEN ? AND ? ORDER BY era LIMIT ?";
+            let bounds = [window.first, window.last, MAX_ENDS as u64];
+            reader
+                .prepare(sql)?
+                .query_map(bounds, |row| row.try_into())?
+                .collect()
         })
         .await
     }

@@ -1,8 +1,8 @@
 //! What can go wrong only on ClickHouse, where a commit is several inserts, on one of several servers.
 
 use crate::{
-    indexer::{Indexer, http, new_database, on_shard, query},
-    world::World,
+    indexer::{Indexer, http, new_database, on_shard, query, request},
+    world::{World, wallet},
 };
 use axum::{
     Router,
@@ -11,6 +11,7 @@ use axum::{
     http::{StatusCode, Uri},
 };
 use lantern_indexer::Database;
+use lantern_protocol::history::Search;
 use parking_lot::Mutex;
 use std::sync::Arc;
 
@@ -172,4 +173,52 @@ async fn it_waits_for_a_server_that_is_down_when_it_starts() {
         indexer.fetch("transfers").await.status(),
         StatusCode::SERVICE_UNAVAILABLE
     );
+}
+
+/// This is the procedure in `docs/history.md`.
+#[tokio::test]
+#[ignore = "needs ClickHouse"]
+async fn a_month_can_be_moved_to_a_cold_shard_while_it_is_being_searched() {
+    let world = World::new().await;
+    let hot = shards(&new_database(&world)).remove(0);
+    let cold = shards(&new_database(&world)).pop().unwrap();
+    let both = Database::ClickHouse(vec![hot.clone(), format!("{cold}#cold")]);
+    let mut indexer = Indexer::on(&world, both.clone(), &[]);
+    for _ in 0..2 {
+        world.pay(10);
+        indexer.caught_up(&world).await;
+    }
+    assert_eq!(
+        on_shard(&cold, "SELECT count() FROM transfers")
+            .await
+            .trim(),
+        "0"
+    );
+
+    let month_of = "toYYYYMM(toDateTime(intDiv(position, 2097152000), 'UTC'))";
+    let month = on_shard(&hot, &format!("SELECT min({month_of}) FROM transfers")).await;
+    for table in ["transfers", "proofs", "keys"] {
+        let rows = request(
+            &hot,
+            &format!("SELECT * FROM {table} WHERE {month_of} = {month} FORMAT Native"),
+        );
+        let rows = rows.send().await.unwrap().bytes().await.unwrap();
+        let insert = request(&cold, &format!("INSERT INTO {table} FORMAT Native"));
+        insert
+            .body(rows)
+            .send()
+            .await
+            .unwrap()
+            .error_for_status()
+            .unwrap();
+        assert_eq!(indexer.list(&mut Search::account(wallet(0))).await.len(), 4);
+        on_shard(&hot, &format!("ALTER TABLE {table} DROP PARTITION {month}")).await;
+    }
+
+    indexer = Indexer::on(&world, indexer.crash().await, &[]);
+    world.pay(10);
+    world.checkpoint();
+    indexer.proved_complete(&world).await;
+    indexer.database = Database::ClickHouse(vec![hot, cold]);
+    indexer.assert_exact(&world).await;
 }

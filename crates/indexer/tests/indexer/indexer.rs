@@ -46,11 +46,19 @@ pub fn new_database(world: &World) -> Database {
     }
 }
 
-/// Runs `sql` on one ClickHouse shard.
-pub async fn on_shard(url: &str, sql: &str) -> String {
+/// A request that runs `sql` on the ClickHouse shard at `url`.
+pub fn request(url: &str, sql: &str) -> reqwest::RequestBuilder {
     let (server, database) = url.rsplit_once('/').unwrap();
     let request = http().post(server).query(&[("database", database)]);
-    let response = request.body(sql.to_owned()).send().await.unwrap();
+    if sql.starts_with("INSERT") {
+        request.query(&[("query", sql)])
+    } else {
+        request.body(sql.to_owned())
+    }
+}
+
+pub async fn on_shard(url: &str, sql: &str) -> String {
+    let response = request(url, sql).send().await.unwrap();
     let is_success = response.status().is_success();
     let text = response.text().await.unwrap();
     assert!(is_success, "{sql}: {text}");

@@ -22,7 +22,7 @@ async fn varied_history() -> (World, Indexer) {
     let indexer = Indexer::start(&world);
     for second in [0, 1, 4, 2, 5, 3] {
         let transfer = |at: u32| Transfer {
-            reference: if at % 5 == 0 {
+            reference: if at.is_multiple_of(5) {
                 ORDER
             } else {
                 Reference::default()
@@ -369,21 +369,26 @@ async fn the_client_believes_no_page_and_no_opening_balance_that_is_not_proved()
     }
 }
 
-/// Certificates are a hundred validators', and every transfer has a random reference. One account is in half of them, so
-/// that its searches cross several commits, and are too large for ClickHouse to answer in one step.
+/// Certificates are a hundred validators'. No sender repeats and references are random, so little can be compressed. One
+/// account is paid by a quarter, so that its searches cross several commits, and take ClickHouse more than one step.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_transfer_takes_under_400_bytes_and_the_busiest_account_pages_like_any_other() {
     let batches = std::env::var("LANTERN_TEST_BATCHES").map_or(150, |count| count.parse().unwrap());
     let world = World::of(100).await;
     let indexer = Indexer::start(&world);
     for batch in 0..batches {
-        let transfer = |at: u32| Transfer {
-            reference: Reference(rand::random()),
-            ..world.transfer(
-                at * 2 + batch % 2,
-                if at % 2 == 0 { 0 } else { rand::random() },
-                rand::random_range(1..1 << 20),
-            )
+        let transfer = |at: u32| {
+            let sender = WALLETS + batch * 1_000 + at;
+            let recipient = if at.is_multiple_of(4) {
+                0
+            } else {
+                rand::random_range(1..u32::MAX)
+            };
+            world.fund(sender);
+            Transfer {
+                reference: Reference(rand::random()),
+                ..world.transfer(sender, recipient, rand::random_range(1..1 << 20))
+            }
         };
         world.publish(world.certify(
             (0..1_000).map(transfer).collect(),
@@ -419,7 +424,7 @@ async fn a_transfer_takes_under_400_bytes_and_the_busiest_account_pages_like_any
                 .get(&format!("{incoming}&order={order}&cursor={}", page.cursor))
                 .await;
         }
-        assert_eq!(ids.len() as u32, batches * 500);
+        assert_eq!(ids.len() as u32, batches * 250);
     }
 }
 

@@ -73,6 +73,15 @@ pub struct World {
 }
 
 impl Script {
+    fn open(&mut self, address: Address) {
+        let account = Account {
+            address,
+            balance: BALANCE,
+            ..Account::default()
+        };
+        self.accounts.insert(address, account);
+    }
+
     fn write_state(&mut self) -> State {
         let mut put = |name, bytes: &[u8]| drop(self.blobs.insert(name, bytes.to_vec()));
         let mut writer = ChunkWriter::new(256);
@@ -223,14 +232,7 @@ impl World {
     /// A committee of `size`, of which only the first four can be reached.
     pub async fn of(size: ValidatorId) -> Self {
         let mut script = Script::default();
-        for address in (0..WALLETS).map(wallet) {
-            let account = Account {
-                address,
-                balance: BALANCE,
-                ..Account::default()
-            };
-            script.accounts.insert(address, account);
-        }
+        (0..WALLETS).for_each(|number| script.open(wallet(number)));
         let member = |id| Member {
             name: format!("v{id}"),
             key: key(id).address(),
@@ -281,6 +283,11 @@ impl World {
 
     pub fn folder(&self) -> PathBuf {
         self.root.path().join("network")
+    }
+
+    /// Gives a wallet money from nowhere, after which no checkpoint adds up.
+    pub fn fund(&self, number: u32) {
+        self.script.lock().open(wallet(number));
     }
 
     /// The next transfer of wallet `from`.

@@ -37,7 +37,10 @@ const PAYMENTS_WATCHED: usize = 16;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Kind {
+    /// From a payment's receipt until it is found.
     Lag,
+    /// The same from when it was due, which adds the network's own delay.
+    LagFromDue,
     OrdinaryPage,
     BusiestPage,
     ProvedPage,
@@ -122,12 +125,13 @@ impl Probes {
         }
     }
 
-    /// Times a payment from when it was `due` until a search finds it. Its receipt must then verify.
+    /// Times a payment that was `due` then, and has just been confirmed, until a search finds it. Its receipt must then verify.
     async fn find(self: Arc<Self>, transfer: Transfer, due: Micros) {
+        let confirmed = self.clock.now();
         let id = transfer.id();
         let mut ended = None;
-        while ended.is_none() && self.clock.now() < due + 5 * PATIENCE {
-            let waited = self.clock.now().saturating_sub(due);
+        while ended.is_none() && self.clock.now() < confirmed + 5 * PATIENCE {
+            let waited = self.clock.now() - confirmed;
             sleep(Duration::from_micros(SEARCH_EVERY.max(waited / 16))).await;
             let found = self.get::<Record>(&format!("transfers/{id}")).await;
             ended = found
@@ -136,7 +140,9 @@ impl Probes {
         }
 
         let has_receipt = ended.is_some() && self.history.receipt(transfer.slot()).await.is_ok();
-        self.note(Kind::Lag, due, ended.filter(|_| has_receipt));
+        let ended = ended.filter(|_| has_receipt);
+        self.note(Kind::Lag, confirmed, ended);
+        self.note(Kind::LagFromDue, due, ended);
     }
 
     async fn ask_for_pages(self: Arc<Self>, span: Micros) {
@@ -238,6 +244,7 @@ impl Probes {
         }
         json!({
             "lag_ms": spread(&[Kind::Lag], recovered),
+            "lag_from_due_ms": spread(&[Kind::LagFromDue], recovered),
             "lag_with_kill_ms": spread(&[Kind::Lag], 0),
             "query_ms": spread(&[Kind::OrdinaryPage, Kind::BusiestPage], answering),
             "busiest_query_ms": spread(&[Kind::BusiestPage], answering),

@@ -27,13 +27,14 @@ pub struct Shard {
     /// The host and the port.
     name: String,
     pub database: String,
+    /// Whether its URL ends in `#cold`.
+    pub is_cold: bool,
 }
 
 impl Shard {
     pub fn new(url: &str) -> Result<Self> {
         let malformed = || {
-            let form =
-                "http://USER:PASSWORD@HOST:8123/DATABASE, where DATABASE is letters, digits and _";
+            let form = "http://USER:PASSWORD@HOST:8123/DATABASE[#cold], where DATABASE is letters, digits and _";
             StoreError::Unusable(format!("a ClickHouse URL has the form {form}"))
         };
         let mut url = Url::parse(url).map_err(|_| malformed())?;
@@ -44,7 +45,11 @@ impl Shard {
         let is_plain = database
             .bytes()
             .all(|byte| byte.is_ascii_alphanumeric() || byte == b'_');
-        if !is_plain || !matches!(url.scheme(), "http" | "https") {
+        let is_cold = url.fragment() == Some("cold");
+        if !is_plain
+            || (url.fragment().is_some() && !is_cold)
+            || !matches!(url.scheme(), "http" | "https")
+        {
             return Err(malformed());
         }
         url.set_path("/");
@@ -64,6 +69,7 @@ impl Shard {
             name: url.origin().ascii_serialization(),
             url,
             database,
+            is_cold,
         })
     }
 
