@@ -10,7 +10,8 @@
 //!
 //! The second step keeps no sum for each account. It weighs each account by a secret hash of its address, and compares
 //! weighted sums over all of them, so an error in any one account shows. Each checkpoint holds the one before, so only
-//! the rows from the first that the last checkpoint lacked are read again.
+//! the rows from the first that the last checkpoint lacked are read again. Of every 65,000 or so, one is also searched
+//! for, and its receipt rebuilt, which shows if a stretch of the other tables has been lost.
 
 use crate::{
     intake::Intake,
@@ -242,7 +243,11 @@ impl Auditor {
 
         let start = last.map_or(view.head.first, |last| last.frontier);
         let mut pieces = shared.scan(&view.store, Window::new(start, view.head.last));
+        let mut is_searchable = true;
         while let Some(rows) = pieces.try_next().await? {
+            if let Some(&row) = rows.get(rand::random_range(0..rows.len().max(1))) {
+                is_searchable &= shared.insist(|| view.can_serve(row)).await?;
+            }
             let intake = self.intake.clone();
             let salt = self.salt;
             tally = blocking(move || tally.count(&intake, salt, &rows)).await;
@@ -268,6 +273,8 @@ impl Auditor {
             Some("the stored debits differ from the checkpoint's")
         } else if opening != implied_opening {
             Some("the stored credits differ from the checkpoint's")
+        } else if !is_searchable {
+            Some("the keys or the proofs of some transfers are lost")
         } else {
             None
         };
@@ -377,7 +384,8 @@ impl<'a> Blobs<'a> {
             let fetched = self.fetch_from(validator, connection, name).await;
             *self.busy.lock() -= 1;
             if let Some((source, bytes)) = fetched {
-                self.idle.lock().push_back((validator, Some(source)));
+                // Whoever has answered is asked next, so a slow liar holds up only the one chunk that it has.
+                self.idle.lock().push_front((validator, Some(source)));
                 return Some(bytes);
             }
         }

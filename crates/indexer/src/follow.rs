@@ -29,9 +29,8 @@ use std::{
 };
 use tokio::time::sleep;
 
-/// How often a feed is listed. A page that lists at least [`LONG_PAGE`] entries is followed by the next at once.
+/// How often a feed is listed. That is up to 5,000 entries a second, and the full load makes 150.
 const LIST_EVERY: Duration = Duration::from_millis(200);
-const LONG_PAGE: usize = 256;
 
 /// How often a validator is asked how far it has settled, and whether it has a new checkpoint.
 const STATUS_EVERY: Duration = Duration::from_secs(1);
@@ -125,12 +124,7 @@ impl Followers {
             self.intake
                 .cursor(validator, |cursor| cursor.listed = page.until);
 
-            let pace = if page.entries.len() < LONG_PAGE {
-                LIST_EVERY
-            } else {
-                DEFERENCE_POLL
-            };
-            sleep(pace.saturating_sub(began.elapsed())).await;
+            sleep(LIST_EVERY.saturating_sub(began.elapsed())).await;
         }
     }
 
@@ -210,12 +204,9 @@ impl Followers {
                 continue;
             }
 
-            let began = Instant::now();
             let fetched = self.fetch(source, &claimed).await;
             self.release(&claimed);
-            if fetched? == 0 {
-                self.intake.rest(began).await;
-            }
+            fetched?;
         }
     }
 
@@ -245,18 +236,17 @@ impl Followers {
         }
     }
 
-    /// Fetches at least one of `ids`. Returns how many transfers were new.
-    async fn fetch(&self, source: &mut Source, ids: &[EntryId]) -> Result<usize, Miss> {
-        let new = match source.ask(Request::Fetch(ids.to_vec())).await? {
-            Reply::Entries(entries) if entries.len() <= ids.len() => {
-                self.intake.add(entries).await?
-            }
-            _ => return Err(Miss::Withheld),
-        };
+    /// Fetches at least one of `ids`.
+    async fn fetch(&self, source: &mut Source, ids: &[EntryId]) -> Result<(), Miss> {
+        if let Reply::Entries(entries) = source.ask(Request::Fetch(ids.to_vec())).await?
+            && entries.len() <= ids.len()
+        {
+            self.intake.add(entries).await?;
+        }
         if !ids.iter().any(|id| self.intake.knows(id)) {
             return Err(Miss::Withheld);
         }
-        Ok(new)
+        Ok(())
     }
 
     /// Where the export of the skipped stretch must go on, unless that is done or no longer needed.
@@ -279,19 +269,15 @@ impl Followers {
         let mut source = Source::connect(self.intake.shared(), validator).await?;
         while let Some(from) = self.next_to_export(validator) {
             self.intake.room().await;
-            let began = Instant::now();
             let page = match source.ask(Request::Export(from)).await? {
                 Reply::Export(page) if page.until != from => page,
                 _ => return Err(Miss::Withheld),
             };
 
-            let new = self.intake.add(page.entries).await?;
+            self.intake.add(page.entries).await?;
             self.intake.cursor(validator, |cursor| {
                 cursor.skipped = cursor.skipped.map(|(_, end)| (page.until, end));
             });
-            if new == 0 {
-                self.intake.rest(began).await;
-            }
         }
         Ok(())
     }

@@ -29,16 +29,13 @@ const QUEUE_BYTES: usize = 24 << 20;
 /// How often a source that waits for room looks again.
 const ROOM_POLL: Duration = Duration::from_millis(20);
 
-/// A source may have been slow only to answer, which cost nothing, and others wait behind its rest.
-const LONGEST_REST: Duration = Duration::from_millis(100);
-
 /// How many entries' ids are remembered. At full load that is half an hour, which is longer than a feed lists them.
 const MAX_KNOWN: usize = 1 << 18;
 
 pub struct Intake {
     shared: Arc<Shared>,
     state: Mutex<State>,
-    /// Held by a source that is resting, because what it brought was not new.
+    /// Held by a source that is resting, because little of what it brought was new.
     resting: tokio::sync::Mutex<()>,
 }
 
@@ -119,12 +116,26 @@ impl Intake {
         }
     }
 
-    /// Verifies `entries` and queues what is new in them. Returns how many transfers that was.
-    pub async fn add(self: &Arc<Self>, entries: Vec<Entry>) -> Result<usize, Invalid> {
+    /// Verifies `entries`, and queues what is new in them.
+    ///
+    /// If that is under half, the source then rests for as long as the work took. Sources rest one at a time, so however
+    /// many of them replay old entries, verifying those takes about one core at most.
+    pub async fn add(self: &Arc<Self>, entries: Vec<Entry>) -> Result<(), Invalid> {
+        let began = Instant::now();
+        let brought: usize = entries.iter().map(|entry| entry.transfers().len()).sum();
         let this = self.clone();
-        blocking(move || entries.into_iter().map(|entry| this.add_one(entry)).sum()).await
+        let new: Result<usize, _> =
+            blocking(move || entries.into_iter().map(|entry| this.add_one(entry)).sum()).await;
+
+        if 2 * new? <= brought {
+            let work = began.elapsed();
+            let _turn = self.resting.lock().await;
+            sleep(work).await;
+        }
+        Ok(())
     }
 
+    /// Returns how many of its transfers are new.
     fn add_one(&self, entry: Entry) -> Result<usize, Invalid> {
         let network = self.shared.network();
         entry.verify(network)?;
@@ -145,14 +156,6 @@ impl Intake {
             state.queue.push((entry, new));
         }
         Ok(count)
-    }
-
-    /// Makes a source rest for as long as it has spent, since it `began`, on nothing new. Sources rest one at a time, so however
-    /// many replay old entries, they together take about one core at most.
-    pub async fn rest(&self, began: Instant) {
-        let time = began.elapsed().min(LONGEST_REST);
-        let _turn = self.resting.lock().await;
-        sleep(time).await;
     }
 
     /// Waits until all that has been added is in the database.

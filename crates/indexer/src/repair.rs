@@ -9,11 +9,7 @@
 use crate::{audit::Checkpoints, intake::Intake, position::PER_MILLISECOND, shared::blocking};
 use lantern_client::{Error, History};
 use lantern_protocol::{Address, Entry, Millis, Slot, history::Entries};
-use std::{
-    convert::Infallible,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 use tokio::time::sleep;
 
 /// How long between tries. Most holes are only entries that are still on their way from a validator.
@@ -77,16 +73,13 @@ impl Repair {
     /// Copies one more page of the peer's history. Returns whether there was one.
     async fn copy_more(&mut self) -> Result<bool, Error> {
         self.intake.room().await;
-        let began = Instant::now();
         let bytes = self.peer.entries(self.copied).await?;
         let Entries { entries, after } = blocking(move || lantern_protocol::decode(&bytes)).await?;
         if after <= self.copied {
             return Ok(false);
         }
 
-        if self.intake.add(entries).await? == 0 {
-            self.intake.rest(began).await;
-        }
+        self.intake.add(entries).await?;
         self.copied = after;
         Ok(true)
     }

@@ -4,7 +4,7 @@ use crate::{
     position::{Position, Window, entry_of, time_of},
     proof::Proof,
     shared::{View, blocking},
-    store::{Filter, Key, Row, StoreError},
+    store::{Filter, Head, Key, Row, StoreError},
 };
 use lantern_protocol::{
     Bundle, Invalid, Millis, Receipt, Reference, decode,
@@ -221,6 +221,26 @@ impl View {
         let bundles = self.prove(&[row]).await?;
         let receipt = bundles.iter().flat_map(Bundle::receipts).next();
         receipt.ok_or_else(|| damaged(Invalid::Size))
+    }
+
+    /// Whether a search finds `row`, and its receipt can be rebuilt.
+    pub async fn can_serve(&self, row: Row) -> std::result::Result<bool, StoreError> {
+        let only_it = Self {
+            store: self.store.clone(),
+            head: Head {
+                first: row.position,
+                last: row.position,
+                transfers: 1,
+            },
+        };
+        match tokio::try_join!(
+            only_it.look_up(Key::Id(row.transfer.id())),
+            self.receipt(row)
+        ) {
+            Ok((found, _)) => Ok(found.is_some()),
+            Err(SearchError::Store(error @ StoreError::Unavailable(_))) => Err(error),
+            Err(_) => Ok(false),
+        }
     }
 
     /// The receipts for the first of `rows`: for as many as is not too much work, and for at least one.

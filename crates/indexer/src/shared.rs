@@ -24,7 +24,7 @@ use std::{
 };
 
 /// How long to wait before asking a database that has failed again.
-const RETRY_AFTER: Duration = Duration::from_secs(1);
+pub const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 /// A validator that has not answered for this long no longer counts as followed.
 const HEARD_WITHIN: Duration = Duration::from_secs(5);

@@ -38,6 +38,9 @@ const FORMAT: u16 = 1;
 /// A search stops between two steps once it has taken this long, and says how far it got.
 const SEARCH_TIME: Duration = Duration::from_millis(500);
 
+/// A statement that takes longer than this is given up.
+const LONGEST_QUERY: Duration = Duration::from_secs(10);
+
 /// A long window is read in pieces of about this many rows. They are planned from this many commits' ends at a time.
 const PIECE_ROWS: u64 = 1 << 16;
 const MAX_ENDS: usize = 1 << 12;

@@ -12,7 +12,7 @@ use crate::{
     ledger::{Ledger, PARTS, Part, part_of},
     position::{self, Position, Window},
     repair::Repair,
-    shared::{Shared, View, blocking},
+    shared::{RETRY_AFTER, Shared, View, blocking},
     store::{Commit, Head, Store, StoreError},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -61,6 +61,7 @@ pub async fn run(shared: Arc<Shared>, peers: Vec<History>) -> String {
         }
         tracing::error!("{error}; finding out what is left, in order to fetch the rest again");
         trusts_notes = false;
+        sleep(RETRY_AFTER).await;
     }
 }
 

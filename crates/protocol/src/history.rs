@@ -242,7 +242,7 @@ pub struct IndexerStatus {
     pub missing: u64,
     /// What it is waiting for, such as a database that is down or full. It stores nothing meanwhile.
     pub waiting: Option<String>,
-    /// Why its transfers do not add up to that checkpoint, though none is missing. The database has been altered.
+    /// Why it fails the audit against that checkpoint, though no transfer is missing. The database has been altered.
     pub damage: Option<String>,
 }
 

@@ -5,8 +5,8 @@
 //! a search pays one descent of the tree for each era that it crosses.
 
 use super::{
-    Commit, Filter, Found, Head, Label, MAX_ENDS, Result, Row, SEARCH_TIME, StoreError, arrange,
-    commit::Span,
+    Commit, Filter, Found, Head, LONGEST_QUERY, Label, MAX_ENDS, Result, Row, SEARCH_TIME,
+    StoreError, arrange, commit::Span,
 };
 use crate::position::{Position, Window};
 use lantern_protocol::{
@@ -22,6 +22,7 @@ use std::{
     sync::Arc,
     time::{Duration, Instant},
 };
+use tokio::task::JoinSet;
 
 /// Often enough that a payment on a quiet network can be found at once.
 pub const PACE: Duration = Duration::from_millis(100);
@@ -195,14 +196,24 @@ impl Sqlite {
 
     pub async fn extent(&self, seconds: Range<u64>) -> Result<Option<Window>> {
         let sql = "SELECT ifnull(min(first), 0), ifnull(max(last), 0), count(*)
-                   FROM spans WHERE second >= ? AND second < ?";
+                   FROM eras WHERE latest >= ? AND earliest < ?";
         let read =
             move |reader: &Connection| reader.query_row(sql, [seconds.start, seconds.end], head);
         Ok(self.read(read).await?.window())
     }
 
     pub async fn volume(&self, seconds: Range<u64>, step: u64) -> Result<Vec<Bucket>> {
+        let runtime = tokio::runtime::Handle::current();
         self.read(move |reader| {
+            // This alone reads as many rows as its caller likes. The timer ends with the query.
+            let query = reader.get_interrupt_handle();
+            let mut timer = JoinSet::new();
+            let interrupt = async move {
+                tokio::time::sleep(LONGEST_QUERY).await;
+                query.interrupt();
+            };
+            timer.spawn_on(interrupt, &runtime);
+
             let mut select = reader.prepare_cached(
                 "SELECT second / ?1 * ?1 * 1000 AS start, sum(transfers), sum(amount_high), sum(amount_low)
                  FROM spans WHERE second >= ?2 AND second < ?3 GROUP BY start",
@@ -285,8 +296,14 @@ fn append(writer: &Connection, commit: &Commit) -> rusqlite::Result<()> {
         Some((_, era)) => (added, era + 1),
         None => (added, 0),
     };
-    let sql = "INSERT OR REPLACE INTO eras VALUES (?, ?, ?, ?)";
-    writer.execute(sql, [era, held.first, held.last, held.transfers])?;
+    let sql = "INSERT INTO eras VALUES (?1, ?2, ?3, ?4, ?5, ?6) ON CONFLICT DO UPDATE
+               SET last = ?3, transfers = ?4, earliest = min(earliest, ?5), latest = max(latest, ?6)";
+    let earliest = commit.spans[0].second;
+    let latest = commit.spans[commit.spans.len() - 1].second;
+    writer.execute(
+        sql,
+        [era, held.first, held.last, held.transfers, earliest, latest],
+    )?;
 
     let mut insert = writer.prepare_cached("INSERT INTO transfers VALUES (?, ?, ?, ?, ?, ?, ?)")?;
     for Row {

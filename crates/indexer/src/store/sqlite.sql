@@ -19,7 +19,10 @@ CREATE TABLE IF NOT EXISTS eras (
     era       INTEGER PRIMARY KEY,
     first     INTEGER NOT NULL,
     last      INTEGER NOT NULL,
-    transfers INTEGER NOT NULL
+    transfers INTEGER NOT NULL,
+    -- The first and the last second in which any of its transfers was issued.
+    earliest  INTEGER NOT NULL,
+    latest    INTEGER NOT NULL
 ) STRICT;
 
 CREATE TABLE IF NOT EXISTS keys (

@@ -105,6 +105,23 @@ async fn an_altered_row_fails_the_audit() {
 }
 
 #[tokio::test]
+async fn lost_keys_or_proofs_fail_the_audit() {
+    for table in ["keys", "proofs"] {
+        let world = World::new().await;
+        let indexer = holding_a_three(&world).await;
+        let empty = match indexer.database {
+            Database::Sqlite(_) => "DELETE FROM",
+            Database::ClickHouse(_) => "TRUNCATE TABLE",
+        };
+        query(&indexer.database, &format!("{empty} {table}")).await;
+        world.checkpoint();
+        indexer
+            .wait_for("a failed audit", |status| status.damage.is_some())
+            .await;
+    }
+}
+
+#[tokio::test]
 async fn it_waits_for_a_sqlite_file_that_takes_no_more_and_says_so() {
     let world = World::new().await;
     let indexer = Indexer::on(

@@ -1,14 +1,11 @@
 //! One ClickHouse server, over HTTP.
 
 use super::block::Columns;
-use crate::store::{Result, StoreError};
+use crate::store::{LONGEST_QUERY, Result, StoreError};
 use reqwest::{RequestBuilder, Url};
 use std::{fmt::Display, time::Duration};
 
 const DEFAULT_DATABASE: &str = "lantern";
-
-/// The server gives up on a search after this many seconds.
-const SELECT_SECONDS: &str = "10";
 
 /// Longer than any statement should take, so that a server that hangs counts as down.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -97,7 +94,10 @@ impl Shard {
         item: impl Fn(&Columns, usize) -> Option<T>,
     ) -> Result<Vec<T>> {
         // With one thread, a query that has a LIMIT reads no further than it must, and takes one core at most.
-        let settings = [("max_threads", "1"), ("max_execution_time", SELECT_SECONDS)];
+        let settings = [
+            ("max_threads", 1),
+            ("max_execution_time", LONGEST_QUERY.as_secs()),
+        ];
         self.rows(self.request().query(&settings), sql, item).await
     }
 
