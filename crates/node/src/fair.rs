@@ -116,6 +116,16 @@ impl<T> FairQueue<T> {
         self.sleepers.announce(urgency, Instant::now());
     }
 
+    /// Adds `work` ahead of all that waits in its lane.
+    pub fn push_first(&self, lane: Lane, estimate: Duration, work: T) {
+        if let Some(root) = &mut *self.root.lock() {
+            let estimate = estimate.as_nanos() * lane.class.price();
+            root.change(&lane.path(), |end| end.work.push_front((estimate, work)));
+        }
+        self.sleepers
+            .announce(Urgency::WithNextBatch, Instant::now());
+    }
+
     /// Keeps the work of one source in the queue, or lets it out again. Meanwhile it counts as idle.
     pub fn hold(&self, class: Class, source: u64, is_held: bool) {
         if let Some(root) = &mut *self.root.lock() {

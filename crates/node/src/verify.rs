@@ -5,6 +5,9 @@
 //! waiting. A vouch spares the batch its signatures. The gateway's last certificate spares it the vote too.
 //! So a validator that keeps up does everything itself, and one that falls behind as much as it has time for.
 //!
+//! A last certificate whose own batch has been begun goes ahead of the later batches that wait. Its payments are final,
+//! and behind a queue they would stay unspendable for as long as that queue takes.
+//!
 //! A thread checks the signatures of all the listed gateways' messages that wait, up to a limit, in one equation.
 //!
 //! A letter is not its carrier's message, so it keeps no order with those, and waits in a lane of its own.
@@ -25,7 +28,7 @@ use lantern_protocol::{
 };
 use parking_lot::Mutex;
 use std::{
-    collections::{HashMap, VecDeque},
+    collections::BTreeMap,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -75,16 +78,48 @@ pub(crate) struct Inlet {
     pub lane: Lane,
     origin: Origin,
     order: Mutex<Order>,
-    /// The batches that no thread has begun on, by the ids of their asks, each with its best shortcut.
-    waiting: Mutex<HashMap<u64, Option<Shortcut>>>,
+    /// The batches that no thread has begun on, by the ids of their asks. A gateway's ids rise.
+    waiting: Mutex<BTreeMap<u64, Waiting>>,
     fine: Mutex<Duration>,
 }
 
-/// The messages being verified, oldest first. Each is `None` until it is done, and then what came of it.
+struct Waiting {
+    place: Place,
+    arrived: Instant,
+    /// The best that has come.
+    shortcut: Option<Shortcut>,
+}
+
+/// The messages being verified. Each is `None` until it is done, and then what came of it.
 #[derive(Default)]
 struct Order {
-    first: u64,
-    messages: VecDeque<Option<Option<Work>>>,
+    /// How many have ever come.
+    count: u64,
+    messages: BTreeMap<Place, Option<Option<Work>>>,
+}
+
+/// Messages reach the rules in this order.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Place {
+    /// How many of the connection's messages it follows.
+    after: u64,
+    /// Whether it came then, and did not overtake the one that did.
+    is_in_turn: bool,
+    number: u64,
+}
+
+impl Order {
+    /// The place of a new message: last, or just `ahead_of` another.
+    fn add(&mut self, ahead_of: Option<Place>) -> Place {
+        let place = Place {
+            after: ahead_of.map_or(self.count, |other| other.after),
+            is_in_turn: ahead_of.is_none(),
+            number: self.count,
+        };
+        self.count += 1;
+        self.messages.insert(place, None);
+        place
+    }
 }
 
 type Shortcut = (Vec<u8>, Grant);
@@ -94,7 +129,7 @@ pub(crate) struct Unverified {
     inlet: Arc<Inlet>,
     lane: Lane,
     /// Its place in its connection's order, unless it is a letter.
-    number: Option<u64>,
+    place: Option<Place>,
     arrived: Instant,
     bytes: Vec<u8>,
     grant: Grant,
@@ -119,25 +154,48 @@ impl Inlet {
 
         // Only listed gateways may vouch. If more than f validators ever lie, they still cannot forge a
         // sender's signature without one.
-        match peek(&bytes).filter(|_| self.lane.class == Class::Gateway) {
-            Some((id, BATCH)) => {
-                *hub.last_listed_batch.lock() = Some(Instant::now());
-                self.waiting.lock().entry(id).or_default();
-            }
-            Some((id, request @ (VOUCH | CERTIFICATE))) => match self.waiting.lock().get_mut(&id) {
-                Some(shortcut) if shortcut.is_none() || request == CERTIFICATE => {
-                    return *shortcut = Some((bytes, grant));
+        let request = peek(&bytes).filter(|_| self.lane.class == Class::Gateway);
+        let mut waiting = self.waiting.lock();
+        if let Some((id, request @ (VOUCH | CERTIFICATE))) = request {
+            match waiting.get_mut(&id) {
+                Some(batch) if batch.shortcut.is_none() || request == CERTIFICATE => {
+                    return batch.shortcut = Some((bytes, grant));
                 }
                 _ if request == VOUCH => return,
                 _ => {}
-            },
-            _ => {}
+            }
+            if let Some((_, oldest)) = waiting.first_key_value().filter(|(next, _)| id < **next) {
+                return self.overtake(hub, oldest, bytes, grant);
+            }
         }
-        let mut order = self.order.lock();
-        let number = order.first + order.messages.len() as u64;
-        order.messages.push_back(None);
-        drop(order);
-        self.queue(hub, self.lane, Some(number), bytes, grant);
+
+        let place = self.order.lock().add(None);
+        if let Some((id, BATCH)) = request {
+            let arrived = Instant::now();
+            *hub.last_listed_batch.lock() = Some(arrived);
+            waiting.entry(id).or_insert(Waiting {
+                place,
+                arrived,
+                shortcut: None,
+            });
+        }
+        drop(waiting);
+        self.queue(hub, self.lane, Some(place), bytes, grant);
+    }
+
+    /// Queues a certificate just ahead of `batch`. It is dated as that is, since gateways size their windows by how long
+    /// we say that their messages wait.
+    fn overtake(self: &Arc<Self>, hub: &Hub, batch: &Waiting, bytes: Vec<u8>, grant: Grant) {
+        let message = Unverified {
+            inlet: self.clone(),
+            lane: self.lane,
+            place: Some(self.order.lock().add(Some(batch.place))),
+            arrived: batch.arrived,
+            bytes,
+            grant,
+        };
+        hub.unverified
+            .push_first(self.lane, estimate(&message.bytes), message);
     }
 
     /// Moves a letter to the bill of whoever pays for it. To wait for that room would hold up the carrier's own
@@ -166,7 +224,7 @@ impl Inlet {
         self: &Arc<Self>,
         hub: &Hub,
         lane: Lane,
-        number: Option<u64>,
+        place: Option<Place>,
         bytes: Vec<u8>,
         grant: Grant,
     ) {
@@ -178,7 +236,7 @@ impl Inlet {
         let message = Unverified {
             inlet: self.clone(),
             lane,
-            number,
+            place,
             arrived: Instant::now(),
             bytes,
             grant,
@@ -194,7 +252,11 @@ impl Inlet {
         is_closed
             && match peek(message) {
                 Some((_, CERTIFICATE | DELIVERY)) => false,
-                Some((id, BATCH)) => !matches!(self.waiting.lock().get(&id), Some(Some(_))),
+                Some((id, BATCH)) => self
+                    .waiting
+                    .lock()
+                    .get(&id)
+                    .is_none_or(|batch| batch.shortcut.is_none()),
                 _ => true,
             }
     }
@@ -211,14 +273,15 @@ impl Inlet {
         std::mem::take(&mut self.fine.lock())
     }
 
-    fn finish(&self, number: u64, outcome: Option<Work>, verified: &FairQueue<Work>) {
+    fn finish(&self, place: Place, outcome: Option<Work>, verified: &FairQueue<Work>) {
         let mut order = self.order.lock();
-        let place = (number - order.first) as usize;
-        order.messages[place] = Some(outcome);
-        while let Some(outcome) = order.messages.front_mut().and_then(Option::take) {
-            order.messages.pop_front();
-            order.first += 1;
-            if let Some(work) = outcome {
+        order.messages.insert(place, Some(outcome));
+        while let Some(first) = order
+            .messages
+            .first_entry()
+            .filter(|first| first.get().is_some())
+        {
+            if let Some(work) = first.remove().flatten() {
                 pass_on(verified, self.lane, work);
             }
         }
@@ -314,14 +377,14 @@ pub(crate) fn run(hub: &Hub) {
         let group = gather(hub, first);
         let places: Vec<_> = group
             .iter()
-            .map(|message| (message.inlet.clone(), message.lane, message.number))
+            .map(|message| (message.inlet.clone(), message.lane, message.place))
             .collect();
         let outcomes = verify_group(hub, group);
         hub.debts.charge(stopwatch, &hub.unverified);
 
-        for ((inlet, lane, number), outcome) in places.into_iter().zip(outcomes) {
-            match (number, outcome) {
-                (Some(number), outcome) => inlet.finish(number, outcome, &hub.verified),
+        for ((inlet, lane, place), outcome) in places.into_iter().zip(outcomes) {
+            match (place, outcome) {
+                (Some(place), outcome) => inlet.finish(place, outcome, &hub.verified),
                 (None, Some(work)) => pass_on(&hub.verified, lane, work),
                 (None, None) => {}
             }
@@ -407,7 +470,7 @@ fn open(hub: &Hub, message: &Unverified, now: Instant) -> Opened {
     let waited = now - message.arrived;
     hub.metrics.verify_wait.observe(waited.as_secs_f64());
     let batch = peek(bytes).filter(|&(_, request)| request == BATCH);
-    let shortcut = batch.and_then(|(id, _)| inlet.waiting.lock().remove(&id)?);
+    let shortcut = batch.and_then(|(id, _)| inlet.waiting.lock().remove(&id)?.shortcut);
     // A validator that is catching up needs its cores for that.
     let rejection = batch.and_then(|_| *hub.rejects_batches.lock());
     if let (Origin::Caller(..), Some(rejection)) = (&inlet.origin, rejection) {

@@ -277,6 +277,39 @@ fn a_certificate_that_is_not_the_last_or_that_comes_late_keeps_its_place() {
 }
 
 #[test]
+fn a_last_certificate_overtakes_later_batches_but_never_its_own() {
+    let (hub, gateway) = listed();
+    let [_, certificate] = certified(&hub, 7, 3);
+    let send_batch = |id| forgery(&hub, id, 2).map(|bytes| send(&hub, &gateway, bytes));
+    send_batch(7);
+    let own = next(&hub);
+    let own = (own.place.unwrap(), verify(&hub, own));
+    send_batch(8);
+    send_batch(9);
+    send(&hub, &gateway, certificate);
+
+    // Threads may end in any order. Here the last to begin ends first.
+    let mut done = vec![own];
+    while let Some(message) = try_next(&hub) {
+        done.push((message.place.unwrap(), verify(&hub, message)));
+    }
+    let places = done.iter().map(|(place, _)| place);
+    assert!(places.is_sorted(), "the certificate is also verified first");
+    for (place, outcome) in done.into_iter().rev() {
+        gateway.finish(place, outcome, &hub.verified);
+    }
+
+    let next_ask = || match hub.verified.pop(Some(Instant::now())).ok()?? {
+        Work::Message(_, Input::Ask(_, ask), ..) => {
+            Some((ask.id, matches!(ask.request, Request::Vote(_))))
+        }
+        _ => None,
+    };
+    let order: Vec<_> = std::iter::from_fn(next_ask).collect();
+    assert_eq!(order, [(7, true), (7, false), (8, true), (9, true)]);
+}
+
+#[test]
 fn a_gateway_that_the_rules_are_behind_on_holds_up_only_itself() {
     let hub = hub();
     let [liar, honest] = [0, 1].map(|gateway| connect(&hub, Source::Gateway(gateway), 0));
