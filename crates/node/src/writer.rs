@@ -20,9 +20,6 @@ const MAX_WAITING_BYTES: u64 = 64 << 20;
 /// How far the watermark that would survive a power cut may fall behind.
 const WATERMARK_LAG: Duration = Duration::from_millis(250);
 
-/// Syncs begin at least this far apart, so that under load several votes share each.
-const SYNC_GAP: Duration = Duration::from_millis(10);
-
 pub(crate) struct Writer {
     shared: Arc<Shared>,
     thread: JoinHandle<()>,
@@ -83,9 +80,7 @@ pub(crate) fn append(log: &mut Log, record: &Record) {
 
 fn write(mut log: Log, shared: &Shared, storage: &Storage) {
     let mut watermark_due = None;
-    let mut last_sync = Instant::now();
     loop {
-        std::thread::sleep(SYNC_GAP.saturating_sub(last_sync.elapsed()));
         let Waiting {
             records,
             is_wanted,
@@ -94,7 +89,6 @@ fn write(mut log: Log, shared: &Shared, storage: &Storage) {
         } = shared.take(watermark_due);
         if is_wanted {
             let started = Instant::now();
-            last_sync = started;
             records.iter().for_each(|record| append(&mut log, record));
             or_halt(log.sync());
             let synced = Work::Disk(storage.load, Input::Synced(log.end()));
