@@ -130,7 +130,10 @@ impl Outline {
 
     /// The id of every entry that has this outline.
     pub fn id(&self) -> EntryId {
-        Digest::of(&[tag::ENTRY, &encode(&(0u8, self))])
+        // A validator works out thousands of these a second, and `encode` takes a kilobyte for each.
+        let mut bytes = Vec::with_capacity(self.weight());
+        borsh::to_writer(&mut bytes, &(0u8, self)).expect("writing to a vector cannot fail");
+        Digest::of(&[tag::ENTRY, &bytes])
     }
 
     /// Those of the leaves in `among` that its entries certify.

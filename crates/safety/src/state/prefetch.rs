@@ -9,8 +9,8 @@ use crate::Safety;
 use lantern_protocol::Transfer;
 use std::ops::Range;
 
-/// How many transfers are loaded together. With many more, the first would be cold again when they are used.
-const GROUP: usize = 256;
+/// How many transfers are loaded together. With 256, many of their lines were not in the cache when they were used.
+const GROUP: usize = 32;
 
 /// Starts to load the cache line that holds `value`, and does not wait for it.
 pub(super) fn prefetch<T>(value: &T) {

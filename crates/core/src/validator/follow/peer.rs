@@ -187,8 +187,14 @@ impl Peer {
 
         let delay = replica.certificate_delay().average();
         let fetch_at = replica.now().steady + delay.clamp(MIN_FETCH_DELAY, MAX_FETCH_DELAY);
-        for (index, listing) in page.entries {
-            let id = listing.id();
+
+        // Every peer lists nearly every entry, so these lookups are many. Back to back, their cache misses overlap.
+        let ids: Vec<_> = page
+            .entries
+            .iter()
+            .map(|(_, listing)| listing.id())
+            .collect();
+        for ((index, listing), id) in page.entries.into_iter().zip(ids) {
             if replica.feed().knows(&id) {
                 continue;
             }
