@@ -11,7 +11,7 @@ use crate::{
     load::Record,
     measure::{Clock, Micros, Timeline},
     testnet::{Files, Spec},
-    traffic::{Row, Rows},
+    traffic::{Row, Rows, Shard},
     wallets::{Funds, Wallet},
 };
 use abuse::Abuse;
@@ -39,6 +39,8 @@ pub struct Pressure {
     options: Options,
     spec: Spec,
     wallets: Range<Wallet>,
+    /// The part of it that this process plays.
+    shard: Shard,
     surging: Option<Surging>,
 }
 
@@ -51,6 +53,8 @@ struct Scene {
     record: Record,
     /// When the honest load ends.
     span: Micros,
+    /// How many processes share the attack.
+    shards: u64,
 }
 
 /// What came of it.
@@ -86,12 +90,22 @@ impl Options {
             options: self,
             spec: spec.clone(),
             wallets: funds.wallets - count..funds.wallets,
+            shard: Shard::WHOLE,
             surging: None,
         })
     }
 }
 
 impl Pressure {
+    /// Keeps only the part that `shard` plays, when the load is spread over machines.
+    pub fn part(self, shard: Shard) -> Result<Self> {
+        ensure!(
+            self.options.surge.is_none() && self.options.abuse.is_none_or(Abuse::can_be_shared),
+            "on many machines, the only pressure is --abuse direct"
+        );
+        Ok(Self { shard, ..self })
+    }
+
     /// The honest `rows`, drawn for the wallets that are left. New wallets move up, past those set aside.
     pub fn beside(&self, rows: impl FnOnce(Funds) -> Result<Rows>) -> Result<Rows> {
         let Range { start, end } = self.wallets;
@@ -153,12 +167,15 @@ impl Pressure {
                 clock,
                 record,
                 span,
+                shards: self.shard.count,
             }),
             oneshot::channel(),
         );
+        let each = (self.wallets.end - self.wallets.start) / self.shard.count;
+        let first = self.wallets.start + self.shard.index * each;
         let press = async move {
             Ok(match (self.options.abuse, self.surging) {
-                (Some(abuse), _) => Pressed::Flood(abuse.flood(scene, self.wallets).await?),
+                (Some(abuse), _) => Pressed::Flood(abuse.flood(scene, first..first + each).await?),
                 (_, Some(surging)) => Pressed::Surge(surging.play(&scene).await?),
                 _ => Pressed::Nothing,
             })

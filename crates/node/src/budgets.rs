@@ -24,6 +24,9 @@ const GATEWAYS_TRAFFIC: usize = 48 * MIB;
 const LEAST_TRAFFIC: usize = 4 * MIB;
 const MOST_TRAFFIC: usize = 24 * MIB;
 
+/// A peer's requests wait while it is in debt, so more room would only let Byzantine validators send more in advance.
+const PEER_TRAFFIC: usize = MIB;
+
 /// A gateway polls feeds for all of its merchants, and needs enough to keep every lookup thread busy.
 const GATEWAY_LOOKUPS: usize = 16 * MIB;
 /// Three answers at once. Byzantine validators can each keep this full, so it is no more.
@@ -82,7 +85,7 @@ impl Budgets {
         let strangers = || Budget::new(STRANGERS, ONE_STRANGER);
         Self {
             gateways: Class::reserved(gateways, gateway_traffic, GATEWAY_LOOKUPS),
-            peers: Class::reserved(network.size(), LEAST_TRAFFIC, PEER_LOOKUPS),
+            peers: Class::reserved(network.size(), PEER_TRAFFIC, PEER_LOOKUPS),
             relayed: Class::reserved(network.size(), LEAST_TRAFFIC, LEAST_TRAFFIC),
             strangers: Class {
                 traffic: strangers(),

@@ -1,7 +1,8 @@
-//! How much processor time peers' requests may take: plenty in calm, and little in a backlog.
+//! How much processor time peers' requests may take: a quarter of a core in calm, and less in a backlog.
 //!
 //! Byzantine validators can ask for work without end. Fair queueing does not bound that, since it gives them every idle
-//! thread, and an idle thread is not an idle core. In a backlog, whatever they get is taken from its draining.
+//! thread, and an idle thread is not an idle core. What they send also costs the network and the kernel, which no queue here
+//! sees. And in a backlog, whatever they get is taken from its draining.
 //!
 //! So each peer runs up a *debt* of processor time, and its requests wait while that is large. Time repays debts, the
 //! more slowly the longer that gateways' messages wait. Debts are each peer's own, so finishing and reads, which ask
@@ -16,12 +17,12 @@ use std::time::{Duration, Instant};
 /// What a peer may owe without waiting: a few turns of duty at their fullest.
 const CREDIT: Duration = Duration::from_millis(50);
 
-/// While gateways' messages wait this long, any `f` peers together get one core. They get half as much at twice the
-/// wait, and so on.
-const ONE_CORE_AT: Duration = Duration::from_millis(10);
+/// What any `f` peers together get in calm. A laggard spreads its fetches over all its peers, so that is ample.
+const CORES_IN_CALM: f64 = 0.25;
+/// Gateways' messages wait up to this long in calm. Peers get half as much at twice the wait, and so on.
+const SHORTEST_WAIT: Duration = Duration::from_millis(40);
 /// A longer wait takes no more from peers, since finishing and following must go on. Any `f` then get 5% of a core.
 const LONGEST_WAIT: Duration = Duration::from_millis(200);
-const SHORTEST_WAIT: Duration = Duration::from_millis(1);
 
 /// Batches come in bursts, so even in a backlog some messages hardly wait, and one such moment would repay all debts.
 /// So a long wait is remembered, and fades to half in this time.
@@ -103,7 +104,7 @@ impl Debts {
             .wait
             .mul_f64(0.5_f64.powf(elapsed.div_duration_f64(HALF_LIFE)));
         books.wait = wait.max(faded).clamp(SHORTEST_WAIT, LONGEST_WAIT);
-        let cores = ONE_CORE_AT.div_duration_f64(books.wait);
+        let cores = CORES_IN_CALM * SHORTEST_WAIT.div_duration_f64(books.wait);
         let half = elapsed.mul_f64(cores / 2.0);
 
         let fixed_part = half / self.faults;
@@ -195,7 +196,12 @@ mod tests {
     }
 
     #[test]
-    fn in_calm_a_lone_peer_gets_enough_to_catch_up() {
-        assert!(share_of(0..1, Duration::from_millis(10)) >= 50);
+    fn in_calm_a_third_of_the_committee_gets_a_quarter_of_a_core() {
+        assert!((24..=26).contains(&share_of(LIARS, Duration::ZERO)));
+    }
+
+    #[test]
+    fn in_calm_a_lone_peer_gets_half_of_that() {
+        assert!(share_of(0..1, Duration::from_millis(10)) >= 12);
     }
 }

@@ -1,6 +1,7 @@
 //! The engine's thread: it turns messages into the core's inputs, and the core's effects into messages.
 
 use super::{
+    allowance::Allowance,
     intake::{Checked, Findings, Intake, Submission},
     padding::Padding,
     watch::{Snapshot, Watch},
@@ -17,8 +18,9 @@ use lantern_net::{Frame, Grant, Link};
 use lantern_protocol::{
     Address, Bundle, DoubleVote, Network, Receipt, SignedTransfer, Slot, ValidatorId, Verified,
     api::{Code, Outcome, PaymentEvent},
-    wire::Answer,
+    wire::{Answer, Request},
 };
+use parking_lot::Mutex;
 use std::{
     collections::{HashMap, VecDeque},
     sync::{
@@ -107,6 +109,7 @@ pub enum Sink {
 pub struct Driver {
     gateway: Gateway,
     links: Vec<Link>,
+    allowances: Vec<Arc<Mutex<Allowance>>>,
     siblings: Vec<Link>,
     padding: Padding,
     intake: Intake,
@@ -123,7 +126,7 @@ impl Driver {
     pub fn new(
         network: Arc<Network>,
         settings: Settings,
-        links: Vec<Link>,
+        (links, allowances): (Vec<Link>, Vec<Arc<Mutex<Allowance>>>),
         siblings: Vec<Link>,
         inbox: Sender<Message>,
         tracer: Arc<Tracer>,
@@ -133,6 +136,7 @@ impl Driver {
             padding: Padding::new(settings.padding_kib),
             gateway: Gateway::new(network.clone(), settings, rand::random()),
             links,
+            allowances,
             siblings,
             intake: Intake::new(network.clone(), inbox),
             watch: Watch::new(network.clone()),
@@ -349,8 +353,13 @@ impl Driver {
                 Effect::Send { to, ask } => {
                     self.tracer.sent(Instant::now(), &ask);
                     let frame = Frame::packed(&ask);
+                    if matches!(ask.request, Request::Look(_) | Request::Undecided(..)) {
+                        for &validator in &to {
+                            self.allowances[usize::from(validator)].lock().ask();
+                        }
+                    }
                     let send = match ask.request {
-                        lantern_protocol::wire::Request::Letter(_) => Link::send_last,
+                        Request::Letter(_) => Link::send_last,
                         _ => Link::send,
                     };
                     to.into_iter().for_each(|validator| {

@@ -4,18 +4,20 @@
 //! and short answers are checked apart from bulk ones, so no vote waits for a page of a feed.
 //!
 //! Any client can have looks and lists asked for, faster than they can be checked. So those have room of their own, and
-//! are dropped when it is full: to wait for it would leave the votes behind them unread. The rules ask again.
+//! are dropped when it is full: to wait for it would leave the votes behind them unread. The rules ask again. An
+//! `allowance` keeps a Byzantine validator from making use of that.
 //!
 //! An answer is checked before the rules can say whether it was wanted, so a Byzantine validator can send good
 //! signatures without end. Each link therefore has a small allowance of time. Links that have used theirs take
 //! turns on one thread, which bounds what all Byzantine validators together can cost.
 
-use super::driver::Message;
+use super::{allowance::Allowance, driver::Message};
 use crate::trace::Tracer;
 use lantern_net::{Budget, Dialer, Identity, Link, LinkEvent, LinkLimits, Received};
 use lantern_protocol::{
     Invalid, Network, SecretKey, ValidatorId, Verified, Verify, decode, wire::Answer,
 };
+use parking_lot::Mutex;
 use std::{
     sync::{Arc, mpsc::Sender},
     time::{Duration, Instant},
@@ -54,13 +56,14 @@ struct Checker {
     overtime: Arc<Semaphore>,
 }
 
+/// Returns each validator's link, and the allowance in which to note what it is asked.
 pub fn dial(
     network: &Arc<Network>,
     endpoints: &[String],
     key: Option<&SecretKey>,
     inbox: &Sender<Message>,
     tracer: &Arc<Tracer>,
-) -> Vec<Link> {
+) -> (Vec<Link>, Vec<Arc<Mutex<Allowance>>>) {
     let overtime = Arc::new(Semaphore::new(1));
     let start_checker = |validator| {
         // The link's limits, or the room for surveys, bound what this channel holds.
@@ -80,7 +83,9 @@ pub fn dial(
         .zip(endpoints);
     members
         .map(|((validator, member), endpoint)| {
+            let allowance = Arc::new(Mutex::new(Allowance::new(Instant::now())));
             let sorter = Sorter {
+                allowance: allowance.clone(),
                 urgent: start_checker(validator),
                 bulk: start_checker(validator),
                 surveys: start_checker(validator),
@@ -89,13 +94,14 @@ pub fn dial(
             };
             let dialer = Dialer::new(endpoint, member.key, key);
             let tracer = tracer.clone();
-            Link::spawn(dialer, LinkLimits::default(), move |event| {
+            let link = Link::spawn(dialer, LinkLimits::default(), move |event| {
                 if tracer.observe(validator, &event) {
                     sorter.sort(event);
                 }
-            })
+            });
+            (link, allowance)
         })
-        .collect()
+        .unzip()
 }
 
 /// The ways to one link's checkers.
@@ -104,6 +110,7 @@ struct Sorter {
     bulk: UnboundedSender<LinkEvent>,
     surveys: UnboundedSender<LinkEvent>,
     survey_room: Budget,
+    allowance: Arc<Mutex<Allowance>>,
     identity: Identity,
 }
 
@@ -113,6 +120,13 @@ impl Sorter {
         if let LinkEvent::Received(Received { bytes, share }) = &mut event {
             match bytes.get(size_of::<u64>()) {
                 Some(&(LOOK | LIST)) => {
+                    if let Err(until) = self.allowance.lock().spend(Instant::now(), bytes.len()) {
+                        tokio::spawn(async move {
+                            tokio::time::sleep_until(until.into()).await;
+                            drop(event);
+                        });
+                        return;
+                    }
                     let Some(room) = self.survey_room.try_take(self.identity, bytes.len()) else {
                         return;
                     };
@@ -274,6 +288,7 @@ fn looks_and_lists_that_wait_to_be_checked_never_stop_a_link_being_read() {
     let (checker, waiting) = unbounded_channel();
     let identity = Identity::key(key.address());
     let sorter = Sorter {
+        allowance: Arc::new(Mutex::new(Allowance::new(Instant::now()))),
         urgent: checker.clone(),
         bulk: checker.clone(),
         surveys: checker,
@@ -283,6 +298,7 @@ fn looks_and_lists_that_wait_to_be_checked_never_stop_a_link_being_read() {
     let limit = LinkLimits::default().receive_bytes;
     let link = Budget::new(limit, limit);
     for reply in std::iter::repeat_n([look, list], 2_000).flatten() {
+        sorter.allowance.lock().ask();
         let bytes = encode(&Answer { id: 0, reply });
         let share = link
             .try_take(identity, bytes.len())

@@ -3,6 +3,7 @@
 //! That thread never checks a signature and never waits. Senders' signatures are checked by the `intake`,
 //! and validators' by each of the `links`. Whatever waits in its inbox holds a share of some bound.
 
+mod allowance;
 mod driver;
 mod intake;
 mod links;

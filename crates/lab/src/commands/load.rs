@@ -3,6 +3,7 @@
 use crate::{
     load::{self, Load},
     measure::Clock,
+    pressure,
     summary::Summary,
     testnet::Files,
     traffic::{Shard, Traffic},
@@ -36,6 +37,8 @@ pub struct Args {
     traffic: Traffic,
     #[command(flatten)]
     load: load::Options,
+    #[command(flatten)]
+    pressure: pressure::Options,
     /// The summary to write, for `merge`.
     #[arg(long)]
     out: PathBuf,
@@ -58,13 +61,14 @@ pub async fn run(mut args: Args, json: bool) -> Result<ExitCode> {
             count: args.shards,
         },
     );
-    let (folder, spec) = (files.client_folder(shard.index as u16)?, files.spec);
+    let (folder, spec) = (files.client_folder(shard.index as u16)?, files.spec.clone());
     if args.near.is_empty() {
         args.near = shard.gateways(folder.peers.gateways.len());
     }
-    let rows = args
-        .traffic
-        .rows(spec.funds, shard, spec.seed, spec.has_liars())?;
+    let pressure = args.pressure.plan(&spec, 0)?.part(shard)?;
+    let rows =
+        pressure.beside(|funds| args.traffic.rows(funds, shard, spec.seed, spec.has_liars()))?;
+    let span = rows.span;
     let clock = args.start_at.map(Clock::starting_at_second).transpose()?;
     // Every run signs from sequence zero. On a used ledger that would be equivocation.
     File::create_new(files.root.join(format!("load-{}.ran", shard.index)))
@@ -74,7 +78,7 @@ pub async fn run(mut args: Args, json: bool) -> Result<ExitCode> {
     let load = Load {
         options: args.load,
         spec,
-        folder,
+        folder: folder.clone(),
         shard,
         near: args.near,
         away: args.away,
@@ -85,7 +89,14 @@ pub async fn run(mut args: Args, json: bool) -> Result<ExitCode> {
         Some(clock) => clock,
         None => armed.soonest().await?,
     };
-    let summary = armed.start(clock)?.1.await?.summary().await?;
+    let (record, load) = armed.start(clock)?;
+    let pressed = pressure.start(files, folder, clock, record, span);
+    let (ended, pressed) = tokio::try_join!(load, pressed)?;
+
+    let summary = ended.summary().await?;
+    if let Some(figures) = pressed.figures(&summary.timeline).get("abuse") {
+        eprintln!("this shard's part of the abuse: {figures}");
+    }
     let confirm = summary.timeline.total().confirm;
     Summary::Load(Box::new(summary)).save(&args.out)?;
     let (offered, confirmed, spread) = (confirm.due, confirm.finished, confirm.spread());

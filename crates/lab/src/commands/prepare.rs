@@ -2,8 +2,9 @@
 
 use crate::{
     grants::Grants,
+    pressure,
     testnet::{Files, Node, Shape},
-    traffic::Traffic,
+    traffic::{Shard, Traffic},
 };
 use anyhow::{Result, ensure};
 use lantern_protocol::{Digest, State};
@@ -17,6 +18,9 @@ pub struct Args {
     /// The traffic that the loads will be given, so that the genesis stakes just the senders that need it.
     #[command(flatten)]
     traffic: Traffic,
+    /// The attacker that the loads will play, whose wallets the traffic leaves alone.
+    #[command(flatten)]
+    pressure: pressure::Options,
     /// How many shards will share that traffic.
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..))]
     shards: u64,
@@ -55,10 +59,10 @@ pub fn run(args: Args, json: bool) -> Result<ExitCode> {
         args.port,
         args.seed,
     )?;
+    let pressure = args.pressure.plan(&spec, 0)?.part(Shard::WHOLE)?;
     let grants = if args.traffic.is_given() {
         args.traffic.grants(spec.funds, args.shards, |shard| {
-            args.traffic
-                .rows(spec.funds, shard, spec.seed, spec.has_liars())
+            pressure.beside(|funds| args.traffic.rows(funds, shard, spec.seed, spec.has_liars()))
         })?
     } else {
         Grants::for_any_rate(spec.funds)

@@ -75,6 +75,11 @@ impl Abuse {
         self.name == letters::KIND.name
     }
 
+    /// Whether several machines can each play a part of it.
+    pub(super) fn can_be_shared(self) -> bool {
+        self.name == direct::KIND.name
+    }
+
     /// The fault that the run must inject for it, in a load that lasts `span`.
     pub(super) fn fault(self, span: Micros) -> Option<Episode> {
         (self.name == crowd::KIND.name).then(|| crowd::restart(span))

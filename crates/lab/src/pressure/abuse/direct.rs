@@ -32,7 +32,7 @@ pub const KIND: Abuse = Abuse {
 const SENDERS_PER_SECOND: u64 = 6_000;
 /// Afterwards it asks what settled, this many accounts at a time. It stops once all that must settle has, and nothing
 /// more has for `AT_REST`, or else after `GRACE`.
-const OPEN_LOOKS: usize = 256;
+const OPEN_LOOKS: usize = 2_048;
 const AT_REST: Micros = 3 * SECOND;
 const GRACE: Micros = 120 * SECOND;
 
@@ -62,7 +62,8 @@ struct Aftermath {
 
 async fn attack(flood: Arc<Flood>) -> Result<Value> {
     let (clock, span) = (flood.scene.clock, flood.scene.span);
-    let count = (flood.wallets.end - flood.wallets.start).min(SENDERS_PER_SECOND * span / SECOND);
+    let count = (flood.wallets.end - flood.wallets.start)
+        .min(SENDERS_PER_SECOND * span / SECOND / flood.scene.shards);
     let offences = [Offence::Withhold, Offence::Crash, Offence::Equivocate]
         .into_iter()
         .cycle();
