@@ -41,7 +41,7 @@ const FEWEST_BATCHES_IN_A_WINDOW: usize = 3;
 /// The most rounds at once. Beyond half of this, those that only listen for late votes are dropped.
 const MAX_ROUNDS: usize = 4_096;
 
-/// Without a backlog every batch empties the queue, so a queue that has not been empty for this long is one.
+/// A queue that the window has had no room for in this long is a backlog.
 const BACKLOG_AFTER: Millis = 250;
 
 /// Stragglers are few if there are no more than this, or than one in so many of their batches' runs. Retrying
@@ -65,8 +65,8 @@ pub struct Submit {
     window: Window,
     /// How many transfers have arrived since the last batch.
     arrived: usize,
-    /// When the queue was last seen empty.
-    emptied: Millis,
+    /// When all of the queue could last have gone, but for the pace.
+    had_room: Millis,
 }
 
 impl Submit {
@@ -80,7 +80,7 @@ impl Submit {
             pace: Pace::new(context.batch_interval(), FULL_RATE),
             window: Window::new(context.settings.queueing_ms),
             arrived: 0,
-            emptied: 0,
+            had_room: 0,
         }
     }
 
@@ -119,9 +119,7 @@ impl Submit {
 
     /// Takes transfers whose signatures have been checked.
     pub fn submit(&mut self, context: &mut Context, by: Submitter, transfers: &[SignedTransfer]) {
-        if self.pool.queue().len() == 0 {
-            self.emptied = context.now;
-        }
+        self.note_room(context);
 
         let room = context.clients.room(
             context.now,
@@ -266,9 +264,7 @@ impl Submit {
     }
 
     pub fn tick(&mut self, context: &mut Context) {
-        if self.pool.queue().len() == 0 {
-            self.emptied = context.now;
-        }
+        self.note_room(context);
 
         self.follow_rounds(context);
         self.recent.tick(context);
@@ -303,8 +299,17 @@ impl Submit {
         FULL_BATCH.min(self.window() / batches_in_a_window(context))
     }
 
+    /// A queue that fits in the window only waits for its batch, which may be the one after next.
+    fn note_room(&mut self, context: &Context) {
+        let queue = self.pool.queue();
+        let can_go = context.peers.has_quorum() && queue.next(self.window()).is_some();
+        if queue.len() == 0 || (can_go && queue.len() <= queue.free(self.window())) {
+            self.had_room = context.now;
+        }
+    }
+
     fn has_backlog(&self, context: &Context) -> bool {
-        context.now >= self.emptied + BACKLOG_AFTER + context.batch_interval()
+        context.now >= self.had_room + BACKLOG_AFTER + context.batch_interval()
     }
 
     /// Answers a transfer that could not be pooled. If it may be the one that was certified for its slot,
@@ -364,9 +369,7 @@ impl Submit {
             // With no room to ask now, the sender's next run asks again.
             let _ = self.lookups.ask(slot, Asker::Pool { insists: false }, &[]);
         }
-        if self.pool.queue().len() == 0 {
-            self.emptied = context.now;
-        }
+        self.note_room(context);
         if transfers.is_empty() {
             return;
         }
