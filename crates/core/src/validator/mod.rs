@@ -221,7 +221,7 @@ impl Validator {
         match request {
             // Paying.
             Request::Vote(signed) => {
-                let (vote, refusals) = replica.vote(&signed)?;
+                let (vote, refusals) = replica.vote(&signed, to.source)?;
                 let parts = (signed.batch.header(), refusals);
                 let reply = vote.map_with(parts, |vote, (header, refusals)| Reply::Vote {
                     header,

@@ -8,6 +8,7 @@
 
 use super::pacing::{Pacing, budget, finishable_locks, frozen_per_period};
 use crate::validator::{
+    Source,
     event::Event,
     interface::Audience,
     net::Net,
@@ -147,7 +148,7 @@ impl Collector {
         let Ok(signed) = SignedBatch::new(replica.now().wall.0, stuck) else {
             return;
         };
-        let Ok((vote, _)) = replica.vote(&signed) else {
+        let Ok((vote, _)) = replica.vote(&signed, Source::Validator(replica.me())) else {
             return;
         };
 

@@ -183,7 +183,7 @@ impl Reads {
     }
 
     /// Finds the open locks of every read that has arrived, if a pass is due.
-    fn begin_round_one(&mut self, replica: &Replica) {
+    fn begin_round_one(&mut self, replica: &mut Replica) {
         let has_arrived = |reading: &Reading| matches!(reading.round_one, RoundOne::Arrived);
         let arrived = self.readings.iter().filter(|reading| has_arrived(reading));
         let Some(pass) = self

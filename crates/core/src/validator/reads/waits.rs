@@ -5,6 +5,8 @@
 //! slot settles. So the more locks there are, the rarer the passes, and a backlog does not add to the time that they take.
 //!
 //! Most of those locks are still with their gateways, and settle by themselves. The finisher is told of the rest.
+//! But a stranger who sent a batch may never send its certificate, and nobody answers for it. So a stranger's lock is
+//! overdue as soon as a read waits for it. At worst the stranger was about to certify it, and that is done twice.
 
 use crate::validator::{
     replica::{Contest, Replica},
@@ -51,7 +53,7 @@ impl Waits {
     /// Finds the open locks of `accounts`, if there are any accounts and a pass is due.
     pub fn begin_pass(
         &mut self,
-        replica: &Replica,
+        replica: &mut Replica,
         accounts: impl Iterator<Item = Address>,
     ) -> Option<Pass> {
         let now = replica.now().steady;
@@ -68,14 +70,30 @@ impl Waits {
         }
 
         let mut work: usize = waits.values().map(|wait| wait.slots.len()).sum();
-        for transfer in replica.recent_locks() {
+        let mut unattended = Vec::new();
+        for (transfer, is_strangers) in replica.recent_locks() {
             work += 1;
+            let is_read = |account| waits.contains_key(account);
+            if is_strangers && (is_read(&transfer.recipient) || is_read(&transfer.sender)) {
+                unattended.push(transfer.slot());
+            }
             if let Some(wait) = waits.get_mut(&transfer.recipient) {
                 // A run's last lock settles after its others, so it stands for them.
                 wait.slots.pop_if(|last| {
                     last.sender == transfer.sender && last.sequence < transfer.sequence
                 });
                 wait.slots.push(transfer.slot());
+            }
+        }
+
+        for slot in unattended {
+            let is_overdue = replica.overdue().through(&slot.sender) >= Some(slot.sequence);
+            if !is_overdue
+                && replica.safety().locks().has(slot)
+                && !replica.index_if_frozen(slot.sender)
+            {
+                replica.make_overdue(slot.sender);
+                replica.overdue_mut().hurry(slot.sender, Duration::ZERO);
             }
         }
 

@@ -6,8 +6,9 @@
 
 use crate::{
     limits::BoundedMap,
-    validator::tuning::replica::{
-        BATCH_OVERHEAD, KEEP_BATCH, MAX_BATCHED_TRANSFERS, MEAN_AGE_BALLAST,
+    validator::{
+        Source,
+        tuning::replica::{BATCH_OVERHEAD, KEEP_BATCH, MAX_BATCHED_TRANSFERS, MEAN_AGE_BALLAST},
     },
 };
 use lantern_protocol::{Batch, Header, Slot, Transfer};
@@ -27,6 +28,8 @@ pub(super) struct Seen {
     recent: Vec<Range<usize>>,
     /// Whether it is in [`Batches::with_recent`].
     is_listed: bool,
+    /// Whether a stranger sent it first.
+    is_strangers: bool,
 }
 
 impl Seen {
@@ -58,7 +61,7 @@ impl Batches {
 
     /// Takes note of a vote. It lists only the locks that the vote was the first to take. If a lock could be listed
     /// twice, anyone could make one transfer look like a backlog.
-    pub fn insert(&mut self, now: Instant, batch: &Arc<Batch>, accepted: Accepted) {
+    pub fn insert(&mut self, now: Instant, batch: &Arc<Batch>, accepted: Accepted, from: Source) {
         let header = batch.header();
         let weight = header.leaves as usize + BATCH_OVERHEAD;
         let seen = self.by_header.get_or_insert_with(header, weight, || Seen {
@@ -68,6 +71,7 @@ impl Batches {
             at: now,
             recent: Vec::new(),
             is_listed: false,
+            is_strangers: matches!(from, Source::Stranger(_)),
         });
         seen.record = seen.record.or(accepted.record);
 
@@ -85,15 +89,16 @@ impl Batches {
         }
     }
 
-    /// The transfers that recent locks may be on.
-    pub fn recent_locks(&self) -> impl Iterator<Item = &Transfer> {
+    /// The transfers that recent locks may be on, each with whether a stranger sent it.
+    pub fn recent_locks(&self) -> impl Iterator<Item = (&Transfer, bool)> {
         let batches = self
             .with_recent
             .iter()
             .filter_map(|(_, header)| self.get(header));
         batches.flat_map(|seen| {
             let runs = seen.recent.iter();
-            runs.flat_map(|run| &seen.batch.transfers()[run.clone()])
+            let transfers = runs.flat_map(|run| &seen.batch.transfers()[run.clone()]);
+            transfers.map(|transfer| (transfer, seen.is_strangers))
         })
     }
 

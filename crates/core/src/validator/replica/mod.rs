@@ -23,6 +23,7 @@ pub(super) use pruning::PrunePoint;
 pub(super) use undo::Step;
 
 use super::{
+    Source,
     disk::{Base, Room},
     event::Event,
     tuning::{MAX_QUEUE_DELAY, replica::MAX_LOCKED_WHILE_BEHIND},
@@ -223,12 +224,13 @@ impl Replica {
     pub fn vote(
         &mut self,
         signed: &SignedBatch,
+        from: Source,
     ) -> Result<(Pending<Vote>, Vec<Refusal>), Rejection> {
         self.check_capacity(signed)?;
         let (vote, mut accepted) = self.safety.vote(self.now, signed)?;
 
         let refusals = std::mem::take(&mut accepted.refusals);
-        self.index_batch(signed, accepted);
+        self.index_batch(signed, accepted, from);
         self.count(Event::Voted);
         Ok((vote, refusals))
     }
@@ -242,7 +244,7 @@ impl Replica {
         let accepted = self.safety.lock_without_voting(self.now, signed)?;
 
         let equivocations = accepted.equivocations.clone();
-        self.index_batch(signed, accepted);
+        self.index_batch(signed, accepted, Source::Validator(self.me()));
         Ok(equivocations)
     }
 
@@ -271,13 +273,13 @@ impl Replica {
         }
     }
 
-    fn index_batch(&mut self, signed: &SignedBatch, accepted: Accepted) {
+    fn index_batch(&mut self, signed: &SignedBatch, accepted: Accepted, from: Source) {
         self.count_times(Event::Revoted, accepted.revoted);
         self.count_times(Event::Contested, accepted.equivocations.len());
 
         self.outlines.keep(self.now.steady, &signed.batch);
         self.batches
-            .insert(self.now.steady, &signed.batch, accepted);
+            .insert(self.now.steady, &signed.batch, accepted, from);
     }
 
     /// Takes in a verified proof. Returns whether it was news.
@@ -301,7 +303,7 @@ impl Replica {
 /// The index of open locks.
 impl Replica {
     /// The transfers that recent locks may be on.
-    pub fn recent_locks(&self) -> impl Iterator<Item = &Transfer> {
+    pub fn recent_locks(&self) -> impl Iterator<Item = (&Transfer, bool)> {
         self.batches.recent_locks()
     }
 
