@@ -33,5 +33,5 @@ pub use knock::Knock;
 pub use link::{Link, LinkEvent, LinkLimits};
 pub use outbox::{Outbox, Writer};
 pub use places::{Place, Places};
-pub use process::{bind, keep_send_queue_short, stop_signal, widen};
+pub use process::{bind, keep_send_queue_short, narrow, stop_signal, widen};
 pub use socket::check_bbr;

@@ -48,6 +48,13 @@ pub fn widen(socket: &TcpSocket) -> io::Result<bool> {
     Ok(is_granted)
 }
 
+/// Undoes [`widen`] for one connection, whose caller sends little unless it is Byzantine. A wide window would let it put
+/// megabytes through the network and the kernel after we had stopped reading.
+pub fn narrow(socket: &tokio::net::TcpStream) -> io::Result<()> {
+    const BYTES: usize = 256 << 10;
+    socket2::SockRef::from(socket).set_recv_buffer_size(BYTES)
+}
+
 /// Has the kernel take little more from us than it can send at once, so that what waits does so in our own queue,
 /// where an urgent frame can overtake it. Where the kernel has no such option, nothing changes.
 pub fn keep_send_queue_short(socket: &tokio::net::TcpStream) {

@@ -1,4 +1,4 @@
-//! How much processor time peers' requests may take: a quarter of a core in calm, and less in a backlog.
+//! How much processor time peers' requests may take: an eighth of a core in calm, and less in a backlog.
 //!
 //! Byzantine validators can ask for work without end. Fair queueing does not bound that, since it gives them every idle
 //! thread, and an idle thread is not an idle core. What they send also costs the network and the kernel, which no queue here
@@ -18,9 +18,9 @@ use std::time::{Duration, Instant};
 const CREDIT: Duration = Duration::from_millis(50);
 
 /// What any `f` peers together get in calm. A laggard spreads its fetches over all its peers, so that is ample.
-const CORES_IN_CALM: f64 = 0.25;
+const CORES_IN_CALM: f64 = 0.125;
 /// Gateways' messages wait up to this long in calm. Peers get half as much at twice the wait, and so on.
-const SHORTEST_WAIT: Duration = Duration::from_millis(40);
+const SHORTEST_WAIT: Duration = Duration::from_millis(80);
 /// A longer wait takes no more from peers, since finishing and following must go on. Any `f` then get 5% of a core.
 const LONGEST_WAIT: Duration = Duration::from_millis(200);
 
@@ -196,12 +196,12 @@ mod tests {
     }
 
     #[test]
-    fn in_calm_a_third_of_the_committee_gets_a_quarter_of_a_core() {
-        assert!((24..=26).contains(&share_of(LIARS, Duration::ZERO)));
+    fn in_calm_a_third_of_the_committee_gets_an_eighth_of_a_core() {
+        assert!((12..=13).contains(&share_of(LIARS, Duration::ZERO)));
     }
 
     #[test]
     fn in_calm_a_lone_peer_gets_half_of_that() {
-        assert!(share_of(0..1, Duration::from_millis(10)) >= 12);
+        assert!(share_of(0..1, Duration::from_millis(10)) >= 6);
     }
 }

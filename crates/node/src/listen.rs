@@ -15,7 +15,7 @@ use crate::{
     serve::serve,
 };
 use lantern_core::validator::{Caller, Connection, Source};
-use lantern_net::{Acceptor, Error, Identity, Knock, Place, Places, keep_send_queue_short};
+use lantern_net::{Acceptor, Error, Identity, Knock, Place, Places, keep_send_queue_short, narrow};
 use lantern_protocol::{Address, SecretKey};
 use std::{
     collections::HashMap,
@@ -225,6 +225,8 @@ impl Listener {
         let socket = TcpStream::from_std(socket)?;
         if let Source::Gateway(_) = known.source {
             keep_send_queue_short(&socket);
+        } else {
+            narrow(&socket)?;
         }
         let opened = self.acceptor.accept(socket).await?;
         if opened.key != key {

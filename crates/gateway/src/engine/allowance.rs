@@ -2,8 +2,7 @@
 //!
 //! Those are dropped when too many wait to be checked, so they fill no budget, and nothing else would slow a Byzantine
 //! validator that sends them without end. An honest one sends only what it was asked for, and rations its long answers.
-//! Whatever goes beyond that is not checked, and keeps its room in the link's budget for a while, so the link soon
-//! stops being read.
+//! Whatever goes beyond that is not checked, and takes all of the link's budget for a while, so the link is not read.
 
 use std::time::{Duration, Instant};
 
@@ -45,7 +44,7 @@ impl Allowance {
         self.asked = MAX_ASKED.min(self.asked + 1);
     }
 
-    /// Takes an answer of so many `bytes`. If no honest validator would have sent it, says until when it keeps its room.
+    /// Takes an answer of so many `bytes`. If no honest validator would have sent it, says until when the link rests.
     pub fn spend(&mut self, now: Instant, bytes: usize) -> Result<(), Instant> {
         let is_long = bytes > SHORT;
         if self.asked == 0 || (is_long && self.paid_at > now + CREDIT) {
@@ -69,7 +68,7 @@ mod tests {
     const LONGEST_LOOK: usize = 720_000;
 
     #[test]
-    fn answers_to_nothing_hold_their_room_one_after_another() {
+    fn answers_to_nothing_rest_the_link_for_their_length() {
         let now = Instant::now();
         let mut allowance = Allowance::new(now);
         for second in 1..=3 {

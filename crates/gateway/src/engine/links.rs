@@ -121,6 +121,7 @@ impl Sorter {
             match bytes.get(size_of::<u64>()) {
                 Some(&(LOOK | LIST)) => {
                     if let Err(until) = self.allowance.lock().spend(Instant::now(), bytes.len()) {
+                        share.resize(LinkLimits::default().receive_bytes);
                         tokio::spawn(async move {
                             tokio::time::sleep_until(until.into()).await;
                             drop(event);
