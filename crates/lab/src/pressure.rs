@@ -41,6 +41,8 @@ pub struct Pressure {
     wallets: Range<Wallet>,
     /// The part of it that this process plays.
     shard: Shard,
+    /// How strong the whole attack is, in percent.
+    percent: u64,
     surging: Option<Surging>,
 }
 
@@ -53,8 +55,8 @@ struct Scene {
     record: Record,
     /// When the honest load ends.
     span: Micros,
-    /// How many processes share the attack.
-    shards: u64,
+    /// The part of the full attack that this process plays.
+    share: f64,
 }
 
 /// What came of it.
@@ -91,19 +93,24 @@ impl Options {
             spec: spec.clone(),
             wallets: funds.wallets - count..funds.wallets,
             shard: Shard::WHOLE,
+            percent: 100,
             surging: None,
         })
     }
 }
 
 impl Pressure {
-    /// Keeps only the part that `shard` plays, when the load is spread over machines.
-    pub fn part(self, shard: Shard) -> Result<Self> {
+    /// Keeps only the part that `shard` plays of an attack at `percent` of its strength, when the load is spread over machines.
+    pub fn part(self, shard: Shard, percent: u64) -> Result<Self> {
         ensure!(
             self.options.surge.is_none() && self.options.abuse.is_none_or(Abuse::can_be_shared),
             "on many machines, the only pressure is --abuse direct"
         );
-        Ok(Self { shard, ..self })
+        Ok(Self {
+            shard,
+            percent,
+            ..self
+        })
     }
 
     /// The honest `rows`, drawn for the wallets that are left. New wallets move up, past those set aside.
@@ -167,7 +174,7 @@ impl Pressure {
                 clock,
                 record,
                 span,
-                shards: self.shard.count,
+                share: self.percent as f64 / 100.0 / self.shard.count as f64,
             }),
             oneshot::channel(),
         );

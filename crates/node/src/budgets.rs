@@ -25,7 +25,7 @@ const LEAST_TRAFFIC: usize = 4 * MIB;
 const MOST_TRAFFIC: usize = 24 * MIB;
 
 /// A peer's requests wait while it is in debt, so more room would only let Byzantine validators send more in advance.
-const PEER_TRAFFIC: usize = MIB;
+const PEER_TRAFFIC: usize = MIB / 4;
 
 /// A gateway polls feeds for all of its merchants, and needs enough to keep every lookup thread busy.
 const GATEWAY_LOOKUPS: usize = 16 * MIB;

@@ -14,8 +14,8 @@ use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use std::time::{Duration, Instant};
 
-/// What a peer may owe without waiting: a few turns of duty at their fullest.
-const CREDIT: Duration = Duration::from_millis(50);
+/// What a peer may owe without waiting: a few of a collector's batches. A third of the committee can spend it at once.
+const CREDIT: Duration = Duration::from_millis(20);
 
 /// What any `f` peers together get in calm. A laggard spreads its fetches over all its peers, so that is ample.
 const CORES_IN_CALM: f64 = 0.125;

@@ -268,15 +268,18 @@ impl Reads {
     }
 
     /// A read costs every validator a quorum of signature checks however few its queries, and a backlog holds all
-    /// reads up alike. So the more are unanswered, the further apart they go.
+    /// reads up alike. So the more are unanswered, the further apart they go. Over a wide area a few always are, so
+    /// those that are late count most.
     fn due(&self, context: &Context) -> Millis {
         let unanswered = self
             .rounds
             .values()
-            .filter(|it| it.answers.len() < context.network.quorum())
-            .count();
-        self.pace
-            .due_after(unanswered as Millis * context.batch_interval() / 2)
+            .filter(|round| round.answers.len() < context.network.quorum());
+        let spacing = |round: &Round| {
+            let is_late = context.now >= round.started + ASK_AGAIN_AFTER;
+            context.batch_interval() / if is_late { 2 } else { 6 }
+        };
+        self.pace.due_after(unanswered.map(spacing).sum())
     }
 }
 

@@ -41,7 +41,7 @@ const FEWEST_BATCHES_IN_A_WINDOW: usize = 3;
 /// The most rounds at once. Beyond half of this, those that only listen for late votes are dropped.
 const MAX_ROUNDS: usize = 4_096;
 
-/// A queue that the window has had no room for in this long is a backlog.
+/// Without a backlog every batch empties the queue, so a queue that has not been empty for this long is one.
 const BACKLOG_AFTER: Millis = 250;
 
 /// Stragglers are few if there are no more than this, or than one in so many of their batches' runs. Retrying
@@ -65,8 +65,8 @@ pub struct Submit {
     window: Window,
     /// How many transfers have arrived since the last batch.
     arrived: usize,
-    /// When all of the queue could last have gone, but for the pace.
-    had_room: Millis,
+    /// When the queue was last seen empty.
+    emptied: Millis,
 }
 
 impl Submit {
@@ -80,7 +80,7 @@ impl Submit {
             pace: Pace::new(context.batch_interval(), FULL_RATE),
             window: Window::new(context.settings.queueing_ms),
             arrived: 0,
-            had_room: 0,
+            emptied: 0,
         }
     }
 
@@ -119,7 +119,9 @@ impl Submit {
 
     /// Takes transfers whose signatures have been checked.
     pub fn submit(&mut self, context: &mut Context, by: Submitter, transfers: &[SignedTransfer]) {
-        self.note_room(context);
+        if self.pool.queue().len() == 0 {
+            self.emptied = context.now;
+        }
 
         let room = context.clients.room(
             context.now,
@@ -264,7 +266,9 @@ impl Submit {
     }
 
     pub fn tick(&mut self, context: &mut Context) {
-        self.note_room(context);
+        if self.pool.queue().len() == 0 {
+            self.emptied = context.now;
+        }
 
         self.follow_rounds(context);
         self.recent.tick(context);
@@ -299,17 +303,8 @@ impl Submit {
         FULL_BATCH.min(self.window() / batches_in_a_window(context))
     }
 
-    /// A queue that fits in the window only waits for its batch, which may be the one after next.
-    fn note_room(&mut self, context: &Context) {
-        let queue = self.pool.queue();
-        let can_go = context.peers.has_quorum() && queue.next(self.window()).is_some();
-        if queue.len() == 0 || (can_go && queue.len() <= queue.free(self.window())) {
-            self.had_room = context.now;
-        }
-    }
-
     fn has_backlog(&self, context: &Context) -> bool {
-        context.now >= self.had_room + BACKLOG_AFTER + context.batch_interval()
+        context.now >= self.emptied + BACKLOG_AFTER + context.batch_interval()
     }
 
     /// Answers a transfer that could not be pooled. If it may be the one that was certified for its slot,
@@ -352,9 +347,10 @@ impl Submit {
     }
 
     fn issue(&mut self, context: &mut Context) {
+        let full_batch = self.full_batch(context);
         let allowance = Allowance {
             window: self.window(),
-            transfers: self.full_batch(context),
+            transfers: full_batch,
             repeats: if context.siblings.is_backlog(context.now) {
                 0
             } else {
@@ -369,7 +365,13 @@ impl Submit {
             // With no room to ask now, the sender's next run asks again.
             let _ = self.lookups.ask(slot, Asker::Pool { insists: false }, &[]);
         }
-        self.note_room(context);
+
+        // What is left only because the batch was full goes in the next, and is no backlog.
+        let left = self.pool.queue().len();
+        let is_full = transfers.len() >= full_batch;
+        if left == 0 || (is_full && left < full_batch.min(self.pool.queue().free(self.window()))) {
+            self.emptied = context.now;
+        }
         if transfers.is_empty() {
             return;
         }

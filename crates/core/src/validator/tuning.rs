@@ -202,7 +202,7 @@ pub mod finish {
     use super::Duration;
 
     /// Overdue transfers are handed over once in each period, so that many share a batch.
-    pub const PERIOD: Duration = Duration(250);
+    pub const PERIOD: Duration = Duration(200);
 
     /// How many validators collect votes in each period. With two, one Byzantine collector delays nothing.
     pub const COLLECTORS: u8 = 2;
@@ -210,7 +210,7 @@ pub mod finish {
     /// How many draws are made to find that many collectors that are within reach.
     pub const COLLECTOR_DRAWS: u8 = 8 * COLLECTORS;
 
-    /// The most transfers that one validator hands over in a period: about 4,000 a second, or 3% of the full load.
+    /// The most transfers that one validator hands over in a period: about 5,000 a second, or 3% of the full load.
     pub const TRANSFERS_PER_PERIOD: usize = 1024;
 
     /// A frozen account's try may draw a refusal from every voter, each with a signature to check. A period may draw
@@ -227,7 +227,7 @@ pub mod finish {
     /// The timeout grows in a backlog, but only to this, so that no sender can put off finishing for ever.
     pub const MAX_LOCK_TIMEOUT: Duration = Duration(5_000);
 
-    /// The wait between an account's first few tries, at the least timeout: two periods, so that each try has new collectors.
+    /// The wait between an account's first few tries, at the least timeout: over two periods, so that each try has new collectors.
     pub const FIRST_RETRY: Duration = Duration(500);
 
     /// The wait doubles only after this many tries, since a few may be lost to Byzantine collectors.
@@ -239,8 +239,9 @@ pub mod finish {
     /// The same for a frozen account, whose lock will probably never settle.
     pub const MAX_RETRY_FROZEN: Duration = Duration(600_000);
 
-    /// A collector waits this long for the farthest validator's transfers to arrive, and share a batch with the nearest's.
-    pub const GATHER_DELAY: Duration = Duration(120);
+    /// A collector waits this long for its region's holders to share a batch. Most stuck transfers have a holder in every
+    /// region, and reads wait for them, so the farthest holders are left for its next batch.
+    pub const GATHER_DELAY: Duration = Duration(40);
 
     /// How long a collector waits for votes that may cover more, before sending a certificate that covers a part.
     pub const LINGER: Duration = Duration(200);

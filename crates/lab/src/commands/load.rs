@@ -39,6 +39,9 @@ pub struct Args {
     load: load::Options,
     #[command(flatten)]
     pressure: pressure::Options,
+    /// Scales the attack down, for a run whose load and machines are scaled down too.
+    #[arg(long, default_value_t = 100)]
+    abuse_percent: u64,
     /// The summary to write, for `merge`.
     #[arg(long)]
     out: PathBuf,
@@ -65,7 +68,10 @@ pub async fn run(mut args: Args, json: bool) -> Result<ExitCode> {
     if args.near.is_empty() {
         args.near = shard.gateways(folder.peers.gateways.len());
     }
-    let pressure = args.pressure.plan(&spec, 0)?.part(shard)?;
+    let pressure = args
+        .pressure
+        .plan(&spec, 0)?
+        .part(shard, args.abuse_percent)?;
     let rows =
         pressure.beside(|funds| args.traffic.rows(funds, shard, spec.seed, spec.has_liars()))?;
     let span = rows.span;

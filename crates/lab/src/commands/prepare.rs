@@ -59,7 +59,7 @@ pub fn run(args: Args, json: bool) -> Result<ExitCode> {
         args.port,
         args.seed,
     )?;
-    let pressure = args.pressure.plan(&spec, 0)?.part(Shard::WHOLE)?;
+    let pressure = args.pressure.plan(&spec, 0)?.part(Shard::WHOLE, 100)?;
     let grants = if args.traffic.is_given() {
         args.traffic.grants(spec.funds, args.shards, |shard| {
             pressure.beside(|funds| args.traffic.rows(funds, shard, spec.seed, spec.has_liars()))

@@ -62,8 +62,8 @@ struct Aftermath {
 
 async fn attack(flood: Arc<Flood>) -> Result<Value> {
     let (clock, span) = (flood.scene.clock, flood.scene.span);
-    let count = (flood.wallets.end - flood.wallets.start)
-        .min(SENDERS_PER_SECOND * span / SECOND / flood.scene.shards);
+    let rate = (SENDERS_PER_SECOND as f64 * flood.scene.share) as u64;
+    let count = (flood.wallets.end - flood.wallets.start).min(rate * span / SECOND);
     let offences = [Offence::Withhold, Offence::Crash, Offence::Equivocate]
         .into_iter()
         .cycle();
