@@ -77,8 +77,10 @@ pub struct Search {
     /// Only those with this reference, which must not be all zeros.
     pub reference: Option<Reference>,
     /// Only those issued at or after this time, in milliseconds since 1970.
+    #[param(format = "uint64")]
     pub since: Option<u64>,
     /// Only those issued before this time.
+    #[param(format = "uint64")]
     pub until: Option<u64>,
     /// Which end to start from.
     #[param(inline)]
@@ -86,6 +88,7 @@ pub struct Search {
     /// Where to resume: the last page's `cursor`.
     pub cursor: Option<String>,
     /// The most transfers to list: from 1 to 1,000, and 50 by default.
+    #[param(minimum = 1, maximum = 1000)]
     pub limit: Option<u32>,
     /// Whether to send the receipts too.
     pub proofs: bool,
@@ -191,11 +194,14 @@ impl Opening {
 #[into_params(parameter_in = Query)]
 pub struct VolumeQuery {
     /// The start, in milliseconds since 1970. It is rounded down to a whole step. The default is 60 steps before the end.
+    #[param(format = "uint64")]
     pub since: Option<u64>,
     /// The end, which is rounded up to a whole step. The default is now.
+    #[param(format = "uint64")]
     pub until: Option<u64>,
     /// The length of a bucket in milliseconds: a whole number of seconds, and a minute by default. There may be at most
     /// 1,000 buckets.
+    #[param(format = "uint64")]
     pub step: Option<u64>,
 }
 

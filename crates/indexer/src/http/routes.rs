@@ -211,7 +211,7 @@ pub async fn holes(
 /// For other indexers. The answer is Borsh: `{ entries: [Entry], after: u64 }`. At the end, `after` does not move.
 #[utoipa::path(
     get, path = "/v1/entries",
-    params(("after" = Option<u64>, Query, description = "The last page's `after`, or a time in milliseconds times 2^21")),
+    params(("after" = Option<u64>, Query, format = "uint64", description = "The last page's `after`, or a time in milliseconds times 2^21")),
     responses((status = 200, description = "One page", content_type = "application/octet-stream"), Problems),
 )]
 pub async fn entries(

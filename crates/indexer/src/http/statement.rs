@@ -30,8 +30,10 @@ const HEADER: &str = "issued,direction,counterparty,amount,reference,sender,sequ
 #[into_params(parameter_in = Query)]
 pub struct Period {
     /// Only transfers issued at or after this time, in milliseconds since 1970.
+    #[param(format = "uint64")]
     since: Option<u64>,
     /// Only those issued before this time.
+    #[param(format = "uint64")]
     until: Option<u64>,
 }
 
