@@ -46,6 +46,9 @@ pub enum Error {
     /// A payout can no longer be taken back.
     #[error("{0}")]
     NotCancellable(&'static str),
+    /// The discovered payout with this id looks like the one that was asked about.
+    #[error("Payout {0} looks the same, and may have paid this one before a restore.")]
+    MayBePaid(lantern_protocol::Reference),
     /// The route exists, with another method.
     #[error("This route does not take that method.")]
     WrongMethod,
@@ -93,6 +96,11 @@ impl Error {
                 "Use a method that the `Allow` header names.",
             ),
             Self::NotCancellable(_) => (409, "not_cancellable", "Look it up, and wait for it."),
+            Self::MayBePaid(_) => (
+                409,
+                "may_be_paid",
+                "Give no money back. Check your own books, and have a second key resolve it.",
+            ),
             Self::Unfinished => (408, "unfinished", "Send the same request again."),
             Self::KeyReused => (
                 409,

@@ -97,6 +97,7 @@ fn api() -> OpenApiRouter<Arc<Merchant>> {
         .routes(routes!(payouts::payout))
         .routes(routes!(payouts::payout_receipt))
         .routes(routes!(payouts::approve_payout))
+        .routes(routes!(payouts::resolve_payout))
         .routes(routes!(payouts::cancel_payout))
         .routes(routes!(payouts::sweep))
         .routes(routes!(payouts::treasury))

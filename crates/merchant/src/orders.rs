@@ -106,6 +106,20 @@ impl Merchant {
         self.books.approve_payout(payout.id, caller.name()).await
     }
 
+    /// Says whether a discovered payout that looks like this one has `paid` it.
+    pub(crate) async fn resolve_payout(
+        &self,
+        caller: &Caller,
+        id: &str,
+        paid: bool,
+    ) -> Result<Payout, Error> {
+        caller.needs(&[Scope::Approve])?;
+        let payout: Payout = self.books.get(id).await?;
+        self.books
+            .resolve_payout(payout.id, caller.name(), paid)
+            .await
+    }
+
     pub(crate) async fn halt_for(&self, caller: &Caller) -> Result<(), Error> {
         caller.needs(&[Scope::Operate])?;
         self.halt(&format!("It was halted with the key {}.", caller.name()))

@@ -36,11 +36,13 @@ impl Books {
         });
         link.metadata = order.metadata.unwrap_or(link.metadata);
 
-        // Payments that came while restored books lacked the link.
+        // Payments that came while restored books lacked the link. One that was refunded meanwhile stays
+        // unmatched, or its customer would be credited with money that has gone back.
         let unmatched =
             "WHERE invoice IS NULL AND reference = $1 AND customer IS NULL ORDER BY number";
         let mut payments: Vec<Payment> =
             sql::select(&mut write.db, unmatched, &[id.to_string().into()]).await?;
+        payments.retain(|payment| payment.refunded == 0 && payment.refunding == 0);
         for payment in &mut payments {
             write.deposit(payment, &mut link);
         }

@@ -4,7 +4,7 @@
 //! [`PayoutWrite::save`], which keeps the sums that depend on it, and raises its event. So a refund counts as
 //! `refunded` only in the write that confirms it, and the day's limit cannot drift from the payouts.
 
-use super::{Books, Write, sql};
+use super::{Books, Write, slots::twin_of, sql};
 use crate::{
     Error, Invoice, Payout, PayoutKind, PayoutStatus, Status,
     records::{Kind, Payment, Treasury},
@@ -91,24 +91,50 @@ impl Books {
     /// Lets a payout that awaits approval be signed.
     pub async fn approve_payout(&self, id: Reference, approver: &str) -> Result<Payout, Error> {
         let mut write = self.write_payouts().await?;
-        let payout = write.get(id).await?;
-        if payout.requested_by.as_deref() == Some(approver) {
-            return Err(Error::Forbidden(
-                "The key that asked for a payout cannot approve it.".into(),
-            ));
-        }
+        let payout = write.get_for_second_key(id, approver).await?;
         if payout.status != PayoutStatus::AwaitingApproval {
             return Ok(payout);
         }
+        // The approver may think that only a limit holds it up.
+        if let Some(twin) = write.twin_of(&payout).await? {
+            return Err(Error::MayBePaid(twin.id));
+        }
 
-        let approved = Payout {
-            approved_by: Some(approver.into()),
-            approved_at: Some(write.inner.now),
-            ..payout.moved_to(PayoutStatus::Unsigned)
-        };
-        write.save(Some(&payout), approved.clone());
+        let approved = write.approve(&payout, approver);
         write.commit().await?;
         Ok(approved)
+    }
+
+    /// Settles whether the discovered payout that looks like this one `paid` it. If it did, the two become one.
+    /// If not, this is approved. A payout that is in no such doubt is left as it is.
+    pub async fn resolve_payout(
+        &self,
+        id: Reference,
+        approver: &str,
+        paid: bool,
+    ) -> Result<Payout, Error> {
+        let mut write = self.write_payouts().await?;
+        let payout = write.get_for_second_key(id, approver).await?;
+        let Some(twin) = write.twin_of(&payout).await? else {
+            return Ok(payout);
+        };
+        // A twin that is only signed may yet lose its slot, and the books may yet learn of another.
+        if twin.status != PayoutStatus::Confirmed || !write.standing().await?.is_current() {
+            return Err(Error::CatchingUp);
+        }
+
+        let resolved = if paid {
+            write.merge(&payout, &twin, approver).await?
+        } else {
+            write.approve(&payout, approver)
+        };
+        write.commit().await?;
+        Ok(resolved)
+    }
+
+    /// The discovered payout that may have paid `payout`, if there is one.
+    pub async fn twin_of(&self, payout: &Payout) -> Result<Option<Payout>, Error> {
+        twin_of(&mut *self.readers.acquire().await?, payout).await
     }
 
     /// Takes back a payout that has not been signed. Signing takes the same lock, so only one of the two
@@ -128,13 +154,8 @@ impl Books {
         if !write.standing().await?.is_current() {
             return Err(Error::CatchingUp);
         }
-
-        let twins = write.discovered_like(std::slice::from_ref(&payout)).await?;
-        if payout.status != PayoutStatus::AwaitingApproval && write.hold_if_paid(&payout, &twins) {
-            write.commit().await?;
-            return Err(Error::NotCancellable(
-                "This may have been paid before a restore. Read its `problem` first.",
-            ));
+        if let Some(twin) = write.twin_of(&payout).await? {
+            return Err(Error::MayBePaid(twin.id));
         }
 
         let cancelled = payout.moved_to(PayoutStatus::Cancelled);
@@ -189,6 +210,51 @@ impl PayoutWrite<'_> {
     async fn get(&mut self, id: Reference) -> Result<Payout, Error> {
         let found = self.by_id(&[id]).await?.remove(&id);
         found.ok_or(Error::NotFound("payout"))
+    }
+
+    async fn get_for_second_key(&mut self, id: Reference, key: &str) -> Result<Payout, Error> {
+        let payout = self.get(id).await?;
+        if payout.requested_by.as_deref() == Some(key) {
+            return Err(Error::Forbidden(
+                "The key that asked for a payout cannot approve it.".into(),
+            ));
+        }
+        Ok(payout)
+    }
+
+    async fn twin_of(&mut self, payout: &Payout) -> Result<Option<Payout>, Error> {
+        twin_of(&mut self.inner.db, payout).await
+    }
+
+    fn approve(&mut self, payout: &Payout, approver: &str) -> Payout {
+        let approved = Payout {
+            approved_by: Some(approver.into()),
+            approved_at: Some(self.inner.now),
+            ..payout.moved_to(PayoutStatus::Unsigned)
+        };
+        self.save(Some(payout), approved.clone());
+        approved
+    }
+
+    /// Gives `payout` the transfer of its confirmed `twin`, whose own row goes.
+    async fn merge(
+        &mut self,
+        payout: &Payout,
+        twin: &Payout,
+        approver: &str,
+    ) -> Result<Payout, Error> {
+        sql::delete::<Payout>(&mut self.inner.db, &[twin.id]).await?;
+        self.uncount(twin);
+
+        let merged = Payout {
+            sequence: twin.sequence,
+            confirmed_at: twin.confirmed_at,
+            approved_by: Some(approver.into()),
+            approved_at: Some(self.inner.now),
+            ..payout.moved_to(PayoutStatus::Confirmed)
+        };
+        self.save(Some(payout), merged.clone());
+        Ok(merged)
     }
 
     /// What this write has made of the payout with `id`, if it has touched it.
@@ -272,13 +338,20 @@ impl PayoutWrite<'_> {
         if counts { payout.amount.into() } else { 0 }
     }
 
+    /// Takes `payout` out of the treasury's sums.
+    fn uncount(&mut self, payout: &Payout) {
+        let today = self.counts_today(payout);
+        self.treasury.spent_today = self.treasury.spent_today.saturating_sub(today);
+        self.treasury.spent -= paid(payout);
+    }
+
     /// Replaces `before` with `after`. `before` is what the books, or this write, last said of it.
     pub fn save(&mut self, before: Option<&Payout>, after: Payout) {
-        let released = before.map_or(0, |before| self.counts_today(before));
-        self.treasury.spent_today =
-            (self.treasury.spent_today + self.counts_today(&after)).saturating_sub(released);
+        self.treasury.spent_today += self.counts_today(&after);
         self.treasury.spent += paid(&after);
-        self.treasury.spent -= before.map_or(0, paid);
+        if let Some(before) = before {
+            self.uncount(before);
+        }
 
         if let Some(kind) = news(before, &after) {
             self.inner.tell(kind, &after);

@@ -19,6 +19,7 @@ use lantern_protocol::{
     Bundle, Counters, MAX_RUN, Millis, Receipt, Reference, SignedTransfer, Transfer, Verified,
     decode, encode,
 };
+use sqlx::AnyConnection;
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
     ops::Range,
@@ -208,7 +209,7 @@ impl PayoutWrite<'_> {
         due.extend(sql::select(db, &clause, &[]).await?);
 
         let has_room_for_sweep = due.len() < MAX_RUN;
-        let discovered = self.discovered_like(&due).await?;
+        let discovered = discovered_like(&mut self.inner.db, &due).await?;
         let mut run = Vec::new();
         for payout in due {
             if self.hold_if_paid(&payout, &discovered) {
@@ -235,16 +236,8 @@ impl PayoutWrite<'_> {
         Ok(run)
     }
 
-    /// The discovered payouts that share a reference with any of `due` whose reference is not its id.
-    pub(super) async fn discovered_like(&mut self, due: &[Payout]) -> Result<Vec<Payout>, Error> {
-        let named = due.iter().filter(|payout| payout.reference != payout.id);
-        let references: Vec<_> = named.map(|payout| payout.reference).collect();
-        let column = "kind = 'discovered' AND reference";
-        Ok(sql::find(&mut self.inner.db, column, &references).await?)
-    }
-
     /// Sends `payout` back for approval if one of `discovered` may be its transfer. Says whether it did.
-    pub(super) fn hold_if_paid(&mut self, payout: &Payout, discovered: &[Payout]) -> bool {
+    fn hold_if_paid(&mut self, payout: &Payout, discovered: &[Payout]) -> bool {
         let Some(twin) = discovered.iter().find(|twin| may_have_paid(twin, payout)) else {
             return false;
         };
@@ -458,6 +451,23 @@ impl PayoutWrite<'_> {
         };
         self.save(own, after);
     }
+}
+
+/// The discovered payouts that share a reference with any of `due` whose reference is not its id.
+async fn discovered_like(db: &mut AnyConnection, due: &[Payout]) -> Result<Vec<Payout>, Error> {
+    let named = due.iter().filter(|payout| payout.reference != payout.id);
+    let references: Vec<_> = named.map(|payout| payout.reference).collect();
+    Ok(sql::find(db, "kind = 'discovered' AND reference", &references).await?)
+}
+
+/// The discovered payout that may have paid `payout`, if that is unsigned and there is one.
+pub(super) async fn twin_of(
+    db: &mut AnyConnection,
+    payout: &Payout,
+) -> Result<Option<Payout>, Error> {
+    let discovered = discovered_like(db, std::slice::from_ref(payout)).await?;
+    let is_twin = |twin: &Payout| payout.is_cancellable() && may_have_paid(twin, payout);
+    Ok(discovered.into_iter().find(is_twin))
 }
 
 /// Whether `discovered` could be the transfer of `payout`, and nobody has approved `payout` knowing of it. A

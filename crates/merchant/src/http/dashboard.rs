@@ -108,6 +108,8 @@ enum Verb {
     Refund,
     CancelInvoice,
     Approve,
+    MarkPaid,
+    PayAnyway,
     CancelPayout,
     Halt,
     Resume,
@@ -158,6 +160,8 @@ async fn perform(
                 .await?
         }
         Verb::Approve => merchant.approve_payout(caller, &form.id).await?,
+        Verb::MarkPaid => merchant.resolve_payout(caller, &form.id, true).await?,
+        Verb::PayAnyway => merchant.resolve_payout(caller, &form.id, false).await?,
         Verb::CancelPayout => merchant.cancel_payout(caller, &form.id).await?,
         Verb::CancelInvoice => {
             let invoice = merchant.cancel_invoice(caller, &form.id).await?;

@@ -183,6 +183,32 @@ pub async fn approve_payout(
     merchant.approve_payout(&caller, &id).await.map(Json)
 }
 
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Resolution {
+    /// Whether the discovered payout was this one. If it was not, this one is sent.
+    paid: bool,
+}
+
+/// Resolve a payout that may have been paid
+///
+/// After a restore, a transfer with a `reference` of your own does not say which request it paid. A payout that looks
+/// the same can then be neither approved nor cancelled: the answer is `may_be_paid`. The key that asked for it cannot
+/// resolve it. Scope: `approve`.
+#[utoipa::path(
+    post, path = "/payouts/{id}/resolve", tag = "Payouts", params(("id" = String, Path)), request_body = Resolution,
+    responses((status = 200, description = "The payout", body = Payout)),
+)]
+pub async fn resolve_payout(
+    State(merchant): Service,
+    caller: Key,
+    Path(id): Path<String>,
+    resolution: Body<Resolution>,
+) -> Answer<Payout> {
+    let paid = resolution?.paid;
+    merchant.resolve_payout(&caller, &id, paid).await.map(Json)
+}
+
 /// Cancel a payout
 ///
 /// Once it is signed, the answer is `not_cancellable`. Scope: `approve`, or the one that asks for its kind.

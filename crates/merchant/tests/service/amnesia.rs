@@ -4,6 +4,7 @@ use crate::{
     gateway::{key, now},
     shop::{Shop, eventually},
 };
+use lantern_merchant::{Scope, records::Amount};
 use serde_json::json;
 
 impl Shop {
@@ -156,6 +157,92 @@ async fn a_payout_with_a_reference_of_its_own_needs_approval_if_it_may_have_been
     shop.post("/v1/payouts", "a", request).await;
     shop.once(&path, "status", "awaiting_approval").await;
     assert_eq!(shop.sent(), [100]);
+}
+
+/// A payout with a reference of its own, above the limit, is approved and paid. The books then go back to when it
+/// awaited approval. Gives the shop, the payout's path, and the key that approves.
+async fn forget_a_large_payout() -> (Shop, String, String) {
+    let mut shop = Shop::funded(10_000).await;
+    shop.config.limits.per_payout = Some(Amount(50));
+    let finance = shop.add_key("finance", &[Scope::Approve]).await;
+    let request =
+        json!({"recipient": key(8).address(), "amount": "100", "reference": "ab".repeat(16)});
+    let payout = shop.post("/v1/payouts", "a", request).await;
+    let path = format!("/v1/payouts/{}", payout["id"].as_str().unwrap());
+    let backup = shop.back_up().await;
+    shop.post_as(&finance, &format!("{path}/approve"), "k", json!({}))
+        .await;
+    shop.once(&path, "status", "confirmed").await;
+
+    shop.stop().await;
+    shop.config.database = backup;
+    shop.start().await;
+    shop.once("/v1/treasury", "balance", "9900").await;
+    (shop, path, finance)
+}
+
+#[tokio::test]
+async fn approving_a_forgotten_payout_again_does_not_pay_it_again() {
+    let (shop, path, finance) = forget_a_large_payout().await;
+    for _ in 0..2 {
+        shop.post_as(&finance, &format!("{path}/approve"), "k", json!({}))
+            .await;
+    }
+    shop.paid("last", 10).await;
+    assert_eq!(shop.sent(), [100, 10]);
+}
+
+#[tokio::test]
+async fn a_payout_that_may_have_been_paid_is_never_called_cancelled() {
+    let (shop, path, _) = forget_a_large_payout().await;
+    for _ in 0..2 {
+        assert_eq!(shop.act(&path, "cancel").await["code"], "may_be_paid");
+    }
+}
+
+#[tokio::test]
+async fn a_second_key_says_whether_a_transfer_that_looks_the_same_paid_it() {
+    for (paid, sent) in [(true, vec![100]), (false, vec![100, 100])] {
+        let (shop, path, finance) = forget_a_large_payout().await;
+        let resolve = format!("{path}/resolve");
+        let verdict = json!({"paid": paid});
+        let by_requester = shop.post(&resolve, "k", verdict.clone()).await;
+        assert_eq!(by_requester["code"], "forbidden");
+
+        for _ in 0..2 {
+            shop.post_as(&finance, &resolve, "k", verdict.clone()).await;
+        }
+        shop.once(&path, "status", "confirmed").await;
+        let receipt = shop.get(&format!("{path}/receipt")).await;
+        assert_eq!(receipt["inclusion"]["transfer"]["sequence"], sent.len() - 1);
+        assert_eq!(shop.sent(), sent);
+        assert_eq!(shop.count("/v1/payouts").await, sent.len());
+        let balance = 10_000 - sent.iter().sum::<u64>();
+        shop.once("/v1/treasury", "balance", &balance.to_string())
+            .await;
+        shop.assert_balanced().await;
+    }
+}
+
+#[tokio::test]
+async fn a_payment_that_was_returned_as_unmatched_does_not_become_a_deposit() {
+    let mut shop = Shop::open().await;
+    let backup = shop.back_up().await;
+    let order = json!({"customer": "ada"});
+    let link = shop.post("/v1/deposit-links", "k", order.clone()).await;
+
+    shop.stop().await;
+    shop.config.database = backup;
+    shop.pay(link["id"].as_str().unwrap(), 700);
+    shop.start().await;
+    shop.once("/v1/account", "received", "700").await;
+    let payment = shop.get("/v1/payments").await[0]["id"].clone();
+    shop.post("/v1/refunds", "k", json!({"payment": payment}))
+        .await;
+
+    let again = shop.post("/v1/deposit-links", "k", order).await;
+    assert_eq!(again["received"], "0");
+    assert!(!shop.events().await.contains(&json!("deposit.received")));
 }
 
 #[tokio::test]

@@ -151,6 +151,7 @@ async fn a_till_can_sell_and_do_nothing_else() {
         ("/v1/deposit-links", json!({"customer": "ada"})),
         (&format!("{payout}/approve"), json!({})),
         (&format!("{payout}/cancel"), json!({})),
+        (&format!("{payout}/resolve"), json!({"paid": true})),
         ("/v1/treasury/halt", json!({})),
         ("/v1/treasury/resume", json!({})),
         ("/v1/treasury/write-off", json!({})),

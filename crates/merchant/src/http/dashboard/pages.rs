@@ -379,13 +379,27 @@ pub async fn payment(merchant: &Merchant, caller: &Caller, id: &str) -> Result<P
     })
 }
 
-pub async fn payout(merchant: &Merchant, caller: &Caller, id: &str) -> Result<Page, Error> {
-    let payout: Payout = merchant.books.get(id).await?;
-    let amount = merchant.money(payout.amount.into());
-
+/// What `caller` can do about `payout`. `twin` is a discovered payout that may have paid it.
+fn payout_actions(
+    caller: &Caller,
+    payout: &Payout,
+    twin: Option<&Payout>,
+    amount: &str,
+) -> Vec<Action> {
+    let id = payout.id;
     let mut actions = Vec::new();
     let is_second_key =
         caller.has(Scope::Approve) && payout.requested_by.as_deref() != Some(caller.name());
+    if let Some(twin) = twin {
+        if is_second_key {
+            let same = format!("Payout {} was this one, so nothing more is sent.", twin.id);
+            let other = format!("Payout {} was another, so {amount} more is sent.", twin.id);
+            actions.push(Action::new(Verb::MarkPaid, id, "It was paid", same));
+            actions.push(Action::new(Verb::PayAnyway, id, "It was not paid", other));
+        }
+        return actions;
+    }
+
     if payout.status == PayoutStatus::AwaitingApproval && is_second_key {
         let explanation = format!(
             "{amount} goes to {}, and cannot be taken back.",
@@ -393,7 +407,7 @@ pub async fn payout(merchant: &Merchant, caller: &Caller, id: &str) -> Result<Pa
         );
         actions.push(Action::new(Verb::Approve, id, "Approve", explanation));
     }
-    if payout.is_cancellable() && caller.needs(&[scope_of(&payout), Scope::Approve]).is_ok() {
+    if payout.is_cancellable() && caller.needs(&[scope_of(payout), Scope::Approve]).is_ok() {
         actions.push(Action::new(
             Verb::CancelPayout,
             id,
@@ -401,6 +415,16 @@ pub async fn payout(merchant: &Merchant, caller: &Caller, id: &str) -> Result<Pa
             "It will never be sent.",
         ));
     }
+
+    actions
+}
+
+pub async fn payout(merchant: &Merchant, caller: &Caller, id: &str) -> Result<Page, Error> {
+    let payout: Payout = merchant.books.get(id).await?;
+    let amount = merchant.money(payout.amount.into());
+
+    let twin = merchant.books.twin_of(&payout).await?;
+    let actions = payout_actions(caller, &payout, twin.as_ref(), &amount);
 
     let facts = Facts::default()
         .with("To", Cell::code(payout.recipient))
@@ -415,6 +439,10 @@ pub async fn payout(merchant: &Merchant, caller: &Caller, id: &str) -> Result<Pa
                 .payment
                 .as_ref()
                 .map(|id| Cell::short(id).link("payments", id)),
+        )
+        .with(
+            "May be paid by",
+            twin.map(|twin| Cell::code(twin.id).link("payouts", twin.id)),
         )
         .with("Asked for", Cell::time(payout.created_at))
         .with("By the key", payout.requested_by.as_ref().map(Cell::text))

@@ -90,7 +90,8 @@ impl Action {
             explanation: explanation.to_string(),
             confirmation: match verb {
                 Verb::Refund => "Send refund",
-                Verb::Approve => "Approve and send",
+                Verb::Approve | Verb::PayAnyway => "Approve and send",
+                Verb::MarkPaid => "Mark as paid",
                 Verb::CancelInvoice | Verb::CancelPayout => "Yes, cancel it",
                 Verb::Halt => "Halt now",
                 Verb::Resume => "Resume now",
