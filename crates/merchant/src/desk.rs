@@ -30,10 +30,7 @@ impl<Order, Record> Desk<Order, Record> {
             .try_send((order, reply))
             .or(Err(Error::Overloaded))?;
 
-        // The reply is dropped only when the write has failed.
-        answer
-            .await
-            .unwrap_or(Err(sqlx::Error::WorkerCrashed.into()))
+        answer.await.unwrap_or(Err(Error::WriteFailed))
     }
 
     /// Answers orders, a batch at a time, with `write`.

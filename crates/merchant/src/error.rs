@@ -58,6 +58,9 @@ pub enum Error {
     /// A queue is full.
     #[error("The service has too much to do, and has not taken the request.")]
     Overloaded,
+    /// The write that carried the request failed. The log says why, once for all its requests.
+    #[error("The service could not write to its database.")]
+    WriteFailed,
     /// The database failed.
     #[error("The database failed: {0}")]
     Database(#[from] sqlx::Error),
@@ -122,7 +125,11 @@ impl Error {
                 "overloaded",
                 "Send the same request again in a moment.",
             ),
-            Self::Database(_) | Self::Client(_) | Self::Setup(_) | Self::SendLog(..) => (
+            Self::WriteFailed
+            | Self::Database(_)
+            | Self::Client(_)
+            | Self::Setup(_)
+            | Self::SendLog(..) => (
                 503,
                 "unavailable",
                 "Send the same request again, with the same idempotency key.",
