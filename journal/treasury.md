@@ -48,8 +48,33 @@ copy of the server in its place. It failed twice, each time by stopping, and nei
   the restored table. Its number was later given out again, and every write that raised an event failed for good. Outcomes are now stored
   only for events that exist. The history's cursor had the same flaw, by reading, and is now compared before it is moved.
 
+An older test of refunds then failed once, on a loaded machine. It spends the till by hand, asks for a refund, and cancels that at once. We had not kept
+the answer that it got, and found two ways for it to be wrong. A cancellation was refused in the moment that the books took to learn of the other transfer, and
+now waits for them. And an idle read that began before that transfer could sign the refund for its slot, so a payout that wakes the service now gets a new read.
+
+Two bugs were planted by hand: a send log that stores nothing, and no waiting for absent instances. A test in `amnesia.rs` failed on each.
+
 One thing was foreseen, and the run confirmed it. An instance that is paused in a write holds the lock that every write needs. PostgreSQL's
 `idle_in_transaction_session_timeout` covers only a pause between statements, so the waiting instance ends the other's session itself, after 3 s.
+
+## Every run
+
+`lantern-lab treasury --validators 4 --wallets 1000` at `0c38fa3`: 2,000 withdrawals a second, built without link-time optimisation. Times are in ms,
+from when a withdrawal was due until the exchange heard that it was confirmed. Each row is one run, on eight cores of a busy machine. The last two shared
+their cores, with a load average over 100. **In every run, none was lost or paid twice, no slot was signed twice, and the statement equalled the balance.**
+
+| Database | Faults | Withdrawals | p50 | p99 | Slowest |
+|---|---|---|---|---|---|
+| SQLite | One `kill -9` | 60,000 | 150 | 287 | 458 |
+| PostgreSQL | One `kill -9` | 60,000 | 116 | 195 | 384 |
+| PostgreSQL, two instances | The leader paused for 8 s, and killed; a backup 19 s old restored; a failover to a copy 5 s old | 80,000 | 1,933 | 19,137 | 21,833 |
+| The same, on shared cores | The same | 80,000 | 7,340 | 45,813 | 45,813 |
+| The same, with a lying validator | A failover while the leader was paused; later a restore while it was paused again | 60,000 | 14,811 | 34,255 | 34,255 |
+
+After a rollback, a withdrawal that was taken and then forgotten is paid only when the exchange repeats its request. The lab does that at once after a
+restore, but only at the end of the run after a failover, of which it is not told. That is in those times. We did not measure its share.
+
+Invoices are as fast as before: 2,000 a second had a p99 of 238 ms, for 701 µs of processor time each. No indexer was running in any of these.
 
 ## Signing offline
 

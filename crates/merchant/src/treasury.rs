@@ -28,9 +28,16 @@ use lantern_client::{Error as ClientError, Hint, Wallet};
 use lantern_protocol::{Bundle, MAX_RUN, Reference, SignedTransfer, Verify as _, api::Code};
 use learn::learn;
 use send_log::SendLog;
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
 use tokio::{
-    sync::{Mutex, watch},
+    sync::Mutex,
     time::{Instant, sleep, timeout},
 };
 
@@ -49,8 +56,8 @@ const LOOK_PATIENCE: Duration = Duration::from_secs(2);
 /// How long the leader may miss its heartbeats before the next instance takes over.
 const TAKEOVER_MS: u64 = 4_000;
 
-/// How long a cancellation waits for an instance that has just started to check in.
-const CHECK_IN_PATIENCE: Duration = Duration::from_secs(10);
+/// How long a cancellation waits for the books to catch up, which they usually do in a moment.
+const CANCEL_PATIENCE: Duration = Duration::from_secs(10);
 
 /// The account's key, and what this instance has done with it.
 pub struct Signer {
@@ -60,7 +67,7 @@ pub struct Signer {
     /// Held across each check-in and each cancellation, so that no check-in can miss one.
     log: Mutex<SendLog>,
     /// Whether this process has checked in since it started.
-    has_checked_in: watch::Sender<bool>,
+    has_checked_in: AtomicBool,
 }
 
 impl Signer {
@@ -72,16 +79,25 @@ impl Signer {
             wallet,
             instance: format!("{name}-{id}"),
             log: Mutex::new(log),
-            has_checked_in: watch::Sender::new(false),
+            has_checked_in: AtomicBool::new(false),
         })
     }
 
     /// Takes back a payout that has not been signed.
     pub async fn cancel(&self, books: &Books, id: Reference) -> Result<Payout, Error> {
-        let mut has_checked_in = self.has_checked_in.subscribe();
-        let checked_in = timeout(CHECK_IN_PATIENCE, has_checked_in.wait_for(|&has| has));
-        checked_in.await.map(drop).or(Err(Error::CatchingUp))?;
+        let deadline = Instant::now() + CANCEL_PATIENCE;
+        loop {
+            match self.try_cancel(books, id).await {
+                Err(Error::CatchingUp) if Instant::now() < deadline => sleep(POLL).await,
+                outcome => return outcome,
+            }
+        }
+    }
 
+    async fn try_cancel(&self, books: &Books, id: Reference) -> Result<Payout, Error> {
+        if !self.has_checked_in.load(Ordering::Acquire) {
+            return Err(Error::CatchingUp);
+        }
         let mut log = self.log.lock().await;
         let payout = books.cancel_payout(id).await?;
         log.record_cancellation(&payout).await?;
@@ -142,9 +158,13 @@ pub async fn run(merchant: Arc<Merchant>) -> Result<(), Error> {
         let run = books.outbox().await?;
         if !run.is_empty() {
             treasurer.send(&run).await?;
-        } else if next_read <= Instant::now() || books.has_unsigned().await? {
+            continue;
+        }
+
+        let has_unsigned = books.has_unsigned().await?;
+        if has_unsigned || next_read <= Instant::now() {
             next_read = Instant::now() + IDLE_READ;
-            treasurer.sign().await?;
+            treasurer.sign(has_unsigned).await?;
         } else {
             timeout(POLL, books.new_payouts.notified()).await.ok();
         }
@@ -170,7 +190,7 @@ impl Treasurer<'_> {
         let sent_below = log.lock().await.sent_below();
         let standing = books.standing().await?;
         let is_present = standing.has_checked_in(instance);
-        if *has_checked_in.borrow()
+        if has_checked_in.load(Ordering::Acquire)
             && is_present
             && standing.treasury.remembered_below >= sent_below
         {
@@ -194,12 +214,15 @@ impl Treasurer<'_> {
             ),
         };
         books.check_in(known).await?;
-        has_checked_in.send_replace(true);
+        has_checked_in.store(true, Ordering::Release);
         Ok(())
     }
 
     /// Compares the books with a quorum, and signs what is due if they agree.
-    async fn sign(&self) -> Result<(), Error> {
+    ///
+    /// A payout that wakes an idle service waits for a read that begins after it. So it never takes the slot of
+    /// a transfer that was made by hand just before.
+    async fn sign(&self, had_unsigned: bool) -> Result<(), Error> {
         let Merchant { books, client, .. } = self.merchant;
         let wallet = &self.signer.wallet;
         let counters = client.read(wallet.address()).await?.counters;
@@ -214,7 +237,13 @@ impl Treasurer<'_> {
         let sent_below = self.signer.log.lock().await.sent_below();
         let sign = |transfer| Ok(wallet.sign_unrecorded(transfer)?);
         match books
-            .sign(counters, &self.signer.instance, sent_below, sign)
+            .sign(
+                counters,
+                &self.signer.instance,
+                sent_below,
+                had_unsigned,
+                sign,
+            )
             .await?
         {
             Signing::Done => {}

@@ -63,12 +63,14 @@ impl Books {
     }
 
     /// Signs the payouts that are due, as one run. `network` is from a quorum read, and `sent_below` is the
-    /// slot after the last that `instance` has ever sent.
+    /// slot after the last that `instance` has ever sent. Without `take_unsigned`, only sweeps and payouts that
+    /// were waiting for funds are due.
     pub async fn sign(
         &self,
         network: Counters,
         instance: &str,
         sent_below: u64,
+        take_unsigned: bool,
         sign: impl Fn(Transfer) -> Result<SignedTransfer, Error>,
     ) -> Result<Signing, Error> {
         let mut write = self.write_payouts().await?;
@@ -94,7 +96,7 @@ impl Books {
         let available = network
             .credited
             .saturating_sub(spent + u128::from(self.reserve));
-        let run = write.choose(available).await?;
+        let run = write.choose(available, take_unsigned).await?;
 
         let mut rows = Vec::new();
         for (sequence, payout) in (next..).zip(run) {
@@ -200,13 +202,19 @@ impl Books {
 
 impl PayoutWrite<'_> {
     /// The payouts to sign next, oldest first. One that `available` cannot cover holds up no smaller one.
-    async fn choose(&mut self, mut available: u128) -> Result<Vec<Payout>, Error> {
+    async fn choose(
+        &mut self,
+        mut available: u128,
+        take_unsigned: bool,
+    ) -> Result<Vec<Payout>, Error> {
         let db = &mut self.inner.db;
         let clause = format!("{AFFORDABLE} {OLDEST_FIRST} LIMIT {MAX_RUN}");
         let mut due: Vec<Payout> =
             sql::select(db, &clause, &[available.to_string().into()]).await?;
-        let clause = format!("{UNSIGNED} {OLDEST_FIRST} LIMIT {}", MAX_RUN - due.len());
-        due.extend(sql::select(db, &clause, &[]).await?);
+        if take_unsigned {
+            let clause = format!("{UNSIGNED} {OLDEST_FIRST} LIMIT {}", MAX_RUN - due.len());
+            due.extend(sql::select(db, &clause, &[]).await?);
+        }
 
         let has_room_for_sweep = due.len() < MAX_RUN;
         let discovered = discovered_like(&mut self.inner.db, &due).await?;
