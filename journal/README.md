@@ -64,6 +64,7 @@ the day that it was written. [The design](../docs/design.md) describes the syste
 - [Two thousand invoices a second](merchant-batched-writes.md): one writer, and one transaction for all that waits.
 - [When may an invoice expire?](merchant-missing-payments.md): only after a quorum read, and not while its payment may be missing.
 - [A treasury whose database can forget](treasury.md): one transaction, a send log, and waiting for every instance.
+- [Attacking the treasury and the history](attacking-the-treasury.md): a second approval that paid twice, and what held.
 
 ## Checking and measuring
 

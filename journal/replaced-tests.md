@@ -395,10 +395,13 @@ A second reviewer, who compared them separately, agrees.
 
 ## Anyone may follow a feed
 An indexer is a stranger, and now asks `Follow` and `Fetch`. `bad_input_is_refused_and_changes_nothing` used `Follow` as its example
-of a request that only validators may make. It now uses `Report`, and still demands `Forbidden`. It had not failed. Verdict: pending.
+of a request that only validators may make. It now uses `Report`, and still demands `Forbidden`. It had not failed.
+
+**Checked by a reviewer who did not write the change.** It was weaker, and is now as strict. `Report` is refused a second time where it is routed, so the test would have
+passed with no list of validators' requests at all. It now also sends `Proofs`, which only that list refuses. A new test floods a validator with a stranger's `Follow` and `Fetch`.
 
 ## Amounts have a name, links are signed, and the export is gone
-By the change's own writer. [The reasons](naming-a-shop.md), and [for the export](restoring-from-history.md). Verdict: pending.
+By the change's own writer. [The reasons](naming-a-shop.md), and [for the export](restoring-from-history.md).
 
 | Old test | New test | Why it is as strict |
 |---|---|---|
@@ -406,6 +409,11 @@ By the change's own writer. [The reasons](naming-a-shop.md), and [for the export
 | `the demo, with one validator down` | The same name | The same change of words, and "Done" is now "Return to". It paid part of an invoice by editing the link, which must now be refused, so it demands that, and then pays with the signature taken off |
 | Two messages in `cli/tests/{wallet,stakes}.rs` | The same names | They expect the asset's name too |
 | Three tests of `lantern export`, in `cli/tests/{books,candour}.rs` | None | They had not failed. The command is gone |
+
+**Checked by a reviewer who did not write the change,** by reading the difference. As strict, after one repair. The faults, waits and sums are the same, the demo's test demands two more refusals, and
+the two messages are longer. The helper for a balance had become a pattern in which the point matched any character, and anything could follow. It now takes the exact amount, and one word at most.
+Two of the export's tests asked that a crash or a change of source neither lose nor repeat a transfer, and that a repeat or a forgery be noticed. The indexer's `losses.rs` and `sources.rs` ask that of its successor.
+The third asked that a gap be admitted, as `holes_are_named_exactly…` now does, but with scripted validators where it had a real one that had lost its disk.
 
 ## A refund is now a payout
 [The reasons](treasury.md). None of these had failed.
@@ -416,4 +424,6 @@ By the change's own writer. [The reasons](naming-a-shop.md), and [for the export
 | `a_wallet_restored_from_its_phrase_does_not_send_a_refund_again` | It loses the send log as well as the outbox. |
 | The tests' gateway | It has the stream, since payouts go as runs. Given a transfer for a slot that is decided, it answers with the winner's receipt, where its handler panicked. Every test now ends by checking that it was never sent two transfers for one slot. |
 
-Verdict: pending.
+**Checked by a reviewer who did not write the change.** The first two are as strict: each still demands an exact list or count, and the second loses more. The gateway was weaker, and is now as strict.
+Its last check compared only the transfers that it had been sent, so the service could sign for a slot that the owner had already used by hand, and pass. Such a transfer now fails the test, unless it
+was sent before the slot was decided.

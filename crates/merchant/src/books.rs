@@ -35,7 +35,7 @@ use migrations::VERSION;
 use serde::Serialize;
 use serde_json::Value;
 use sqlx::{Any, AnyConnection, AnyPool, Executor, Transaction, any::AnyPoolOptions};
-use std::collections::HashSet;
+use std::{collections::HashSet, sync::atomic::AtomicU64};
 use tokio::sync::{Mutex, MutexGuard, Notify};
 
 /// How many connections to the database serve reads.
@@ -75,6 +75,8 @@ pub struct Books {
     reserve: u64,
     /// How many decimals the network's amounts have.
     decimals: u8,
+    /// The latest time that this process has tried to write in its instance's row, or zero.
+    seen_at: AtomicU64,
     /// Told of each invoice that changed, after the commit.
     pub watchers: Watchers,
     /// Rung when an event has become due.
@@ -104,6 +106,7 @@ impl Books {
             config: config.clone(),
             reserve: network.parameters().reserve,
             decimals: network.genesis().decimals,
+            seen_at: AtomicU64::new(0),
             watchers: Watchers::default(),
             new_events: Notify::new(),
             new_payouts: Notify::new(),

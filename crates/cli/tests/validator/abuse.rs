@@ -7,7 +7,7 @@ use crate::{
 use lantern_net::{Frame, Outbox};
 use lantern_protocol::{
     Invalid, Position, decode,
-    wire::{Answer, Ask, MAX_FRAME, Rejection, Reply, Request},
+    wire::{Answer, Ask, MAX_FRAME, MAX_PAGE, Rejection, Reply, Request},
 };
 use std::num::NonZeroU16;
 
@@ -30,10 +30,12 @@ async fn bad_input_is_refused_and_changes_nothing() {
         fence: false,
         after: None,
     };
-    assert_eq!(
-        cluster.ask(0, report).await,
-        Some(Reply::Rejected(Rejection::Forbidden))
-    );
+    for for_validators in [report, Request::Proofs(vec![])] {
+        assert_eq!(
+            cluster.ask(0, for_validators).await,
+            Some(Reply::Rejected(Rejection::Forbidden))
+        );
+    }
     assert_eq!(
         cluster.send(0, Frame::new(&vec![0_u8; MAX_FRAME])).await,
         None
@@ -120,4 +122,45 @@ async fn a_caller_that_asks_for_much_and_reads_nothing_blocks_nobody() {
     let is_gone =
         async || (cluster.metric(0, "connections{class=\"stranger\"}").await == 0.0).then_some(());
     eventually("hanging up", is_gone).await;
+}
+
+/// These two were for validators alone, until indexers needed them.
+#[tokio::test]
+async fn a_stranger_that_follows_and_fetches_without_end_blocks_nobody() {
+    let cluster = Cluster::new().await;
+    cluster.pay(&ALL, &cluster.run(1, 0..4_000, 1)).await;
+    let follow = || Request::Follow {
+        from: Position::default(),
+        checkpoint: u64::MAX,
+    };
+    let entry = eventually("the entry being listed", async || {
+        let Some(Reply::Page(page)) = cluster.ask(0, follow()).await else {
+            panic!("a stranger may follow");
+        };
+        page.entries.first().map(|(_, listing)| listing.id())
+    })
+    .await;
+    let calm = cluster.peak_memory_mib(0);
+
+    // Each fetch names the same large entry as often as it may, and no answer is read.
+    let requests = [follow(), Request::Fetch(vec![entry; MAX_PAGE])];
+    let frames = requests.map(|request| Frame::new(&Ask { id: 0, request }));
+    let mut deaf = Vec::new();
+    for _ in 0..20 {
+        let mut connection = cluster.connect(0).await.unwrap();
+        connection
+            .writer
+            .write(&[&frames[..]; 10].concat())
+            .await
+            .ok();
+        deaf.push(connection);
+    }
+
+    for sequence in 0..20 {
+        cluster
+            .pay(&ALL, &cluster.run(2, sequence..sequence + 1, 1))
+            .await;
+    }
+    let grown = cluster.peak_memory_mib(0) - calm;
+    assert!(grown < 256, "it grew by {grown} MiB");
 }

@@ -13,13 +13,16 @@
 
 use super::{Books, payouts::PayoutWrite, sql};
 use crate::{
-    Error, Payout, PayoutKind, PayoutStatus, now,
+    Error, Payout, PayoutKind, PayoutStatus,
     records::{Instance, Kind, Treasury},
 };
 use lantern_protocol::{Counters, SignedTransfer};
 use serde::Serialize;
 use sqlx::AnyConnection;
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::atomic::Ordering,
+};
 use utoipa::ToSchema;
 
 /// Names this run of this server, and this copy of the tables. It needs no special privilege.
@@ -113,6 +116,7 @@ impl Books {
             treasury.remembered_below = treasury.remembered_below.max(last.transfer.sequence + 1);
         }
 
+        self.seen_at.fetch_max(write.inner.now, Ordering::Relaxed);
         let instance = Instance {
             id: known.instance.into(),
             lineage: lineage(&mut write.inner.db).await?,
@@ -132,11 +136,26 @@ impl Books {
     }
 
     /// Notes that `instance` is running, and can reach a gateway.
+    ///
+    /// It halts if another process has written that row since this one did. The two have one name and copies of one
+    /// send log, so after a failover either would check in for both, and the other's signatures would be forgotten.
     pub async fn heartbeat(&self, instance: &str) -> Result<(), Error> {
-        let mut write = self.write().await?;
-        let update = "UPDATE instances SET seen_at = $1 WHERE id = $2".into();
-        sql::run::<Instance>(&mut write.db, update, &[now().into(), instance.into()]).await?;
-        write.commit().await
+        let mut write = self.write_payouts().await?;
+        let found = sql::find::<Instance>(&mut write.inner.db, "id", &[instance]).await?;
+        let Some(mut row) = found.into_iter().next() else {
+            return Ok(());
+        };
+
+        let ours = self.seen_at.fetch_max(write.inner.now, Ordering::Relaxed);
+        if 0 < ours && ours < row.seen_at && write.treasury.halted.is_none() {
+            write.halt(&format!(
+                "Two processes are running as the instance {instance}. Give each its own `instance` name."
+            ));
+        }
+
+        row.seen_at = write.inner.now;
+        sql::put(&mut write.inner.db, &[row]).await?;
+        write.commit_anyway().await
     }
 
     /// Stops all signing, on every instance, until [`Self::resume`].

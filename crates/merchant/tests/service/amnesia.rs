@@ -13,7 +13,7 @@ impl Shop {
     }
 
     /// Has a payout signed and handed to a gateway, which shows it to no validator.
-    async fn pocket(&self, key: &str, amount: u64) -> String {
+    pub async fn pocket(&self, key: &str, amount: u64) -> String {
         self.committee.holds_transfers.send_replace(true);
         let seen = self.committee.seen.borrow().len();
         let path = self.withdraw(key, amount).await;
@@ -297,4 +297,14 @@ async fn after_a_failover_nobody_signs_until_the_instance_with_the_forgotten_sig
     shop.once(&new, "status", "confirmed").await;
     assert_eq!(shop.sent(), [100, 200, 300]);
     shop.assert_balanced().await;
+}
+
+/// The wallet's folder was copied with its send log, and the settings name the instance. After a failover, either
+/// copy would check in for both.
+#[tokio::test]
+async fn two_processes_that_pass_for_one_instance_halt_the_treasury() {
+    let mut shop = Shop::funded(1_000).await;
+    shop.start().await;
+    let halted = shop.once("/v1/treasury", "state", "halted").await;
+    assert!(halted["halted"].as_str().unwrap().contains("Two processes"));
 }

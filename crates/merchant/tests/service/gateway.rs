@@ -217,9 +217,15 @@ impl Gateway {
     async fn submit(&self, run: &[SignedTransfer]) -> Vec<Receipt> {
         let committee = &self.committee;
         let transfers = run.iter().map(|signed| signed.transfer);
-        committee
-            .seen
-            .send_modify(|seen| seen.extend(transfers.clone()));
+        for transfer in transfers.clone() {
+            // A new transfer for a slot that is already decided is a second signature too, whoever made the first.
+            let decided = committee.ledger.borrow().get(&transfer.slot()).copied();
+            committee.seen.send_modify(|seen| {
+                if seen.insert(transfer) {
+                    seen.extend(decided);
+                }
+            });
+        }
         let mut holds = committee.holds_transfers.subscribe();
         holds.wait_for(|holds| !holds).await.unwrap();
 

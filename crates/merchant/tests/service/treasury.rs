@@ -216,8 +216,7 @@ async fn what_is_above_the_ceiling_is_swept_and_the_statement_shows_it() {
 #[tokio::test]
 async fn a_payout_whose_slot_is_taken_from_elsewhere_is_paid_in_the_next() {
     let shop = Shop::funded(1_000).await;
-    shop.committee.holds_transfers.send_replace(true);
-    let path = shop.withdraw("a", 100).await;
+    let path = shop.pocket("a", 100).await;
     shop.once(&path, "status", "signed").await;
 
     let by_hand = Transfer {

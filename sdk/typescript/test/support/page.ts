@@ -62,7 +62,7 @@ export const alerted = (page: Page, hasText: RegExp) => page.getByRole("alert").
 export const balance = (page: Page, amount: string) =>
   page
     .locator("#balance")
-    .filter({ hasText: new RegExp(`^${amount}( |$)`) })
+    .filter({ hasText: new RegExp(`^${amount.replace(".", "\\.")}( \\w+)?$`) })
     .waitFor();
 
 /** Makes a wallet, and returns its recovery phrase. */
