@@ -35,6 +35,10 @@ use std::{ops::Range, sync::Arc, time::Duration};
 /// The version of the tables, and of what the proofs and notes hold.
 const FORMAT: u16 = 1;
 
+/// Both engines want few and large commits. In ClickHouse each makes a part that must later be merged. In SQLite each
+/// rewrites most of the pages of the newest keys, whether it has a thousand transfers or ten thousand.
+const PACE: Duration = Duration::from_millis(750);
+
 /// A search stops between two steps once it has taken this long, and says how far it got.
 const SEARCH_TIME: Duration = Duration::from_millis(500);
 
@@ -222,11 +226,11 @@ impl Store {
         })
     }
 
-    /// How long to leave between the starts of two commits.
-    pub fn pace(&self) -> Duration {
+    /// How long after the start of a commit of this many `transfers` the next should start.
+    pub fn pace(&self, transfers: u64) -> Duration {
         match self.engine {
-            Engine::Sqlite(_) => sqlite::PACE,
-            Engine::ClickHouse(_) => clickhouse::PACE,
+            Engine::Sqlite(_) if transfers <= sqlite::SMALL_COMMIT => sqlite::QUIET_PACE,
+            _ => PACE,
         }
     }
 

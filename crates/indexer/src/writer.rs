@@ -247,6 +247,7 @@ impl Writer {
                 cursors,
                 part,
             } = blocking(move || intake.take(wanted_part)).await;
+            let held = self.view.head.transfers;
             while !entries.is_empty() {
                 let later = entries.split_off(fit_in_a_commit(&entries));
                 self.commit(std::mem::replace(&mut entries, later)).await?;
@@ -256,7 +257,8 @@ impl Writer {
                 self.save_part(part).await?;
             }
             self.save_progress(cursors).await?;
-            sleep(self.view.store.pace().saturating_sub(began.elapsed())).await;
+            let pace = self.view.store.pace(self.view.head.transfers - held);
+            sleep(pace.saturating_sub(began.elapsed())).await;
         }
     }
 

@@ -28,15 +28,7 @@ use lantern_protocol::{
 };
 use parking_lot::Mutex;
 use shard::Shard;
-use std::{
-    collections::BTreeMap,
-    ops::Range,
-    sync::Arc,
-    time::{Duration, Instant},
-};
-
-/// Each insert makes a part on disk that must later be merged, so ClickHouse wants few and large ones.
-pub const PACE: Duration = Duration::from_millis(750);
+use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Instant};
 
 /// The fewest positions that one step of a search is allowed to bring back from a server.
 const SAMPLE: usize = 1 << 15;

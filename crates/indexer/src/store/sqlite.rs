@@ -24,8 +24,9 @@ use std::{
 };
 use tokio::task::JoinSet;
 
-/// Often enough that a payment on a quiet network can be found at once.
-pub const PACE: Duration = Duration::from_millis(100);
+/// A commit this small is cheap, so the next may follow soon. A payment on a quiet network can then be found at once.
+pub const SMALL_COMMIT: u64 = 32;
+pub const QUIET_PACE: Duration = Duration::from_millis(100);
 
 /// An era ends after this many transfers. Its keys then take 20 MB, which is the most that one commit rewrites.
 const ERA_TRANSFERS: u64 = 1 << 17;
