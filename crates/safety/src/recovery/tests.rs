@@ -249,6 +249,8 @@ fn a_report_with_a_lock_that_no_honest_peer_can_hold_is_refused_whole() {
             Err(ImpossibleLock)
         );
     }
+    let in_an_earlier_account = report([alice(17, 1), bob(0, 1)]);
+    assert_eq!(node.adopt(1, &in_an_earlier_account), Err(ImpossibleLock));
     assert_eq!(
         (node.safety.locks().accounts(), node.safety.peers_reported()),
         (0, 0)

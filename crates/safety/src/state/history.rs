@@ -90,7 +90,7 @@ impl History {
     }
 
     /// Notes that `transfer` settled from the entry at `record`. It is `votable` unless this validator may
-    /// have voted for another in its slot, for it signs at most one, even after the contest is over.
+    /// have voted for another transfer in its slot. P3 allows it one in each slot, even once the slot has settled.
     pub fn push(&mut self, transfer: &Transfer, record: LogIndex, votable: bool) {
         let slot = self.hasher.hash_one(transfer.slot());
         let fingerprint = votable.then(|| self.fingerprint(transfer));
@@ -110,12 +110,12 @@ impl History {
     /// Whether `transfer` is the one that settled its slot, and may get a vote.
     pub fn is_votable(&self, transfer: &Transfer) -> bool {
         self.find(transfer.slot())
-            .is_some_and(|it| it.fingerprint == Some(self.fingerprint(transfer)))
+            .is_some_and(|settled| settled.fingerprint == Some(self.fingerprint(transfer)))
     }
 
     /// The index of the record that settled `slot`.
     pub fn record(&self, slot: Slot) -> Option<LogIndex> {
-        self.find(slot).map(|it| it.record)
+        self.find(slot).map(|settled| settled.record)
     }
 
     fn find(&self, slot: Slot) -> Option<&Settled> {

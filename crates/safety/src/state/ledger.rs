@@ -1,4 +1,4 @@
-//! The accounts. Supply never changes, and no balance goes below zero (P4): [`Ledger::apply`] is the
+//! The accounts. Supply never changes, and no balance goes below zero (invariant 6, P4): [`Ledger::apply`] is the
 //! only way to change one, and it debits and credits in one step.
 //!
 //! Accounts are split into shards by their first bits. Growing an index then never stalls a vote, and a
@@ -8,6 +8,7 @@ use super::{
     Hasher,
     index::Index,
     locator::{Locator, Row, Rows},
+    pages::Pages,
     prefetch::prefetch,
 };
 use lantern_protocol::{Account, Address, Transfer};
@@ -18,77 +19,6 @@ pub const SHARDS: usize = 1024;
 /// The shard that holds `address`. Shards are in order of address.
 pub fn shard_of(address: &Address) -> usize {
     usize::from(u16::from_be_bytes([address.0[0], address.0[1]]) >> 6)
-}
-
-/// A list that grows without moving. Shards fill at the same pace, so if each moved to a larger block, none
-/// would fit in a block that another had left, and the allocator would keep gigabytes of them.
-///
-/// Finding a page is a cache miss of its own. So the accounts that were expected at the start share one large page.
-#[derive(Debug)]
-struct Pages {
-    /// It never grows beyond its capacity, and is full before there is any other.
-    first: Vec<Account>,
-    later: Vec<Vec<Account>>,
-}
-
-impl Pages {
-    const SIZE: usize = 512;
-
-    fn new(expected: usize) -> Self {
-        // The allocator rounds odd sizes up by as much as a quarter, and with huge pages all of that is resident.
-        let whole_pages = expected / Self::SIZE * Self::SIZE;
-        Self {
-            first: Vec::with_capacity(whole_pages),
-            later: Vec::new(),
-        }
-    }
-
-    fn iter(&self) -> impl Iterator<Item = &[Account]> {
-        std::iter::once(&self.first)
-            .chain(&self.later)
-            .map(Vec::as_slice)
-    }
-
-    fn get(&self, at: usize) -> Option<&Account> {
-        match at.checked_sub(self.first.len()) {
-            None => Some(&self.first[at]),
-            Some(at) => self.later.get(at / Self::SIZE)?.get(at % Self::SIZE),
-        }
-    }
-
-    fn get_mut(&mut self, at: usize) -> Option<&mut Account> {
-        match at.checked_sub(self.first.len()) {
-            None => Some(&mut self.first[at]),
-            Some(at) => self
-                .later
-                .get_mut(at / Self::SIZE)?
-                .get_mut(at % Self::SIZE),
-        }
-    }
-
-    fn push(&mut self, account: Account) {
-        if self.first.len() < self.first.capacity() {
-            return self.first.push(account);
-        }
-
-        if self
-            .later
-            .last()
-            .is_none_or(|page| page.len() == Self::SIZE)
-        {
-            // The first of these starts small, so that a small ledger is small.
-            self.later
-                .push(Vec::with_capacity(if self.later.is_empty() {
-                    1
-                } else {
-                    Self::SIZE
-                }));
-        }
-        self.later
-            .last_mut()
-            .expect("there is a page with room")
-            .push(account);
-    }
 }
 
 /// Every account.
@@ -126,6 +56,36 @@ impl Ledger {
         }
     }
 
+    /// Applies a certified transfer, if it is next in its account and the balance covers it.
+    pub(crate) fn apply(&mut self, transfer: &Transfer, rows: Rows) -> Applied {
+        let Some(sender) = self.get_mut(&transfer.sender, rows.sender) else {
+            return Applied::NotYet;
+        };
+        if transfer.sequence < sender.next {
+            return Applied::Before;
+        }
+        if transfer.sequence > sender.next || transfer.amount > sender.balance {
+            return Applied::NotYet;
+        }
+
+        sender.next += 1;
+        sender.balance -= transfer.amount;
+        sender.debited += u128::from(transfer.amount);
+        self.transfers += 1;
+
+        match self.get_mut(&transfer.recipient, rows.recipient) {
+            // No balance exceeds the supply, which fits.
+            Some(recipient) => recipient.balance += transfer.amount,
+            None => self.insert(Account {
+                address: transfer.recipient,
+                balance: transfer.amount,
+                next: 0,
+                debited: 0,
+            }),
+        }
+        Applied::Now
+    }
+
     /// How many accounts exist.
     pub fn accounts(&self) -> u64 {
         self.accounts
@@ -143,7 +103,8 @@ impl Ledger {
 
     /// A copy of the shards from `start` on, until it has `accounts` or all. Also returns where it stopped.
     pub fn copy(&self, start: usize, accounts: u32) -> (Vec<Account>, usize) {
-        let (mut copy, mut end) = (Vec::new(), start);
+        let mut copy = Vec::new();
+        let mut end = start;
         while end < SHARDS && copy.len() < accounts as usize {
             copy.reserve(self.locator.shards[end].len());
             self.shard(end)
@@ -192,7 +153,7 @@ impl Ledger {
     /// Starts to load the account at each row. Where there is none, it starts on the search for the address instead.
     pub(super) fn prefetch(&self, wanted: &[(&Address, Row)]) {
         for (address, _) in wanted {
-            prefetch(&self.shards[shard_of(address)].first);
+            self.shards[shard_of(address)].prefetch();
         }
 
         let mut accounts = Vec::with_capacity(wanted.len());
@@ -231,34 +192,6 @@ impl Ledger {
         accounts.push(account);
         self.accounts += 1;
         self.transfers += account.next;
-    }
-
-    /// Applies a certified transfer, if it is next in its account and the balance covers it.
-    pub(crate) fn apply(&mut self, transfer: &Transfer, rows: Rows) -> Applied {
-        let Some(sender) = self.get_mut(&transfer.sender, rows.sender) else {
-            return Applied::NotYet;
-        };
-        if transfer.sequence < sender.next {
-            return Applied::Before;
-        }
-        if transfer.sequence > sender.next || transfer.amount > sender.balance {
-            return Applied::NotYet;
-        }
-        sender.next += 1;
-        sender.balance -= transfer.amount;
-        sender.debited += u128::from(transfer.amount);
-        self.transfers += 1;
-        match self.get_mut(&transfer.recipient, rows.recipient) {
-            // No balance exceeds the supply, which fits.
-            Some(recipient) => recipient.balance += transfer.amount,
-            None => self.insert(Account {
-                address: transfer.recipient,
-                balance: transfer.amount,
-                next: 0,
-                debited: 0,
-            }),
-        }
-        Applied::Now
     }
 
     fn get_mut(&mut self, address: &Address, row: Row) -> Option<&mut Account> {
@@ -325,33 +258,6 @@ fn a_wrong_row_changes_no_outcome() {
             [0, 1, 2, 3, 4].map(balance),
             [Some(2), Some(14), Some(10), Some(4), None]
         );
-    }
-}
-
-#[test]
-fn pages_keep_their_order_however_many_accounts_were_expected() {
-    const COUNT: usize = 3 * Pages::SIZE;
-    for expected in [0, 1, Pages::SIZE + 1, COUNT, COUNT + 1] {
-        let mut pages = Pages::new(expected);
-        (0..COUNT as u64).for_each(|next| {
-            pages.push(Account {
-                next,
-                ..Account::default()
-            })
-        });
-
-        assert!(
-            pages
-                .iter()
-                .flatten()
-                .map(|account| account.next)
-                .eq(0..COUNT as u64)
-        );
-        for at in 0..=COUNT {
-            let next = (at < COUNT).then_some(at as u64);
-            assert_eq!(pages.get(at).map(|account| account.next), next);
-            assert_eq!(pages.get_mut(at).map(|account| account.next), next);
-        }
     }
 }
 

@@ -169,3 +169,14 @@ fn locking_without_voting_binds_as_a_vote_does() {
         Some((0, conflict(alice(0, 1))))
     );
 }
+
+#[test]
+fn rows_that_were_found_for_another_batch_are_not_used() {
+    let mut node = Node::voting();
+    let other = batch(node.now.wall, &[bob(0, 1)]);
+    let located = node.safety.ledger().locator().locate(&other.batch);
+    node.safety.expect(located);
+
+    let accepted = node.vote(&alices_run(0..3));
+    assert_eq!((accepted.rows.len(), accepted.refusals.len()), (3, 0));
+}

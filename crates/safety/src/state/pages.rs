@@ -1,0 +1,100 @@
+//! The list that holds one shard's accounts.
+
+use super::prefetch::prefetch;
+use lantern_protocol::Account;
+
+/// A list that grows without moving. Shards fill at the same pace, so if each moved to a larger block, none
+/// would fit in a block that another had left, and the allocator would keep gigabytes of them.
+///
+/// Finding a page is a cache miss of its own. So the accounts that were expected at the start share one large page.
+#[derive(Debug)]
+pub(super) struct Pages {
+    /// It never grows beyond its capacity, and is full before there is any other.
+    first: Vec<Account>,
+    later: Vec<Vec<Account>>,
+}
+
+impl Pages {
+    const SIZE: usize = 512;
+
+    pub fn new(expected: usize) -> Self {
+        // The allocator rounds odd sizes up by as much as a quarter, and with huge pages all of that is resident.
+        let whole_pages = expected / Self::SIZE * Self::SIZE;
+        Self {
+            first: Vec::with_capacity(whole_pages),
+            later: Vec::new(),
+        }
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &[Account]> {
+        std::iter::once(&self.first)
+            .chain(&self.later)
+            .map(Vec::as_slice)
+    }
+
+    pub fn get(&self, at: usize) -> Option<&Account> {
+        match at.checked_sub(self.first.len()) {
+            None => Some(&self.first[at]),
+            Some(at) => self.later.get(at / Self::SIZE)?.get(at % Self::SIZE),
+        }
+    }
+
+    pub fn get_mut(&mut self, at: usize) -> Option<&mut Account> {
+        match at.checked_sub(self.first.len()) {
+            None => Some(&mut self.first[at]),
+            Some(at) => self
+                .later
+                .get_mut(at / Self::SIZE)?
+                .get_mut(at % Self::SIZE),
+        }
+    }
+
+    /// Starts to load the part of `self` that [`Self::get`] reads first.
+    pub fn prefetch(&self) {
+        prefetch(&self.first);
+    }
+
+    pub fn push(&mut self, account: Account) {
+        if self.first.len() < self.first.capacity() {
+            return self.first.push(account);
+        }
+
+        match self.later.last_mut() {
+            Some(page) if page.len() < Self::SIZE => page.push(account),
+            // The first of these starts small, so that a small ledger is small.
+            None => self.later.push(vec![account]),
+            Some(_) => {
+                let mut page = Vec::with_capacity(Self::SIZE);
+                page.push(account);
+                self.later.push(page);
+            }
+        }
+    }
+}
+
+#[test]
+fn pages_keep_their_order_however_many_accounts_were_expected() {
+    const COUNT: usize = 3 * Pages::SIZE;
+    for expected in [0, 1, Pages::SIZE + 1, COUNT, COUNT + 1] {
+        let mut pages = Pages::new(expected);
+        (0..COUNT as u64).for_each(|next| {
+            pages.push(Account {
+                next,
+                ..Account::default()
+            })
+        });
+
+        assert!(
+            pages
+                .iter()
+                .flatten()
+                .map(|account| account.next)
+                .eq(0..COUNT as u64)
+        );
+        for at in 0..=COUNT {
+            let next = (at < COUNT).then_some(at as u64);
+            assert_eq!(pages.get(at).map(|account| account.next), next);
+            assert_eq!(pages.get_mut(at).map(|account| account.next), next);
+        }
+    }
+}
