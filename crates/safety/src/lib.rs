@@ -37,7 +37,10 @@
 //! - Pass in only what `lantern-protocol` has verified. The validator's inputs are all of the type `Verified<T>`.
 //! - Write each [record](Safety::take_record) in order, and call [`Safety::on_synced`] only once they are durable.
 //! - Prune records only after writing again what they alone hold: see [`Safety::relog_locks`].
-//! - Give [`Safety::adopt_report`] only replies to the request that recovery calls for, with a true cursor.
+//! - List every logged entry in the feed, and give [`Safety::adopt_report`] only replies to the request that recovery
+//!   calls for, with a true cursor.
+//! - Call [`Safety::resume`] only in a process that has held the disk since it last voted.
+//! - Sign nothing else with the key. The driver has a copy, for TLS.
 //! - Work out a checkpoint's state by undoing nothing before [`Attempt::undo_after`].
 
 mod chain;

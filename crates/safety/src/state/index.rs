@@ -95,7 +95,8 @@ fn every_item_is_found_whatever_the_hashes() {
         }
         assert!(index.len() >= room);
         assert!(
-            (0..index.len()).all(|place| index.places(hash(place as u64)).any(|it| it == place))
+            (0..index.len())
+                .all(|place| index.places(hash(place as u64)).any(|found| found == place))
         );
         assert!(index.places(hash(1_000)).all(|place| place < index.len()));
     }

@@ -1,7 +1,7 @@
 //! Locks: the transfers that this validator has voted for and not yet seen settled.
 //!
 //! A slot's lock is never replaced, and goes only when the slot settles (invariant 2, P3). Even a contested slot stays
-//! locked: one honest vote in sight may belong to a certificate that a merchant already holds.
+//! locked: this vote, with others that we have not seen, may be in a certificate that a merchant already holds.
 //!
 //! So locks can last for ever, and what bounds them is depth. An account's locks lie within its depth of its next
 //! sequence, and each holds at most two transfers. That is at most 32 transfers for each reserve that was given up.
@@ -41,7 +41,8 @@ pub struct Lock {
     pub(crate) rival: Option<Box<SignedTransfer>>,
     /// Whether a third was reported and dropped. It may be the certified one, and reads must allow for that (P8).
     pub(crate) has_more: bool,
-    /// No later than the issue of any batch in which it got a vote. A recovering peer needs only old locks.
+    /// No later than the issue of any batch in which it got a vote. A recovering peer needs to hear only of locks from
+    /// before its fence.
     pub(crate) issued: WallTime,
 }
 
@@ -109,6 +110,7 @@ impl Lock {
             }
         }
         self.has_more |= held.has_more;
+
         // Nothing says when the forgotten vote was cast, so every later recovery must be told of it.
         self.issued = WallTime::ZERO;
         before != (self.rival.is_some(), self.has_more, self.issued)
@@ -323,7 +325,8 @@ impl Locks {
                 locking.first_new.get_or_insert(leaf);
                 locking.is_changed = true;
             } else if WallTime(signed.batch.header().issued) < lock.issued {
-                // Straight to zero, or ever older batches could each cost a record.
+                // The lock has a vote in an older batch, which a recovering peer may have shared. Its time goes straight
+                // to zero, since otherwise an attacker could send ever older batches, and have each logged.
                 lock.issued = WallTime::ZERO;
                 locking.is_changed = true;
             }
