@@ -148,3 +148,17 @@ fn a_generation_finds_every_slot_whether_or_not_it_is_indexed_yet() {
     }
     assert!(generation.is_full());
 }
+
+#[test]
+fn generations_double_and_the_oldest_is_forgotten() {
+    let transfer = |sequence: usize| crate::fixture::alice(sequence as u64, 1).transfer;
+    let mut history = History::new(Hasher::with_seeds(1, 2, 3, 4), &[7; 16], 2);
+    for sequence in 0..7 * FIRST_GENERATION - 1 {
+        history.push(&transfer(sequence), LogIndex(0), true);
+    }
+
+    // The second generation is full, and the third nearly so.
+    let is_kept = |sequence| history.is_votable(&transfer(sequence));
+    assert!(!(0..FIRST_GENERATION).any(is_kept));
+    assert!((FIRST_GENERATION..7 * FIRST_GENERATION - 1).all(is_kept));
+}

@@ -279,3 +279,19 @@ fn a_clone_of_the_locator_finds_later_accounts_until_their_shard_outgrows_its_in
     );
     assert_eq!([5, 99].map(|number| row(ledger.locator(), number)), [5, 99]);
 }
+
+#[test]
+fn a_copy_walks_the_shards_in_order_of_address() {
+    let account = |byte: u8| Account {
+        address: Address([byte; 32]),
+        ..Account::default()
+    };
+    let mut ledger = Ledger::new(Hasher::with_seeds(1, 2, 3, 4), 0);
+    for byte in [200, 3, 90] {
+        ledger.insert(account(byte));
+    }
+
+    let (first, end) = ledger.copy(0, 2);
+    assert_eq!(first, [account(3), account(90)]);
+    assert_eq!(ledger.copy(end, 2), (vec![account(200)], SHARDS));
+}

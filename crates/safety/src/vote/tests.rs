@@ -180,3 +180,11 @@ fn rows_that_were_found_for_another_batch_are_not_used() {
     let accepted = node.vote(&alices_run(0..3));
     assert_eq!((accepted.rows.len(), accepted.refusals.len()), (3, 0));
 }
+
+#[test]
+fn the_caller_may_correct_when_a_lock_was_last_tried() {
+    let mut node = Node::voting();
+    node.vote(&[alice(0, 1)]);
+    node.safety.set_tried_at(&ALICE, Instant(3));
+    assert_eq!(node.safety.locks().of(&ALICE).unwrap().tried_at, Instant(3));
+}

@@ -139,3 +139,61 @@ fn locks_are_the_same_however_few_batches_stay_pinned() {
         assert_eq!((locks.accounts(), locks.pinned.transfers()), (0, 0));
     }
 }
+
+#[test]
+fn batches_that_get_their_votes_in_one_millisecond_are_kept_apart() {
+    let mut locks = Locks::new(Hasher::with_seeds(1, 2, 3, 4), 100);
+    for sender in [0, 1] {
+        let signed = SignedBatch::new(1, vec![transfer(sender, 0), transfer(sender, 1)]).unwrap();
+        locks.lock(&signed, 0..2, Instant(5));
+    }
+
+    for sender in [0, 1] {
+        let locked = locks.of(&transfer(sender, 0).transfer.sender).unwrap();
+        assert_eq!(
+            (locked.count(), locked.first().signed),
+            (2, transfer(sender, 0))
+        );
+    }
+}
+
+#[test]
+fn a_pinned_batch_is_counted_once_and_let_go_when_there_is_no_room() {
+    let mut locks = Locks::new(Hasher::with_seeds(1, 2, 3, 4), 15);
+    let [older, newer] = [0, 2].map(|first| {
+        SignedBatch::new(1, vec![transfer(first, 0), transfer(first + 1, 0)]).unwrap()
+    });
+    for leaves in [0..1, 1..2] {
+        locks.lock(&older, leaves, Instant(5));
+    }
+    assert_eq!(locks.pinned.transfers(), 10);
+
+    locks.lock(&newer, 0..1, Instant(6));
+    assert_eq!(std::sync::Arc::strong_count(&older.batch), 1);
+    assert_eq!(locks.accounts(), 3);
+}
+
+#[test]
+fn a_page_begins_after_the_last_ones_slot() {
+    let mut locks = Locks::new(Hasher::with_seeds(1, 2, 3, 4), 100);
+    let all = [transfer(0, 0), transfer(0, 1), transfer(1, 0)];
+    for signed in all {
+        locks.adopt(&signed.into());
+    }
+
+    let after = Some(all[0].transfer.slot());
+    assert_eq!(
+        locks.page_issued_by(WallTime(1), after, 2),
+        [all[1].into(), all[2].into()]
+    );
+}
+
+#[test]
+fn a_lock_takes_the_bytes_that_it_says() {
+    let held = Held {
+        rival: Some(transfer(1, 0)),
+        ..transfer(0, 0).into()
+    };
+    let lock = Lock::from(held);
+    assert_eq!(lock.bytes(), lantern_protocol::encode(&lock).len());
+}
