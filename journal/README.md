@@ -6,6 +6,7 @@ the day that it was written. [The design](../docs/design.md) describes the syste
 
 ## The validator
 
+- [A safety core that can be audited](safety-core.md): one crate for what could lose money, a gate that the compiler keeps, and 820 mutants.
 - [Persist before sending](one-sync-gate.md): one gate for every message, and why an empty log means recovery.
 - [Voting again for what has settled](settled-resends.md): remembering 11 million slots, and the trap in it.
 - [Who finishes a stuck transfer](finishing.md): two validators on duty, not a hundred small batches.
