@@ -67,6 +67,11 @@ the day that it was written. [The design](../docs/design.md) describes the syste
 - [A treasury whose database can forget](treasury.md): one transaction, a send log, and waiting for every instance.
 - [Attacking the treasury and the history](attacking-the-treasury.md): a second approval that paid twice, and what held.
 
+## The history
+
+- [Following every feed](indexer-following.md): list them all, fetch each entry once, and prove the result against checkpoints.
+- [167 bytes a transfer](indexer-storage.md): no paths, thin keys, commits dealt out to shards, and paging a busy account.
+
 ## Checking and measuring
 
 - [Explaining every slow payment](explaining-slow-payments.md): whose vote came last and why, with no trust in clocks.

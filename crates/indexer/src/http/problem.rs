@@ -1,6 +1,6 @@
 //! Every way that a request can fail ends in problem+json, in the same form as at a gateway.
 
-use crate::search::SearchError;
+use crate::{search::SearchError, store::StoreError};
 use axum::{
     Json,
     extract::{FromRequestParts, Path, Query},
@@ -66,10 +66,15 @@ impl From<SearchError> for Fault {
     fn from(error: SearchError) -> Self {
         match error {
             SearchError::Invalid(why) => Self::invalid(why),
+            SearchError::Store(StoreError::Unavailable(why)) => {
+                // While it is down every query fails, so a warning for each would let any client flood the log.
+                tracing::debug!("a query failed: {why}");
+                Self::unavailable("the database did not answer")
+            }
             SearchError::Store(error) => {
                 // The database's own words may quote a query, and with it keys that are meant to stay secret.
                 tracing::warn!("a query failed: {error}");
-                Self::unavailable("the database did not answer, or lacks a part of the answer")
+                Self::unavailable("the database lacks a part of the answer")
             }
         }
     }
