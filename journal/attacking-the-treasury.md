@@ -1,7 +1,7 @@
 # Attacking the treasury and the history
 
 A reviewer who had written none of it followed the exchange's guide on a fresh test network, and then attacked the merchant service, offline signing, the indexer, signed links and
-the wallets' restore. The guide's examples all worked as written. Every hole was in what happens after a restore or a failover, and none needed an attacker.
+the wallets' restore. The guide's examples all worked as written. Every hole was in what happens after a restore or a failover, and only the last needed an attacker.
 
 ## What broke
 
@@ -11,6 +11,7 @@ the wallets' restore. The guide's examples all worked as written. Every hole was
 | **A paid payout was called cancelled.** | The same payout could be cancelled, and the guide says to give the money back on that answer. In other states only the first attempt was refused, so a retry got through. | Cancelling is refused in the same way, every time. |
 | **A refunded payment became a deposit.** | Restored books lacked the link, so the payment was unmatched, and someone returned it. Asking for the link again then announced it as a deposit. | A payment with any refund stays unmatched. |
 | **Two instances could pass for one.** | The guide said to give both the same settings and a copy of the wallet's folder, and to set `instance` in a container. A folder that has been used holds the send log's id, so both then had one row. After a failover, one would check in for both, and could sign for a slot that the other had sent. We found this by reading, and did not stage the failover. | A heartbeat that finds its row written by another process halts the treasury. The guide says that the names must differ. |
+| **A slow indexer stopped all payouts after a restore.** | Sources were asked one after another, and each could take 10 s for every ten missing slots. With 200 missing, the test gave up after two minutes. | Indexers are asked side by side, and gateways join in after 10 s. |
 
 The first two had one cause: "approve" and "cancel" were also made to mean "it was not paid" and "it was paid". Neither caller knew that they were answering that question, and a payout that had been
 paid could end only as `cancelled`, which the guide defines as never sent. So the question now has its own request, `resolve`, and "it was paid" ends as `confirmed`, with the transfer's receipt.
@@ -34,7 +35,6 @@ The guide also said nothing of SQLite's write-ahead log, without which a copy of
 
 ## What is left
 
-- An indexer can slow the service's learning. It may answer each of up to one page in ten missing slots just within 10 s, before the next is asked. Nothing is signed meanwhile. Take it out of `indexers`.
 - A first indexer that always says `more` makes the service write its cursor without a pause.
 - If a customer chooses a `reference` that is a pending payout's id, and a restore learns the customer's transfer first, that payout is cancelled. If it had been paid, it is then confirmed, after a
   `payout.cancelled` event. Idempotency keys that cannot be guessed prevent it.

@@ -7,23 +7,47 @@ use crate::{
     Error, Merchant,
     history::{Indexer, PAGE},
 };
+use futures_util::{TryStreamExt as _, stream::FuturesUnordered};
 use lantern_protocol::{
     Bundle, Slot, Verify as _,
     history::{Direction, Search},
 };
-use std::ops::Range;
+use std::{future::pending, ops::Range, time::Duration};
+use tokio::time::sleep;
 
 /// An honest indexer's pages hold at least this many transfers on average. A liar could otherwise page for ever.
 const LEAST_IN_A_PAGE: u64 = 10;
 
+/// How long indexers are asked before gateways are too. An indexer gives every payout its own receipt, where a
+/// gateway is asked only for the last of each run.
+const HEAD_START: Duration = Duration::from_secs(10);
+
 /// Records the transfer in each of `slots` whose receipt can be found.
 pub async fn learn(merchant: &Merchant, slots: Range<u64>) -> Result<(), Error> {
-    let lacking = async || {
+    let lacking = &async || {
         let next = merchant.books.standing().await?.treasury.next_sequence;
         Ok::<_, Error>(slots.start.max(next)..slots.end)
     };
-    for indexer in &merchant.indexers {
-        from_history(merchant, indexer, lacking().await?).await?;
+    let wanted = lacking().await?;
+    let search = |indexer| from_history(merchant, indexer, wanted.clone());
+    let mut searches: FuturesUnordered<_> = merchant.indexers.iter().map(search).collect();
+
+    // The sources are asked side by side, so that a slow one holds up no other.
+    let histories = async move {
+        while searches.try_next().await?.is_some() && !lacking().await?.is_empty() {}
+        Ok::<_, Error>(())
+    };
+    let gateways_suffice = async {
+        sleep(HEAD_START).await;
+        from_gateways(merchant, lacking().await?).await?;
+        if !lacking().await?.is_empty() {
+            pending::<()>().await;
+        }
+        Ok(())
+    };
+    tokio::select! {
+        outcome = histories => outcome?,
+        outcome = gateways_suffice => return outcome,
     }
     from_gateways(merchant, lacking().await?).await
 }

@@ -2,10 +2,13 @@
 
 use crate::{
     gateway::{key, now},
-    shop::{Shop, eventually},
+    shop::{Shop, eventually, serve},
 };
+use axum::{Json, Router};
+use futures_util::future::join_all;
 use lantern_merchant::{Scope, records::Amount};
 use serde_json::json;
+use std::time::Duration;
 
 impl Shop {
     async fn treasury_once(&self, state: &str) {
@@ -307,4 +310,27 @@ async fn two_processes_that_pass_for_one_instance_halt_the_treasury() {
     shop.start().await;
     let halted = shop.once("/v1/treasury", "state", "halted").await;
     assert!(halted["halted"].as_str().unwrap().contains("Two processes"));
+}
+
+#[tokio::test]
+async fn an_indexer_that_pages_slowly_for_ever_holds_up_no_other_source() {
+    let mut shop = Shop::funded(10_000).await;
+    let backup = shop.back_up().await;
+    let keys: Vec<_> = (0..200).map(|number| number.to_string()).collect();
+    join_all(keys.iter().map(|key| shop.withdraw(key, 1))).await;
+    shop.once("/v1/treasury", "balance", "9800").await;
+    // The send log holds only the last run.
+    shop.paid("last", 100).await;
+
+    let dawdle = async || {
+        tokio::time::sleep(Duration::from_secs(8)).await;
+        Json(
+            json!({"transfers": [], "bundles": [], "cursor": "on", "more": true, "restarted": false}),
+        )
+    };
+    shop.stop().await;
+    shop.config.database = backup;
+    shop.config.indexers = vec![serve(Router::new().fallback(dawdle)).await];
+    shop.start().await;
+    assert_eq!(shop.paid("new", 100).await["sequence"], 201);
 }
