@@ -1,4 +1,4 @@
-//! The receipts of the last two seconds of a backlog.
+//! The receipts of the last few seconds of a backlog.
 //!
 //! In a backlog wallets send copies, and some cross their receipt on the way. Such a copy no longer finds its transfer in
 //! the pool, so validators would vote on it again, just when they have least to spare. It gets the same receipt instead.
@@ -8,10 +8,11 @@ use hashbrown::HashMap;
 use lantern_protocol::{Bundle, Inclusion, Millis, Slot, Transfer};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-/// Long enough for a receipt to reach a wallet and its copy to come back, through busy siblings.
-const KEEP_FOR: Millis = 2_000;
-/// The most receipts that are kept, which take about 40 MB, and the most copies that wait for them.
-const MAX_RECEIPTS: usize = 1 << 16;
+/// Long enough for a receipt to reach a wallet and its copy to come back. When machines are short of cores, both wait
+/// in sockets for seconds, and voting on those copies would make the shortage last.
+const KEEP_FOR: Millis = 12_000;
+/// The most receipts that are kept, which take about 160 MB, and the most copies that wait for them.
+const MAX_RECEIPTS: usize = 1 << 18;
 /// Copies are answered together, since each bundle carries a certificate that its client must check.
 const ANSWER_EVERY: Millis = 100;
 
