@@ -35,6 +35,7 @@ the day that it was written. [The design](../docs/design.md) describes the syste
 
 - [Attacking the budgets](attacking-the-budgets.md): memory held, but looks and empty frames stopped a gateway's payments.
 - [Attacking the queue](attacking-the-queue.md): what an independent review of the flow control broke, and what held.
+- [Draining beside the worst](draining-beside-the-worst.md): why goodput collapsed when gateways were short of cores, and every run of the freeze.
 - [One queue](one-queue.md): the flow control. It replaces the rules of the pages on backlogs, overload, appeals and admission.
 - [Cheaper gateways](cheaper-gateways.md): checking signatures just in time, larger batches, and a certificate that waited behind them.
 - [Receipts as bytes](binary-receipts.md): why the binary form is the Borsh that we had, and what real wallets cost.

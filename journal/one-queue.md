@@ -60,7 +60,10 @@ of its 48,000 payments confirmed. This is the same trap that the old "hindrance"
 - **What is passed stays in the pool,** marked as away. Repeats are then recognised in one place, and taking it back is a change of state.
 - **A sender's depth is learned from what a quorum covered,** once `f + 1` say that the run was too deep, and not from the depths that they name. A run that goes through whole may be an eighth longer next time.
 
+What later runs changed is in [Draining beside the worst](draining-beside-the-worst.md).
+
 ## What it cost
 
 The rules for paying were meant to end smaller, and did not. Without comments and blank lines they were 1,565 lines, and were 1,860 when this landed.
 Siblings, withdrawals, weights and depth are new, and the code is less compressed. Four mechanisms went, and one window and one queue came.
+The later changes removed no rule, and added about a hundred lines.
