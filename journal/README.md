@@ -25,6 +25,7 @@ the day that it was written. [The design](../docs/design.md) describes the syste
 - [Sparing the slowest validator](vouching.md): taking signatures on `f + 1` votes, and where the queue must form.
 - [A cheaper rules' thread](the-rules-thread.md): waiting for memory, and who split the huge pages.
 - [Fewer cache misses in the rules](fewer-misses.md): locks that refer into their batches, rows found once, and a target that is still missed.
+- [Cheap validators](cheap-validators.md): rows found off the rules' thread, fewer wake-ups, and a prefetch that waits.
 - [Fetching what was in our own queue](own-queue.md): the collapse with 33 slow, and why refusing sooner was worse.
 - [Reads at full size](reads-at-full-size.md): the check that failed, and what its counters say. Our guess, which was a sixth of the truth.
 - [After an outage](after-an-outage.md): the slowest validator, faster catching up, late signers, and liars that help.
