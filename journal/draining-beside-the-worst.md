@@ -67,6 +67,10 @@ payers sent more than an even share, and waited 14 s.
 On B, at `25ae676`, it confirmed 1.2 million of 6.9, and was over capacity from the first second. A shortened copy on 20 cores of A, with every core busy, confirmed everything
 at `e1fac35`, but the slowest payments took **28.6 and 29.2 s**. Those runs led to the longer memory of receipts.
 
+With that, the whole scenario ran once on A, with the gateways of `78e0f50`, and **missed its limit of 20 s: the slowest payment took 25.8 s**. All were confirmed, no promise was broken, and 1.17 were
+batched for each. The backlog drained at only 67,000 a second, which is less than the load. Other work shared the machine: the run used 22 cores before the split, and about 16 for half a minute after it.
+It has not been run on an idle machine.
+
 ## Left
 
 - Validators serve gateways equally, but busy senders fall unevenly among homes. We think that this is why, above 80% of capacity, the slowest payment waits twice the outage.
