@@ -57,6 +57,25 @@ pointed into the wrong one. An earlier, partial run had found one more that matt
 
 None is in voting, settling, recovery, replay, the chain or the gate. Verification and the store have not been mutated.
 
+## A newcomer's reading
+
+An engineer new to the project worked through the three arguments from `ARCHITECTURE.md` and the code alone, by reading and
+not by testing. It found no hole. It stumbled here, and changed only comments, `ARCHITECTURE.md` and the glossary.
+
+| Stumble | What was done |
+|---|---|
+| *Cover*, *settle*, *lock* and *feed* were used before they were defined. Δ, *reserve*, *dormant*, *thawed*, *join*, *report* and P1 to P10 were not in the glossary. | Defined before the arguments, or in the glossary. |
+| *Release*, *history*, *forgotten* and *cover* each have two meanings. | The glossary lists them. Renaming would be better. |
+| The crate's double-spend proof ended at "the lock refuses the second", but settling drops the lock. | Added the settled case, to invariant 1 too. |
+| "A lock is never replaced", yet `merge` and `restore` change one. "The key is private", yet the driver has a copy. | Reworded to what is true. |
+| "One sum in two slots" lacked its premise: votes cover prefixes, so the earlier transfers are certified too. | Added. |
+| The read's proof did not say that *marks* sign the nonce, why following a feed settles as much, or why dormant locks may be passed over. | Added each step. |
+| "The read lists the transfer as undecided": it only sets a flag, and `Balance` promised freshness with no exception. | Corrected. |
+| Recovery's "shares an honest validator with this one" had no clear subject, and no count to show that the forgetful one is not among the `f`. | Added the count, and the case of a peer that also loses its disk. |
+| `check_for_old_disk` read as if it caught every old disk. The assumptions on clocks and backups were only behind a link. | Stated beside the argument, with `lantern recover`. |
+
+No path in `ARCHITECTURE.md` was stale. Checkpoints (invariant 8, and catching up from one) were taken on trust.
+
 ## Not done
 - The gateway still has its own backoffs, caches and moving averages, and counts all time in `Millis`. So does the interface between a validator and its driver.
 - The wire's types and the other crates keep their coined names. [The glossary](../docs/glossary.md#older-names) translates them.

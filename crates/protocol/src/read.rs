@@ -1,8 +1,9 @@
-//! Quorum reads: finish, then meet.
+//! The messages of a quorum read, and how a reader checks the result.
 //!
-//! In round one each validator finishes the locks that touch the accounts, and signs a [`Mark`]. In
-//! round two each follows a quorum of marks, and signs a [`Readout`]. Every honest readout is then
-//! fresh, and the median of a quorum lies between two honest ones.
+//! In round one, each validator waits for the transfers that it has voted for, from or to the accounts, to settle. It
+//! then signs a [`Mark`]: the end of its feed. In round two, each catches up with the marks of a quorum, and signs a
+//! [`Readout`]. Every honest readout then counts all that was certified before the read began: `validator/reads` in
+//! `lantern-core` shows why. At most `f` of a quorum's `2f + 1` or more are lies, so their median lies between two honest ones.
 
 use crate::{
     Address, Digest, Equivocation, Invalid, Network, Position, Signature, SignedTransfer, Slot,
@@ -174,7 +175,7 @@ pub struct ReadProof {
 }
 
 /// What a read proved: each counter is at least what was certified before the read began, and at most
-/// what was certified by its end.
+/// what was certified by its end. If `undecided` is set, it may lack the transfers of a sender that equivocated.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Balance {
     /// The median of each counter. `undecided` is set if any witness set it.

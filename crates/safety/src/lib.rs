@@ -4,31 +4,41 @@
 //! rest of the validator can change them only through the rules in this crate. Those rules do no I/O, and have no
 //! timeouts: when to retry, whom to ask and how much to hold in memory are all decided outside.
 //!
-//! There are `n` validators, of which up to `f < n / 3` are Byzantine. A quorum is `n - f`, so any two quorums share an
-//! honest validator. A *slot* is a sender and a sequence number. `docs/glossary.md` has the other words, and
-//! `docs/design.md` has the promises P1 to P10.
+//! There are `n` validators, of which up to `f < n / 3` are Byzantine. A quorum is `n - f`, so any two quorums share at
+//! least `f + 1` validators, and so an honest one.
+//!
+//! A *slot* is a sender and a sequence number. A *vote* is a signature on a batch of transfers, and *covers* those that
+//! the validator accepts. A transfer is *certified*, which is final, once a quorum of votes on one batch covers it. A
+//! validator *settles* it on seeing that certificate, by applying it to its own ledger. From its vote until then, it
+//! holds a *lock*: a promise to vote for no other transfer in that slot. `docs/glossary.md` has the other words, and the
+//! promises P1 to P10 that comments cite.
 //!
 //! # Invariants
 //!
 //! | | Invariant | Kept by |
 //! |---|---|---|
-//! | 1 | A vote covers an unsettled transfer only if its slot is locked to that transfer, and to no other. It covers a settled one only if that is the transfer that settled. | `vote.rs` |
-//! | 2 | A lock is never replaced. It goes only when its slot settles. | `state/locks.rs` |
+//! | 1 | A vote covers an unsettled transfer only if its slot is locked to that transfer, and to no other. It covers a settled one only if that is the transfer that settled, and the slot was not locked to another. | `vote.rs` |
+//! | 2 | A lock never moves to another transfer. It goes only when its slot settles. | `state/locks.rs` |
 //! | 3 | A vote covers only transfers that continue their account's sequence, and that its settled balance pays for. | `vote.rs` |
 //! | 4 | A vote, or any other claim about the log, leaves only after the log has been synced up to that point. | `wal.rs` |
 //! | 5 | A restart restores every lock and every certified transfer, even once the log has been pruned. | `replay.rs` |
 //! | 6 | A balance changes only by a certified transfer, once, in its sender's order, and never goes below zero. The debit and the credit are one step. | `settle.rs`, `state/ledger.rs` |
-//! | 7 | A validator that may have forgotten votes gives no more until a quorum of the others has fenced off the old batches and told it their locks. | `recovery.rs` |
+//! | 7 | A validator that knows that it may have forgotten votes gives no more, until `n - f` others have stopped voting on the old batches, and it has their locks and all that they had settled. | `recovery.rs` |
 //! | 8 | Each ledger state that it signs for a checkpoint contains every one that it signed before. | `chain.rs` |
 //!
 //! # Why a double spend is impossible
 //!
-//! A transfer is certified once a quorum's votes cover it. Two certified transfers in one slot would need two quorums,
-//! and so an honest validator that voted for both. By 1 its first vote locked the slot, and by 2 that lock refuses the
-//! second. A crash does not make it forget the lock, by 4 and 5. Nor does a lost disk, by 7.
+//! Two certified transfers in one slot would need two quorums, and so an honest validator that voted for both. If the
+//! slot was unsettled at its first vote, then by 1 it took a lock, and by 2 that refuses the second transfer until the
+//! slot settles. From then on, 1 allows only the transfer that settled, and only if the lock was on no other. A crash
+//! does not make it forget the lock, by 4 and 5. A lost disk does, but by 7 it gets back every lock whose vote can ever
+//! count: `recovery.rs` shows why.
 //!
-//! Nor can one sum be spent in two slots. By 3 an honest voter counts every earlier transfer of the account against its
-//! balance, and by 6 that balance holds only certified credits.
+//! Nor can one sum be spent in two slots. By 3, an honest voter had either settled each earlier transfer of the account,
+//! or covered it in the same vote, and its balance paid for them all. A vote covers a prefix of a sender's transfers, so
+//! the earlier ones are certified too, and no others can take their slots. By 6, that balance held only certified credits.
+//!
+//! `ARCHITECTURE.md` goes through this step by step. It also shows why a quorum read is fresh, which is outside this crate.
 //!
 //! # What the caller must do
 //!
@@ -37,11 +47,16 @@
 //! - Pass in only what `lantern-protocol` has verified. The validator's inputs are all of the type `Verified<T>`.
 //! - Write each [record](Safety::take_record) in order, and call [`Safety::on_synced`] only once they are durable.
 //! - Prune records only after writing again what they alone hold: see [`Safety::relog_locks`].
-//! - List every logged entry in the feed, and give [`Safety::adopt_report`] only replies to the request that recovery
-//!   calls for, with a true cursor.
+//! - List every logged certificate in the *feed*, from which peers catch up. A recovering peer relies on that to learn of
+//!   the slots that have settled here, and so have no lock to report.
+//! - Give [`Safety::adopt_report`] only replies to a request for [`Safety::fence_to_request`], since a report does not say
+//!   whether its sender fenced. Give it every page in order, and the true position up to which we hold that peer's feed.
 //! - Call [`Safety::resume`] only in a process that has held the disk since it last voted.
 //! - Sign nothing else with the key. The driver has a copy, for TLS.
 //! - Work out a checkpoint's state by undoing nothing before [`Attempt::undo_after`].
+//!
+//! Invariant 7 also needs two things of the operator: a clock that has not gone back when a recovery begins, and
+//! `lantern recover` after restoring a backup. `recovery.rs` says why.
 
 mod chain;
 mod equivocation;
@@ -89,7 +104,7 @@ pub struct Safety {
 
     /// The accounts.
     ledger: Ledger,
-    /// The transfers that it has voted for, and that have not settled.
+    /// The unsettled transfers that it has voted for, or must act as if it had.
     locks: Locks,
     /// The certified transfers that wait for a predecessor or a credit.
     parked: Parked,

@@ -4,9 +4,9 @@
 //! locks is not enough. An attacker could keep the forgotten vote, wait for the recovery, and only then ask the others
 //! to vote with it.
 //!
-//! So the forgotten votes are first made useless. A vote counts only with other votes on the same batch, and every
-//! batch carries the time at which it was issued. A validator refuses a batch from more than Δ ahead of its clock, or
-//! from at or before its *fence*. To recover, it:
+//! So the old batches are first closed to new votes. A vote counts only with other votes on the same batch, and every
+//! batch carries the time at which it was issued. A validator refuses a batch from more than Δ ahead of its clock
+//! (`skew_ms` in the genesis), or from at or before its *fence*, which is a time that only rises. To recover, it:
 //!
 //! 1. sets its fence to `t = now + Δ`, so that every batch that it can have voted on was issued by `t`
 //!    ([`Safety::begin_recovery`]);
@@ -15,13 +15,30 @@
 //! 3. follows each one's feed to that end, and adopts its locks ([`Safety::adopt_report`]);
 //! 4. votes again once that is done for a quorum of the *others* ([`Safety::try_join`]).
 //!
-//! Suppose that a forgotten vote ever joins a certificate. The certificate's quorum and the quorum of step 4 share an
-//! honest validator. It votes on that batch no more after step 2, so it had voted by then. So either it reported the
-//! lock, which we adopted, or it had settled the slot, and so have we. Either way we will not vote against it.
+//! # Why that is safe
+//!
+//! Suppose that a forgotten vote ever helps to certify a transfer. That transfer has at least `n - f - 1` other voters,
+//! and `n - f` peers reported. Both groups are among the `n - 1` others, so they share `n - 2f >= f + 1`, and one of those
+//! is honest. The batch is behind that peer's fence from step 2 on, so it had voted by then. So either it reported the
+//! lock, which we adopted, or it had settled the slot, and by following its feed so have we. Either way we will vote for
+//! no other transfer there. We cannot tell which peer that is, so where reports conflict we vote for neither transfer.
+//!
+//! That peer may have lost a disk too. If it did so before it reported, it had finished its own recovery, since only a
+//! voting validator reports locks. So by the same argument it had the lock again. If it does so afterwards, it forgets
+//! our fence. But it accepts only a fence that is in its past, and its new one will be in its future, and so higher.
+//!
+//! All this assumes that a validator's clock, at step 1, reads no earlier than at any vote or fence that it has forgotten.
+//!
+//! # Restarts, and old disks
 //!
 //! An ordinary restart has its own locks on its own disk. It raises no fence, adopts nothing, and counts itself
-//! towards the quorum that it catches up with. But each peer also shows it the latest position that it signed. If that
-//! lies beyond the end of its log, the disk is old, and it recovers in full ([`Safety::check_for_old_disk`]).
+//! towards the quorum that it catches up with.
+//!
+//! A restored backup looks just like that, but has forgotten votes. So a running validator signs the end of its log for
+//! its peers, and at a restart each shows it the latest that it has. If that lies beyond the end of its log, the disk is
+//! old, and it recovers in full ([`Safety::check_for_old_disk`]). This is only a safety net, since the peers that answer
+//! may have seen nothing later than the backup. An operator who restores a disk must run `lantern recover`, which forces
+//! a recovery ([`Record::Suspect`]). A validator that votes from an old disk is one of the `f`.
 
 use crate::{Duration, Instant, LogIndex, Pending, Record, Safety, WallTime};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -49,7 +66,7 @@ pub(crate) struct Recovery {
     pub state: RecoveryState,
     /// The peers whose whole reports have been adopted.
     reported: BTreeSet<ValidatorId>,
-    /// The record that says that it has joined. Until there is one, it does not vote.
+    /// The record that says that it has *joined*: caught up since this start. Until there is one, it does not vote.
     joined_at: Option<LogIndex>,
     /// The latest position that it signed.
     signed_end: Option<Signed<Position>>,

@@ -1,5 +1,8 @@
 //! How large a payment this validator may have forgotten.
 //!
+//! This is about transfers that peers reported and recovery did not keep. It matters only to reads. The votes that a lost
+//! disk forgets, which matter to double spends, are in `recovery.rs`.
+//!
 //! Recovery keeps at most two conflicting transfers for a slot, and a third that it dropped may be the certified one.
 //! Nothing then says whom that pays, so every reader is warned (P8). Anyone can bring this about with one account, and
 //! a bare warning would soon mean nothing. So it comes with a bound.

@@ -3,8 +3,13 @@
 //! A slot's lock is never replaced, and goes only when the slot settles (invariant 2, P3). Even a contested slot stays
 //! locked: this vote, with others that we have not seen, may be in a certificate that a merchant already holds.
 //!
-//! So locks can last for ever, and what bounds them is depth. An account's locks lie within its depth of its next
-//! sequence, and each holds at most two transfers. That is at most 32 transfers for each reserve that was given up.
+//! Recovery also takes locks, on what peers report, since a forgotten vote may have been for any of that. If they report
+//! a second transfer for a slot, it is added as the lock's *rival*, and then neither gets a vote. So a lock can come to
+//! refuse more, but never less.
+//!
+//! Since locks can last for ever, their number needs a bound. An account's locks lie within its depth (see `vote.rs`) of
+//! its next sequence, and each holds at most two transfers. Opening an account, or raising its depth, costs money in
+//! units of the genesis's *reserve*. That comes to at most 32 transfers for each reserve that was given up.
 //!
 //! Usually an account's only locks are those of one vote. They are then kept as a reference into the batch, and copied
 //! out only if they change or last. Nothing outside this module can tell which.
@@ -359,7 +364,8 @@ impl Locks {
         is_changed.then_some(lock)
     }
 
-    /// Puts back a lock from the log, in place of any that an earlier record left in its slot.
+    /// Puts back a lock from the log, in place of any that an earlier record left in its slot. That can only be an older
+    /// copy of the same lock, so invariant 2 holds.
     pub(crate) fn restore(&mut self, restored: Lock) {
         let (locked, totals) = self.open(restored.signed.transfer.sender);
         totals.add(&restored);

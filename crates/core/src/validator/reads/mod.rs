@@ -3,16 +3,22 @@
 //! A client may hold a certificate that it has shown to no validator. To ask a quorum for a balance would miss that
 //! transfer, since its voters have only a lock on it. So a read takes two rounds:
 //!
-//! 1. Each validator waits until its open locks from or to the account have settled (`waits.rs`). Stuck ones get
-//!    finished. It then signs the end of its feed. That is a *mark*, and it acts as a read barrier.
-//! 2. The reader passes the marks on. A validator answers once it has caught up with the marks of a quorum.
+//! 1. Each validator waits until the transfers from or to the account that it has locked have settled (`waits.rs`). A
+//!    lock holds its signed transfer, so if no certificate comes, the validators make one (`finish`). It then signs the
+//!    end of its feed. That is a *mark*, and it acts as a read barrier.
+//! 2. The reader passes the marks on. A validator answers once it has followed the feeds of a quorum to their marks.
 //!
 //! Take any transfer that was certified before the read began. Its voters and the signers of those marks are two
-//! quorums, so they share an honest validator. That one had the lock or had settled the transfer, so its mark lies
-//! after the transfer. So every honest answer includes it, and so does the median of a quorum of answers.
+//! quorums, so they share an honest validator. A mark names the read's id, which hashes the reader's nonce, so that
+//! validator made its mark after it voted. It had the lock or had settled the transfer, so its mark lies after the
+//! transfer. (If it lost its disk in between, recovery gave it one or the other back before it took any read.)
 //!
-//! A lock at or behind a contested slot may never settle. It is skipped, and the mark says so. The reader can then ask
-//! for the list of such *undecided* transfers (`undecided.rs`).
+//! A ledger depends only on the set of certified transfers, so whoever has followed that feed has settled the transfer
+//! too. So every honest answer includes it, and so does the median of a quorum of answers, of which most are honest.
+//!
+//! The exception is a sender that has signed two transfers for its next slot. Its locks may never settle, so they are
+//! skipped. The mark says so, and the answer is flagged *undecided*: it may lack such a transfer. The reader can then ask
+//! for the list of them (`undecided.rs`).
 
 mod undecided;
 mod waits;

@@ -173,8 +173,10 @@ fn own_and_overdue_locks(replica: &Replica, account: Address) -> Wait {
 
 /// Whether the sender's first lock will settle or be found contested, and so is worth waiting for.
 ///
-/// If not, its locks are all dormant: they follow a gap, or its balance does not cover them. A certified transfer was
-/// next and funded at each honest voter, and stays so there until it settles. So we are no voter for a dormant one.
+/// If not, its locks are all dormant: they follow a gap, or its balance does not cover them. To pass over those is safe,
+/// because a read relies on us only for the certified transfers that we voted for, and none of those is dormant here.
+/// When we voted, our balance paid for it and for the unsettled transfers before it in its run. Those are certified with
+/// it, so no others can take their slots, and nothing else lowers that balance.
 fn may_be_certified(safety: &Safety, sender: &Address) -> bool {
     let locked = safety.locks().of(sender);
     let first = locked.and_then(|locked| locked.get(safety.ledger().next(sender)));

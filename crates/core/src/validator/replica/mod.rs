@@ -4,8 +4,9 @@
 //! feed, the cached batches, the index of open locks and the undo log from what `Safety` returns. It sends nothing, and
 //! knows of no peer.
 //!
-//! **Every open lock is indexed**, which reads rely on (P8). A lock is *recent*, and listed with the batch that took it,
-//! until it settles or becomes *overdue*. Locks that were replayed or adopted have no batch, and are overdue at once.
+//! **Every open lock is indexed**, so that a read can find all that pay an account (P8). A lock is *recent*, and listed
+//! with the batch that took it, until it settles or becomes *overdue*. Then it is listed by recipient. Locks that were
+//! replayed or adopted have no batch, and are overdue at once.
 
 mod batches;
 mod delay;
