@@ -139,7 +139,7 @@ impl Driver<'_> {
         let rest =
             (REST_PER_CHORE * (now - began)).max((queue / TICKS_PER_QUEUE).min(LONGEST_REST / 2));
         self.next_tick = now + rest.clamp(Duration::from_millis(TICK), LONGEST_REST);
-        *self.hub.status.lock() = Some((self.machine.validator().status(), now));
+        *self.hub.status.lock() = Some((self.machine.validator().durable_status(), now));
         self.pruner.permit(keep_from(&*self.machine));
 
         if now >= self.next_locator {

@@ -270,6 +270,8 @@ impl Listener {
             ),
         };
         let place = places.admit(identity);
+        // Whoever that evicted runs on this thread too, and should be gone before the newcomer is served.
+        tokio::task::yield_now().await;
         self.holding(
             &place,
             serve(

@@ -101,6 +101,13 @@ impl Safety {
         }
     }
 
+    /// Whether it votes, and its log says so durably. Until then, a crash would take it back to recovering.
+    pub fn has_joined_durably(&self) -> bool {
+        self.recovery
+            .joined_at
+            .is_some_and(|record| self.wal.synced() > record)
+    }
+
     /// The end of its log, durable or not.
     pub fn position(&self) -> Position {
         self.position_at(self.wal.end())
@@ -351,7 +358,7 @@ impl Safety {
     /// It signs nothing until its joining is durable. Before that its disk may be old, and a position signed on that
     /// disk could replace, at its peers, the one that shows it.
     pub fn signed_end(&mut self) -> Option<Signed<Position>> {
-        if self.wal.synced() <= self.recovery.joined_at? {
+        if !self.has_joined_durably() {
             return None;
         }
 

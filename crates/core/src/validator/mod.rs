@@ -419,6 +419,16 @@ impl Validator {
         self.replica.safety().ledger().locator()
     }
 
+    /// How things stand, for an operator. Once told that this validator votes, one may go on to wipe another. So that is
+    /// not said while a crash could still undo it, and leave both recovering.
+    pub fn durable_status(&self) -> Status {
+        let mut status = self.status();
+        if status.phase == Phase::Voting && !self.replica.safety().has_joined_durably() {
+            status.phase = Phase::Joining;
+        }
+        status
+    }
+
     /// How things stand.
     pub fn status(&self) -> Status {
         let now = self.replica.now();

@@ -69,6 +69,24 @@ fn a_recovery_needs_a_quorum_of_the_others_and_a_restart_counts_itself() {
 }
 
 #[test]
+fn a_recovery_is_over_for_good_only_once_its_end_is_synced() {
+    for is_synced in [false, true] {
+        let mut node = Node::wiped();
+        node.sync();
+        for peer in 1..=3 {
+            node.adopt(peer, &no_locks()).unwrap();
+        }
+        assert!(node.safety.try_join(node.now.steady));
+        if is_synced {
+            node.sync();
+        }
+
+        assert_eq!(node.safety.has_joined_durably(), is_synced);
+        assert_eq!(node.crash().safety.phase() == Phase::Joining, is_synced);
+    }
+}
+
+#[test]
 fn a_crash_does_not_end_a_recovery_and_nor_does_resuming() {
     let mut node = Node::wiped();
     node.sync();
