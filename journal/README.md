@@ -22,6 +22,8 @@ the day that it was written. [The design](../docs/design.md) describes the syste
 - [Links](links.md): one key for votes and TLS, and a buffer that saved nothing.
 - [Links that lose packets](links-that-lose-packets.md): restarting BBR before it pauses, against QUIC.
 - [Getting to 100 validators at 150,000 a second](full-scale.md): what broke only at full size.
+- [Half a second with a third dark](half-a-second.md): a backlog that was not one, floods that only 33 liars could show, and quicker reads.
+- [The first runs on many machines](first-runs-on-many-machines.md): every run up to `0a79fc8`, the failed ones too.
 - [Sparing the slowest validator](vouching.md): taking signatures on `f + 1` votes, and where the queue must form.
 - [A cheaper rules' thread](the-rules-thread.md): waiting for memory, and who split the huge pages.
 - [Fewer cache misses in the rules](fewer-misses.md): locks that refer into their batches, rows found once, and a target that is still missed.

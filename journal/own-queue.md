@@ -63,7 +63,7 @@ machine's noise does.
 The run that had collapsed was repeated on the new code, for two minutes, on other machines. Three times a machine fell behind, and each time the network
 recovered within six seconds. p99 was 999.5 ms. One run cannot show that the changes did that. Touching the memory did not cure the cold start.
 
-Then [33 were killed beside a validator that was already 1.7 s behind](../docs/performance.md#why-x6-collapsed), and it collapsed again. That validator still took
+Then [33 were killed beside a validator that was already 1.7 s behind](first-runs-on-many-machines.md#why-x6-collapsed), and it collapsed again. That validator still took
 half as many bytes from peers as from gateways. We think that its true backlog was longer than it knew: it measures only what it has read, and a full
 connection leaves the rest in the kernel and at the gateway.
 

@@ -427,3 +427,7 @@ The third asked that a gap be admitted, as `holes_are_named_exactly…` now does
 **Checked by a reviewer who did not write the change.** The first two are as strict: each still demands an exact list or count, and the second loses more. The gateway was weaker, and is now as strict.
 Its last check compared only the transfers that it had been sent, so the service could sign for a slot that the owner had already used by hand, and pass. Such a transfer now fails the test, unless it
 was sent before the slot was decided.
+
+## Peers get less time in calm
+[The reasons](half-a-second.md#floods-that-three-liars-could-not-show). The unit test `in_calm_a_lone_peer_gets_enough_to_catch_up` demanded half a core for one peer. That generosity was the fault, so it now demands 6%,
+and a new test demands that a third of the committee get no more than 13%. The tests in which a laggard must catch up are unchanged. Verdict: pending.

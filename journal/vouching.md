@@ -57,6 +57,6 @@ turned a backlog that never drained into one that drained in 4 s.
 The pause in verifying changed once more. A [review](hostile-review.md) showed that one listed gateway could stop all of it, so now only that
 gateway's own lane is held.
 
-At full size [it later brought 33 dark from 11 s to 1.2](own-queue.md), together with the other changes. [The smaller runs](../docs/performance.md#smaller-committees-with-a-bare-quorum)
+At full size [it later brought 33 dark from 11 s to 1.2](own-queue.md), together with the other changes. [The smaller runs](first-runs-on-many-machines.md#smaller-committees-with-a-bare-quorum)
 pointed to what is next: the first seconds after a cold start, and a gateway whose own link is full, which still sends every batch to validators that are
 too slow to matter.
