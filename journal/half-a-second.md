@@ -53,3 +53,12 @@ a fifth of reads are of such merchants. We did not build it. Instead:
 
 Twice, validators that had been killed did not catch up: at full size, and with 16 validators, where the checker reported P2 broken. We suspected the peers' smaller share. But one laggard's log showed
 every link closing six seconds after it started, when it had fetched a million transfers. Our script stopped each machine as soon as that machine's own state had been taken.
+
+## A deadlock
+
+`scenarios/partition.toml`, on `fccea0f` and one eight-core machine, broke P5: six seconds after the partition healed, half of all payments stopped for good, and 40% were never confirmed. About twenty more runs
+did not repeat it, so we have only that run's timeline, and the code. Two gateways went on locking transfers that only validators ever finished, as if a validator that they needed no longer answered them.
+
+A certificate [overtakes](cheaper-gateways.md) batches that wait to be verified. A batch seemed to wait until a thread opened it, which is later than the thread takes it. So a certificate could go ahead of batches
+that were then verified first, and had to wait for it. Those counted as verified work that the rules had yet to do, and a gateway with too much of that is held back, with its certificate.
+A unit test shows that deadlock. Now a message counts only once it is in the rules' queue. That the run met this very deadlock is our inference. The runs at full size were of code that had it.

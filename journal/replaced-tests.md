@@ -431,3 +431,7 @@ was sent before the slot was decided.
 ## Peers get less time in calm
 [The reasons](half-a-second.md#floods-that-three-liars-could-not-show). The unit test `in_calm_a_lone_peer_gets_enough_to_catch_up` demanded half a core for one peer. That generosity was the fault, so it now demands 6%,
 and a new test demands that a third of the committee get no more than 13%. The tests in which a laggard must catch up are unchanged. Verdict: pending.
+
+## A message counts once it is queued for the rules
+[The reasons](half-a-second.md#a-deadlock). `a_gateway_that_the_rules_are_behind_on_holds_up_only_itself` had not failed. It verified a large message and kept it, which no longer counts. It now also passes that
+message to the rules' queue, as a verifying thread does. Its assertions are the same. Verdict: pending.

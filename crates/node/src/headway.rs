@@ -4,6 +4,9 @@
 //! time was taken from the rules, which needed it more. So when the rules are behind, listed gateways'
 //! messages are held back unverified.
 //!
+//! A message counts only once it is in the rules' queue, which always drains. Before that it may be waiting for an earlier
+//! one that is still unverified, and to hold that one back would be a deadlock.
+//!
 //! Only a gateway that has its share of the headway is held. One that lies can make its own messages wait for
 //! the rules as long as it likes, and must hold up nobody else by that. For the same reason, the length of the
 //! rules' *queue* is the wait of the median gateway.
@@ -38,11 +41,12 @@ struct Gateway {
     handled: Option<(Instant, Duration)>,
 }
 
-/// One verified message's part in the headway, until it is dropped.
+/// One verified message's part in the headway, from [`Ahead::count`] until it is dropped.
 pub(crate) struct Ahead {
     headway: Arc<Headway>,
     gateway: usize,
     bytes: usize,
+    is_counted: bool,
     arrived: Instant,
 }
 
@@ -55,11 +59,11 @@ impl Headway {
     }
 
     pub fn add(self: &Arc<Self>, gateway: usize, bytes: usize, arrived: Instant) -> Ahead {
-        self.change(gateway, |it| it.bytes += bytes);
         Ahead {
             headway: self.clone(),
             gateway,
             bytes,
+            is_counted: false,
             arrived,
         }
     }
@@ -93,8 +97,22 @@ impl Headway {
     }
 }
 
+impl Ahead {
+    /// The message is joining the rules' queue.
+    pub fn count(&mut self) {
+        assert!(!self.is_counted, "a message is queued once");
+        self.is_counted = true;
+        self.headway
+            .change(self.gateway, |gateway| gateway.bytes += self.bytes);
+    }
+}
+
 impl Drop for Ahead {
     fn drop(&mut self) {
+        if !self.is_counted {
+            return;
+        }
+
         let now = Instant::now();
         self.headway.change(self.gateway, |it| {
             it.bytes -= self.bytes;

@@ -334,7 +334,11 @@ fn estimate(bytes: &[u8]) -> Duration {
 }
 
 /// Queues verified `work` for the rules.
-fn pass_on(verified: &FairQueue<Work>, lane: Lane, work: Work) {
+fn pass_on(verified: &FairQueue<Work>, lane: Lane, mut work: Work) {
+    if let Work::Message(_, _, _, Some(ahead), _) = &mut work {
+        ahead.count();
+    }
+
     let is_batch = matches!(&work, Work::Message(_, Input::Ask(_, ask), ..) if matches!(ask.request, Request::Vote(_)));
     let urgency = if is_batch && lane.class == Class::Gateway {
         Urgency::Batch

@@ -310,6 +310,29 @@ fn a_last_certificate_overtakes_later_batches_but_never_its_own() {
 }
 
 #[test]
+fn messages_that_a_certificate_has_overtaken_never_hold_it_back() {
+    let (hub, gateway) = listed();
+    let [_, certificate] = certified(&hub, 7, 3);
+    let request = Request::Padding(vec![0; 2 << 20]);
+    for bytes in forgery(&hub, 8, 2) {
+        send(&hub, &gateway, bytes);
+    }
+    send(&hub, &gateway, encode(&Ask { id: 9, request }));
+
+    // A thread has taken these from the queue, and is descheduled before it opens them.
+    let taken: Vec<_> = std::iter::from_fn(|| try_next(&hub)).collect();
+    send(&hub, &gateway, certificate);
+    for message in taken {
+        gateway.finish(message.place.unwrap(), verify(&hub, message), &hub.verified);
+    }
+
+    assert!(
+        try_next(&hub).is_some(),
+        "all the rest wait for the certificate"
+    );
+}
+
+#[test]
 fn a_gateway_that_the_rules_are_behind_on_holds_up_only_itself() {
     let hub = hub();
     let [liar, honest] = [0, 1].map(|gateway| connect(&hub, Source::Gateway(gateway), 0));
@@ -324,7 +347,9 @@ fn a_gateway_that_the_rules_are_behind_on_holds_up_only_itself() {
 
     // Behind asks that are slow to answer, this can wait for the rules as long as its sender likes.
     send(&liar, Request::Padding(vec![0; 2 << 20]));
-    let ahead = verify(&hub, next(&hub));
+    let padding = next(&hub);
+    liar.finish(padding.place.unwrap(), verify(&hub, padding), &hub.verified);
+    let ahead = hub.verified.pop(Some(Instant::now())).ok().flatten();
     send(&liar, Request::Status);
     for other in [honest, connect(&hub, Source::Validator(0), 0)] {
         send(&other, Request::Status);
