@@ -56,7 +56,7 @@ every link closing six seconds after it started, when it had fetched a million t
 
 ## A deadlock
 
-`scenarios/partition.toml`, on `fccea0f` and one eight-core machine, broke P5: six seconds after the partition healed, half of all payments stopped for good, and 40% were never confirmed. About twenty more runs
+`scenarios/partition.toml`, on `fccea0f` and one eight-core machine, broke P5: six seconds after the partition healed, half of all payments stopped for good, and 40% were never confirmed. Over thirty more runs
 did not repeat it, so we have only that run's timeline, and the code. Two gateways went on locking transfers that only validators ever finished, as if a validator that they needed no longer answered them.
 
 A certificate [overtakes](cheaper-gateways.md) batches that wait to be verified. A batch seemed to wait until a thread opened it, which is later than the thread takes it. So a certificate could go ahead of batches
