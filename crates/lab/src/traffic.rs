@@ -7,7 +7,7 @@ mod signer;
 mod trace;
 
 pub use generator::Mix;
-pub use signer::{Due, Schedule};
+pub use signer::{Due, Schedule, due_at};
 
 use crate::{
     grants::Grants,

@@ -302,7 +302,7 @@ impl Gateway {
             self.watch(
                 now,
                 transfer.slot(),
-                u128::from_be_bytes(transfer.reference.0) as Micros,
+                crate::traffic::due_at(transfer.reference),
             );
         }
     }

@@ -9,7 +9,7 @@ use crate::{
     wallets::{self, Wallet},
 };
 use anyhow::Result;
-use lantern_protocol::{Network, Reference, SignedTransfer, Transfer};
+use lantern_protocol::{Address, Digest, Network, Reference, SignedTransfer, Transfer};
 use std::{
     collections::{HashMap, HashSet, VecDeque},
     sync::Arc,
@@ -149,7 +149,7 @@ impl Numbered {
             sequence,
             recipient: wallets::key(row.to).address(),
             amount: row.amount,
-            reference: Reference(u128::from(row.at_us).to_be_bytes()),
+            reference: reference(&key.address(), sequence, row.at_us),
         };
         Due {
             row,
@@ -157,4 +157,18 @@ impl Numbered {
             tainted,
         }
     }
+}
+
+/// A reference that holds the time at which its transfer is due. Gateways pack their batches, so it is masked to look
+/// as random as a real one.
+fn reference(sender: &Address, sequence: u64, at_us: u64) -> Reference {
+    let hash = Digest::of(&[&sender.0, &sequence.to_be_bytes()]);
+    let mask = u64::from_be_bytes(*hash.0.first_chunk().expect("a hash is longer"));
+    Reference((u128::from(mask) << 64 | u128::from(mask.rotate_left(3) ^ at_us)).to_be_bytes())
+}
+
+/// When the transfer that has this `reference` was due.
+pub fn due_at(reference: Reference) -> u64 {
+    let both = u128::from_be_bytes(reference.0);
+    ((both >> 64) as u64).rotate_left(3) ^ both as u64
 }
