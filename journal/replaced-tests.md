@@ -430,8 +430,19 @@ was sent before the slot was decided.
 
 ## Peers get less time in calm
 [The reasons](half-a-second.md#floods-that-three-liars-could-not-show). The unit test `in_calm_a_lone_peer_gets_enough_to_catch_up` demanded half a core for one peer. That generosity was the fault, so it now demands 6%,
-and a new test demands that a third of the committee get no more than 13%. The tests in which a laggard must catch up are unchanged. Verdict: pending.
+and a new test demands that a third of the committee get no more than 13%. The tests in which a laggard must catch up are unchanged.
+
+**Checked by an examiner who did not write the change. It is not as strict.** A lone peer's floor fell eightfold, to just what the new constant gives, and the new cap on liars tests another thing. It is a change of
+policy, made to mend a failed fault run, and the old test only restated the old policy. But its name claimed that the share is enough to catch up, and no test now claims that at a high load. Four validators are the hard case, since a laggard
+has the fewest peers there. So the examiner ran this once on `260a6af`, and the laggard made up 4.5 million transfers in 8.1 s, with no promise broken:
+
+    lantern-lab bench --validators 4 --faulty 1:lies-as-source --gateways 4 --wallets 4000000 --reserve 0 --rate 150000 --seconds 80 --outage 30
+
+So the change may stand. The ten-minute outage in `scenarios/absence.toml` was not run for this verdict.
 
 ## A message counts once it is queued for the rules
 [The reasons](half-a-second.md#a-deadlock). `a_gateway_that_the_rules_are_behind_on_holds_up_only_itself` had not failed. It verified a large message and kept it, which no longer counts. It now also passes that
-message to the rules' queue, as a verifying thread does. Its assertions are the same. Verdict: pending.
+message to the rules' queue, as a verifying thread does. Its assertions are the same.
+
+**Checked by an examiner who did not write the change,** by reading it. As strict. The message and both assertions are the same, and it now takes the real path to the rules. If it were not counted there, the
+gateway would not be held, and the first assertion would fail.
