@@ -29,7 +29,7 @@ the checker then assumes that they did not settle. A second starved run gave the
 account by account, left 83,860 without a receipt, and P1 held.
 
 It was a false alarm. With everything on one core, and 40,000 a second for 10 s, a run compared account by account left 192,820
-without a receipt, and P1, P2 and P4 held. The same load with a fingerprint left 164,344, and [the checker](history-checker.md) now
+without a receipt, and P1, P2 and P4 held. The same load with a fingerprint left 164,344, and [the checker](decisions/history-checker.md) now
 fails it under P5 alone, in under 1 GB. A search that gives up always fails the run.
 
 ## Ports in the validator's process tests: stands
@@ -44,7 +44,7 @@ from its description. Both pass, and both fail with the bug put back.
 
 ## A model scenario that asserted its own failure: undone
 A read, a lost disk and three rivals broke P8, and the test was changed to expect that. The validator is now
-[fixed](hostile-review.md). Every property holds in all 491,083 states of that scenario, and in all 3,084,198 with two lost disks.
+[fixed](incidents/hostile-review.md). Every property holds in all 491,083 states of that scenario, and in all 3,084,198 with two lost disks.
 The old rule stays in the model as a flaw that must be caught.
 
 ## A crashed transfer whose only holder lost its disk: stands
@@ -128,7 +128,7 @@ So 1% measured the liar's dice, and not the gateway. A liar that refuses every f
 | Refuses every fourth run | 3,716 | **No** | **1,110 ms**, against the test's 300 |
 
 Every transfer was still confirmed. The limit of zero was put back, for both liars, in `a_liar_that_refuses_runs_adds_no_work_to_a_stall`,
-which failed and was ignored for a time. The gateway now [appeals](appeals.md) such runs, and that test passes unchanged: nothing is batched again,
+which failed and was ignored for a time. The gateway now [appeals](decisions/appeals.md) such runs, and that test passes unchanged: nothing is batched again,
 copies are refused, and p99 is 236 ms beside either liar.
 
 A second test, `in_a_stall_only_the_few_runs_...`, held the gateway to what it did meanwhile. **The fix made it fail, and it was replaced.** It took
@@ -168,7 +168,7 @@ timing and workload are unchanged. We tried to bring the failure back, with a re
 | 100, 200, 400, 600 and 1,200 ms for every sync | 5, 5, 3, 2 and 1 |
 | 800 ms for every sync | **0**, with every payment confirmed, as in the failure |
 
-That is [a fault in the validator](hostile-review.md#22-a-draft-is-dropped-while-its-signatures-are-on-their-way). The test also needs a disk
+That is [a fault in the validator](incidents/hostile-review.md#22-a-draft-is-dropped-while-its-signatures-are-on-their-way). The test also needs a disk
 on which a checkpoint can be made within its 15 s of load.
 
 Reading found another possible cause. `cargo test -p lantern-lab` built `lantern` only if there was none, and the order of proposers had changed half
@@ -190,16 +190,16 @@ The same check read the last assertion that was added to the stall test above, a
 - **Our own test of seniority** first stalled two scripted validators, which never shed and whose links never drop. It failed, and we made it drop their links instead.
   One reviewer agreed that the first was unfaithful. Another did not, since a real validator sheds no batch that has a vouch. So it is back, and the gateway was changed to pass it.
 - **The lab ran out of files** under `--chaos 48611`. We bounded its open reads. A reviewer found that this changed the workload, so it was undone. Only idle connections
-  are now bounded, which another found as strict. The run then ended, [and failed](bugs-found.md#a-restart-forgot-receipts-that-were-on-the-disk).
+  are now bounded, which another found as strict. The run then ended, [and failed](incidents/bugs-found.md#a-restart-forgot-receipts-that-were-on-the-disk).
 
 ## A budget of 2 MiB was passed: the test stands
 `the_log_is_pruned_to_the_budget_...` failed once, with its store in memory. The pruner looked every 100 ms, and left an eighth of the budget for what is written meanwhile.
 That was under two of the test's batches. It now looks more often at budgets under 100 MiB. Nothing changes for larger ones.
 
 ## Liars that help: swapped, and put back
-We wrote a test of [an overloaded validator beside a liar that refuses half of each batch](after-an-outage.md#liars-that-help). It failed, and took two minutes. While
+We wrote a test of [an overloaded validator beside a liar that refuses half of each batch](incidents/after-an-outage.md#liars-that-help). It failed, and took two minutes. While
 working on a remedy we replaced it with two other liars, and gave one of them twice as long to settle. A reviewer found that this was not as strict, and that we had not said so.
-The first is back, and the other has the first's timing. Both failed, and were marked as ignored until [the gateway was mended](hidden-overload.md). They now pass, and a reviewer confirmed that they are unchanged.
+The first is back, and the other has the first's timing. Both failed, and were marked as ignored until [the gateway was mended](incidents/hidden-overload.md). They now pass, and a reviewer confirmed that they are unchanged.
 
 ## Wallet tests that expected what the wallets no longer say
 None has another limit, timing, load or fault.
@@ -222,7 +222,7 @@ A run with `--outage 150 --reads 300` and a liar, among four validators, gave no
 took a failed `accept` for the end, so the cut never healed. It now tries again. The load is unchanged, so that run would still run out of files.
 
 ## Proofs of equivocation left the feeds, and finishing issues one batch at a time
-All in `crates/sim/tests/traps`. [The reasons](what-senders-leave-behind.md).
+All in `crates/sim/tests/traps`. [The reasons](incidents/what-senders-leave-behind.md).
 
 | Old test | New test | Why it is as strict |
 |---|---|---|
@@ -249,7 +249,7 @@ changing their text. `sources` now names every validator, so the one that dies a
 `a_thousand_idle_subscribers…` now limits all requests, but only against those of one subscriber.
 
 ## Receipts hold their run, and recovery keeps two transfers for a slot
-[The reasons](paying-for-locks.md). **The first row and the fourth are weaker, by design:** they demanded that a validator keep any number of rivals,
+[The reasons](decisions/paying-for-locks.md). **The first row and the fourth are weaker, by design:** they demanded that a validator keep any number of rivals,
 which is what let one liar fill its disk.
 
 | Old test | New test | How they compare |
@@ -266,7 +266,7 @@ which is what let one liar fill its disk.
 | The simulator's check that a pocketed transfer is listed | The same | In worlds with hoarders, which are new, an honest page that says it is incomplete excuses it. In all others it is unchanged |
 
 **Checked by a reviewer who did not write the change.** **The first and fourth rows are weaker, and the design forces it:** a list can no longer be made to hold a pocketed
-transfer that had two rivals. [No way was found](attacking-the-new-receipts.md#the-warning-on-every-read) to keep it within 16 KB a reserve. The first now also demands the right bound on what is missing.
+transfer that had two rivals. [No way was found](incidents/attacking-the-new-receipts.md#the-warning-on-every-read) to keep it within 16 KB a reserve. The first now also demands the right bound on what is missing.
 The last row is weaker in the new worlds for the same reason, and now excuses only a transfer within that bound. That check did not exist at `0a79fc8`.
 `recover_amid` was weaker without need, since it gave a recovery 80 s in place of 60. It has 60 again. The other rows are as strict, and the second is stricter.
 
@@ -337,7 +337,7 @@ late money expires an open invoice, which was the bug.
 
 ## One queue replaced the overload rules
 
-All are in `crates/core/tests/gateway`. [The reasons](one-queue.md). `appeals.rs` is now `stragglers.rs`, and `hindrance.rs` is `hidden_overload.rs`.
+All are in `crates/core/tests/gateway`. [The reasons](decisions/one-queue.md). `appeals.rs` is now `stragglers.rs`, and `hindrance.rs` is `hidden_overload.rs`.
 The old gateway refused what it could not finish within a second. The new one queues it, so a client that overloads the network now waits by design,
 and "p99 within a second" had to be asked of something else: of the time that its batches take, and of other clients.
 
@@ -381,7 +381,7 @@ could fail only on a batch that was sent again, and any such batch now fails the
 A second reviewer, who compared them separately, agrees.
 
 ## A payment that settles through a later one's receipt now has its own
-[The reasons](attacking-the-new-receipts.md).
+[The reasons](incidents/attacking-the-new-receipts.md).
 
 | Old test | New test | Why it is as strict |
 |---|---|---|
@@ -401,7 +401,7 @@ of a request that only validators may make. It now uses `Report`, and still dema
 passed with no list of validators' requests at all. It now also sends `Proofs`, which only that list refuses. A new test floods a validator with a stranger's `Follow` and `Fetch`.
 
 ## Amounts have a name, links are signed, and the export is gone
-By the change's own writer. [The reasons](naming-a-shop.md), and [for the export](restoring-from-history.md).
+By the change's own writer. [The reasons](decisions/naming-a-shop.md), and [for the export](decisions/restoring-from-history.md).
 
 | Old test | New test | Why it is as strict |
 |---|---|---|
@@ -416,7 +416,7 @@ Two of the export's tests asked that a crash or a change of source neither lose 
 The third asked that a gap be admitted, as `holes_are_named_exactly…` now does, but with scripted validators where it had a real one that had lost its disk.
 
 ## A refund is now a payout
-[The reasons](treasury.md). None of these had failed.
+[The reasons](decisions/treasury.md). None of these had failed.
 
 | Test | What changed |
 |---|---|
@@ -429,7 +429,7 @@ Its last check compared only the transfers that it had been sent, so the service
 was sent before the slot was decided.
 
 ## Peers get less time in calm
-[The reasons](half-a-second.md#floods-that-three-liars-could-not-show). The unit test `in_calm_a_lone_peer_gets_enough_to_catch_up` demanded half a core for one peer. That generosity was the fault, so it now demands 6%,
+[The reasons](runs/half-a-second.md#floods-that-three-liars-could-not-show). The unit test `in_calm_a_lone_peer_gets_enough_to_catch_up` demanded half a core for one peer. That generosity was the fault, so it now demands 6%,
 and a new test demands that a third of the committee get no more than 13%. The tests in which a laggard must catch up are unchanged.
 
 **Checked by an examiner who did not write the change. It is not as strict.** A lone peer's floor fell eightfold, to just what the new constant gives, and the new cap on liars tests another thing. It is a change of
@@ -441,7 +441,7 @@ has the fewest peers there. So the examiner ran this once on `260a6af`, and the 
 So the change may stand. The ten-minute outage in `scenarios/absence.toml` was not run for this verdict.
 
 ## A message counts once it is queued for the rules
-[The reasons](half-a-second.md#a-deadlock). `a_gateway_that_the_rules_are_behind_on_holds_up_only_itself` had not failed. It verified a large message and kept it, which no longer counts. It now also passes that
+[The reasons](runs/half-a-second.md#a-deadlock). `a_gateway_that_the_rules_are_behind_on_holds_up_only_itself` had not failed. It verified a large message and kept it, which no longer counts. It now also passes that
 message to the rules' queue, as a verifying thread does. Its assertions are the same.
 
 **Checked by an examiner who did not write the change,** by reading it. As strict. The message and both assertions are the same, and it now takes the real path to the rules. If it were not counted there, the
