@@ -1,108 +1,171 @@
 # The journal
 
-One page for each decision: the problem, the options, the numbers, and what we got wrong on the way. Each describes
-the day that it was written. [The design](../docs/design.md) describes the system as it is. Where a page speaks of
-"the starting design", it means the plan from which we began.
+The journal says why the system is as it is: each problem, the options, the numbers, and what we got wrong on the way. A page describes the day on which it
+was written, in the words of that day. For the system as it is now, read [the design](../docs/design.md).
 
-## The validator
+- [Decisions](#decisions) are choices between designs.
+- [Incidents](#incidents) are failures and attacks, with their causes and fixes.
+- [Runs](#runs) are measurements and checks, the failed ones too.
+- [Proposals](#proposals) were never built.
+- [Tests that were changed after they failed](replaced-tests.md) are listed apart, each with a verdict from someone who did not make the change.
 
-- [A safety core that can be audited](decisions/safety-core.md): one crate for what could lose money, a gate that the compiler keeps, and 820 mutants.
-- [Persist before sending](decisions/one-sync-gate.md): one gate for every message, and why an empty log means recovery.
-- [Voting again for what has settled](decisions/settled-resends.md): remembering 11 million slots, and the trap in it.
-- [Who finishes a stuck transfer](decisions/finishing.md): two validators on duty, not a hundred small batches.
-- [Attacking the new receipts](incidents/attacking-the-new-receipts.md): what an independent review of receipts, depth and recovery broke, and what held.
-- [Paying for locks](decisions/paying-for-locks.md): depth, receipts that hold their run, and what recovery may forget.
-- [Agreeing on a state without an order](decisions/checkpoint-cuts.md): checkpoints by undoing the last few seconds.
-- [Installing without a pause](incidents/installing.md): where the 13 to 30 seconds went, second installs, and who stalls the disk.
-- [Liars that put off checkpoints](incidents/wasted-turns.md): five ways to waste an honest turn, and what is left.
-- [Judging an entry without fetching it](incidents/outlines.md): a liar that made honest feeds too slow to follow.
-- [Telling a torn tail from damage](decisions/torn-or-damaged.md): why the log is our own.
-- [Who goes first on a busy validator](decisions/fair-queues.md): fair queueing by measured time.
-- [Whoever causes work or holds memory pays for it](decisions/budgets.md): one budget, a knock before the handshake, and who pays for a letter.
-- [Links](decisions/links.md): one key for votes and TLS, and a buffer that saved nothing.
-- [Links that lose packets](decisions/links-that-lose-packets.md): restarting BBR before it pauses, against QUIC.
-- [Getting to 100 validators at 150,000 a second](incidents/full-scale.md): what broke only at full size.
-- [Half a second with a third dark](runs/half-a-second.md): a backlog that was not one, floods that only 33 liars could show, and quicker reads.
-- [The first runs on many machines](runs/first-runs-on-many-machines.md): every run up to `0a79fc8`, the failed ones too.
-- [Sparing the slowest validator](decisions/vouching.md): taking signatures on `f + 1` votes, and where the queue must form.
-- [A cheaper rules' thread](decisions/the-rules-thread.md): waiting for memory, and who split the huge pages.
-- [Fewer cache misses in the rules](decisions/fewer-misses.md): locks that refer into their batches, rows found once, and a target that is still missed.
-- [Cheap validators](decisions/cheap-validators.md): rows found off the rules' thread, fewer wake-ups, and a prefetch that waits.
-- [Fetching what was in our own queue](incidents/own-queue.md): the collapse with 33 slow, and why refusing sooner was worse.
-- [Reads at full size](incidents/reads-at-full-size.md): the check that failed, and what its counters say. Our guess, which was a sixth of the truth.
-- [After an outage](incidents/after-an-outage.md): the slowest validator, faster catching up, late signers, and liars that help.
-- [Laggards that stayed behind](incidents/laggards.md): why a validator that is catching up must sometimes stop voting.
-- [Founding a network among strangers](decisions/genesis-ceremony.md): a genesis that anyone assembles and everyone verifies.
+**If you read only five,** read [Agreeing on a state without an order](decisions/checkpoint-cuts.md), [Paying for locks](decisions/paying-for-locks.md), [One queue](decisions/one-queue.md),
+[A safety core that can be audited](decisions/safety-core.md) and [Getting to 100 validators](incidents/full-scale.md).
 
-## The gateway
+Under its title, each page gives the date and the commit at which it was written, and its status:
 
-- [Attacking the budgets](incidents/attacking-the-budgets.md): memory held, but looks and empty frames stopped a gateway's payments.
-- [Attacking the queue](incidents/attacking-the-queue.md): what an independent review of the flow control broke, and what held.
-- [Draining beside the worst](incidents/draining-beside-the-worst.md): why goodput collapsed when gateways were short of cores, and every run of the freeze.
-- [One queue](decisions/one-queue.md): the flow control. It replaces the rules of the pages on backlogs, overload, appeals and admission.
-- [Cheaper gateways](decisions/cheaper-gateways.md): checking signatures just in time, larger batches, and a certificate that waited behind them.
-- [Receipts as bytes](decisions/binary-receipts.md): why the binary form is the Borsh that we had, and what real wallets cost.
-- [When a batch leaves](decisions/gateway-pace.md): the interval between batches, and what a hot sender does meanwhile.
-- [Backlogs that feed themselves](incidents/backlogs.md): seven ways in which being behind made more work.
-- [Overload that did not end](incidents/overload.md): six loops, a needed validator's queue, and who goes first.
-- [An overload that liars hide](incidents/hidden-overload.md): a second window, and whom it may bind.
-- [Reads that outlast their callers](incidents/slow-reads.md): a read that began again for ever, and a list that left a transfer out.
-- [Lists of undecided transfers that never ended](incidents/undecided-lists.md): and the report that nobody had explained.
-- [What senders leave behind](incidents/what-senders-leave-behind.md): reads go first, frozen accounts last, and proofs in bulk.
-- [A spent disk budget](decisions/spent-budget.md): a validator waits, or overdraws, and never exits.
-- [Attacks that we had only reasoned about](incidents/attacks-played-out.md): most of them worked.
-- [Appeals](decisions/appeals.md): a refused run, when a silent validator may be dark or only stalled.
-- [What a gateway admits](decisions/gateway-admission.md): overload, floods, and what a transfer costs it.
-- [A payment feed that liars cannot make incomplete](decisions/payment-feed.md): names from everyone, receipts from a few.
-- [An HTTP server that strangers cannot fill](decisions/http-budgets.md): evicting within one address, and a first version that HTTP/2 got round.
+    > 2027-01-02, `6348990`. **Holds.**
 
-## Wallets and merchants
+| Status | Meaning |
+|---|---|
+| Holds | The code still works this way. The page's figures, constants and lists of what is left are of its own day. |
+| Partly holds | Some of it has been replaced. The page says which part, and by what. |
+| Superseded | What it describes is gone. It is kept for what it taught. |
+| A record | It reports runs of the commits that it names, and says nothing of later code. |
+| Unsound | It would break a promise. |
 
-- [What the libraries link](decisions/fewer-dependencies.md): a smaller SDK, and the easy fix that would have lost AVX-512.
-- [A wallet that cannot sign twice](decisions/wallet-outbox.md): the outbox, and how much can safely be spent.
-- [Saying what a wallet does not know](incidents/what-a-wallet-does-not-know.md): short histories, repeated payouts, and partial answers.
-- [What a shop's name is](decisions/naming-a-shop.md): signed links, the asset's name, and reading a QR code at a till.
-- [Paying nobody twice after a restore](decisions/restoring-from-history.md): stamps, what cannot be known, and the export that went.
-- [Offering a stake](decisions/offering-a-stake.md): how much depth a payout is offered, and how a script consents.
-- [A client that trusts no gateway](decisions/trusting-no-gateway.md): racing gateways, and believing only proof.
-- [One retry policy](decisions/one-retry-policy.md): staying with one gateway, and what counts as its failure.
-- [The TypeScript outbox has no lock](decisions/typescript-outbox.md): write-once names, and a test that could not fail.
-- [Verifying in JavaScript](decisions/verifying-in-javascript.md): what a second client showed about the first.
-- [Two thousand invoices a second](decisions/merchant-batched-writes.md): one writer, and one transaction for all that waits.
-- [When may an invoice expire?](decisions/merchant-missing-payments.md): only after a quorum read, and not while its payment may be missing.
-- [A treasury whose database can forget](decisions/treasury.md): one transaction, a send log, and waiting for every instance.
-- [Attacking the treasury and the history](incidents/attacking-the-treasury.md): a second approval that paid twice, and what held.
+Older pages say *liar* for a Byzantine validator, *patience* for a timeout, *young* for a lock that is not yet overdue, and *in a pocket* for a certificate that its holder has shown
+to nobody. *The starting design* is the plan from which we began, and *outside testing* was done by people who had not written the code. [The glossary](../docs/glossary.md) has the other words.
 
-## The history
+## Decisions
 
-- [Following every feed](decisions/indexer-following.md): list them all, fetch each entry once, and prove the result against checkpoints.
-- [167 bytes a transfer](decisions/indexer-storage.md): no paths, thin keys, commits dealt out to shards, and paging a busy account.
+### The protocol and the validator
 
-## Checking and measuring
+| Page | What was decided | Status |
+|---|---|---|
+| [A safety core that can be audited](decisions/safety-core.md) | One crate for all that could lose money, with a gate that the compiler enforces. | Holds |
+| [Persist before sending, in one place](decisions/one-sync-gate.md) | Every message waits for the log to be synced, and an empty log means recovery. | Holds |
+| [Paying for locks](decisions/paying-for-locks.md) | Why a long run of transfers needs a stake, and why a receipt holds its whole run. | Holds |
+| [Agreeing on a state without an order](decisions/checkpoint-cuts.md) | Checkpoints without consensus: each signer undoes its last few seconds. | Holds |
+| [Who finishes a stuck transfer](decisions/finishing.md) | Two validators at a time finish everyone's abandoned transfers. | Partly holds |
+| [Voting again for what has settled](decisions/settled-resends.md) | A validator remembers 11 million settled slots, so that it can vote again for a resent transfer. | Holds |
+| [Sparing the slowest validator](decisions/vouching.md) | A validator that is behind trusts `f + 1` votes for the senders' signatures. | Holds |
+| [Votes are lists of Ed25519 signatures, not BLS aggregates](decisions/vote-signatures.md) | BLS was built too. Its receipts are smaller, but Byzantine validators can raise its cost. | Holds |
+| [Everyone votes, though fewer could](decisions/checking-fewer.md) | Asking only a quorum was built too. It saved a tenth in calm, and nothing with a third dark. | Holds |
+| [Founding a network among strangers](decisions/genesis-ceremony.md) | Anyone assembles the genesis, and everyone verifies it. | Holds |
 
-- [Explaining every slow payment](decisions/explaining-slow-payments.md): whose vote came last and why, with no trust in clocks.
-- [A hostile reading of the validator](incidents/hostile-review.md): the holes that it found, and their fixes.
-- [Tests that were changed after they failed](replaced-tests.md): each checked by someone else, and two undone.
-- [Bugs that the simulator found](incidents/bugs-found.md): each with its seed, and the wrong guesses.
-- [The simulator](decisions/simulator.md): making a seed cheap, and planting bugs to show that it can fail.
-- [Tests that can see](decisions/tests-that-can-see.md): forgeries that would hurt, and a disk that keeps only what was synced.
-- [Checking every state at n = 4](decisions/model-check.md): what made the model small enough, and what it leaves out.
-- [A history checker for 90 million transfers](decisions/history-checker.md): comparing ledgers that nobody can hold.
-- [Checking one record at the full rate](decisions/checking-at-the-full-rate.md): threads that bound a read as one would.
-- [Fuzzing](decisions/fuzzing.md): getting past the signatures.
-- [Accounts in pages](incidents/ledger-pages.md): 1.6 GiB that only a long run could show.
-- [Measuring from outside](decisions/measuring-from-outside.md): a lab that is hard to flatter.
-- [Scenarios as data](decisions/scenarios.md): one file for each fault test, and how the old flow control fared.
-- [Playing the other 99](decisions/playing-the-other-99.md): one real validator at full scale.
-- [The worst adversary that we could write](decisions/the-worst-adversary.md): floods hurt most, and liars that vote at all are helping.
-- [The baseline](runs/baseline.md): the first version that paid, and its figures.
+### A validator's disk, links and processor
 
-## Built both ways
+| Page | What was decided | Status |
+|---|---|---|
+| [Telling a torn tail from damage](decisions/torn-or-damaged.md) | Why the write-ahead log is our own, and not a library's. | Holds |
+| [A spent disk budget](decisions/spent-budget.md) | A validator that is out of room waits or overdraws, and never exits. | Holds |
+| [Who goes first on a busy validator](decisions/fair-queues.md) | Fair queueing by measured processor time. | Partly holds |
+| [Whoever causes work or holds memory pays for it](decisions/budgets.md) | Memory, connections and relayed messages are all charged to whoever causes them. | Holds |
+| [Links](decisions/links.md) | One key for votes and TLS, heartbeats, and the kernel's receive window. | Partly holds |
+| [Links that lose packets](decisions/links-that-lose-packets.md) | TCP with BBR, restarted before it pauses. QUIC was built too, and lost. | Holds |
+| [A cheaper rules' thread](decisions/the-rules-thread.md) | The first attempt at a cheaper validator: it waits for memory. | Partly holds |
+| [Fewer cache misses in the rules](decisions/fewer-misses.md) | The second: locks that refer into their batches. | Partly holds |
+| [Cheap validators: fewer waits for memory, and fewer wake-ups](decisions/cheap-validators.md) | The third: accounts are found on other threads, and threads wake less often. | Holds |
 
-- [Everyone votes, though fewer could](decisions/checking-fewer.md): a tenth saved in calm, and nothing with f dark.
-- [Ed25519 lists, not BLS aggregates](decisions/vote-signatures.md): smaller receipts, at a cost that liars set.
+### The gateway
 
-## Designed, and not built
+| Page | What was decided | Status |
+|---|---|---|
+| [One queue](decisions/one-queue.md) | The flow control: a backlog waits once, in order, at a gateway. | Holds |
+| [When a batch leaves, and what a hot sender does meanwhile](decisions/gateway-pace.md) | The interval between batches, and what a busy sender does meanwhile. | Partly holds |
+| [Cheaper gateways, and cheaper batches](decisions/cheaper-gateways.md) | Signatures are checked just in time, in larger batches. | Holds |
+| [Receipts as bytes, and what real wallets cost](decisions/binary-receipts.md) | A binary form of the receipt, and what one request for each payment costs. | Holds |
+| [A payment feed that neither liars nor lost disks can make incomplete](decisions/payment-feed.md) | Ask every validator for the names of payments, and a few for their receipts. | Holds |
+| [An HTTP server that strangers cannot fill](decisions/http-budgets.md) | Whoever holds the most memory or connections is evicted first. | Holds |
+| [Explaining every slow payment](decisions/explaining-slow-payments.md) | Whose vote came last, and why, with no trust in clocks. | Holds |
+| [What a gateway admits](decisions/gateway-admission.md) | The first flow control, which refused what it could not confirm in time. | Superseded |
+| [Appeals](decisions/appeals.md) | Asking a validator to vote again on a batch that it had refused. | Superseded |
 
-- [Replacing a validator](proposals/design-replacing-a-validator.md), without consensus and without voiding a certificate.
-- [Spending past a contested slot](proposals/design-spending-past-a-contest.md), with all but the contested amount.
+### Wallets
+
+| Page | What was decided | Status |
+|---|---|---|
+| [A wallet that cannot sign twice](decisions/wallet-outbox.md) | The outbox, and how much can safely be spent. | Holds |
+| [The TypeScript outbox has no lock](decisions/typescript-outbox.md) | Write-once names in place of a lock, and a test that could not fail. | Holds |
+| [A client that trusts no gateway](decisions/trusting-no-gateway.md) | Racing gateways, and believing only proof. | Partly holds |
+| [One retry policy](decisions/one-retry-policy.md) | A wallet stays with one gateway for five seconds. | Holds |
+| [Verifying in JavaScript](decisions/verifying-in-javascript.md) | What a second client showed about the first. | Holds |
+| [Offering a stake](decisions/offering-a-stake.md) | How much depth a payout is offered, and how a script consents. | Holds |
+| [What a shop's name is](decisions/naming-a-shop.md) | A shop's name is its web origin, which signs its payment links. | Holds |
+| [Paying nobody twice after a restore](decisions/restoring-from-history.md) | A payment's id is hashed into its reference, so that a restored wallet can find it. | Holds |
+| [What the libraries link](decisions/fewer-dependencies.md) | A smaller SDK, and an easy fix that would have tripled a validator's cost. | Holds |
+
+### Merchants and the indexer
+
+| Page | What was decided | Status |
+|---|---|---|
+| [Two thousand invoices a second](decisions/merchant-batched-writes.md) | One writer, and one transaction for all that waits. | Holds |
+| [When may an invoice expire?](decisions/merchant-missing-payments.md) | Only after a quorum read, and not while its payment may be missing. | Partly holds |
+| [A treasury whose database can forget](decisions/treasury.md) | Never signing twice, even after a restore or a failover. | Holds |
+| [Following every feed](decisions/indexer-following.md) | List every validator's feed, fetch each entry once, and check the result against checkpoints. | Holds |
+| [167 bytes a transfer](decisions/indexer-storage.md) | What the indexer stores, and how it searches. | Holds |
+
+### Testing and measuring
+
+| Page | What was decided | Status |
+|---|---|---|
+| [The simulator: a hundred thousand seeds, and proof that they can fail](decisions/simulator.md) | Making a seed cheap, and planting bugs to show that it can fail. | Holds |
+| [Checking every state at n = 4](decisions/model-check.md) | What made the model small enough, and what it leaves out. | Holds |
+| [A history checker for 90 million transfers](decisions/history-checker.md) | Comparing ledgers that no one machine can hold. | Holds |
+| [Checking one record at the full rate](decisions/checking-at-the-full-rate.md) | Splitting the checker among threads, without checking less. | Holds |
+| [Tests that can see](decisions/tests-that-can-see.md) | Forgeries that would hurt, and a disk that keeps only what was synced. | Holds |
+| [Fuzzing](decisions/fuzzing.md) | Getting past the signatures. | Holds |
+| [Measuring from outside](decisions/measuring-from-outside.md) | A lab that is hard to flatter. | Holds |
+| [Scenarios as data, and what they showed of the old flow control](decisions/scenarios.md) | One file for each fault test. | Holds |
+| [Playing the other 99](decisions/playing-the-other-99.md) | Measuring one real validator in a committee of 100. | Holds |
+| [The worst adversary that we could write](decisions/the-worst-adversary.md) | Floods hurt most, and a Byzantine validator that votes at all is helping. | Holds |
+
+## Incidents
+
+### Under load
+
+These are in order of time.
+
+| Page | What went wrong | Status |
+|---|---|---|
+| [Getting to 100 validators at 150,000 a second](incidents/full-scale.md) | What broke only at full size, including a network that stopped after seven minutes. | Holds |
+| [Accounts in pages](incidents/ledger-pages.md) | 1.6 GiB of memory that only a long run showed. | Holds |
+| [Installing without a pause](incidents/installing.md) | Installing a checkpoint stopped a validator's votes for up to 30 s. | Holds |
+| [Backlogs that feed themselves](incidents/backlogs.md) | Seven ways in which being behind made more work. | Superseded |
+| [Fetching what was in our own queue](incidents/own-queue.md) | A collapse at full size, with 33 validators slow. | Partly holds |
+| [Reads at full size](incidents/reads-at-full-size.md) | The first check at full size failed, and we guessed at the cause. | Partly holds |
+| [Overload that did not end](incidents/overload.md) | The six causes of that failure. | Partly holds |
+| [Laggards that stayed behind](incidents/laggards.md) | The second check failed: a validator that is catching up must sometimes stop voting. | Holds |
+| [After an outage](incidents/after-an-outage.md) | The third check failed: a backlog did not drain after a partition. | Partly holds |
+| [An overload that liars hide](incidents/hidden-overload.md) | Byzantine validators that vote for most of each batch can hide an overload. | Superseded |
+| [Reads that outlast their callers](incidents/slow-reads.md) | A read that began again for ever, and a list that gave a wrong answer. | Partly holds |
+| [Draining beside the worst](incidents/draining-beside-the-worst.md) | Goodput collapsed when gateways were short of cores. | Holds |
+
+### Found by reviews, attacks and the simulator
+
+| Page | What was found | Status |
+|---|---|---|
+| [Bugs that the simulator found](incidents/bugs-found.md) | Each with its seed, and our wrong guesses. | Partly holds |
+| [A hostile reading of the validator](incidents/hostile-review.md) | 28 findings from reading the rules as an attacker. | Partly holds |
+| [Liars that put off checkpoints](incidents/wasted-turns.md) | Five ways in which Byzantine validators wasted honest turns. | Holds |
+| [Judging an entry without fetching it](incidents/outlines.md) | One Byzantine validator made honest feeds too slow to follow. | Partly holds |
+| [Lists of undecided transfers that never ended](incidents/undecided-lists.md) | Senders could keep a list from ending. | Holds |
+| [What senders leave behind](incidents/what-senders-leave-behind.md) | Frozen accounts and abandoned transfers held up everyone's finishing and reads. | Holds |
+| [Attacks that we had only reasoned about](incidents/attacks-played-out.md) | Most of them worked. | Holds |
+| [Saying what a wallet does not know](incidents/what-a-wallet-does-not-know.md) | True receipts under false headings, and a payroll paid twice. | Partly holds |
+| [Attacking the new receipts](incidents/attacking-the-new-receipts.md) | Six holes in receipts, depth and recovery. | Holds |
+| [Attacking the queue](incidents/attacking-the-queue.md) | Seven holes in the flow control. | Holds |
+| [Attacking the budgets](incidents/attacking-the-budgets.md) | Memory held, but questions and empty frames stopped a gateway's payments. | Holds |
+| [Attacking the treasury and the history](incidents/attacking-the-treasury.md) | Five holes, of which one paid twice. | Holds |
+
+## Runs
+
+Each is a record. [Performance](../docs/performance.md) and [the promises](../docs/promises.md) have the latest results.
+
+| Page | What was run |
+|---|---|
+| [Checks of the promises, and three that failed at full size](runs/checks-of-the-promises.md) | Every independent check up to `260a6af`. |
+| [The baseline](runs/baseline.md) | The first version that made a payment. |
+| [The first runs on many machines](runs/first-runs-on-many-machines.md) | Every run up to `0a79fc8`. Several collapsed. |
+| [Half a second with a third dark](runs/half-a-second.md) | Runs at a third of full size, floods by 33 validators, and a deadlock. |
+| [The first runs at full size with one queue](runs/full-size-with-one-queue.md) | `bdb5f46`, with 33 validators dark, slow or killed. |
+| [Runs on one machine](runs/runs-on-one-machine.md) | Every measurement on one machine up to `260a6af`. |
+| [Beside Mysticeti and CometBFT](runs/beside-other-systems.md) | The same payments through two consensus systems. |
+
+## Proposals
+
+| Page | What it is for | Status |
+|---|---|---|
+| [Replacing a validator](proposals/design-replacing-a-validator.md) | Changing the committee without consensus. A validator that loses its disk meanwhile allows a double spend. | Unsound |
+| [Spending past a contested slot](proposals/design-spending-past-a-contest.md) | Freeing most of a frozen account's money. It can overdraw the account. | Unsound |

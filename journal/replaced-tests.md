@@ -1,5 +1,7 @@
 # Tests that were changed after they failed
 
+> 2027-01-01, `777178a`. **Kept up to date.** Each entry has its own verdict.
+
 Our rule: when a fault test fails, fix the system. If the test itself is wrong, replace it with one as strict, and have someone
 who did not write the change check it. The first four were checked so.
 

@@ -1,6 +1,6 @@
 # Appeals
 
-*The gateway's overload rules on this page were replaced by [one queue](one-queue.md).*
+> 2027-01-01, `59932ec`. **Superseded.** Appeals were deleted, with the other rules for overload, by [one queue](one-queue.md).
 
 ## The problem
 A quorum has voted, one of them refused some runs, and one validator is silent. If the refuser is honest and the silent one is dark, the runs

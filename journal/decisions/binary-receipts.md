@@ -1,5 +1,7 @@
 # Receipts as bytes, and what real wallets cost
 
+> 2027-01-02, `40fa0a5`. **Holds.**
+
 **The problem.** Every figure so far was for streams, where a thousand receipts share one certificate. A real wallet makes one HTTPS request, and gets
 all 67 votes to itself. As JSON that is 12,713 bytes, or 1.9 GB a second at the target.
 
@@ -16,7 +18,7 @@ JSON stays the default, so `curl` works as before. The SDKs go by the answer's `
 ## Measuring it on one machine
 
 A hundred real validators do not fit beside a gateway at 12,500 a second. So `lantern-lab requests --played` plays them: real links and real votes, but no checking.
-[The results](../../docs/performance-one-machine.md#one-gateway-with-real-wallets) are in the guide.
+[The results](../runs/runs-on-one-machine.md#one-gateway-with-real-wallets) are in the guide.
 
 **A wrong guess.** We expected the receipt's form to decide the cost. It is a sixth of it. A new connection costs more than three times as much as a kept one,
 and the profile of that is flat: the key exchange, the kernel, and waking threads.

@@ -1,5 +1,7 @@
 # Whoever causes work or holds memory pays for it
 
+> 2027-01-02, `26966bd`. **Holds.** Peers have since been given [less room and time](../runs/half-a-second.md#floods-that-three-liars-could-not-show).
+
 ## The problem
 Outside testing stopped a network in three cheap ways, and found a fourth fault that cost most of the latency with a third of the committee dark.
 Each had the same root: a limit was for one connection, or the bill went to the wrong party.

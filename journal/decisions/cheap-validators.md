@@ -1,8 +1,10 @@
 # Cheap validators: fewer waits for memory, and fewer wake-ups
 
+> 2027-01-02, `63969f5`. **Holds.** [The guide](../../docs/performance-one-machine.md#what-a-transfer-costs) has the present figures.
+
 We wanted the rules' thread at half its cost in `0a79fc8`, and a whole validator at twice the bare check of a signature.
 [The last attempt](fewer-misses.md) reached 0.76. **This one reaches 0.49 to 0.58, so three runs of four still miss.** The whole process is a
-tenth to a fifth cheaper. [The results](../../docs/performance-one-machine.md#what-a-transfer-costs) are measured apart.
+tenth to a fifth cheaper. [The results](../runs/runs-on-one-machine.md#what-a-transfer-costs) are measured apart.
 
 ## How it was measured
 Every figure is of `lantern-lab solo --committee 100 --wallets 40000000 --rate 150000` for 6 to 12 s, on eight cores of a virtual

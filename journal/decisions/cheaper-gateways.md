@@ -1,10 +1,12 @@
 # Cheaper gateways, and cheaper batches
 
+> 2027-01-02, `40fa0a5`. **Holds.**
+
 **The problem.** With 10 validators, 3 of them dark, at 100,000 a second, a transfer cost 7 × 7.5 µs in validators and 16 to 18 in gateways. A consensus system did
 the same job for four fifths of that. And on two cores the freeze's backlog hardly drained.
 
 The machine was shared with builds, at a load of 40 to 80. The same binary's cost moved by a tenth between runs, so small differences below mean little.
-[The guide](../../docs/performance-one-machine.md#what-a-transfer-costs-in-all) has the final comparison.
+[The guide](../runs/runs-on-one-machine.md#what-a-transfer-costs-in-all) has the final comparison.
 
 ## What the profile said
 

@@ -1,5 +1,7 @@
 # Checking one record at the full rate
 
+> 2027-01-01, `6d17e6e`. **Holds.**
+
 `lantern-lab bench` stalled near 150,000 payments a second. Its checker had one thread, and took about 12 µs for each payment, where
 there are 6.7. All figures here are from a shared machine.
 

@@ -1,5 +1,7 @@
 # Everyone votes, though fewer could
 
+> 2027-01-01, `4c54c3b`. **Holds.**
+
 **The problem.** Every validator checks every sender's signature. That is the floor under its cost for each
 transfer. Only a quorum's votes are needed, so up to a third of that work is spare.
 

@@ -1,5 +1,8 @@
 # Agreeing on a state without an order
 
+> 2027-01-01, `7472f8a`. **Holds.** A signer may now be [10 s behind](../incidents/after-an-outage.md#cuts-and-disks), and the "understudy" is called
+> a backup proposer.
+
 ## The problem
 A checkpoint needs a quorum to sign one state. No two validators ever hold the same state: at 150,000 transfers a
 second they are always some tens of thousands apart, in both directions. The starting design says that a proposer names

@@ -1,5 +1,7 @@
 # Explaining every slow payment
 
+> 2027-01-02, `c91a351`. **Holds.**
+
 With a third of the committee dark, p99 was 1,262 ms, and no figure that we kept said why. A throwaway patch found the causes. It wrote a line to a file for each event in each
 process, and a script joined the files afterwards. An operator could use none of that. [The gateway's guide](../../docs/gateway.md#why-payments-are-slow) describes what replaced it.
 

@@ -1,5 +1,8 @@
 # Who goes first on a busy validator
 
+> 2027-01-01, `ec085a0`. **Partly holds.** Fair queueing by measured time still decides who goes first. The bounds on memory were replaced by
+> [budgets](budgets.md), and a listed gateway's batch is no longer refused for having waited.
+
 ## The problem
 Anyone may talk to a validator, and a request costs from a microsecond to about 40 ms (8,192 signatures at 5 µs). One client
 must not hold up the rest, and a gateway that no operator has listed must still get the whole of an idle validator.

@@ -1,5 +1,7 @@
 # What the libraries link
 
+> 2027-01-02, `c91a351`. **Holds.**
+
 Someone who embedded the Rust SDK also linked the gateway's server and the validator's rules. `lantern-protocol`, which is pure functions, linked `tokio`. And every key signed with a
 library that its authors mark as alpha, even for an operator who had chosen the conservative one.
 

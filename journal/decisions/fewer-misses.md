@@ -1,5 +1,7 @@
 # Fewer cache misses in the rules
 
+> 2027-01-02, `980bd0e`. **Partly holds.** What it kept is still there, but its figures were overtaken by [the next attempt](cheap-validators.md).
+
 Once a backlog waits in one queue, capacity sets how fast it drains. We wanted the rules' thread at half its cost in `0a79fc8`, and
 a whole validator at twice the bare check of a signature. **The thread now costs about three quarters, so the first target is
 missed. The second is not shown either way.** This follows [the first attempt](the-rules-thread.md).

@@ -1,5 +1,7 @@
 # Fuzzing
 
+> 2027-01-01, `342157d`. **Holds.** Its runs are of that day's code.
+
 **The problem.** No input may panic a server, and release builds abort on a panic. But a fuzzer cannot guess a signature, so
 blind bytes stop at the first check.
 

@@ -1,6 +1,7 @@
 # What a gateway admits
 
-*The gateway's overload rules on this page were replaced by [one queue](one-queue.md).*
+> 2027-01-01, `9bd8c74`. **Superseded.** Its rules for overload were replaced by [one queue](one-queue.md). A client's debt for refused transfers, and
+> the slow lane for forgers, remain.
 
 Real figures here come from a 32-core machine that other work held at a load of 70 to 500. Each is one run.
 

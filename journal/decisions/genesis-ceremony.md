@@ -1,5 +1,7 @@
 # Founding a network among strangers
 
+> 2027-01-01, `0314bff`. **Holds.**
+
 ## The problem
 
 A hundred operators must agree on one genesis, with 40 million balances, and trust no coordinator.

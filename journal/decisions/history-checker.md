@@ -1,5 +1,7 @@
 # A history checker for 90 million transfers
 
+> 2027-01-01, `ef23ae3`. **Holds.**
+
 **The problem.** One checker has to serve the simulator, with 100,000 tiny histories, and the largest real run: 90 million
 transfers on twelve load machines, from each of which about 1 MB can be collected. It may share no code with the validator.
 

@@ -1,5 +1,7 @@
 # An HTTP server that strangers cannot fill
 
+> 2027-01-02, `88edd91`. **Holds.** It was amended after [an attack on it](../incidents/attacking-the-budgets.md).
+
 ## The problem
 
 Outside testing took 1.4 GiB of a gateway with one HTTP/2 connection whose bodies never ended, and 1.5 GiB with 1,000 half-sent

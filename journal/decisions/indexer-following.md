@@ -1,5 +1,7 @@
 # Following every feed
 
+> 2027-01-02, `3c9ea80`. **Holds.**
+
 An indexer must find each payment within 5 s, while a third of its sources lie. The lie that matters is silence: an entry proves
 itself, but its absence proves nothing.
 

@@ -1,5 +1,7 @@
 # 167 bytes a transfer
 
+> 2027-01-02, `3c9ea80`. **Holds.**
+
 The budget was 400 bytes a transfer, at 150,000 a second, with any account's first page in 200 ms. A receipt with 67 votes is 5 KB.
 
 ## What is stored

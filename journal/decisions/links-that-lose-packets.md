@@ -1,5 +1,7 @@
 # Links that lose packets
 
+> 2027-01-02, `897e406`. **Holds.**
+
 ## The problem
 
 With `f` validators dark, every batch needs every link of its gateway, so the worst link sets the wait. We had left the choice of congestion

@@ -1,5 +1,8 @@
 # Links
 
+> 2027-01-01, `ec085a0`. **Partly holds.** The keys, the heartbeats and the queues are as described. Congestion control is [no longer left to the
+> operator](links-that-lose-packets.md), and only a gateway's link gets the wide receive window.
+
 ## One key for votes and for TLS
 A link must be pinned to a committee key. Self-signed certificates would bring X.509, names and expiry, all to be ignored.
 Raw public keys (RFC 7250) bring none. The obstacle was that our keys sign only `length(domain) || domain || message`, and

@@ -1,5 +1,7 @@
 # Measuring from outside
 
+> 2027-01-01, `a55a1ee`. **Holds.**
+
 The lab must say how long a payment takes, at 150,000 a second, on machines that share no files and can hand
 back about a megabyte each. It must also be hard to flatter. Every figure below comes from one run on a
 32-core machine that other builds and tests kept at a load of 60 or more, so treat each as rough.

@@ -1,5 +1,7 @@
 # Two thousand invoices a second
 
+> 2027-01-01, `4443fe1`. **Holds.**
+
 One service must mark 2,000 invoices a second as paid, within a second at p99, and survive `kill -9`. Each
 invoice is three writes: opened, paid, and its webhook delivered. A sync for each would be 6,000 a second. So
 there is one writer, and each transaction carries all that arrived during the last. The payments, the events

@@ -1,5 +1,8 @@
 # When may an invoice expire?
 
+> 2027-01-01, `4443fe1`. **Partly holds.** Its first rule, which let invoices expire while money was missing, was wrong: read on to the second.
+> Refunds are now signed by [the treasury](treasury.md), and missing receipts come from [an indexer](indexer-following.md).
+
 A gateway cannot forge a payment, but it can leave one out. The service can also be down past a deadline.
 Either way, a timer would tell a customer who paid in time that the invoice has expired. BTCPay's users
 report late, partial and excess payments again and again, so we wanted the rule to be exact.

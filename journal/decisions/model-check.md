@@ -1,5 +1,7 @@
 # Checking every state at n = 4
 
+> 2027-01-01, `ef23ae3`. **Holds.**
+
 **The problem.** The simulator samples schedules. The dangerous ones here need eight to fifteen steps in one exact order.
 
 ## What made it small enough

@@ -1,5 +1,7 @@
 # What a shop's name is
 
+> 2027-01-02, `2035de9`. **Holds.**
+
 An outside tester made a link whose label was "Harbor Tea ✓ Verified", and the wallet showed it over any address. We then marked
 every label as unchecked. That was true, but it left an honest shop looking just like a thief.
 

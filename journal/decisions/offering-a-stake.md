@@ -1,5 +1,7 @@
 # Offering a stake
 
+> 2027-01-02, `44eef79`. **Holds.**
+
 Depth is bought with money that nobody gets back, so a wallet must neither spend it unasked nor leave a payroll crawling without a word.
 
 - **How much to offer.** Full depth costs 255 reserves, and pays 4,096 rows in one round trip. The depth that takes 64 round trips costs 3 reserves

@@ -1,5 +1,8 @@
 # One queue
 
+> 2027-01-02, `6348990`. **Holds.** It was amended after [a review](../incidents/attacking-the-queue.md) and [runs beside
+> attackers](../incidents/draining-beside-the-worst.md).
+
 ## The problem
 
 At full size, with 25 validators dark, an 8 s partition left a backlog of 1.3 million that never drained under load, and payments waited up to 64 s.

@@ -1,5 +1,7 @@
 # One retry policy
 
+> 2027-01-02, `7a9cb72`. **Holds.**
+
 The Rust SDK asked a second gateway after 400 ms, the TypeScript SDK after 1,500 and the lab after 1,000. So the load that we measured was not
 the load that wallets make. And when validators were slow, every wallet copied its transfer into every gateway's queue. `?copy` asked gateways
 to guess which copies to refuse. Now that a gateway queues a transfer until it is confirmed, a wallet can stay put, and `?copy` is gone.

@@ -1,5 +1,7 @@
 # Persist before sending, in one place
 
+> 2027-01-01, `7472f8a`. **Holds.** The gate is now the type `Pending`, in [the safety core](safety-core.md).
+
 ## The problem
 P2 says that a signature is on disk before it is sent. Votes are the obvious case. Marks, readouts, reports, positions and
 checkpoint signatures all need it too, and each relies on different records.

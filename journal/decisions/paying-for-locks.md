@@ -1,5 +1,8 @@
 # Paying for locks
 
+> 2027-01-02, `8d1f4c1`. **Holds.** A receipt has since gained [a second Merkle
+> path](../incidents/attacking-the-new-receipts.md#a-receipt-for-every-transfer-of-a-run).
+
 ## The problems
 
 Outside testing found three, with one root: a validator kept things for ever that cost their maker nothing.

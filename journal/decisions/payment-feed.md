@@ -1,5 +1,7 @@
 # A payment feed that neither liars nor lost disks can make incomplete
 
+> 2027-01-01, `4717b06`. **Holds.**
+
 Validators have no index by recipient. Each numbers its own feed, and positions in two feeds are unrelated. A
 merchant must still miss nothing when a validator dies, lags or hides payments, or when it changes gateway.
 

@@ -1,5 +1,7 @@
 # Playing the other 99
 
+> 2027-01-01, `6bda85f`. **Holds.**
+
 Only 100 validators at 150,000 transfers a second prove the target, and they need fifty machines. `lantern-lab solo`
 runs one, and plays the rest. The question was how much of the rest to play. Every figure here is from one run on a
 32-core machine at a load average of 35 to 500, so none is a result.

@@ -1,5 +1,7 @@
 # Paying nobody twice after a restore
 
+> 2027-01-02, `2035de9`. **Holds.**
+
 A payout's ids lived only in the wallet's folder. [After a restore](../incidents/what-a-wallet-does-not-know.md) the wallet could count the transfers that it had
 no names for, and so it refused every named payment until someone had checked by hand. An indexer can now show those transfers. It cannot say what they were for.
 

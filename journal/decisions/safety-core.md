@@ -1,5 +1,7 @@
 # A safety core that can be audited
 
+> 2027-01-02, `bc5954f`. **Holds.**
+
 ## The problem
 An outside reader found `Validator` to be one object of 31 fields and 153 methods, in files that called each other in a
 circle. The lines that could lose money lay unmarked among the tuning. Persisting before sending was a choice between two

@@ -1,5 +1,7 @@
 # Scenarios as data, and what they showed of the old flow control
 
+> 2027-01-02, `42bccca`. **Holds.** Its figures are of the flow control that [one queue](one-queue.md) replaced.
+
 The main fault check was 235 lines of bash with a timetable language, and a relay in Python, beside the lab's own faults and proxy. A new
 timetable meant a new script, its limits were judged by eye, and it ran on one machine only. The new flow control needed half a dozen timetables.
 

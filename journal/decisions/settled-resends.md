@@ -1,5 +1,7 @@
 # Voting again for what has settled
 
+> 2027-01-01, `7472f8a`. **Holds.** The table is `crates/safety/src/state/history.rs`.
+
 ## The problem
 A run may start with transfers that are already settled: a wallet resent one, or a gateway repeats a hot sender's last
 run. The running hash vouches for them too, so a validator may accept them only if they are the very ones that settled.

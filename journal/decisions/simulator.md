@@ -1,5 +1,7 @@
 # The simulator: a hundred thousand seeds, and proof that they can fail
 
+> 2027-01-01, `e10a23c`. **Holds.** Its table is of that day. `crates/sim/planted-bugs.toml` lists the present planted bugs.
+
 ## Making a seed cheap
 
 A signature takes tens of microseconds to check, and a committee checks each one many times. Fake signatures

@@ -1,5 +1,7 @@
 # A spent disk budget
 
+> 2027-01-02, `fd1d9df`. **Holds.**
+
 ## The problem
 A validator exited at 63/64 of its disk budget, or if it had not voted for `2f + 2` turns and five minutes. Byzantine validators can make checkpoints late, so they could
 make an honest validator need its operator. Removing the exit is not enough, since there were two ways to wait for ever. Each has a test with real processes, in

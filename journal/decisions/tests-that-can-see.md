@@ -1,5 +1,7 @@
 # Tests that can see
 
+> 2027-01-02, `402c397`. **Holds.**
+
 Outside testing planted eight bugs that passed all 453 Rust tests. Six skipped the verification of one kind of message,
 and two skipped a sync. In both cases our tests did the right kind of harm, in a way that could not matter.
 

@@ -1,10 +1,13 @@
 # A cheaper rules' thread
 
+> 2027-01-01, `6d17e6e`. **Partly holds.** The account index and the allocator's setting remain. Trails are [gone](paying-for-locks.md), and locks and
+> prefetching were [rewritten](cheap-validators.md).
+
 The rules run on one thread. It was 97% busy at 500,000 transfers a second, and on rented machines it limits a validator
 that [skips vouched signatures](vouching.md). `perf` showed almost no computing there. The thread waits for memory.
 
 **Every figure here is from a shared machine**, at a load average of 15 to 45. The same binary varied by half from one run to
-the next. [The results](../../docs/performance-one-machine.md) are measured apart.
+the next. [The results](../runs/runs-on-one-machine.md) are measured apart.
 
 ## On a scratch benchmark
 It had 40 million accounts and 6,000 batches of 750 in the lab's mix, with 40 batches locked at a time and no signatures.

@@ -1,5 +1,7 @@
 # The worst adversary that we could write
 
+> 2027-01-02, `d4003bd`. **Holds.** Its figures are of older code. [Performance](../../docs/performance.md) has the present ones.
+
 **The problem.** Our runs with "33 lying" were easier than those with 33 dark, since most of those liars voted well. They were written to
 break safety. None flooded its peers, faked a queue, or voted promptly and then fell silent. And no attacker in the lab had any money to speak of.
 So someone who had not written the gateway wrote `--faulty K:worst`, and `--abuse hoard`, `funded` and `direct`.

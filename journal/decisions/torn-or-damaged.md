@@ -1,5 +1,7 @@
 # Telling a torn tail from damage
 
+> 2027-01-01, `ec085a0`. **Holds.** [Later tests](tests-that-can-see.md#syncs) also simulate power cuts.
+
 ## The problem
 A record that was being written at a crash must be dropped. A record that was synced must never be dropped in silence,
 because a vote may rest on it. On the disk the two look alike. We synced 200 records into raft-engine, fjall, RocksDB and

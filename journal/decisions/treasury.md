@@ -1,5 +1,8 @@
 # A treasury whose database can forget
 
+> 2027-01-02, `7e256d0`. **Holds.** [An attack on it](../incidents/attacking-the-treasury.md) changed how a payout that may have been paid is
+> resolved.
+
 An exchange must send thousands of withdrawals a second from one account, and two signatures for one slot can freeze that
 account for good. Refunds were signed by the wallet, whose outbox is a SQLite file beside the key. Two instances would have had
 two outboxes, and so two ideas of the next slot. So the slot had to move into the shared database. But a database can go back

@@ -1,5 +1,8 @@
 # A client that trusts no gateway
 
+> 2027-01-01, `0314bff`. **Partly holds.** Reads still race gateways, but transfers follow [one retry policy](one-retry-policy.md). `--direct` [moved
+> out of the SDK](fewer-dependencies.md#the-rest), and [exports are gone](restoring-from-history.md#what-went).
+
 ## The problem
 
 A gateway can be dead, slow or lying, and the client cannot tell which. Linera's tracker shows the cost of waiting to find

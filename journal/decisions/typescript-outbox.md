@@ -1,5 +1,7 @@
 # The TypeScript outbox has no lock
 
+> 2027-01-01, `6fc0794`. **Holds.**
+
 **The problem.** Two processes or two tabs with one key must never sign two transfers for a slot, even if either is killed
 at any instant. That could freeze the account for good.
 

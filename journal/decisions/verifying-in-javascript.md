@@ -1,5 +1,7 @@
 # Verifying in JavaScript
 
+> 2027-01-01, `6fc0794`. **Holds.**
+
 Writing a second client showed three things that the Rust alone could not.
 
 **One liar could have stopped every read in a browser.** `Counters.next` is a JSON number. A validator could sign

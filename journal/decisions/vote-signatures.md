@@ -1,5 +1,7 @@
 # Votes are lists of Ed25519 signatures, not BLS aggregates
 
+> 2027-01-01, `4c54c3b`. **Holds.**
+
 **The problem.** With 100 validators a receipt holds 67 signatures, and 5,198 bytes. BLS signatures add up to
 one. But they add up cheaply only over the same message, and our votes need not match.
 

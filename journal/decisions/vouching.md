@@ -1,5 +1,7 @@
 # Sparing the slowest validator
 
+> 2027-01-01, `5fc4ee2`. **Holds.**
+
 ## The problem
 With 33 of 100 away, every honest validator is in every quorum. At full size that case [missed the target by
 seconds](../incidents/full-scale.md#with-33-faulty-the-worst-machine-sets-the-rate), while the typical machine was a third idle. A few
@@ -51,7 +53,7 @@ Vouching was not enough at full size either. There the worst validator now staye
 
 With those mended, the ten validators above, on new machines of the same sizes, had a p99 of 639 and 582 ms (`1ca52a8`). The two-core machine was
 full throughout, and was vouched for on about 60 batches a second. We meant the second run to have vouching off, but our script failed to turn it off,
-so we do not know that it would have missed without. On one machine, [vouching alone](../../docs/performance-one-machine.md#a-stall-with-a-bare-quorum)
+so we do not know that it would have missed without. On one machine, [vouching alone](../runs/runs-on-one-machine.md#a-stall-with-a-bare-quorum)
 turned a backlog that never drained into one that drained in 4 s.
 
 The pause in verifying changed once more. A [review](../incidents/hostile-review.md) showed that one listed gateway could stop all of it, so now only that

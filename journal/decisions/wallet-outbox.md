@@ -1,5 +1,7 @@
 # A wallet that cannot sign twice
 
+> 2027-01-01, `0314bff`. **Holds.** A simulated power cut [has since been tested](tests-that-can-see.md#syncs).
+
 ## The problem
 
 In this family of systems honest users freeze their own accounts. A payment times out, the wallet builds a new one for the

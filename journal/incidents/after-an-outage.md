@@ -1,7 +1,10 @@
 # After an outage
 
+> 2027-01-01, `17f9d2e`. **Partly holds.** The changes to validators remain, but one that is out of room [no longer needs its
+> operator](../decisions/spent-budget.md). "Liars that help" is about the flow control that [one queue](../decisions/one-queue.md) replaced.
+
 ## The problem
-[The check at full size](../../docs/promises.md#the-eighth-run-full-size-and-it-failed-after-the-split) split the committee for 8 s. The network then confirmed 108,000 a second
+[The check at full size](../runs/checks-of-the-promises.md#the-eighth-run-full-size-and-it-failed-after-the-split) split the committee for 8 s. The network then confirmed 108,000 a second
 of the 150,000, made no checkpoint for 140 s, and lost validators to their disks. We had no machines left to try again, only that run's counters.
 **Nothing on this page has been run at full size.**
 

@@ -1,5 +1,7 @@
 # Attacking the queue
 
+> 2027-01-02, `c44b8ce`. **Holds.**
+
 A review of [the flow control](../decisions/one-queue.md) by someone who wrote none of it. The tests are in `crates/core/tests/gateway/backlog.rs`, and each
 named in the table failed before its fix. Nothing found could lose money, and no input was found that panics a gateway.
 

@@ -1,5 +1,7 @@
 # Attacks that we had only reasoned about
 
+> 2027-01-01, `64ef0d0`. **Holds.**
+
 `docs/security.md` listed several attacks as "not played out". We played them in the simulator. The tests are in `crates/sim/tests`.
 
 ## Fences against cuts

@@ -1,12 +1,13 @@
 # Backlogs that feed themselves
 
-*The gateway's overload rules on this page were replaced by [one queue](../decisions/one-queue.md).*
+> 2027-01-01, `724e874`. **Superseded.** The gateway's rules here were replaced by [one queue](../decisions/one-queue.md). Only the fourth change, to
+> when a lock is overdue, is as described.
 
 ## The problem
 At full size with a bare quorum, a validator that stalled for a second or two left a backlog that took tens of seconds to clear, on
 machines that were a third idle. Four real validators showed the same. With one dark and one frozen for 2 s, a network that had carried
 85,000 a second confirmed about 73,000 for the rest of the run, while its wallets sent 3.7 million transfers again.
-[The figures](../../docs/performance-one-machine.md#a-stall-with-a-bare-quorum) are with the others.
+[The figures](../runs/runs-on-one-machine.md#a-stall-with-a-bare-quorum) are with the others.
 
 The rule that we wanted: a payment costs no more when the network is behind. Seven things broke it. The first five were found by
 reading and changed together, so we cannot say what each was worth.

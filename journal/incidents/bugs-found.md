@@ -1,5 +1,8 @@
 # Bugs that the simulator found
 
+> 2027-01-01, `573ab91`. **Partly holds.** Each bug is still mended, but the gateway's timers and the payment feed have since been rewritten, as [one
+> queue](../decisions/one-queue.md) and [a feed that follows everyone](../decisions/payment-feed.md).
+
 All but the false alarm were in the rules that ship. Each has a regression test, in `crates/sim/tests` or `crates/core/tests`.
 
 ## The first checkpoint deleted itself

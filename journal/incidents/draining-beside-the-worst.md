@@ -1,5 +1,7 @@
 # Draining beside the worst
 
+> 2027-01-02, `e42425e`. **Holds.** The split has since [been run on an idle machine](../runs/runs-on-one-machine.md#after-an-outage).
+
 [The queue](../decisions/one-queue.md) passed the freeze with two validators dark. It failed beside the [worst validators](../decisions/the-worst-adversary.md), and on a machine that was
 short of cores `scenarios/split.toml` confirmed only a sixth to a third of its payments. A queue should slow down there, and not collapse.
 We read every node's metrics each second, and profiled the seconds that looked wrong.

@@ -1,6 +1,8 @@
 # Getting to 100 validators at 150,000 a second
 
-The figures are in [docs/performance.md](../../docs/performance.md). This is what stood in the way, in the order that we
+> 2027-01-01, `3b03cf3`. **Holds.** Some periods and thresholds have changed since. `crates/core/src/validator/tuning.rs` has the present ones.
+
+The figures are in [the first runs on many machines](../runs/first-runs-on-many-machines.md). This is what stood in the way, in the order that we
 met it. Every stage passed its tests and its small benchmarks first, and none of these showed there.
 
 ## The rules' thread: 2.4 µs, most of it waiting for memory

@@ -1,6 +1,6 @@
 # An overload that liars hide
 
-*The gateway's overload rules on this page were replaced by [one queue](../decisions/one-queue.md).*
+> 2027-01-01, `aef01fc`. **Superseded.** The second window was deleted by [one queue](../decisions/one-queue.md). Its tests remain.
 
 ## The problem
 A liar votes at once for most of each batch. The rest needs an honest validator that cannot keep up. The gateway sees most transfers confirmed, and admits more.

@@ -1,5 +1,10 @@
 # A hostile reading of the validator
 
+> 2027-01-01, `ef23ae3`. **Partly holds.** The holes stay closed, but many of the first fixes are gone: spares (4) by [paying for
+> locks](../decisions/paying-for-locks.md), the special turns and proofs in feeds (7 and 9) by [later finishing](what-senders-leave-behind.md),
+> resting a source (17 to 20) by [a later play](attacks-played-out.md#feeds-made-slow-to-follow), and leeway and appeals (24 to 26) by [one
+> queue](../decisions/one-queue.md). [Known limits](../../docs/security.md#known-limits) says what is still open.
+
 The validator's rules were read against the design, line by line, before they had run. The reading found no double spend and
 no fork. It found these. The first three, and the flood of reads, have tests in `crates/sim/tests/traps/review.rs`, and each
 test was seen to fail with its fix undone.

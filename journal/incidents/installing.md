@@ -1,5 +1,7 @@
 # Installing without a pause
 
+> 2027-01-01, `dc41bb2`. **Holds.** What it calls sifting is now `reconcile`.
+
 ## The problem
 A validator that installed a checkpoint of 40 million accounts cast no vote for 13 to 30 seconds. With only a quorum alive, that
 stops every payment. Two ledgers do not fit in 6 GiB, so it dropped the old one and started again from its disk.

@@ -1,7 +1,9 @@
 # Laggards that stayed behind
 
+> 2027-01-01, `1b84c79`. **Holds.**
+
 ## The problem
-With [overload](overload.md) mended, [the check at full size](../../docs/promises.md#the-seventh-run-full-size-again-and-it-failed-later) ran well for 325 seconds, and
+With [overload](overload.md) mended, [the check at full size](../runs/checks-of-the-promises.md#the-seventh-run-full-size-again-and-it-failed-later) ran well for 325 seconds, and
 then failed. Validators that had been paused, starved or cut off had never caught up. Each lost about half a second every second. Nobody noticed until there were
 enough of them that a quorum needed one.
 
@@ -30,7 +32,7 @@ One run each. At niceness 2 both caught up, which is why our earlier runs on one
 - One that was short of disk began another fetch in the moment between moving its base and seeing the room that this made. It now waits for that.
 
 ## At full size
-[The same check](../../docs/promises.md#the-eighth-run-full-size-and-it-failed-after-the-split) then ran for 500 s with a p99 of 582 ms, through the faults that had ended it before. Validators that
+[The same check](../runs/checks-of-the-promises.md#the-eighth-run-full-size-and-it-failed-after-the-split) then ran for 500 s with a p99 of 582 ms, through the faults that had ended it before. Validators that
 were 15 s behind were current within about 30 s. Two that had been away for four minutes gained about a second every second, and one came within 10 s. But they never signed
 a cut, and in the end their disks were spent.
 

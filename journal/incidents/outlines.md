@@ -1,5 +1,8 @@
 # Judging an entry without fetching it
 
+> 2027-01-01, `1ca52a8`. **Partly holds.** Entries are still judged by which transfers they certify. A source of useless ones [is no longer
+> rested](attacks-played-out.md#feeds-made-slow-to-follow).
+
 ## The problem
 A [hostile reading](hostile-review.md) found that one liar could stop reads and checkpoints. By varying its own vote it made
 different entries of one batch for each validator. Honest feeds listed them all. Each peer then fetched every one with its whole

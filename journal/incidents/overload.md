@@ -1,6 +1,7 @@
 # Overload that did not end
 
-*The gateway's overload rules on this page were replaced by [one queue](../decisions/one-queue.md).*
+> 2027-01-01, `4d5f087`. **Partly holds.** The changes to validators remain, and so does the packing of messages. Seniority and the gateway's other
+> rules were replaced by [one queue](../decisions/one-queue.md), which also mended what this page calls not mended.
 
 ## The problem
 Two tests at full size had collapsed, and stayed so for as long as the load lasted: [the check with reads and liars](reads-at-full-size.md), and

@@ -1,5 +1,8 @@
 # Fetching what was in our own queue
 
+> 2027-01-01, `d31bb05`. **Partly holds.** A validator still waits for its own queue before it fetches. The gateway's leeway and marked copies went
+> with [one queue](../decisions/one-queue.md), and BBR [no longer pauses](../decisions/links-that-lose-packets.md).
+
 ## The problem
 With [the links](../decisions/links.md) and [the gateway](backlogs.md) mended, 33 dark gave a p99 of 1.2 s at full size, where it had been 11. The next run,
 with 33 slow, **collapsed**: p99 was 37 s, and P5 was broken. A smaller committee had failed in the same way, and we had put that down to its

@@ -1,9 +1,10 @@
 # Reads at full size
 
-**This was inferred from counters. [A profile](overload.md) later found five more causes, and this change was replaced.**
+> 2027-01-01, `5fb438b`. **Partly holds.** The cause was inferred from counters, and [a profile](overload.md) later found five more. Passes over the
+> locks are still spaced by their length, now a millisecond for each 1,000.
 
 ## The problem
-Every run that we had made at full size only paid. [The independent check](../../docs/promises.md#the-sixth-run-full-size-and-it-failed) also made 300 quorum reads a
+Every run that we had made at full size only paid. [The independent check](../runs/checks-of-the-promises.md#the-sixth-run-full-size-and-it-failed) also made 300 quorum reads a
 second. After 52 s the network fell to about 22,000 payments a second, and stayed there.
 
 This is the median validator's rules' thread, in percent of its time:

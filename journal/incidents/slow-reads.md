@@ -1,7 +1,10 @@
 # Reads that outlast their callers
 
+> 2027-01-01, `c10d422`. **Partly holds.** A read still goes on without its caller. A list [no longer starts again](undecided-lists.md), and the
+> script that it names is now `scenarios/split.toml`.
+
 ## The problem
-In [the check at full size](../../docs/promises.md#the-eighth-run-full-size-and-it-failed-after-the-split), 35 of the last 21,000 reads were answered. We blamed the backlog, and that was half of it.
+In [the check at full size](../runs/checks-of-the-promises.md#the-eighth-run-full-size-and-it-failed-after-the-split), 35 of the last 21,000 reads were answered. We blamed the backlog, and that was half of it.
 A read waits for the locks that it finds. The gateway gave up after 6 s, the caller tried again, and the new read found newer locks. So while a lock took over 6 s to settle,
 no read of a busy account could end, nor any that shared its round. We saw that on one machine, where the slowest read after a split took 27.8 s, and the slowest payment 15.9.
 

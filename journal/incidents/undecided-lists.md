@@ -1,5 +1,7 @@
 # Lists of undecided transfers that never ended
 
+> 2027-01-01, `64ef0d0`. **Holds.**
+
 ## The problem
 [An earlier fix](slow-reads.md#a-list-that-left-a-transfer-out) made a list start again whenever one of its senders thawed, so senders who kept thawing
 kept it from ending. And one run had reported a pocketed transfer as "neither counted nor listed", 30 s after a split, which nobody had explained.

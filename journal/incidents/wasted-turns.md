@@ -1,5 +1,8 @@
 # Liars that put off checkpoints
 
+> 2027-01-01, `6a5abb0`. **Holds.** A validator that is out of room [no longer exits at all](../decisions/spent-budget.md). The "understudy" is now a
+> backup proposer, and the "floor" the undo horizon.
+
 ## The problem
 At 150,000 transfers a second the log grows by 25 MB a second, and the default budget holds 260 seconds of it. That is six
 chances to make a checkpoint. If all six failed, every validator stopped until its operator raised the budget.

@@ -1,5 +1,8 @@
 # Saying what a wallet does not know
 
+> 2027-01-01, `88e8e63`. **Partly holds.** Commands still say when an answer is incomplete. The lasting history that it asks for now exists, so [a
+> restored wallet uses that, and exports are gone](../decisions/restoring-from-history.md).
+
 Outside testing found no false receipt, but several true receipts under false headings. `history` listed a part and looked whole.
 A restored wallet paid a whole payroll again. An export with a gap, and an audit of the genesis alone, exited 0. Each had one
 cause: the program answered from what it held, and never asked whether that was everything.

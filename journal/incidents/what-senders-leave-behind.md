@@ -1,5 +1,7 @@
 # What senders leave behind
 
+> 2027-01-01, `64ef0d0`. **Holds.** The validator "on duty" is now called a collector.
+
 ## The problem
 Finishing took 1,024 transfers a turn, in order of time. A frozen account was retried with all its locks, so a hundred accounts with 1,024 locks each filled the
 turns for ever, and an honest abandoned payment took 25 s. Reads waited in the same line. Each proof of equivocation was an entry in every feed, fetched by itself.

@@ -1,6 +1,22 @@
-# Design only: replacing a validator
+# Replacing a validator
+
+> 2027-01-01, `2b20ffd`. **Unsound.** As written, it allows a double spend: see [why](#why-it-is-unsound). Do not build it.
 
 Nothing here is built, and it has not been model-checked. Votes already sign an epoch, and nothing else is prepared.
+
+## Why it is unsound
+
+The argument below assumes that a validator which has stopped voting in the old epoch stays stopped. But that fact is only on its disk, and a disk may be lost.
+Take four validators, of which A, B and C are honest and D is Byzantine.
+
+1. A sees the handover, stops voting in the old epoch, and reports that it holds no locks.
+2. A's disk is wiped. It recovers from B, C and D. B and C have not yet seen the handover, and D hides it. So A votes in the old epoch again.
+3. A, C and D certify a transfer in the old epoch, and its sender keeps the certificate.
+4. B now sees the handover, and reports no locks. So does D. With A's first report, that is a quorum, and none of it mentions the transfer.
+5. The new committee certifies a different transfer for the same slot. Both receipts verify.
+
+Only one validator was Byzantine, and A's recovery followed every rule. A repair would have to make the stop outlast a lost disk, perhaps by reporting only once a quorum has stored the
+handover. Nobody has worked that out. The rest of this page is the proposal as it was written.
 
 ## The problem
 An operator leaves, or loses its key. The committee must change without consensus, and without voiding a certificate,

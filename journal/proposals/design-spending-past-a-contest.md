@@ -1,6 +1,20 @@
-# Design only: spending past a contested slot
+# Spending past a contested slot
+
+> 2027-01-01, `2b20ffd`. **Unsound.** As written, it lets an account be overdrawn: see [why](#why-it-is-unsound). Do not build it.
 
 Nothing here is built, and it has not been model-checked.
+
+## Why it is unsound
+
+Step 2 below notes that a certified transfer is either in one of the lists, or has been settled by a list's signer. But the escrow counts only the first kind.
+Take four validators, of which A, B and C are honest and D is Byzantine, and an account that holds 1,000.
+
+1. A, B and D certify a transfer of 900 in slot `s`. The owner delivers the certificate to A alone, which settles it, and so drops its lock.
+2. The owner signs `Skip`, and collects the lists of A, C and D. A no longer has the lock, C never had it, and D hides it. So the escrow is zero.
+3. B and C have not yet fetched the certificate, and still see a balance of 1,000. With D, they certify the resume, and then a transfer of 1,000 in the new lane.
+
+Certificates for 1,900 now exist, from an account that held 1,000. A repair would have each list also say what its signer has settled, and make voters catch up with that first.
+Nobody has worked that out. The rest of this page is the proposal as it was written.
 
 ## The problem
 A sender signed T1 and T2 for slot `s`, and neither has a certificate in sight. The account cannot send again. Unlocking is

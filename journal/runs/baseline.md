@@ -1,5 +1,7 @@
 # The baseline
 
+> 2027-01-01, `94449d3`. **A record.** It is of `fb2a8e5`.
+
 The tag `baseline` is `fb2a8e5`, the first commit in which a wallet paid through real gateways and validators, and the load
 verified the receipts. Later versions are measured against it.
 

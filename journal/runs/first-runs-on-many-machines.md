@@ -1,5 +1,7 @@
 # The first runs on many machines
 
+> 2027-01-01, `94449d3`. **A record.** It is of the code up to `0a79fc8`, whose flow control was replaced by [one queue](../decisions/one-queue.md).
+
 These are of the code up to `0a79fc8`, as we reported them then. [Performance](../../docs/performance.md) has the present figures.
 
 **The target** is 150,000 transfers a second among 40 million wallets and 100 validators, 33 of them faulty, with 99% of
@@ -9,13 +11,13 @@ payments confirmed within a second of being due. A payment is confirmed when the
 sits on the line, at 1.0 s, and one run of the same code gave 1.5 s. With a third away, one honest validator that cannot keep up holds up
 everyone: **p99 was 5.8 s in such a run,** and 28 s before the latest fixes. No run that was checked to its end showed a double spend, a lost payment or a wrong balance.
 
-**Those runs made no quorum reads. [The check that does](../../docs/promises.md#the-eighth-run-full-size-and-it-failed-after-the-split) has failed three times.** The last, with 16 liars and many
+**Those runs made no quorum reads. [The check that does](checks-of-the-promises.md#the-eighth-run-full-size-and-it-failed-after-the-split) has failed three times.** The last, with 16 liars and many
 faults, held a p99 of 582 ms for 500 s. Then the committee was split for 8 s. After that the network confirmed only 108,000 a second, and P5 was broken.
 [What we changed after that](../incidents/after-an-outage.md) has been run only on one machine. There twenty validators
-[pass that check at 50,000 a second](../../docs/promises.md#the-ninth-and-tenth-runs-twenty-validators-on-one-machine). At 70,000, near the machine's limit, a split still leaves some payments waiting 47 s.
+[pass that check at 50,000 a second](checks-of-the-promises.md#the-ninth-and-tenth-runs-twenty-validators-on-one-machine). At 70,000, near the machine's limit, a split still leaves some payments waiting 47 s.
 
 This page has the runs on many machines, and the comparison with the first version.
-[Another](../../docs/performance-one-machine.md) has those on one machine: smaller committees, cost, restarts, floods and merchants.
+[Another](runs-on-one-machine.md) has those on one machine: smaller committees, cost, restarts, floods and merchants.
 [The lab's guide](../../docs/lab.md) explains the load and each figure.
 
 ## At full size
@@ -160,7 +162,7 @@ Up to X3 the load was usually started only a few seconds ahead, so it was still 
 started earlier. [X4 does not replace X2](../replaced-tests.md#the-load-that-was-still-signing).
 
 A run tests only the promises that its load and faults reach. None of these made quorum reads or lost a disk:
-[the check of each promise](../../docs/promises.md) does. Three earlier runs with eight validators are in the
+[the check of each promise](checks-of-the-promises.md) does. Three earlier runs with eight validators are in the
 raw figures, and in [the journal](../incidents/full-scale.md).
 
 ### Why 33 dark or slow was missed
@@ -226,7 +228,7 @@ million wallets and 150,000 a second for 740 s. One validator lied in its feed, 
 When the load ended, 133 s after its return, that validator was voting and had settled as many transfers as the others. Its
 disk's activity suggests that it was current after about 40 s. We have no better figure, and no comparison of the ledgers:
 the final states had not been taken when we released the machines, 40 s after asking for them, and we do not know why.
-It has since been [shown in full on one machine](../../docs/performance-one-machine.md#ten-minutes-away-and-a-lost-disk).
+It has since been [shown in full on one machine](runs-on-one-machine.md#ten-minutes-away-and-a-lost-disk).
 
 ## Against the first version
 

@@ -1,8 +1,10 @@
 # Half a second with a third dark
 
+> 2027-01-02, `fccea0f`. **A record.** It is of the code from `25ae676` to `260a6af`, and tells of the changes that those runs led to.
+
 The new flow control had been run only with small committees. These are its runs with 100 validators at third size: 50 three-core machines and four gateways in four regions,
 6 million wallets, 50,000 transfers and 100 reads a second, and 1% of senders crashing. Each figure is the p99 of one run of 15 to 45 s, in ms. Only the first and last columns are of commits
-on main. [Performance](../../docs/performance.md) has the runs at full size that followed.
+on main. [Another page](full-size-with-one-queue.md) has the runs at full size that followed.
 
 | | `25ae676` | With floods bounded, and a wider window | With narrow sockets, and strangers' locks finished | `bdb5f46` |
 |---|---|---|---|---|
