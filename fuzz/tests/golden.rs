@@ -101,6 +101,7 @@ fn replies_keep_their_bytes() {
         fetching: Some((9, 10)),
         peers: 11,
         queue_ms: 12,
+        build: "1.2.3+0123456789ab".parse().unwrap(),
         ..Status::deserialize(&mut [0; 512].as_slice()).unwrap()
     };
     let replies = seeds("answer").map(|answer: Answer| answer.reply);

@@ -43,6 +43,7 @@ mod validator;
 mod merchant;
 
 use clap::{Parser, Subcommand};
+use lantern_protocol::Build;
 use output::Output;
 use std::process::ExitCode;
 
@@ -51,7 +52,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Lantern Pay: payments that are final within a second, with receipts that verify offline.
 #[derive(Parser)]
-#[command(name = "lantern", version)]
+#[command(name = "lantern", version = Build::running().leak())]
 struct Cli {
     /// Print results as JSON, one value to a line
     #[arg(long, global = true)]
@@ -160,6 +161,7 @@ async fn run(command: Command, out: Output) -> anyhow::Result<()> {
 
 #[tokio::main]
 async fn main() -> ExitCode {
+    Build::declare(lantern_stamp::commit!());
     let cli = Cli::parse();
     let out = Output::new(cli.json);
     out.start_logging();

@@ -5,11 +5,11 @@ use anyhow::{Context as _, Result, anyhow, ensure};
 use lantern_gateway::{Engine, Settings};
 use lantern_net::NetworkFolder;
 use lantern_protocol::{
-    Network, Verify as _,
+    Build, Network, Verify as _,
     api::{NetworkStatus, ValidatorView},
     wire::Phase,
 };
-use std::{fmt::Display, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, fmt::Display, sync::Arc, time::Duration};
 
 /// Long enough to dial every validator and to see two counts of what it has settled.
 const WATCH: Duration = Duration::from_millis(2_500);
@@ -115,6 +115,7 @@ fn prose(network: &Network, viewer: &str, status: &NetworkStatus) -> String {
             "The network settles {} transfers a second.",
             status.settled_per_s
         ),
+        builds(viewer, status),
     ];
     if let Some(p99) = gateway.p99_ms {
         lines.push(format!(
@@ -132,7 +133,7 @@ fn prose(network: &Network, viewer: &str, status: &NetworkStatus) -> String {
     lines.push(String::new());
     lines.extend(status.breakdown.as_ref().map(ToString::to_string));
     lines.push(row([
-        "id", "name", "state", "ping ms", "vote ms", "settled", "lag", "clock ms",
+        "id", "name", "state", "ping ms", "vote ms", "settled", "lag", "clock ms", "build",
     ]
     .map(String::from)));
     lines.extend(
@@ -144,7 +145,23 @@ fn prose(network: &Network, viewer: &str, status: &NetworkStatus) -> String {
     lines.join("\n")
 }
 
-fn cells(network: &Network, view: &ValidatorView) -> [String; 8] {
+/// How far an upgrade has come: how many of the reachable validators say that they run each build.
+fn builds(viewer: &str, status: &NetworkStatus) -> String {
+    let mut counts = BTreeMap::<Build, usize>::new();
+    let reachable = status.validators.iter().filter(|view| view.reachable);
+    for said in reachable.filter_map(|view| view.status.as_ref()) {
+        *counts.entry(said.build).or_default() += 1;
+    }
+
+    let mut parts: Vec<_> = counts
+        .iter()
+        .map(|(build, count)| format!("{count} on {build}"))
+        .collect();
+    parts.push(format!("{viewer} on {}", status.build));
+    format!("Builds: {}.", parts.join(", "))
+}
+
+fn cells(network: &Network, view: &ValidatorView) -> [String; 9] {
     fn known(view: &ValidatorView, value: Option<impl Display>) -> String {
         value
             .filter(|_| view.reachable)
@@ -175,11 +192,12 @@ fn cells(network: &Network, view: &ValidatorView) -> [String; 8] {
             view,
             view.clock_offset_ms.map(|offset| format!("{offset:+}")),
         ),
+        known(view, view.status.as_ref().map(|status| status.build)),
     ]
 }
 
-fn row([id, name, state, ping, vote, settled, lag, clock]: [String; 8]) -> String {
+fn row([id, name, state, ping, vote, settled, lag, clock, build]: [String; 9]) -> String {
     format!(
-        "{id:>4}  {name:<20.20} {state:<11} {ping:>8} {vote:>8} {settled:>13} {lag:>9} {clock:>9}"
+        "{id:>4}  {name:<20.20} {state:<11} {ping:>8} {vote:>8} {settled:>13} {lag:>9} {clock:>9}  {build}"
     )
 }

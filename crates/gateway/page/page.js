@@ -69,6 +69,7 @@ function row(view) {
     element("td", {}, view.name),
     element("td", { className }, text),
     ...figures.map((figure) => element("td", {}, number(view.reachable ? figure : null))),
+    element("td", {}, (view.reachable && view.status?.build) || number(null)),
   ];
   return element("tr", {}, ...cells);
 }

@@ -3,7 +3,7 @@
 use crate::{engine::Snapshot, trace::Totals};
 use lantern_core::gateway::Meter;
 use lantern_protocol::{
-    ValidatorId,
+    Build, ValidatorId,
     api::{Stage, ValidatorView},
 };
 use prometheus_client::{
@@ -13,6 +13,7 @@ use prometheus_client::{
         counter::{ConstCounter, Counter},
         family::Family,
         gauge::{ConstGauge, Gauge},
+        info::Info,
     },
     registry::Registry,
 };
@@ -24,6 +25,11 @@ type Labelled<const N: usize, M> = Family<[(&'static str, String); N], M>;
 /// The page of metrics, in the OpenMetrics text format.
 pub fn render(snapshot: &Snapshot, by_voter: &BTreeMap<ValidatorId, Totals>) -> String {
     let mut registry = Registry::with_prefix("lantern_gateway");
+    registry.register(
+        "build",
+        "The version and commit that run",
+        Info::new(Build::running().labels()),
+    );
     add_counters(&mut registry, snapshot);
     add_gauges(&mut registry, snapshot);
     add_validators(&mut registry, &snapshot.status.validators);

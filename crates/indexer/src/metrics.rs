@@ -1,7 +1,7 @@
 //! What an indexer tells Prometheus. `deploy/alerts.yml` says which values should wake someone.
 
 use crate::source::Miss;
-use lantern_protocol::history::IndexerStatus;
+use lantern_protocol::{Build, history::IndexerStatus};
 use prometheus_client::{
     encoding::text,
     metrics::{
@@ -9,6 +9,7 @@ use prometheus_client::{
         family::Family,
         gauge::ConstGauge,
         histogram::{Histogram, exponential_buckets},
+        info::Info,
     },
     registry::Registry,
 };
@@ -48,6 +49,11 @@ impl Metrics {
 
     pub fn render(&self, status: &IndexerStatus) -> String {
         let mut registry = Registry::with_prefix("lantern_indexer");
+        registry.register(
+            "build",
+            "The version and commit that run",
+            Info::new(Build::running().labels()),
+        );
         registry.register(
             "fetched",
             "Transfers fetched, repeats included",

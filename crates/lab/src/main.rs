@@ -25,6 +25,7 @@ mod wallets;
 use anyhow::{Result, bail};
 use clap::{Parser, Subcommand};
 use commands::{bench, merge, prepare, ready, state, up};
+use lantern_protocol::Build;
 use std::process::ExitCode;
 
 /// The same as a validator's, since a liar is one.
@@ -33,7 +34,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Measures a Lantern Pay network, and tries to break it.
 #[derive(Parser)]
-#[command(version)]
+#[command(version = Build::running().leak())]
 struct Cli {
     /// End the output with one line of JSON.
     #[arg(long, global = true)]
@@ -85,6 +86,7 @@ enum Command {
 }
 
 fn main() -> Result<ExitCode> {
+    Build::declare(lantern_stamp::commit!());
     let Cli { json, command } = Cli::parse();
     match command {
         Command::Bench(args) => until_stopped(bench::run(*args, json)),

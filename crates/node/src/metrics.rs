@@ -3,7 +3,7 @@
 use crate::{budgets::Budgets, callers::Callers, fair::Class};
 use lantern_core::validator::Event;
 use lantern_protocol::{
-    Network,
+    Build, Network,
     wire::{Phase, Status},
 };
 use prometheus_client::{
@@ -13,6 +13,7 @@ use prometheus_client::{
         family::Family,
         gauge::{ConstGauge, Gauge},
         histogram::{Histogram, exponential_buckets},
+        info::Info,
     },
     registry::{Metric, Registry},
 };
@@ -62,6 +63,11 @@ fn add_timer(registry: &mut Registry, name: &str, help: &str) -> Histogram {
 impl Metrics {
     pub fn new(network: &Network) -> Self {
         let mut registry = Registry::with_prefix(PREFIX);
+        registry.register(
+            "build",
+            "The version and commit that run",
+            Info::new(Build::running().labels()),
+        );
         let it = &mut registry;
         it.register(
             "committee",

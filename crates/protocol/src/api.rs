@@ -209,6 +209,8 @@ pub struct NetworkStatus {
     pub spare: i32,
     /// How many transfers the network settled each second, over the last ten.
     pub settled_per_s: u64,
+    /// The version and commit that this gateway runs.
+    pub build: crate::Build,
     /// What this gateway is doing.
     pub gateway: GatewayView,
     /// Where its payments of the last ten seconds spent their time, if it had any.

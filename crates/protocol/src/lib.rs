@@ -4,11 +4,12 @@
 //! on the whole batch. A quorum of votes is a [`Certificate`], and a [`Receipt`] shows, offline, that
 //! a certificate covers one transfer.
 //!
-//! Everything here is a pure function of its arguments and the [`Network`]. Bytes are
+//! Everything here but [`Build::running`] is a pure function of its arguments and the [`Network`]. Bytes are
 //! [Borsh](https://borsh.io); `docs/protocol.md` spells them out.
 
 pub mod api;
 mod batch;
+mod build;
 mod checkpoint;
 mod claims;
 mod crypto;
@@ -29,6 +30,7 @@ mod vouch;
 pub mod wire;
 
 pub use batch::{Batch, Header, MAX_BATCH, MAX_RUN, SignedBatch};
+pub use build::Build;
 pub use checkpoint::{
     Account, Checkpoint, ChunkWriter, Cut, Manifest, State, StateClaim, decode_chunk,
 };

@@ -10,6 +10,9 @@ pub enum ParseError {
     /// The checksum, prefix or length of an address is wrong.
     #[error("this is not a Lantern Pay address, or it is mistyped; copy it again from its owner")]
     Address,
+    /// Not a version and a commit.
+    #[error("expected a build, like 0.1.0+3efb171a90c2")]
+    Build,
 }
 
 /// An amount, in the smallest unit. It is a string, since JavaScript's numbers would round it.

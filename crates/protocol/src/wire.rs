@@ -20,7 +20,7 @@ use crate::{
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// The version of these messages, agreed by ALPN in the TLS handshake.
-pub const ALPN: &[u8] = b"lantern/2";
+pub const ALPN: &[u8] = b"lantern/3";
 
 /// The longest frame, in bytes.
 pub const MAX_FRAME: usize = 8 << 20;

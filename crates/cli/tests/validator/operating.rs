@@ -2,7 +2,7 @@
 
 use crate::cluster::{ALL, Cluster, eventually, key_file};
 use rustix::process::Signal;
-use std::{fs, os::unix::fs::PermissionsExt as _};
+use std::{fs, os::unix::fs::PermissionsExt as _, path::Path, process::Command};
 
 fn assert_refused(cluster: &Cluster, command: &str, saying: &str) {
     let output = cluster.lantern(0, command);
@@ -63,4 +63,26 @@ async fn mistakes_are_named_and_leave_the_store_alone() {
     fs::rename(&aside, config.network.join(state)).unwrap();
     cluster.restart(&[0]).await;
     assert_eq!(cluster.status(0).await.position.incarnation, 0);
+}
+
+#[tokio::test]
+async fn its_version_its_status_and_its_metrics_name_one_build() {
+    let cluster = Cluster::new().await;
+    let build = cluster.status(0).await.build;
+
+    let mut lantern = Command::new(env!("CARGO_BIN_EXE_lantern"));
+    let printed = lantern.arg("--version").output().unwrap().stdout;
+    assert_eq!(printed, format!("lantern {build}\n").as_bytes());
+
+    let [(_, version), (_, commit)] = build.labels();
+    assert_eq!(version, env!("CARGO_PKG_VERSION"));
+    let is_in_git = Path::new(env!("CARGO_MANIFEST_DIR"))
+        .join("../../.git")
+        .exists();
+    assert!(commit != "unknown" || !is_in_git);
+
+    let metrics = cluster.get(0, "/metrics").await.unwrap();
+    let line =
+        format!("lantern_validator_build_info{{version=\"{version}\",commit=\"{commit}\"}} 1\n");
+    assert!(String::from_utf8_lossy(metrics.as_ref()).contains(&line));
 }

@@ -452,6 +452,7 @@ impl Validator {
             fetching: self.checkpoints.download_progress(),
             peers: reached.count() as u16,
             queue_ms: self.replica.queue_delay().0,
+            build: lantern_protocol::Build::running(),
         }
     }
 }

@@ -173,6 +173,7 @@ impl Scripted {
                 fetching: None,
                 peers: 0,
                 queue_ms: self.queue_ms,
+                build: <_>::default(),
             })),
             _ => None,
         }

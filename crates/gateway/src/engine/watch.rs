@@ -2,7 +2,7 @@
 
 use lantern_core::gateway::{Gateway, Meter};
 use lantern_protocol::{
-    DoubleVote, Millis, Network,
+    Build, DoubleVote, Millis, Network,
     api::{Code, GatewayView, NetworkStatus},
 };
 use std::{
@@ -89,6 +89,7 @@ impl Watch {
             voting,
             spare: i32::from(voting) - i32::from(quorum),
             settled_per_s: self.settled_per_s().unwrap_or(0),
+            build: Build::running(),
             gateway: self.view(now, gateway).unwrap_or_default(),
             // The caller adds this, since it need not take the engine's thread.
             breakdown: None,

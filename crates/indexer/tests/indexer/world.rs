@@ -199,6 +199,7 @@ impl Script {
             fetching: None,
             peers: 0,
             queue_ms: 0,
+            build: <_>::default(),
         }
     }
 }

@@ -11,9 +11,10 @@ use axum::{
     http::{StatusCode, header::CONTENT_TYPE},
     response::IntoResponse,
 };
+use lantern_protocol::Build;
 use prometheus_client::{
     encoding::text::encode,
-    metrics::{counter::ConstCounter, gauge::ConstGauge},
+    metrics::{counter::ConstCounter, gauge::ConstGauge, info::Info},
     registry::Registry,
 };
 
@@ -143,6 +144,11 @@ pub async fn metrics(State(merchant): Service, caller: Key) -> Result<impl IntoR
     let is_healthy = troubles(&merchant).await?.is_empty();
 
     let mut registry = Registry::with_prefix("lantern_merchant");
+    registry.register(
+        "build",
+        "The version and commit that run",
+        Info::new(Build::running().labels()),
+    );
     for (name, help, query) in COUNTS {
         registry.register(
             name,

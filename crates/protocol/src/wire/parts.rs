@@ -2,8 +2,8 @@
 
 use super::{Answer, Ask};
 use crate::{
-    Account, Address, Bundle, Checkpoint, Entry, Equivocation, Invalid, Listing, Millis, Position,
-    Signed, SignedTransfer, Slot, Statement, Transfer, ValidatorId,
+    Account, Address, Build, Bundle, Checkpoint, Entry, Equivocation, Invalid, Listing, Millis,
+    Position, Signed, SignedTransfer, Slot, Statement, Transfer, ValidatorId,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -213,6 +213,8 @@ pub struct Status {
     /// How many milliseconds the median gateway's messages wait for it, up to 3,000.
     #[schema(value_type = u64)]
     pub queue_ms: Millis,
+    /// The version and commit that it runs.
+    pub build: Build,
 }
 
 /// A page of one validator's feed.

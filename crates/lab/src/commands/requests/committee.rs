@@ -126,5 +126,6 @@ fn status() -> Status {
         fetching: None,
         peers: 0,
         queue_ms: 0,
+        build: <_>::default(),
     }
 }
