@@ -44,13 +44,13 @@ to other tenants after their return, and they stopped gaining on the rest. They 
 
 In X5 one gateway's memory peaked at 2,458 MiB, against about 900 in other runs, and one transfer took 16 s to settle. We do not know why.
 
-![Run X3](../../docs/images/full-all-up.svg)
+![Run X3](../images/full-all-up.svg)
 
-![Run X5](../../docs/images/full-lying.svg)
+![Run X5](../images/full-lying.svg)
 
-![Run X1](../../docs/images/full-slow.svg)
+![Run X1](../images/full-slow.svg)
 
-![Run X4](../../docs/images/full-dark.svg)
+![Run X4](../images/full-dark.svg)
 
 ### The highest rate
 
@@ -61,7 +61,7 @@ In X5 one gateway's memory peaked at 2,458 MiB, against about 900 in other runs,
 | 200,000 | X8 | 20 | 196,461 | 250 | 1,081 |
 | 250,000 | X7 | 20 | 200,937 | 672 | 14,418 |
 
-![Latency against load](../../docs/images/full-load.svg)
+![Latency against load](../images/full-load.svg)
 
 The limit seems to be what a gateway can send. It sends each transfer to 100 validators, which at 200,000 a second is about 270 MB a second from each of
 twelve. In X8 only one region's gateways passed a second, while the rest stayed under 600 ms, and all use the same validators. In X7 the median validator's
@@ -79,12 +79,12 @@ It had W5's faults, on busier machines, with wallets that do not mark their copi
 In effect 34 validators were faulty, but an overloaded network should still do better than this: goodput fell to about half, as
 duplicates and refusals took the slow validator's time. `lantern_validator_queue_seconds` shows such a validator before it is needed.
 
-![Run X6](../../docs/images/full-kills-collapse.svg)
+![Run X6](../images/full-kills-collapse.svg)
 
 Y2 repeated it after [the fixes](../incidents/overload.md), on other machines. The dead gateway's neighbours carried its load with no rise in latency.
 No validator was struggling, so it says nothing of the second cause.
 
-![Run Y2](../../docs/images/full-kills.svg)
+![Run Y2](../images/full-kills.svg)
 
 ### A needed validator that struggles
 
@@ -92,7 +92,7 @@ Y1 had 33 dark, and two spells over a second. In the first 23 s several machines
 machine with two needed validators lost about 40%, during a checkpoint, and could not keep up. The gateways refused the excess, the network went on at
 125,000 to 147,000 a second, and p99 reached 9 s. No promise was broken. **With exactly a quorum, one slow machine still costs the target.**
 
-![Run Y1](../../docs/images/full-dark-struggling.svg)
+![Run Y1](../images/full-dark-struggling.svg)
 
 ### The machines
 
@@ -185,7 +185,7 @@ W1 missed in its first seven seconds, when one machine's rules were saturated, a
 can hide a stalled validator that every quorum needs. X1 had three such spells, and recovered from each within six seconds. In X4, only the first eleven seconds
 passed a second. What is left is that cold start, which we have not explained, and [BBR's pauses](../incidents/own-queue.md#what-failed), which cost about 200 ms at p99.
 
-![Run W2](../../docs/images/full-slow-collapse.svg)
+![Run W2](../images/full-slow-collapse.svg)
 
 ## Smaller committees, with a bare quorum
 
@@ -217,7 +217,7 @@ At full size a gateway sends 200 MB a second. W2 has since failed in the same wa
 
 In R and U the worst ten seconds are the first, when the load goes from nothing to the full rate. After the first 13 s, no second's p99 passed 860 ms.
 
-![Run R](../../docs/images/bare-quorum-dark.svg)
+![Run R](../images/bare-quorum-dark.svg)
 
 ## Ten minutes away, with a lying source
 

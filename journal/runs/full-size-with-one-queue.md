@@ -39,18 +39,18 @@ The machines were virtual and shared. With 33 dark, the median one lost 4.5% of 
 on the same machines just before, had a p99 of 320 ms. So the protocol's p99 is 1.5 times the floor's. A validator used 10.1 µs of CPU for each transfer, or 1.5 cores, and at most
 4,298 MiB of memory. All gateways together used 46 µs, or 7 cores. These loads use streams: [wallets that each make a request](runs-on-one-machine.md#one-gateway-with-real-wallets) cost more.
 
-![33 dark](../../docs/images/target-dark.svg)
+![33 dark](../images/target-dark.svg)
 
-![A gateway and 33 validators killed](../../docs/images/target-kills.svg)
+![A gateway and 33 validators killed](../images/target-kills.svg)
 
-![A partition](../../docs/images/target-partition.svg)
+![A partition](../images/target-partition.svg)
 
 ### Where the time goes
 
 With 33 dark, the average payment spends 184 of its 284 ms on the round trip to the farthest validator, and 54 waiting for its batch. The slowest 1% wait 234 ms in the gateway. We take those to be
 busy senders' payments and money that is spent as it arrives, which must each wait for an earlier batch.
 
-![Each stage's share](../../docs/images/target-stages.svg)
+![Each stage's share](../images/target-stages.svg)
 
 ## What is missed
 
@@ -65,7 +65,7 @@ Every payment was confirmed, and no promise broke. With `33:worst` alone the har
 validators spend their credit and fill their peers' buffers, and the slowest tenth of payments wait 272 ms for a validator to begin verifying, and 674 ms in the gateway's queue. The attackers share their
 machines with honest validators, and their floods are not scaled down with those machines, so full size may be kinder. We have not shown that.
 
-![33 of the worst](../../docs/images/third-worst.svg)
+![33 of the worst](../images/third-worst.svg)
 
 ## On an ordinary network
 

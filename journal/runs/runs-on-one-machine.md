@@ -45,11 +45,11 @@ On the last commit that changed a validator, `e741adb`, eight of these were run 
 with nothing added, 28 with three dark, 47 with three slow, 37 with three lying, 35 with the hot sender and 46 in a rolling restart. With
 liars and crashes it was 47 ms, and crashed transfers settled in 1,327. Reads took 113 ms. Their names begin with `last-`.
 
-![Latency over time, with one validator cut off for ten minutes and two lying](../../docs/images/one-machine-outage.svg)
+![Latency over time, with one validator cut off for ten minutes and two lying](../images/one-machine-outage.svg)
 
-![Latency over time, as every node is killed and started in turn](../../docs/images/one-machine-rolling.svg)
+![Latency over time, as every node is killed and started in turn](../images/one-machine-rolling.svg)
 
-![Latency against load, for ten validators](../../docs/images/one-machine-load.svg)
+![Latency against load, for ten validators](../images/one-machine-load.svg)
 
 Each point is 12 s of load, with all ten validators, both gateways and the load on 12 cores.
 
@@ -105,7 +105,7 @@ Every final ledger was compared, and no promise was broken. An earlier try, on o
 A shorter run of `b59e702`, `absence-150`, had `--seconds 290 --outage 150 --wipe-at 220`, and its stores in memory. The two were current in 24 and 30 s. All 43,500,000 were confirmed, with a p99
 of 56 ms, and no promise was broken. Memory peaked at 5,609 MiB, and disk at 8,440.
 
-![Latency through an outage and a lost disk](../../docs/images/one-machine-absence.svg)
+![Latency through an outage and a lost disk](../images/one-machine-absence.svg)
 
 **Withheld receipts.** This took the steps of what is now `scenarios/withheld.toml` on nine eight-core machines, for 450 s at 150,000 a second, with
 `cf0e075`. It kept back 4,500 receipts that no validator could finish, the oldest through six checkpoints and their prunings. All were then
@@ -168,7 +168,7 @@ An earlier version gave these, beside other work. They show that the cost hardly
 | 100, no IFMA, `fast`, 75,000 a second | `noifma-fast` | 33.4 | 26.8 | 1.2 |
 | 100, no IFMA, `conservative`, 75,000 a second | `noifma-conservative` | 26.6 | 18.4 | 1.5 |
 
-![A transfer's cost against the committee's size](../../docs/images/one-machine-cost.svg)
+![A transfer's cost against the committee's size](../images/one-machine-cost.svg)
 
 With `--cores`, the validator has those cores to itself. The first four runs are offered more than they can take, for 8 s.
 
@@ -183,7 +183,7 @@ With `--cores`, the validator has those cores to itself. The first four runs are
 
 Eight cores hold 500,000 a second, with the one thread that runs the rules busy for 43% of the time. That thread was then the limit, at about a million.
 
-![Throughput against cores](../../docs/images/one-machine-cores.svg)
+![Throughput against cores](../images/one-machine-cores.svg)
 
 ## Thirty-one validators
 
