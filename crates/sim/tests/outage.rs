@@ -1,4 +1,4 @@
-//! The steps of the outage that `journal/full-scale.md` tells of, with the usual turns and margins.
+//! The steps of the outage that `journal/incidents/full-scale.md` tells of, with the usual turns and margins.
 
 use lantern_core::validator::Event;
 use lantern_protocol::{Millis, Parameters, ValidatorId};

@@ -1,4 +1,4 @@
-//! One scripted test for each bug that a seed found. `journal/bugs-found.md` tells them.
+//! One scripted test for each bug that a seed found. `journal/incidents/bugs-found.md` tells them.
 
 use lantern_core::validator::Event;
 use lantern_protocol::{

@@ -37,7 +37,7 @@ fn hoarders_break_no_promise_and_leave_only_what_they_paid_for() {
     }
 }
 
-/// `journal/bugs-found.md` tells what each found. A seed's run changes with the code, so each bug also has
+/// `journal/incidents/bugs-found.md` tells what each found. A seed's run changes with the code, so each bug also has
 /// a scripted test.
 #[test]
 fn every_seed_that_ever_failed_passes() {

@@ -1,4 +1,4 @@
-//! The holes that a hostile reading of the turns found. `journal/hostile-review.md` tells each.
+//! The holes that a hostile reading of the turns found. `journal/incidents/hostile-review.md` tells each.
 
 use super::*;
 use lantern_core::validator::{Disk, Room};

@@ -1,4 +1,4 @@
-//! The holes that a hostile reading of the outlines found. `journal/hostile-review.md` tells each.
+//! The holes that a hostile reading of the outlines found. `journal/incidents/hostile-review.md` tells each.
 
 use super::*;
 use lantern_protocol::{Certificate, Shortfall, Vote, wire::Request};

@@ -1,4 +1,4 @@
-//! The holes that a hostile reading of the validator found. `journal/hostile-review.md` tells each.
+//! The holes that a hostile reading of the validator found. `journal/incidents/hostile-review.md` tells each.
 
 use super::{
     locks::{decoys, recover_amid},
