@@ -50,7 +50,7 @@ at 15 µs a transfer against 9 or 10 afterwards. Our reading is that the window 
 issued again. Vouching arrived in the same hour, and we did not separate the two for surges.
 
 ## Not done
-- **Wide-area delays on real processes.** This machine's kernel has no `netem`. They are tested in virtual time, and on many machines.
+- **Wide-area delays on real processes.** Our test machine's kernel has no `netem`. They are tested in virtual time, and on many machines.
 - **Followers** still fetch an entry whose certificate has waited over a second in their own queue. Peers' work stayed under 0.1 s a second in
   the one stall whose counters we read. [That brought down the next run at full size](own-queue.md), and is now mended.
 - **Reads when senders crash** take 0.9 s at the median and 1.1 s at p99 (`reads-crash-c`). A read must wait for a stuck payment to that

@@ -29,7 +29,7 @@ show how much the padding alone did.
 
 ## Saturation, and what fed it
 On 50 six-core machines, 100,000 a second gave a p99 of 307 ms and 150,000 collapsed. A core there is a hyperthread, and a
-transfer cost 12 µs to verify, where this machine takes 5. Three things then made a slow moment worse:
+transfer cost 12 µs to verify, where our test machine takes 5. Three things then made a slow moment worse:
 - Gateways repeated hot senders' runs to save them a round trip. That added 30% to the signatures, and grew with the delay.
 - Wallets resent through other gateways, and finishers resent everything that looked stuck.
 - Busy peers looked silent, so validators signed and sent whole batches to each other as letters.

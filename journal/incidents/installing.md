@@ -40,7 +40,7 @@ With a budget so small that peers keep no log from before their newest checkpoin
 
 ## Do our own writes stall the log?
 One 30-minute run had a stretch with a p99 of 3.5 s, and we had blamed a shared disk without looking. A script appended 120 KB and
-synced it every 5 ms, as the log does, on this machine's ext4, which has no journal. Each case ran twice.
+synced it every 5 ms, as the log does, on our test machine's ext4, which has no journal. Each case ran twice.
 
 | Beside it | Slowest sync, ms |
 |---|---|
