@@ -1,33 +1,18 @@
 //! What each client holds and has wasted, so that none can crowd out the rest.
 //!
-//! A transfer is *stalled* once more than `f` validators have refused it. It may only have overtaken the
-//! payment that funds it, so it is tried again. But such transfers cost their sender nothing, so each client
-//! may keep only so many, and tries them more rarely the more it has. Any more are let go at once, and count as
-//! waste. A client that wastes more than it pays falls into debt, and is turned away for a while.
+//! A transfer is *stalled* once more than `f` validators have refused it. It may only have overtaken the payment that
+//! funds it, so it is tried again. But an unfunded transfer costs its sender nothing, and costs every validator a
+//! signature check. So each client may keep only so many stalled, and the more it has, the more rarely each is tried.
+//!
+//! Any more are dropped at once, and count as *waste*. A client may waste one transfer for each that it has lately had
+//! confirmed. Further waste is rate limited: a client that exceeds the rate is *in debt*, and its transfers are refused.
 
-use super::{Client, Failure};
+use super::{Client, Failure, tuning::clients as tuning};
+use crate::limits::RateLimit;
 use borsh::{BorshDeserialize, BorshSerialize};
-use lantern_protocol::{MAX_RUN, Millis, api::Code};
+use lantern_protocol::api::Code;
+use lantern_safety::{Duration, Instant};
 use std::collections::BTreeMap;
-
-const MAX_STALLED_FOR_EACH: usize = 2 * MAX_RUN;
-const MAX_STALLED_IN_ALL: usize = 16 * MAX_RUN;
-
-/// However many others have stalled, a wallet may keep this many.
-const ALWAYS_STALLED: usize = 16;
-
-/// Each wasted transfer cancels one that was earned, or else is a millisecond of debt. Time pays it off, and
-/// so does each confirmed transfer.
-const DEBT_FORGIVEN: Millis = 1_000;
-const MAX_DEBT: Millis = 5_000;
-
-/// What a client may spend on calls each millisecond, and for how many milliseconds it may save that up.
-const ALLOWANCE: u64 = 10;
-const SAVINGS: Millis = 1_000;
-
-/// How many senders a second each share of a client may take over from other clients. A wallet needs one. Without
-/// a limit, whoever sent copies of a whole backlog on a new connection would have them served ahead of older transfers.
-const MAX_TAKEN_OVER: usize = 16;
 
 /// The client that submitted a transfer, and how many shares it gets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -53,14 +38,15 @@ pub struct Checking {
 
 #[derive(Default)]
 struct Quota {
+    /// How many transfers in the pool it was the first to submit.
     held: usize,
+    /// How many of those are stalled, and from how many senders.
     stalled: usize,
     stalled_senders: u64,
-    debt_until: Millis,
     /// Its confirmed transfers, less an eighth every second.
     earned: usize,
-    /// The time, in units of allowance, by which its calls will have been paid for.
-    spent_until: u64,
+    waste: RateLimit<{ tuning::WASTE_PER_MILLI }>,
+    calls: RateLimit<{ tuning::CALL_COST_PER_MILLI }>,
     /// How many senders it has taken over in this second.
     taken_over: usize,
 }
@@ -85,7 +71,7 @@ impl Clients {
 
     /// How many more transfers the owner may add to a pool of this `capacity`. Each of its shares may hold as
     /// many as it leaves free, so whoever holds the most is refused first, and a newcomer always finds room.
-    pub fn room(&self, now: Millis, owner: Owner, capacity: usize, checking: Checking) -> usize {
+    pub fn room(&self, now: Instant, owner: Owner, capacity: usize, checking: Checking) -> usize {
         if self.is_in_debt(now, owner.client) {
             return 0;
         }
@@ -102,17 +88,20 @@ impl Clients {
         self.quotas.get(&client).map_or(0, |quota| quota.earned / 8)
     }
 
-    pub fn is_in_debt(&self, now: Millis, client: Client) -> bool {
-        self.quotas
-            .get(&client)
-            .is_some_and(|quota| quota.debt_until > now + DEBT_FORGIVEN)
+    /// Whether the client has wasted so much that its transfers are refused.
+    pub fn is_in_debt(&self, now: Instant, client: Client) -> bool {
+        self.quotas.get(&client).is_some_and(|quota| {
+            quota.waste.debt(now) > tuning::WASTE_BURST.0 * tuning::WASTE_PER_MILLI
+        })
     }
 
+    /// One of the client's transfers has entered the pool.
     pub fn hold(&mut self, client: Client) {
         self.quotas.entry(client).or_default().held += 1;
         self.held += 1;
     }
 
+    /// One of them has left it.
     pub fn release(&mut self, client: Client, is_confirmed: bool) {
         let quota = self
             .quotas
@@ -123,24 +112,26 @@ impl Clients {
 
         if is_confirmed {
             quota.earned += 1;
-            quota.debt_until = quota.debt_until.saturating_sub(1);
+            quota.waste.refund(1);
         }
     }
 
     /// Counts one sender's `transfers` as stalled. If there is no room, counts them as waste and returns false.
-    pub fn stall(&mut self, now: Millis, client: Client, transfers: usize) -> bool {
+    pub fn stall(&mut self, now: Instant, client: Client, transfers: usize) -> bool {
         let quota = self.quotas.entry(client).or_default();
-        let is_crowded = self.stalled + transfers > MAX_STALLED_IN_ALL;
+        let is_crowded = self.stalled + transfers > tuning::MAX_STALLED_IN_ALL;
         let limit = if is_crowded {
-            ALWAYS_STALLED
+            tuning::ALWAYS_STALLED
         } else {
-            MAX_STALLED_FOR_EACH
+            tuning::MAX_STALLED_FOR_EACH
         };
 
         if quota.stalled + transfers > limit {
             let unearned = transfers.saturating_sub(quota.earned);
             quota.earned = quota.earned.saturating_sub(transfers);
-            quota.debt_until = (quota.debt_until.max(now) + unearned as Millis).min(now + MAX_DEBT);
+
+            let most = tuning::MAX_WASTE_DEBT.0 * tuning::WASTE_PER_MILLI - quota.waste.debt(now);
+            quota.waste.charge(now, most.min(unearned as u64));
             return false;
         }
 
@@ -150,6 +141,7 @@ impl Clients {
         true
     }
 
+    /// Undoes [`Self::stall`].
     pub fn unstall(&mut self, client: Client, transfers: usize) {
         let quota = self
             .quotas
@@ -160,37 +152,40 @@ impl Clients {
         self.stalled -= transfers;
     }
 
-    /// The shortest backoff that keeps a client's retries under 4,000 runs a second.
-    pub fn least_backoff(&self, client: Client) -> Millis {
-        self.quotas
+    /// The shortest backoff that keeps all of a client's retries together within their rate.
+    pub fn least_backoff(&self, client: Client) -> Duration {
+        let senders = self
+            .quotas
             .get(&client)
-            .map_or(0, |quota| quota.stalled_senders / 4)
+            .map_or(0, |quota| quota.stalled_senders);
+        Duration(senders / tuning::RETRIES_PER_MILLI)
     }
 
     /// Whether the owner may move one more sender to its own line. If so, that is counted.
     pub fn may_take_over(&mut self, owner: Owner) -> bool {
         let quota = self.quotas.entry(owner.client).or_default();
         quota.taken_over += 1;
-        quota.taken_over <= MAX_TAKEN_OVER * owner.weight()
+        quota.taken_over <= tuning::TAKEOVERS_PER_SECOND * owner.weight()
     }
 
-    /// Takes the `cost` of a call from the client's allowance.
-    pub fn charge(&mut self, now: Millis, client: Client, cost: u64) -> Result<(), Failure> {
+    /// Charges the client the `cost` of a call, unless that would exceed its rate.
+    pub fn charge(&mut self, now: Instant, client: Client, cost: u64) -> Result<(), Failure> {
         let quota = self.quotas.entry(client).or_default();
-        let until = quota.spent_until.max(now * ALLOWANCE) + cost;
-        if until > (now + SAVINGS) * ALLOWANCE {
+        if quota.calls.debt(now) + cost > tuning::CALL_BURST.0 * tuning::CALL_COST_PER_MILLI {
             return Err(Code::Overloaded.into());
         }
 
-        quota.spent_until = until;
+        quota.calls.charge(now, cost);
         Ok(())
     }
 
-    pub fn forget_idle(&mut self, now: Millis) {
+    /// Ages each client's counts, and forgets those with nothing to remember. It is called once a second.
+    pub fn forget_idle(&mut self, now: Instant) {
         self.quotas.retain(|_, quota| {
             quota.earned -= quota.earned.div_ceil(8);
             quota.taken_over = 0;
-            let owes = quota.debt_until > now || quota.spent_until > now * ALLOWANCE;
+
+            let owes = quota.waste.debt(now) + quota.calls.debt(now) > 0;
             owes || quota.held + quota.stalled + quota.earned > 0
         });
     }

@@ -6,9 +6,10 @@ use super::{
 };
 use crate::Time;
 use lantern_protocol::{
-    Digest, Millis, Network, Slot, ValidatorId,
+    Digest, Network, Slot, ValidatorId,
     wire::{Ask, Request},
 };
+use lantern_safety::{Duration, Instant, WallTime};
 use std::{collections::VecDeque, sync::Arc};
 
 /// The number of an [`Ask`].
@@ -18,15 +19,15 @@ pub struct Context {
     pub network: Arc<Network>,
     pub settings: Settings,
     /// The steady time. Every timer runs on it.
-    pub now: Millis,
+    pub now: Instant,
     /// The time of day. Only headers carry it.
-    pub wall: Millis,
+    pub wall: WallTime,
     pub peers: Peers,
     pub clients: Clients,
     pub siblings: Siblings,
     pub effects: VecDeque<Effect>,
     pub meter: Meter,
-    /// Those that gave receipts in this tick.
+    /// The quorums that gave receipts in this tick.
     pub quorums: Vec<Quorum>,
     seed: u64,
     last_id: AskId,
@@ -34,17 +35,16 @@ pub struct Context {
 
 impl Context {
     pub fn new(network: Arc<Network>, settings: Settings, seed: u64) -> Self {
-        let (peers, clients, effects) = (Peers::new(&network), Clients::default(), VecDeque::new());
         let salt = ahash::RandomState::with_seeds(seed, 4, 5, 6).hash_one("homes");
         Self {
             siblings: Siblings::new(settings.siblings, salt),
+            peers: Peers::new(&network),
             network,
             settings,
-            now: 0,
-            wall: 0,
-            peers,
-            clients,
-            effects,
+            now: Instant::ZERO,
+            wall: WallTime::ZERO,
+            clients: Clients::default(),
+            effects: VecDeque::new(),
             meter: Meter::default(),
             quorums: Vec::new(),
             seed,
@@ -53,7 +53,9 @@ impl Context {
     }
 
     pub fn advance(&mut self, time: Time) {
-        (self.now, self.wall) = (time.steady.max(self.now), time.wall);
+        let time = time.typed();
+        self.now = self.now.max(time.steady);
+        self.wall = time.wall;
     }
 
     /// A hasher that clients cannot predict, and that a seed replays.
@@ -78,8 +80,8 @@ impl Context {
         Some(validators.swap_remove(at))
     }
 
-    pub fn batch_interval(&self) -> Millis {
-        self.settings.batch_interval(self.network.size())
+    pub fn batch_interval(&self) -> Duration {
+        Duration(self.settings.batch_interval(self.network.size()))
     }
 
     pub fn next_id(&mut self) -> AskId {
@@ -113,7 +115,7 @@ impl Context {
         self.effects.push_back(Effect::Answered { ticket, result });
     }
 
-    /// Lets go of transfers. Those in a row that end alike share one effect.
+    /// Tells `ticket` that its transfer was dropped without a receipt. Consecutive failures that are alike share one effect.
     pub fn unconfirm(&mut self, ticket: Ticket, slot: Slot, failure: &Failure) {
         match self.effects.back_mut() {
             Some(Effect::Unconfirmed {
@@ -131,7 +133,7 @@ impl Context {
         }
     }
 
-    /// Asks every validator how it stands, if that is due.
+    /// Asks every validator for its status, if that is due.
     pub fn poll_status(&mut self) {
         if self.now >= self.peers.next_poll() {
             let id = self.ask_all(Request::Status);

@@ -5,16 +5,9 @@
 //! addresses are cheap. So all deliveries share one rate, and clients share that by the byte (self-clocked fair
 //! queueing): a short receipt from a quiet client goes next, however many long ones wait.
 
-use super::{Client, context::AskId};
-use lantern_protocol::Millis;
+use super::{Client, context::AskId, tuning::deliveries as tuning};
+use lantern_safety::Instant;
 use std::collections::{BTreeMap, BTreeSet};
-
-/// What deliveries may take of one link, and of all links together. The second binds from 26 validators.
-const LINK_BYTES_PER_MS: u64 = 4_000;
-const ALL_BYTES_PER_MS: u64 = 100_000;
-
-/// How long an unused rate is saved up.
-const SAVINGS: Millis = 100;
 
 /// A count of bytes that orders deliveries: what each client would have been sent by its end, if all got equal shares.
 type Turn = u64;
@@ -39,15 +32,16 @@ impl Deliveries {
     }
 
     /// The next delivery, if it may go `now` to a committee of this size.
-    pub fn pop(&mut self, now: Millis, validators: usize) -> Option<AskId> {
-        let rate = LINK_BYTES_PER_MS.min(ALL_BYTES_PER_MS / validators as u64);
-        if self.spent_until > (now + SAVINGS) * rate {
+    pub fn pop(&mut self, now: Instant, validators: usize) -> Option<AskId> {
+        let rate =
+            tuning::LINK_BYTES_PER_MILLI.min(tuning::ALL_BYTES_PER_MILLI / validators as u64);
+        if self.spent_until > (now + tuning::BURST).0 * rate {
             return None;
         }
 
         let (turn, id, bytes) = self.waiting.pop_first()?;
         self.current = turn;
-        self.spent_until = self.spent_until.max(now * rate) + bytes;
+        self.spent_until = self.spent_until.max(now.0 * rate) + bytes;
         Some(id)
     }
 

@@ -3,21 +3,26 @@
 //! The gateway keeps the votes that it saw for transfers that met a conflict. If it later sees votes for
 //! another transfer in the same slot, whoever is in both sets has signed twice.
 
-use super::{Effect, context::Context};
+use super::{Effect, context::Context, tuning::evidence as tuning};
+use crate::limits::BoundedMap;
 use lantern_protocol::{DoubleVote, Receipt, Slot, Transfer, ValidatorId};
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 
-const MAX_SIGHTINGS: usize = 256;
-
-#[derive(Default)]
 pub struct Evidence {
-    /// Receipts that may lack a quorum.
-    sightings: BTreeMap<Slot, Receipt>,
-    order: VecDeque<Slot>,
+    /// The votes that were seen for a transfer in each slot. They need not be a quorum.
+    sightings: BoundedMap<Slot, Receipt>,
+    /// One proof against a validator is enough.
     caught: BTreeSet<ValidatorId>,
 }
 
 impl Evidence {
+    pub fn new(context: &Context) -> Self {
+        Self {
+            sightings: BoundedMap::new(context.hasher(), tuning::MAX_SLOTS),
+            caught: BTreeSet::new(),
+        }
+    }
+
     /// Whether votes for another transfer in its slot have been seen.
     pub fn suspects(&self, transfer: &Transfer) -> bool {
         self.sightings
@@ -25,6 +30,7 @@ impl Evidence {
             .is_some_and(|seen| seen.transfer() != transfer)
     }
 
+    /// Reports each validator that is among these `votes`, and was seen to vote for another transfer in their slot.
     pub fn compare(&mut self, context: &mut Context, votes: &Receipt) {
         let Some(seen) = self.sightings.get(&votes.transfer().slot()) else {
             return;
@@ -35,16 +41,18 @@ impl Evidence {
             .extend(new.map(|proof| Effect::Caught(Box::new(proof))));
     }
 
+    /// As [`Self::compare`], and then keeps the votes to compare with later ones.
     pub fn keep(&mut self, context: &mut Context, votes: Receipt) {
         self.compare(context, &votes);
+        if votes.certificate.votes.is_empty() {
+            return;
+        }
+
         let slot = votes.transfer().slot();
-        if !votes.certificate.votes.is_empty() && self.sightings.insert(slot, votes).is_none() {
-            self.order.push_back(slot);
+        match self.sightings.get_mut(&slot) {
+            Some(seen) => *seen = votes,
+            None => _ = self.sightings.get_or_insert_with(slot, 1, || votes),
         }
-        if self.order.len() > MAX_SIGHTINGS {
-            self.order
-                .pop_front()
-                .and_then(|oldest| self.sightings.remove(&oldest));
-        }
+        self.sightings.pop_oldest_if(|_| false);
     }
 }

@@ -1,6 +1,6 @@
 //! What goes into a gateway, and what comes out.
 
-use super::{Cursor, SiblingId, SiblingMessage};
+use super::{Cursor, SiblingId, SiblingMessage, tuning::cost};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lantern_protocol::{
     Address, Bundle, DoubleVote, Equivocation, Millis, Query, ReadProof, Receipt, Signed,
@@ -10,10 +10,6 @@ use lantern_protocol::{
 };
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-
-/// A delivery goes to every validator, so a long receipt is charged by its bytes. This lets one client send 4 MB a second,
-/// which is just more than the longest receipt of 100 validators.
-const DELIVERED_BYTES_PER_COST: u64 = 400;
 
 /// Who is charged for a request. The driver decides what counts as one client.
 pub type Client = u64;
@@ -136,14 +132,14 @@ impl Call {
     /// What it is charged, roughly in proportion to the work that it gives the committee.
     pub(super) fn cost(&self) -> u64 {
         match self {
-            Self::Read(_) => 1,
-            Self::Look(_) => 2,
-            Self::Receipt(_) => 5,
-            Self::Undecided(_) => 20,
+            Self::Read(_) => cost::READ,
+            Self::Look(_) => cost::LOOK,
+            Self::Receipt(_) => cost::RECEIPT,
+            Self::Undecided(_) => cost::UNDECIDED,
             Self::Deliver(receipt) => {
                 let bytes =
                     borsh::object_length(&**receipt).expect("a receipt's length fits in memory");
-                (bytes as u64 / DELIVERED_BYTES_PER_COST).max(20)
+                (bytes as u64 / cost::DELIVERED_BYTES).max(cost::SHORT_DELIVERY)
             }
         }
     }
@@ -188,7 +184,7 @@ pub enum Effect {
     },
     /// These transfers are confirmed.
     Confirmed { ticket: Ticket, bundle: Bundle },
-    /// The gateway has let go of these transfers, without a receipt.
+    /// The gateway has dropped these transfers without a receipt.
     Unconfirmed {
         ticket: Ticket,
         slots: Vec<Slot>,

@@ -206,7 +206,7 @@ impl Lookups {
             let asked = draw(context, likely, FEW);
             let id = context.ask(asked.clone(), Request::Receipt(slot));
             let (unsettled, not_kept) = Default::default();
-            let (started, asked) = (context.now, asked.into_iter().collect());
+            let (started, asked) = (context.now.0, asked.into_iter().collect());
             self.open.insert(
                 id,
                 Lookup {
@@ -249,7 +249,7 @@ impl Lookup {
             .asked
             .iter()
             .all(|&validator| self.has_answered(validator));
-        let impatient = context.now >= self.widened.unwrap_or(self.started) + patience;
+        let impatient = context.now.0 >= self.widened.unwrap_or(self.started) + patience;
         let quorum = self.unsettled.len() + self.not_kept.len() >= context.network.quorum();
         if quorum && (all_answered || impatient) {
             let expired = self.not_kept.len() > context.network.faults();
@@ -259,7 +259,7 @@ impl Lookup {
                 Code::NotFound
             }));
         }
-        if context.now >= self.started + GIVE_UP_AFTER {
+        if context.now.0 >= self.started + GIVE_UP_AFTER {
             return Some(Err(Code::Unavailable));
         }
         let is_borne_out = self
@@ -283,7 +283,7 @@ impl Lookup {
             } else {
                 silent
             };
-            self.widened = Some(context.now);
+            self.widened = Some(context.now.0);
             self.asked.extend(&more);
             context.ask_again(id, more, Request::Receipt(self.slot));
         }

@@ -5,6 +5,7 @@
 //! wait for more than a quorum.
 //!
 //! `submit` takes a transfer to its receipt. `lookups`, `surveys`, `reads` and `feed` ask the other questions.
+//! `tuning` has every timeout and cap, with its reason.
 //!
 //! The driver gives each [`Input`] to [`Gateway::handle`], calls [`Gateway::tick`] after a burst of inputs
 //! and at [`Gateway::deadline`], and carries out the effects from [`Gateway::poll`] in order.
@@ -31,6 +32,7 @@ mod siblings;
 mod submit;
 mod surveys;
 mod tally;
+mod tuning;
 mod verdict;
 mod window;
 
@@ -49,14 +51,12 @@ use lantern_protocol::{
     api::ValidatorView,
     wire::{Answer, Reply},
 };
+use lantern_safety::Instant;
 use pool::Submitter;
 use reads::Reads;
 use std::sync::Arc;
 use submit::Submit;
 use surveys::Surveys;
-
-/// How often timers are checked while anything is under way.
-const TICK: Millis = 5;
 
 /// One gateway.
 pub struct Gateway {
@@ -131,8 +131,8 @@ impl Gateway {
         let context = &mut self.context;
         context.advance(now);
         let by = Submitter {
-            since,
-            arrived: since,
+            since: Instant(since),
+            arrived: Instant(since),
             ..submitter(context, client, ticket)
         };
         self.submit.submit(context, by, transfers);
@@ -140,7 +140,7 @@ impl Gateway {
 
     /// The steady time before which a transfer that is submitted now would only wait for its batch.
     pub fn next_batch(&self) -> Millis {
-        self.submit.paced(&self.context)
+        self.submit.paced(&self.context).0
     }
 
     /// Does all that has become possible or due.
@@ -148,6 +148,7 @@ impl Gateway {
         let context = &mut self.context;
         context.advance(now);
         context.quorums.clear();
+
         context.poll_status();
         self.submit.tick(context);
         self.surveys.tick(context);
@@ -159,21 +160,23 @@ impl Gateway {
     pub fn deadline(&self) -> Millis {
         let Context {
             now,
-            peers,
-            siblings,
+            ref peers,
+            ref siblings,
             ..
-        } = &self.context;
+        } = self.context;
         let busy = self.submit.is_busy() || self.surveys.is_busy() || self.reads.is_busy();
         let due = [
-            busy.then_some(now + TICK),
+            busy.then_some(now + tuning::TICK),
             self.submit.next_batch(&self.context),
             siblings.deadline(),
-            self.feed.deadline(),
+            self.feed.deadline().map(Instant),
         ];
-        due.into_iter()
+
+        let first = due
+            .into_iter()
             .flatten()
-            .fold(peers.next_poll(), Millis::min)
-            .max(now + 1)
+            .fold(peers.next_poll(), Instant::min);
+        first.0.max(now.0 + 1)
     }
 
     /// The next effect to carry out.
@@ -183,7 +186,7 @@ impl Gateway {
         // A sibling waits for what it passed as any client would, but hears of it on its own link.
         let sibling = match &effect {
             Effect::Confirmed { ticket, .. } | Effect::Unconfirmed { ticket, .. } => {
-                self.context.siblings.holder(*ticket)
+                self.context.siblings.owner_of(*ticket)
             }
             _ => None,
         };
@@ -278,6 +281,7 @@ impl Gateway {
         {
             return;
         }
+
         match reply {
             Reply::Letter(letter) => relay::carry(context, from, letter),
             reply if self.surveys.awaits(id) => self.surveys.hear(context, from, id, reply),
@@ -292,6 +296,7 @@ impl Gateway {
     }
 }
 
+/// A client that submits a transfer now.
 fn submitter(context: &Context, client: Client, ticket: Ticket) -> Submitter {
     let weight = context.settings.weights.get(&client).copied().unwrap_or(1);
     Submitter {

@@ -1,44 +1,47 @@
 //! When the next batch leaves.
+//!
+//! Each batch costs every validator a vote and a certificate, whatever its size, so batches should be few. But a transfer
+//! waits for its batch, so they should be frequent. The sum of the two costs is least if the time between batches grows
+//! with the square root of the load. So a lone payment leaves at once, and a busy gateway sends large batches.
 
-use lantern_protocol::Millis;
+use super::tuning::pace as tuning;
+use lantern_safety::{Duration, Instant};
 
-/// How far back the rate of arrivals looks.
-const HORIZON: Millis = 500;
-
-/// The time between batches grows with the square root of the load, up to `longest` at `full_rate`. That
-/// is the interval at which the wait and the batches' fixed costs are together the least.
+/// The time between batches, which is at its `longest` from `full_rate` arrivals a second.
 pub struct Pace {
-    longest: Millis,
+    longest: Duration,
     full_rate: u64,
-    /// Arrivals a second.
+    /// A moving average of the arrivals a second.
     rate: u64,
-    last: Millis,
+    last: Instant,
 }
 
 impl Pace {
-    pub fn new(longest: Millis, full_rate: u64) -> Self {
+    pub fn new(longest: Duration, full_rate: u64) -> Self {
         Self {
             longest,
             full_rate,
             rate: 0,
-            last: 0,
+            last: Instant::ZERO,
         }
     }
 
-    fn interval(&self) -> Millis {
+    fn interval(&self) -> Duration {
         let percent = (10_000 * self.rate.min(self.full_rate) / self.full_rate).isqrt();
         self.longest * percent / 100
     }
 
     /// When the next may leave, which is no sooner than `least` after the last.
-    pub fn due_after(&self, least: Millis) -> Millis {
+    pub fn due_after(&self, least: Duration) -> Instant {
         self.last + self.interval().max(least)
     }
 
-    pub fn sent(&mut self, now: Millis, count: usize) {
+    /// Notes that a batch of `count` has left.
+    pub fn sent(&mut self, now: Instant, count: usize) {
         let elapsed = now - self.last;
-        let added = count as u64 * 1_000 / elapsed.max(HORIZON);
-        self.rate = self.rate * HORIZON.saturating_sub(elapsed) / HORIZON + added;
+        let added = count as u64 * 1_000 / elapsed.max(tuning::HORIZON).0;
+        let kept = self.rate * (tuning::HORIZON - elapsed).0 / tuning::HORIZON.0;
+        self.rate = kept + added;
         self.last = now;
     }
 }

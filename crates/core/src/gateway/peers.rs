@@ -1,61 +1,56 @@
-//! What the gateway knows of each validator. It is their own word, so it only ever steers whom to ask
-//! first, how long a batch may take, and what the status page shows.
+//! What the gateway knows of each validator: whether its link is up, how quickly it answers, and its latest status.
+//!
+//! Much of that is the validator's own word, and a Byzantine one may lie. So it only ever decides whom to ask first, how
+//! long a batch may take, and what the status page shows.
 
-use super::{context::AskId, round::LIFETIME};
+use super::{
+    context::AskId,
+    tuning::{peers as tuning, round::LIFETIME},
+};
 use crate::limits::RelayLimit;
 use lantern_protocol::{
     Millis, Network, Position, ValidatorId,
     api::ValidatorView,
     wire::{Phase, Rejection, Reply, Status},
 };
+use lantern_safety::{Duration, Instant, WallTime};
 use std::collections::VecDeque;
-
-const POLL_EVERY: Millis = 1_000;
-const PROMPT: Millis = 1_000;
-
-/// A validator's delay is the least of this many samples. A vote and a status meet queues of different lengths, and
-/// one sample that is too long would widen the window, which lengthens the queue.
-const DELAY_SAMPLES: usize = 8;
-
-/// A validator that has said nothing for this long is unreachable, whatever its link claims.
-const SILENT_AFTER: Millis = 4_000;
-
-/// Links take a moment to open and to mend. Only after this is the lack of a quorum reported.
-const OUTAGE_AFTER: Millis = 2_000;
 
 #[derive(Clone, Default)]
 struct Peer {
     down: bool,
     /// When its link last opened.
-    connected: Millis,
-    heard: Option<Millis>,
-    round_trip: Option<Millis>,
+    connected: Instant,
+    heard: Option<Instant>,
+    round_trip: Option<Duration>,
     /// When the latest poll that it answered was sent.
-    polled: Millis,
-    vote_time: Option<Millis>,
+    polled: Instant,
+    /// A moving average of the time from a batch's issue to its vote.
+    vote_time: Option<Duration>,
     /// How long its latest vote took, until its next status says how much of that was its queue.
-    last_vote_time: Option<Millis>,
+    last_vote_time: Option<Duration>,
     /// How long its votes took apart from its queue, at each of the last few polls.
-    delays: VecDeque<Millis>,
+    delays: VecDeque<Duration>,
     /// The time of issue of the newest batch that it was sent twice.
-    resent: Millis,
+    resent: WallTime,
     status: Option<Status>,
     /// How far its clock was ahead of ours.
     clock_offset: i64,
     /// When it last turned a batch down for its time of issue, unless it has voted since.
-    mistimed: Option<Millis>,
+    mistimed: Option<Instant>,
     /// When it was last offered a relay.
-    relayed: Option<Millis>,
+    relayed: Option<Instant>,
     relay_limit: RelayLimit,
 }
 
 pub struct Peers {
     peers: Vec<Peer>,
     quorum: usize,
-    short_since: Option<Millis>,
+    /// Since when fewer than a quorum of links have been up.
+    no_quorum_since: Option<Instant>,
     /// The latest status polls, and when each was sent.
-    polls: VecDeque<(AskId, Millis)>,
-    next_poll: Millis,
+    polls: VecDeque<(AskId, Instant)>,
+    next_poll: Instant,
 }
 
 impl Peers {
@@ -64,13 +59,13 @@ impl Peers {
         Self {
             peers,
             quorum: network.quorum(),
-            short_since: None,
+            no_quorum_since: None,
             polls: VecDeque::new(),
-            next_poll: 0,
+            next_poll: Instant::ZERO,
         }
     }
 
-    pub fn set_link(&mut self, now: Millis, validator: ValidatorId, up: bool) {
+    pub fn set_link(&mut self, now: Instant, validator: ValidatorId, up: bool) {
         let Some(peer) = self
             .peers
             .get_mut(usize::from(validator))
@@ -78,13 +73,15 @@ impl Peers {
         else {
             return;
         };
+
         peer.down = !up;
         if up {
             peer.connected = now;
-            self.next_poll = self.next_poll.min(now + 20);
+            self.next_poll = self.next_poll.min(now + tuning::FIRST_POLL);
         }
-        self.short_since =
-            (self.up().count() < self.quorum).then(|| self.short_since.unwrap_or(now));
+
+        self.no_quorum_since =
+            (self.up().count() < self.quorum).then(|| self.no_quorum_since.unwrap_or(now));
     }
 
     pub fn is_up(&self, validator: ValidatorId) -> bool {
@@ -102,74 +99,80 @@ impl Peers {
 
     /// Whether it has been silent for longer than a round lasts. A validator that was heard since may only be
     /// stalled, or briefly cut off.
-    pub fn is_gone(&self, validator: ValidatorId, now: Millis) -> bool {
+    pub fn is_gone(&self, validator: ValidatorId, now: Instant) -> bool {
         let peer = self.peer(validator);
         peer.heard
             .map_or(peer.down, |heard| now >= heard + LIFETIME)
     }
 
-    pub fn is_heard(&self, validator: ValidatorId, now: Millis) -> bool {
+    pub fn is_heard(&self, validator: ValidatorId, now: Instant) -> bool {
         self.peer(validator).is_reachable(now)
     }
 
     /// How long it takes to vote, less the time that it says was spent in its queue.
-    pub fn delay(&self, validator: ValidatorId) -> Millis {
+    pub fn delay(&self, validator: ValidatorId) -> Duration {
         self.peer(validator)
             .delays
             .iter()
             .copied()
             .min()
-            .unwrap_or(0)
+            .unwrap_or_default()
     }
 
     /// Notes that it is being sent the batch that was `issued` then once more. As in Karn's algorithm, its vote
     /// on that batch then says nothing of the network's delay.
-    pub fn resent(&mut self, validator: ValidatorId, issued: Millis) {
+    pub fn resent(&mut self, validator: ValidatorId, issued: WallTime) {
         let peer = &mut self.peers[usize::from(validator)];
         peer.resent = peer.resent.max(issued);
     }
 
     /// Whether a request that it was `sent`, and has not answered, was probably lost: its link has been dialled
     /// again since, or it has answered a poll that was sent well after. A vote also waits for the disk.
-    pub fn has_lost(&self, validator: ValidatorId, sent: Millis) -> bool {
+    pub fn has_lost(&self, validator: ValidatorId, sent: Instant) -> bool {
         let peer = self.peer(validator);
-        peer.connected > sent || peer.polled >= sent + PROMPT
+        peer.connected > sent || peer.polled >= sent + tuning::PROMPT
     }
 
+    /// Whether a quorum of links is up.
     pub fn has_quorum(&self) -> bool {
-        self.short_since.is_none()
+        self.no_quorum_since.is_none()
     }
 
     /// The latest time since which a quorum has been heard from.
-    pub fn quorum_heard_at(&self) -> Millis {
+    pub fn quorum_heard_at(&self) -> Instant {
         let mut heard: Vec<_> = self.peers.iter().map(|peer| peer.heard).collect();
         let (_, last, _) = heard.select_nth_unstable(self.peers.len() - self.quorum);
-        last.unwrap_or(0)
+        last.unwrap_or_default()
     }
 
-    pub fn is_outage(&self, now: Millis) -> bool {
-        self.short_since
-            .is_some_and(|since| now >= since + OUTAGE_AFTER)
+    pub fn is_outage(&self, now: Instant) -> bool {
+        self.no_quorum_since
+            .is_some_and(|since| now >= since + tuning::OUTAGE_AFTER)
     }
 
-    pub fn next_poll(&self) -> Millis {
+    pub fn next_poll(&self) -> Instant {
         self.next_poll
     }
 
-    pub fn polled(&mut self, now: Millis, id: AskId, is_backlog: bool) {
+    /// Notes that all have been asked for their status, under this `id`.
+    pub fn polled(&mut self, now: Instant, id: AskId, is_backlog: bool) {
         self.polls.push_front((id, now));
-        self.polls.truncate(32);
-        // While too few vote, whoever waits for the network to be ready should learn of it soon. In a
-        // backlog, the window needs to know how long validators' queues are now.
-        let ready = self.voting(now).len() >= self.quorum && !is_backlog;
-        self.next_poll = now + if ready { POLL_EVERY } else { POLL_EVERY / 4 };
+        self.polls.truncate(tuning::OPEN_POLLS);
+
+        let is_calm = self.voting(now).len() >= self.quorum && !is_backlog;
+        let interval = if is_calm {
+            tuning::POLL_INTERVAL
+        } else {
+            tuning::URGENT_POLL_INTERVAL
+        };
+        self.next_poll = now + interval;
     }
 
     /// Notes a reply. Returns false if there is no such validator.
     pub fn hear(
         &mut self,
-        now: Millis,
-        wall: Millis,
+        now: Instant,
+        wall: WallTime,
         from: ValidatorId,
         id: AskId,
         reply: &Reply,
@@ -178,31 +181,13 @@ impl Peers {
             return false;
         };
         peer.heard = Some(now);
+
         match reply {
-            Reply::Vote { header, .. } => {
-                peer.mistimed = None;
-                let sample = wall.saturating_sub(header.issued).min(60_000);
-                peer.vote_time = Some(
-                    peer.vote_time
-                        .map_or(sample, |old| (3 * old + sample + 2) / 4),
-                );
-                if header.issued > peer.resent {
-                    peer.last_vote_time = Some(sample);
-                    peer.delays.extend(peer.delays.is_empty().then_some(sample));
-                }
-            }
+            Reply::Vote { header, .. } => peer.time_vote(wall, WallTime(header.issued)),
             Reply::Rejected(Rejection::Early | Rejection::Fenced) => peer.mistimed = Some(now),
             Reply::Status(status) => {
-                if let Some((_, sent)) = self.polls.iter().find(|(poll, _)| *poll == id) {
-                    let then = wall.saturating_sub((now - sent) / 2);
-                    peer.clock_offset = status.clock.checked_signed_diff(then).unwrap_or(i64::MAX);
-                    (peer.round_trip, peer.status) = (Some(now - sent), Some(status.clone()));
-                    peer.polled = *sent;
-                    if let Some(vote_time) = peer.last_vote_time.take() {
-                        peer.delays
-                            .push_front(vote_time.saturating_sub(status.queue_ms));
-                        peer.delays.truncate(DELAY_SAMPLES);
-                    }
+                if let Some(&(_, sent)) = self.polls.iter().find(|(poll, _)| *poll == id) {
+                    peer.take_status(status, sent, now - sent, wall);
                 }
             }
             _ => {}
@@ -211,7 +196,7 @@ impl Peers {
     }
 
     /// The validators that say that they vote, nearest first.
-    pub fn voting(&self, now: Millis) -> Vec<ValidatorId> {
+    pub fn voting(&self, now: Instant) -> Vec<ValidatorId> {
         let mut voting: Vec<_> = self
             .up()
             .filter(|&id| self.peer(id).is_serving(now))
@@ -223,11 +208,11 @@ impl Peers {
     pub fn is_prompt(&self, validator: ValidatorId) -> bool {
         self.peer(validator)
             .round_trip
-            .is_some_and(|round_trip| round_trip < PROMPT)
+            .is_some_and(|round_trip| round_trip < tuning::PROMPT)
     }
 
     /// Those that vote and answer within a second.
-    pub fn prompt(&self, now: Millis) -> Vec<ValidatorId> {
+    pub fn prompt(&self, now: Instant) -> Vec<ValidatorId> {
         let mut voting = self.voting(now);
         voting.retain(|&id| self.is_prompt(id));
         voting
@@ -242,18 +227,20 @@ impl Peers {
     }
 
     /// When it was last offered a relay.
-    pub fn relayed(&mut self, validator: ValidatorId) -> Option<&mut Option<Millis>> {
-        self.peers
-            .get_mut(usize::from(validator))
-            .map(|peer| &mut peer.relayed)
+    pub fn offered_relay(&self, validator: ValidatorId) -> Option<Instant> {
+        self.peer(validator).relayed
+    }
+
+    pub fn offer_relay(&mut self, now: Instant, validator: ValidatorId) {
+        self.peers[usize::from(validator)].relayed = Some(now);
     }
 
     pub fn relay_limit(&mut self, writer: ValidatorId) -> &mut RelayLimit {
         &mut self.peers[usize::from(writer)].relay_limit
     }
 
-    /// How many transfers `f + 1` validators say that they have settled, so no liar can inflate it.
-    pub fn settled(&self, network: &Network, now: Millis) -> Option<u64> {
+    /// How many transfers `f + 1` validators say that they have settled, so Byzantine ones cannot inflate it.
+    pub fn settled(&self, network: &Network, now: Instant) -> Option<u64> {
         let reachable = self.peers.iter().filter(|peer| peer.is_reachable(now));
         let mut settled: Vec<_> = reachable
             .filter_map(|peer| Some(peer.status.as_ref()?.settled))
@@ -262,7 +249,7 @@ impl Peers {
         settled.get(network.faults()).copied()
     }
 
-    pub fn views(&self, network: &Network, now: Millis) -> Vec<ValidatorView> {
+    pub fn views(&self, network: &Network, now: Instant) -> Vec<ValidatorView> {
         let front = self.settled(network, now).unwrap_or(0);
         let members = network
             .validators()
@@ -273,8 +260,8 @@ impl Peers {
             name: member.name.clone(),
             reachable: peer.is_reachable(now),
             voting: peer.is_serving(now) && peer.takes_batches(now, network.parameters().skew_ms),
-            round_trip_ms: peer.round_trip,
-            vote_ms: peer.vote_time,
+            round_trip_ms: peer.round_trip.map(|time| time.0),
+            vote_ms: peer.vote_time.map(|time| time.0),
             lag: peer
                 .status
                 .as_ref()
@@ -291,7 +278,47 @@ impl Peers {
 }
 
 impl Peer {
-    fn is_serving(&self, now: Millis) -> bool {
+    /// Notes that its vote on the batch that was `issued` then has come.
+    fn time_vote(&mut self, wall: WallTime, issued: WallTime) {
+        self.mistimed = None;
+
+        let took = Duration(wall.0.saturating_sub(issued.0)).min(tuning::LONGEST_VOTE);
+        let smoothed = |old: Duration| Duration((3 * old.0 + took.0 + 2) / 4);
+        self.vote_time = Some(self.vote_time.map_or(took, smoothed));
+
+        if issued > self.resent {
+            self.last_vote_time = Some(took);
+            if self.delays.is_empty() {
+                self.delays.push_back(took);
+            }
+        }
+    }
+
+    /// Notes its answer to the poll that was `sent` one `round_trip` ago.
+    fn take_status(
+        &mut self,
+        status: &Status,
+        sent: Instant,
+        round_trip: Duration,
+        wall: WallTime,
+    ) {
+        let answered = wall - round_trip / 2;
+        self.clock_offset = status
+            .clock
+            .checked_signed_diff(answered.0)
+            .unwrap_or(i64::MAX);
+        self.round_trip = Some(round_trip);
+        self.status = Some(status.clone());
+        self.polled = sent;
+
+        if let Some(vote_time) = self.last_vote_time.take() {
+            self.delays
+                .push_front(vote_time - Duration(status.queue_ms));
+            self.delays.truncate(tuning::DELAY_SAMPLES);
+        }
+    }
+
+    fn is_serving(&self, now: Instant) -> bool {
         self.is_reachable(now)
             && self
                 .status
@@ -300,12 +327,17 @@ impl Peer {
     }
 
     /// A validator whose clock is wrong says that it votes, and turns every batch down.
-    fn takes_batches(&self, now: Millis, skew: Millis) -> bool {
+    fn takes_batches(&self, now: Instant, skew: Millis) -> bool {
         self.clock_offset > -(skew as i64)
-            && self.mistimed.is_none_or(|at| now >= at + SILENT_AFTER)
+            && self
+                .mistimed
+                .is_none_or(|at| now >= at + tuning::SILENT_AFTER)
     }
 
-    fn is_reachable(&self, now: Millis) -> bool {
-        !self.down && self.heard.is_some_and(|heard| now < heard + SILENT_AFTER)
+    fn is_reachable(&self, now: Instant) -> bool {
+        !self.down
+            && self
+                .heard
+                .is_some_and(|heard| now < heard + tuning::SILENT_AFTER)
     }
 }

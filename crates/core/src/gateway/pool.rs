@@ -17,26 +17,15 @@ use super::{
     clients::Owner,
     context::{AskId, Context},
     queue::{Places, Queue},
-    round::Shortfall,
+    round::FailedRun,
     siblings::SiblingId,
+    tuning::pool as tuning,
 };
 use hashbrown::HashMap;
-use lantern_protocol::{Address, MAX_RUN, Millis, SignedTransfer, Slot, api::Code};
+use lantern_protocol::{Address, MAX_RUN, SignedTransfer, Slot, api::Code};
+use lantern_safety::{Duration, Instant};
 use sender::{Schedule, Sender, SentRun, State};
 use std::{cmp::Reverse, collections::BinaryHeap};
-
-/// A wallet with much to send waits for one lot's receipts before it sends the next. If each lot joined the
-/// back of the queue, a backlog would delay the wallet many times over. So a sender whose last run was at
-/// least this long keeps its turn until the second sweep after its last receipt.
-const LONG_RUN: usize = 64;
-const SWEEP_EVERY: Millis = 1_000;
-
-/// The most senders that move in one tick. To move a whole backlog would keep the gateway from its batches for
-/// seconds, and its siblings would take it for dead. If the reason passes meanwhile, the rest stay where they are.
-const MOVED_AT_ONCE: usize = 2_048;
-
-/// The most transfers of one sender.
-const MAX_FOR_A_SENDER: usize = 4 * MAX_RUN;
 
 /// Why a transfer was not pooled.
 pub enum Unpooled {
@@ -53,19 +42,19 @@ pub struct Submitter {
     pub owner: Owner,
     pub ticket: Ticket,
     /// Since when its sender has waited, here or at a sibling. That decides its turn.
-    pub since: Millis,
+    pub since: Instant,
     /// When the transfer itself came, here or to a sibling. That is only reported.
-    pub arrived: Millis,
+    pub arrived: Instant,
 }
 
 /// What may go in one batch.
-pub struct Allowance {
+pub struct BatchLimits {
     pub window: usize,
     /// No run is added once it has this many transfers.
     pub transfers: usize,
     /// How many of them may be out for votes already, and how long ago they must have left.
     pub repeats: usize,
-    pub repeat_after: Millis,
+    pub repeat_after: Duration,
 }
 
 pub struct Pool {
@@ -73,10 +62,10 @@ pub struct Pool {
     senders: HashMap<Address, Box<Sender>, ahash::RandomState>,
     schedule: Schedule,
     /// The turns that senders keep, and until when.
-    kept_turns: HashMap<Address, (Millis, Millis), ahash::RandomState>,
-    next_sweep: Millis,
+    kept_turns: HashMap<Address, (Instant, Instant), ahash::RandomState>,
+    next_sweep: Instant,
     /// The senders that were in the wrong place when that was last checked, each with its turn.
-    misplaced: BinaryHeap<Reverse<(Millis, Address)>>,
+    misplaced: BinaryHeap<Reverse<(Instant, Address)>>,
     is_rerouting_due: bool,
 }
 
@@ -86,7 +75,7 @@ impl Pool {
             senders: HashMap::with_hasher(context.hasher()),
             schedule: Schedule::new(context.hasher()),
             kept_turns: HashMap::with_hasher(context.hasher()),
-            next_sweep: 0,
+            next_sweep: Instant::ZERO,
             misplaced: BinaryHeap::new(),
             is_rerouting_due: false,
         }
@@ -144,10 +133,10 @@ impl Pool {
             Box::new(Sender::new(address, by.owner, turn, context.now))
         });
         let index = sender.find(sequence).expect_err("nothing has its slot");
-        if sequence < sender.floor {
+        if sequence < sender.settled_below {
             return Err(Unpooled::Replayed);
         }
-        if sender.transfers.len() >= MAX_FOR_A_SENDER && index > 0 {
+        if sender.transfers.len() >= tuning::MAX_FOR_A_SENDER && index > 0 {
             return Err(Unpooled::Crowded);
         }
 
@@ -160,7 +149,7 @@ impl Pool {
         // sent its transfers backwards could have a whole run voted on for each, outside the window.
         match sender.state {
             State::Away { .. } => sender.pass_on(context, index),
-            _ if index == 0 && sender.sent.is_none() => self.schedule.start_afresh(context, sender),
+            _ if index == 0 && sender.sent.is_none() => self.schedule.requeue(context, sender),
             State::Waiting if sender.stall.is_none() => {
                 self.schedule.set_state(sender, State::Queued)
             }
@@ -172,7 +161,7 @@ impl Pool {
 
     /// Brings these senders into the processor's cache. They have not been touched for a round trip, and in a loop that
     /// does nothing else their cache misses overlap.
-    pub fn warm<'a>(&self, addresses: impl Iterator<Item = &'a Address>) {
+    pub fn prefetch<'a>(&self, addresses: impl Iterator<Item = &'a Address>) {
         for sender in addresses.filter_map(|address| self.senders.get(address)) {
             let first = &sender.transfers[0];
             std::hint::black_box((sender.progressed, first.sequence(), first.arrived));
@@ -197,7 +186,7 @@ impl Pool {
         if index > 0 {
             if sender.sent.is_some_and(|run| run.end == slot.sequence + 1) {
                 // Its run is over, and had left out those that remain ahead.
-                self.schedule.start_afresh(context, sender);
+                self.schedule.requeue(context, sender);
             }
             return Some(pooled);
         }
@@ -209,11 +198,16 @@ impl Pool {
 
         match sender.transfers.front() {
             Some(first) if sender.is_under_way(first.sequence()) => {}
-            Some(_) => self.schedule.start_afresh(context, sender),
+            Some(_) => self.schedule.requeue(context, sender),
             None => {
-                if sender.sent.is_some_and(|run| run.length >= LONG_RUN) {
-                    self.kept_turns
-                        .insert(slot.sender, (sender.turn, context.now + SWEEP_EVERY));
+                if sender
+                    .sent
+                    .is_some_and(|run| run.length >= tuning::LONG_RUN)
+                {
+                    self.kept_turns.insert(
+                        slot.sender,
+                        (sender.turn, context.now + tuning::SWEEP_INTERVAL),
+                    );
                 }
                 self.schedule.forget(context, sender);
                 self.senders.remove(&slot.sender);
@@ -261,8 +255,8 @@ impl Pool {
         self.is_rerouting_due = true;
     }
 
-    /// Whatever was passed to `sibling` may have been lost, or its outcome may.
-    pub fn lose(&mut self, sibling: SiblingId) {
+    /// Whatever was passed to `sibling` may have been lost, or its outcome may, so all of that is passed again.
+    pub fn pass_again(&mut self, sibling: SiblingId) {
         for sender in self.senders.values_mut() {
             if let State::Away { home, end } = &mut sender.state
                 && *home == sibling
@@ -285,56 +279,63 @@ impl Pool {
                 .collect();
         }
 
-        for Reverse((_, address)) in std::iter::from_fn(|| self.misplaced.pop()).take(MOVED_AT_ONCE)
+        for Reverse((_, address)) in
+            std::iter::from_fn(|| self.misplaced.pop()).take(tuning::MOVED_AT_ONCE)
         {
             if let Some(sender) = self.senders.get_mut(&address)
                 && sender.is_misplaced(context)
             {
-                self.schedule.start_afresh(context, sender);
+                self.schedule.requeue(context, sender);
             }
         }
     }
 
-    /// Moves senders, queues those whose backoff has ended, and lets go of those that have waited too long.
+    /// Moves senders, queues those whose backoff has ended, and drops those that have waited too long.
     pub fn tick(&mut self, context: &mut Context) {
         self.move_senders(context);
 
         let now = context.now;
-        while let Some(address) = self.schedule.next_awake(now) {
+        while let Some(address) = self.schedule.next_retry(now) {
             let sender = self
                 .senders
                 .get_mut(&address)
                 .expect("a sender that backs off is in the pool");
             match sender.sent {
                 Some(_) => self.schedule.set_state(sender, State::Queued),
-                None => self.schedule.start_afresh(context, sender),
+                None => self.schedule.requeue(context, sender),
             }
         }
 
         if now >= self.next_sweep {
-            self.next_sweep = now + SWEEP_EVERY;
-            let code = if context.peers.has_quorum() {
-                Code::Pending
-            } else {
-                Code::Unavailable
-            };
-            let hold = context.settings.max_hold_ms;
-            let expired = self
-                .senders
-                .values()
-                .filter(|sender| now >= sender.progressed + hold);
-            for address in expired.map(|sender| sender.address).collect::<Vec<_>>() {
-                self.let_go(context, address, &code.into());
-            }
-
-            debug_assert!(
-                !self.is_empty() || self.queue().is_idle(),
-                "only senders hold places"
-            );
-            context.clients.forget_idle(now);
-            self.kept_turns.retain(|_, (_, until)| now < *until);
-            self.senders.shrink_to(4 * self.senders.len() + MAX_RUN);
+            self.next_sweep = now + tuning::SWEEP_INTERVAL;
+            self.sweep(context);
         }
+    }
+
+    /// Drops the senders that have waited too long, and forgets what else has expired.
+    fn sweep(&mut self, context: &mut Context) {
+        let now = context.now;
+        let code = if context.peers.has_quorum() {
+            Code::Pending
+        } else {
+            Code::Unavailable
+        };
+        let hold = Duration(context.settings.max_hold_ms);
+        let expired = self
+            .senders
+            .values()
+            .filter(|sender| now >= sender.progressed + hold);
+        for address in expired.map(|sender| sender.address).collect::<Vec<_>>() {
+            self.drop_sender(context, address, &code.into());
+        }
+
+        debug_assert!(
+            !self.is_empty() || self.queue().is_idle(),
+            "only senders hold places"
+        );
+        context.clients.forget_idle(now);
+        self.kept_turns.retain(|_, (_, until)| now < *until);
+        self.senders.shrink_to(4 * self.senders.len() + MAX_RUN);
     }
 
     /// Takes the runs for a batch, which the caller must send as `round`. Also returns the slots to look up, for
@@ -343,19 +344,21 @@ impl Pool {
         &mut self,
         context: &mut Context,
         round: AskId,
-        mut allowance: Allowance,
+        mut limits: BatchLimits,
     ) -> (Vec<SignedTransfer>, Vec<Slot>) {
         let now = context.now;
         let mut to_look_up = Vec::new();
-        let mut batch = Vec::with_capacity(self.schedule.queue.len().min(allowance.transfers));
-        while batch.len() < allowance.transfers
-            && let Some(address) = self.schedule.queue.next(allowance.window)
+        let mut batch = Vec::with_capacity(self.schedule.queue.len().min(limits.transfers));
+        while batch.len() < limits.transfers
+            && let Some(address) = self.schedule.queue.next(limits.window)
         {
             let sender = self
                 .senders
                 .get_mut(&address)
                 .expect("a queued sender is in the pool");
-            // Anyone can add a replay to a sender, or move it to their own line. Neither gets it refused.
+
+            // Anyone can add a replay to a sender, or move it to their own line. So that neither gets it refused, all
+            // who submitted its transfers must be in debt.
             let is_in_debt = |client| context.clients.is_in_debt(now, client);
             if sender.stall.is_none()
                 && sender
@@ -363,24 +366,26 @@ impl Pool {
                     .iter()
                     .all(|pooled| is_in_debt(pooled.client))
             {
-                self.let_go(context, address, &Code::Overloaded.into());
+                self.drop_sender(context, address, &Code::Overloaded.into());
                 continue;
             }
 
             let first = sender.transfers[0].sequence();
             let length = sender.run_length();
             self.schedule.set_state(sender, State::Waiting);
+
+            // If an earlier run is still out, this one must repeat it.
             if let Some(run) = sender.sent {
                 let repeated = (run.end - first) as usize;
-                let until = run.at + allowance.repeat_after;
-                if repeated >= length || repeated > allowance.repeats {
+                let until = run.at + limits.repeat_after;
+                if repeated >= length || repeated > limits.repeats {
                     continue;
                 }
                 if now < until {
                     self.schedule.set_state(sender, State::BackingOff { until });
                     continue;
                 }
-                allowance.repeats -= repeated;
+                limits.repeats -= repeated;
             }
 
             sender.sent = Some(SentRun {
@@ -409,8 +414,14 @@ impl Pool {
         (batch, to_look_up)
     }
 
-    /// The sender's run is a straggler in `round`, and takes so many places in the window if that is its latest.
-    pub fn straggles(&mut self, context: &Context, round: AskId, sender: &Address, count: usize) {
+    /// The sender's run is a straggler in `round`. If that is its latest run, it now takes `count` stuck places.
+    pub fn mark_straggler(
+        &mut self,
+        context: &Context,
+        round: AskId,
+        sender: &Address,
+        count: usize,
+    ) {
         let is_latest =
             |sender: &&mut Box<Sender>| sender.sent.is_some_and(|run| run.round == round);
         if let Some(sender) = self.senders.get_mut(sender).filter(is_latest) {
@@ -425,38 +436,38 @@ impl Pool {
         }
     }
 
-    /// Has a sender whose run fell short in `round` back off, or lets it go. Returns for how long it has been
+    /// Has a sender whose run fell short in `round` back off, or drops it. Returns for how long it has been
     /// stalled, unless it is gone or this is old news.
-    pub fn fell_short(
+    pub fn run_failed(
         &mut self,
         context: &mut Context,
         round: AskId,
-        shortfall: &Shortfall,
-    ) -> Option<Millis> {
-        let address = shortfall.slot.sender;
+        failed: &FailedRun,
+    ) -> Option<Duration> {
+        let address = failed.slot.sender;
         let sender = self.senders.get_mut(&address)?;
         let run = sender.sent.take_if(|run| run.round == round)?;
 
-        let has_met_its_depth = shortfall.verdict.is_too_deep && shortfall.covered > 0;
+        let has_met_its_depth = failed.verdict.is_too_deep && failed.covered > 0;
         if has_met_its_depth {
-            sender.depth = shortfall.covered;
+            sender.depth = failed.covered;
         }
-        if has_met_its_depth || sender.transfers[0].sequence() != shortfall.slot.sequence {
-            self.schedule.start_afresh(context, sender);
+        if has_met_its_depth || sender.transfers[0].sequence() != failed.slot.sequence {
+            self.schedule.requeue(context, sender);
             return None;
         }
 
-        if let Some(failure) = sender.stall(context, shortfall) {
-            self.let_go(context, address, &failure);
+        if let Some(failure) = sender.stall(context, failed) {
+            self.drop_sender(context, address, &failure);
             return None;
         }
 
         // A run that `f` validators or fewer refused may have failed because of the network. It keeps its
         // places while it backs off.
-        let count = if shortfall.verdict.is_blamed {
+        let count = if failed.verdict.is_senders_fault {
             0
         } else {
-            shortfall.uncovered
+            failed.uncovered
         };
         let until = run.at + sender.backoff(context);
         self.schedule.set_places(
@@ -485,7 +496,7 @@ impl Pool {
         let Some(sender) = self.senders.get_mut(&settled.sender) else {
             return;
         };
-        sender.floor = sender.floor.max(settled.sequence + 1);
+        sender.settled_below = sender.settled_below.max(settled.sequence + 1);
 
         let earlier = sender
             .transfers
@@ -505,11 +516,12 @@ impl Pool {
         }
     }
 
-    fn let_go(&mut self, context: &mut Context, address: Address, failure: &Failure) {
+    /// Drops all of a sender's transfers, the first for this `failure`, and tells whoever waits for them.
+    fn drop_sender(&mut self, context: &mut Context, address: Address, failure: &Failure) {
         let mut sender = self
             .senders
             .remove(&address)
-            .expect("only a sender in the pool is let go");
+            .expect("only a sender in the pool is dropped");
         sender.take_back(context);
         sender.unstall(context);
         self.schedule.forget(context, &mut sender);

@@ -1,22 +1,19 @@
 //! The queue: whose transfers go in the next batch.
 //!
-//! Each transfer that is out for votes takes a *place* in the window. The next to go is the oldest sender of
-//! the client that has the fewest places for its weight. So a client that sends little hardly waits, whatever
-//! others send, and a backlog of clients that each pay once drains in the order that it came.
+//! This is fair queueing among clients. Each transfer that is out for votes takes a *place* in the window, and the next
+//! to go is the oldest sender of the client that has the fewest places for its weight. So a client that sends little
+//! hardly waits, whatever others send, and a backlog of clients that each pay once drains in the order that it came.
 //!
-//! A run is *stuck* once a quorum has replied without covering it. If the network is at fault, it must keep its
-//! places, or the whole queue would pour through the window. But a sender in league with a Byzantine validator
-//! can get its own runs stuck, and must not fill the window that way. So a client's stuck places count against
-//! others only up to the room that its own receipts have made. The rest are *excused*, and hold up only that client.
+//! A run is *stuck* once a quorum has replied without covering it. If the network is at fault, the run must keep its
+//! places, or the whole queue would pour through the window. But a sender in league with a Byzantine validator can get
+//! its own runs stuck, and must not fill the window that way. A client's receipts are what widened the window, so only
+//! that many of its stuck places count against other clients. The rest are *excused*: they hold up only that client.
 
-use super::{Client, clients::Owner};
+use super::{Client, clients::Owner, tuning::queue as tuning};
 use hashbrown::HashMap;
-use lantern_protocol::{Address, Millis};
+use lantern_protocol::Address;
+use lantern_safety::Instant;
 use std::collections::BTreeSet;
-
-/// Wallets that pay once have no receipts, so if the network is at fault their runs are all excused. This bounds
-/// how many get through the window then.
-const MAX_EXCUSED: usize = 16_384;
 
 /// The places that one sender's run takes.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -34,26 +31,29 @@ impl Places {
 /// One client's part of the queue.
 #[derive(Default)]
 struct Line {
+    /// The places that its runs take, how many of those are stuck, and how many of those are excused.
     places: usize,
     stuck: usize,
     excused: usize,
     /// Its entry in the order of clients, while it has senders.
     rank: Option<Rank>,
     /// Its senders that are ready to go, by the time from which each has waited.
-    senders: BTreeSet<(Millis, Address)>,
+    senders: BTreeSet<(Instant, Address)>,
 }
 
 /// Clients are served in this order.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Rank {
     places_by_weight: usize,
-    oldest: Millis,
+    oldest: Instant,
     client: Client,
 }
 
 pub struct Queue {
     lines: HashMap<Client, Line, ahash::RandomState>,
+    /// The clients that have a sender ready to go.
     order: BTreeSet<Rank>,
+    /// The sums over all lines.
     senders: usize,
     places: usize,
     excused: usize,
@@ -87,7 +87,7 @@ impl Queue {
 
     /// How many places are free in a window of this size.
     pub fn free(&self, window: usize) -> usize {
-        window.saturating_sub(self.places - self.excused.min(MAX_EXCUSED))
+        window.saturating_sub(self.places - self.excused.min(tuning::MAX_EXCUSED))
     }
 
     /// The sender that goes next, if the window has room for it.
@@ -104,14 +104,15 @@ impl Queue {
         line.senders.first().map(|(_, sender)| *sender)
     }
 
-    pub fn push(&mut self, owner: Owner, since: Millis, sender: Address) {
+    /// Queues a sender that has waited `since` then.
+    pub fn push(&mut self, owner: Owner, since: Instant, sender: Address) {
         self.senders += 1;
         self.change(owner, |line| {
             assert!(line.senders.insert((since, sender)), "a sender queues once")
         });
     }
 
-    pub fn remove(&mut self, owner: Owner, since: Millis, sender: Address) {
+    pub fn remove(&mut self, owner: Owner, since: Instant, sender: Address) {
         self.senders -= 1;
         self.change(owner, |line| {
             assert!(
@@ -137,6 +138,7 @@ impl Queue {
         self.excused = excused;
     }
 
+    /// Changes one line, and keeps the order of clients in step with it.
     fn change(&mut self, owner: Owner, change: impl FnOnce(&mut Line)) {
         let line = self.lines.entry(owner.client).or_default();
         change(line);

@@ -23,6 +23,7 @@ use lantern_protocol::{
     merkle::Tree,
     wire::{Reply, Request},
 };
+use lantern_safety::Duration;
 use std::{
     collections::{BTreeMap, BTreeSet},
     iter,
@@ -83,7 +84,7 @@ pub struct Reads {
 
 impl Reads {
     pub fn new(context: &Context) -> Self {
-        let pace = Pace::new(context.batch_interval().max(25), FULL_RATE);
+        let pace = Pace::new(context.batch_interval().max(Duration(25)), FULL_RATE);
         let (rounds, callers, late) = Default::default();
         Self {
             waiting: Calls::new(MAX_WAITING),
@@ -192,7 +193,7 @@ impl Reads {
     pub fn tick(&mut self, context: &mut Context) {
         let (mut let_go, mut over) = (Vec::new(), Vec::new());
         for (&id, round) in &mut self.rounds {
-            if context.now >= round.started + LET_GO_AFTER {
+            if context.now.0 >= round.started + LET_GO_AFTER {
                 let_go.extend(
                     round
                         .read
@@ -215,7 +216,7 @@ impl Reads {
                 context.answer(ticket, Err(Code::Unavailable.into()));
             }
         }
-        let due = context.now >= self.due(context) && context.peers.has_quorum();
+        let due = context.now.0 >= self.due(context) && context.peers.has_quorum();
         if due && !self.waiting.is_empty() && self.make_room() {
             let (queries, readers): (Vec<_>, _) = iter::from_fn(|| self.waiting.pop())
                 .take(MAX_QUERIES)
@@ -224,7 +225,7 @@ impl Reads {
             let read = Read { queries };
             let id = context.ask_all(Request::Read(read.clone()));
             let (marks, unmet, met, answers) = Default::default();
-            let (digest, started) = (read.id(), context.now);
+            let (digest, started) = (read.id(), context.now.0);
             self.rounds.insert(
                 id,
                 Round {
@@ -276,10 +277,12 @@ impl Reads {
             .values()
             .filter(|round| round.answers.len() < context.network.quorum());
         let spacing = |round: &Round| {
-            let is_late = context.now >= round.started + ASK_AGAIN_AFTER;
-            context.batch_interval() / if is_late { 2 } else { 6 }
+            let is_late = context.now.0 >= round.started + ASK_AGAIN_AFTER;
+            context.batch_interval().0 / if is_late { 2 } else { 6 }
         };
-        self.pace.due_after(unanswered.map(spacing).sum())
+        self.pace
+            .due_after(Duration(unanswered.map(spacing).sum()))
+            .0
     }
 }
 
@@ -301,7 +304,7 @@ impl Round {
 
     /// Returns whether it goes on.
     fn advance(&mut self, context: &mut Context, id: AskId) -> bool {
-        let (now, quorum) = (context.now, context.network.quorum());
+        let (now, quorum) = (context.now.0, context.network.quorum());
         let silent = || {
             context
                 .peers

@@ -3,25 +3,18 @@
 //! In a backlog wallets send copies, and some cross their receipt on the way. Such a copy no longer finds its transfer in
 //! the pool, so validators would vote on it again, just when they have least to spare. It gets the same receipt instead.
 
-use super::{Effect, Ticket, context::Context};
+use super::{Effect, Ticket, context::Context, tuning::recent as tuning};
 use hashbrown::HashMap;
-use lantern_protocol::{Bundle, Inclusion, Millis, Slot, Transfer};
+use lantern_protocol::{Bundle, Inclusion, Slot, Transfer};
+use lantern_safety::Instant;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-
-/// Long enough for a receipt to reach a wallet and its copy to come back. When machines are short of cores, both wait
-/// in sockets for seconds, and voting on those copies would make the shortage last.
-const KEEP_FOR: Millis = 12_000;
-/// The most receipts that are kept, which take about 160 MB, and the most copies that wait for them.
-const MAX_RECEIPTS: usize = 1 << 18;
-/// Copies are answered together, since each bundle carries a certificate that its client must check.
-const ANSWER_EVERY: Millis = 100;
 
 /// Counts the bundles that were ever kept.
 type BundleNumber = u64;
 
 pub struct Recent {
     /// Oldest first, each with the time at which it was made.
-    bundles: VecDeque<(Millis, Bundle)>,
+    bundles: VecDeque<(Instant, Bundle)>,
     oldest: BundleNumber,
     receipts: usize,
     /// The bundle that holds each slot's receipt, and where.
@@ -29,7 +22,7 @@ pub struct Recent {
     /// Which receipts of each bundle each ticket waits for.
     owed: BTreeMap<(BundleNumber, Ticket), BTreeSet<usize>>,
     copies: usize,
-    next_answer: Millis,
+    next_answer: Instant,
 }
 
 impl Recent {
@@ -41,7 +34,7 @@ impl Recent {
             by_slot: HashMap::with_hasher(context.hasher()),
             owed: BTreeMap::new(),
             copies: 0,
-            next_answer: 0,
+            next_answer: Instant::ZERO,
         }
     }
 
@@ -49,7 +42,7 @@ impl Recent {
         !self.bundles.is_empty()
     }
 
-    pub fn keep(&mut self, now: Millis, bundle: Bundle) {
+    pub fn keep(&mut self, now: Instant, bundle: Bundle) {
         let number = self.oldest + self.bundles.len() as BundleNumber;
         for (index, inclusion) in bundle.inclusions.iter().enumerate() {
             self.by_slot
@@ -64,7 +57,7 @@ impl Recent {
         let Some(&(number, index)) = self.by_slot.get(&transfer.slot()) else {
             return false;
         };
-        if self.copies >= MAX_RECEIPTS
+        if self.copies >= tuning::MAX_RECEIPTS
             || self.bundle(number).inclusions[index].transfer != *transfer
         {
             return false;
@@ -81,7 +74,7 @@ impl Recent {
         if now < self.next_answer {
             return;
         }
-        self.next_answer = now + ANSWER_EVERY;
+        self.next_answer = now + tuning::ANSWER_INTERVAL;
 
         self.copies = 0;
         for ((number, ticket), indexes) in std::mem::take(&mut self.owed) {
@@ -99,10 +92,9 @@ impl Recent {
                 .push_back(Effect::Confirmed { ticket, bundle });
         }
 
-        while let Some((_, bundle)) = self
-            .bundles
-            .pop_front_if(|(made, _)| now >= *made + KEEP_FOR || self.receipts > MAX_RECEIPTS)
-        {
+        while let Some((_, bundle)) = self.bundles.pop_front_if(|(made, _)| {
+            now >= *made + tuning::KEEP_FOR || self.receipts > tuning::MAX_RECEIPTS
+        }) {
             bundle
                 .inclusions
                 .iter()

@@ -1,35 +1,30 @@
-//! Carrying letters between validators that can reach the gateway but not each other.
+//! Relaying messages between validators that can reach the gateway but not each other.
 //!
-//! A letter is signed by its writer, so the gateway adds nothing and need not read it. It carries only
-//! letters from or to a validator that it lately offered to help, and only so many bytes from each
-//! writer. So a liar cannot use it as a pipe, or fill the links that its batches need.
+//! Such a message is a `Letter`. Its writer signs it, so the gateway adds nothing and need not read it. The gateway
+//! relays only from or to a validator that it lately offered to help, and only so many bytes from each writer. So a
+//! Byzantine validator cannot use it as a pipe, or fill the links that its batches need.
 
-use super::context::Context;
+use super::{context::Context, tuning::relay as tuning};
 use lantern_protocol::{
-    Millis, Signed, ValidatorId,
+    Signed, ValidatorId,
     wire::{Letter, Request},
 };
 
-/// For a validator that answers promptly, and for one that does not. That one is more likely overloaded
-/// than cut off, and letters would add to its load.
-const OFFER_EVERY: (Millis, Millis) = (1_000, 10_000);
-const OFFER_LASTS: Millis = 15_000;
-
-/// Offers to carry letters for validators that seem unable to catch up by themselves.
+/// Offers to relay for validators that seem unable to catch up by themselves.
 pub fn offer(context: &mut Context, mut behind: Vec<ValidatorId>) {
     let now = context.now;
     behind.retain(|&validator| {
-        let every = if context.peers.is_prompt(validator) {
-            OFFER_EVERY.0
+        let interval = if context.peers.is_prompt(validator) {
+            tuning::OFFER_INTERVAL
         } else {
-            OFFER_EVERY.1
+            tuning::SLOW_OFFER_INTERVAL
         };
-        let due = context
-            .peers
-            .relayed(validator)
-            .filter(|last| last.is_none_or(|at| now >= at + every));
-        due.map(|last| *last = Some(now)).is_some()
+        let last_offer = context.peers.offered_relay(validator);
+        last_offer.is_none_or(|last| now >= last + interval)
     });
+    for &validator in &behind {
+        context.peers.offer_relay(now, validator);
+    }
     if behind.is_empty() {
         return;
     }
@@ -44,24 +39,27 @@ pub fn offer(context: &mut Context, mut behind: Vec<ValidatorId>) {
     context.ask(behind, Request::Relay(reachable));
 }
 
+/// Relays a `letter` that came on the link of `from`, if the rules above allow it.
 pub fn carry(context: &mut Context, from: ValidatorId, letter: Signed<Letter>) {
-    let (now, to) = (context.now, letter.statement.to);
-    let offered = [from, to].into_iter().any(|validator| {
-        context
-            .peers
-            .relayed(validator)
-            .and_then(|at| *at)
-            .is_some_and(|at| now < at + OFFER_LASTS)
-    });
-    if offered
-        && letter.signer == from
-        && to != from
-        && context.peers.is_up(to)
-        && context.peers.relay_limit(from).pay(
-            &context.network,
-            letter.statement.mail.len(),
-            lantern_safety::Instant(now),
-        )
+    let now = context.now;
+    let to = letter.statement.to;
+    if letter.signer != from || to == from || !context.peers.is_up(to) {
+        return;
+    }
+
+    let has_offer = |validator| {
+        let last_offer = context.peers.offered_relay(validator);
+        last_offer.is_some_and(|last| now < last + tuning::OFFER_LASTS)
+    };
+    if !has_offer(from) && !has_offer(to) {
+        return;
+    }
+
+    let bytes = letter.statement.mail.len();
+    if context
+        .peers
+        .relay_limit(from)
+        .pay(&context.network, bytes, now)
     {
         context.ask(vec![to], Request::Letter(letter));
     }

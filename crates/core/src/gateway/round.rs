@@ -15,34 +15,18 @@ use super::{
     context::{AskId, Context},
     relay,
     tally::Tally,
+    tuning::round as tuning,
     verdict::Verdict,
 };
 use lantern_protocol::{
-    Certificate, Millis, SignedBatch, Slot, ValidatorId,
+    Certificate, SignedBatch, Slot, ValidatorId,
     wire::{Rejection, Reply, Request},
 };
+use lantern_safety::{Duration, Instant, WallTime};
 use std::{collections::BTreeMap, ops::Range};
 
-/// Votes count for this long. Validators keep a batch a little longer, for its certificate.
-pub const LIFETIME: Millis = 10_000;
-
-/// A batch goes again to a validator no sooner than this, and then ever more rarely.
-const RESEND_AFTER: Millis = 500;
-const RESEND_CHECK_EVERY: Millis = 50;
-
-/// Stragglers wait half as long again as the quorum took, and this for jitter.
-const STRAGGLER_GRACE: Millis = 20;
-
-/// The most places in the window that a straggler's transfer takes. A silent validator must check the whole
-/// batch to cover it, so stragglers keep the batch's places, or Byzantine validators that covered the rest could
-/// bury a slow honest one. Without a limit, one spoilt run could hold the places of thousands.
-const STRAGGLER_PLACES: usize = 4;
-
-/// A batch is vouched for only if it has this many signatures for each vote that would replace them.
-const WORTH_VOUCHING: usize = 4;
-
-/// A run that goes back to the pool.
-pub struct Shortfall {
+/// A run that goes back to the pool, because no quorum covered all of it.
+pub struct FailedRun {
     /// Its first transfer that is not covered, and where that is in the batch.
     pub slot: Slot,
     pub leaf: usize,
@@ -63,7 +47,7 @@ struct OpenRun {
 /// A validator that has not replied, or only to say that it cannot take the batch yet.
 struct Awaited {
     validator: ValidatorId,
-    sent: Millis,
+    sent: Instant,
     /// Whether it has turned the batch down since that was last sent.
     has_declined: bool,
 }
@@ -72,26 +56,27 @@ pub struct Round {
     pub id: AskId,
     pub batch: SignedBatch,
     pub tally: Tally,
-    pub issued: Millis,
+    pub issued: Instant,
     open: Vec<OpenRun>,
     /// How many of the open runs are waiting.
     waiting: usize,
     awaited: Vec<Awaited>,
     /// How long each vote took to come.
-    vote_times: BTreeMap<ValidatorId, Millis>,
+    vote_times: BTreeMap<ValidatorId, Duration>,
     /// How long its receipts would have taken if validators had no queues.
-    pub network_delay: Millis,
+    pub network_delay: Duration,
     /// When a quorum had replied.
-    quorum_at: Option<Millis>,
+    quorum_at: Option<Instant>,
     /// When it last gave receipts.
-    pub receipts_at: Option<Millis>,
+    pub receipts_at: Option<Instant>,
     /// Whether a reply has come since the votes were last counted.
-    has_news: bool,
-    next_resend_check: Millis,
+    has_new_replies: bool,
+    next_resend_check: Instant,
     is_vouched: bool,
 }
 
 impl Round {
+    /// Sends `batch` to every validator whose link is up.
     pub fn start(context: &mut Context, id: AskId, batch: SignedBatch) -> Self {
         context.ask_again(
             id,
@@ -122,11 +107,11 @@ impl Round {
             tally,
             awaited: context.network.validators().map(awaited).collect(),
             vote_times: BTreeMap::new(),
-            network_delay: 0,
+            network_delay: Duration::ZERO,
             quorum_at: None,
             receipts_at: None,
-            has_news: false,
-            next_resend_check: now + RESEND_AFTER,
+            has_new_replies: false,
+            next_resend_check: now + tuning::RESEND_BACKOFF.first,
             is_vouched: false,
         }
     }
@@ -151,7 +136,7 @@ impl Round {
         self.awaited.remove(index);
         if self.awaited.len() <= context.network.size() - context.network.quorum() {
             self.quorum_at.get_or_insert(context.now);
-            self.has_news = true;
+            self.has_new_replies = true;
         }
 
         if let Reply::Vote {
@@ -180,7 +165,7 @@ impl Round {
     /// can make every vote cover a little more. So a later lot waits until it is most of what can still come,
     /// or until the round is half as old again.
     pub fn count(&mut self, context: &Context) -> Option<Vec<usize>> {
-        if !self.has_news {
+        if !self.has_new_replies {
             return None;
         }
 
@@ -207,7 +192,7 @@ impl Round {
             return None;
         }
 
-        self.has_news = false;
+        self.has_new_replies = false;
         if !gained.is_empty() {
             self.receipts_at = Some(context.now);
             self.open.retain_mut(|run| {
@@ -230,12 +215,12 @@ impl Round {
     pub fn time_network(&mut self, context: &Context, certificate: &Certificate) {
         let delay = |voter| context.peers.delay(voter).min(self.vote_times[&voter]);
         let delays = certificate.votes.iter().map(|vote| delay(vote.voter));
-        self.network_delay = delays.fold(self.network_delay, Millis::max);
+        self.network_delay = delays.fold(self.network_delay, Duration::max);
     }
 
     /// How many of its runs are stragglers, as of the last count.
     pub fn stragglers(&self) -> usize {
-        if self.quorum_at.is_some() && !self.has_news {
+        if self.quorum_at.is_some() && !self.has_new_replies {
             self.waiting
         } else {
             0
@@ -244,28 +229,30 @@ impl Round {
 
     /// Whether the runs that still wait have waited long enough.
     pub fn is_overdue(&self, context: &Context, stragglers_are_few: bool) -> bool {
-        let delay_bound = context.network.parameters().delay_ms;
+        let delay_bound = Duration(context.network.parameters().delay_ms);
         let timeout = match self.quorum_at.map(|time| time - self.issued) {
             // Honest validators have yet to reply, and would come to this batch before any other.
-            None => LIFETIME,
+            None => tuning::LIFETIME,
             Some(took) if stragglers_are_few => {
-                (took + took / 2 + STRAGGLER_GRACE).min(delay_bound)
+                (took + took / 2 + tuning::STRAGGLER_GRACE).min(delay_bound)
             }
             Some(_) => delay_bound,
         };
-        self.waiting > 0 && !self.has_news && context.now >= self.issued + timeout.min(LIFETIME)
+        self.waiting > 0
+            && !self.has_new_replies
+            && context.now >= self.issued + timeout.min(tuning::LIFETIME)
     }
 
     /// Sends back the waiting runs that can no longer be covered, or `all` of them.
-    pub fn give_up(&mut self, context: &Context, all: bool) -> Vec<Shortfall> {
+    pub fn give_up(&mut self, context: &Context, all: bool) -> Vec<FailedRun> {
         let possible_votes = self.possible_votes(context);
-        let mut shortfalls = Vec::new();
+        let mut failed = Vec::new();
         for run in self.open.iter_mut().filter(|run| run.is_waiting) {
             let leaf = run.uncovered.start;
             if all || !self.tally.can_cover(leaf, possible_votes) {
                 run.is_waiting = false;
                 let signed = self.batch.get(leaf);
-                shortfalls.push(Shortfall {
+                failed.push(FailedRun {
                     slot: signed.transfer.slot(),
                     leaf,
                     covered: leaf - run.first_leaf,
@@ -274,8 +261,8 @@ impl Round {
                 });
             }
         }
-        self.waiting -= shortfalls.len();
-        shortfalls
+        self.waiting -= failed.len();
+        failed
     }
 
     /// The first open slot of each waiting run, and how many places in the window that run takes now.
@@ -288,7 +275,7 @@ impl Round {
         };
         let transfers: usize = waiting().map(Range::len).sum();
         let each = ((self.batch.signatures.len() + transfers / 2) / transfers.max(1))
-            .min(STRAGGLER_PLACES);
+            .min(tuning::STRAGGLER_PLACES);
         waiting().map(move |leaves| {
             (
                 self.batch.batch.transfers()[leaves.start].slot(),
@@ -324,7 +311,7 @@ impl Round {
         if self.waiting == 0 || now < self.next_resend_check {
             return;
         }
-        self.next_resend_check = now + RESEND_CHECK_EVERY;
+        self.next_resend_check = now + tuning::RESEND_CHECK_INTERVAL;
 
         let mut lacking = Vec::new();
         for Awaited {
@@ -333,7 +320,7 @@ impl Round {
             has_declined,
         } in &mut self.awaited
         {
-            let is_due = now >= *sent + RESEND_AFTER.max((*sent - self.issued) / 2);
+            let is_due = now >= *sent + tuning::RESEND_BACKOFF.limit((*sent - self.issued) / 2);
             let lacks_it = *has_declined || context.peers.has_lost(*validator, *sent);
             if is_due && lacks_it && context.peers.is_up(*validator) {
                 *sent = now;
@@ -341,7 +328,7 @@ impl Round {
                 lacking.push(*validator);
                 context
                     .peers
-                    .resent(*validator, self.batch.batch.header().issued);
+                    .resent(*validator, WallTime(self.batch.batch.header().issued));
             }
         }
 
@@ -351,6 +338,7 @@ impl Round {
         }
     }
 
+    /// Whether any run has neither been covered nor gone back to the pool.
     pub fn is_waiting(&self) -> bool {
         self.waiting > 0
     }
@@ -367,15 +355,15 @@ impl Round {
 
     /// Whether nothing more can come of it.
     pub fn is_over(&self, context: &Context) -> bool {
-        let has_expired = context.now >= self.issued + LIFETIME;
-        self.waiting == 0 && !self.has_news && (has_expired || self.is_decided(context))
+        let has_expired = context.now >= self.issued + tuning::LIFETIME;
+        self.waiting == 0 && !self.has_new_replies && (has_expired || self.is_decided(context))
     }
 
     /// Shows `f + 1` votes, if it can, `to` some who have yet to reply. Any that has not begun on the batch is
     /// spared its signatures, so the slowest validator that a quorum needs does not set the network's rate.
     fn vouch(&self, context: &mut Context, to: Vec<ValidatorId>) -> bool {
         let count = context.network.faults() + 1;
-        let is_worth_it = self.batch.signatures.len() >= WORTH_VOUCHING * count;
+        let is_worth_it = self.batch.signatures.len() >= tuning::WORTH_VOUCHING * count;
         let Some(votes) = is_worth_it.then(|| self.tally.vouch(count)).flatten() else {
             return false;
         };
@@ -383,6 +371,7 @@ impl Round {
         true
     }
 
+    /// Whether no vote that may yet come could cover anything more.
     fn is_decided(&self, context: &Context) -> bool {
         let possible_votes = self.possible_votes(context);
         self.open

@@ -13,24 +13,12 @@
 //! silence counts only while a quorum of validators is heard. Otherwise the delay may be our own, and we could do
 //! nothing with the transfers anyway. Homes therefore outlast a partition in which neither side has a quorum.
 
-use super::{Effect, Failure, Ticket, clients::Owner, peers::Peers};
+use super::{Effect, Failure, Ticket, clients::Owner, peers::Peers, tuning::siblings as tuning};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lantern_protocol::{Address, Bundle, MAX_BATCH, Millis, SignedTransfer, Slot};
+use lantern_safety::{Duration, Instant};
 use siphasher::sip::SipHasher13;
 use std::collections::VecDeque;
-
-const STATUS_EVERY: Millis = 100;
-const SILENT_AFTER: Millis = 1_000;
-
-/// In a backlog validators are polled this often. A longer gap in their answers adds no more to a sibling's silence.
-const LONGEST_STEP: Millis = 250;
-
-/// A backlog counts for this long after it was last seen, so that routes do not flap as a queue empties.
-const BACKLOG_LINGERS: Millis = 1_000;
-
-/// After an outage, links return up to half a second apart. The first gateway to regain a quorum must not be
-/// handed everyone's backlog, so we are cut off only once a sibling has had a quorum for this long.
-const CUT_OFF_AFTER: Millis = 1_500;
 
 /// A sibling's position in this gateway's settings.
 pub type SiblingId = usize;
@@ -38,7 +26,7 @@ pub type SiblingId = usize;
 /// What one gateway tells a sibling.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum SiblingMessage {
-    /// How the speaker stands.
+    /// The speaker's status.
     Status(SiblingStatus),
     /// The speaker has dialled again. Outcomes may have been lost, so it wants everything passed again.
     Reconnected,
@@ -48,17 +36,18 @@ pub enum SiblingMessage {
     Withdraw(Vec<Slot>),
     /// Receipts for transfers that the listener passed.
     Confirmed(Bundle),
-    /// The speaker has let go of transfers that the listener passed.
+    /// The speaker has dropped transfers that the listener passed.
     Unconfirmed(Vec<Slot>, Failure),
 }
 
-/// How a gateway stands.
+/// What siblings must know of a gateway, to agree on homes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SiblingStatus {
     /// Keys its part of the hash that picks homes. Only siblings know it, so nobody can aim at one home.
     salt: u64,
     has_backlog: bool,
     has_quorum: bool,
+    /// Whether it has no quorum although a sibling has, so that it cannot be a home.
     is_cut_off: bool,
 }
 
@@ -76,23 +65,26 @@ pub struct Passed {
 #[derive(Clone, Default)]
 struct Sibling {
     is_linked: bool,
-    heard: Option<Millis>,
+    heard: Option<Instant>,
     /// How much more silence it is allowed before it stops being a home.
-    grace: Millis,
+    grace: Duration,
     status: SiblingStatus,
-    quorum_since: Option<Millis>,
+    quorum_since: Option<Instant>,
     to_pass: Vec<Passed>,
     to_withdraw: Vec<Slot>,
 }
 
 impl Sibling {
-    fn is_live(&self, now: Millis) -> bool {
-        self.is_linked && self.heard.is_some_and(|heard| now < heard + SILENT_AFTER)
+    fn is_live(&self, now: Instant) -> bool {
+        self.is_linked
+            && self
+                .heard
+                .is_some_and(|heard| now < heard + tuning::SILENT_AFTER)
     }
 
-    fn has_long_had_quorum(&self, now: Millis) -> bool {
+    fn has_long_had_quorum(&self, now: Instant) -> bool {
         self.quorum_since
-            .is_some_and(|since| now >= since + CUT_OFF_AFTER)
+            .is_some_and(|since| now >= since + tuning::CUT_OFF_AFTER)
     }
 }
 
@@ -102,11 +94,11 @@ type Homes = Vec<(Option<SiblingId>, u64)>;
 pub struct Siblings {
     all: Vec<Sibling>,
     own: SiblingStatus,
-    next_status: Millis,
+    next_status: Instant,
     /// When a backlog was last seen, here or at a sibling.
-    backlog_at: Option<Millis>,
+    backlog_at: Option<Instant>,
     /// Silences have been counted up to this time.
-    counted_until: Millis,
+    counted_until: Instant,
     homes: Homes,
     is_passing: bool,
 }
@@ -119,9 +111,9 @@ impl Siblings {
                 salt,
                 ..SiblingStatus::default()
             },
-            next_status: 0,
+            next_status: Instant::ZERO,
             backlog_at: None,
-            counted_until: 0,
+            counted_until: Instant::ZERO,
             homes: vec![(None, salt)],
             is_passing: false,
         }
@@ -133,21 +125,23 @@ impl Siblings {
     }
 
     /// The sibling that has this ticket, if it is not a client's.
-    pub fn holder(&self, ticket: Ticket) -> Option<SiblingId> {
+    pub fn owner_of(&self, ticket: Ticket) -> Option<SiblingId> {
         usize::try_from(Ticket::MAX - ticket)
             .ok()
             .filter(|sibling| *sibling < self.all.len())
     }
 
-    pub fn backlog_at(&self) -> Option<Millis> {
+    pub fn backlog_at(&self) -> Option<Instant> {
         self.backlog_at
     }
 
-    pub fn is_backlog(&self, now: Millis) -> bool {
+    /// Whether any of us has a backlog, or has just had one.
+    pub fn is_backlog(&self, now: Instant) -> bool {
         self.backlog_at
-            .is_some_and(|time| now < time + BACKLOG_LINGERS)
+            .is_some_and(|time| now < time + tuning::BACKLOG_LINGERS)
     }
 
+    /// Whether senders are being sent to their homes: in a backlog, or while we are cut off.
     pub fn is_passing(&self) -> bool {
         self.is_passing
     }
@@ -179,25 +173,25 @@ impl Siblings {
         self.all[sibling].to_withdraw.extend(slots);
     }
 
-    pub fn set_link(&mut self, now: Millis, sibling: SiblingId, is_up: bool) {
+    pub fn set_link(&mut self, now: Instant, sibling: SiblingId, is_up: bool) {
         let sibling = &mut self.all[sibling];
         if !is_up && sibling.is_live(now) {
             // The link was closed, and did not time out, so the sibling has most likely stopped.
-            sibling.grace = 0;
+            sibling.grace = Duration::ZERO;
         }
         sibling.is_linked = is_up;
     }
 
     /// Notes any message from a sibling, since its status may wait behind a whole queue that it is passing.
-    pub fn hear(&mut self, now: Millis, from: SiblingId) {
+    pub fn hear(&mut self, now: Instant, from: SiblingId) {
         let sibling = &mut self.all[from];
         if sibling.is_linked && sibling.heard.is_some() {
             sibling.heard = Some(now);
-            sibling.grace = SILENT_AFTER;
+            sibling.grace = tuning::SILENT_AFTER;
         }
     }
 
-    pub fn set_status(&mut self, now: Millis, from: SiblingId, status: SiblingStatus) {
+    pub fn set_status(&mut self, now: Instant, from: SiblingId, status: SiblingStatus) {
         let sibling = &mut self.all[from];
         sibling.heard = Some(now);
         sibling.status = status;
@@ -210,7 +204,7 @@ impl Siblings {
     }
 
     /// Takes this gateway's own state, and works out the homes. Returns whether any route may have changed.
-    pub fn update(&mut self, now: Millis, has_backlog: bool, peers: &Peers) -> bool {
+    pub fn update(&mut self, now: Instant, has_backlog: bool, peers: &Peers) -> bool {
         if has_backlog {
             self.backlog_at = Some(now);
         }
@@ -236,7 +230,7 @@ impl Siblings {
 
         let others = (0..)
             .zip(&self.all)
-            .filter(|(_, sibling)| sibling.grace > 0)
+            .filter(|(_, sibling)| sibling.grace > Duration::ZERO)
             .map(|(id, sibling)| (Some(id), sibling.status));
         let able = others
             .chain([(None, self.own)])
@@ -250,25 +244,28 @@ impl Siblings {
         has_changed
     }
 
-    fn count_silence(&mut self, until: Millis) {
-        let step = until.saturating_sub(self.counted_until).min(LONGEST_STEP);
-        self.counted_until = self.counted_until.max(until);
+    /// Takes the time up to `until` off each sibling's grace.
+    fn count_silence(&mut self, until: Instant) {
+        let until = until.max(self.counted_until);
+        let step = (until - self.counted_until).min(tuning::LONGEST_STEP);
+        self.counted_until = until;
+
         for sibling in &mut self.all {
-            sibling.grace = sibling.grace.saturating_sub(step);
+            sibling.grace = sibling.grace - step;
         }
     }
 
     /// When [`Self::flush`] next has a status to send.
-    pub fn deadline(&self) -> Option<Millis> {
+    pub fn deadline(&self) -> Option<Instant> {
         (!self.all.is_empty()).then_some(self.next_status)
     }
 
     /// Sends what has gathered for each sibling. Withdrawals go first, since a transfer that was taken back
     /// may have been passed again since.
-    pub fn flush(&mut self, now: Millis, effects: &mut VecDeque<Effect>) {
+    pub fn flush(&mut self, now: Instant, effects: &mut VecDeque<Effect>) {
         let is_status_due = now >= self.next_status;
         if is_status_due {
-            self.next_status = now + STATUS_EVERY;
+            self.next_status = now + tuning::STATUS_INTERVAL;
         }
 
         for (to, sibling) in self.all.iter_mut().enumerate() {

@@ -12,48 +12,20 @@ use super::{
     evidence::Evidence,
     lookups::{Asker, Found, Lookups},
     pace::Pace,
-    pool::{Allowance, Pool, Submitter, Unpooled},
+    pool::{BatchLimits, Pool, Submitter, Unpooled},
     recent::Recent,
     relay,
-    round::{Round, Shortfall},
+    round::{FailedRun, Round},
     siblings::{SiblingId, SiblingMessage, Siblings},
+    tuning::{cost, submit as tuning},
     window::Window,
 };
 use lantern_protocol::{
-    Bundle, Equivocation, Inclusion, Millis, Prover, Receipt, SignedBatch, SignedTransfer, Slot,
-    Transfer, ValidatorId, api::Code, wire::Reply,
+    Bundle, Equivocation, Inclusion, Prover, Receipt, SignedBatch, SignedTransfer, Slot, Transfer,
+    ValidatorId, api::Code, wire::Reply,
 };
+use lantern_safety::{Duration, Instant};
 use std::{cell::LazyCell, collections::BTreeMap};
-
-/// The transfers a second at which batches are furthest apart.
-const FULL_RATE: u64 = 8_000;
-
-/// A batch this large leaves at once: waiting would make its signatures no cheaper to check.
-const FULL_BATCH: usize = 2_048;
-
-/// A validator votes only once it has checked a whole batch, so it must be sent several at a time to stay busy. Siblings
-/// share a backlog, and so share these too. Any more would only be smaller, and cost more for each transfer.
-const BATCHES_AT_A_VALIDATOR: usize = 8;
-
-/// With fewer than this, a gateway's window would stand half empty each time that a batch ended.
-const FEWEST_BATCHES_IN_A_WINDOW: usize = 3;
-
-/// The most rounds at once. Beyond half of this, those that only listen for late votes are dropped.
-const MAX_ROUNDS: usize = 4_096;
-
-/// Without a backlog every batch empties the queue, so a queue that has not been empty for this long is one.
-const BACKLOG_AFTER: Millis = 250;
-
-/// Stragglers are few if there are no more than this, or than one in so many of their batches' runs. Retrying
-/// them then adds an eighth to validators' work at most.
-const FEW_STRAGGLERS: usize = 3;
-const RUNS_FOR_EACH_STRAGGLER: usize = 8;
-
-/// A validator usually catches up by itself within this. After it, the gateway offers to relay.
-const RELAY_AFTER: Millis = 500;
-
-/// What a client is charged for a receipt that must be looked up, as if it had asked for one.
-const LOOKUP_COST: u64 = 5;
 
 pub struct Submit {
     pool: Pool,
@@ -66,7 +38,7 @@ pub struct Submit {
     /// How many transfers have arrived since the last batch.
     arrived: usize,
     /// When the queue was last seen empty.
-    emptied: Millis,
+    emptied: Instant,
 }
 
 impl Submit {
@@ -76,11 +48,11 @@ impl Submit {
             rounds: BTreeMap::new(),
             recent: Recent::new(context),
             lookups: Lookups::default(),
-            evidence: Evidence::default(),
-            pace: Pace::new(context.batch_interval(), FULL_RATE),
-            window: Window::new(context.settings.queueing_ms),
+            evidence: Evidence::new(context),
+            pace: Pace::new(context.batch_interval(), tuning::FULL_RATE),
+            window: Window::new(Duration(context.settings.queueing_ms)),
             arrived: 0,
-            emptied: 0,
+            emptied: Instant::ZERO,
         }
     }
 
@@ -161,6 +133,7 @@ impl Submit {
         }
     }
 
+    /// Takes a message from a sibling. What that passes to us is treated as a client's, under the sibling's ticket.
     pub fn hear_sibling(
         &mut self,
         context: &mut Context,
@@ -172,17 +145,17 @@ impl Submit {
             SiblingMessage::Status(status) => {
                 context.siblings.set_status(context.now, from, status)
             }
-            SiblingMessage::Reconnected => self.pool.lose(from),
+            SiblingMessage::Reconnected => self.pool.pass_again(from),
             SiblingMessage::Pass(all) => {
                 for passed in all {
-                    let since = context.now.saturating_sub(passed.age);
+                    let since = context.now - Duration(passed.age);
                     self.submit(
                         context,
                         Submitter {
                             owner: passed.owner,
                             ticket,
                             since,
-                            arrived: context.now.saturating_sub(passed.waited),
+                            arrived: context.now - Duration(passed.waited),
                         },
                         &[passed.signed],
                     );
@@ -232,35 +205,35 @@ impl Submit {
                 to: sibling,
                 message: SiblingMessage::Reconnected,
             });
-            self.pool.lose(sibling);
+            self.pool.pass_again(sibling);
         }
     }
 
     /// When the next batch may leave, if anything may go in it.
-    pub fn next_batch(&self, context: &Context) -> Option<Millis> {
+    pub fn next_batch(&self, context: &Context) -> Option<Instant> {
         let queue = self.pool.queue();
         queue.next(self.window())?;
-        if !context.peers.has_quorum() || self.rounds.len() >= MAX_ROUNDS {
+        if !context.peers.has_quorum() || self.rounds.len() >= tuning::MAX_ROUNDS {
             return None;
         }
         if queue.len().min(queue.free(self.window())) >= self.full_batch(context) {
-            return Some(0);
+            return Some(Instant::ZERO);
         }
         Some(self.paced(context))
     }
 
     /// When the pace next lets a batch leave that is not full.
-    pub fn paced(&self, context: &Context) -> Millis {
+    pub fn paced(&self, context: &Context) -> Instant {
         // The pace follows the rate, which is low in a backlog on a slow network. Batches would then get
         // smaller just when their fixed costs can least be borne. They would also stay small, since each one that
         // ends frees only its own places.
         let in_a_backlog = context
             .batch_interval()
-            .max(context.settings.queueing_ms / batches_in_a_window(context) as Millis);
+            .max(Duration(context.settings.queueing_ms) / batches_in_a_window(context) as u64);
         let least = if self.has_backlog(context) {
             in_a_backlog
         } else {
-            0
+            Duration::ZERO
         };
         self.pace.due_after(least)
     }
@@ -274,7 +247,7 @@ impl Submit {
         self.recent.tick(context);
         for found in self
             .lookups
-            .tick(context, self.window.round_trip(), |slot| {
+            .tick(context, self.window.round_trip().0, |slot| {
                 self.pool.holds_any_through(slot)
             })
         {
@@ -299,12 +272,13 @@ impl Submit {
         context.siblings.flush(context.now, &mut context.effects);
     }
 
+    /// The size at which a batch leaves without waiting for the pace.
     fn full_batch(&self, context: &Context) -> usize {
-        FULL_BATCH.min(self.window() / batches_in_a_window(context))
+        tuning::FULL_BATCH.min(self.window() / batches_in_a_window(context))
     }
 
     fn has_backlog(&self, context: &Context) -> bool {
-        context.now >= self.emptied + BACKLOG_AFTER + context.batch_interval()
+        context.now >= self.emptied + tuning::BACKLOG_AFTER + context.batch_interval()
     }
 
     /// Answers a transfer that could not be pooled. If it may be the one that was certified for its slot,
@@ -337,7 +311,7 @@ impl Submit {
         let asker = Asker::Unpooled(by.ticket, Box::new(signed), otherwise.clone());
         let charged = context
             .clients
-            .charge(context.now, by.owner.client, LOOKUP_COST);
+            .charge(context.now, by.owner.client, cost::RECEIPT);
         if charged
             .and_then(|()| self.lookups.ask(slot, asker, &[]))
             .is_err()
@@ -346,21 +320,22 @@ impl Submit {
         }
     }
 
+    /// Takes the next runs from the queue, and starts a round for them.
     fn issue(&mut self, context: &mut Context) {
         let full_batch = self.full_batch(context);
-        let allowance = Allowance {
+        let limits = BatchLimits {
             window: self.window(),
             transfers: full_batch,
             repeats: if context.siblings.is_backlog(context.now) {
                 0
             } else {
-                64 + self.arrived / 10
+                tuning::FREE_REPEATS + self.arrived / tuning::ARRIVALS_FOR_EACH_REPEAT
             },
             // A repeat saves time on the network, but only adds to validators' queues.
             repeat_after: (self.window.round_trip() / 3).max(self.window.time_queued()),
         };
         let id = context.next_id();
-        let (transfers, to_look_up) = self.pool.next_batch(context, id, allowance);
+        let (transfers, to_look_up) = self.pool.next_batch(context, id, limits);
         for slot in to_look_up {
             // With no room to ask now, the sender's next run asks again.
             let _ = self.lookups.ask(slot, Asker::Pool { insists: false }, &[]);
@@ -378,11 +353,12 @@ impl Submit {
 
         self.pace.sent(context.now, transfers.len());
         self.arrived = 0;
-        let batch =
-            SignedBatch::new(context.wall, transfers).expect("the pool gives whole, verified runs");
+        let batch = SignedBatch::new(context.wall.0, transfers)
+            .expect("the pool gives whole, verified runs");
         self.rounds.insert(id, Round::start(context, id, batch));
     }
 
+    /// Counts each round's votes, gives out its receipts, and returns to the pool the runs that have failed.
     fn follow_rounds(&mut self, context: &mut Context) {
         let mut rounds = std::mem::take(&mut self.rounds);
         for round in rounds.values_mut() {
@@ -392,7 +368,8 @@ impl Submit {
                 let hopeless = round.give_up(context, false);
                 self.send_back(context, round, hopeless);
                 round.places().for_each(|(slot, places)| {
-                    self.pool.straggles(context, round.id, &slot.sender, places)
+                    self.pool
+                        .mark_straggler(context, round.id, &slot.sender, places)
                 });
             }
             if was_waiting && !round.is_waiting() {
@@ -400,12 +377,14 @@ impl Submit {
             }
         }
 
+        // Stragglers are retried early only while they are few. `round` says why.
         let straggling = || rounds.values().filter(|round| round.stragglers() > 0);
         let stragglers: usize = straggling().map(Round::stragglers).sum();
         let runs: usize = straggling().map(|round| round.tally.runs().len()).sum();
-        let are_few = stragglers <= FEW_STRAGGLERS.max(runs / RUNS_FOR_EACH_STRAGGLER);
+        let are_few =
+            stragglers <= tuning::FEW_STRAGGLERS.max(runs / tuning::RUNS_FOR_EACH_STRAGGLER);
 
-        let is_crowded = rounds.len() > MAX_ROUNDS / 2;
+        let is_crowded = rounds.len() > tuning::MAX_ROUNDS / 2;
         rounds.retain(|_, round| {
             if round.is_overdue(context, are_few) {
                 let overdue = round.give_up(context, true);
@@ -418,15 +397,19 @@ impl Submit {
         self.rounds = rounds;
     }
 
+    /// Confirms the leaves of `round` that have just `gained` a quorum.
     fn give_receipts(&mut self, context: &mut Context, round: &mut Round, gained: &[usize]) {
         if gained.is_empty() {
             return;
         }
+
         let certificate = round.tally.certificate(gained.iter().copied());
         round.time_network(context, &certificate);
 
         let batch = &round.batch.batch;
         let prover = LazyCell::new(|| Prover::new(batch));
+
+        // If votes were seen for another transfer in one of these slots, someone may have voted for both.
         for &leaf in gained {
             if self.evidence.suspects(&batch.transfers()[leaf]) {
                 let votes = Receipt {
@@ -438,7 +421,7 @@ impl Submit {
         }
 
         self.pool
-            .warm(gained.iter().map(|&leaf| &batch.transfers()[leaf].sender));
+            .prefetch(gained.iter().map(|&leaf| &batch.transfers()[leaf].sender));
         let prover = &prover;
         let confirmed = gained
             .iter()
@@ -446,12 +429,13 @@ impl Submit {
         let held = context.clients.held();
         let mut queued = Vec::with_capacity(gained.len());
         let owed = self.take_confirmed(context, confirmed, |arrived| {
-            queued.push(round.issued.saturating_sub(arrived));
+            queued.push(round.issued.0.saturating_sub(arrived.0));
         });
         if context.clients.held() == held {
             // A later round has confirmed them all, and sent its certificate.
             return;
         }
+
         self.window.time_round_trip(context.now - round.issued);
         context.quorums.push(Quorum {
             batch: round.id,
@@ -488,7 +472,7 @@ impl Submit {
         &mut self,
         context: &mut Context,
         confirmed: impl Iterator<Item = (&'a Transfer, impl Fn() -> Inclusion)>,
-        mut note_arrival: impl FnMut(Millis),
+        mut note_arrival: impl FnMut(Instant),
     ) -> BTreeMap<Ticket, Vec<Inclusion>> {
         let mut owed: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for (transfer, inclusion) in confirmed {
@@ -503,32 +487,36 @@ impl Submit {
                 .for_each(|ticket| owed.entry(ticket).or_default().push(inclusion()));
             if pooled
                 .tickets()
-                .any(|ticket| context.siblings.holder(ticket).is_none())
+                .any(|ticket| context.siblings.owner_of(ticket).is_none())
             {
-                context.meter.confirmed(context.now - pooled.arrived);
+                context.meter.confirmed((context.now - pooled.arrived).0);
             }
         }
         owed
     }
 
+    /// Tells the window of a round that no run waits for any more.
     fn measure(&mut self, context: &Context, round: &Round) {
-        let took = round.receipts_at.map_or(0, |last| last - round.issued);
+        let took = round
+            .receipts_at
+            .map_or(Duration::ZERO, |last| last - round.issued);
         self.window
             .measure(context.now, round.covered(), took, round.network_delay);
     }
 
     /// Returns runs that fell short to the pool, and follows up what validators said of them.
-    fn send_back(&mut self, context: &mut Context, round: &Round, shortfalls: Vec<Shortfall>) {
+    fn send_back(&mut self, context: &mut Context, round: &Round, runs: Vec<FailedRun>) {
         let prover = LazyCell::new(|| Prover::new(&round.batch.batch));
-        for shortfall in shortfalls {
-            let stalled_for = self.pool.fell_short(context, round.id, &shortfall);
-            let Shortfall {
+        for failed in runs {
+            let stalled_for = self.pool.run_failed(context, round.id, &failed);
+            let FailedRun {
                 slot,
                 leaf,
                 verdict,
                 ..
-            } = shortfall;
+            } = failed;
 
+            // The slot may have gone to another transfer, so these votes could later prove a double vote.
             if verdict.failure.proof.is_some() || !verdict.settled.is_empty() {
                 let votes = Receipt {
                     inclusion: prover.inclusion(leaf),
@@ -537,18 +525,19 @@ impl Submit {
                 self.evidence.keep(context, votes);
             }
 
+            // If the slot has settled, this may be the transfer that won it, and then its receipt is owed.
             let is_explained = verdict.is_agreed && verdict.failure.code != Code::Conflict;
             if stalled_for.is_some() && !verdict.settled.is_empty() && !is_explained {
                 let insists = verdict.settled.len() > context.network.faults();
                 for slot in self.pool.maybe_settled(slot.sender) {
-                    // With no room to ask now, the next shortfall asks again.
+                    // With no room to ask now, the next failure asks again.
                     let _ = self
                         .lookups
                         .ask(slot, Asker::Pool { insists }, &verdict.settled);
                 }
             }
 
-            if stalled_for >= Some(RELAY_AFTER) {
+            if stalled_for >= Some(tuning::RELAY_AFTER) {
                 relay::offer(context, verdict.behind);
             }
         }
@@ -574,5 +563,6 @@ impl Submit {
 }
 
 fn batches_in_a_window(context: &Context) -> usize {
-    (BATCHES_AT_A_VALIDATOR / context.siblings.homes().max(1)).max(FEWEST_BATCHES_IN_A_WINDOW)
+    (tuning::BATCHES_AT_A_VALIDATOR / context.siblings.homes().max(1))
+        .max(tuning::FEWEST_BATCHES_IN_A_WINDOW)
 }

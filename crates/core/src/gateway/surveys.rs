@@ -124,7 +124,7 @@ impl Surveys {
             );
             return;
         };
-        survey.caller = Some((ticket, context.now));
+        survey.caller = Some((ticket, context.now.0));
         if survey.answer_if_ready(context) {
             self.close(id);
         }
@@ -141,11 +141,11 @@ impl Surveys {
         let id = context.ask(to, request.clone());
         let survey = Survey {
             client,
-            caller: Some((ticket, context.now)),
+            caller: Some((ticket, context.now.0)),
             bytes: SURVEY_BYTES + size(&request),
             request,
-            started: context.now,
-            asked_at: context.now,
+            started: context.now.0,
+            asked_at: context.now.0,
             is_queued: false,
             repeats: 0,
             replies: BTreeMap::new(),
@@ -179,7 +179,7 @@ impl Surveys {
     }
 
     pub fn tick(&mut self, context: &mut Context) {
-        let now = context.now;
+        let now = context.now.0;
         let mut unattended = self
             .open
             .values()
@@ -214,7 +214,7 @@ impl Surveys {
         self.bytes = self.open.values().map(|survey| survey.bytes).sum();
 
         self.deliveries.retain(|id| self.open.contains_key(&id));
-        while let Some(id) = self.deliveries.pop(now, context.network.size()) {
+        while let Some(id) = self.deliveries.pop(context.now, context.network.size()) {
             let survey = self
                 .open
                 .get_mut(&id)
@@ -271,7 +271,7 @@ impl Survey {
     }
 
     fn ask_the_silent(&mut self, context: &mut Context, id: AskId) {
-        self.asked_at = context.now;
+        self.asked_at = context.now.0;
         let silent = context
             .peers
             .up()

@@ -1,13 +1,11 @@
 //! The votes on one batch.
 //!
-//! Votes need not match, so they are counted leaf by leaf. A certificate is then cut down to the votes
-//! that its purpose needs, which leaves out first those that a liar has bloated with shortfalls.
+//! Each vote may cover different transfers, so they are counted for each leaf. A certificate then holds only the votes
+//! that it needs. The longest are left out first, since a Byzantine validator can bloat its vote with shortfalls.
 
+use super::tuning::round as tuning;
 use lantern_protocol::{Batch, Certificate, Header, Shortfall, ValidatorId, Vote, wire::Refusal};
 use std::ops::Range;
-
-/// With this many shortfalls for each transfer, a vouch is about a fifth as long as its batch.
-const VOUCH_SHORTFALLS: usize = 8;
 
 pub struct Tally {
     header: Header,
@@ -43,10 +41,10 @@ impl Tally {
         let Some(refused) = self.cut_off(&vote) else {
             return;
         };
-        refused
-            .into_iter()
-            .flatten()
-            .for_each(|leaf| self.refused[leaf] += 1);
+
+        for leaf in refused.into_iter().flatten() {
+            self.refused[leaf] += 1;
+        }
         self.votes.push((vote, refusals));
     }
 
@@ -87,43 +85,42 @@ impl Tally {
         )
     }
 
-    /// The `count` shortest votes, unless liars have made them too long to be worth sending.
+    /// The `count` shortest votes, unless Byzantine validators have made them too long to be worth sending.
     pub fn vouch(&self, count: usize) -> Option<Vec<Vote>> {
         if self.votes.len() < count {
             return None;
         }
+
         let vouch = &self.shortest_first()[..count];
         let shortfalls: usize = vouch.iter().map(|vote| vote.shortfalls.len()).sum();
-        (shortfalls <= VOUCH_SHORTFALLS * self.refused.len())
+        (shortfalls <= tuning::VOUCH_SHORTFALLS * self.refused.len())
             .then(|| self.gather(vouch.iter().copied()).votes)
     }
 
     /// A small certificate that covers `leaves`, all of which are covered.
     pub fn certificate(&self, leaves: impl Iterator<Item = usize>) -> Certificate {
-        let mut votes = self.shortest_first();
-        // A leaf that every vote covers is covered by any quorum of them.
-        let slack = |leaf| {
-            (
-                self.place(leaf),
-                self.votes.len() - self.refused(leaf) - self.quorum,
-            )
-        };
-        let mut needed: Vec<_> = leaves
+        // A leaf that every vote covers is covered by any quorum of them. For each of the others, count how many of
+        // the votes that cover it can be spared.
+        let spare_votes = |leaf| self.votes.len() - self.refused(leaf) - self.quorum;
+        let mut disputed: Vec<_> = leaves
             .filter(|&leaf| self.refused(leaf) > 0)
-            .map(slack)
+            .map(|leaf| (self.place(leaf), spare_votes(leaf)))
             .collect();
-        for at in (0..votes.len()).rev() {
-            let covers = |(run, offset): (u16, u16)| votes[at].covers(run, offset);
-            if votes.len() > self.quorum
-                && needed
-                    .iter()
-                    .all(|&(place, slack)| slack > 0 || !covers(place))
-            {
-                needed
-                    .iter_mut()
-                    .for_each(|(place, slack)| *slack -= usize::from(covers(*place)));
-                votes.remove(at);
+
+        // Drop each vote that no leaf needs, the longest first.
+        let mut votes = self.shortest_first();
+        for index in (0..votes.len()).rev() {
+            let vote = votes[index];
+            let covers = |(run, offset): (u16, u16)| vote.covers(run, offset);
+            let is_needed = |&(place, spare): &(_, usize)| spare == 0 && covers(place);
+            if votes.len() <= self.quorum || disputed.iter().any(is_needed) {
+                continue;
             }
+
+            for (place, spare) in &mut disputed {
+                *spare -= usize::from(covers(*place));
+            }
+            votes.remove(index);
         }
         self.gather(votes.into_iter())
     }

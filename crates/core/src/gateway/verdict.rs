@@ -11,8 +11,8 @@ pub struct Verdict {
     pub failure: Failure,
     /// Whether `f + 1` gave that reason.
     pub is_agreed: bool,
-    /// Whether `f + 1` refused, for any reasons but depth.
-    pub is_blamed: bool,
+    /// Whether `f + 1` refused, for any reasons but depth. One is honest, so the network is not to blame.
+    pub is_senders_fault: bool,
     /// Whether `f + 1` said that the run was longer than its sender's depth.
     pub is_too_deep: bool,
     /// Who says that the slot is settled.
@@ -26,8 +26,12 @@ impl Verdict {
     pub fn new(network: &Network, tally: &Tally, leaf: usize, ours: SignedTransfer) -> Self {
         let faults = network.faults();
         let accepted_somewhere = tally.votes() > tally.refused(leaf);
-        let (mut codes, mut proof) = (Vec::new(), None);
-        let (mut settled, mut behind) = (Vec::new(), Vec::new());
+
+        // Sort the refusals by their reasons.
+        let mut codes = Vec::new();
+        let mut proof = None;
+        let mut settled = Vec::new();
+        let mut behind = Vec::new();
         let mut too_deep = 0;
         for (voter, refusal) in tally.refusals(leaf) {
             let not_yet = match refusal {
@@ -57,8 +61,12 @@ impl Verdict {
                 }
             };
             codes.push(not_yet);
-            behind.extend(accepted_somewhere.then_some(voter));
+            if accepted_somewhere {
+                behind.push(voter);
+            }
         }
+
+        // Take the first reason that an honest validator must have given. A conflict may also prove itself.
         let reasons = [
             Code::Conflict,
             Code::MissingPredecessor,
@@ -67,7 +75,7 @@ impl Verdict {
         ];
         let agreed = reasons
             .into_iter()
-            .find(|reason| codes.iter().filter(|it| *it == reason).count() > faults);
+            .find(|reason| codes.iter().filter(|code| *code == reason).count() > faults);
         let code = agreed.unwrap_or(if proof.is_some() {
             Code::Conflict
         } else {
@@ -77,11 +85,12 @@ impl Verdict {
             code,
             proof: proof.filter(|_| code == Code::Conflict),
         };
+
         Self {
             failure,
             is_agreed: agreed.is_some(),
             is_too_deep: too_deep > faults,
-            is_blamed: tally.refused(leaf) - too_deep > faults,
+            is_senders_fault: tally.refused(leaf) - too_deep > faults,
             settled,
             behind,
         }

@@ -8,41 +8,27 @@
 //! Only receipts widen the window, and they need a quorum, so Byzantine validators cannot open it by replying
 //! quickly. The network's delay is that of the slowest validator whose vote a receipt needed, so they cannot
 //! understate it. To overstate it they must cast useful votes, ahead of an honest validator's. Even then the span stops
-//! at [`LONGEST_SPAN`], and that costs latency only while there is a backlog.
+//! at [`tuning::LONGEST_SPAN`], and that costs latency only while there is a backlog.
 
-use lantern_protocol::Millis;
+use super::tuning::window as tuning;
+use lantern_safety::{Duration, Instant};
 use std::collections::VecDeque;
-
-/// Enough for a usual gateway's load over the longest wide-area round trips, before anything has been measured.
-const FIRST_SIZE: usize = 8_192;
-
-/// Added to what was measured. It lets the window grow, and evens out the shares of competing gateways.
-const PROBE: usize = 512;
-
-/// With each batch that is not late, the window returns this far towards its first size.
-const REGROWTH: usize = 32;
-
-/// Batches must come back well within the three seconds after which a validator may fence them off.
-const LONGEST_SPAN: Millis = 2_000;
-
-/// A guess at a wide-area round trip, until one has been timed.
-const FIRST_ROUND_TRIP: Millis = 250;
 
 pub struct Window {
     size: usize,
     /// How long batches may wait in validators' queues, on a wide-area network.
-    queueing: Millis,
+    queueing: Duration,
     /// When receipts came, and how many, oldest first.
-    receipts: VecDeque<(Millis, usize)>,
-    round_trip: Option<Millis>,
+    receipts: VecDeque<(Instant, usize)>,
+    round_trip: Option<Duration>,
     /// The network's delay for the latest batch that had receipts.
-    network_delay: Option<Millis>,
+    network_delay: Option<Duration>,
 }
 
 impl Window {
-    pub fn new(queueing: Millis) -> Self {
+    pub fn new(queueing: Duration) -> Self {
         Self {
-            size: FIRST_SIZE,
+            size: tuning::FIRST_SIZE,
             queueing,
             receipts: VecDeque::new(),
             round_trip: None,
@@ -55,44 +41,51 @@ impl Window {
     }
 
     /// The smoothed time from issuing a batch to its receipts.
-    pub fn round_trip(&self) -> Millis {
-        self.round_trip.unwrap_or(FIRST_ROUND_TRIP)
+    pub fn round_trip(&self) -> Duration {
+        self.round_trip.unwrap_or(tuning::FIRST_ROUND_TRIP)
     }
 
     /// The part of the round trip that is spent in validators' queues.
-    pub fn time_queued(&self) -> Millis {
+    pub fn time_queued(&self) -> Duration {
         self.network_delay
-            .map_or(0, |delay| self.round_trip().saturating_sub(delay))
+            .map_or(Duration::ZERO, |delay| self.round_trip() - delay)
     }
 
     /// Notes the time from a batch's issue to some of its receipts.
-    pub fn time_round_trip(&mut self, took: Millis) {
-        self.round_trip = Some(self.round_trip.map_or(took, |old| (3 * old + took) / 4));
+    pub fn time_round_trip(&mut self, took: Duration) {
+        self.round_trip = Some(self.round_trip.map_or(took, |old| (old * 3 + took) / 4));
     }
 
     /// Notes that a batch has ended with so many `receipts`, the last of which `took` so long. They count only
     /// then, or Byzantine validators could open the window by covering most of each batch at once.
     /// `network_delay` is how long they would have taken with no queue.
-    pub fn measure(&mut self, now: Millis, receipts: usize, took: Millis, network_delay: Millis) {
+    pub fn measure(
+        &mut self,
+        now: Instant,
+        receipts: usize,
+        took: Duration,
+        network_delay: Duration,
+    ) {
         if receipts > 0 {
             self.network_delay = Some(network_delay);
         }
+
         self.receipts.push_back((now, receipts));
         while self
             .receipts
-            .pop_front_if(|(time, _)| *time + LONGEST_SPAN < now)
+            .pop_front_if(|(time, _)| *time + tuning::LONGEST_SPAN < now)
             .is_some()
         {}
 
         // Validators' queues must cover the jitter in the delay, and a near network has less of it.
         let queueing = self.queueing.min(self.queueing / 2 + network_delay);
-        let span = (network_delay + queueing).min(LONGEST_SPAN);
+        let span = (network_delay + queueing).min(tuning::LONGEST_SPAN);
         let recent = self
             .receipts
             .iter()
             .rev()
-            .take_while(|(time, _)| time + span >= now);
-        let measured = PROBE + recent.map(|(_, count)| count).sum::<usize>();
+            .take_while(|(time, _)| *time + span >= now);
+        let measured = tuning::PROBE + recent.map(|(_, count)| count).sum::<usize>();
 
         // Only late receipts show that the network was the limit. Otherwise there may have been few because the
         // load was light, or because the window was full of transfers that failed.
@@ -101,7 +94,7 @@ impl Window {
         } else {
             self.size
                 .max(measured)
-                .max((self.size + REGROWTH).min(FIRST_SIZE))
+                .max((self.size + tuning::REGROWTH).min(tuning::FIRST_SIZE))
         };
     }
 }

@@ -15,6 +15,12 @@ impl Backoff {
         let wait = self.first.0.saturating_mul(2u64.saturating_pow(doublings));
         Duration(wait).min(self.longest)
     }
+
+    /// A `wait` that grows with the time since the first try, kept within the limits. That is exponential too, and needs
+    /// no count of the tries.
+    pub fn limit(self, wait: Duration) -> Duration {
+        wait.clamp(self.first, self.longest)
+    }
 }
 
 #[test]

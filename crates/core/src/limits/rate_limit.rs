@@ -24,6 +24,11 @@ impl<const PER_MILLI: u64> RateLimit<PER_MILLI> {
     pub fn charge(&mut self, now: Instant, units: u64) {
         self.paid_at = now.0 * PER_MILLI + self.debt(now) + units;
     }
+
+    /// Takes up to so many units off the debt.
+    pub fn refund(&mut self, units: u64) {
+        self.paid_at = self.paid_at.saturating_sub(units);
+    }
 }
 
 #[test]

@@ -136,14 +136,14 @@ impl Feed {
             .get_mut(ticket)
             .and_then(|subscriber| subscriber.audit.as_mut());
         if let Some(audit) = audit.filter(|audit| audit.started == started) {
-            audit.answered.entry(validator).or_insert(context.now);
+            audit.answered.entry(validator).or_insert(context.now.0);
         }
     }
 
     pub fn hear(&mut self, context: &mut Context, from: ValidatorId, id: AskId, reply: Reply) {
         let is_fast = self.fast.contains(&from);
         let source = &mut self.sources[usize::from(from)];
-        let news = source.hear(context.now, is_fast, &mut self.subscribers, id, reply);
+        let news = source.hear(context.now.0, is_fast, &mut self.subscribers, id, reply);
         source.fetch_due(context, &self.subscribers);
 
         for (ticket, bundles) in news {
@@ -152,10 +152,10 @@ impl Feed {
     }
 
     pub fn tick(&mut self, context: &mut Context, reads: &mut Reads) {
-        if self.sources.is_empty() || context.now < self.next_step {
+        if self.sources.is_empty() || context.now.0 < self.next_step {
             return;
         }
-        self.next_step = context.now + STEP;
+        self.next_step = context.now.0 + STEP;
 
         self.place_sources(context);
         if !self.waiting.is_empty() && self.knows_now(context) {
@@ -179,7 +179,7 @@ impl Feed {
         }
 
         for _ in 0..VISITS_PER_STEP {
-            let Some(&(_, ticket)) = self.visits.first().filter(|(due, _)| *due <= context.now)
+            let Some(&(_, ticket)) = self.visits.first().filter(|(due, _)| *due <= context.now.0)
             else {
                 break;
             };
@@ -215,7 +215,7 @@ impl Feed {
     ) {
         for (validator, source) in context.network.validators().zip(&mut self.sources) {
             source.join(
-                context.now,
+                context.now.0,
                 ticket,
                 cursor.as_ref().map(|cursor| cursor.position(validator)),
             );
@@ -303,7 +303,7 @@ impl Feed {
             Some(last) if lacking > faults => last + AUDIT_MANY_EVERY,
             Some(last) => last + AUDIT_FEW_EVERY,
         };
-        if lacking == 0 || context.now < due {
+        if lacking == 0 || context.now.0 < due {
             return;
         }
 
@@ -322,13 +322,13 @@ impl Feed {
             context,
             subscriber.client,
             query,
-            Reader::Subscriber(ticket, context.now),
+            Reader::Subscriber(ticket, context.now.0),
         );
         subscriber.audit = Some(Audit {
-            started: context.now,
+            started: context.now.0,
             answered: BTreeMap::new(),
         });
-        subscriber.audited = Some(context.now);
+        subscriber.audited = Some(context.now.0);
     }
 
     /// Sends a subscriber its cursor, and plans the next visit.
@@ -337,7 +337,7 @@ impl Feed {
             .subscribers
             .get_mut(ticket)
             .expect("only a subscriber is visited");
-        subscriber.next_visit = context.now + VISIT_EVERY;
+        subscriber.next_visit = context.now.0 + VISIT_EVERY;
         self.visits.insert((subscriber.next_visit, ticket));
         self.emit(context, ticket, Vec::new());
     }

@@ -214,7 +214,7 @@ impl Source {
 
     /// Asks what is new, if it is time to.
     pub fn watch(&mut self, context: &mut Context, is_fast: bool, subscribers: &Subscribers) {
-        let now = context.now;
+        let now = context.now.0;
         self.judge(now, is_fast, subscribers);
 
         let is_due = match self.watch {
@@ -242,7 +242,7 @@ impl Source {
 
     /// Asks for the receipts of new notices.
     pub fn fetch_due(&mut self, context: &mut Context, subscribers: &Subscribers) {
-        if !self.due.is_ready(context.now) || !context.peers.is_up(self.validator) {
+        if !self.due.is_ready(context.now.0) || !context.peers.is_up(self.validator) {
             return;
         }
         let from = self
@@ -258,7 +258,7 @@ impl Source {
             from,
         };
         let id = context.ask(vec![self.validator], request);
-        self.due.asked(context.now, Poll { id, from, riders });
+        self.due.asked(context.now.0, Poll { id, from, riders });
     }
 
     /// Asks for a page of the backlog, and returns whether it did. Unless it may ask for `receipts` in any case,
@@ -272,7 +272,7 @@ impl Source {
         receipts: bool,
         subscribers: &Subscribers,
     ) -> bool {
-        if !self.backlog.is_ready(context.now)
+        if !self.backlog.is_ready(context.now.0)
             || !self.is_placed()
             || !context.peers.is_up(self.validator)
         {
@@ -301,7 +301,7 @@ impl Source {
             }
         };
         let id = context.ask(vec![self.validator], request);
-        self.backlog.asked(context.now, Poll { id, from, riders });
+        self.backlog.asked(context.now.0, Poll { id, from, riders });
         true
     }
 

@@ -101,8 +101,8 @@ impl Subscribers {
     pub fn insert(&mut self, context: &Context, client: Client, ticket: Ticket, account: Address) {
         let subscriber = Subscriber {
             account,
-            started: context.now,
-            next_visit: context.now,
+            started: context.now.0,
+            next_visit: context.now.0,
             audit: None,
             audited: None,
             client,

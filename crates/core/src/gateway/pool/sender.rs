@@ -1,4 +1,7 @@
-//! One sender's transfers in the pool, and where that sender stands.
+//! One sender's transfers in the pool, and its state: queued, out for votes, backing off, or away at a sibling.
+//!
+//! A sender is in the queue exactly while its state is `Queued`, and has a timer exactly while it is `BackingOff`. Only
+//! [`Schedule`] changes the state, which keeps that true.
 
 use super::Submitter;
 use crate::gateway::{
@@ -6,24 +9,19 @@ use crate::gateway::{
     clients::Owner,
     context::{AskId, Context},
     queue::{Places, Queue},
-    round::Shortfall,
+    round::FailedRun,
     siblings::{Passed, SiblingId},
+    tuning::pool as tuning,
 };
-use lantern_protocol::{Address, MAX_RUN, Millis, SignedTransfer, Slot, api::Code};
+use lantern_protocol::{Address, MAX_RUN, SignedTransfer, Slot, api::Code};
+use lantern_safety::{Duration, Instant};
 use smallvec::{SmallVec, smallvec};
 use std::collections::{BTreeSet, VecDeque};
-
-/// The most requests that can wait for one transfer.
-const MAX_TICKETS: usize = 32;
-
-/// A stalled sender is tried again after a quarter of the time that it has been stalled, within these bounds.
-const SHORTEST_BACKOFF: Millis = 10;
-const LONGEST_BACKOFF: Millis = 1_000;
 
 /// A transfer, and who waits for it.
 pub struct Pooled {
     pub signed: SignedTransfer,
-    pub arrived: Millis,
+    pub arrived: Instant,
     /// Whose room in the pool it takes.
     pub(super) client: Client,
     tickets: SmallVec<[Ticket; 2]>,
@@ -45,7 +43,7 @@ impl Pooled {
 
     /// Returns false if there is no room for it.
     pub(super) fn add_ticket(&mut self, ticket: Ticket) -> bool {
-        if !self.tickets.contains(&ticket) && self.tickets.len() < MAX_TICKETS {
+        if !self.tickets.contains(&ticket) && self.tickets.len() < tuning::MAX_TICKETS {
             self.tickets.push(ticket);
         }
         self.tickets.contains(&ticket)
@@ -68,7 +66,7 @@ pub enum State {
     Waiting,
     Queued,
     BackingOff {
-        until: Millis,
+        until: Instant,
     },
     /// Its transfers before the sequence `end` were passed to a sibling. If it has lost them, `end` is zero.
     Away {
@@ -84,13 +82,13 @@ pub struct SentRun {
     /// The sequence after its last.
     pub end: u64,
     pub length: usize,
-    pub at: Millis,
+    pub at: Instant,
 }
 
 /// What is known of a sender whose lowest transfer has fallen short.
 pub struct Stall {
-    pub since: Millis,
-    shortfalls: u32,
+    pub since: Instant,
+    failures: u32,
     /// The best reason known, and the sequence that it was given for.
     failure: Failure,
     sequence: u64,
@@ -103,11 +101,12 @@ pub struct Sender {
     /// In order of sequence, and never empty. They are boxed because a client can add and withdraw them in the
     /// middle, which moves thousands of the rest.
     pub transfers: VecDeque<Box<Pooled>>,
-    /// In whose line it queues, and from what time.
+    /// The client in whose line it queues.
     pub owner: Owner,
-    pub turn: Millis,
+    /// Its turn in that line: the time from which it counts as having waited.
+    pub turn: Instant,
     /// When it came, or last had a receipt.
-    pub progressed: Millis,
+    pub progressed: Instant,
     pub state: State,
     pub sent: Option<SentRun>,
     places: Places,
@@ -115,13 +114,13 @@ pub struct Sender {
     pub depth: usize,
     pub stall: Option<Box<Stall>>,
     /// Slots below this sequence are known to be settled, and their transfers are not pooled.
-    pub floor: u64,
+    pub settled_below: u64,
     /// How often its run has begun with a slot that was said to be settled.
     settled_runs: u32,
 }
 
 impl Sender {
-    pub fn new(address: Address, owner: Owner, turn: Millis, now: Millis) -> Self {
+    pub fn new(address: Address, owner: Owner, turn: Instant, now: Instant) -> Self {
         Self {
             address,
             // Most senders have one transfer, and a deque would make room for four.
@@ -134,11 +133,12 @@ impl Sender {
             places: Places::default(),
             depth: MAX_RUN,
             stall: None,
-            floor: 0,
+            settled_below: 0,
             settled_runs: 0,
         }
     }
 
+    /// Where the transfer at `sequence` is, or else where it would go.
     pub fn find(&self, sequence: u64) -> Result<usize, usize> {
         // A busy sender's transfers come at the back and go at the front. A search would miss the cache at every step.
         match (self.transfers.front(), self.transfers.back()) {
@@ -159,10 +159,10 @@ impl Sender {
     }
 
     /// Whether a sibling passed it to us. It is then never passed on, or two that disagreed would pass it back and forth.
-    fn is_guest(&self, context: &Context) -> bool {
+    fn was_passed_to_us(&self, context: &Context) -> bool {
         self.transfers[0]
             .tickets()
-            .any(|ticket| context.siblings.holder(ticket).is_some())
+            .any(|ticket| context.siblings.owner_of(ticket).is_some())
     }
 
     /// Whether it queues here although its home is elsewhere, or is away at a sibling that is gone or has lost it.
@@ -172,16 +172,18 @@ impl Sender {
             State::Queued => {
                 self.sent.is_none()
                     && context.siblings.home(&self.address).is_some()
-                    && !self.is_guest(context)
+                    && !self.was_passed_to_us(context)
             }
             State::Waiting | State::BackingOff { .. } => false,
         }
     }
 
-    /// How many consecutive transfers its next run takes. One that keeps falling short only probes.
+    /// How many consecutive transfers its next run takes. The more often it has failed, the fewer.
     pub fn run_length(&self) -> usize {
-        let shortfalls = self.stall.as_ref().map_or(0, |stall| stall.shortfalls);
-        let limit = self.depth.min(MAX_RUN >> (2 * shortfalls).min(8));
+        let failures = self.stall.as_ref().map_or(0, |stall| stall.failures);
+        let probe = (MAX_RUN / 4usize.saturating_pow(failures)).max(tuning::SHORTEST_PROBE);
+        let limit = self.depth.min(probe);
+
         let numbered = self
             .transfers
             .iter()
@@ -192,41 +194,42 @@ impl Sender {
             .count()
     }
 
-    pub fn backoff(&self, context: &Context) -> Millis {
+    /// How long after a failed run left the next may.
+    pub fn backoff(&self, context: &Context) -> Duration {
         let stalled_for = self
             .stall
             .as_ref()
-            .map_or(0, |stall| context.now - stall.since);
-        let backoff = (stalled_for / 4).clamp(SHORTEST_BACKOFF, LONGEST_BACKOFF);
+            .map_or(Duration::ZERO, |stall| context.now - stall.since);
+        let backoff = tuning::RETRY_BACKOFF.limit(stalled_for / 4);
         backoff.max(context.clients.least_backoff(self.transfers[0].client))
     }
 
-    /// Notes that its first transfer fell short. Returns the reason to let it go, if the time has come.
-    pub fn stall(&mut self, context: &mut Context, shortfall: &Shortfall) -> Option<Failure> {
+    /// Notes that its first transfer fell short. Returns the reason to drop the sender, if the time has come.
+    pub fn stall(&mut self, context: &mut Context, failed: &FailedRun) -> Option<Failure> {
         let now = context.now;
-        let verdict = &shortfall.verdict;
-        let sequence = shortfall.slot.sequence;
+        let verdict = &failed.verdict;
+        let sequence = failed.slot.sequence;
         let stall = self.stall.get_or_insert_with(|| {
             Box::new(Stall {
                 since: now,
-                shortfalls: 0,
+                failures: 0,
                 failure: Code::Pending.into(),
                 sequence,
                 charged: None,
             })
         });
-        stall.shortfalls += 1;
+        stall.failures += 1;
         if verdict.failure.code != Code::Pending || stall.sequence != sequence {
             stall.failure = verdict.failure.clone();
             stall.sequence = sequence;
         }
 
-        if verdict.is_blamed && stall.charged.is_none() {
+        if verdict.is_senders_fault && stall.charged.is_none() {
             let client = self.transfers[0].client;
-            if !context.clients.stall(now, client, shortfall.uncovered) {
+            if !context.clients.stall(now, client, failed.uncovered) {
                 return Some(stall.failure.clone());
             }
-            stall.charged = Some((client, shortfall.uncovered));
+            stall.charged = Some((client, failed.uncovered));
         }
 
         // More than `f` locks on another transfer leave this one no quorum, unless it has one already.
@@ -240,19 +243,25 @@ impl Sender {
             Code::Pending => context.settings.pending_hold_ms,
             _ => context.settings.refused_hold_ms,
         };
-        let calm_since = stall.since.max(context.siblings.backlog_at().unwrap_or(0));
-        (now >= calm_since + hold).then(|| stall.failure.clone())
+        let calm_since = stall
+            .since
+            .max(context.siblings.backlog_at().unwrap_or_default());
+        (now >= calm_since + Duration(hold)).then(|| stall.failure.clone())
     }
 
+    /// Its first transfer has gone, so its failures no longer count.
     pub fn unstall(&mut self, context: &mut Context) {
         if let Some((client, count)) = self.stall.take().and_then(|stall| stall.charged) {
             context.clients.unstall(client, count);
         }
     }
 
-    /// Its first slots. Nobody says how many are settled, so each call reaches four times further.
+    /// The slots whose receipts to ask for, when validators say that its first is settled. They do not say how many more
+    /// are, so each call reaches four times further.
     pub fn slots_to_look_up(&mut self) -> Vec<Slot> {
-        let reach = 1 << (2 * self.settled_runs).min(10);
+        let reach = 4usize
+            .saturating_pow(self.settled_runs)
+            .min(tuning::MAX_LOOKUPS);
         self.settled_runs += 1;
         self.transfers
             .iter()
@@ -267,9 +276,11 @@ impl Sender {
         self.transfers.back().expect("it is never empty").client
     }
 
-    /// If other clients' transfers are ahead of all that the last client submitted, the slot just before those. If that
-    /// is settled, the ones ahead are replays. A lookup is dear, so there is none while the replays would do no harm:
-    /// while a run of this `length` reaches past them, and validators still vote for them.
+    /// The slot to look up, if replays may be holding up this sender's own transfers.
+    ///
+    /// Its own are taken to be those of [`Self::last_client`]. If other clients' are ahead of those, and the slot just
+    /// before its own is settled, then the ones ahead are replays. A lookup is dear, so there is none while they would do no
+    /// harm: while a run of this `length` reaches past them, and validators still vote for them.
     pub fn end_of_replays(&self, length: usize) -> Option<Slot> {
         let own = self
             .transfers
@@ -315,12 +326,12 @@ impl Sender {
         }
     }
 
-    fn passed(&self, now: Millis, pooled: &Pooled) -> Passed {
+    fn passed(&self, now: Instant, pooled: &Pooled) -> Passed {
         Passed {
             signed: pooled.signed,
             owner: self.owner,
-            age: now - self.turn,
-            waited: now - pooled.arrived,
+            age: (now - self.turn).0,
+            waited: (now - pooled.arrived).0,
         }
     }
 
@@ -341,7 +352,7 @@ impl Sender {
 /// Keeps the queue and the timers in step with each sender's state.
 pub struct Schedule {
     pub queue: Queue,
-    backing_off: BTreeSet<(Millis, Address)>,
+    backing_off: BTreeSet<(Instant, Address)>,
 }
 
 impl Schedule {
@@ -353,7 +364,7 @@ impl Schedule {
     }
 
     /// A sender whose backoff has ended.
-    pub fn next_awake(&self, now: Millis) -> Option<Address> {
+    pub fn next_retry(&self, now: Instant) -> Option<Address> {
         self.backing_off
             .first()
             .filter(|(until, _)| *until <= now)
@@ -386,7 +397,7 @@ impl Schedule {
     }
 
     /// Stops waiting for whatever the sender has under way, and queues it here or at its home.
-    pub fn start_afresh(&mut self, context: &mut Context, sender: &mut Sender) {
+    pub fn requeue(&mut self, context: &mut Context, sender: &mut Sender) {
         // A run as deep as we thought possible has gone through, and the sender may have bought more depth.
         if sender
             .sent
@@ -399,7 +410,7 @@ impl Schedule {
         self.set_places(context, sender, Places::default());
 
         let home = context.siblings.home(&sender.address);
-        let state = match home.filter(|_| !sender.is_guest(context)) {
+        let state = match home.filter(|_| !sender.was_passed_to_us(context)) {
             Some(home) => {
                 sender.unstall(context);
                 sender.pass(context, home, 0)
@@ -421,7 +432,7 @@ impl Schedule {
             && burden(by.owner) < burden(sender.owner) / 2
             && context.clients.may_take_over(by.owner);
         let is_away = matches!(sender.state, State::Away { .. });
-        let is_from_sibling = context.siblings.holder(by.ticket).is_some();
+        let is_from_sibling = context.siblings.owner_of(by.ticket).is_some();
         if !is_lighter && by.since >= sender.turn && !(is_away && is_from_sibling) {
             return;
         }
@@ -445,6 +456,7 @@ impl Schedule {
         }
     }
 
+    /// Takes the sender out of the queue and the timers, and frees its places.
     pub fn forget(&mut self, context: &Context, sender: &mut Sender) {
         self.set_state(sender, State::Waiting);
         self.set_places(context, sender, Places::default());

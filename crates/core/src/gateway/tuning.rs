@@ -1,0 +1,321 @@
+//! Every timeout and cap of the gateway, each with its reason. Those that an operator may change are in
+//! [`Settings`](super::Settings) instead.
+//!
+//! None of them bears on safety: a bad value costs time or memory, and never a right answer. "The full load" is 150,000
+//! transfers a second, through twelve gateways.
+
+use lantern_safety::Duration;
+
+/// How often timers are checked while anything is under way.
+pub const TICK: Duration = Duration(5);
+
+/// Making batches.
+pub mod submit {
+    use super::Duration;
+
+    /// The transfers a second at which batches are furthest apart. It is two thirds of a gateway's part of the full load.
+    pub const FULL_RATE: u64 = 8_000;
+
+    /// A batch this large leaves at once: waiting would make its signatures no cheaper to check.
+    pub const FULL_BATCH: usize = 2_048;
+
+    /// A validator votes only once it has checked a whole batch, so it must be sent several at a time to stay busy.
+    /// Siblings share a backlog, and so share these too. Any more would only be smaller, and cost more for each transfer.
+    pub const BATCHES_AT_A_VALIDATOR: usize = 8;
+
+    /// With fewer than this, a gateway's window would stand half empty each time that a batch ended.
+    pub const FEWEST_BATCHES_IN_A_WINDOW: usize = 3;
+
+    /// The most rounds at once, which bounds their memory. Beyond half of this, those that only listen for late votes
+    /// are dropped.
+    pub const MAX_ROUNDS: usize = 4_096;
+
+    /// Without a backlog every batch empties the queue, so a queue that has not been empty for this long is one.
+    pub const BACKLOG_AFTER: Duration = Duration(250);
+
+    /// A batch may repeat this many transfers that are out for votes already, so that a quiet gateway always can.
+    pub const FREE_REPEATS: usize = 64;
+
+    /// It may repeat one more for each so many new transfers, which adds a tenth to validators' work at most.
+    pub const ARRIVALS_FOR_EACH_REPEAT: usize = 10;
+
+    /// This many stragglers always count as few, or a gateway with one payment would never retry it early.
+    pub const FEW_STRAGGLERS: usize = 3;
+
+    /// So does one in so many of their batches' runs. Retrying them then adds an eighth to validators' work at most.
+    pub const RUNS_FOR_EACH_STRAGGLER: usize = 8;
+
+    /// A validator usually catches up by itself within this. After it, the gateway offers to relay its messages.
+    pub const RELAY_AFTER: Duration = Duration(500);
+}
+
+/// The time between batches.
+pub mod pace {
+    use super::Duration;
+
+    /// How far back the rate of arrivals looks: several batches, and yet a burst is soon forgotten.
+    pub const HORIZON: Duration = Duration(500);
+}
+
+/// How many transfers may be out for votes.
+pub mod window {
+    use super::Duration;
+
+    /// Enough for a usual gateway's load over the longest wide-area round trips, before anything has been measured.
+    pub const FIRST_SIZE: usize = 8_192;
+
+    /// Added to what was measured. It lets the window grow, and evens out the shares of competing gateways.
+    pub const PROBE: usize = 512;
+
+    /// With each batch that is not late, the window returns this far towards its first size, so that it is ready for
+    /// the next burst.
+    pub const REGROWTH: usize = 32;
+
+    /// Batches must come back well within the three seconds after which a validator may fence them off.
+    pub const LONGEST_SPAN: Duration = Duration(2_000);
+
+    /// A guess at a wide-area round trip, until one has been timed.
+    pub const FIRST_ROUND_TRIP: Duration = Duration(250);
+}
+
+/// Whose transfers go next.
+pub mod queue {
+    /// The most stuck places that do not count against the window. Wallets that pay once have no receipts, so if the
+    /// network is at fault none of theirs would count, and the whole queue would pour through.
+    pub const MAX_EXCUSED: usize = 16_384;
+}
+
+/// The transfers that wait for receipts.
+pub mod pool {
+    use super::Duration;
+    use crate::limits::Backoff;
+    use lantern_protocol::MAX_RUN;
+
+    /// How often senders are checked for having waited too long. That visits them all, and holds last for seconds.
+    pub const SWEEP_INTERVAL: Duration = Duration(1_000);
+
+    /// A wallet with much to send waits for one lot's receipts before it sends the next. If each lot joined the back
+    /// of the queue, a backlog would delay the wallet many times over. So a sender whose last run was at least this
+    /// long keeps its turn until the second sweep after its last receipt.
+    pub const LONG_RUN: usize = 64;
+
+    /// The most senders that move between siblings in one tick. To move a whole backlog would keep the gateway from its
+    /// batches for seconds, and its siblings would take it for dead.
+    pub const MOVED_AT_ONCE: usize = 2_048;
+
+    /// The most transfers of one sender. A wallet sends one longest run at a time, and replays may wait beside that.
+    pub const MAX_FOR_A_SENDER: usize = 4 * MAX_RUN;
+
+    /// The most requests that can wait for one transfer. Each gets its own receipt, and repeats take no other room.
+    pub const MAX_TICKETS: usize = 32;
+
+    /// A stalled sender waits a quarter of the time for which it has been stalled, within these bounds. Most only
+    /// overtook their funding, which is milliseconds behind.
+    pub const RETRY_BACKOFF: Backoff = Backoff {
+        first: Duration(10),
+        longest: Duration(1_000),
+    };
+
+    /// Each time that a sender's run fails, its next may be a quarter as long, down to this. Validators check every
+    /// signature of a run, even if they then refuse its first transfer.
+    pub const SHORTEST_PROBE: usize = 16;
+
+    /// The most of one sender's receipts that are looked up at once, which is an eighth of the room for lookups.
+    pub const MAX_LOOKUPS: usize = 1_024;
+}
+
+/// What each client may hold and spend.
+pub mod clients {
+    use super::Duration;
+    use lantern_protocol::MAX_RUN;
+
+    /// The most stalled transfers of one client: two longest runs, so that a busy wallet may overtake its funding.
+    pub const MAX_STALLED_FOR_EACH: usize = 2 * MAX_RUN;
+
+    /// The most of all clients together. Addresses are cheap, so the first limit alone would bound nothing.
+    pub const MAX_STALLED_IN_ALL: usize = 16 * MAX_RUN;
+
+    /// However many others have stalled, a client may keep this many: the longest run of a wallet with no stake.
+    pub const ALWAYS_STALLED: usize = 16;
+
+    /// The most stalled runs a millisecond that are retried for one client. They cost validators as much as payments.
+    pub const RETRIES_PER_MILLI: u64 = 4;
+
+    /// The transfers a millisecond that a client may waste, beyond one for each that it has had confirmed.
+    pub const WASTE_PER_MILLI: u64 = 1;
+
+    /// How far ahead of that rate it may get before it is refused, so that one bad payroll shuts nobody out.
+    pub const WASTE_BURST: Duration = Duration(1_000);
+
+    /// Its debt stops growing here, since honest wallets may share a flooder's address.
+    pub const MAX_WASTE_DEBT: Duration = Duration(5_000);
+
+    /// What a client may spend on calls in a millisecond. At the costs below, that is 10,000 quorum reads a second.
+    pub const CALL_COST_PER_MILLI: u64 = 10;
+
+    /// How far ahead of that rate it may get, so that a wallet can refresh all of its accounts at once.
+    pub const CALL_BURST: Duration = Duration(1_000);
+
+    /// How many senders a second each share of a client may take over from other clients. A wallet needs one. With no
+    /// limit, whoever sent copies of a whole backlog on a new connection would have them served ahead of older transfers.
+    pub const TAKEOVERS_PER_SECOND: usize = 16;
+}
+
+/// What each call costs its client, roughly in proportion to the work that it gives the committee.
+pub mod cost {
+    /// Quorum reads share a round, and so share its signatures.
+    pub const READ: u64 = 1;
+
+    /// Account information is unsigned, and only a few validators are asked.
+    pub const LOOK: u64 = 2;
+
+    /// To make a receipt, a validator hashes a whole batch.
+    pub const RECEIPT: u64 = 5;
+
+    /// Every validator signs a list of undecided transfers.
+    pub const UNDECIDED: u64 = 20;
+
+    /// Every validator checks a delivered receipt's certificate.
+    pub const SHORT_DELIVERY: u64 = 20;
+
+    /// A long receipt costs one for each so many bytes. This lets one client send 4 MB a second, which is just more than
+    /// the longest receipt of 100 validators.
+    pub const DELIVERED_BYTES: u64 = 400;
+}
+
+/// Gathering the votes on one batch.
+pub mod round {
+    use super::Duration;
+    use crate::limits::Backoff;
+
+    /// Votes count for this long. Validators keep a batch a little longer, for its certificate.
+    pub const LIFETIME: Duration = Duration(10_000);
+
+    /// A validator that lacks a batch is sent it again after half of the batch's age, within these bounds. One that is
+    /// busy must not be kept so by copies.
+    pub const RESEND_BACKOFF: Backoff = Backoff {
+        first: Duration(500),
+        longest: LIFETIME,
+    };
+
+    /// How often a round looks for such validators. That goes over the whole committee.
+    pub const RESEND_CHECK_INTERVAL: Duration = Duration(50);
+
+    /// Stragglers wait half as long again as the quorum took, and this for jitter.
+    pub const STRAGGLER_GRACE: Duration = Duration(20);
+
+    /// The most places in the window that a straggler's transfer takes. A silent validator must check the whole batch to
+    /// cover it, so stragglers keep the batch's places, or Byzantine validators that covered the rest could bury a slow
+    /// honest one. Without a limit, one spoilt run could hold the places of thousands.
+    pub const STRAGGLER_PLACES: usize = 4;
+
+    /// A batch is vouched for only if it has this many signatures for each vote that would be checked in their place.
+    pub const WORTH_VOUCHING: usize = 4;
+
+    /// The most shortfalls in a vouch, for each transfer. It is then about a fifth as long as its batch.
+    pub const VOUCH_SHORTFALLS: usize = 8;
+}
+
+/// The receipts that are kept for late copies.
+pub mod recent {
+    use super::Duration;
+
+    /// Long enough for a receipt to reach a wallet and its copy to come back. When machines are short of cores, both
+    /// wait in sockets for seconds, and voting on those copies would make the shortage last.
+    pub const KEEP_FOR: Duration = Duration(12_000);
+
+    /// The most receipts that are kept, which take about 160 MB, and the most copies that wait for them.
+    pub const MAX_RECEIPTS: usize = 1 << 18;
+
+    /// Copies are answered together, this often, since each bundle carries a certificate that its client must check.
+    pub const ANSWER_INTERVAL: Duration = Duration(100);
+}
+
+/// What is known of each validator.
+pub mod peers {
+    use super::Duration;
+
+    /// How often each validator is asked for its status in calm, when only the status page needs it.
+    pub const POLL_INTERVAL: Duration = Duration(1_000);
+
+    /// The same in a backlog, when the window needs to know how long validators' queues are now, and while too few
+    /// vote, when clients are waiting to hear that the network is ready.
+    pub const URGENT_POLL_INTERVAL: Duration = Duration(250);
+
+    /// A validator is polled this soon after its link opens. Links that open together then share one poll.
+    pub const FIRST_POLL: Duration = Duration(20);
+
+    /// How many polls' answers are still taken: eight seconds of urgent ones.
+    pub const OPEN_POLLS: usize = 32;
+
+    /// A validator that is not overloaded answers within this, from anywhere in the world.
+    pub const PROMPT: Duration = Duration(1_000);
+
+    /// A validator's delay is the least of this many samples. A vote and a status meet queues of different lengths, and
+    /// one sample that is too long would widen the window, which lengthens the queue.
+    pub const DELAY_SAMPLES: usize = 8;
+
+    /// A vote's time counts as this at most. It is reckoned from a date that the validator chooses.
+    pub const LONGEST_VOTE: Duration = Duration(60_000);
+
+    /// A validator that has said nothing through several polls is unreachable, whatever its link claims.
+    pub const SILENT_AFTER: Duration = Duration(4_000);
+
+    /// Links take a moment to open and to mend. Only after this is the lack of a quorum reported.
+    pub const OUTAGE_AFTER: Duration = Duration(2_000);
+}
+
+/// The other gateways of the same operator.
+pub mod siblings {
+    use super::Duration;
+
+    /// How often each is told how we stand. All must agree that there is a backlog well before wallets send copies.
+    pub const STATUS_INTERVAL: Duration = Duration(100);
+
+    /// After this much silence, a sibling stops being a home. A frozen one delays its senders by as much.
+    pub const SILENT_AFTER: Duration = Duration(1_000);
+
+    /// In a backlog validators are polled this often. A longer gap in their answers adds no more to a sibling's silence.
+    pub const LONGEST_STEP: Duration = super::peers::URGENT_POLL_INTERVAL;
+
+    /// A backlog counts for this long after it was last seen, so that routes do not flap as a queue empties.
+    pub const BACKLOG_LINGERS: Duration = Duration(1_000);
+
+    /// After an outage, links return up to half a second apart. The first gateway to regain a quorum must not be handed
+    /// everyone's backlog, so we are cut off only once a sibling has had a quorum for this long.
+    pub const CUT_OFF_AFTER: Duration = Duration(1_500);
+}
+
+/// Relaying messages between validators.
+pub mod relay {
+    use super::Duration;
+
+    /// How often a validator that is behind is offered a relay. It holds an offer good for five seconds.
+    pub const OFFER_INTERVAL: Duration = Duration(1_000);
+
+    /// The same for one that answers slowly. It is more likely overloaded than cut off, and relaying would add to its load.
+    pub const SLOW_OFFER_INTERVAL: Duration = Duration(10_000);
+
+    /// How long its messages are relayed after an offer: until the next, and as long again as it holds one good.
+    pub const OFFER_LASTS: Duration = Duration(15_000);
+}
+
+/// Passing clients' receipts on to the validators.
+pub mod deliveries {
+    use super::Duration;
+
+    /// What deliveries may take of one link: about twice what batches take at the full load.
+    pub const LINK_BYTES_PER_MILLI: u64 = 4_000;
+
+    /// What they may take of all links together, which is most of a gigabit line. It binds from 26 validators.
+    pub const ALL_BYTES_PER_MILLI: u64 = 100_000;
+
+    /// How far ahead of that rate they may get. A batch can wait this long behind them.
+    pub const BURST: Duration = Duration(100);
+}
+
+/// Catching validators that vote twice.
+pub mod evidence {
+    /// For how many contested slots the votes are kept. Each takes a certificate's memory, and anyone can contest slots.
+    pub const MAX_SLOTS: usize = 256;
+}
