@@ -1,0 +1,235 @@
+//! One operator's gateways: wherever wallets send copies of a transfer, it is voted on once.
+
+use crate::{
+    backlog::{batched, set_links},
+    load::pay,
+    scripted::OPENING_BALANCE,
+    world::World,
+};
+use lantern_core::gateway::{Input, Settings};
+use lantern_protocol::api::Code;
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Two gateways of one operator, 75 ms apart, before validators that take 2,500 transfers a second.
+fn siblings() -> World {
+    let mut world = World::with_settings(
+        4,
+        100,
+        Settings {
+            siblings: 1,
+            ..Settings::default()
+        },
+    );
+    world.cost_us = 400;
+    world
+}
+
+/// Offers 1,500 a second through an outage of 8 s. Each wallet sends a copy to the other gateway after a second.
+fn outage_with_copies(mut world: World) -> World {
+    set_links(&mut world, 0..2, 0..2, false);
+    for step in 0..900 {
+        let gateway = step as usize % 2;
+        if step < 800 {
+            world.submit(gateway, 1, pay(&world, 15 * step..15 * (step + 1), 1));
+        }
+        if let Some(earlier) = step.checked_sub(100).filter(|earlier| *earlier < 700) {
+            world.submit(
+                1 - gateway,
+                2,
+                pay(&world, 15 * earlier..15 * (earlier + 1), 1),
+            );
+        }
+        if step == 800 {
+            set_links(&mut world, 0..2, 0..2, true);
+        }
+        world.run(10);
+    }
+    world.run(10_000);
+    world
+}
+
+#[test]
+fn copies_at_two_siblings_are_voted_on_once_and_both_get_the_receipt() {
+    let world = outage_with_copies(siblings());
+    assert_eq!(
+        (world.confirmed.len(), world.codes()),
+        (12_000 + 10_500, vec![])
+    );
+    assert_eq!(batched(&world), 12_000);
+    assert!(
+        world.slowest() <= 10_000,
+        "the outage, and a window from each: {}",
+        world.slowest()
+    );
+
+    let mut strangers = World::new(4, 100);
+    strangers.cost_us = 400;
+    assert!(
+        batched(&outage_with_copies(strangers)) >= 22_500,
+        "without siblings every copy is voted on"
+    );
+}
+
+#[test]
+fn without_a_backlog_nothing_is_passed() {
+    let mut world = siblings();
+    world.submit(0, 1, pay(&world, 0..100, 1));
+    world.run(200);
+    assert_eq!(
+        (world.confirmed.len(), world.gateways[1].meter().batched),
+        (100, 0)
+    );
+}
+
+#[test]
+fn what_a_dead_sibling_held_is_taken_back() {
+    let mut world = siblings();
+    set_links(&mut world, 0..2, 0..2, false);
+    world.submit(0, 1, pay(&world, 0..500, 1));
+    world.run(1_000);
+    assert!(world.gateways[1].load().0 > 100);
+
+    world.are_siblings_cut = true;
+    set_links(&mut world, 0..1, 0..2, true);
+    world.run(1_500);
+    assert_eq!((world.confirmed.len(), world.codes()), (500, vec![]));
+}
+
+/// If each took back what it had passed, both would batch it when the network returned.
+#[test]
+fn a_sibling_is_not_taken_for_dead_while_the_validators_are_silent_too() {
+    let mut world = siblings();
+    set_links(&mut world, 0..2, 0..2, false);
+    world.submit(0, 1, pay(&world, 0..500, 1));
+    world.run(1_000);
+
+    world.are_siblings_cut = true;
+    world.run(3_000);
+    set_links(&mut world, 0..2, 0..2, true);
+    world.run(50);
+    world.are_siblings_cut = false;
+    world.run(1_000);
+    assert_eq!((world.confirmed.len(), batched(&world)), (500, 500));
+}
+
+#[test]
+fn what_was_lost_between_siblings_is_passed_again_when_their_link_mends() {
+    for dialler in 0..2 {
+        let mut world = siblings();
+        set_links(&mut world, 0..2, 0..2, false);
+        world.submit(0, 1, pay(&world, 0..500, 1));
+        world.run(1_000);
+
+        // The receipts are lost, but for too short a time for either to take the other for dead.
+        world.are_siblings_cut = true;
+        set_links(&mut world, 0..2, 0..2, true);
+        world.run(500);
+        assert!(world.confirmed.len() < 500);
+        world.are_siblings_cut = false;
+        world.input(
+            dialler,
+            Input::SiblingLink {
+                sibling: 0,
+                up: true,
+            },
+        );
+        world.run(500);
+        assert_eq!((world.confirmed.len(), world.codes()), (500, vec![]));
+    }
+}
+
+#[test]
+fn a_gateway_that_is_cut_off_from_the_validators_pays_through_its_sibling() {
+    let mut world = siblings();
+    set_links(&mut world, 0..1, 0..2, false);
+    world.submit(0, 1, pay(&world, 0..100, 1));
+    world.run(2_100);
+    assert_eq!((world.confirmed.len(), world.codes()), (100, vec![]));
+}
+
+#[test]
+fn a_passed_transfer_is_traced_with_its_own_wait_and_not_its_senders() {
+    let mut world = siblings();
+    set_links(&mut world, 0..2, 0..2, false);
+    for sequence in 0..2 {
+        world.submit(0, 1, vec![world.transfer(1, sequence, 2, 1)]);
+        world.run(1_000);
+    }
+
+    // Both have waited at the first gateway, and now only its sibling can batch them.
+    set_links(&mut world, 1..2, 0..2, true);
+    world.run(3_000);
+    assert_eq!(world.queued[0] - world.queued[1], 1_000);
+}
+
+#[test]
+fn a_refusal_at_the_home_reaches_the_wallet() {
+    let mut world = siblings();
+    set_links(&mut world, 0..1, 0..2, false);
+    world.submit(0, 1, pay(&world, 0..1, 2 * OPENING_BALANCE));
+    world.run(7_000);
+    assert_eq!(world.codes(), [Code::InsufficientFunds]);
+    assert_eq!(
+        world.gateways.each_ref().map(|gateway| gateway.load().0),
+        [0, 0]
+    );
+}
+
+#[test]
+fn a_withdrawn_copy_is_never_voted_on_wherever_it_waits() {
+    let mut world = siblings();
+    set_links(&mut world, 0..2, 0..2, false);
+    let transfers = pay(&world, 0..100, 1);
+    world.submit(0, 1, transfers.clone());
+    world.submit(0, 2, transfers[..10].to_vec());
+    world.run(1_000);
+
+    let slots = transfers
+        .iter()
+        .map(|signed| signed.transfer.slot())
+        .collect();
+    world.input(0, Input::Withdraw { ticket: 1, slots });
+    world.run(100);
+    set_links(&mut world, 0..2, 0..2, true);
+    world.run(1_000);
+    assert_eq!(
+        (world.confirmed.len(), batched(&world)),
+        (10, 10),
+        "another client still wanted these"
+    );
+}
+
+/// Each wallet's copy crosses its receipt on the way, as happens when a backlog's waits are near a wallet's patience.
+#[test]
+fn in_a_backlog_a_copy_that_just_missed_its_receipt_is_not_voted_on_again() {
+    let mut world = siblings();
+    let transfers = pay(&world, 0..30_000, 1);
+    let by_slot: BTreeMap<_, _> = transfers
+        .iter()
+        .map(|signed| (signed.transfer.slot(), *signed))
+        .collect();
+    world.submit(0, 1, transfers);
+    world.run(4_000);
+
+    let mut copied = BTreeSet::new();
+    for _ in 0..40 {
+        let before = world.confirmed.len();
+        world.run(100);
+        let slots = world.confirmed[before..]
+            .iter()
+            .map(|(transfer, _)| transfer.slot());
+        let copies: Vec<_> = slots
+            .filter(|slot| copied.insert(*slot))
+            .map(|slot| by_slot[&slot])
+            .collect();
+        world.submit(1, 2, copies);
+    }
+    world.run(12_000);
+
+    assert!(copied.len() >= 9_000);
+    assert_eq!(
+        (world.confirmed.len(), world.codes()),
+        (30_000 + copied.len(), vec![])
+    );
+    assert_eq!(batched(&world), 30_000);
+}
