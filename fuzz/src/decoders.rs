@@ -6,7 +6,7 @@ use lantern_checker::{Act, Checker, Comparison, Event, Ledger, Promise, Setup};
 use lantern_client::{PaymentLink, Phrase, format_amount, parse_amount};
 use lantern_core::{
     gateway::Cursor,
-    validator::{Base, Record},
+    validator::{Record, Snapshot},
 };
 use lantern_protocol::{api::*, wire::*, *};
 use serde::{Serialize, de::DeserializeOwned};
@@ -65,7 +65,7 @@ fn use_bundle(bundle: &Bundle) {
 
 /// A frame sent to a validator.
 pub fn ask(bytes: &[u8]) {
-    if let Some(Ask {
+    if let Some(RequestFrame {
         request: Request::Deliver(entry),
         ..
     }) = canonical(bytes).filter(is_valid)
@@ -76,7 +76,7 @@ pub fn ask(bytes: &[u8]) {
 
 /// A frame sent by a validator.
 pub fn answer(bytes: &[u8]) {
-    match canonical::<Answer>(bytes)
+    match canonical::<ReplyFrame>(bytes)
         .filter(is_valid)
         .map(|answer| answer.reply)
     {
@@ -99,9 +99,9 @@ pub fn stream(bytes: &[u8]) {
     }
 }
 
-/// A record of a validator's log, or its base.
+/// A record of a validator's log, or its snapshot.
 pub fn record(bytes: &[u8]) {
-    canonical::<Base>(bytes);
+    canonical::<Snapshot>(bytes);
     if let Some(Record::Learnt(entry)) =
         canonical::<Record>(bytes).inspect(|record| _ = record.weight())
     {

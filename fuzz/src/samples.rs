@@ -1,7 +1,7 @@
 //! A small network, and a well-signed value of every kind on it. No fuzzer would guess a signature.
 
 use lantern_client::PaymentLink;
-use lantern_core::validator::{Base, LogIndex, Record};
+use lantern_core::validator::{LogIndex, Record, Snapshot};
 use lantern_protocol::{api::*, wire::*, *};
 use serde_json::json;
 use std::{collections::BTreeMap, sync::LazyLock};
@@ -113,7 +113,7 @@ fn batch() -> SignedBatch {
 fn bundle() -> Bundle {
     let batch = batch().batch;
     let inclusions = (0..3)
-        .map(|leaf| Prover::new(&batch).inclusion(leaf))
+        .map(|leaf| InclusionBuilder::new(&batch).inclusion(leaf))
         .collect();
     Bundle {
         inclusions,
@@ -185,14 +185,14 @@ pub fn requests() -> Vec<Request> {
         },
         receipt().transfer().slot(),
     );
-    let mail = encode(&Mail::Ask(Ask {
+    let payload = encode(&RelayPayload::Request(RequestFrame {
         id: 2,
         request: Request::Fetch(vec![entries()[0].id(&NETWORK)]),
     }));
-    let marks = (1..4).map(|signer| {
+    let barriers = (1..4).map(|signer| {
         signed(
             signer,
-            Mark {
+            ReadBarrier {
                 read: read.id(),
                 position: START,
                 skipped: vec![0],
@@ -203,9 +203,9 @@ pub fn requests() -> Vec<Request> {
         Request::Vote(batch()),
         Request::Certify(bundle().certificate),
         Request::Receipt(slot),
-        Request::Look(slot.sender),
+        Request::AccountInfo(slot.sender),
         Request::Read(read.clone()),
-        Request::Meet(marks.collect()),
+        Request::AwaitBarriers(barriers.collect()),
         Request::Undecided(query(), Some(slot)),
         Request::Payments {
             accounts: vec![query().account],
@@ -219,8 +219,8 @@ pub fn requests() -> Vec<Request> {
         Request::Status,
         Request::Checkpoint,
         Request::Blob(GENESIS_STATE.0.manifest),
-        Request::Relay(vec![1, 3]),
-        Request::Letter(signed(3, Letter { to: 0, mail })),
+        Request::OfferToRelay(vec![1, 3]),
+        Request::Relayed(signed(3, RelayedMessage { to: 0, payload })),
         Request::Follow {
             from: START,
             checkpoint: 0,
@@ -265,7 +265,7 @@ pub fn page() -> Page {
 pub fn asks() -> Vec<Vec<u8>> {
     requests()
         .into_iter()
-        .map(|request| encode(&Ask { id: 1, request }))
+        .map(|request| encode(&RequestFrame { id: 1, request }))
         .collect()
 }
 
@@ -277,21 +277,21 @@ pub fn answers() -> Vec<Vec<u8>> {
             accepted: 0,
         }],
     );
-    let held = vec![Held {
+    let held = vec![ReportedLock {
         signed: proof().first,
-        rival: Some(proof().second),
+        conflicting: Some(proof().second),
         has_more: true,
     }];
     let replies = [
         Reply::Vote {
             header,
             vote: votes.remove(0),
-            refusals: vec![Refusal::Conflict(proof().first.into())],
+            refusals: vec![VoteRefusal::Conflict(proof().first.into())],
         },
         Reply::Delivered(Delivery::Parked),
         Reply::Receipt(receipt().into()),
-        Reply::Look(
-            Look {
+        Reply::AccountInfo(
+            AccountInfo {
                 account: Some(Account::default()),
                 depth: 16,
                 locks: vec![proof().first],
@@ -299,19 +299,19 @@ pub fn answers() -> Vec<Vec<u8>> {
             }
             .into(),
         ),
-        Reply::Mark(signed(
+        Reply::ReadBarrier(signed(
             1,
-            Mark {
+            ReadBarrier {
                 read: Digest::default(),
                 position: START,
                 skipped: vec![0],
             },
         )),
-        Reply::Readout(
+        Reply::ReadResult(
             vec![Counters::default()],
             signed(
                 1,
-                Readout {
+                ReadResult {
                     leaves: 1,
                     root: Digest::default(),
                 },
@@ -342,11 +342,11 @@ pub fn answers() -> Vec<Vec<u8>> {
         Reply::Checkpoint(Some(checkpoint())),
         Reply::Blob(vec![1, 2, 3]),
         Reply::Timing(Default::default()),
-        Reply::Letter(signed(
+        Reply::Relayed(signed(
             1,
-            Letter {
+            RelayedMessage {
                 to: 0,
-                mail: vec![0; 10],
+                payload: vec![0; 10],
             },
         )),
         Reply::Page(page().into()),
@@ -360,9 +360,11 @@ pub fn answers() -> Vec<Vec<u8>> {
             }
             .into(),
         ),
-        Reply::Rejected(Rejection::Invalid(Invalid::Root)),
+        Reply::Rejected(RequestError::Invalid(Invalid::Root)),
     ];
-    replies.map(|reply| encode(&Answer { id: 1, reply })).into()
+    replies
+        .map(|reply| encode(&ReplyFrame { id: 1, reply }))
+        .into()
 }
 
 pub fn stream() -> Vec<Vec<u8>> {
@@ -388,7 +390,7 @@ pub fn records() -> Vec<Vec<u8>> {
             }],
         ),
         Record::Certified(LogIndex(0), bundle().certificate),
-        Record::Locks(vec![Held::from(proof().first).into()]),
+        Record::Locks(vec![ReportedLock::from(proof().first).into()]),
         Record::Cursors(vec![(START, Some(signed(1, START)))]),
         Record::Recovery(Default::default()),
         Record::Founded,
@@ -398,7 +400,7 @@ pub fn records() -> Vec<Vec<u8>> {
             .into_iter()
             .map(|entry| Record::Learnt(entry.into())),
     );
-    let base = Base {
+    let snapshot = Snapshot {
         checkpoint: checkpoint(),
         covered: 3,
         keep_from: 2,
@@ -406,7 +408,7 @@ pub fn records() -> Vec<Vec<u8>> {
     };
     records
         .map(|record| encode(&record))
-        .chain([encode(&base)])
+        .chain([encode(&snapshot)])
         .collect()
 }
 
@@ -422,7 +424,7 @@ pub fn json() -> Vec<Vec<u8>> {
     let witness = |signer| {
         let signature = signed(
             signer,
-            Readout {
+            ReadResult {
                 leaves: 2,
                 root: tree.root(),
             },

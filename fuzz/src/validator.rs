@@ -22,7 +22,7 @@ enum Step {
     /// Lets this many tens of milliseconds pass.
     Wait(u8),
     /// Asks anything. What the liar's own key can sign is signed again, however it was mutated.
-    Ask(Box<Request>),
+    Request(Box<Request>),
     /// Answers the latest poll of the liar's feed.
     Page(Box<Page>),
     /// Answers the latest request for the liar's report. Each lock has a transfer, perhaps a rival, and perhaps more.
@@ -41,7 +41,7 @@ enum Step {
 struct Memory {
     log: Vec<Vec<u8>>,
     blobs: RefCell<BTreeMap<Digest, Vec<u8>>>,
-    base: RefCell<Option<Base>>,
+    snapshot: RefCell<Option<Snapshot>>,
 }
 
 impl Disk for Memory {
@@ -73,8 +73,8 @@ impl Disk for Memory {
             .retain(|name, _| keep.contains(name));
     }
 
-    fn set_base(&self, base: &Base) {
-        self.base.replace(Some(base.clone()));
+    fn set_snapshot(&self, snapshot: &Snapshot) {
+        self.snapshot.replace(Some(snapshot.clone()));
     }
 }
 
@@ -98,25 +98,31 @@ fn start(disk: &Memory, now: Time) -> Validator {
         entropy: [1; 32],
         parked_bytes: PARKED_BYTES,
     };
-    let base = disk.base.borrow().clone();
-    lantern_core::validator::Restore::from_disk(identity, base, disk, disk.log.len() as u64, now)
-        .expect("it can read what it wrote")
+    let snapshot = disk.snapshot.borrow().clone();
+    lantern_core::validator::Restore::from_disk(
+        identity,
+        snapshot,
+        disk,
+        disk.log.len() as u64,
+        now,
+    )
+    .expect("it can read what it wrote")
 }
 
 fn answer(peer: ValidatorId, id: u64, reply: Reply) -> Option<Input> {
-    Some(Input::Answer(
+    Some(Input::Reply(
         peer,
-        Answer { id, reply }.verified(&NETWORK).ok()?,
+        ReplyFrame { id, reply }.verified(&NETWORK).ok()?,
     ))
 }
 
 fn ask(request: Request) -> Option<Input> {
-    Some(Input::Ask(
+    Some(Input::Request(
         Caller {
             connection: 1,
             source: Source::Validator(LIAR),
         },
-        Ask { id: 1, request }.verified(&NETWORK).ok()?,
+        RequestFrame { id: 1, request }.verified(&NETWORK).ok()?,
     ))
 }
 
@@ -132,8 +138,8 @@ impl Run {
                     Effect::Job(job) => {
                         inputs.push_back(Input::Done(job.run(&NETWORK, &self.disk)))
                     }
-                    Effect::Ask(audience, ask) => inputs.extend(self.play_peers(audience, ask)),
-                    Effect::Answer(_, answer) => self.check(answer),
+                    Effect::Request(audience, ask) => inputs.extend(self.play_peers(audience, ask)),
+                    Effect::Reply(_, answer) => self.check(answer),
                     Effect::Reload { resumes } => {
                         inputs.clear();
                         self.validator = start(&self.disk, self.now);
@@ -147,7 +153,11 @@ impl Run {
         }
     }
 
-    fn play_peers(&mut self, audience: Audience, Ask { id, request }: Ask) -> Vec<Input> {
+    fn play_peers(
+        &mut self,
+        audience: Audience,
+        RequestFrame { id, request }: RequestFrame,
+    ) -> Vec<Input> {
         let position = Position::default();
         let (kind, honest) = match request {
             Request::Follow { .. } => (
@@ -175,7 +185,7 @@ impl Run {
                     .into(),
                 ),
             ),
-            Request::Fetch(_) | Request::Blob(_) => (2, Reply::Rejected(Rejection::NotKept)),
+            Request::Fetch(_) | Request::Blob(_) => (2, Reply::Rejected(RequestError::NotKept)),
             Request::Endorse(ours) => {
                 return [1, 2]
                     .into_iter()
@@ -193,7 +203,7 @@ impl Run {
         }
     }
 
-    fn check(&mut self, answer: Answer) {
+    fn check(&mut self, answer: ReplyFrame) {
         answer
             .verify(&NETWORK)
             .expect("an honest validator's answers verify");
@@ -217,7 +227,7 @@ impl Run {
         ask(match request {
             Request::Propose(cut) => Request::Propose(signed(LIAR, cut.statement)),
             Request::Endorse(claim) => Request::Endorse(signed(LIAR, claim.statement)),
-            Request::Letter(letter) => Request::Letter(signed(LIAR, letter.statement)),
+            Request::Relayed(relayed) => Request::Relayed(signed(LIAR, relayed.statement)),
             Request::Vote(batch) => {
                 self.batches.insert(batch.batch.header(), batch.clone());
                 Request::Vote(batch)
@@ -233,14 +243,15 @@ impl Run {
                 self.now.steady += 10 * u64::from(tens);
                 Some(Input::Tick)
             }
-            Step::Ask(request) => self.ask(*request),
+            Step::Request(request) => self.ask(*request),
             Step::Page(page) => answer(LIAR, self.asked[0], Reply::Page(page)),
             Step::Report(position, locks, more) => {
-                let hold = |(first, rival, has_more): (Brief, Option<Brief>, bool)| Held {
-                    signed: transfer(first),
-                    rival: rival.map(transfer),
-                    has_more,
-                };
+                let hold =
+                    |(first, conflicting, has_more): (Brief, Option<Brief>, bool)| ReportedLock {
+                        signed: transfer(first),
+                        conflicting: conflicting.map(transfer),
+                        has_more,
+                    };
                 let held = locks.into_iter().take(8).map(hold).collect();
                 answer(
                     LIAR,
@@ -266,7 +277,7 @@ impl Run {
             }
             Step::Confirm(vote, leaf) => {
                 let (header, shortfalls) = self.votes.get(usize::from(vote))?;
-                let inclusion = Prover::new(&self.batches[header].batch)
+                let inclusion = InclusionBuilder::new(&self.batches[header].batch)
                     .inclusion(usize::from(leaf) % header.leaves as usize);
                 ask(Request::Deliver(
                     Receipt {
@@ -374,7 +385,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let asks = || {
         samples::requests()
             .into_iter()
-            .map(|request| Step::Ask(request.into()))
+            .map(|request| Step::Request(request.into()))
     };
     scripts.push(wait(1).chain(asks()).chain(wait(2)).collect());
     scripts.extend(asks().map(|ask| {

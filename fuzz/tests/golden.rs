@@ -8,16 +8,17 @@
 //! A new kind of message or record stops this file compiling. Name it here, and the test then asks for a sample.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use lantern_core::validator::{Base, Record};
+use lantern_core::validator::{Record, Snapshot};
 use lantern_fuzz::TARGETS;
 use lantern_protocol::{api::Outcome, wire::*, *};
 use std::{collections::BTreeSet, fmt::Write, path::Path};
 
-/// Names each listed variant. The `match` has no wildcard, so the list must be complete.
+/// Names each listed variant. The `match` has no wildcard, so the list must be complete. A variant that has been
+/// renamed keeps its label in the files, as `Variant = "Label"`, so that a rename shows no difference there.
 macro_rules! names {
-    ($type:ident: $($variant:ident)*) => {
+    ($type:ident: $($variant:ident $(= $label:literal)?)*) => {
         |value: &$type| match value {
-            $($type::$variant { .. } => stringify!($variant),)*
+            $($type::$variant { .. } => [$($label,)? stringify!($variant)][0],)*
         }
     };
 }
@@ -71,7 +72,7 @@ fn pin(file: &str, lines: &[(&str, Vec<u8>)]) {
 }
 
 fn requests() -> impl Iterator<Item = Request> {
-    seeds("ask").map(|ask: Ask| ask.request)
+    seeds("ask").map(|ask: RequestFrame| ask.request)
 }
 
 #[test]
@@ -82,8 +83,9 @@ fn requests_keep_their_bytes() {
     });
     let padding = Request::Padding(vec![0; 3]);
 
-    let name = names!(Request: Vote Certify Deliver Receipt Look Read Meet Undecided Payments Export Status
-        Checkpoint Blob Relay Letter Follow Fetch Report Finish Propose Endorse Padding Vouch Proofs Notices);
+    let name = names!(Request: Vote Certify Deliver Receipt AccountInfo = "Look" Read
+        AwaitBarriers = "Meet" Undecided Payments Export Status Checkpoint Blob OfferToRelay = "Relay"
+        Relayed = "Letter" Follow Fetch Report Finish Propose Endorse Padding Vouch Proofs Notices);
     pin_kinds("requests", requests().chain(vouch).chain([padding]), name);
 }
 
@@ -104,32 +106,33 @@ fn replies_keep_their_bytes() {
         build: "1.2.3+0123456789ab".parse().unwrap(),
         ..Status::deserialize(&mut [0; 512].as_slice()).unwrap()
     };
-    let replies = seeds("answer").map(|answer: Answer| answer.reply);
+    let replies = seeds("answer").map(|answer: ReplyFrame| answer.reply);
 
-    let name = names!(Reply: Vote Delivered Receipt Look Mark Readout Undecided Payments Export Status
-        Checkpoint Blob Letter Page Entries Report Rejected Notices Timing);
+    let name = names!(Reply: Vote Delivered Receipt AccountInfo = "Look" ReadBarrier = "Mark"
+        ReadResult = "Readout" Undecided Payments Export Status Checkpoint Blob Relayed = "Letter"
+        Page Entries Report Rejected Notices Timing);
     pin_kinds("replies", replies.chain([Reply::Status(status)]), name);
 }
 
 #[test]
 fn refusals_keep_their_bytes() {
     let conflict = requests().find_map(|request| match request {
-        Request::Vote(batch) => Some(Refusal::Conflict(batch.get(0).into())),
+        Request::Vote(batch) => Some(VoteRefusal::Conflict(batch.get(0).into())),
         _ => None,
     });
     let refusals = [
-        Refusal::Gap { next: 1 },
-        Refusal::Unfunded { available: 2 },
-        Refusal::Unopened,
-        Refusal::Settled,
-        Refusal::TooDeep { depth: 3 },
+        VoteRefusal::Gap { next: 1 },
+        VoteRefusal::Unfunded { available: 2 },
+        VoteRefusal::Unopened,
+        VoteRefusal::Settled,
+        VoteRefusal::TooDeep { depth: 3 },
     ];
-    let name = names!(Refusal: Gap Unfunded Unopened Conflict Settled TooDeep);
+    let name = names!(VoteRefusal: Gap Unfunded Unopened Conflict Settled TooDeep);
     pin_kinds("refusals", refusals.into_iter().chain(conflict), name);
 
     let plain = (0..=u8::MAX).filter_map(|tag| decode(&[tag]).ok());
-    let invalid = Rejection::Invalid(Invalid::Root);
-    let name = names!(Rejection: Invalid Forbidden NotReady Busy Early Fenced Unsettled NotKept);
+    let invalid = RequestError::Invalid(Invalid::Root);
+    let name = names!(RequestError: Invalid Forbidden NotReady Busy Early Fenced Unsettled NotKept);
     pin_kinds("rejections", plain.chain([invalid]), name);
 }
 
@@ -141,10 +144,14 @@ fn a_streams_outcomes_keep_their_bytes() {
 
 #[test]
 fn envelopes_keep_their_bytes() {
-    let ask: Ask = seeds("ask").next().unwrap();
-    let answer: Answer = seeds("answer").next().unwrap();
-    let mail = [Mail::Ask(ask), Mail::Answer(answer)];
-    pin_kinds("envelopes", mail.into_iter(), names!(Mail: Ask Answer));
+    let ask: RequestFrame = seeds("ask").next().unwrap();
+    let answer: ReplyFrame = seeds("answer").next().unwrap();
+    let payload = [RelayPayload::Request(ask), RelayPayload::Reply(answer)];
+    pin_kinds(
+        "envelopes",
+        payload.into_iter(),
+        names!(RelayPayload: Request = "Ask" Reply = "Answer"),
+    );
 }
 
 #[test]
@@ -159,6 +166,6 @@ fn records_keep_their_bytes() {
         names!(Record: Voted Certified Learnt Locks Cursors Recovery Founded Suspect Jump Proofs);
     pin_kinds("records", seeds("record").chain(proofs).chain(others), name);
 
-    let base: Base = seeds("record").next().unwrap();
-    pin("base", &[("Base", encode(&base))]);
+    let snapshot: Snapshot = seeds("record").next().unwrap();
+    pin("base", &[("Base", encode(&snapshot))]);
 }

@@ -134,7 +134,7 @@ async fn first_payment(
 ) -> Result<()> {
     let NetworkFolder { network, peers } = network;
     let client =
-        Client::new(network.clone(), &peers.gateways)?.with_patience(Duration::from_secs(120));
+        Client::new(network.clone(), &peers.gateways)?.with_timeout(Duration::from_secs(120));
     let (alice, bob) = (
         folder.wallet("alice"),
         KeyFile::load(&folder.wallet("bob"))?.address(),

@@ -180,7 +180,7 @@ impl Init {
             });
         }
         let patience = Duration::from_secs(self.timeout.into());
-        let client = Client::new(network, &peers.gateways)?.with_patience(patience);
+        let client = Client::new(network, &peers.gateways)?.with_timeout(patience);
         let balance = client.read(account).await.context(
             "cannot learn what the account was credited so far; give --opening-balance, which is 0 for a new wallet",
         )?;

@@ -94,7 +94,7 @@ impl ClientOptions {
                 .map_err(|error| anyhow!("{}: {}", cannot_read(path), error.message()))?;
             client = with_tokens(client, &tokens)?;
         }
-        let client = client.with_patience(Duration::from_secs(self.timeout.into()));
+        let client = client.with_timeout(Duration::from_secs(self.timeout.into()));
         Ok(client.with_indexers(&self.indexers())?)
     }
 

@@ -1,22 +1,22 @@
 //! Asking a validator one thing at a time, as a stranger. Each answer's signatures are checked.
 
 use anyhow::{Context as _, Result, bail};
-use lantern_net::{Frame, NetworkFolder, Outbox, Reader};
+use lantern_net::{Frame, NetworkFolder, Reader, SendQueue};
 use lantern_protocol::{
     ValidatorId, Verify as _, decode,
-    wire::{Answer, Ask, Rejection, Reply, Request},
+    wire::{Reply, ReplyFrame, Request, RequestError, RequestFrame},
 };
 use std::time::Duration;
 use tokio::{task::JoinSet, time};
 
-const PATIENCE: Duration = Duration::from_secs(20);
+const TIMEOUT: Duration = Duration::from_secs(20);
 const PAUSE: Duration = Duration::from_millis(200);
 
 /// A connection to one validator. After an error it is of no more use.
 pub struct Outsider<'a> {
     folder: &'a NetworkFolder,
     reader: Reader,
-    outbox: Outbox,
+    outbox: SendQueue,
     asked: u64,
     /// Stops the writer when dropped.
     _writer: JoinSet<()>,
@@ -25,7 +25,7 @@ pub struct Outsider<'a> {
 impl<'a> Outsider<'a> {
     pub async fn connect(folder: &'a NetworkFolder, validator: ValidatorId) -> Result<Self> {
         let connection = folder.dialer(validator, None).connect().await?;
-        let (outbox, mut writer) = (Outbox::new(1 << 16), JoinSet::new());
+        let (outbox, mut writer) = (SendQueue::new(1 << 16), JoinSet::new());
         let queue = outbox.clone();
         writer.spawn(async move { _ = connection.writer.drain(&queue).await });
         Ok(Self {
@@ -41,21 +41,21 @@ impl<'a> Outsider<'a> {
         let ask = async {
             loop {
                 self.asked += 1;
-                self.outbox.send(Frame::new(&Ask {
+                self.outbox.send(Frame::new(&RequestFrame {
                     id: self.asked,
                     request: request.clone(),
                 }));
-                let answer: Answer = decode(&self.reader.next().await?)?;
+                let answer: ReplyFrame = decode(&self.reader.next().await?)?;
                 answer.verify(&self.folder.network)?;
                 match answer.reply {
                     _ if answer.id != self.asked => bail!("it answered another question"),
-                    Reply::Rejected(Rejection::Busy) => time::sleep(PAUSE).await,
+                    Reply::Rejected(RequestError::Busy) => time::sleep(PAUSE).await,
                     Reply::Rejected(rejection) => bail!(rejection),
                     reply => return Ok(reply),
                 }
             }
         };
-        time::timeout(PATIENCE, ask)
+        time::timeout(TIMEOUT, ask)
             .await
             .ok()
             .context("it did not answer in time")?

@@ -6,7 +6,7 @@ use harness::{Net, PATIENCE, Server::*, eventually};
 use lantern_net::Frame;
 use lantern_protocol::{
     Equivocation, SignedBatch, SignedTransfer, ValidatorId, Verify as _, decode,
-    wire::{Answer, Ask, Reply, Request},
+    wire::{Reply, ReplyFrame, Request, RequestFrame},
 };
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
@@ -21,10 +21,10 @@ async fn votes_for(net: &Net, validator: ValidatorId, signed: SignedTransfer) ->
         let mut connection = net.folder.dialer(validator, None).connect().await.ok()?;
         connection
             .writer
-            .write(&[Frame::new(&Ask { id: 0, request })])
+            .write(&[Frame::new(&RequestFrame { id: 0, request })])
             .await
             .ok()?;
-        match decode::<Answer>(&connection.reader.next().await.ok()?)
+        match decode::<ReplyFrame>(&connection.reader.next().await.ok()?)
             .unwrap()
             .reply
         {

@@ -7,8 +7,8 @@ use futures_util::{SinkExt as _, StreamExt as _, future::join_all};
 use harness::{Net, PATIENCE, Server, eventually};
 use lantern_gateway::{Config, Tls};
 use lantern_protocol::{
-    Address, Batch, Certificate, Digest, MAX_BATCH, Prover, Receipt, Shortfall, Slot, Transfer,
-    Verify as _, Vote,
+    Address, Batch, Certificate, Digest, InclusionBuilder, MAX_BATCH, Receipt, Shortfall, Slot,
+    Transfer, Verify as _, Vote,
     api::{BINARY, Code, NetworkStatus, Outcome, PaymentEvent, Problem, StreamRequest},
     decode, encode,
 };
@@ -603,7 +603,7 @@ async fn a_receipt_whose_votes_refuse_all_else_in_a_full_batch_is_not_too_large(
         votes: net.network().validators().map(vote).collect(),
     };
     let receipt = Receipt {
-        inclusion: Prover::new(&batch).inclusion(leaf),
+        inclusion: InclusionBuilder::new(&batch).inclusion(leaf),
         certificate,
     };
 

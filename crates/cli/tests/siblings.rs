@@ -91,7 +91,7 @@ async fn a_gateway_that_reaches_no_validator_pays_through_its_sibling_and_a_stra
     let signed = net.sign("alice", 0, bob, 2);
     assert_eq!(
         *cut_off
-            .with_patience(PATIENCE)
+            .with_timeout(PATIENCE)
             .pay(&signed)
             .await
             .unwrap()

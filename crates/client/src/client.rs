@@ -39,7 +39,7 @@ pub struct Client {
     favourite: Arc<AtomicUsize>,
     hedge: Duration,
     copy_after: Duration,
-    patience: Duration,
+    timeout: Duration,
     history: Option<Arc<History>>,
 }
 
@@ -56,7 +56,7 @@ impl Client {
             favourite: Arc::default(),
             hedge: Duration::from_millis(400),
             copy_after: retry::COPY_AFTER,
-            patience: Duration::from_secs(30),
+            timeout: Duration::from_secs(30),
             history: None,
         })
     }
@@ -73,8 +73,8 @@ impl Client {
     }
 
     /// Sets how long a request is tried before it is reported as pending or unanswered. The default is 30 s.
-    pub fn with_patience(self, patience: Duration) -> Self {
-        Self { patience, ..self }
+    pub fn with_timeout(self, timeout: Duration) -> Self {
+        Self { timeout, ..self }
     }
 
     /// Sends `token` to the gateway at `url`, and to no other. Its operator makes one with `lantern gateway token`,
@@ -98,7 +98,7 @@ impl Client {
         if urls.is_empty() {
             return Ok(self);
         }
-        let history = History::new(self.network.clone(), urls)?.with_patience(self.patience);
+        let history = History::new(self.network.clone(), urls)?.with_timeout(self.timeout);
         Ok(Self {
             history: Some(history.into()),
             ..self
@@ -116,8 +116,8 @@ impl Client {
     }
 
     /// How long a request is tried.
-    pub fn patience(&self) -> Duration {
-        self.patience
+    pub fn timeout(&self) -> Duration {
+        self.timeout
     }
 
     /// Gets the receipt for a signed transfer, be it one's own or anyone else's. Repeating this never pays

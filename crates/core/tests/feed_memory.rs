@@ -45,9 +45,11 @@ fn heavy_bundle(world: &World) -> Bundle {
         votes: world.network.validators().map(vote).collect(),
     };
 
-    let prover = Prover::new(&batch);
+    let builder = InclusionBuilder::new(&batch);
     Bundle {
-        inclusions: (0..RECIPIENTS).map(|leaf| prover.inclusion(leaf)).collect(),
+        inclusions: (0..RECIPIENTS)
+            .map(|leaf| builder.inclusion(leaf))
+            .collect(),
         certificate,
     }
 }

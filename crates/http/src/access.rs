@@ -44,8 +44,8 @@ pub struct Token {
 
 /// Callers who share a budget: all strangers, or the holder of one token.
 pub(crate) struct Class {
-    pub requests: Allowance,
-    pub sockets: Allowance,
+    pub requests: ClassBudget,
+    pub sockets: ClassBudget,
     /// For requests that wait for room in the budget.
     pub waiting: Places,
     /// For answers without end.
@@ -57,8 +57,8 @@ pub(crate) struct Class {
 impl Class {
     fn new(limits: &Limits, total: usize, share: usize) -> Arc<Self> {
         Arc::new(Self {
-            requests: Allowance::new(total, share),
-            sockets: Allowance::new(total / 2, share / 2),
+            requests: ClassBudget::new(total, share),
+            sockets: ClassBudget::new(total / 2, share / 2),
             waiting: Places::new(MAX_WAITING),
             streams: Places::new(limits.connections / 2),
             heartbeats: Places::new(MAX_HEARTBEATS),
@@ -68,13 +68,13 @@ impl Class {
 
 /// A budget, and its limits.
 #[derive(Clone)]
-pub(crate) struct Allowance {
+pub(crate) struct ClassBudget {
     pub budget: Budget,
     total: usize,
     share: usize,
 }
 
-impl Allowance {
+impl ClassBudget {
     fn new(total: usize, share: usize) -> Self {
         Self {
             budget: Budget::new(total, share),

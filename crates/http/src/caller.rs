@@ -1,7 +1,7 @@
 //! Charging a caller for what it sends, and for what it is sent.
 
 use crate::{
-    access::{Allowance, Payer},
+    access::{ClassBudget, Payer},
     connection::{Busy, Connection},
 };
 use bytes::Bytes;
@@ -66,7 +66,7 @@ impl Caller {
         }
     }
 
-    pub(crate) fn allowance(&self) -> &Allowance {
+    pub(crate) fn allowance(&self) -> &ClassBudget {
         if self.is_socket {
             &self.payer.class.sockets
         } else {

@@ -285,7 +285,7 @@ impl Followers {
 
 fn size_of_entry(listing: &Listing) -> u32 {
     let leaves = listing
-        .outline()
-        .map_or(USUAL_BATCH, |outline| outline.header.leaves);
+        .certified_set()
+        .map_or(USUAL_BATCH, |certified_set| certified_set.header.leaves);
     leaves.min(FETCH_TRANSFERS) + CERTIFICATE_AS_TRANSFERS
 }

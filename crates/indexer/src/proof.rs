@@ -6,7 +6,7 @@
 use crate::{position::PER_ENTRY, store::Row};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lantern_protocol::{
-    Batch, Bundle, Certificate, Entry, Header, Invalid, Prover, Receipt, Transfer,
+    Batch, Bundle, Certificate, Entry, Header, InclusionBuilder, Invalid, Receipt, Transfer,
 };
 use std::{collections::HashSet, sync::Arc};
 
@@ -102,9 +102,9 @@ fn leaf_of(row: &Row) -> usize {
 }
 
 fn prove(batch: &Batch, certificate: &Certificate, leaves: impl Iterator<Item = usize>) -> Bundle {
-    let prover = Prover::new(batch);
+    let builder = InclusionBuilder::new(batch);
     Bundle {
-        inclusions: leaves.map(|leaf| prover.inclusion(leaf)).collect(),
+        inclusions: leaves.map(|leaf| builder.inclusion(leaf)).collect(),
         certificate: certificate.clone(),
     }
 }
@@ -119,7 +119,11 @@ fn rebuild(header: &Header, rows: &[Row], others: Vec<Transfer>) -> Result<Batch
     };
     let transfers: Option<_> = (0..header.leaves as usize).map(transfer_at).collect();
 
-    let batch = Batch::new(header.issued, transfers.ok_or(Invalid::Size)?, header.seal)?;
+    let batch = Batch::new(
+        header.issued,
+        transfers.ok_or(Invalid::Size)?,
+        header.signatures_hash,
+    )?;
     if batch.header() == *header && rows.next().is_none() {
         Ok(batch)
     } else {

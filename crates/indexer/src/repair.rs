@@ -16,7 +16,7 @@ use tokio::time::sleep;
 const PAUSE: Duration = Duration::from_secs(2);
 
 /// How long a peer may take over one request.
-const PATIENCE: Duration = Duration::from_secs(10);
+const TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A transfer may have been stored a little before the time of a checkpoint that lacks it, and clocks differ.
 const MARGIN: Millis = 60_000;
@@ -39,7 +39,7 @@ impl Repair {
         Self {
             intake,
             checkpoints,
-            peer: peer.with_patience(PATIENCE),
+            peer: peer.with_timeout(TIMEOUT),
             copied: 0,
             asked: None,
         }

@@ -1,16 +1,16 @@
 //! Asking a validator one thing at a time, as a stranger. Nothing that it says is checked here.
 
 use crate::shared::{Shared, blocking};
-use lantern_net::{Frame, Outbox, Reader};
+use lantern_net::{Frame, Reader, SendQueue};
 use lantern_protocol::{
     Invalid, ValidatorId, decode,
-    wire::{Answer, Ask, Rejection, Reply, Request},
+    wire::{Reply, ReplyFrame, Request, RequestError, RequestFrame},
 };
 use std::time::Duration;
 use tokio::{task::JoinSet, time::timeout};
 
 /// Long enough for two megabytes from a busy validator on another continent.
-const PATIENCE: Duration = Duration::from_secs(10);
+const TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Room for the longest request, which lists a page of ids.
 const OUTBOX_BYTES: usize = 1 << 17;
@@ -21,7 +21,7 @@ pub enum Miss {
     #[error(transparent)]
     Connection(#[from] lantern_net::Error),
     #[error(transparent)]
-    Rejected(Rejection),
+    Rejected(RequestError),
     #[error("it did not answer in time")]
     Late,
     #[error("it did not send what was asked for")]
@@ -33,7 +33,7 @@ pub enum Miss {
 /// A connection to one validator. After a miss it is of no more use.
 pub struct Source {
     reader: Reader,
-    outbox: Outbox,
+    outbox: SendQueue,
     asked: u64,
     /// Stops the writer when dropped.
     _writer: JoinSet<()>,
@@ -42,7 +42,7 @@ pub struct Source {
 impl Source {
     pub async fn connect(shared: &Shared, validator: ValidatorId) -> Result<Self, Miss> {
         let connection = shared.folder.dialer(validator, None).connect().await?;
-        let outbox = Outbox::new(OUTBOX_BYTES);
+        let outbox = SendQueue::new(OUTBOX_BYTES);
         let queue = outbox.clone();
         let mut writer = JoinSet::new();
         writer.spawn(async move { _ = connection.writer.drain(&queue).await });
@@ -57,13 +57,13 @@ impl Source {
     pub async fn ask(&mut self, request: Request) -> Result<Reply, Miss> {
         self.asked += 1;
         let id = self.asked;
-        self.outbox.send(Frame::new(&Ask { id, request }));
-        let bytes = timeout(PATIENCE, self.reader.next())
+        self.outbox.send(Frame::new(&RequestFrame { id, request }));
+        let bytes = timeout(TIMEOUT, self.reader.next())
             .await
             .map_err(|_| Miss::Late)??;
 
         // Decoding a batch hashes its whole tree.
-        let answer: Answer = blocking(move || decode(&bytes)).await?;
+        let answer: ReplyFrame = blocking(move || decode(&bytes)).await?;
         match answer.reply {
             _ if answer.id != id => Err(Miss::Withheld),
             Reply::Rejected(rejection) => Err(Miss::Rejected(rejection)),

@@ -3,7 +3,7 @@
 use lantern_net::{Frame, Link, LinkEvent, LinkLimits, NetworkFolder};
 use lantern_protocol::{
     SecretKey, ValidatorId, decode,
-    wire::{Answer, Ask, Reply, Request, Status},
+    wire::{Reply, ReplyFrame, Request, RequestFrame, Status},
 };
 use std::{
     collections::HashMap,
@@ -28,7 +28,7 @@ struct Asks {
     waiting: HashMap<u64, oneshot::Sender<Reply>>,
 }
 
-/// Forgets an ask that was answered, timed out or abandoned.
+/// Forgets a request that was answered, timed out or abandoned.
 struct Waiting<'a>(&'a Line, u64);
 
 impl Drop for Waiting<'_> {
@@ -69,7 +69,7 @@ impl Line {
                     asks.waiting.clear();
                 }
                 LinkEvent::Received(received) => {
-                    if let Ok(Answer { id, reply }) = decode(&received.bytes)
+                    if let Ok(ReplyFrame { id, reply }) = decode(&received.bytes)
                         && let Some(asker) = lock(&shared).waiting.remove(&id)
                     {
                         _ = asker.send(reply);
@@ -88,7 +88,7 @@ impl Line {
     /// Sends `request`, and ignores any reply.
     pub fn tell(&self, request: Request) {
         // Asks are numbered from zero up, so none has this id.
-        self.link.send(Frame::new(&Ask {
+        self.link.send(Frame::new(&RequestFrame {
             id: u64::MAX,
             request,
         }));
@@ -110,7 +110,7 @@ impl Line {
             Waiting(self, id)
         };
         let frame = |request| {
-            Frame::new(&Ask {
+            Frame::new(&RequestFrame {
                 id: waiting.1,
                 request,
             })

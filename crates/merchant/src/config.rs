@@ -194,7 +194,7 @@ impl Config {
         self.instance.clone().unwrap_or_else(|| {
             let system = rustix::system::uname();
             let machine = system.nodename().to_string_lossy();
-            let machine = machine.replace(|letter: char| !letter.is_ascii_alphanumeric(), "-");
+            let machine = machine.replace(|relayed: char| !relayed.is_ascii_alphanumeric(), "-");
             format!("{machine}-{}", self.listen.port())
         })
     }

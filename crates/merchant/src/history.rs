@@ -20,7 +20,7 @@ use tokio::time::sleep;
 const POLL: Duration = Duration::from_secs(1);
 
 /// How long an indexer is tried before the service turns to other things.
-const PATIENCE: Duration = Duration::from_secs(10);
+const TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The most that an indexer gives in one page.
 pub const PAGE: u32 = 1_000;
@@ -36,7 +36,7 @@ impl Indexer {
         let connect = |url: &String| {
             Ok(Self {
                 url: url.clone(),
-                history: History::new(network.clone(), &[url])?.with_patience(PATIENCE),
+                history: History::new(network.clone(), &[url])?.with_timeout(TIMEOUT),
             })
         };
         config.indexers.iter().map(connect).collect()
@@ -73,7 +73,7 @@ async fn follow_one(merchant: &Merchant, indexer: &Indexer, is_first: bool) -> R
             Ok(page) => page,
             Err(error) => {
                 tracing::warn!("cannot follow the history: {error}");
-                sleep(PATIENCE).await;
+                sleep(TIMEOUT).await;
                 continue;
             }
         };

@@ -13,7 +13,6 @@
 
 mod books;
 mod config;
-mod desk;
 mod error;
 mod feed;
 mod history;
@@ -28,6 +27,7 @@ pub mod records;
 mod treasury;
 mod watchers;
 mod webhooks;
+mod write_queue;
 
 pub use config::{Cold, Config, Limits};
 pub use error::Error;
@@ -38,7 +38,6 @@ pub use payout::{Payout, PayoutKind, PayoutStatus};
 pub use webhooks::Endpoint;
 
 use books::{Books, Order};
-use desk::Desk;
 use history::Indexer;
 use lantern_client::{Client, PaymentLink, Wallet, format_money};
 use lantern_protocol::Millis;
@@ -53,6 +52,7 @@ use tokio::{
 };
 use treasury::Signer;
 use webhooks::Courier;
+use write_queue::WriteQueue;
 
 /// One shop's service.
 pub struct Merchant {
@@ -62,8 +62,8 @@ pub struct Merchant {
     signer: Option<Signer>,
     courier: Option<Courier>,
     books: Books,
-    invoice_desk: Desk<Order, Invoice>,
-    payout_desk: Desk<Payout, Payout>,
+    invoice_writes: WriteQueue<Order, Invoice>,
+    payout_writes: WriteQueue<Payout, Payout>,
     /// Whether this is the instance that signs, sends and delivers webhooks. One without a key always is.
     is_leader: watch::Sender<bool>,
     /// Held by whoever reads the books for a caller without the key.
@@ -101,8 +101,8 @@ impl Merchant {
             signer,
             courier,
             books,
-            invoice_desk: Desk::new(),
-            payout_desk: Desk::new(),
+            invoice_writes: WriteQueue::new(),
+            payout_writes: WriteQueue::new(),
             public_reads: Semaphore::new(books::READERS as usize / 2),
             gateway: watch::Sender::new(0),
         }))

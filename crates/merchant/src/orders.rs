@@ -24,7 +24,7 @@ impl Merchant {
             terms,
             idempotency_key,
         };
-        self.invoice_desk.place(order).await
+        self.invoice_writes.place(order).await
     }
 
     pub(crate) async fn cancel_invoice(&self, caller: &Caller, id: &str) -> Result<Invoice, Error> {
@@ -47,7 +47,7 @@ impl Merchant {
             requested_by: Some(caller.name().into()),
             ..request
         };
-        self.payout_desk.place(request).await
+        self.payout_writes.place(request).await
     }
 
     async fn check_transfer(&self, payout: &Payout) -> Result<(), Error> {
@@ -146,11 +146,11 @@ pub fn scope_of(payout: &Payout) -> Scope {
 pub async fn take_invoices(merchant: Arc<Merchant>) -> Result<(), Error> {
     let books = &merchant.books;
     let write = |orders: Vec<Order>| async move { books.open_invoices(&orders).await };
-    merchant.invoice_desk.serve(write).await
+    merchant.invoice_writes.serve(write).await
 }
 
 pub async fn take_payouts(merchant: Arc<Merchant>) -> Result<(), Error> {
     let books = &merchant.books;
     let write = |requests: Vec<Payout>| async move { books.open_payouts(&requests).await };
-    merchant.payout_desk.serve(write).await
+    merchant.payout_writes.serve(write).await
 }

@@ -13,9 +13,9 @@ use tokio_util::task::AbortOnDropHandle;
 
 const INTERVAL: Duration = Duration::from_secs(2);
 /// How long the feed may bring nothing before a search starts.
-const FEED_PATIENCE: Duration = Duration::from_secs(2);
+const FEED_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a search may bring nothing before the money is called missing.
-const SEARCH_PATIENCE: Duration = Duration::from_secs(12);
+const SEARCH_TIMEOUT: Duration = Duration::from_secs(12);
 /// How many times over a wait may be extended by progress. Dust must not extend it for ever.
 const EXTENSIONS: u32 = 30;
 
@@ -37,9 +37,9 @@ pub async fn run(merchant: Arc<Merchant>) -> Result<(), Error> {
 
         let known_missing = before.missing;
         let expected = credited.saturating_sub(known_missing);
-        if !reaches(&merchant, expected, FEED_PATIENCE).await? {
+        if !reaches(&merchant, expected, FEED_TIMEOUT).await? {
             search = Some(start_search());
-            reaches(&merchant, expected, SEARCH_PATIENCE).await?;
+            reaches(&merchant, expected, SEARCH_TIMEOUT).await?;
         }
 
         let comparison = Comparison {

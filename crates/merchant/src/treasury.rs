@@ -51,13 +51,13 @@ const IDLE_READ: Duration = Duration::from_secs(1);
 const HEARTBEAT: Duration = Duration::from_secs(1);
 
 /// Long enough for a look to be tried at several gateways.
-const LOOK_PATIENCE: Duration = Duration::from_secs(2);
+const LOOK_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// How long the leader may miss its heartbeats before the next instance takes over.
 const TAKEOVER_MS: u64 = 4_000;
 
 /// How long a cancellation waits for the books to catch up, which they usually do in a moment.
-const CANCEL_PATIENCE: Duration = Duration::from_secs(10);
+const CANCEL_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The account's key, and what this instance has done with it.
 pub struct Signer {
@@ -85,7 +85,7 @@ impl Signer {
 
     /// Takes back a payout that has not been signed.
     pub async fn cancel(&self, books: &Books, id: Reference) -> Result<Payout, Error> {
-        let deadline = Instant::now() + CANCEL_PATIENCE;
+        let deadline = Instant::now() + CANCEL_TIMEOUT;
         loop {
             match self.try_cancel(books, id).await {
                 Err(Error::CatchingUp) if Instant::now() < deadline => sleep(POLL).await,
@@ -118,7 +118,7 @@ pub async fn heartbeat(merchant: Arc<Merchant>) -> Result<(), Error> {
     };
     loop {
         // An instance that is cut off from the gateways must let another take over.
-        let look = timeout(LOOK_PATIENCE, client.look(signer.wallet.address())).await;
+        let look = timeout(LOOK_TIMEOUT, client.look(signer.wallet.address())).await;
         if look.is_ok_and(|view| view.is_ok()) {
             books.heartbeat(&signer.instance).await?;
         }
@@ -199,7 +199,7 @@ impl Treasurer<'_> {
 
         // What validators have locked is looked for first, since the read may finish it.
         let account = self.merchant.config.account;
-        let views = client.survey(account).await?;
+        let views = client.quorum_call(account).await?;
         let certified_below = client.read(account).await?.counters.next;
 
         let log = log.lock().await;

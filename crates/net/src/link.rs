@@ -2,7 +2,7 @@
 //!
 //! What was in flight when a connection broke is lost. [`LinkEvent::Up`] is the cue to ask again.
 
-use crate::{Budget, Connection, Dialer, Error, Frame, Identity, Outbox, Reader, Received};
+use crate::{Budget, Connection, Dialer, Error, Frame, Identity, Reader, Received, SendQueue};
 use std::{
     convert::Infallible,
     time::{Duration, Instant},
@@ -51,7 +51,7 @@ pub enum LinkEvent {
 
 /// A connection to one validator that is dialled again whenever it breaks. Dropping it hangs up.
 pub struct Link {
-    outbox: Outbox,
+    outbox: SendQueue,
     task: JoinHandle<()>,
 }
 
@@ -63,7 +63,7 @@ impl Link {
         limits: LinkLimits,
         on_event: impl FnMut(LinkEvent) + Send + 'static,
     ) -> Self {
-        let outbox = Outbox::new(limits.send_bytes);
+        let outbox = SendQueue::new(limits.send_bytes);
         let budget = Budget::new(limits.receive_bytes, limits.receive_bytes);
         let task = tokio::spawn(keep_up(dialer, outbox.clone(), budget, on_event));
         Self { outbox, task }
@@ -74,13 +74,13 @@ impl Link {
         self.outbox.send(frame);
     }
 
-    /// As [`Self::send`], for a frame that must not delay or displace the others. See [`Outbox::send_last`].
+    /// As [`Self::send`], for a frame that must not delay or displace the others. See [`SendQueue::send_last`].
     pub fn send_last(&self, frame: Frame) {
         self.outbox.send_last(frame);
     }
 
     /// The frames that wait.
-    pub fn outbox(&self) -> &Outbox {
+    pub fn outbox(&self) -> &SendQueue {
         &self.outbox
     }
 }
@@ -93,7 +93,7 @@ impl Drop for Link {
 
 async fn keep_up(
     dialer: Dialer,
-    outbox: Outbox,
+    outbox: SendQueue,
     budget: Budget,
     mut on_event: impl FnMut(LinkEvent),
 ) {

@@ -1,7 +1,7 @@
 //! Links and acceptors, over real sockets.
 
 use lantern_net::{
-    Acceptor, Connection, Dialer, Error, Frame, Link, LinkEvent, LinkLimits, Outbox,
+    Acceptor, Connection, Dialer, Error, Frame, Link, LinkEvent, LinkLimits, SendQueue,
 };
 use lantern_protocol::{SecretKey, decode, wire::MAX_FRAME};
 use tokio::{net::TcpListener, sync::mpsc};
@@ -123,7 +123,7 @@ async fn a_link_gives_up_on_a_silent_connection_and_dials_again() {
 
 #[tokio::test]
 async fn a_full_outbox_keeps_the_newest_frames() {
-    let outbox = Outbox::new(10_000);
+    let outbox = SendQueue::new(10_000);
     (0..100u8).for_each(|number| outbox.send(Frame::new(&[number; 3_000])));
     assert_eq!(outbox.dropped(), 97);
     let (listener, dialer) = pair(1).await;
@@ -166,7 +166,7 @@ async fn a_server_takes_no_pieces() {
 
 #[tokio::test]
 async fn frames_that_go_last_neither_displace_nor_delay_the_others() {
-    let outbox = Outbox::new(10_000);
+    let outbox = SendQueue::new(10_000);
     outbox.send(Frame::new(&1_u8));
     (0..100).for_each(|_| outbox.send_last(Frame::new(&[9_u8; 3_000])));
     outbox.send(Frame::new(&2_u8));

@@ -29,9 +29,10 @@ impl Priority {
     /// Urgent replies are those that payments and reads wait for. None is much longer than its request.
     pub fn of(reply: &Reply) -> Self {
         match reply {
-            Reply::Vote { .. } | Reply::Delivered(_) | Reply::Mark(_) | Reply::Readout(..) => {
-                Self::Urgent
-            }
+            Reply::Vote { .. }
+            | Reply::Delivered(_)
+            | Reply::ReadBarrier(_)
+            | Reply::ReadResult(..) => Self::Urgent,
             Reply::Status(_) | Reply::Rejected(_) => Self::Urgent,
             _ => Self::Bulk,
         }

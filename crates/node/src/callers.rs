@@ -12,13 +12,13 @@ use lantern_core::validator::{Caller, Connection, Input, Source};
 use lantern_net::{Frame, Identity};
 use lantern_protocol::{
     ValidatorId,
-    wire::{Answer, Reply, Request},
+    wire::{Reply, ReplyFrame, Request},
 };
 use parking_lot::Mutex;
 use std::{collections::HashMap, sync::Arc};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
-/// Marks the lane of a connection's letters, where those are not charged to their authors.
+/// Marks the lane of a connection's relayed messages, where those are not charged to their authors.
 const LETTERS: u64 = 1 << 63;
 
 /// One incoming connection whose handshake has ended.
@@ -65,11 +65,11 @@ impl Connected {
         self.lookups.is_closed()
     }
 
-    /// Whose time and whose room a letter by `author` takes, when this connection carries it.
+    /// Whose time and whose room a relayed message by `author` takes, when this connection carries it.
     ///
-    /// A listed gateway's letters are charged to their authors, or one Byzantine validator could have every
-    /// gateway's batches wait. Anyone else could be repeating an honest validator's letters to use up its share.
-    /// So those stay on the carrier's bill, in a lane beside its other requests.
+    /// A listed gateway's relayed messages are charged to their authors, or one Byzantine validator could have every
+    /// gateway's batches wait. Anyone else could be repeating an honest validator's relayed messages to use up its share.
+    /// So those stay on the relay's bill, in a lane beside its other requests.
     pub fn bill_for_letter(&self, hub: &Hub, author: ValidatorId) -> (Lane, Payer) {
         match hub.budgets.author(&hub.network, author) {
             Some(payer) if self.lane.class == Class::Gateway => (
@@ -94,7 +94,7 @@ impl Connected {
     ///
     /// Otherwise it is charged now, when its memory exists already. An urgent answer is short, and always goes. A
     /// bulk one can be a thousand times its request, so it is dropped if its payer is deep in debt.
-    pub fn answer(&self, hub: &Hub, answer: &Answer, room: Option<Room>) {
+    pub fn answer(&self, hub: &Hub, answer: &ReplyFrame, room: Option<Room>) {
         let report = self
             .timings
             .as_ref()
@@ -112,7 +112,7 @@ impl Connected {
         let Payer {
             identity, traffic, ..
         } = match &answer.reply {
-            Reply::Letter(letter) => &self.bill_for_letter(hub, letter.statement.to).1,
+            Reply::Relayed(relayed) => &self.bill_for_letter(hub, relayed.statement.to).1,
             _ => &self.payer,
         };
         let grant = match priority {
@@ -144,10 +144,10 @@ impl Callers {
         self.0.lock().get(&connection).cloned()
     }
 
-    /// If `input` asks for a vote: its connection, and the ask's id.
+    /// If `input` asks for a vote: its connection, and the request's id.
     pub fn batch_in(&self, input: &Input) -> Option<(Arc<Connected>, u64)> {
         match input {
-            Input::Ask(caller, ask) if matches!(ask.request, Request::Vote(_)) => {
+            Input::Request(caller, ask) if matches!(ask.request, Request::Vote(_)) => {
                 Some((self.get(caller.connection)?, ask.id))
             }
             _ => None,

@@ -2,7 +2,7 @@
 //! what it holds.
 
 use crate::hub::{Hub, halt};
-use lantern_core::validator::{Base, Disk};
+use lantern_core::validator::{Disk, Snapshot};
 use lantern_protocol::{Digest, encode};
 use lantern_store::{Error, LogReader, Store};
 use std::sync::Arc;
@@ -57,7 +57,7 @@ impl Disk for Storage {
         );
     }
 
-    fn set_base(&self, base: &Base) {
-        or_halt(self.store.set_base(&encode(base)));
+    fn set_snapshot(&self, snapshot: &Snapshot) {
+        or_halt(self.store.set_snapshot(&encode(snapshot)));
     }
 }

@@ -94,7 +94,10 @@ pub(crate) fn drive(
 }
 
 fn keep_from(machine: &dyn Machine) -> u64 {
-    machine.validator().base().map_or(0, |base| base.keep_from)
+    machine
+        .validator()
+        .snapshot()
+        .map_or(0, |snapshot| snapshot.keep_from)
 }
 
 impl Driver<'_> {
@@ -179,17 +182,17 @@ impl Driver<'_> {
         match effect {
             Effect::Append(record) => self.writer.append(record),
             Effect::Sync => self.writer.sync(),
-            Effect::Answer(connection, answer) => {
+            Effect::Reply(connection, answer) => {
                 if let Some(connected) = self.hub.callers.get(connection) {
                     connected.answer(self.hub, &answer, self.answers_room.take());
                 }
             }
-            Effect::Ask(Audience::One(peer), ask) => {
+            Effect::Request(Audience::One(peer), ask) => {
                 self.links
                     .get(&peer)
                     .inspect(|link| link.send(Frame::new(&ask)));
             }
-            Effect::Ask(Audience::All, ask) => {
+            Effect::Request(Audience::All, ask) => {
                 if let Request::Vote(signed) = &ask.request {
                     self.hub
                         .metrics

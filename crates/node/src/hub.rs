@@ -18,7 +18,7 @@ use lantern_core::{
 use lantern_net::Grant;
 use lantern_protocol::{
     Network,
-    wire::{Rejection, Status},
+    wire::{RequestError, Status},
 };
 use parking_lot::Mutex;
 use std::{
@@ -33,7 +33,7 @@ const BUSY_FOR: Duration = Duration::from_secs(1);
 
 /// Something for the thread that runs the rules.
 pub(crate) enum Work {
-    /// An ask or an answer. A listed gateway's has its part in the headway, and the rows of its batch if it has one.
+    /// A request or an answer. A listed gateway's has its part in the headway, and the rows of its batch if it has one.
     Message(Lane, Input, Grant, Option<Ahead>, Option<Located>),
     /// News from the disk, for the load with this number. After a reload it is no longer true.
     Disk(u64, Input),
@@ -56,7 +56,7 @@ pub(crate) struct Hub {
     /// What the rules last said of themselves, and when. Nothing while the ledger loads.
     pub status: Mutex<Option<(Status, Instant)>>,
     /// Why the rules would turn down any batch just now.
-    pub rejects_batches: Mutex<Option<Rejection>>,
+    pub rejects_batches: Mutex<Option<RequestError>>,
     /// What verifying threads find accounts with. Nothing while the ledger loads.
     pub locator: Mutex<Option<Arc<Locator>>>,
     /// The rules' fence, once they have loaded.

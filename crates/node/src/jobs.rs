@@ -151,7 +151,7 @@ pub(crate) async fn start_lookups(
     connected: &Arc<Connected>,
     mut lookups: UnboundedReceiver<Lookup>,
 ) {
-    // A letter is charged to its author, and takes none of its carrier's turns. It needs turns all the same, since
+    // A relayed message is charged to its author, and takes none of its relay's turns. It needs turns all the same, since
     // each lookup that waits for room keeps waking to look for some.
     let mut turns = HashMap::new();
     let mut waiting = JoinSet::new();

@@ -21,7 +21,7 @@ use tokio::{
 };
 
 /// How many good signatures are remembered: several seconds of the fullest load.
-const MEMO: usize = 1 << 20;
+const SIGNATURE_CACHE: usize = 1 << 20;
 
 const LARGEST_SEGMENT: u64 = 32 << 20;
 
@@ -58,7 +58,7 @@ impl Files {
                 .network
                 .clone()
                 .with_backend(config.signatures)
-                .with_memo(MEMO),
+                .with_signature_cache(SIGNATURE_CACHE),
         );
         let key = KeyFile::load_for(&config.key, &network)?;
         let me = network

@@ -1,6 +1,6 @@
 //! The disk budget.
 //!
-//! Old log serves receipts and lagging peers, so as much is kept as fits beside two states: the base's and
+//! Old log serves receipts and lagging peers, so as much is kept as fits beside two states: the snapshot's and
 //! the next. Nothing is pruned that the rules still need. If that alone nears the budget, the validator stops
 //! voting, and nearer still it stops settling, and so waits for a checkpoint without writing more.
 //!
@@ -13,7 +13,7 @@ use crate::{
     fair::Lane,
     hub::{Work, spawn},
 };
-use lantern_core::validator::{Input, Room};
+use lantern_core::validator::{DiskPressure, Input};
 use std::{
     sync::{
         Arc,
@@ -47,17 +47,17 @@ pub(crate) struct Pruner {
 #[derive(Default)]
 struct Watch {
     warned_at: Option<Instant>,
-    room: Room,
+    room: DiskPressure,
     /// Since when the budget has been spent.
     spent_since: Option<Instant>,
 }
 
 /// How much room is left of `limit`. The margins are for what is written between two looks, and by a checkpoint.
-fn room_within(limit: u64, needed: u64) -> Room {
+fn room_within(limit: u64, needed: u64) -> DiskPressure {
     match limit.saturating_sub(needed) {
-        left if left < limit / 32 => Room::Full,
-        left if left < limit / 16 => Room::Cramped,
-        _ => Room::Enough,
+        left if left < limit / 32 => DiskPressure::Full,
+        left if left < limit / 16 => DiskPressure::High,
+        _ => DiskPressure::Normal,
     }
 }
 
@@ -66,8 +66,8 @@ impl Watch {
     /// file system could give the store.
     fn note_room(&mut self, storage: &Storage, needed: u64, budget: u64, available: u64) {
         let mut in_budget = room_within(budget, needed);
-        self.spent_since =
-            (in_budget == Room::Full).then(|| self.spent_since.unwrap_or_else(Instant::now));
+        self.spent_since = (in_budget == DiskPressure::Full)
+            .then(|| self.spent_since.unwrap_or_else(Instant::now));
 
         let patience = Duration::from_millis(
             PATIENT_TURNS * storage.hub.network.parameters().checkpoint_turn_ms,
@@ -76,17 +76,19 @@ impl Watch {
             .spent_since
             .is_some_and(|since| since.elapsed() > patience);
         if is_overdrawing {
-            in_budget = Room::Cramped;
+            in_budget = DiskPressure::High;
         }
 
         let room = in_budget.max(room_within(available, needed));
         let news = match room {
-            Room::Full => "no more votes, and no settling, until a checkpoint frees the disk",
-            Room::Cramped if is_overdrawing => {
+            DiskPressure::Full => {
+                "no more votes, and no settling, until a checkpoint frees the disk"
+            }
+            DiskPressure::High if is_overdrawing => {
                 "no checkpoint has come; settling beyond the budget, to help make one"
             }
-            Room::Cramped => "no more votes until a checkpoint frees the disk",
-            Room::Enough => "there is room to vote again",
+            DiskPressure::High => "no more votes until a checkpoint frees the disk",
+            DiskPressure::Normal => "there is room to vote again",
         };
         if std::mem::replace(&mut self.room, room) == room {
             return;
@@ -94,12 +96,12 @@ impl Watch {
         storage.hub.verified.push(
             Lane::OWN,
             Duration::ZERO,
-            Work::Disk(storage.load, Input::Room(room)),
+            Work::Disk(storage.load, Input::DiskPressure(room)),
         );
         let (needed_mib, budget_mib, available_mib) = (needed >> 20, budget >> 20, available >> 20);
         match room {
-            Room::Enough => tracing::info!(needed_mib, budget_mib, "{news}"),
-            Room::Cramped | Room::Full => {
+            DiskPressure::Normal => tracing::info!(needed_mib, budget_mib, "{news}"),
+            DiskPressure::High | DiskPressure::Full => {
                 tracing::error!(needed_mib, budget_mib, available_mib, "{news}")
             }
         }

@@ -4,7 +4,7 @@
 //! empty log to mean recovery. So no accident leads to a fresh start.
 
 use crate::{Config, Error, disk::Storage, hub::Hub};
-use lantern_core::validator::{Base, Identity, Record, Restore, Validator};
+use lantern_core::validator::{Identity, Record, Restore, Snapshot, Validator};
 use lantern_net::NetworkFolder;
 use lantern_protocol::{Digest, Manifest, decode, decode_chunk};
 use lantern_store::{Error as StoreError, Log, Store};
@@ -62,10 +62,10 @@ fn restore(
 ) -> Result<Loaded, Error> {
     let started = Instant::now();
     let damaged = |problem| Error::Store(StoreError::damaged(&hub.config.store, problem));
-    let (log, base) = (store.open_log()?, store.base()?);
-    let base: Option<Base> = match base.is_empty() {
+    let (log, snapshot) = (store.open_log()?, store.snapshot()?);
+    let snapshot: Option<Snapshot> = match snapshot.is_empty() {
         true => None,
-        false => Some(decode(&base).map_err(|_| damaged("its base is malformed"))?),
+        false => Some(decode(&snapshot).map_err(|_| damaged("its base is malformed"))?),
     };
     let storage = Arc::new(Storage {
         hub: hub.clone(),
@@ -74,7 +74,7 @@ fn restore(
         log: log.reader().clone(),
     });
     // The genesis is no part of the store. Without it, wiping the store would mend nothing.
-    let is_genesis = base.is_none();
+    let is_genesis = snapshot.is_none();
     let lost = || match is_genesis {
         true => Error::GenesisState(NetworkFolder::state(&hub.config.network)),
         false => damaged("a blob of its checkpoint is gone"),
@@ -87,7 +87,7 @@ fn restore(
             entropy: rand::random(),
             ..identity.clone()
         },
-        base,
+        snapshot,
     );
     let (state, from, end) = (restore.state(), restore.replay_from(), log.end());
     if !(storage.log.held().start..=end).contains(&from) {

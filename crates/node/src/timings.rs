@@ -2,7 +2,7 @@
 //!
 //! This only observes. The rules never see it, and a batch whose marks are missing gets its vote all the same.
 
-use lantern_protocol::wire::{Answer, Reply, Timing};
+use lantern_protocol::wire::{Reply, ReplyFrame, Timing};
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, time::Instant};
 
@@ -60,7 +60,7 @@ impl Timings {
     }
 
     /// Notes that `answer` is leaving. If it is the vote on a timed batch, returns the report to send ahead of it.
-    pub fn answered(&self, answer: &Answer) -> Option<Answer> {
+    pub fn answered(&self, answer: &ReplyFrame) -> Option<ReplyFrame> {
         let marks = self.batches.lock().remove(&answer.id)?;
         if !matches!(answer.reply, Reply::Vote { .. }) {
             return None;
@@ -75,7 +75,7 @@ impl Timings {
             rules_us: micros(marks.handling, marks.handled),
             sync_us: micros(marks.handled, Instant::now()),
         };
-        Some(Answer {
+        Some(ReplyFrame {
             id: answer.id,
             reply: Reply::Timing(timing),
         })

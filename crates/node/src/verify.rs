@@ -24,7 +24,7 @@ use lantern_core::validator::{Caller, Input, Located};
 use lantern_net::Grant;
 use lantern_protocol::{
     Entry, Invalid, Network, ValidatorId, Verify, WellFormed, decode,
-    wire::{Answer, Ask, Rejection, Reply, Request},
+    wire::{Reply, ReplyFrame, Request, RequestError, RequestFrame},
 };
 use parking_lot::Mutex;
 use std::{
@@ -287,11 +287,11 @@ impl Inlet {
         }
     }
 
-    fn reject(&self, hub: &Hub, ask: &[u8], rejection: Rejection) {
+    fn reject(&self, hub: &Hub, ask: &[u8], rejection: RequestError) {
         if let (Origin::Caller(connected), Some(id)) = (&self.origin, ask.first_chunk()) {
             connected.answer(
                 hub,
-                &Answer {
+                &ReplyFrame {
                     id: u64::from_le_bytes(*id),
                     reply: Reply::Rejected(rejection),
                 },
@@ -326,7 +326,7 @@ fn author_of_letter(ask: &[u8]) -> Option<ValidatorId> {
 /// Whether an invalid message is a letter that a validator did sign. Its carrier need not have read it, and
 /// a fine would let a liar pause any honest gateway's link.
 fn is_writers_fault(message: &[u8], network: &Network) -> bool {
-    matches!(decode(message), Ok(Ask { request: Request::Letter(letter), .. }) if letter.verify(network).is_ok())
+    matches!(decode(message), Ok(RequestFrame { request: Request::Relayed(letter), .. }) if letter.verify(network).is_ok())
 }
 
 fn estimate(bytes: &[u8]) -> Duration {
@@ -339,7 +339,7 @@ fn pass_on(verified: &FairQueue<Work>, lane: Lane, mut work: Work) {
         ahead.count();
     }
 
-    let is_batch = matches!(&work, Work::Message(_, Input::Ask(_, ask), ..) if matches!(ask.request, Request::Vote(_)));
+    let is_batch = matches!(&work, Work::Message(_, Input::Request(_, ask), ..) if matches!(ask.request, Request::Vote(_)));
     let urgency = if is_batch && lane.class == Class::Gateway {
         Urgency::Batch
     } else {
@@ -349,16 +349,16 @@ fn pass_on(verified: &FairQueue<Work>, lane: Lane, mut work: Work) {
 }
 
 fn take_shortcut(hub: &Hub, batch: &[u8], shortcut: &[u8]) -> Result<WellFormed, Invalid> {
-    match (decode(batch)?, decode::<Ask>(shortcut)?.request) {
+    match (decode(batch)?, decode::<RequestFrame>(shortcut)?.request) {
         (
-            Ask {
+            RequestFrame {
                 id,
                 request: Request::Vote(signed),
             },
             Request::Certify(certificate),
         ) => {
             hub.metrics.unvoted.inc();
-            Ask {
+            RequestFrame {
                 id,
                 request: Request::Deliver(Entry::Batch(signed.batch, certificate)),
             }
@@ -418,7 +418,7 @@ enum Opened {
     /// It was refused unread, or nobody waits for it.
     Dropped,
     /// Only its signatures remain to be checked.
-    Ask(Caller, Box<WellFormed>),
+    Request(Caller, Box<WellFormed>),
     /// Nothing remains to be checked.
     Judged(Box<Result<Input, Invalid>>),
 }
@@ -435,7 +435,7 @@ fn verify_group(hub: &Hub, group: Vec<Unverified>) -> Vec<Option<Work>> {
         match open(hub, message, began) {
             Opened::Dropped => {}
             Opened::Judged(verdict) => verdicts[at] = Some(*verdict),
-            Opened::Ask(caller, ask) => {
+            Opened::Request(caller, ask) => {
                 askers.push((at, caller, ask.signatures() as u32));
                 asks.push(*ask);
             }
@@ -453,7 +453,7 @@ fn verify_group(hub: &Hub, group: Vec<Unverified>) -> Vec<Option<Work>> {
             Ok(_) => took * own_signatures / signatures.max(1) as u32,
             Err(_) => took,
         };
-        verdicts[at] = Some(verdict.map(|ask| Input::Ask(caller, ask)));
+        verdicts[at] = Some(verdict.map(|ask| Input::Request(caller, ask)));
     }
 
     let judged = group.into_iter().zip(verdicts).zip(times);
@@ -487,8 +487,9 @@ fn open(hub: &Hub, message: &Unverified, now: Instant) -> Opened {
     let caller = match &inlet.origin {
         Origin::Caller(connected) => connected.caller,
         &Origin::Callee(peer) => {
-            let answer = decode::<Answer>(bytes).and_then(|answer| answer.verified(&hub.network));
-            return Opened::Judged(Box::new(answer.map(|answer| Input::Answer(peer, answer))));
+            let answer =
+                decode::<ReplyFrame>(bytes).and_then(|answer| answer.verified(&hub.network));
+            return Opened::Judged(Box::new(answer.map(|answer| Input::Reply(peer, answer))));
         }
     };
 
@@ -496,18 +497,18 @@ fn open(hub: &Hub, message: &Unverified, now: Instant) -> Opened {
         Some((shortcut, _grant)) => take_shortcut(hub, bytes, &shortcut),
         None if batch.is_some() && lane.class != Class::Gateway && waited > SHED_AFTER => {
             hub.metrics.shed.inc();
-            inlet.reject(hub, bytes, Rejection::Busy);
+            inlet.reject(hub, bytes, RequestError::Busy);
             return Opened::Dropped;
         }
         // After an outage, Byzantine validators will have fenced off every batch that waited through it.
         None if time_of_issue(bytes).is_some_and(|issued| Some(issued) <= *hub.fence.lock()) => {
-            inlet.reject(hub, bytes, Rejection::Fenced);
+            inlet.reject(hub, bytes, RequestError::Fenced);
             return Opened::Dropped;
         }
-        None => decode::<Ask>(bytes).and_then(|ask| ask.well_formed(&hub.network)),
+        None => decode::<RequestFrame>(bytes).and_then(|ask| ask.well_formed(&hub.network)),
     };
     match ask {
-        Ok(ask) => Opened::Ask(caller, Box::new(ask)),
+        Ok(ask) => Opened::Request(caller, Box::new(ask)),
         Err(invalid) => Opened::Judged(Box::new(Err(invalid))),
     }
 }
@@ -556,7 +557,7 @@ fn conclude(
 
 /// If `input` carries a batch, finds its accounts, which the rules' one thread would otherwise have to.
 fn locate(hub: &Hub, input: &Input) -> Option<Located> {
-    let Input::Ask(_, ask) = input else {
+    let Input::Request(_, ask) = input else {
         return None;
     };
     let batch = match &ask.request {
@@ -586,7 +587,7 @@ fn punish(hub: &Hub, message: &Unverified, invalid: Invalid, took: Duration) {
     if !is_writers_fault {
         *inlet.fine.lock() += fine;
         hub.unverified.fine(inlet.lane, fine);
-        inlet.reject(hub, bytes, Rejection::Invalid(invalid));
+        inlet.reject(hub, bytes, RequestError::Invalid(invalid));
     } else if lane.class != inlet.lane.class {
         hub.unverified.fine(*lane, fine);
     }

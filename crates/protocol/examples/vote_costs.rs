@@ -3,7 +3,7 @@
 //!     cargo run --release -p lantern-protocol --example vote_costs
 
 use lantern_protocol::{
-    Batch, Certificate, Genesis, Member, Network, Parameters, Prover, Receipt, SecretKey,
+    Batch, Certificate, Genesis, InclusionBuilder, Member, Network, Parameters, Receipt, SecretKey,
     Shortfall, State, Transfer, Verify, Vote, decode, encode,
 };
 use std::{hint::black_box, time::Instant};
@@ -117,7 +117,7 @@ fn main() {
             }
         };
         let receipt = Receipt {
-            inclusion: Prover::new(&batch).inclusion(0),
+            inclusion: InclusionBuilder::new(&batch).inclusion(0),
             certificate: gather(),
         };
         let (certificate, receipt) = (encode(&receipt.certificate), encode(&receipt));

@@ -48,7 +48,8 @@ pub struct Header {
     /// The root of the tree over them.
     pub root: Digest,
     /// The hash of their senders' signatures, so that a vote speaks for those too.
-    pub seal: Digest,
+    #[serde(rename = "seal")]
+    pub signatures_hash: Digest,
 }
 
 /// Well-formed runs that match their header. Decoding checks both, so no other kind exists.
@@ -63,7 +64,11 @@ pub struct Batch {
 
 impl Batch {
     /// The batch of `transfers`, which are already in order, and whose signatures have that `seal`.
-    pub fn new(issued: Millis, transfers: Vec<Transfer>, seal: Digest) -> Result<Self, Invalid> {
+    pub fn new(
+        issued: Millis,
+        transfers: Vec<Transfer>,
+        signatures_hash: Digest,
+    ) -> Result<Self, Invalid> {
         require((1..=MAX_BATCH).contains(&transfers.len()), Invalid::Size)?;
         transfers.iter().try_for_each(Transfer::check_fields)?;
         let in_order = |a: &Transfer, b: &Transfer| a.sender < b.sender || b.follows(a);
@@ -86,7 +91,7 @@ impl Batch {
                 issued,
                 leaves: transfers.len() as u32,
                 root,
-                seal,
+                signatures_hash,
             },
             transfers,
             run_ends,
@@ -116,7 +121,8 @@ impl Batch {
 impl BorshDeserialize for Batch {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (header, transfers): (Header, _) = BorshDeserialize::deserialize_reader(reader)?;
-        let batch = Self::new(header.issued, transfers, header.seal).map_err(io::Error::other)?;
+        let batch = Self::new(header.issued, transfers, header.signatures_hash)
+            .map_err(io::Error::other)?;
         require(batch.header == header, Invalid::Root).map_err(io::Error::other)?;
         Ok(batch)
     }
@@ -198,26 +204,26 @@ impl SignedBatch {
         let signatures: Arc<[_]> = signed.iter().map(|signed| signed.signature).collect();
         let transfers = signed.iter().map(|signed| signed.transfer).collect();
         Ok(Self {
-            batch: Arc::new(Batch::new(issued, transfers, seal(&signatures))?),
+            batch: Arc::new(Batch::new(issued, transfers, signatures_hash(&signatures))?),
             signatures,
         })
     }
 
     /// Checks that these are the signatures that the header names, good or not.
-    pub(crate) fn check_seal(&self) -> Result<(), Invalid> {
+    pub(crate) fn check_signatures_hash(&self) -> Result<(), Invalid> {
         require(
             self.signatures.len() == self.batch.transfers.len(),
             Invalid::Size,
         )?;
         require(
-            seal(&self.signatures) == self.batch.header.seal,
+            signatures_hash(&self.signatures) == self.batch.header.signatures_hash,
             Invalid::Root,
         )
     }
 
     /// Checks all but the senders' signatures, and lists those.
     pub(crate) fn claims(&self, network: &Network) -> Result<Claims, Invalid> {
-        self.check_seal()?;
+        self.check_signatures_hash()?;
         let signed = self.batch.transfers.iter().zip(self.signatures.iter());
         senders_claims(network, signed)
     }
@@ -231,9 +237,9 @@ impl SignedBatch {
     }
 }
 
-fn seal(signatures: &[Signature]) -> Digest {
+fn signatures_hash(signatures: &[Signature]) -> Digest {
     let bytes: Vec<_> = signatures.iter().map(|signature| signature.0).collect();
-    Digest::of(&[tag::SEAL, bytes.as_flattened()])
+    Digest::of(&[tag::SIGNATURES, bytes.as_flattened()])
 }
 
 impl Verify for SignedBatch {

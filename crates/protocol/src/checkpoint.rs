@@ -28,7 +28,7 @@ pub struct Account {
 impl Account {
     /// All that it ever received, its opening balance included.
     pub fn credited(&self) -> u128 {
-        // A real account is far from the limit, but a liar's `Look` can hold anything.
+        // A real account is far from the limit, but a liar's `AccountInfo` can hold anything.
         self.debited.saturating_add(self.balance.into())
     }
 }

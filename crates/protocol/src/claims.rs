@@ -7,7 +7,7 @@
 use crate::{
     Address, Claim, Invalid, Network, Signature, Verified, Verify,
     verify::require,
-    wire::{Ask, Request},
+    wire::{Request, RequestFrame},
 };
 use std::ops::Range;
 
@@ -66,14 +66,14 @@ impl Claims {
     }
 }
 
-/// An ask that is valid if the signatures listed with it are. It cannot be read until they have been checked.
+/// A request that is valid if the signatures listed with it are. It cannot be read until they have been checked.
 #[derive(Debug)]
 pub struct WellFormed {
-    pub(crate) ask: Ask,
+    pub(crate) ask: RequestFrame,
     pub(crate) claims: Claims,
 }
 
-impl Ask {
+impl RequestFrame {
     /// Makes all the checks of [`Verify::verify`], except that a batch's or a certificate's signatures are only listed.
     pub fn well_formed(self, network: &Network) -> Result<WellFormed, Invalid> {
         let claims = match &self.request {
@@ -95,14 +95,17 @@ impl WellFormed {
     }
 
     /// Checks its signatures.
-    pub fn verified(self, network: &Network) -> Result<Verified<Ask>, Invalid> {
+    pub fn verified(self, network: &Network) -> Result<Verified<RequestFrame>, Invalid> {
         self.claims.check(network)?;
         Ok(Verified(self.ask))
     }
 
     /// Gives each of `asks` the verdict of [`Self::verified`]. That is quicker if all are valid. If one is not, the
     /// joint check cannot say which, so each is then checked alone.
-    pub fn verify_all(network: &Network, asks: Vec<Self>) -> Vec<Result<Verified<Ask>, Invalid>> {
+    pub fn verify_all(
+        network: &Network,
+        asks: Vec<Self>,
+    ) -> Vec<Result<Verified<RequestFrame>, Invalid>> {
         let all_hold = asks.len() > 1 && {
             let mut claims = Vec::with_capacity(asks.iter().map(Self::signatures).sum());
             for ask in &asks {

@@ -70,7 +70,7 @@ pub(crate) mod tag {
     pub const GENESIS: &[u8] = &[4];
     pub const ENTRY: &[u8] = &[5];
     pub const READ: &[u8] = &[6];
-    pub const SEAL: &[u8] = &[7];
+    pub const SIGNATURES: &[u8] = &[7];
     pub const STAKE: &[u8] = &[8];
     pub const STAKE_RETRY: &[u8] = &[9];
 }

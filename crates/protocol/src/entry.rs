@@ -108,7 +108,7 @@ impl Leaves {
 
 /// What a certificate proves of a batch, without the proof.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Outline {
+pub struct CertifiedSet {
     /// The batch.
     pub header: Header,
     /// The leaves that are not certified. Zeros at the end are dropped. Unlike shortfalls, this has one form,
@@ -116,7 +116,7 @@ pub struct Outline {
     pub left_out: Leaves,
 }
 
-impl Outline {
+impl CertifiedSet {
     fn new(header: Header, certified: &[Range<usize>]) -> Self {
         let mut left_out = Leaves::all(&header);
         certified
@@ -128,7 +128,7 @@ impl Outline {
         Self { header, left_out }
     }
 
-    /// The id of every entry that has this outline.
+    /// The id of every entry that has this certified set.
     pub fn id(&self) -> EntryId {
         // A validator works out thousands of these a second, and `encode` takes a kilobyte for each.
         let mut bytes = Vec::with_capacity(self.weight());
@@ -159,8 +159,8 @@ impl Outline {
 pub enum Listing {
     /// By its id alone.
     Id(EntryId),
-    /// By its outline, from which a reader may see that it has no need of it.
-    Outline(Outline),
+    /// By its certified set, from which a reader may see that it has no need of it.
+    CertifiedSet(CertifiedSet),
 }
 
 impl Listing {
@@ -168,14 +168,14 @@ impl Listing {
     pub fn id(&self) -> EntryId {
         match self {
             Self::Id(id) => *id,
-            Self::Outline(outline) => outline.id(),
+            Self::CertifiedSet(certified_set) => certified_set.id(),
         }
     }
 
-    /// The entry's outline, if that is given.
-    pub fn outline(&self) -> Option<&Outline> {
-        if let Self::Outline(outline) = self {
-            Some(outline)
+    /// The entry's certified set, if that is given.
+    pub fn certified_set(&self) -> Option<&CertifiedSet> {
+        if let Self::CertifiedSet(certified_set) = self {
+            Some(certified_set)
         } else {
             None
         }
@@ -212,7 +212,7 @@ impl Entry {
     pub fn listing_from(&self, certified: &[Range<usize>]) -> Listing {
         let what = match self {
             Self::Batch(batch, _) => {
-                return Listing::Outline(Outline::new(batch.header(), certified));
+                return Listing::CertifiedSet(CertifiedSet::new(batch.header(), certified));
             }
             Self::Receipt(run) => encode(&(1u8, &run.transfers)),
         };

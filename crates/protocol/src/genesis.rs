@@ -5,7 +5,7 @@
 
 use crate::{
     Address, Backend, Claim, Digest, Invalid, Millis, State, crypto::tag, decimal, encode,
-    memo::Memo, text::Amount, verify::require,
+    signature_cache::SignatureCache, text::Amount, verify::require,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -133,7 +133,7 @@ pub struct Network {
     genesis: Genesis,
     id: Digest,
     backend: Backend,
-    memo: Option<Arc<Memo>>,
+    signature_cache: Option<Arc<SignatureCache>>,
 }
 
 impl Network {
@@ -177,7 +177,7 @@ impl Network {
             id: Digest::of(&[tag::GENESIS, &encode(&genesis)]),
             genesis,
             backend: Backend::default(),
-            memo: None,
+            signature_cache: None,
         })
     }
 
@@ -187,17 +187,17 @@ impl Network {
     }
 
     /// The same network, remembering up to `signatures` good ones, at eight bytes each.
-    pub fn with_memo(self, signatures: usize) -> Self {
+    pub fn with_signature_cache(self, signatures: usize) -> Self {
         Self {
-            memo: Some(Arc::new(Memo::new(signatures))),
+            signature_cache: Some(Arc::new(SignatureCache::new(signatures))),
             ..self
         }
     }
 
     /// Whether every one of `claims` holds, each under its own domain.
     pub(crate) fn holds(&self, claims: &[(&str, Claim<'_>)]) -> bool {
-        match &self.memo {
-            Some(memo) => memo.verify(self.backend, claims),
+        match &self.signature_cache {
+            Some(signature_cache) => signature_cache.verify(self.backend, claims),
             None => self.backend.verify_mixed(claims),
         }
     }

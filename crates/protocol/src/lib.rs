@@ -17,10 +17,10 @@ mod double_vote;
 mod entry;
 mod genesis;
 pub mod history;
-mod memo;
 pub mod merkle;
 mod read;
 mod receipt;
+mod signature_cache;
 mod stake;
 mod text;
 mod transfer;
@@ -37,13 +37,13 @@ pub use checkpoint::{
 pub use claims::WellFormed;
 pub use crypto::{Address, Backend, Claim, Digest, SecretKey, Signature};
 pub use double_vote::{DoubleVote, Support};
-pub use entry::{Entry, EntryId, Leaves, Listing, Outline, Position, ProvedRun};
+pub use entry::{CertifiedSet, Entry, EntryId, Leaves, Listing, Position, ProvedRun};
 pub use genesis::{Genesis, Member, Network, Parameters, ValidatorId};
 pub use read::{
-    Balance, Counters, MAX_QUERIES, Mark, Nonce, Query, Read, ReadProof, Readout, Undecided,
-    UndecidedPage, Witness,
+    Balance, Counters, MAX_QUERIES, Nonce, Query, Read, ReadBarrier, ReadProof, ReadResult,
+    Undecided, UndecidedPage, Witness,
 };
-pub use receipt::{Bundle, Earlier, Inclusion, Predecessor, Prover, Receipt};
+pub use receipt::{Bundle, Earlier, Inclusion, InclusionBuilder, Predecessor, Receipt};
 pub use stake::{BASE_DEPTH, MAX_DEPTH};
 pub use text::{ParseError, decimal};
 pub use transfer::{Equivocation, Reference, SignedTransfer, Slot, Transfer, TransferId};

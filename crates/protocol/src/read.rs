@@ -1,8 +1,8 @@
 //! The messages of a quorum read, and how a reader checks the result.
 //!
 //! In round one, each validator waits for the transfers that it has voted for, from or to the accounts, to settle. It
-//! then signs a [`Mark`]: the end of its feed. In round two, each catches up with the marks of a quorum, and signs a
-//! [`Readout`]. Every honest readout then counts all that was certified before the read began: `validator/reads` in
+//! then signs a [`ReadBarrier`]: the end of its feed. In round two, each catches up with the barriers of a quorum, and signs a
+//! [`ReadResult`]. Every honest read result then counts all that was certified before the read began: `validator/reads` in
 //! `lantern-core` shows why. At most `f` of a quorum's `2f + 1` or more are lies, so their median lies between two honest ones.
 
 use crate::{
@@ -82,7 +82,7 @@ impl Read {
 
 /// Round one: all that this validator knew about the accounts lies before `position` in its feed.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Mark {
+pub struct ReadBarrier {
     /// The read's id.
     pub read: Digest,
     /// The position.
@@ -91,7 +91,7 @@ pub struct Mark {
     pub skipped: Vec<u16>,
 }
 
-impl Statement for Mark {
+impl Statement for ReadBarrier {
     const DOMAIN: &'static str = "lantern/mark";
 }
 
@@ -134,18 +134,18 @@ impl Counters {
 
 /// Round two: the root of [`Read::tree`] over this validator's counters.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Readout {
+pub struct ReadResult {
     /// How many queries the read has.
     pub leaves: u32,
     /// The root.
     pub root: Digest,
 }
 
-impl Statement for Readout {
+impl Statement for ReadResult {
     const DOMAIN: &'static str = "lantern/readout";
 }
 
-/// One validator's readout, cut down to one query.
+/// One validator's read result, cut down to one query.
 #[derive(
     Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
 )]
@@ -157,7 +157,7 @@ pub struct Witness {
     pub counters: Counters,
     /// The Merkle path to the root that it signed.
     pub path: Vec<Digest>,
-    /// Its signature on the [`Readout`].
+    /// Its signature on the [`ReadResult`].
     pub signature: Signature,
 }
 
@@ -191,22 +191,22 @@ impl ReadProof {
             (network.quorum()..=network.size()).contains(&self.witnesses.len()),
             Invalid::Quorum,
         )?;
-        let mut readouts = Vec::new();
+        let mut read_results = Vec::new();
         for witness in &self.witnesses {
             witness.counters.check_fields()?;
             let leaf = merkle::leaf(&encode(&(query, witness.counters)));
             let root =
                 merkle::climb(leaf, self.leaf, self.leaves, &witness.path).ok_or(Invalid::Root)?;
-            readouts.push((
+            read_results.push((
                 witness.signer,
-                Readout {
+                ReadResult {
                     leaves: self.leaves,
                     root,
                 },
                 witness.signature,
             ));
         }
-        verify_distinct(network, readouts.into_iter())?;
+        verify_distinct(network, read_results.into_iter())?;
 
         let debited = self.median(|counters| counters.debited);
         // Medians can come from different moments. Whatever was spent must have been received.

@@ -277,7 +277,7 @@ impl Verify for Bundle {
 
 /// A batch's tree, built once to place any number of its transfers.
 #[derive(Debug)]
-pub struct Prover<'a> {
+pub struct InclusionBuilder<'a> {
     batch: &'a Batch,
     leaves: Vec<Leaf>,
     tree: Tree,
@@ -285,7 +285,7 @@ pub struct Prover<'a> {
     runs: Vec<(Range<usize>, OnceCell<Earlier>)>,
 }
 
-impl<'a> Prover<'a> {
+impl<'a> InclusionBuilder<'a> {
     /// Builds the tree of `batch`.
     pub fn new(batch: &'a Batch) -> Self {
         let (leaves, tree) = tree(batch.transfers());

@@ -52,13 +52,13 @@ pub struct Vote {
 }
 
 #[derive(BorshSerialize)]
-struct Ballot<'a> {
+struct VoteStatement<'a> {
     epoch: u64,
     header: &'a Header,
     shortfalls: &'a [Shortfall],
 }
 
-impl Statement for Ballot<'_> {
+impl Statement for VoteStatement<'_> {
     const DOMAIN: &'static str = "lantern/vote";
 }
 
@@ -71,12 +71,12 @@ impl Vote {
         header: &Header,
         shortfalls: Vec<Shortfall>,
     ) -> Self {
-        let ballot = Ballot {
+        let statement = VoteStatement {
             epoch: network.genesis().epoch,
             header,
             shortfalls: &shortfalls,
         };
-        let signature = key.sign(Ballot::DOMAIN, &ballot.message(network));
+        let signature = key.sign(VoteStatement::DOMAIN, &statement.message(network));
         Self {
             voter,
             signature,
@@ -118,10 +118,10 @@ impl Vote {
             )?;
         }
         let epoch = network.genesis().epoch;
-        let ballots = votes.iter().map(|vote| {
+        let statements = votes.iter().map(|vote| {
             (
                 vote.voter,
-                Ballot {
+                VoteStatement {
                     epoch,
                     header,
                     shortfalls: &vote.shortfalls,
@@ -129,7 +129,7 @@ impl Vote {
                 vote.signature,
             )
         });
-        distinct_claims(network, ballots)
+        distinct_claims(network, statements)
     }
 }
 

@@ -8,10 +8,10 @@
 use crate::{
     Invalid, Network, Verified, Vote, WellFormed,
     verify::require,
-    wire::{Ask, Request},
+    wire::{Request, RequestFrame},
 };
 
-impl Ask {
+impl RequestFrame {
     /// Checks a request for a vote by the votes of others, in rising order of voter. Whatever passes would
     /// also pass [`Verify::verify`](crate::Verify::verify), unless more than `f` validators lie.
     pub fn vouched(self, network: &Network, vouch: &[Vote]) -> Result<Verified<Self>, Invalid> {
@@ -29,7 +29,7 @@ impl Ask {
             return Err(Invalid::Encoding);
         };
         require(vouch.len() > network.faults(), Invalid::Quorum)?;
-        signed.check_seal()?;
+        signed.check_signatures_hash()?;
         let claims = Vote::claims(network, &signed.batch.header(), vouch)?;
         Ok(WellFormed { ask: self, claims })
     }

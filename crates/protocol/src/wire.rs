@@ -1,21 +1,21 @@
 //! What is said to a validator, and what it says back.
 //!
-//! Whoever dials a validator, be it a gateway, a wallet or another validator, sends [`Ask`]s and gets
-//! [`Answer`]s. Each travels as a frame: a little-endian `u32` length, then its bytes. Every request is
+//! Whoever dials a validator, be it a gateway, a wallet or another validator, sends [`RequestFrame`]s and gets
+//! [`ReplyFrame`]s. Each travels as a frame: a little-endian `u32` length, then its bytes. Every request is
 //! safe to repeat, and any may go unanswered.
 
 mod check;
 mod parts;
 
 pub use parts::{
-    Delivery, Export, Held, Letter, Look, Mail, Notice, Notices, Page, Payments, Phase, Refusal,
-    Rejection, Report, Status, Timing,
+    AccountInfo, Delivery, Export, Notice, Notices, Page, Payments, Phase, RelayPayload,
+    RelayedMessage, Report, ReportedLock, RequestError, Status, Timing, VoteRefusal,
 };
 
 use crate::{
     Address, Certificate, Checkpoint, Counters, Cut, Digest, Entry, EntryId, Equivocation, Header,
-    Mark, Millis, Position, Query, Read, Readout, Receipt, Signed, SignedBatch, Slot, StateClaim,
-    UndecidedPage, ValidatorId, Vote,
+    Millis, Position, Query, Read, ReadBarrier, ReadResult, Receipt, Signed, SignedBatch, Slot,
+    StateClaim, UndecidedPage, ValidatorId, Vote,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -28,8 +28,8 @@ pub const MAX_FRAME: usize = 8 << 20;
 /// The most entries in a [`Page`], a [`Request::Fetch`] or an [`Export`].
 pub const MAX_PAGE: usize = 1024;
 
-/// A [`Page`] ends with the entry that takes its outlines past this many bytes.
-pub const PAGE_OUTLINES: usize = 256 << 10;
+/// A [`Page`] ends with the entry that takes its certified sets past this many bytes.
+pub const PAGE_SET_BYTES: usize = 256 << 10;
 
 /// The most slots in a [`Report`].
 pub const MAX_REPORT: usize = 4096;
@@ -45,17 +45,17 @@ pub const MAX_NOTICES: usize = 32_768;
 
 /// A request, with a number of the asker's choice.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Ask {
+pub struct RequestFrame {
     /// Comes back on each answer.
     pub id: u64,
     /// The request.
     pub request: Request,
 }
 
-/// A reply to the [`Ask`] with the same id.
+/// A reply to the [`RequestFrame`] with the same id.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Answer {
-    /// The ask's id.
+pub struct ReplyFrame {
+    /// The request's id.
     pub id: u64,
     /// The reply.
     pub reply: Reply,
@@ -73,12 +73,12 @@ pub enum Request {
     Deliver(Entry),
     /// Find the receipt for a slot. Gets [`Reply::Receipt`].
     Receipt(Slot),
-    /// Show an account, on this validator's word alone. Gets [`Reply::Look`].
-    Look(Address),
-    /// Begin a quorum read. Gets [`Reply::Mark`] and, after enough [`Request::Meet`], [`Reply::Readout`].
+    /// Show an account, on this validator's word alone. Gets [`Reply::AccountInfo`].
+    AccountInfo(Address),
+    /// Begin a quorum read. Gets [`Reply::ReadBarrier`] and, after enough [`Request::AwaitBarriers`], [`Reply::ReadResult`].
     Read(Read),
-    /// Pass on marks, in rising order of signer, for a read begun on this connection. Gets no reply.
-    Meet(Vec<Signed<Mark>>),
+    /// Pass on barriers, in rising order of signer, for a read begun on this connection. Gets no reply.
+    AwaitBarriers(Vec<Signed<ReadBarrier>>),
     /// List undecided transfers, after a slot. Gets [`Reply::Undecided`].
     Undecided(Query, Option<Slot>),
     /// List payments to some accounts. Gets [`Reply::Payments`].
@@ -96,11 +96,11 @@ pub enum Request {
     Checkpoint,
     /// Send a manifest or a chunk. Gets [`Reply::Blob`].
     Blob(Digest),
-    /// Offers, for a few seconds, to carry letters to these validators, which are in rising order. Gets any number
-    /// of [`Reply::Letter`].
-    Relay(Vec<ValidatorId>),
-    /// A letter from another validator. One that asks gets a [`Reply::Letter`] to carry back.
-    Letter(Signed<Letter>),
+    /// Offers, for a few seconds, to carry relayed messages to these validators, which are in rising order. Gets any number
+    /// of [`Reply::Relayed`].
+    OfferToRelay(Vec<ValidatorId>),
+    /// A relayed message from another validator. One that asks gets a [`Reply::Relayed`] to carry back.
+    Relayed(Signed<RelayedMessage>),
     /// List the feed, for a validator or an indexer. Gets [`Reply::Page`].
     Follow {
         /// The asker's cursor.
@@ -128,7 +128,7 @@ pub enum Request {
     /// Bytes to be ignored, which open a new link's TCP window before any batch needs it. Gets no reply.
     Padding(Vec<u8>),
     /// Others' votes on the batch that was sent under the same id, in case it still waits to be checked. See
-    /// [`Ask::vouched`]. Gets no reply.
+    /// [`RequestFrame::vouched`]. Gets no reply.
     Vouch(Vec<Vote>),
     /// Validators only: these slots are contested. At most as many as a batch has transfers. Gets no reply.
     Proofs(Vec<Equivocation>),
@@ -151,18 +151,18 @@ pub enum Reply {
         /// The vote.
         vote: Vote,
         /// The reason for each of its shortfalls. These are hints: only a conflict proves itself.
-        refusals: Vec<Refusal>,
+        refusals: Vec<VoteRefusal>,
     },
     /// What became of a delivery.
     Delivered(Delivery),
     /// The receipt asked for.
     Receipt(Box<Receipt>),
     /// An account.
-    Look(Box<Look>),
+    AccountInfo(Box<AccountInfo>),
     /// Round one of a read.
-    Mark(Signed<Mark>),
+    ReadBarrier(Signed<ReadBarrier>),
     /// Round two of a read: the counters for each query, and the signed root over them.
-    Readout(Vec<Counters>, Signed<Readout>),
+    ReadResult(Vec<Counters>, Signed<ReadResult>),
     /// Undecided transfers.
     Undecided(Signed<UndecidedPage>),
     /// Payments.
@@ -175,8 +175,8 @@ pub enum Reply {
     Checkpoint(Option<Checkpoint>),
     /// A blob. The asker checks its hash.
     Blob(Vec<u8>),
-    /// Please hand this to its addressee as a [`Request::Letter`].
-    Letter(Signed<Letter>),
+    /// Please hand this to its addressee as a [`Request::Relayed`].
+    Relayed(Signed<RelayedMessage>),
     /// A page of the feed.
     Page(Box<Page>),
     /// Entries.
@@ -184,7 +184,7 @@ pub enum Reply {
     /// A page of a report.
     Report(Box<Report>),
     /// The whole request was turned down, and changed nothing.
-    Rejected(Rejection),
+    Rejected(RequestError),
     /// The names of payments.
     Notices(Notices),
     /// Listed gateways only: where the batch spent its time. It comes just ahead of the vote, with the same id.
@@ -198,7 +198,7 @@ impl Reply {
     pub const TIMING: u8 = 18;
 }
 
-impl Answer {
+impl ReplyFrame {
     /// The id of an encoded answer and the first byte of its reply, without the cost of decoding the rest.
     pub fn peek(bytes: &[u8]) -> Option<(u64, u8)> {
         let (id, reply) = bytes.split_first_chunk()?;

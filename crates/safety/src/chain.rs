@@ -12,7 +12,7 @@
 //! The horizon is not logged. A validator that starts moves it to the moment at which it joins, which is later still.
 
 use crate::{Instant, Now, Pending, Safety, WallTime};
-use lantern_protocol::{Checkpoint, Signed, State, StateClaim, ValidatorId, wire::Rejection};
+use lantern_protocol::{Checkpoint, Signed, State, StateClaim, ValidatorId, wire::RequestError};
 use std::collections::BTreeMap;
 
 #[derive(Debug, Default)]
@@ -67,7 +67,7 @@ impl Safety {
         now: Now,
         cut_time: WallTime,
         wanted: Instant,
-    ) -> Result<Attempt, Rejection> {
+    ) -> Result<Attempt, RequestError> {
         // A signature on a state can be forgotten with a disk, as a vote can, and is fenced off in the same way.
         self.check_may_vote(now.wall, cut_time)?;
 

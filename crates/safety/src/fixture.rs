@@ -3,7 +3,7 @@
 
 pub use crate::*;
 pub use lantern_protocol::{
-    wire::{Held, Phase, Refusal, Rejection, Report},
+    wire::{Phase, Report, ReportedLock, RequestError, VoteRefusal},
     *,
 };
 pub use std::sync::Arc;
@@ -121,7 +121,7 @@ pub fn entry(signed: &SignedBatch, shortfalls: &[Shortfall]) -> Entry {
 }
 
 /// The whole report of a peer whose feed is empty.
-pub fn report(held: impl IntoIterator<Item = impl Into<Held>>) -> Report {
+pub fn report(held: impl IntoIterator<Item = impl Into<ReportedLock>>) -> Report {
     Report {
         position: Position::default(),
         held: held.into_iter().map(Into::into).collect(),
@@ -131,7 +131,7 @@ pub fn report(held: impl IntoIterator<Item = impl Into<Held>>) -> Report {
 }
 
 pub fn no_locks() -> Report {
-    report(Vec::<Held>::new())
+    report(Vec::<ReportedLock>::new())
 }
 
 pub fn replay(accounts: &[Account], from: LogIndex) -> Replay {
@@ -230,7 +230,7 @@ impl Node {
     }
 
     /// Votes on one run. Returns how many of its transfers were accepted, and why no more, unless all were.
-    pub fn refusal(&mut self, run: &[SignedTransfer]) -> Option<(u16, Refusal)> {
+    pub fn refusal(&mut self, run: &[SignedTransfer]) -> Option<(u16, VoteRefusal)> {
         let mut accepted = self.vote(run);
         Some((
             accepted.shortfalls.pop()?.accepted,
@@ -265,6 +265,6 @@ impl Node {
     }
 }
 
-pub fn conflict(with: SignedTransfer) -> Refusal {
-    Refusal::Conflict(Box::new(with))
+pub fn conflict(with: SignedTransfer) -> VoteRefusal {
+    VoteRefusal::Conflict(Box::new(with))
 }

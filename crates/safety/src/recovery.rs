@@ -44,7 +44,7 @@ use crate::{Duration, Instant, LogIndex, Pending, Record, Safety, WallTime};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lantern_protocol::{
     Address, BASE_DEPTH, Position, Signed, Slot, ValidatorId, Verify,
-    wire::{Held, MAX_REPORT, Phase, Rejection, Report},
+    wire::{MAX_REPORT, Phase, Report, ReportedLock, RequestError},
 };
 use std::collections::BTreeSet;
 
@@ -137,13 +137,13 @@ impl Safety {
     }
 
     /// Whether it may sign for a batch, or a cut, that was `issued` at that time.
-    pub fn check_may_vote(&self, now: WallTime, issued: WallTime) -> Result<(), Rejection> {
+    pub fn check_may_vote(&self, now: WallTime, issued: WallTime) -> Result<(), RequestError> {
         if self.phase() != Phase::Voting {
-            Err(Rejection::NotReady)
+            Err(RequestError::NotReady)
         } else if issued > now + self.max_skew() {
-            Err(Rejection::Early)
+            Err(RequestError::Early)
         } else if issued <= self.fence() {
-            Err(Rejection::Fenced)
+            Err(RequestError::Fenced)
         } else {
             Ok(())
         }
@@ -186,7 +186,7 @@ impl Safety {
         fence: Option<WallTime>,
         after: Option<Slot>,
         theirs: Option<Signed<Position>>,
-    ) -> Result<Pending<Report>, Rejection> {
+    ) -> Result<Pending<Report>, RequestError> {
         let mut held = Vec::new();
         if let Some(fence) = fence {
             self.raise_fence(now, fence)?;
@@ -202,10 +202,10 @@ impl Safety {
         }))
     }
 
-    fn raise_fence(&mut self, now: WallTime, fence: WallTime) -> Result<(), Rejection> {
+    fn raise_fence(&mut self, now: WallTime, fence: WallTime) -> Result<(), RequestError> {
         // Until we have joined, our own locks may be incomplete.
         if self.phase() != Phase::Voting {
-            return Err(Rejection::NotReady);
+            return Err(RequestError::NotReady);
         }
         if fence <= self.fence() {
             return Ok(());
@@ -214,7 +214,7 @@ impl Safety {
         // Any validator can ask for a fence. So it may cover only batches that have had time to arrive, or a
         // Byzantine one could stop every payment.
         if fence > now - Duration(self.network.parameters().delay_ms) {
-            return Err(Rejection::Early);
+            return Err(RequestError::Early);
         }
         self.recovery.state.fence = fence;
         self.log_recovery_state();
@@ -251,7 +251,7 @@ impl Safety {
                 self.adopt_locks(locks, &mut adopted);
             }
             if report.more {
-                adopted.next_page = report.held.last().map(Held::slot);
+                adopted.next_page = report.held.last().map(ReportedLock::slot);
             }
         }
 
@@ -262,7 +262,7 @@ impl Safety {
     }
 
     /// Whether an honest validator could hold `locks`, which are one account's, in order.
-    fn is_within_depth(&self, locks: &[Held]) -> bool {
+    fn is_within_depth(&self, locks: &[ReportedLock]) -> bool {
         let last = locks[locks.len() - 1].slot();
         self.ledger.get(&last.sender).is_some_and(|account| {
             let ahead = last.sequence.saturating_sub(account.next);
@@ -271,7 +271,7 @@ impl Safety {
     }
 
     /// Takes on those of one account's `locks` that have not settled. Only changes are logged, so repeats cost no disk.
-    fn adopt_locks(&mut self, locks: &[Held], adopted: &mut Adopted) {
+    fn adopt_locks(&mut self, locks: &[ReportedLock], adopted: &mut Adopted) {
         let sender = locks[0].slot().sender;
         let next = self.ledger.next(&sender);
 

@@ -5,8 +5,8 @@
 
 use crate::{Pending, Safety};
 use lantern_protocol::{
-    Cut, Mark, Readout, Signed, Statement, UndecidedPage,
-    wire::{Letter, Phase},
+    Cut, ReadBarrier, ReadResult, Signed, Statement, UndecidedPage,
+    wire::{Phase, RelayedMessage},
 };
 
 /// A statement about what the log holds: one of a read's replies, or a proposed cut.
@@ -18,8 +18,8 @@ mod sealed {
     /// Other crates cannot name this trait, so they cannot add to the list below.
     pub trait Sealed {}
 
-    impl Sealed for super::Mark {}
-    impl Sealed for super::Readout {}
+    impl Sealed for super::ReadBarrier {}
+    impl Sealed for super::ReadResult {}
     impl Sealed for super::UndecidedPage {}
     impl Sealed for super::Cut {}
 }
@@ -32,8 +32,8 @@ impl Safety {
     }
 
     /// Signs a message that a gateway will relay to a peer. That says who wrote it, as TLS would, and nothing more.
-    pub fn sign_letter(&self, letter: Letter) -> Signed<Letter> {
-        self.sign(letter)
+    pub fn sign_relayed(&self, relayed: RelayedMessage) -> Signed<RelayedMessage> {
+        self.sign(relayed)
     }
 
     pub(crate) fn sign<T: Statement>(&self, statement: T) -> Signed<T> {

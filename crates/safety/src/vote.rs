@@ -19,7 +19,7 @@ use crate::{
 };
 use lantern_protocol::{
     BASE_DEPTH, Equivocation, Shortfall, SignedBatch, Transfer, Vote,
-    wire::{Refusal, Rejection},
+    wire::{RequestError, VoteRefusal},
 };
 use std::ops::Range;
 
@@ -29,7 +29,7 @@ pub struct Accepted {
     /// The runs that were cut short.
     pub shortfalls: Vec<Shortfall>,
     /// The reason for each shortfall.
-    pub refusals: Vec<Refusal>,
+    pub refusals: Vec<VoteRefusal>,
     /// The equivocations that this batch was the first to show.
     pub equivocations: Vec<Equivocation>,
     /// For each run that locked a free slot: its accepted leaves, from the first such slot on.
@@ -55,7 +55,7 @@ impl Safety {
         &mut self,
         now: Now,
         signed: &SignedBatch,
-    ) -> Result<(Pending<Vote>, Accepted), Rejection> {
+    ) -> Result<(Pending<Vote>, Accepted), RequestError> {
         let header = signed.batch.header();
 
         // Check: may we vote on a batch of this age at all, and how much of each run is valid?
@@ -79,7 +79,7 @@ impl Safety {
         &mut self,
         now: Now,
         signed: &SignedBatch,
-    ) -> Result<Accepted, Rejection> {
+    ) -> Result<Accepted, RequestError> {
         self.check_may_vote(now.wall, WallTime(signed.batch.header().issued))?;
         let (prefixes, mut accepted) = self.check_runs(signed);
         let changed = self.lock_prefixes(now.steady, signed, prefixes, &mut accepted);
@@ -107,7 +107,7 @@ impl Safety {
             let mut leaves = run.clone();
             if let Err((length, refusal)) = checked {
                 leaves.end = leaves.start + length;
-                if let Refusal::Conflict(locked) = &refusal {
+                if let VoteRefusal::Conflict(locked) = &refusal {
                     let proof = Equivocation {
                         first: **locked,
                         second: signed.get(leaves.end),
@@ -142,14 +142,14 @@ impl Safety {
         run: &[Transfer],
         rows: &[Rows],
         spendable: Spendable,
-    ) -> Result<(), (usize, Refusal)> {
+    ) -> Result<(), (usize, VoteRefusal)> {
         let sender = &run[0].sender;
         let next = spendable.next_sequence;
         let mut available = spendable.amount;
 
         // Rule 1. The transfers of a run are consecutive, so only the first can leave a gap.
         if run[0].sequence > next {
-            return Err((0, Refusal::Gap { next }));
+            return Err((0, VoteRefusal::Gap { next }));
         }
 
         // Nearly every run is short enough to need no stake, and so no second lookup.
@@ -164,14 +164,14 @@ impl Safety {
         for (offset, transfer) in run.iter().enumerate() {
             // Rule 2.
             if offset >= depth.into() {
-                return Err((offset, Refusal::TooDeep { depth }));
+                return Err((offset, VoteRefusal::TooDeep { depth }));
             }
 
             // A settled slot has no lock any more. But a vote certifies the whole prefix, so to accept a different
             // transfer here would help to certify a second one for the slot.
             if transfer.sequence < next {
                 if !self.history.is_votable(transfer) {
-                    return Err((offset, Refusal::Settled));
+                    return Err((offset, VoteRefusal::Settled));
                 }
                 continue;
             }
@@ -180,7 +180,7 @@ impl Safety {
             if let Some(lock) = locked.and_then(|locked| locked.get(transfer.sequence))
                 && let Some(other) = lock.against(transfer)
             {
-                return Err((offset, Refusal::Conflict(Box::new(*other))));
+                return Err((offset, VoteRefusal::Conflict(Box::new(*other))));
             }
 
             // Rule 4.
@@ -196,15 +196,15 @@ impl Safety {
         available: &mut u64,
         transfer: &Transfer,
         recipient: Row,
-    ) -> Result<(), Refusal> {
+    ) -> Result<(), VoteRefusal> {
         if transfer.amount > *available {
             let available = *available;
-            return Err(Refusal::Unfunded { available });
+            return Err(VoteRefusal::Unfunded { available });
         }
         if !self.can_open_account(transfer)
             && self.ledger.get_at(&transfer.recipient, recipient).is_none()
         {
-            return Err(Refusal::Unopened);
+            return Err(VoteRefusal::Unopened);
         }
 
         *available -= transfer.amount;

@@ -1,7 +1,7 @@
 //! A disk in memory, which keeps only what was synced when the power goes.
 
 use crate::{Founding, dice::Dice};
-use lantern_core::validator::{Base, Disk, Record};
+use lantern_core::validator::{Disk, Record, Snapshot};
 use lantern_protocol::{Account, Digest, Manifest, State, decode, decode_chunk, encode};
 use std::{
     cell::RefCell,
@@ -18,12 +18,12 @@ pub struct MemoryDisk {
     synced: u64,
     blobs: RefCell<BTreeMap<Digest, Rc<[u8]>>>,
     unsynced_blobs: RefCell<BTreeSet<Digest>>,
-    base: RefCell<Option<Base>>,
+    snapshot: RefCell<Option<Snapshot>>,
 }
 
 impl MemoryDisk {
     pub(crate) fn empty(founding: Rc<Founding>) -> Self {
-        let (records, blobs, unsynced_blobs, base) = Default::default();
+        let (records, blobs, unsynced_blobs, snapshot) = Default::default();
         Self {
             founding,
             first: 0,
@@ -31,7 +31,7 @@ impl MemoryDisk {
             synced: 0,
             blobs,
             unsynced_blobs,
-            base,
+            snapshot,
         }
     }
 
@@ -40,8 +40,8 @@ impl MemoryDisk {
         self.first + self.records.len() as u64
     }
 
-    pub(crate) fn base(&self) -> Option<Base> {
-        self.base.borrow().clone()
+    pub(crate) fn snapshot(&self) -> Option<Snapshot> {
+        self.snapshot.borrow().clone()
     }
 
     pub(crate) fn append(&mut self, record: &Record) {
@@ -125,7 +125,7 @@ impl Disk for MemoryDisk {
             .retain(|name, _| keep.binary_search(name).is_ok());
     }
 
-    fn set_base(&self, base: &Base) {
-        self.base.replace(Some(base.clone()));
+    fn set_snapshot(&self, snapshot: &Snapshot) {
+        self.snapshot.replace(Some(snapshot.clone()));
     }
 }

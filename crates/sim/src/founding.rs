@@ -67,7 +67,7 @@ impl Founding {
         };
         let network = Network::new(genesis)
             .expect("the genesis is valid")
-            .with_memo(1 << 16);
+            .with_signature_cache(1 << 16);
         Self {
             network: Arc::new(network),
             keys,

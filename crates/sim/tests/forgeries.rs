@@ -3,7 +3,7 @@
 
 use lantern_core::validator::Event;
 use lantern_protocol::{
-    Mark, Nonce, Parameters, Position, Query, Read, Signed, ValidatorId,
+    Nonce, Parameters, Position, Query, Read, ReadBarrier, Signed, ValidatorId,
     wire::{Reply, Request},
 };
 use lantern_sim::{Cluster, Founding, liars::Kind};
@@ -109,7 +109,7 @@ fn forged_marks_get_no_stale_balance_signed() {
             account: cluster.founding.address(SHOP),
         }],
     };
-    let mark = Mark {
+    let barrier = ReadBarrier {
         read: read.id(),
         position: Position::default(),
         skipped: Vec::new(),
@@ -118,9 +118,9 @@ fn forged_marks_get_no_stale_balance_signed() {
         &cluster.founding.network,
         FORGER,
         &cluster.founding.keys[usize::from(FORGER)],
-        mark,
+        barrier,
     );
-    let marks = ALL
+    let barriers = ALL
         .iter()
         .map(|&signer| Signed {
             signer,
@@ -129,15 +129,18 @@ fn forged_marks_get_no_stale_balance_signed() {
         .collect();
 
     let id = cluster.tell(cluster.client(), [0], Request::Read(read));
-    cluster.tell(cluster.client(), [0], Request::Meet(marks));
+    cluster.tell(cluster.client(), [0], Request::AwaitBarriers(barriers));
     let end = cluster.now() + A_WHILE;
     assert!(
-        matches!(cluster.await_reply(id, end), Some((_, Reply::Mark(_)))),
+        matches!(
+            cluster.await_reply(id, end),
+            Some((_, Reply::ReadBarrier(_)))
+        ),
         "it took the read"
     );
     while let Some((_, reply)) = cluster.await_reply(id, end) {
         assert!(
-            !matches!(reply, Reply::Readout(..)),
+            !matches!(reply, Reply::ReadResult(..)),
             "it is cut off, and yet answered {reply:?}"
         );
     }

@@ -1,9 +1,9 @@
 //! Installing a checkpoint costs as few votes as it can, and happens once.
 
-use lantern_core::validator::{Disk, Event, Room};
+use lantern_core::validator::{Disk, DiskPressure, Event};
 use lantern_protocol::{
     Parameters, Position, ValidatorId,
-    wire::{Rejection, Reply, Request},
+    wire::{Reply, Request, RequestError},
 };
 use lantern_sim::{Cluster, Founding};
 
@@ -60,7 +60,7 @@ fn a_validator_that_only_missed_checkpoints_never_stops_voting_and_leaves_no_gap
         assert_eq!(cluster.count(3, Event::Installed), 0);
         pay(&mut cluster, &ALL);
     }
-    assert!(cluster.validator(3).base().unwrap().covered > cluster.disk(3).end() / 2);
+    assert!(cluster.validator(3).snapshot().unwrap().covered > cluster.disk(3).end() / 2);
     let Some(Reply::Export(page)) = cluster.ask(3, Request::Export(Position::default())) else {
         panic!()
     };
@@ -90,7 +90,9 @@ fn it_votes_as_soon_as_it_has_reloaded_and_replays_none_of_what_the_checkpoint_h
     assert!(cluster.run_until(60_000, |it| it.count(3, Event::Installed) > 0));
     cluster.isolate(3);
     cluster.run(100);
-    assert!(cluster.validator(3).base().unwrap().covered >= end && cluster.disk(3).first() == 0);
+    assert!(
+        cluster.validator(3).snapshot().unwrap().covered >= end && cluster.disk(3).first() == 0
+    );
     pay(&mut cluster, &[3, 0, 1]);
 }
 
@@ -110,9 +112,9 @@ fn a_checkpoint_that_is_made_during_an_install_causes_no_second_one() {
 fn with_a_full_disk_it_takes_in_nothing_until_it_has_installed_a_checkpoint() {
     let mut cluster = cluster(200);
     (0..3).for_each(|_| pay(&mut cluster, &ALL));
-    cluster.cramp(3, Room::Full);
+    cluster.cramp(3, DiskPressure::Full);
     let receipt = cluster.pay(cluster.founding.transfer(1, 0, 1, 1), &OTHERS);
-    assert_eq!(cluster.deliver(3, receipt), Err(Rejection::Busy));
+    assert_eq!(cluster.deliver(3, receipt), Err(RequestError::Busy));
     while cluster.count(3, Event::Installed) == 0 {
         assert!(cluster.now() < 60_000 && cluster.validator(3).status().settled == 3);
         pay(&mut cluster, &OTHERS);
@@ -183,7 +185,7 @@ fn a_parked_transfer_that_settles_at_any_moment_of_an_install_is_kept() {
         assert!(cluster.run_until(10_000, has_all));
         cluster.isolate(3);
         cluster.run(delay);
-        if cluster.validator(3).base().is_some() {
+        if cluster.validator(3).snapshot().is_some() {
             return assert!(delay > 60, "the install took several steps");
         }
         cluster.tell(cluster.client(), [3], Request::Deliver(first.into()));

@@ -6,7 +6,10 @@ use lantern_core::validator::{Disk, Event};
 use lantern_protocol::{
     Address, Digest, Entry, Parameters, Position, Signed, SignedTransfer, ValidatorId, decode,
     encode,
-    wire::{Answer, Ask, Held, Letter, Mail, Reply, Report, Request},
+    wire::{
+        RelayPayload, RelayedMessage, Reply, ReplyFrame, Report, ReportedLock, Request,
+        RequestFrame,
+    },
 };
 use lantern_sim::{Cluster, Founding};
 
@@ -128,8 +131,8 @@ impl Attack {
                 .into_iter()
                 .zip(self.runs(2_000 + page));
             let held = pairs
-                .map(|(signed, rival)| Held {
-                    rival: Some(rival),
+                .map(|(signed, conflicting)| ReportedLock {
+                    conflicting: Some(conflicting),
                     ..signed.into()
                 })
                 .collect();
@@ -140,15 +143,23 @@ impl Attack {
                 yours: None,
             };
 
-            let mail = encode(&Mail::Answer(Answer {
+            let payload = encode(&RelayPayload::Reply(ReplyFrame {
                 id,
                 reply: Reply::Report(report.into()),
             }));
             let founding = &self.cluster.founding;
             let key = &founding.keys[usize::from(LIAR)];
-            let letter = Signed::new(&founding.network, LIAR, key, Letter { to: VICTIM, mail });
+            let relayed = Signed::new(
+                &founding.network,
+                LIAR,
+                key,
+                RelayedMessage {
+                    to: VICTIM,
+                    payload,
+                },
+            );
             self.cluster
-                .tell(self.cluster.client(), [VICTIM], Request::Letter(letter));
+                .tell(self.cluster.client(), [VICTIM], Request::Relayed(relayed));
             self.cluster.run(50);
         }
 
@@ -166,15 +177,15 @@ impl Attack {
             self.cluster.offer_to_relay(),
         );
         let end = self.cluster.now() + 4_000;
-        while let (_, Reply::Letter(letter)) = self.cluster.await_reply(offer, end)? {
-            let mail = decode(&letter.statement.mail);
+        while let (_, Reply::Relayed(relayed)) = self.cluster.await_reply(offer, end)? {
+            let payload = decode(&relayed.statement.payload);
             if let (
                 LIAR,
-                Ok(Mail::Ask(Ask {
+                Ok(RelayPayload::Request(RequestFrame {
                     id,
                     request: Request::Report { .. },
                 })),
-            ) = (letter.statement.to, mail)
+            ) = (relayed.statement.to, payload)
             {
                 return Some(id);
             }

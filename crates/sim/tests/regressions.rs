@@ -45,8 +45,8 @@ fn a_carrier_that_drops_letters_makes_no_peer_look_as_if_it_stalls() {
             ids.push(cluster.tell(carrier, [3], cluster.offer_to_relay()));
         }
         for id in ids.clone() {
-            while let Some((_, Reply::Letter(letter))) = cluster.await_reply(id, cluster.now()) {
-                ids.push(cluster.tell(carrier, [letter.statement.to], Request::Letter(letter)));
+            while let Some((_, Reply::Relayed(relayed))) = cluster.await_reply(id, cluster.now()) {
+                ids.push(cluster.tell(carrier, [relayed.statement.to], Request::Relayed(relayed)));
             }
         }
         cluster.run(1);
@@ -197,7 +197,7 @@ fn export(cluster: &mut Cluster, from: Position) -> (bool, Position) {
 
 #[test]
 fn a_restart_soon_after_an_install_reports_no_second_gap() {
-    // The base is written again after an install, and the power may go before that or after.
+    // The snapshot is written again after an install, and the power may go before that or after.
     for stall in [0, 60_000] {
         let mut cluster = fetching_a_checkpoint();
         cluster.conditions.pruning = None;
@@ -224,7 +224,7 @@ fn a_subscriber_that_reads_on_while_a_checkpoint_is_installed_is_told_of_it() {
     assert!(cluster.run_until(60_000, |it| {
         it.validator(3).status().fetching.is_some_and(|it| it.0 > 0)
     }));
-    // The last blob is stored, and the old ledger goes on serving while the base waits to be written.
+    // The last blob is stored, and the old ledger goes on serving while the snapshot waits to be written.
     cluster.stall_jobs(3, 300);
     cluster.pay(cluster.founding.transfer(1, 0, 2, 1), &[3, 0, 1]);
     let (gap, end) = export(&mut cluster, Position::default());

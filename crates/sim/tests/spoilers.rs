@@ -53,21 +53,21 @@ fn play(mut cluster: Cluster, trick: impl Fn(&mut Cluster, usize)) -> String {
             false => '!',
         }
     };
-    let marks = (0..TURNS).map(turn).collect();
+    let barriers = (0..TURNS).map(turn).collect();
     assert_eq!(cluster.violations(), [""; 0]);
-    marks
+    barriers
 }
 
 #[track_caller]
-fn only_liars_turns_fail(marks: &str) {
-    println!("{marks}");
+fn only_liars_turns_fail(barriers: &str) {
+    println!("{barriers}");
     assert!(
-        marks.contains("LL"),
-        "the liars spoil turns, even in a row: {marks}"
+        barriers.contains("LL"),
+        "the liars spoil turns, even in a row: {barriers}"
     );
     assert!(
-        !marks.contains('!'),
-        "an honest proposer's turn was lost: {marks}"
+        !barriers.contains('!'),
+        "an honest proposer's turn was lost: {barriers}"
     );
 }
 
@@ -127,7 +127,7 @@ fn a_stream_of_entries_that_liars_never_send_silences_no_proposer() {
         .for_each(|&liar| cluster.corrupt(liar, Some(Kind::SpoilsCheckpoints)));
 
     let mut senders = 1..;
-    let mut marks = String::new();
+    let mut barriers = String::new();
     for _ in 0..PLAYED {
         let wall = cluster.time(cluster.client()).wall;
         let turn = (wall + 10_000).next_multiple_of(TURN);
@@ -172,15 +172,15 @@ fn a_stream_of_entries_that_liars_never_send_silences_no_proposer() {
             cluster.run(next - cluster.now());
         }
         cluster.run(TURN / 3);
-        marks.push(if cluster.count(proposer, Event::Proposed) > before {
+        barriers.push(if cluster.count(proposer, Event::Proposed) > before {
             '.'
         } else {
             '!'
         });
     }
     assert!(
-        !marks.is_empty() && !marks.contains('!'),
-        "an honest proposer's turn was lost: {marks}"
+        !barriers.is_empty() && !barriers.contains('!'),
+        "an honest proposer's turn was lost: {barriers}"
     );
 }
 

@@ -121,10 +121,10 @@ fn it_sends_a_gateway_signatures_to_check_and_requests_to_relay() {
 
     let end = cluster.now() + 500;
     assert!(
-        matches!(cluster.await_reply(0, end), Some((LIAR, Reply::Look(look))) if !look.locks.is_empty())
+        matches!(cluster.await_reply(0, end), Some((LIAR, Reply::AccountInfo(look))) if !look.locks.is_empty())
     );
     assert!(matches!(
         cluster.await_reply(offer, end),
-        Some((LIAR, Reply::Letter(_)))
+        Some((LIAR, Reply::Relayed(_)))
     ));
 }

@@ -2,9 +2,9 @@
 //!
 //! ```text
 //! label    the version, and whose store this is
-//! base     where a restart begins: small, and replaced whole
+//! snapshot     where a restart begins: small, and replaced whole
 //! log/     every record since, and older ones as far as the disk allows
-//! blobs/   the states that the base names
+//! blobs/   the states that the snapshot names
 //! ```
 //!
 //! The store knows nothing of what the bytes mean. It keeps one promise: what was synced is either read
@@ -106,7 +106,7 @@ impl Store {
     /// proves itself. The old log is removed, or renamed to `keep_as`.
     pub fn wipe(&self, keep_as: Option<&str>) -> Result<(), Error> {
         let folder = &self.setup.folder;
-        // Without a base the store is damaged, so a crash from here on leads back here.
+        // Without a snapshot the store is damaged, so a crash from here on leads back here.
         file::gone(fs::remove_file(folder.join(BASE))).at(folder)?;
         file::replace(
             &folder.join(LABEL),
@@ -120,7 +120,7 @@ impl Store {
         file::gone(moved).at(&log)?;
         Log::create(&log)?;
         file::sync_folder(folder)?;
-        self.set_base(&[])
+        self.set_snapshot(&[])
     }
 
     /// Checks the version and the owner, and opens the log. Only one may be open at a time.
@@ -129,15 +129,15 @@ impl Store {
         Log::open(self.setup.folder.join(LOG), self.setup.segment_bytes.into())
     }
 
-    /// The base. It is empty until it is first set.
-    pub fn base(&self) -> Result<Vec<u8>, Error> {
+    /// The snapshot. It is empty until it is first set.
+    pub fn snapshot(&self) -> Result<Vec<u8>, Error> {
         file::read_checked(&self.setup.folder.join(BASE))
     }
 
-    /// Durably replaces the base, once the blobs that it may name are durable too.
-    pub fn set_base(&self, base: &[u8]) -> Result<(), Error> {
+    /// Durably replaces the snapshot, once the blobs that it may name are durable too.
+    pub fn set_snapshot(&self, snapshot: &[u8]) -> Result<(), Error> {
         self.blobs.sync()?;
-        file::replace(&self.setup.folder.join(BASE), base)
+        file::replace(&self.setup.folder.join(BASE), snapshot)
     }
 
     /// The blobs.

@@ -76,7 +76,7 @@ impl Disk {
             .iter()
             .for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
         let store = self.store();
-        match store.base().and(store.open_log()).and_then(|log| {
+        match store.snapshot().and(store.open_log()).and_then(|log| {
             // Reading one by one uses every word of the tables.
             (0..log.end())
                 .map(|index| Ok(log.reader().read(index..index + 1)?.pop()))
@@ -222,7 +222,7 @@ fn a_store_is_refused_when_in_use_or_anothers_or_of_another_version() {
         let disk = Disk::new(0);
         let store = disk.store();
         assert!(matches!(Store::lock(disk.setup()), Err(Error::Locked(_))));
-        store.set_base(&[other]).unwrap();
+        store.set_snapshot(&[other]).unwrap();
         drop(store);
         let foreign = Store::lock(Setup {
             owner: Digest([2; 32]),
@@ -231,7 +231,7 @@ fn a_store_is_refused_when_in_use_or_anothers_or_of_another_version() {
         .unwrap()
         .open_log();
         assert!(matches!(foreign, Err(Error::Foreign(_))));
-        // The base was just given the bytes of a label of that version.
+        // The snapshot was just given the bytes of a label of that version.
         fs::copy(disk.path("store/base"), disk.path("store/label")).unwrap();
         assert!(
             matches!(disk.store().open_log(), Err(Error::Version { version, .. }) if version == other)

@@ -12,8 +12,8 @@ use std::{ops::Range, path::Path};
 struct Promise {
     /// The records that are synced, and not given up for pruning.
     records: Range<u64>,
-    /// The base, which is the name of a blob once it is first set.
-    base: Vec<u8>,
+    /// The snapshot, which is the name of a blob once it is first set.
+    snapshot: Vec<u8>,
 }
 
 fn setup(root: &Path) -> Setup {
@@ -38,7 +38,7 @@ fn commit(log: &mut Log) {
     log.sync().unwrap();
 }
 
-/// Starts a store from `image`. It must keep what both `old` and `new` promise, and hold either's base.
+/// Starts a store from `image`. It must keep what both `old` and `new` promise, and hold either's snapshot.
 fn check(image: &Image, old: &Promise, new: &Promise) {
     let folder = image.restore();
     let store = Store::lock(setup(folder.path())).unwrap();
@@ -57,12 +57,12 @@ fn check(image: &Image, old: &Promise, new: &Promise) {
         held.map(record).collect::<Vec<_>>()
     );
 
-    let base = store.base().expect("the base is replaced whole");
+    let snapshot = store.snapshot().expect("the base is replaced whole");
     assert!(
-        base == old.base || base == new.base,
+        snapshot == old.snapshot || snapshot == new.snapshot,
         "the base is neither the old nor the new"
     );
-    if let Ok(name) = base.try_into() {
+    if let Ok(name) = snapshot.try_into() {
         assert!(
             store.blobs().get(&Digest(name)).unwrap().is_some(),
             "the base names a blob that was lost"
@@ -136,7 +136,7 @@ fn a_power_cut_loses_no_synced_record() {
 }
 
 #[test]
-fn a_power_cut_leaves_a_whole_base_with_the_blobs_that_it_names() {
+fn a_power_cut_leaves_a_whole_snapshot_with_the_blobs_that_it_names() {
     let (mut trial, store) = create();
 
     for round in 1..=3 {
@@ -145,8 +145,8 @@ fn a_power_cut_leaves_a_whole_base_with_the_blobs_that_it_names() {
         store.blobs().put(&name, &blob).unwrap();
         trial.survives(|_| {});
 
-        store.set_base(&name.0).unwrap();
-        trial.survives(|promise| promise.base = name.0.into());
+        store.set_snapshot(&name.0).unwrap();
+        trial.survives(|promise| promise.snapshot = name.0.into());
 
         store.blobs().retain(|kept| *kept == name).unwrap();
         trial.survives(|_| {});

@@ -141,7 +141,7 @@ impl Run {
         let mut transfers = transfers.to_vec();
         transfers.sort_by_key(Transfer::slot);
         let batch = Batch::new(self.now, transfers, <_>::default()).unwrap();
-        let (header, prover) = (batch.header(), Prover::new(&batch));
+        let (header, prover) = (batch.header(), InclusionBuilder::new(&batch));
         let votes = voters
             .iter()
             .map(|&id| Vote::new(&self.network, id, &key(id), &header, vec![]))
@@ -169,7 +169,7 @@ impl Run {
     pub fn collect(&mut self, transfer: Transfer, voters: &[u16]) {
         let Certificate { header, votes } = self.bundle(&[transfer], voters).certificate;
         self.event(Event::Batch(encode(
-            &Batch::new(header.issued, vec![transfer], header.seal).unwrap(),
+            &Batch::new(header.issued, vec![transfer], header.signatures_hash).unwrap(),
         )));
         votes
             .iter()
@@ -206,7 +206,7 @@ impl Run {
                 &self.network,
                 signer,
                 &key(signer),
-                Readout {
+                ReadResult {
                     leaves: 2,
                     root: tree.root(),
                 },

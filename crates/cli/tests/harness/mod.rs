@@ -250,7 +250,7 @@ impl Net {
     pub fn client(&self) -> Client {
         Client::new(self.network().clone(), &self.folder.peers.gateways)
             .unwrap()
-            .with_patience(PATIENCE)
+            .with_timeout(PATIENCE)
     }
 
     pub fn key(&self, wallet: &str) -> SecretKey {

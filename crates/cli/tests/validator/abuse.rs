@@ -4,17 +4,17 @@ use crate::{
     cluster::{ALL, Cluster, eventually},
     wire::batch,
 };
-use lantern_net::{Frame, Outbox};
+use lantern_net::{Frame, SendQueue};
 use lantern_protocol::{
     Invalid, Position, decode,
-    wire::{Answer, Ask, MAX_FRAME, MAX_PAGE, Rejection, Reply, Request},
+    wire::{MAX_FRAME, MAX_PAGE, Reply, ReplyFrame, Request, RequestError, RequestFrame},
 };
 use std::num::NonZeroU16;
 
 #[tokio::test]
 async fn bad_input_is_refused_and_changes_nothing() {
     let cluster = Cluster::new().await;
-    let invalid = |why| Some(Reply::Rejected(Rejection::Invalid(why)));
+    let invalid = |why| Some(Reply::Rejected(RequestError::Invalid(why)));
     assert_eq!(
         cluster.send(0, Frame::new(&[0xff_u8; 40])).await,
         invalid(Invalid::Encoding)
@@ -33,7 +33,7 @@ async fn bad_input_is_refused_and_changes_nothing() {
     for for_validators in [report, Request::Proofs(vec![])] {
         assert_eq!(
             cluster.ask(0, for_validators).await,
-            Some(Reply::Rejected(Rejection::Forbidden))
+            Some(Reply::Rejected(RequestError::Forbidden))
         );
     }
     assert_eq!(
@@ -62,7 +62,7 @@ async fn one_connections_asks_reach_the_rules_in_order() {
             0..if id.is_multiple_of(4) { 2_000 } else { 1 },
             1,
         );
-        Frame::new(&Ask {
+        Frame::new(&RequestFrame {
             id,
             request: Request::Vote(batch(&run)),
         })
@@ -74,7 +74,7 @@ async fn one_connections_asks_reach_the_rules_in_order() {
         .unwrap();
     let mut voted = Vec::new();
     for _ in 0..12 {
-        let answer: Answer = decode(&connection.reader.next().await.unwrap()).unwrap();
+        let answer: ReplyFrame = decode(&connection.reader.next().await.unwrap()).unwrap();
         voted.extend(matches!(answer.reply, Reply::Vote { .. }).then_some(answer.id));
     }
     assert!(!voted.is_empty() && voted.is_sorted(), "{voted:?}");
@@ -87,12 +87,12 @@ async fn idle_connections_push_out_only_each_other() {
     })
     .await;
     let mut useful = cluster.connect(0).await.unwrap();
-    let outbox = Outbox::new(1 << 20);
+    let outbox = SendQueue::new(1 << 20);
     let heartbeats = outbox.clone();
     tokio::spawn(async move { useful.writer.drain(&heartbeats).await });
     let mut idle = Vec::new();
     for id in 0..50 {
-        outbox.send(Frame::new(&Ask {
+        outbox.send(Frame::new(&RequestFrame {
             id,
             request: Request::Status,
         }));
@@ -109,7 +109,7 @@ async fn a_caller_that_asks_for_much_and_reads_nothing_blocks_nobody() {
     let cluster = Cluster::new().await;
     cluster.pay(&ALL, &cluster.run(1, 0..4_000, 1)).await;
     let mut deaf = cluster.connect(0).await.unwrap();
-    let export = Frame::new(&Ask {
+    let export = Frame::new(&RequestFrame {
         id: 0,
         request: Request::Export(Position::default()),
     });
@@ -144,7 +144,7 @@ async fn a_stranger_that_follows_and_fetches_without_end_blocks_nobody() {
 
     // Each fetch names the same large entry as often as it may, and no answer is read.
     let requests = [follow(), Request::Fetch(vec![entry; MAX_PAGE])];
-    let frames = requests.map(|request| Frame::new(&Ask { id: 0, request }));
+    let frames = requests.map(|request| Frame::new(&RequestFrame { id: 0, request }));
     let mut deaf = Vec::new();
     for _ in 0..20 {
         let mut connection = cluster.connect(0).await.unwrap();

@@ -7,7 +7,7 @@ use crate::{
 use lantern_node::Config;
 use lantern_protocol::{
     Certificate, Entry, Slot, ValidatorId, Vote,
-    wire::{Rejection, Reply, Request},
+    wire::{Reply, Request, RequestError},
 };
 use std::{fs, num::NonZeroU32, ops::Range};
 
@@ -60,7 +60,7 @@ async fn the_log_is_pruned_to_the_budget_and_a_wiped_validator_installs_a_checkp
     });
     assert_eq!(
         cluster.ask(0, oldest.clone()).await,
-        Some(Reply::Rejected(Rejection::NotKept))
+        Some(Reply::Rejected(RequestError::NotKept))
     );
     assert!(
         matches!(cluster.ask(3, oldest).await, Some(Reply::Receipt(_))),
@@ -189,7 +189,8 @@ async fn near_the_budget_it_stops_voting_until_a_checkpoint_comes() {
     }
     let run = cluster.run(2, 0..1, 1);
     let is_refused = async || {
-        cluster.ask(0, Request::Vote(batch(&run))).await == Some(Reply::Rejected(Rejection::Busy))
+        cluster.ask(0, Request::Vote(batch(&run))).await
+            == Some(Reply::Rejected(RequestError::Busy))
     };
     eventually("a refusal", async || is_refused().await.then_some(())).await;
 

@@ -5,7 +5,7 @@ use crate::{
     wire::batch,
 };
 use futures_util::{StreamExt as _, stream::FuturesUnordered};
-use lantern_protocol::wire::Refusal;
+use lantern_protocol::wire::VoteRefusal;
 use rustix::process::Signal;
 use std::collections::BTreeSet;
 
@@ -18,7 +18,7 @@ async fn a_lock_that_one_validator_holds_survives_the_death_of_all() {
     let refusals = cluster.refusals(0, &cluster.run(2, 0..1, 6)).await;
     assert!(matches!(
         refusals[..],
-        [Refusal::Conflict(_) | Refusal::Settled]
+        [VoteRefusal::Conflict(_) | VoteRefusal::Settled]
     ));
     // Nobody is left to finish the locked transfer but the validators.
     cluster.assert_settled(&ALL, 101).await;

@@ -6,7 +6,7 @@ use crate::{
 };
 use lantern_protocol::{
     Certificate, Entry, Vote,
-    wire::{Phase, Rejection, Reply, Request},
+    wire::{Phase, Reply, Request, RequestError},
 };
 use std::{fs, process::Command};
 
@@ -45,7 +45,7 @@ async fn recovers_from(harm: impl FnOnce(&Cluster)) {
         cluster.ask(0, Request::Vote(batch(&rival))).await
     })
     .await;
-    assert_eq!(reply, Reply::Rejected(Rejection::NotReady));
+    assert_eq!(reply, Reply::Rejected(RequestError::NotReady));
     assert_eq!(cluster.status(0).await.phase, Phase::Recovering);
 
     // A crash in the middle of recovery must not end it.

@@ -6,7 +6,7 @@ use lantern_indexer::Server;
 use lantern_node::Config;
 use lantern_protocol::{
     Slot,
-    wire::{Rejection, Reply, Request},
+    wire::{Reply, Request, RequestError},
 };
 use std::num::NonZeroU32;
 
@@ -39,7 +39,7 @@ async fn an_indexer_that_starts_late_gets_from_an_archive_what_the_others_have_p
     };
     assert_eq!(
         cluster.ask(0, Request::Receipt(oldest)).await,
-        Some(Reply::Rejected(Rejection::NotKept))
+        Some(Reply::Rejected(RequestError::NotKept))
     );
 
     let config = lantern_indexer::Config::new(

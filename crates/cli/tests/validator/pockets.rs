@@ -6,9 +6,9 @@ use crate::{
 };
 use lantern_net::{Acceptor, Frame};
 use lantern_protocol::{
-    Address, Certificate, Entry, Nonce, Position, Prover, Query, Receipt, Reference,
+    Address, Certificate, Entry, InclusionBuilder, Nonce, Position, Query, Receipt, Reference,
     SignedTransfer, Transfer, UndecidedPage, ValidatorId, Verify as _, Vote, decode,
-    wire::{Answer, Ask, Held, Phase, Refusal, Reply, Report, Request},
+    wire::{Phase, Reply, ReplyFrame, Report, ReportedLock, Request, RequestFrame, VoteRefusal},
 };
 use std::{fs, process::Command};
 use tokio::net::TcpStream;
@@ -48,8 +48,8 @@ fn decoy(cluster: &Cluster, sequence: u64, amount: u64) -> SignedTransfer {
 /// Takes the liar's place. Of every three reports, one has a lock that is too deep and one promises more for ever.
 /// It answers nothing else.
 fn lie_to_recoveries(cluster: &Cluster) {
-    let decoys = |sequence| Held {
-        rival: Some(decoy(cluster, sequence, 2)),
+    let decoys = |sequence| ReportedLock {
+        conflicting: Some(decoy(cluster, sequence, 2)),
         ..decoy(cluster, sequence, 1).into()
     };
     let report = |last, more| Report {
@@ -82,9 +82,9 @@ async fn answer_in_turn(socket: TcpStream, reports: [Report; 3]) -> Option<()> {
         .ok()?;
     let mut reports = reports.into_iter().cycle();
     loop {
-        let Ask { id, request } = decode(&connection.reader.next().await.ok()?).ok()?;
+        let RequestFrame { id, request } = decode(&connection.reader.next().await.ok()?).ok()?;
         if let Request::Report { .. } = request {
-            let answer = Answer {
+            let answer = ReplyFrame {
                 id,
                 reply: Reply::Report(reports.next()?.into()),
             };
@@ -123,7 +123,7 @@ async fn pocket_a_run(cluster: &Cluster) -> Receipt {
         .transfers()
         .iter()
         .position(|other| *other == run[run.len() - 1].transfer);
-    let inclusion = Prover::new(&signed.batch).inclusion(last.unwrap());
+    let inclusion = InclusionBuilder::new(&signed.batch).inclusion(last.unwrap());
     Receipt {
         inclusion,
         certificate: Certificate { header, votes },
@@ -197,7 +197,7 @@ async fn a_pocketed_run_binds_and_then_pays_every_recipient_with_a_receipt() {
         for amount in 1..=3 {
             let refusals = cluster.refusals(id, &[decoy(&cluster, 1, amount)]).await;
             assert!(
-                matches!(refusals[..], [Refusal::Conflict(_)]),
+                matches!(refusals[..], [VoteRefusal::Conflict(_)]),
                 "{refusals:?}"
             );
         }

@@ -5,7 +5,7 @@ use crate::cluster::{ALL, Cluster, eventually, wallet};
 use lantern_net::{Connection, Frame};
 use lantern_protocol::{
     Address, Position,
-    wire::{Ask, MAX_FRAME, MAX_WATCHED, Request},
+    wire::{MAX_FRAME, MAX_WATCHED, Request, RequestFrame},
 };
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::{num::NonZeroU16, time::Duration};
@@ -16,7 +16,7 @@ use tokio::{
 };
 
 fn frame(request: Request) -> Frame {
-    Frame::new(&Ask { id: 0, request })
+    Frame::new(&RequestFrame { id: 0, request })
 }
 
 #[tokio::test]

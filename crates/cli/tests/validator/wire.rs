@@ -5,7 +5,7 @@ use lantern_net::{Connection, Frame};
 use lantern_protocol::{
     Certificate, Entry, Reference, SignedBatch, SignedTransfer, Transfer, ValidatorId, Verify as _,
     Vote, decode,
-    wire::{Answer, Ask, Refusal, Reply, Request},
+    wire::{Reply, ReplyFrame, Request, RequestFrame, VoteRefusal},
 };
 use std::{ops::Range, time::SystemTime};
 
@@ -43,7 +43,7 @@ impl Cluster {
     pub async fn send(&self, id: ValidatorId, frame: Frame) -> Option<Reply> {
         let mut connection = self.connect(id).await?;
         connection.writer.write(&[frame]).await.ok()?;
-        let answer: Answer = decode(&connection.reader.next().await.ok()?).unwrap();
+        let answer: ReplyFrame = decode(&connection.reader.next().await.ok()?).unwrap();
         Some(
             answer
                 .verified(&self.folder.network)
@@ -54,11 +54,16 @@ impl Cluster {
     }
 
     pub async fn ask(&self, id: ValidatorId, request: Request) -> Option<Reply> {
-        self.send(id, Frame::new(&Ask { id: 1, request })).await
+        self.send(id, Frame::new(&RequestFrame { id: 1, request }))
+            .await
     }
 
     /// The validator's vote and its refusals, unless it gave no vote at all.
-    pub async fn vote(&self, id: ValidatorId, batch: &SignedBatch) -> Option<(Vote, Vec<Refusal>)> {
+    pub async fn vote(
+        &self,
+        id: ValidatorId,
+        batch: &SignedBatch,
+    ) -> Option<(Vote, Vec<VoteRefusal>)> {
         match self.ask(id, Request::Vote(batch.clone())).await? {
             Reply::Vote { vote, refusals, .. } => Some((vote, refusals)),
             _ => None,
@@ -66,7 +71,11 @@ impl Cluster {
     }
 
     /// Why the validator refuses `transfers`, once it votes.
-    pub async fn refusals(&self, id: ValidatorId, transfers: &[SignedTransfer]) -> Vec<Refusal> {
+    pub async fn refusals(
+        &self,
+        id: ValidatorId,
+        transfers: &[SignedTransfer],
+    ) -> Vec<VoteRefusal> {
         eventually("a vote", async || self.vote(id, &batch(transfers)).await)
             .await
             .1

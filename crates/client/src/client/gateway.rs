@@ -229,7 +229,7 @@ impl Gateway {
         // A liar's words end up on someone's terminal.
         let detail: String = detail
             .chars()
-            .filter(|letter| !letter.is_control())
+            .filter(|relayed| !relayed.is_control())
             .take(300)
             .collect();
         let hint = Hint {

@@ -71,8 +71,8 @@ impl History {
     }
 
     /// Sets how long a request is tried before it is reported as unanswered. The default is 30 s.
-    pub fn with_patience(self, patience: Duration) -> Self {
-        Self(self.0.with_patience(patience))
+    pub fn with_timeout(self, patience: Duration) -> Self {
+        Self(self.0.with_timeout(patience))
     }
 
     /// One client for each indexer. An indexer that leaves a transfer out still answers, so when a history does not

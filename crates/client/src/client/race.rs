@@ -49,10 +49,6 @@ impl Client {
                 }
             }
         };
-        timeout(self.patience, race)
-            .await
-            .ok()
-            .flatten()
-            .ok_or(hint)
+        timeout(self.timeout, race).await.ok().flatten().ok_or(hint)
     }
 }

@@ -138,7 +138,7 @@ impl Client {
     }
 
     /// Looks through every gateway, since any one may hide what the account has signed.
-    pub async fn survey(&self, account: Address) -> Result<Vec<AccountView>, Error> {
+    pub async fn quorum_call(&self, account: Address) -> Result<Vec<AccountView>, Error> {
         let others = self
             .gateways
             .iter()

@@ -92,14 +92,14 @@ impl Client {
                     Some(None) => continue,
                     None => break,
                 },
-                () = sleep_until(next_copy.min(since + self.patience)) => {}
+                () = sleep_until(next_copy.min(since + self.timeout)) => {}
             }
 
             if let Some(progress) = last_progress().filter(|&progress| progress > since) {
                 since = progress;
                 wait = self.copy_after;
                 next_copy = since + wait;
-            } else if since.elapsed() >= self.patience {
+            } else if since.elapsed() >= self.timeout {
                 break;
             } else {
                 lanes.push(lane(&line, &attempt));

@@ -15,7 +15,7 @@ const DOMAIN: &str = "lantern/link";
 const MAX_KEYS_BYTES: usize = 16 << 10;
 
 /// How long a payer waits for a shop's keys before the link is shown as unchecked.
-const KEYS_PATIENCE: Duration = Duration::from_secs(5);
+const KEYS_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A link's claim to come from a shop. It proves nothing until [`PaymentLink::check_shop`] accepts it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -43,7 +43,7 @@ impl ShopKeys {
         // An open redirect at the shop must not let someone else answer for it.
         let mut http = reqwest::Client::builder()
             .redirect(Policy::none())
-            .timeout(KEYS_PATIENCE);
+            .timeout(KEYS_TIMEOUT);
         if origin.starts_with("http:") {
             // Only a test network gets here, whose shop is nearby and has no certificate.
             http = http.tls_certs_only([]).no_proxy();

@@ -31,7 +31,7 @@ pub struct Draft {
 impl Client {
     /// Drafts `payment` for the next slot of `sender`. It needs no key.
     pub async fn draft(&self, sender: Address, payment: &Payment) -> Result<Draft, Error> {
-        let views = self.survey(sender).await?;
+        let views = self.quorum_call(sender).await?;
         let nonce = Nonce(rand::random());
         let query = Query {
             nonce,

@@ -60,7 +60,7 @@ impl Wallet {
         let suspects = first_suspect..synced.tally.next;
         if self.client.history().is_some() {
             let is_whole = async || Ok(self.unknown(suspects.clone()).await? == 0);
-            self.recall(&[Direction::Out], self.client.patience(), is_whole)
+            self.recall(&[Direction::Out], self.client.timeout(), is_whole)
                 .await?;
         }
         let signed_elsewhere = self.unknown(suspects.clone()).await?;

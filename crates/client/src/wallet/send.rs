@@ -76,7 +76,7 @@ impl Wallet {
     pub(super) async fn send_through(&self, sequence: u64) -> Result<usize, Error> {
         let mut count = 0;
         loop {
-            let turn = timeout(self.client.patience(), self.sending.lock()).await;
+            let turn = timeout(self.client.timeout(), self.sending.lock()).await;
             let pending: Vec<_> = self
                 .pending(MAX_RUN)
                 .await?

@@ -60,7 +60,7 @@ impl Wallet {
     async fn catch_up(&self) -> Result<Synced, Error> {
         let shown = self
             .client
-            .survey(self.address())
+            .quorum_call(self.address())
             .await?
             .into_iter()
             .flat_map(|view| view.pending);

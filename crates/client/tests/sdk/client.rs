@@ -58,7 +58,7 @@ async fn a_liar_alone_leaves_a_payment_pending_and_never_failed_or_confirmed() {
         let client = fake
             .client(&[manner])
             .await
-            .with_patience(Duration::from_millis(500));
+            .with_timeout(Duration::from_millis(500));
         let transfer = signed(&fake, 0, 10);
         assert!(
             matches!(client.pay(&transfer).await, Err(Error::Pending(_))),

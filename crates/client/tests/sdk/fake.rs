@@ -166,7 +166,7 @@ impl Fake {
             votes: self.signers().map(vote).collect(),
         };
         Bundle {
-            inclusions: vec![Prover::new(&batch).inclusion(0)],
+            inclusions: vec![InclusionBuilder::new(&batch).inclusion(0)],
             certificate,
         }
     }
@@ -307,7 +307,7 @@ async fn read(State(fake): State<Fake>, Json(mut query): Json<Query>) -> Json<Re
         query.nonce = Nonce::default();
     }
     let counters = fake.counters(query.account);
-    let readout = Readout {
+    let read_result = ReadResult {
         leaves: 1,
         root: Read {
             queries: vec![query],
@@ -316,7 +316,8 @@ async fn read(State(fake): State<Fake>, Json(mut query): Json<Query>) -> Json<Re
         .root(),
     };
     let witness = |signer| {
-        let signature = Signed::new(&fake.network, signer, &key(signer as u8), readout).signature;
+        let signature =
+            Signed::new(&fake.network, signer, &key(signer as u8), read_result).signature;
         Witness {
             signer,
             counters,

@@ -7,13 +7,13 @@ use super::{
 use crate::Time;
 use lantern_protocol::{
     Digest, Network, Slot, ValidatorId,
-    wire::{Ask, Request},
+    wire::{Request, RequestFrame},
 };
 use lantern_safety::{Duration, Instant, WallTime};
 use std::{collections::VecDeque, sync::Arc};
 
-/// The number of an [`Ask`].
-pub type AskId = u64;
+/// The number of a [`RequestFrame`].
+pub type RequestId = u64;
 
 pub struct Context {
     pub network: Arc<Network>,
@@ -30,7 +30,7 @@ pub struct Context {
     /// The quorums that gave receipts in this tick.
     pub quorums: Vec<Quorum>,
     seed: u64,
-    last_id: AskId,
+    last_id: RequestId,
 }
 
 impl Context {
@@ -84,29 +84,29 @@ impl Context {
         Duration(self.settings.batch_interval(self.network.size()))
     }
 
-    pub fn next_id(&mut self) -> AskId {
+    pub fn next_id(&mut self) -> RequestId {
         self.last_id += 1;
         self.last_id
     }
 
     /// Sends a new request to `to`.
-    pub fn ask(&mut self, to: Vec<ValidatorId>, request: Request) -> AskId {
+    pub fn ask(&mut self, to: Vec<ValidatorId>, request: Request) -> RequestId {
         let id = self.next_id();
         self.ask_again(id, to, request);
         id
     }
 
     /// Sends a new request to every validator whose link is up.
-    pub fn ask_all(&mut self, request: Request) -> AskId {
+    pub fn ask_all(&mut self, request: Request) -> RequestId {
         self.ask(self.peers.up().collect(), request)
     }
 
     /// Sends a request whose answers belong with those of an earlier one.
-    pub fn ask_again(&mut self, id: AskId, to: Vec<ValidatorId>, request: Request) {
+    pub fn ask_again(&mut self, id: RequestId, to: Vec<ValidatorId>, request: Request) {
         if !to.is_empty() {
             self.effects.push_back(Effect::Send {
                 to,
-                ask: Ask { id, request },
+                ask: RequestFrame { id, request },
             });
         }
     }

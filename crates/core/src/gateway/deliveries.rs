@@ -5,7 +5,7 @@
 //! addresses are cheap. So all deliveries share one rate, and clients share that by the byte (self-clocked fair
 //! queueing): a short receipt from a quiet client goes next, however many long ones wait.
 
-use super::{Client, context::AskId, tuning::deliveries as tuning};
+use super::{Client, context::RequestId, tuning::deliveries as tuning};
 use lantern_safety::Instant;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,7 +15,7 @@ type Turn = u64;
 #[derive(Default)]
 pub struct Deliveries {
     /// The deliveries that wait, each with its length.
-    waiting: BTreeSet<(Turn, AskId, u64)>,
+    waiting: BTreeSet<(Turn, RequestId, u64)>,
     /// The latest turn of each client that has one to come.
     latest: BTreeMap<Client, Turn>,
     /// The turn that went last.
@@ -25,14 +25,14 @@ pub struct Deliveries {
 }
 
 impl Deliveries {
-    pub fn push(&mut self, client: Client, id: AskId, bytes: u64) {
+    pub fn push(&mut self, client: Client, id: RequestId, bytes: u64) {
         let turn = self.latest.entry(client).or_default();
         *turn = self.current.max(*turn) + bytes;
         self.waiting.insert((*turn, id, bytes));
     }
 
     /// The next delivery, if it may go `now` to a committee of this size.
-    pub fn pop(&mut self, now: Instant, validators: usize) -> Option<AskId> {
+    pub fn pop(&mut self, now: Instant, validators: usize) -> Option<RequestId> {
         let rate =
             tuning::LINK_BYTES_PER_MILLI.min(tuning::ALL_BYTES_PER_MILLI / validators as u64);
         if self.spent_until > (now + tuning::BURST).0 * rate {
@@ -45,8 +45,8 @@ impl Deliveries {
         Some(id)
     }
 
-    /// Forgets the deliveries that are no longer `wanted`. The surveys' budget bounds the rest.
-    pub fn retain(&mut self, wanted: impl Fn(AskId) -> bool) {
+    /// Forgets the deliveries that are no longer `wanted`. The quorum calls' budget bounds the rest.
+    pub fn retain(&mut self, wanted: impl Fn(RequestId) -> bool) {
         self.waiting.retain(|&(_, id, _)| wanted(id));
 
         let last = self.waiting.last().map_or(0, |&(turn, ..)| turn);

@@ -6,7 +6,7 @@ use lantern_protocol::{
     Address, Bundle, DoubleVote, Equivocation, Millis, Query, ReadProof, Receipt, Signed,
     SignedTransfer, Slot, UndecidedPage, ValidatorId, Verified,
     api::{AccountView, Code, Delivered, PaymentEvent, UndecidedQuery},
-    wire::{Answer, Ask},
+    wire::{ReplyFrame, RequestFrame},
 };
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -104,7 +104,7 @@ pub enum Input {
     /// A subscriber has gone.
     Unsubscribe(Ticket),
     /// A validator spoke, on the link that proves its key.
-    Answer(ValidatorId, Verified<Answer>),
+    Reply(ValidatorId, Verified<ReplyFrame>),
     /// A link opened or broke.
     Link { validator: ValidatorId, up: bool },
     /// A sibling spoke, on the link that proves its key. It is the same operator's, so it is believed.
@@ -121,7 +121,7 @@ pub enum Call {
     /// Find the receipt for a slot.
     Receipt(Slot),
     /// Take a few validators' word on an account.
-    Look(Address),
+    AccountInfo(Address),
     /// Read an account from a quorum.
     Read(Query),
     /// List an account's undecided transfers.
@@ -133,7 +133,7 @@ impl Call {
     pub(super) fn cost(&self) -> u64 {
         match self {
             Self::Read(_) => cost::READ,
-            Self::Look(_) => cost::LOOK,
+            Self::AccountInfo(_) => cost::LOOK,
             Self::Receipt(_) => cost::RECEIPT,
             Self::Undecided(_) => cost::UNDECIDED,
             Self::Deliver(receipt) => {
@@ -151,7 +151,7 @@ impl Call {
 pub enum Response {
     Deliver(Delivered),
     Receipt(Box<Receipt>),
-    Look(Box<AccountView>),
+    AccountInfo(Box<AccountView>),
     Read(ReadProof),
     Undecided(Vec<Signed<UndecidedPage>>),
 }
@@ -176,7 +176,10 @@ impl From<Code> for Failure {
 #[expect(missing_docs, reason = "each field's name and type say it")]
 pub enum Effect {
     /// Send this to each of these validators. A link may lose asks, but keeps their order.
-    Send { to: Vec<ValidatorId>, ask: Ask },
+    Send {
+        to: Vec<ValidatorId>,
+        ask: RequestFrame,
+    },
     /// Send this to a sibling. A link loses messages only when it breaks.
     Tell {
         to: SiblingId,

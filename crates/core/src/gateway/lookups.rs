@@ -10,12 +10,12 @@
 use super::{
     Client, Effect, Failure, Response, Ticket,
     calls::Calls,
-    context::{AskId, Context},
+    context::{Context, RequestId},
 };
 use lantern_protocol::{
     Bundle, Millis, Receipt, SignedTransfer, Slot, ValidatorId,
     api::Code,
-    wire::{Rejection, Reply, Request},
+    wire::{Reply, Request, RequestError},
 };
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -70,7 +70,7 @@ pub struct Lookups {
     callers: usize,
     wanted: BTreeMap<Slot, Wanted>,
     waiting: VecDeque<Slot>,
-    open: BTreeMap<AskId, Lookup>,
+    open: BTreeMap<RequestId, Lookup>,
 }
 
 impl Default for Lookups {
@@ -129,7 +129,7 @@ impl Lookups {
         Ok(())
     }
 
-    pub fn hear(&mut self, from: ValidatorId, id: AskId, reply: Reply) {
+    pub fn hear(&mut self, from: ValidatorId, id: RequestId, reply: Reply) {
         let Some(lookup) = self
             .open
             .get_mut(&id)
@@ -141,8 +141,8 @@ impl Lookups {
             Reply::Receipt(receipt) if receipt.transfer().slot() == lookup.slot => {
                 lookup.receipt = Some(receipt)
             }
-            Reply::Rejected(Rejection::NotKept) => drop(lookup.not_kept.insert(from)),
-            Reply::Rejected(Rejection::Unsettled) => drop(lookup.unsettled.insert(from)),
+            Reply::Rejected(RequestError::NotKept) => drop(lookup.not_kept.insert(from)),
+            Reply::Rejected(RequestError::Unsettled) => drop(lookup.unsettled.insert(from)),
             _ => {}
         }
     }
@@ -238,7 +238,7 @@ impl Lookup {
     fn advance(
         &mut self,
         context: &mut Context,
-        id: AskId,
+        id: RequestId,
         wanted: &Wanted,
         patience: Millis,
     ) -> Option<Result<Box<Receipt>, Code>> {

@@ -5,7 +5,7 @@ use lantern_protocol::{Millis, ValidatorId};
 /// One lot of receipts, for a driver that wants to explain their delay.
 #[derive(Clone, Debug)]
 pub struct Quorum {
-    /// The id of the ask that carried the batch.
+    /// The id of the request that carried the batch.
     pub batch: u64,
     /// The validators whose votes are in the receipts.
     pub voters: Vec<ValidatorId>,

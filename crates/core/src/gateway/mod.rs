@@ -4,7 +4,7 @@
 //! delay. Its own rule is to believe what proves itself, or what `f + 1` validators say, and never to
 //! wait for more than a quorum.
 //!
-//! `submit` takes a transfer to its receipt. `lookups`, `surveys`, `reads` and `feed` ask the other questions.
+//! `submit` takes a transfer to its receipt. `lookups`, `quorum_calls`, `reads` and `feed` ask the other questions.
 //! `tuning` has every timeout and cap, with its reason.
 //!
 //! The driver gives each [`Input`] to [`Gateway::handle`], calls [`Gateway::tick`] after a burst of inputs
@@ -24,13 +24,13 @@ mod pace;
 mod peers;
 mod pool;
 mod queue;
+mod quorum_calls;
 mod reads;
 mod recent;
 mod relay;
 mod round;
 mod siblings;
 mod submit;
-mod surveys;
 mod tally;
 mod tuning;
 mod verdict;
@@ -49,20 +49,20 @@ use feed::Feed;
 use lantern_protocol::{
     Millis, Network, SignedTransfer, Slot, ValidatorId, Verified,
     api::ValidatorView,
-    wire::{Answer, Reply},
+    wire::{Reply, ReplyFrame},
 };
 use lantern_safety::Instant;
 use pool::Submitter;
+use quorum_calls::QuorumCalls;
 use reads::Reads;
 use std::sync::Arc;
 use submit::Submit;
-use surveys::Surveys;
 
 /// One gateway.
 pub struct Gateway {
     context: Context,
     submit: Submit,
-    surveys: Surveys,
+    quorum_calls: QuorumCalls,
     reads: Reads,
     feed: Feed,
 }
@@ -73,7 +73,7 @@ impl Gateway {
         let context = Context::new(network, settings, seed);
         Self {
             submit: Submit::new(&context),
-            surveys: Surveys::default(),
+            quorum_calls: QuorumCalls::default(),
             reads: Reads::new(&context),
             feed: Feed::default(),
             context,
@@ -110,7 +110,7 @@ impl Gateway {
                     .subscribe(context, client, ticket, account, cursor);
             }
             Input::Unsubscribe(ticket) => self.feed.unsubscribe(ticket),
-            Input::Answer(from, answer) => self.hear(from, answer.into_inner()),
+            Input::Reply(from, answer) => self.hear(from, answer.into_inner()),
             Input::Link { validator, up } => context.peers.set_link(context.now, validator, up),
             Input::Sibling(from, message) => self.submit.hear_sibling(context, from, message),
             Input::SiblingLink { sibling, up } => {
@@ -151,7 +151,7 @@ impl Gateway {
 
         context.poll_status();
         self.submit.tick(context);
-        self.surveys.tick(context);
+        self.quorum_calls.tick(context);
         self.feed.tick(context, &mut self.reads);
         self.reads.tick(context);
     }
@@ -164,7 +164,7 @@ impl Gateway {
             ref siblings,
             ..
         } = self.context;
-        let busy = self.submit.is_busy() || self.surveys.is_busy() || self.reads.is_busy();
+        let busy = self.submit.is_busy() || self.quorum_calls.is_busy() || self.reads.is_busy();
         let due = [
             busy.then_some(now + tuning::TICK),
             self.submit.next_batch(&self.context),
@@ -262,18 +262,18 @@ impl Gateway {
         context.clients.charge(context.now, client, call.cost())?;
         match call {
             Call::Deliver(receipt) => {
-                self.surveys
+                self.quorum_calls
                     .deliver(context, client, ticket, receipt.into_inner())
             }
             Call::Receipt(slot) => self.submit.lookups.call(context, client, ticket, slot),
-            Call::Look(address) => self.surveys.look(context, client, ticket, address),
+            Call::AccountInfo(address) => self.quorum_calls.look(context, client, ticket, address),
             Call::Read(query) => self.reads.call(context, client, query, ticket),
-            Call::Undecided(query) => self.surveys.undecided(context, client, ticket, query),
+            Call::Undecided(query) => self.quorum_calls.undecided(context, client, ticket, query),
         }
         Ok(())
     }
 
-    fn hear(&mut self, from: ValidatorId, Answer { id, reply }: Answer) {
+    fn hear(&mut self, from: ValidatorId, ReplyFrame { id, reply }: ReplyFrame) {
         let context = &mut self.context;
         if !context
             .peers
@@ -283,8 +283,10 @@ impl Gateway {
         }
 
         match reply {
-            Reply::Letter(letter) => relay::carry(context, from, letter),
-            reply if self.surveys.awaits(id) => self.surveys.hear(context, from, id, reply),
+            Reply::Relayed(relayed) => relay::carry(context, from, relayed),
+            reply if self.quorum_calls.awaits(id) => {
+                self.quorum_calls.hear(context, from, id, reply)
+            }
             reply if self.feed.awaits(from, id) => self.feed.hear(context, from, id, reply),
             reply if self.reads.awaits(id) => {
                 for subscriber in self.reads.hear(context, from, id, reply) {

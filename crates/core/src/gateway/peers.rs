@@ -4,14 +4,14 @@
 //! long a batch may take, and what the status page shows.
 
 use super::{
-    context::AskId,
+    context::RequestId,
     tuning::{peers as tuning, round::LIFETIME},
 };
 use crate::limits::RelayLimit;
 use lantern_protocol::{
     Millis, Network, Position, ValidatorId,
     api::ValidatorView,
-    wire::{Phase, Rejection, Reply, Status},
+    wire::{Phase, Reply, RequestError, Status},
 };
 use lantern_safety::{Duration, Instant, WallTime};
 use std::collections::VecDeque;
@@ -49,7 +49,7 @@ pub struct Peers {
     /// Since when fewer than a quorum of links have been up.
     no_quorum_since: Option<Instant>,
     /// The latest status polls, and when each was sent.
-    polls: VecDeque<(AskId, Instant)>,
+    polls: VecDeque<(RequestId, Instant)>,
     next_poll: Instant,
 }
 
@@ -155,7 +155,7 @@ impl Peers {
     }
 
     /// Notes that all have been asked for their status, under this `id`.
-    pub fn polled(&mut self, now: Instant, id: AskId, is_backlog: bool) {
+    pub fn polled(&mut self, now: Instant, id: RequestId, is_backlog: bool) {
         self.polls.push_front((id, now));
         self.polls.truncate(tuning::OPEN_POLLS);
 
@@ -174,7 +174,7 @@ impl Peers {
         now: Instant,
         wall: WallTime,
         from: ValidatorId,
-        id: AskId,
+        id: RequestId,
         reply: &Reply,
     ) -> bool {
         let Some(peer) = self.peers.get_mut(usize::from(from)) else {
@@ -184,7 +184,9 @@ impl Peers {
 
         match reply {
             Reply::Vote { header, .. } => peer.time_vote(wall, WallTime(header.issued)),
-            Reply::Rejected(Rejection::Early | Rejection::Fenced) => peer.mistimed = Some(now),
+            Reply::Rejected(RequestError::Early | RequestError::Fenced) => {
+                peer.mistimed = Some(now)
+            }
             Reply::Status(status) => {
                 if let Some(&(_, sent)) = self.polls.iter().find(|(poll, _)| *poll == id) {
                     peer.take_status(status, sent, now - sent, wall);

@@ -15,7 +15,7 @@ pub use sender::Pooled;
 use super::{
     Failure, Ticket,
     clients::Owner,
-    context::{AskId, Context},
+    context::{Context, RequestId},
     queue::{Places, Queue},
     round::FailedRun,
     siblings::SiblingId,
@@ -343,7 +343,7 @@ impl Pool {
     pub fn next_batch(
         &mut self,
         context: &mut Context,
-        round: AskId,
+        round: RequestId,
         mut limits: BatchLimits,
     ) -> (Vec<SignedTransfer>, Vec<Slot>) {
         let now = context.now;
@@ -415,10 +415,10 @@ impl Pool {
     }
 
     /// The sender's run is a straggler in `round`. If that is its latest run, it now takes `count` stuck places.
-    pub fn mark_straggler(
+    pub fn barrier_straggler(
         &mut self,
         context: &Context,
-        round: AskId,
+        round: RequestId,
         sender: &Address,
         count: usize,
     ) {
@@ -441,7 +441,7 @@ impl Pool {
     pub fn run_failed(
         &mut self,
         context: &mut Context,
-        round: AskId,
+        round: RequestId,
         failed: &FailedRun,
     ) -> Option<Duration> {
         let address = failed.slot.sender;

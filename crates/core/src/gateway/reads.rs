@@ -1,7 +1,7 @@
 //! Quorum reads, batched as transfers are.
 //!
-//! The gateway sends a read to everyone, passes on the marks once it has a quorum of them, and cuts a
-//! quorum of readouts into a proof for each query. A liar's mark may never be reached, so later marks are
+//! The gateway sends a read to everyone, passes on the barriers once it has a quorum of them, and cuts a
+//! quorum of read results into a proof for each query. A liar's barrier may never be reached, so later barriers are
 //! passed on too. They go in a few messages at growing intervals, and only to validators that have not
 //! answered, because each message costs signature checks.
 //!
@@ -12,12 +12,12 @@
 use super::{
     Client, Response, Ticket,
     calls::Calls,
-    context::{AskId, Context},
+    context::{Context, RequestId},
     pace::Pace,
     relay,
 };
 use lantern_protocol::{
-    Counters, Digest, MAX_QUERIES, Mark, Millis, Query, Read, ReadProof, Signature, Signed,
+    Counters, Digest, MAX_QUERIES, Millis, Query, Read, ReadBarrier, ReadProof, Signature, Signed,
     ValidatorId, Witness,
     api::Code,
     merkle::Tree,
@@ -64,21 +64,21 @@ struct Round {
     readers: Vec<Reader>,
     started: Millis,
     asked: Millis,
-    marks: BTreeMap<ValidatorId, Signed<Mark>>,
-    /// Whose marks have not been passed on.
+    barriers: BTreeMap<ValidatorId, Signed<ReadBarrier>>,
+    /// Whose barriers have not been passed on.
     unmet: Vec<ValidatorId>,
-    /// When marks were last passed on, and how often they have been.
+    /// When barriers were last passed on, and how often they have been.
     met: (Millis, u32),
     answers: BTreeMap<ValidatorId, Answer>,
 }
 
 pub struct Reads {
     waiting: Calls<(Query, Reader)>,
-    rounds: BTreeMap<AskId, Round>,
+    rounds: BTreeMap<RequestId, Round>,
     /// Who is owed an answer. The first round to prove the query gives it.
     callers: BTreeSet<(Query, Ticket)>,
     /// The queries that were proved after their callers were let go, each with its round and leaf.
-    late: BTreeMap<Query, (AskId, usize)>,
+    late: BTreeMap<Query, (RequestId, usize)>,
     pace: Pace,
 }
 
@@ -99,7 +99,7 @@ impl Reads {
         !self.waiting.is_empty() || !self.rounds.is_empty()
     }
 
-    pub fn awaits(&self, id: AskId) -> bool {
+    pub fn awaits(&self, id: RequestId) -> bool {
         self.rounds.contains_key(&id)
     }
 
@@ -127,40 +127,46 @@ impl Reads {
         &mut self,
         context: &mut Context,
         from: ValidatorId,
-        id: AskId,
+        id: RequestId,
         reply: Reply,
     ) -> Vec<(Ticket, Millis)> {
         let Some(round) = self.rounds.get_mut(&id).filter(|it| !it.is_late(context)) else {
             return Vec::new();
         };
         match reply {
-            Reply::Mark(mark) if mark.signer == from && mark.statement.read == round.digest => {
-                // A repeated mark is further on, and whoever stays behind would never reach the newest.
-                let life = |it: &Signed<Mark>| it.statement.position.incarnation;
+            Reply::ReadBarrier(barrier)
+                if barrier.signer == from && barrier.statement.read == round.digest =>
+            {
+                // A repeated barrier is further on, and whoever stays behind would never reach the newest.
+                let life = |it: &Signed<ReadBarrier>| it.statement.position.incarnation;
                 if round
-                    .marks
+                    .barriers
                     .get(&from)
-                    .is_none_or(|first| life(first) != life(&mark))
+                    .is_none_or(|first| life(first) != life(&barrier))
                 {
-                    round
-                        .unmet
-                        .extend(round.marks.insert(from, mark).is_none().then_some(from));
+                    round.unmet.extend(
+                        round
+                            .barriers
+                            .insert(from, barrier)
+                            .is_none()
+                            .then_some(from),
+                    );
                 }
             }
-            Reply::Readout(counters, readout)
-                if readout.signer == from
+            Reply::ReadResult(counters, read_result)
+                if read_result.signer == from
                     && counters.len() == round.read.queries.len()
-                    && readout.statement.leaves as usize == counters.len()
+                    && read_result.statement.leaves as usize == counters.len()
                     && !round.answers.contains_key(&from) =>
             {
                 let tree = round.read.tree(&counters);
-                if tree.root() == readout.statement.root {
+                if tree.root() == read_result.statement.root {
                     round.answers.insert(
                         from,
                         Answer {
                             counters,
                             tree,
-                            signature: readout.signature,
+                            signature: read_result.signature,
                         },
                     );
                     let subscribers = round.subscribers().collect();
@@ -176,7 +182,7 @@ impl Reads {
     }
 
     /// A round has its quorum.
-    fn answer(&mut self, context: &mut Context, id: AskId) {
+    fn answer(&mut self, context: &mut Context, id: RequestId) {
         let round = &self.rounds[&id];
         for (leaf, &query) in round.read.queries.iter().enumerate() {
             for (_, ticket) in self
@@ -224,7 +230,7 @@ impl Reads {
             self.pace.sent(context.now, queries.len());
             let read = Read { queries };
             let id = context.ask_all(Request::Read(read.clone()));
-            let (marks, unmet, met, answers) = Default::default();
+            let (barriers, unmet, met, answers) = Default::default();
             let (digest, started) = (read.id(), context.now.0);
             self.rounds.insert(
                 id,
@@ -234,7 +240,7 @@ impl Reads {
                     readers,
                     started,
                     asked: started,
-                    marks,
+                    barriers,
                     unmet,
                     met,
                     answers,
@@ -256,7 +262,7 @@ impl Reads {
         self.rounds.len() < MAX_OPEN
     }
 
-    fn close(&mut self, id: AskId) {
+    fn close(&mut self, id: RequestId) {
         let round = self
             .rounds
             .remove(&id)
@@ -303,7 +309,7 @@ impl Round {
     }
 
     /// Returns whether it goes on.
-    fn advance(&mut self, context: &mut Context, id: AskId) -> bool {
+    fn advance(&mut self, context: &mut Context, id: RequestId) -> bool {
         let (now, quorum) = (context.now.0, context.network.quorum());
         let silent = || {
             context
@@ -336,31 +342,31 @@ impl Round {
         let (met_at, meetings) = self.met;
         let meet_due = meetings == 0 || now >= met_at + (MEET_AGAIN_AFTER << (meetings - 1).min(2));
         let meet =
-            self.marks.len() >= quorum && (ask_again || (meet_due && !self.unmet.is_empty()));
+            self.barriers.len() >= quorum && (ask_again || (meet_due && !self.unmet.is_empty()));
         let silent = if ask_again || meet {
             silent()
         } else {
             return true;
         };
         if ask_again {
-            // Something was lost, or some validators cannot reach those whose marks they must follow.
-            let owes = |it: &ValidatorId| silent.contains(it) || !self.marks.contains_key(it);
+            // Something was lost, or some validators cannot reach those whose barriers they must follow.
+            let owes = |it: &ValidatorId| silent.contains(it) || !self.barriers.contains_key(it);
             context.ask_again(
                 id,
                 context.peers.up().filter(owes).collect(),
                 Request::Read(self.read.clone()),
             );
             relay::offer(context, silent.clone());
-            (self.asked, self.unmet) = (now, self.marks.keys().copied().collect());
+            (self.asked, self.unmet) = (now, self.barriers.keys().copied().collect());
         }
         if meet {
             self.unmet.sort_unstable();
-            let marks = self
+            let barriers = self
                 .unmet
                 .drain(..)
-                .map(|signer| self.marks[&signer].clone())
+                .map(|signer| self.barriers[&signer].clone())
                 .collect();
-            context.ask_again(id, silent, Request::Meet(marks));
+            context.ask_again(id, silent, Request::AwaitBarriers(barriers));
             self.met = (now, meetings + 1);
         }
         true

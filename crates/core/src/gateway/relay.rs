@@ -1,13 +1,13 @@
 //! Relaying messages between validators that can reach the gateway but not each other.
 //!
-//! Such a message is a `Letter`. Its writer signs it, so the gateway adds nothing and need not read it. The gateway
+//! Such a message is a `RelayedMessage`. Its writer signs it, so the gateway adds nothing and need not read it. The gateway
 //! relays only from or to a validator that it lately offered to help, and only so many bytes from each writer. So a
 //! Byzantine validator cannot use it as a pipe, or fill the links that its batches need.
 
 use super::{context::Context, tuning::relay as tuning};
 use lantern_protocol::{
     Signed, ValidatorId,
-    wire::{Letter, Request},
+    wire::{RelayedMessage, Request},
 };
 
 /// Offers to relay for validators that seem unable to catch up by themselves.
@@ -29,21 +29,21 @@ pub fn offer(context: &mut Context, mut behind: Vec<ValidatorId>) {
         return;
     }
 
-    // A validator writes to every peer that is silent, and some are down for everyone. Letters to those would
+    // A validator writes to every peer that is silent, and some are down for everyone. Relayed messages to those would
     // only be dropped here, after taking the link that its votes come back on.
     let reachable = context
         .peers
         .up()
         .filter(|&validator| context.peers.is_heard(validator, now))
         .collect();
-    context.ask(behind, Request::Relay(reachable));
+    context.ask(behind, Request::OfferToRelay(reachable));
 }
 
-/// Relays a `letter` that came on the link of `from`, if the rules above allow it.
-pub fn carry(context: &mut Context, from: ValidatorId, letter: Signed<Letter>) {
+/// Relays a `relayed` that came on the link of `from`, if the rules above allow it.
+pub fn carry(context: &mut Context, from: ValidatorId, relayed: Signed<RelayedMessage>) {
     let now = context.now;
-    let to = letter.statement.to;
-    if letter.signer != from || to == from || !context.peers.is_up(to) {
+    let to = relayed.statement.to;
+    if relayed.signer != from || to == from || !context.peers.is_up(to) {
         return;
     }
 
@@ -55,12 +55,12 @@ pub fn carry(context: &mut Context, from: ValidatorId, letter: Signed<Letter>) {
         return;
     }
 
-    let bytes = letter.statement.mail.len();
+    let bytes = relayed.statement.payload.len();
     if context
         .peers
         .relay_limit(from)
         .pay(&context.network, bytes, now)
     {
-        context.ask(vec![to], Request::Letter(letter));
+        context.ask(vec![to], Request::Relayed(relayed));
     }
 }

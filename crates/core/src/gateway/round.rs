@@ -12,7 +12,7 @@
 //! network's delay bound. Votes that come after a run has gone back still count.
 
 use super::{
-    context::{AskId, Context},
+    context::{Context, RequestId},
     relay,
     tally::Tally,
     tuning::round as tuning,
@@ -20,7 +20,7 @@ use super::{
 };
 use lantern_protocol::{
     Certificate, SignedBatch, Slot, ValidatorId,
-    wire::{Rejection, Reply, Request},
+    wire::{Reply, Request, RequestError},
 };
 use lantern_safety::{Duration, Instant, WallTime};
 use std::{collections::BTreeMap, ops::Range};
@@ -53,7 +53,7 @@ struct Awaited {
 }
 
 pub struct Round {
-    pub id: AskId,
+    pub id: RequestId,
     pub batch: SignedBatch,
     pub tally: Tally,
     pub issued: Instant,
@@ -77,7 +77,7 @@ pub struct Round {
 
 impl Round {
     /// Sends `batch` to every validator whose link is up.
-    pub fn start(context: &mut Context, id: AskId, batch: SignedBatch) -> Self {
+    pub fn start(context: &mut Context, id: RequestId, batch: SignedBatch) -> Self {
         context.ask_again(
             id,
             context.peers.up().collect(),
@@ -124,9 +124,9 @@ impl Round {
         else {
             return;
         };
-        if let Reply::Rejected(rejection @ (Rejection::Busy | Rejection::NotReady)) = reply {
+        if let Reply::Rejected(rejection @ (RequestError::Busy | RequestError::NotReady)) = reply {
             self.awaited[index].has_declined = true;
-            if rejection == Rejection::NotReady {
+            if rejection == RequestError::NotReady {
                 // It may be waiting to hear from peers that it cannot reach.
                 relay::offer(context, vec![from]);
             }

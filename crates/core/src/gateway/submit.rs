@@ -8,7 +8,7 @@
 use super::{
     Effect, Failure, Quorum, Ticket,
     clients::Checking,
-    context::{AskId, Context},
+    context::{Context, RequestId},
     evidence::Evidence,
     lookups::{Asker, Found, Lookups},
     pace::Pace,
@@ -21,15 +21,15 @@ use super::{
     window::Window,
 };
 use lantern_protocol::{
-    Bundle, Equivocation, Inclusion, Prover, Receipt, SignedBatch, SignedTransfer, Slot, Transfer,
-    ValidatorId, api::Code, wire::Reply,
+    Bundle, Equivocation, Inclusion, InclusionBuilder, Receipt, SignedBatch, SignedTransfer, Slot,
+    Transfer, ValidatorId, api::Code, wire::Reply,
 };
 use lantern_safety::{Duration, Instant};
 use std::{cell::LazyCell, collections::BTreeMap};
 
 pub struct Submit {
     pool: Pool,
-    rounds: BTreeMap<AskId, Round>,
+    rounds: BTreeMap<RequestId, Round>,
     recent: Recent,
     pub lookups: Lookups,
     evidence: Evidence,
@@ -126,7 +126,7 @@ impl Submit {
             .for_each(|slot| self.pool.withdraw(context, ticket, *slot));
     }
 
-    pub fn hear(&mut self, context: &mut Context, from: ValidatorId, id: AskId, reply: Reply) {
+    pub fn hear(&mut self, context: &mut Context, from: ValidatorId, id: RequestId, reply: Reply) {
         match self.rounds.get_mut(&id) {
             Some(round) => round.hear(context, from, reply),
             None => self.lookups.hear(from, id, reply),
@@ -369,7 +369,7 @@ impl Submit {
                 self.send_back(context, round, hopeless);
                 round.places().for_each(|(slot, places)| {
                     self.pool
-                        .mark_straggler(context, round.id, &slot.sender, places)
+                        .barrier_straggler(context, round.id, &slot.sender, places)
                 });
             }
             if was_waiting && !round.is_waiting() {
@@ -407,13 +407,13 @@ impl Submit {
         round.time_network(context, &certificate);
 
         let batch = &round.batch.batch;
-        let prover = LazyCell::new(|| Prover::new(batch));
+        let builder = LazyCell::new(|| InclusionBuilder::new(batch));
 
         // If votes were seen for another transfer in one of these slots, someone may have voted for both.
         for &leaf in gained {
             if self.evidence.suspects(&batch.transfers()[leaf]) {
                 let votes = Receipt {
-                    inclusion: prover.inclusion(leaf),
+                    inclusion: builder.inclusion(leaf),
                     certificate: round.tally.support(leaf),
                 };
                 self.evidence.compare(context, &votes);
@@ -422,10 +422,10 @@ impl Submit {
 
         self.pool
             .prefetch(gained.iter().map(|&leaf| &batch.transfers()[leaf].sender));
-        let prover = &prover;
+        let builder = &builder;
         let confirmed = gained
             .iter()
-            .map(|&leaf| (&batch.transfers()[leaf], move || prover.inclusion(leaf)));
+            .map(|&leaf| (&batch.transfers()[leaf], move || builder.inclusion(leaf)));
         let held = context.clients.held();
         let mut queued = Vec::with_capacity(gained.len());
         let owed = self.take_confirmed(context, confirmed, |arrived| {
@@ -456,7 +456,7 @@ impl Submit {
         }
 
         if context.siblings.is_backlog(context.now) {
-            let inclusions = gained.iter().map(|&leaf| prover.inclusion(leaf)).collect();
+            let inclusions = gained.iter().map(|&leaf| builder.inclusion(leaf)).collect();
             self.recent.keep(
                 context.now,
                 Bundle {
@@ -506,7 +506,7 @@ impl Submit {
 
     /// Returns runs that fell short to the pool, and follows up what validators said of them.
     fn send_back(&mut self, context: &mut Context, round: &Round, runs: Vec<FailedRun>) {
-        let prover = LazyCell::new(|| Prover::new(&round.batch.batch));
+        let builder = LazyCell::new(|| InclusionBuilder::new(&round.batch.batch));
         for failed in runs {
             let stalled_for = self.pool.run_failed(context, round.id, &failed);
             let FailedRun {
@@ -519,7 +519,7 @@ impl Submit {
             // The slot may have gone to another transfer, so these votes could later prove a double vote.
             if verdict.failure.proof.is_some() || !verdict.settled.is_empty() {
                 let votes = Receipt {
-                    inclusion: prover.inclusion(leaf),
+                    inclusion: builder.inclusion(leaf),
                     certificate: round.tally.support(leaf),
                 };
                 self.evidence.keep(context, votes);

@@ -4,14 +4,16 @@
 //! that it needs. The longest are left out first, since a Byzantine validator can bloat its vote with shortfalls.
 
 use super::tuning::round as tuning;
-use lantern_protocol::{Batch, Certificate, Header, Shortfall, ValidatorId, Vote, wire::Refusal};
+use lantern_protocol::{
+    Batch, Certificate, Header, Shortfall, ValidatorId, Vote, wire::VoteRefusal,
+};
 use std::ops::Range;
 
 pub struct Tally {
     header: Header,
     quorum: usize,
     runs: Vec<Range<usize>>,
-    votes: Vec<(Vote, Vec<Refusal>)>,
+    votes: Vec<(Vote, Vec<VoteRefusal>)>,
     /// For each leaf, how many of the votes do not cover it.
     refused: Vec<u16>,
 }
@@ -37,7 +39,7 @@ impl Tally {
     }
 
     /// Counts a voter's one verified vote, unless a shortfall in it does not cut a run short.
-    pub fn add(&mut self, vote: Vote, refusals: Vec<Refusal>) {
+    pub fn add(&mut self, vote: Vote, refusals: Vec<VoteRefusal>) {
         let Some(refused) = self.cut_off(&vote) else {
             return;
         };
@@ -63,7 +65,7 @@ impl Tally {
     }
 
     /// Who stopped exactly at `leaf`, and why.
-    pub fn refusals(&self, leaf: usize) -> impl Iterator<Item = (ValidatorId, &Refusal)> {
+    pub fn refusals(&self, leaf: usize) -> impl Iterator<Item = (ValidatorId, &VoteRefusal)> {
         let (run, offset) = self.place(leaf);
         self.votes.iter().filter_map(move |(vote, refusals)| {
             let at = vote

@@ -2,7 +2,7 @@
 
 use super::{Failure, tally::Tally};
 use lantern_protocol::{
-    Equivocation, Network, SignedTransfer, ValidatorId, api::Code, wire::Refusal,
+    Equivocation, Network, SignedTransfer, ValidatorId, api::Code, wire::VoteRefusal,
 };
 
 /// What the refusals of one transfer add up to.
@@ -35,19 +35,19 @@ impl Verdict {
         let mut too_deep = 0;
         for (voter, refusal) in tally.refusals(leaf) {
             let not_yet = match refusal {
-                Refusal::Gap { .. } => Code::MissingPredecessor,
-                Refusal::Unfunded { .. } => Code::InsufficientFunds,
-                Refusal::Unopened => Code::RecipientUnopened,
+                VoteRefusal::Gap { .. } => Code::MissingPredecessor,
+                VoteRefusal::Unfunded { .. } => Code::InsufficientFunds,
+                VoteRefusal::Unopened => Code::RecipientUnopened,
                 // The transfer itself may be sound. It goes again once those before it are confirmed.
-                Refusal::TooDeep { .. } => {
+                VoteRefusal::TooDeep { .. } => {
                     too_deep += 1;
                     continue;
                 }
-                Refusal::Settled => {
+                VoteRefusal::Settled => {
                     settled.push(voter);
                     continue;
                 }
-                Refusal::Conflict(other) => {
+                VoteRefusal::Conflict(other) => {
                     if other.transfer.slot() == ours.transfer.slot()
                         && other.transfer != ours.transfer
                     {

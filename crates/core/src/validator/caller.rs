@@ -43,8 +43,8 @@ pub(super) struct Return {
     /// Whose connection that is.
     pub source: Source,
     pub id: u64,
-    /// If the request was relayed in a letter: who wrote that, and the id that the request had inside.
-    pub letter: Option<(ValidatorId, u64)>,
+    /// If the request was relayed in a relayed message: who wrote that, and the id that the request had inside.
+    pub relayed: Option<(ValidatorId, u64)>,
 }
 
 impl Return {
@@ -54,7 +54,7 @@ impl Return {
             connection: caller.connection,
             source: caller.source,
             id,
-            letter: None,
+            relayed: None,
         }
     }
 }

@@ -1,4 +1,4 @@
-//! What a validator keeps on its disk: a log of [`Record`]s, on top of a [`Base`].
+//! What a validator keeps on its disk: a log of [`Record`]s, on top of a [`Snapshot`].
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lantern_protocol::{Batch, Checkpoint, Digest, Entry, Network, State, decode};
@@ -25,25 +25,25 @@ pub trait Disk {
     /// Deletes the store's blobs other than `keep`, which is sorted.
     fn retain_blobs(&self, keep: &[Digest]);
 
-    /// Replaces the base, atomically and durably.
-    fn set_base(&self, base: &Base);
+    /// Replaces the snapshot, atomically and durably.
+    fn set_snapshot(&self, snapshot: &Snapshot);
 }
 
 /// How much of its disk a validator has left. With less it does less, so that it lives to see the next checkpoint.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Room {
+pub enum DiskPressure {
     /// It does everything.
     #[default]
-    Enough,
+    Normal,
     /// It votes on nothing. It still settles what the others certify, so it can sign their next cut.
-    Cramped,
+    High,
     /// It takes in no entry either, and waits to install their next checkpoint.
     Full,
 }
 
 /// The snapshot that the log is replayed on: a checkpoint, and where in the log it lies.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct Base {
+pub struct Snapshot {
     /// The checkpoint. The store holds its blobs.
     pub checkpoint: Checkpoint,
     /// Replay starts here. Whatever came before is in the checkpoint, or was logged again after this index.
@@ -54,15 +54,17 @@ pub struct Base {
     pub installed: Installed,
 }
 
-impl Base {
+impl Snapshot {
     /// The state of `base`, or of the genesis if there is none.
-    pub(super) fn state_of(base: Option<&Self>, network: &Network) -> State {
-        base.map_or(network.genesis().state, |base| base.checkpoint.claim.state)
+    pub(super) fn state_of(snapshot: Option<&Self>, network: &Network) -> State {
+        snapshot.map_or(network.genesis().state, |snapshot| {
+            snapshot.checkpoint.claim.state
+        })
     }
 
     /// The first record that is replayed on `base`, or on the genesis if there is none.
-    pub(super) fn index_of(base: Option<&Self>) -> LogIndex {
-        LogIndex(base.map_or(0, |base| base.covered))
+    pub(super) fn index_of(snapshot: Option<&Self>) -> LogIndex {
+        LogIndex(snapshot.map_or(0, |snapshot| snapshot.covered))
     }
 }
 

@@ -33,13 +33,13 @@ pub enum Event {
     Finished,
     /// It fetched an entry that it lacked.
     Fetched,
-    /// It saw from an entry's outline that it need not fetch it.
+    /// It saw from an entry's certified set that it need not fetch it.
     Unfetched,
     /// A peer did not send the entries or blobs that it had listed.
     Stalled,
     /// It dropped a certificate, to be fetched later, because too much is parked or its disk is full.
     Shed,
-    /// It sent a letter through a gateway.
+    /// It sent a relayed message through a gateway.
     Relayed,
     /// A read skipped a contested lock.
     Skipped,
@@ -67,7 +67,7 @@ pub enum Event {
     Installing,
     /// It installed one.
     Installed,
-    /// It fetched one that its ledger held already, and so only moved its base.
+    /// It fetched one that its ledger held already, and so only moved its snapshot.
     Rebased,
 }
 

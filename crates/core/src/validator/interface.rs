@@ -8,13 +8,13 @@
 
 use super::{
     caller::{Caller, Connection},
-    disk::Room,
+    disk::DiskPressure,
     event::Event,
     jobs::{Done, Job},
 };
 use lantern_protocol::{
     Millis, ValidatorId, Verified,
-    wire::{Answer, Ask},
+    wire::{ReplyFrame, RequestFrame},
 };
 use lantern_safety::{Located, Record};
 
@@ -24,16 +24,16 @@ pub const TICK: Millis = 10;
 /// Something that happened.
 #[derive(Debug)]
 pub enum Input {
-    /// An ask arrived. Those of one connection should keep their order.
-    Ask(Caller, Verified<Ask>),
+    /// A request arrived. Those of one connection should keep their order.
+    Request(Caller, Verified<RequestFrame>),
     /// An answer arrived on the connection dialled to this peer.
-    Answer(ValidatorId, Verified<Answer>),
+    Reply(ValidatorId, Verified<ReplyFrame>),
     /// Every record before this index is durable.
     Synced(u64),
     /// The records before this index are gone. A driver may prune up to the `keep_from` of [`base`](super::Validator::base).
     Pruned(u64),
     /// What cannot be pruned now leaves this much of the disk.
-    Room(Room),
+    DiskPressure(DiskPressure),
     /// How long gateways' messages now wait between arriving and being handled. A driver with no queue need
     /// never send this.
     Queue(Millis),
@@ -63,9 +63,9 @@ pub enum Effect {
     /// Make all that was appended durable, then send [`Input::Synced`].
     Sync,
     /// Answer a caller.
-    Answer(Connection, Answer),
+    Reply(Connection, ReplyFrame),
     /// Ask peers.
-    Ask(Audience, Ask),
+    Request(Audience, RequestFrame),
     /// Run this on another thread, then send [`Input::Done`].
     Job(Job),
     /// A checkpoint was installed. Finish the appends and jobs under way, discard their results and this

@@ -32,7 +32,7 @@ mod serve;
 mod tuning;
 
 pub use caller::{Caller, Connection, Source};
-pub use disk::{Base, Disk, Room};
+pub use disk::{Disk, DiskPressure, Snapshot};
 pub use event::Event;
 pub use interface::{Audience, Effect, Input, TICK};
 pub use jobs::{Done, Job};
@@ -48,7 +48,7 @@ use follow::Follower;
 use jobs::{Lookup, Outcome};
 use lantern_protocol::{
     Account, Address, Read, ValidatorId,
-    wire::{Answer, Ask, Look, Phase, Rejection, Reply, Request, Status},
+    wire::{AccountInfo, Phase, Reply, ReplyFrame, Request, RequestError, RequestFrame, Status},
 };
 use lantern_safety::{Cursors, Duration, SHARDS, WallTime};
 use net::{Net, Relayed};
@@ -86,12 +86,12 @@ impl Machine for Validator {
         self.replica.set_now(now.typed());
 
         match input {
-            Input::Ask(caller, _) if self.net.is_full_for(caller.source) => {}
-            Input::Ask(caller, ask) => {
-                let Ask { id, request } = ask.into_inner();
+            Input::Request(caller, _) if self.net.is_full_for(caller.source) => {}
+            Input::Request(caller, ask) => {
+                let RequestFrame { id, request } = ask.into_inner();
                 self.on_request(Return::to(caller, id), caller.source.validator(), request);
             }
-            Input::Answer(peer, answer) => {
+            Input::Reply(peer, answer) => {
                 self.net.on_heard(peer, self.replica.now().steady);
                 self.on_answer(peer, answer.into_inner());
             }
@@ -100,7 +100,7 @@ impl Machine for Validator {
                 self.net.on_synced(&self.replica);
             }
             Input::Pruned(first) => self.replica.on_pruned(LogIndex(first)),
-            Input::Room(room) => self.replica.set_room(room),
+            Input::DiskPressure(disk_pressure) => self.replica.set_disk_pressure(disk_pressure),
             Input::Queue(delay) => self.replica.set_queue_delay(Duration(delay)),
             Input::Located(located) => self.replica.expect(located),
             Input::Done(Done(outcome)) => self.on_done(outcome),
@@ -163,7 +163,7 @@ impl Validator {
         net.tick(replica);
     }
 
-    /// `peer` is the validator that asks, on its own link or in a letter, if one does.
+    /// `peer` is the validator that asks, on its own link or in a relayed message, if one does.
     fn on_request(&mut self, to: Return, peer: Option<ValidatorId>, request: Request) {
         let peer = peer.filter(|peer| *peer != self.replica.me());
         let served = self
@@ -176,19 +176,19 @@ impl Validator {
     }
 
     /// Who may ask what, and when. Until it has caught up, a validator neither votes nor answers (P10).
-    fn admit(&self, request: &Request, peer: Option<ValidatorId>) -> Result<(), Rejection> {
+    fn admit(&self, request: &Request, peer: Option<ValidatorId>) -> Result<(), RequestError> {
         use Request as R;
         let is_for_peers = matches!(
             request,
             R::Report { .. } | R::Finish(_) | R::Proofs(_) | R::Propose(_) | R::Endorse(_)
         );
         if is_for_peers && peer.is_none() {
-            return Err(Rejection::Forbidden);
+            return Err(RequestError::Forbidden);
         }
 
         let phase = self.replica.safety().phase();
         let is_ready = match request {
-            R::Status | R::Relay(_) | R::Letter(_) | R::Padding(_) | R::Vouch(_) => true,
+            R::Status | R::OfferToRelay(_) | R::Relayed(_) | R::Padding(_) | R::Vouch(_) => true,
             // What these carry proves itself.
             R::Certify(_) | R::Checkpoint | R::Blob(_) => true,
             // If joining validators did not answer these, a whole cluster that restarts would deadlock.
@@ -200,7 +200,7 @@ impl Validator {
         if is_ready {
             Ok(())
         } else {
-            Err(Rejection::NotReady)
+            Err(RequestError::NotReady)
         }
     }
 
@@ -213,7 +213,7 @@ impl Validator {
         to: Return,
         peer: Option<ValidatorId>,
         request: Request,
-    ) -> Result<(), Rejection> {
+    ) -> Result<(), RequestError> {
         let replica = &mut self.replica;
         let net = &mut self.net;
         let now = replica.now().steady;
@@ -237,8 +237,8 @@ impl Validator {
             }
 
             // Quorum reads.
-            Request::Read(read) => self.reads.on_read(now, to, read, Wanted::Mark)?,
-            Request::Meet(marks) => self.reads.on_marks(to, marks),
+            Request::Read(read) => self.reads.on_read(now, to, read, Wanted::ReadBarrier)?,
+            Request::AwaitBarriers(barriers) => self.reads.on_barriers(to, barriers),
             Request::Undecided(query, after) => {
                 let read = Read {
                     queries: vec![query],
@@ -248,7 +248,7 @@ impl Validator {
 
             // What this validator holds.
             Request::Receipt(slot) => serve::on_receipt(replica, net, to, slot)?,
-            Request::Look(address) => serve::on_look(replica, net, to, &address)?,
+            Request::AccountInfo(address) => serve::on_account_info(replica, net, to, &address)?,
             Request::Payments { accounts, from } => {
                 serve::on_scan(replica, net, to, from, |stretch| {
                     Lookup::Payments(accounts, stretch)
@@ -265,7 +265,9 @@ impl Validator {
             }
             Request::Fetch(ids) => serve::on_fetch(replica, net, to, &ids),
             Request::Checkpoint => {
-                let checkpoint = replica.base().map(|base| base.checkpoint.clone());
+                let checkpoint = replica
+                    .snapshot()
+                    .map(|snapshot| snapshot.checkpoint.clone());
                 net.reply_at_once(replica, to, Reply::Checkpoint(checkpoint));
             }
             Request::Blob(name) => {
@@ -284,7 +286,7 @@ impl Validator {
             } => {
                 let request = ReportRequest {
                     to,
-                    asker: peer.ok_or(Rejection::Forbidden)?,
+                    asker: peer.ok_or(RequestError::Forbidden)?,
                     fence: fence.then_some(WallTime(through)),
                     after,
                 };
@@ -293,7 +295,7 @@ impl Validator {
                     .on_request(replica, net, &self.follower, request, awaited_cut)?;
             }
             Request::Finish(signed) => {
-                let holder = peer.ok_or(Rejection::Forbidden)?;
+                let holder = peer.ok_or(RequestError::Forbidden)?;
                 self.finisher.on_handed_over(replica, net, holder, &signed);
             }
             Request::Proofs(proofs) => {
@@ -307,12 +309,12 @@ impl Validator {
             }
 
             // Relaying.
-            Request::Relay(reaches) => net.on_relay_offer(to, reaches, now),
-            Request::Letter(letter) => match net.open_letter(replica, to, letter) {
-                Some(Relayed::Ask(author, to, request)) => {
+            Request::OfferToRelay(reaches) => net.on_relay_offer(to, reaches, now),
+            Request::Relayed(relayed) => match net.open_relayed(replica, to, relayed) {
+                Some(Relayed::Request(author, to, request)) => {
                     self.on_request(to, Some(author), request)
                 }
-                Some(Relayed::Answer(author, answer)) => self.on_answer(author, answer),
+                Some(Relayed::Reply(author, answer)) => self.on_answer(author, answer),
                 None => {}
             },
 
@@ -322,7 +324,7 @@ impl Validator {
         Ok(())
     }
 
-    fn on_answer(&mut self, peer: ValidatorId, Answer { id, reply }: Answer) {
+    fn on_answer(&mut self, peer: ValidatorId, ReplyFrame { id, reply }: ReplyFrame) {
         let replica = &mut self.replica;
         let net = &mut self.net;
         let follower = &mut self.follower;
@@ -368,7 +370,7 @@ impl Validator {
             Outcome::Reconciled(reconciled) => {
                 checkpoints.on_reconciled(replica, net, follower, reconciled)
             }
-            Outcome::Adopted(base) => checkpoints.on_adopted(replica, base),
+            Outcome::Adopted(snapshot) => checkpoints.on_adopted(replica, snapshot),
             Outcome::Installed => checkpoints.on_installed(replica, net),
         }
     }
@@ -383,7 +385,7 @@ impl Validator {
     }
 
     /// Why it would turn down any batch just now. A driver may say so itself, and not check the signatures.
-    pub fn rejects_batches(&self) -> Option<Rejection> {
+    pub fn rejects_batches(&self) -> Option<RequestError> {
         self.replica.rejects_batches()
     }
 
@@ -393,7 +395,7 @@ impl Validator {
     }
 
     /// One account, with its locks and its proof.
-    pub fn look(&self, address: &Address) -> Look {
+    pub fn look(&self, address: &Address) -> AccountInfo {
         serve::account_info(&self.replica, address)
     }
 
@@ -410,8 +412,8 @@ impl Validator {
     }
 
     /// The checkpoint that its log is replayed on, and how far the log may be pruned.
-    pub fn base(&self) -> Option<&Base> {
-        self.replica.base()
+    pub fn snapshot(&self) -> Option<&Snapshot> {
+        self.replica.snapshot()
     }
 
     /// What finds a batch's accounts, for [`Input::Located`].
@@ -448,7 +450,7 @@ impl Validator {
             lock_bytes: safety.relog_bytes(),
             parked: safety.parked().transfers(),
             contested: safety.contested_accounts() as u64,
-            checkpoint: self.replica.base_state().transfers,
+            checkpoint: self.replica.snapshot_state().transfers,
             fetching: self.checkpoints.download_progress(),
             peers: reached.count() as u16,
             queue_ms: self.replica.queue_delay().0,

@@ -13,7 +13,7 @@ use super::{
 };
 use lantern_protocol::{
     Slot, ValidatorId,
-    wire::{Rejection, Reply, Report, Request},
+    wire::{Reply, Report, Request, RequestError},
 };
 use lantern_safety::{Duration, ImpossibleLock, Instant, WallTime};
 
@@ -166,7 +166,7 @@ pub(super) struct ReportRequest {
 #[derive(Debug)]
 pub(super) struct Reporter {
     /// When each peer may next ask: on its own link, and through a relay. These are apart because any relay can repeat
-    /// a letter, and could otherwise use up all of that peer's chances.
+    /// a relayed message, and could otherwise use up all of that peer's chances.
     may_ask_at: Vec<[Instant; 2]>,
 }
 
@@ -185,7 +185,7 @@ impl Reporter {
         follower: &Follower,
         request: ReportRequest,
         awaited_cut: Option<WallTime>,
-    ) -> Result<(), Rejection> {
+    ) -> Result<(), RequestError> {
         let ReportRequest {
             to,
             asker,
@@ -194,9 +194,10 @@ impl Reporter {
         } = request;
         let now = replica.now().steady;
 
-        let may_ask_at = &mut self.may_ask_at[usize::from(asker)][usize::from(to.letter.is_some())];
+        let may_ask_at =
+            &mut self.may_ask_at[usize::from(asker)][usize::from(to.relayed.is_some())];
         if now < *may_ask_at {
-            return Err(Rejection::Busy);
+            return Err(RequestError::Busy);
         }
         *may_ask_at = now + REPORT_INTERVAL;
 
@@ -206,7 +207,7 @@ impl Reporter {
             && fence > replica.safety().fence()
             && fence >= cut
         {
-            return Err(Rejection::Early);
+            return Err(RequestError::Early);
         }
 
         let report = replica.report_locks(fence, after, follower.signed_end(asker))?;

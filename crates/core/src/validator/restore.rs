@@ -5,7 +5,7 @@
 
 use super::{
     Validator,
-    disk::{Base, Disk, read_batch},
+    disk::{Disk, Snapshot, read_batch},
     event::Event,
     replica::{Feed, Parts, Replica},
     tuning::{SAFETY_CACHES, restore::CACHED_BATCHES},
@@ -48,19 +48,19 @@ pub struct Restore {
     hasher: Hasher,
     first_id: u64,
     parked_bytes: usize,
-    base: Option<Base>,
+    snapshot: Option<Snapshot>,
 
     replay: Replay,
     feed: Feed,
     cursors: Cursors,
     batches: CachedBatches,
-    /// Where an earlier start logged the jump to the base's checkpoint.
+    /// Where an earlier start logged the jump to the snapshot's checkpoint.
     jump: Option<LogIndex>,
 }
 
 impl Restore {
     /// Begins on `base`, or on the genesis if there is none.
-    pub fn new(identity: Identity, base: Option<Base>) -> Self {
+    pub fn new(identity: Identity, snapshot: Option<Snapshot>) -> Self {
         let secret = |purpose: &[u8]| Digest::of(&[purpose, &identity.entropy]).0;
         let [a, b, c, d] = decode(&secret(b"tables")).expect("32 bytes are four numbers");
         let hasher = Hasher::with_seeds(a, b, c, d);
@@ -75,8 +75,8 @@ impl Restore {
                 .expect("a hash has 16 bytes"),
         };
 
-        let state = Base::state_of(base.as_ref(), &identity.network);
-        let from = Base::index_of(base.as_ref());
+        let state = Snapshot::state_of(snapshot.as_ref(), &identity.network);
+        let from = Snapshot::index_of(snapshot.as_ref());
         Self {
             replay: Replay::new(setup, state.accounts, from),
             feed: Feed::new(hasher.clone(), from, state.transfers),
@@ -88,19 +88,19 @@ impl Restore {
             me: identity.me,
             parked_bytes: identity.parked_bytes,
             hasher,
-            base,
+            snapshot,
         }
     }
 
     /// Does it all, from `disk`, on one thread. `end` is the index after its last record.
     pub fn from_disk(
         identity: Identity,
-        base: Option<Base>,
+        snapshot: Option<Snapshot>,
         disk: &dyn Disk,
         end: u64,
         now: Time,
     ) -> Result<Validator, Damaged> {
-        let mut restore = Self::new(identity, base);
+        let mut restore = Self::new(identity, snapshot);
         let malformed = |_| Damaged("something in it is malformed");
 
         let blob = |name: &Digest| {
@@ -130,7 +130,7 @@ impl Restore {
 
     /// The state to load.
     pub fn state(&self) -> State {
-        Base::state_of(self.base.as_ref(), &self.network)
+        Snapshot::state_of(self.snapshot.as_ref(), &self.network)
     }
 
     /// The index of the next record to replay.
@@ -191,12 +191,12 @@ impl Restore {
         let begins_recovery = !self.replay.is_trusted();
         let mut safety = self.replay.finish(now.wall);
 
-        // The place of a jump is in the log until the next base holds it. If it moved with each start, a client would be
+        // The place of a jump is in the log until the next snapshot holds it. If it moved with each start, a client would be
         // told of the same gap twice.
-        if let Some(base) = &mut self.base
-            && base.installed.is_pending()
+        if let Some(snapshot) = &mut self.snapshot
+            && snapshot.installed.is_pending()
         {
-            let installed = &mut base.installed;
+            let installed = &mut snapshot.installed;
             installed.index = self
                 .jump
                 .unwrap_or_else(|| safety.log_jump(installed.transfers));
@@ -208,7 +208,7 @@ impl Restore {
             hasher: self.hasher,
             safety,
             feed: self.feed,
-            base: self.base,
+            snapshot: self.snapshot,
             parked_limit: self.parked_bytes,
         };
         let mut replica = Replica::new(parts, now);

@@ -11,15 +11,15 @@ use super::{
 };
 use lantern_protocol::{
     Address, EntryId, Position, Slot,
-    wire::{Look, MAX_PAGE, Page, Rejection, Reply},
+    wire::{AccountInfo, MAX_PAGE, Page, Reply, RequestError},
 };
 use lantern_safety::LogIndex;
 
 /// One account, with its locks and its proof of equivocation.
-pub(super) fn account_info(replica: &Replica, address: &Address) -> Look {
+pub(super) fn account_info(replica: &Replica, address: &Address) -> AccountInfo {
     let safety = replica.safety();
     let locks = safety.locks().of(address).into_iter();
-    Look {
+    AccountInfo {
         account: safety.ledger().get(address).copied(),
         depth: safety.depth(address),
         locks: locks
@@ -30,12 +30,12 @@ pub(super) fn account_info(replica: &Replica, address: &Address) -> Look {
     }
 }
 
-pub(super) fn on_look(
+pub(super) fn on_account_info(
     replica: &Replica,
     net: &mut Net,
     to: Return,
     address: &Address,
-) -> Result<(), Rejection> {
+) -> Result<(), RequestError> {
     let locked = replica.safety().locks().of(address);
     net.charge_for_answer(
         replica,
@@ -45,7 +45,7 @@ pub(super) fn on_look(
     net.reply(
         replica,
         to,
-        Reply::Look(Box::new(account_info(replica, address))),
+        Reply::AccountInfo(Box::new(account_info(replica, address))),
     );
     Ok(())
 }
@@ -55,13 +55,15 @@ pub(super) fn on_receipt(
     net: &mut Net,
     to: Return,
     slot: Slot,
-) -> Result<(), Rejection> {
+) -> Result<(), RequestError> {
     let safety = replica.safety();
     if slot.sequence >= safety.ledger().next(&slot.sender) {
-        return Err(Rejection::Unsettled);
+        return Err(RequestError::Unsettled);
     }
 
-    let record = safety.record_that_settled(slot).ok_or(Rejection::NotKept)?;
+    let record = safety
+        .record_that_settled(slot)
+        .ok_or(RequestError::NotKept)?;
     net.start_job(replica, Job::lookup(to, Lookup::Receipt(slot, record)));
     Ok(())
 }
@@ -90,8 +92,8 @@ pub(super) fn on_scan(
         LogIndex(0)
     };
     let gap = replica
-        .base()
-        .is_some_and(|base| base.installed.is_after(from));
+        .snapshot()
+        .is_some_and(|snapshot| snapshot.installed.is_after(from));
 
     let in_memory = replica.undo().entries_from(from);
     let listed = replica.feed().indexes_from(from).map(|indexes| {
@@ -127,14 +129,14 @@ pub(super) fn on_follow(
     // If our checkpoint is newer than theirs, it may hold transfers that our feed does not list.
     let mut needs = 0;
     let mut checkpoint = None;
-    if let Some(base) = replica.base()
-        && their_transfers < base.checkpoint.claim.state.transfers
+    if let Some(snapshot) = replica.snapshot()
+        && their_transfers < snapshot.checkpoint.claim.state.transfers
     {
-        needs = base
+        needs = snapshot
             .installed
             .transfers
             .max(feed.transfers_needed_from(from));
-        checkpoint = Some(base.checkpoint.clone());
+        checkpoint = Some(snapshot.checkpoint.clone());
     }
 
     let most = if needs > their_transfers { 0 } else { MAX_PAGE };

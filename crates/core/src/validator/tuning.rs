@@ -60,8 +60,8 @@ pub mod replica {
     /// How many entries that held no news are remembered, so as not to fetch them again from each peer that lists them.
     pub const MAX_PASSED_OVER: usize = 1 << 17;
 
-    /// The newest entries are listed by their outlines, up to this many bytes of those. Older ones have only an id.
-    pub const MAX_OUTLINE_BYTES: usize = 16 << 20;
+    /// The newest entries are listed by their certified sets, up to this many bytes of those. Older ones have only an id.
+    pub const MAX_CERTIFIED_SET_BYTES: usize = 16 << 20;
 
     /// The feed stays listed from this many checkpoints back. A peer that is downloading one, or has just installed it,
     /// must not be made to start again because another has been made meanwhile.
@@ -174,14 +174,14 @@ pub mod follow {
     pub const FETCH_WINDOW: std::ops::RangeInclusive<usize> = 4..=256;
 
     /// The bytes a millisecond of fetched entries with no news that are remembered: once for all peers in common, and
-    /// once again in equal parts. As many bytes of outlines are, in equal parts. It bounds the memory that they take.
+    /// once again in equal parts. As many bytes of certified sets are, in equal parts. It bounds the memory that they take.
     pub const WASTE_PER_MILLI: u64 = 32 << 10;
 
     /// A peer whose entries fill the room for parking gets one fetch, of one entry, this often. It is not cut off, since
     /// its next entry may be the one that the others wait for.
     pub const CROWDING_PAUSE: Duration = Duration(2_000);
 
-    /// How often a feed's outlines are judged. Each time goes over its whole list.
+    /// How often a feed's certified sets are judged. Each time goes over its whole list.
     pub const JUDGE_INTERVAL: Duration = Duration(50);
 
     /// Judging stops once it has found this many entries that must be fetched, since those will change the verdicts.
@@ -258,7 +258,7 @@ pub mod reads {
     /// The room for reads, counted in queries. Listed gateways have this much together, and so has everyone else.
     pub const ROOM: usize = 1 << 18;
 
-    /// What a read takes beyond its queries, mostly for marks. So there is room for about 2,000 small ones.
+    /// What a read takes beyond its queries, mostly for barriers. So there is room for about 2,000 small ones.
     pub const READ_OVERHEAD: usize = 128;
 
     /// The most reads on one connection. Lists are counted apart, since a gateway passes on each client's by itself.

@@ -9,11 +9,11 @@ use lantern_core::{
     gateway::{Call, Effect, Input, Response},
 };
 use lantern_protocol::{
-    Batch, Certificate, Digest, MAX_RUN, Nonce, Prover, Query, Receipt, Slot, Transfer, Verify,
-    Vote,
+    Batch, Certificate, Digest, InclusionBuilder, MAX_RUN, Nonce, Query, Receipt, Slot, Transfer,
+    Verify, Vote,
     api::{Code, Delivered},
     encode,
-    wire::{Answer, Delivery, Look, Reply, Request},
+    wire::{AccountInfo, Delivery, Reply, ReplyFrame, Request},
 };
 use std::collections::BTreeSet;
 
@@ -58,7 +58,7 @@ fn a_look_takes_the_median_account_and_anyones_locks() {
     let mut world = paid();
     let stuck = world.transfer(1, 1, 2, 3);
     world.validators[2].lock(stuck);
-    let Ok(Response::Look(view)) = world.call(Call::Look(wallet(1).address())) else {
+    let Ok(Response::AccountInfo(view)) = world.call(Call::AccountInfo(wallet(1).address())) else {
         panic!()
     };
     assert_eq!(
@@ -107,7 +107,7 @@ fn long_receipt(world: &World) -> Receipt {
         votes: (0..7).map(vote).collect(),
     };
     Receipt {
-        inclusion: Prover::new(&batch).inclusion(MAX_RUN - 1),
+        inclusion: InclusionBuilder::new(&batch).inclusion(MAX_RUN - 1),
         certificate,
     }
 }
@@ -199,7 +199,7 @@ fn one_client_cannot_flood_every_validator_by_delivering_a_long_receipt_again_an
 }
 
 #[test]
-fn queries_share_reads_and_each_proof_verifies_despite_false_readouts() {
+fn queries_share_reads_and_each_proof_verifies_despite_false_read_results() {
     let mut world = paid();
     let query = |ticket: u64| Query {
         nonce: Nonce([ticket as u8; 16]),
@@ -285,7 +285,7 @@ fn a_client_that_floods_calls_is_refused_and_another_is_not() {
         result: Err(Code::Overloaded.into())
     }));
     world.effects.clear();
-    assert!(world.call(Call::Look(wallet(1).address())).is_ok());
+    assert!(world.call(Call::AccountInfo(wallet(1).address())).is_ok());
 }
 
 #[test]
@@ -361,7 +361,7 @@ fn a_read_that_nobody_waits_for_is_asked_again_less_often() {
 fn calls_from_many_clients_that_fill_a_queue_do_not_shut_out_another() {
     let [account, payee] = [1, 2].map(|number| wallet(number).address());
     let calls: [&dyn Fn(u64) -> Call; 3] = [
-        &|_| Call::Look(payee),
+        &|_| Call::AccountInfo(payee),
         &|nth| {
             Call::Read(Query {
                 nonce: Nonce(u128::from(nth).to_le_bytes()),
@@ -421,16 +421,16 @@ fn calls_from_many_clients_that_fill_a_queue_do_not_shut_out_another() {
 fn long_replies_are_charged_to_the_client_who_asked_for_them() {
     let mut world = World::new(4, 40);
     let lock = world.transfer(1, 0, 2, 1);
-    let look = Look {
+    let look = AccountInfo {
         account: None,
         locks: vec![lock; 64],
         proof: None,
         depth: 64,
     };
     let answer = |id| {
-        Answer {
+        ReplyFrame {
             id,
-            reply: Reply::Look(Box::new(look.clone())),
+            reply: Reply::AccountInfo(Box::new(look.clone())),
         }
         .verified(&world.network)
         .unwrap()
@@ -447,7 +447,7 @@ fn long_replies_are_charged_to_the_client_who_asked_for_them() {
         Input::Call {
             client: 0,
             ticket: 0,
-            call: Call::Look(wallet(2).address()),
+            call: Call::AccountInfo(wallet(2).address()),
         },
     );
     for ticket in 1..4_000 {
@@ -456,7 +456,7 @@ fn long_replies_are_charged_to_the_client_who_asked_for_them() {
             Input::Call {
                 client: 1,
                 ticket,
-                call: Call::Look(lock.transfer.sender),
+                call: Call::AccountInfo(lock.transfer.sender),
             },
         );
     }
@@ -465,7 +465,7 @@ fn long_replies_are_charged_to_the_client_who_asked_for_them() {
         let Effect::Send { ask, .. } = effect else {
             panic!("{effect:?}")
         };
-        gateway.handle(now, Input::Answer(0, answer(ask.id)));
+        gateway.handle(now, Input::Reply(0, answer(ask.id)));
     }
 
     let ended = std::iter::from_fn(|| gateway.poll()).map(|effect| match effect {

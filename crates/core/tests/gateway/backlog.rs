@@ -181,7 +181,7 @@ fn a_needed_validator_that_cannot_join_is_offered_a_relay_however_soon_its_runs_
     assert!(
         world
             .requests()
-            .any(|(to, request)| matches!(request, Request::Relay(_)) && to == [1])
+            .any(|(to, request)| matches!(request, Request::OfferToRelay(_)) && to == [1])
     );
 }
 

@@ -4,7 +4,7 @@ use crate::{load::pay, scripted::Role, world::World};
 use lantern_core::gateway::{Effect, Input};
 use lantern_protocol::{
     Digest, Millis, Slot, Verify,
-    wire::{Answer, Ask, Rejection, Reply, Request},
+    wire::{Reply, ReplyFrame, Request, RequestError, RequestFrame},
 };
 use std::collections::BTreeMap;
 
@@ -122,7 +122,7 @@ fn liars_that_say_settled_in_a_backlog_do_not_get_everyone_asked_for_receipts() 
         if let Effect::Send {
             to,
             ask:
-                Ask {
+                RequestFrame {
                     id,
                     request: Request::Receipt(_),
                 },
@@ -155,7 +155,7 @@ fn nor_does_an_accomplice_that_was_not_asked() {
             if let Effect::Send {
                 to,
                 ask:
-                    Ask {
+                    RequestFrame {
                         id,
                         request: Request::Receipt(_),
                     },
@@ -163,13 +163,13 @@ fn nor_does_an_accomplice_that_was_not_asked() {
             {
                 *asked.entry(id).or_default() += to.len();
                 for liar in 0..3 {
-                    let answer = Answer {
+                    let answer = ReplyFrame {
                         id,
-                        reply: Reply::Rejected(Rejection::NotKept),
+                        reply: Reply::Rejected(RequestError::NotKept),
                     };
                     world.input(
                         0,
-                        Input::Answer(liar, answer.verified(&world.network).unwrap()),
+                        Input::Reply(liar, answer.verified(&world.network).unwrap()),
                     );
                 }
             }

@@ -8,7 +8,7 @@ use lantern_core::gateway::{Effect, Input};
 use lantern_protocol::{
     Verify,
     api::Code,
-    wire::{Answer, Letter, Reply, Request},
+    wire::{RelayedMessage, Reply, ReplyFrame, Request},
 };
 
 fn many(world: &World, count: u64) -> Vec<lantern_protocol::SignedTransfer> {
@@ -304,31 +304,31 @@ fn an_offer_to_relay_names_only_the_validators_that_the_gateway_hears() {
 
     let offer = world
         .requests()
-        .find(|(_, request)| matches!(request, Request::Relay(_)));
+        .find(|(_, request)| matches!(request, Request::OfferToRelay(_)));
     assert_eq!(
         offer.map(|(_, request)| request.clone()),
-        Some(Request::Relay(vec![1, 2, 3]))
+        Some(Request::OfferToRelay(vec![1, 2, 3]))
     );
 }
 
 #[test]
 fn letters_are_carried_only_for_a_validator_that_keeps_saying_not_yet() {
     let mut world = World::new(4, 20);
-    let letter = world.validators[1].sign(Letter {
+    let relayed = world.validators[1].sign(RelayedMessage {
         to: 2,
-        mail: Vec::new(),
+        payload: Vec::new(),
     });
     let hand_over = |world: &mut World| {
-        let answer = Answer {
+        let answer = ReplyFrame {
             id: 0,
-            reply: Reply::Letter(letter.clone()),
+            reply: Reply::Relayed(relayed.clone()),
         }
         .verified(&world.network)
         .unwrap();
-        world.input(0, Input::Answer(1, answer));
+        world.input(0, Input::Reply(1, answer));
         world
             .requests()
-            .any(|(to, request)| to == [2] && *request == Request::Letter(letter.clone()))
+            .any(|(to, request)| to == [2] && *request == Request::Relayed(relayed.clone()))
     };
     assert!(!hand_over(&mut world));
     world.cast(0..1, Role::Dark);
@@ -339,33 +339,33 @@ fn letters_are_carried_only_for_a_validator_that_keeps_saying_not_yet() {
     }
     let offers: Vec<_> = world
         .requests()
-        .filter(|(_, request)| matches!(request, Request::Relay(_)))
+        .filter(|(_, request)| matches!(request, Request::OfferToRelay(_)))
         .collect();
     assert!(!offers.is_empty() && offers.iter().all(|(to, _)| *to == [1]));
     assert!(hand_over(&mut world));
 
-    // Its letters share a link with our batches, so a liar must not be able to fill it.
-    let letter = world.validators[1].sign(Letter {
+    // Its relayed messages share a link with our batches, so a liar must not be able to fill it.
+    let relayed = world.validators[1].sign(RelayedMessage {
         to: 3,
-        mail: vec![0; 1 << 20],
+        payload: vec![0; 1 << 20],
     });
-    let answer = Answer {
+    let answer = ReplyFrame {
         id: 0,
-        reply: Reply::Letter(letter),
+        reply: Reply::Relayed(relayed),
     }
     .verified(&world.network)
     .unwrap();
     let carried = |world: &World| {
         world
             .requests()
-            .filter(|(to, it)| *to == [3] && matches!(it, Request::Letter(_)))
+            .filter(|(to, it)| *to == [3] && matches!(it, Request::Relayed(_)))
             .count()
     };
-    (0..50).for_each(|_| world.input(0, Input::Answer(1, answer.clone())));
+    (0..50).for_each(|_| world.input(0, Input::Reply(1, answer.clone())));
     let at_once = carried(&world);
     assert!((1..10).contains(&at_once), "{at_once}");
     world.run(1_000);
-    world.input(0, Input::Answer(1, answer));
+    world.input(0, Input::Reply(1, answer));
     assert_eq!(carried(&world), at_once + 1);
 }
 
@@ -386,7 +386,7 @@ fn those_who_have_yet_to_vote_are_sent_one_vouch_that_holds() {
     };
     assert_eq!((to, votes.len()), (&[3, 4, 5, 6][..], 3));
     assert!(
-        lantern_protocol::wire::Ask {
+        lantern_protocol::wire::RequestFrame {
             id: 0,
             request: batch.clone()
         }

@@ -94,12 +94,14 @@ impl Scripted {
         })
     }
 
-    pub fn answer(&mut self, Ask { id, request }: Ask) -> Option<Reply> {
+    pub fn answer(&mut self, RequestFrame { id, request }: RequestFrame) -> Option<Reply> {
         match request {
             _ if self.role == Role::Dark => None,
-            Request::Vote(_) if self.role == Role::Busy => Some(Reply::Rejected(Rejection::Busy)),
+            Request::Vote(_) if self.role == Role::Busy => {
+                Some(Reply::Rejected(RequestError::Busy))
+            }
             Request::Vote(_) if self.role == Role::Joining => {
-                Some(Reply::Rejected(Rejection::NotReady))
+                Some(Reply::Rejected(RequestError::NotReady))
             }
             Request::Vote(batch) => Some(self.vote(&batch)),
             Request::Certify(certificate) => self.settle(certificate).and(None),
@@ -108,7 +110,7 @@ impl Scripted {
                 Some(Reply::Delivered(Delivery::Parked))
             }
             Request::Deliver(_) => Some(Reply::Delivered(Delivery::Settled)),
-            Request::Look(address) => {
+            Request::AccountInfo(address) => {
                 let mut account = *self.account(address);
                 account.next += if self.role == Role::Refuser {
                     1 << 40
@@ -121,7 +123,7 @@ impl Scripted {
                     .filter(|it| it.transfer.sender == address)
                     .copied()
                     .collect();
-                Some(Reply::Look(Box::new(Look {
+                Some(Reply::AccountInfo(Box::new(AccountInfo {
                     account: Some(account),
                     depth: MAX_DEPTH,
                     locks,
@@ -129,15 +131,15 @@ impl Scripted {
                 })))
             }
             Request::Read(read) => {
-                let mark = Mark {
+                let barrier = ReadBarrier {
                     read: read.id(),
                     position: self.end(),
                     skipped: Vec::new(),
                 };
                 self.reads.insert(id, read);
-                Some(Reply::Mark(self.sign(mark)))
+                Some(Reply::ReadBarrier(self.sign(barrier)))
             }
-            Request::Meet(marks) if self.reads_out => self.read_out(id, &marks),
+            Request::AwaitBarriers(barriers) if self.reads_out => self.read_out(id, &barriers),
             Request::Payments { accounts, from } => {
                 let mut page = self.payments(|recipient| accounts.contains(recipient), from);
                 page.bundles.extend(self.stuffing.iter().cloned());
@@ -207,15 +209,15 @@ impl Scripted {
                 Role::SignsAnything => None,
                 Role::Refuser if dice < 128 => {
                     let lies = [
-                        Refusal::Settled,
-                        Refusal::Unopened,
-                        Refusal::Conflict(Box::new(batch.get(0))),
+                        VoteRefusal::Settled,
+                        VoteRefusal::Unopened,
+                        VoteRefusal::Conflict(Box::new(batch.get(0))),
                     ];
                     Some((0, lies[usize::from(dice % 3)].clone()))
                 }
-                Role::Shallow if leaves.len() > 1 => Some((1, Refusal::TooDeep { depth: 1 })),
-                Role::Settler => Some((0, Refusal::Settled)),
-                Role::Nibbler if run % 4 == 3 => Some((0, Refusal::Unopened)),
+                Role::Shallow if leaves.len() > 1 => Some((1, VoteRefusal::TooDeep { depth: 1 })),
+                Role::Settler => Some((0, VoteRefusal::Settled)),
+                Role::Nibbler if run % 4 == 3 => Some((0, VoteRefusal::Unopened)),
                 _ => self.check(leaves.map(|leaf| batch.get(leaf))),
             };
             if let Some((accepted, refusal)) = refused {
@@ -238,7 +240,7 @@ impl Scripted {
         }
     }
 
-    fn check(&mut self, run: impl Iterator<Item = SignedTransfer>) -> Option<(u16, Refusal)> {
+    fn check(&mut self, run: impl Iterator<Item = SignedTransfer>) -> Option<(u16, VoteRefusal)> {
         let mut spent = 0;
         for (signed, offset) in run.zip(0..) {
             let Transfer {
@@ -250,16 +252,18 @@ impl Scripted {
             let Account { next, balance, .. } = *self.account(sender);
             let lock = self.signed.get(&signed.transfer.slot()).copied();
             let refusal = match lock {
-                _ if offset == self.depth => Refusal::TooDeep { depth: self.depth },
+                _ if offset == self.depth => VoteRefusal::TooDeep { depth: self.depth },
                 Some(lock)
                     if sequence < next && self.remembers && lock.transfer == signed.transfer =>
                 {
                     continue;
                 }
-                _ if sequence < next => Refusal::Settled,
-                _ if offset == 0 && sequence > next => Refusal::Gap { next },
-                Some(lock) if lock.transfer != signed.transfer => Refusal::Conflict(Box::new(lock)),
-                _ if spent + amount > balance => Refusal::Unfunded {
+                _ if sequence < next => VoteRefusal::Settled,
+                _ if offset == 0 && sequence > next => VoteRefusal::Gap { next },
+                Some(lock) if lock.transfer != signed.transfer => {
+                    VoteRefusal::Conflict(Box::new(lock))
+                }
+                _ if spent + amount > balance => VoteRefusal::Unfunded {
                     available: balance - spent,
                 },
                 _ => {
@@ -318,14 +322,16 @@ impl Scripted {
             .iter()
             .skip(from)
             .map(move |(batch, certificate)| {
-                let (shortfalls, prover) =
-                    (certificate.shortfalls(&self.network), Prover::new(batch));
+                let (shortfalls, builder) = (
+                    certificate.shortfalls(&self.network),
+                    InclusionBuilder::new(batch),
+                );
                 let leaves = batch
                     .prefixes(&shortfalls)
                     .flatten()
                     .filter(|&leaf| wanted(&batch.transfers()[leaf]));
                 Bundle {
-                    inclusions: leaves.map(|leaf| prover.inclusion(leaf)).collect(),
+                    inclusions: leaves.map(|leaf| builder.inclusion(leaf)).collect(),
                     certificate: certificate.clone(),
                 }
             })
@@ -336,9 +342,9 @@ impl Scripted {
             .bundles(0, |it| it.slot() == slot)
             .find_map(|bundle| bundle.receipts().next());
         match found {
-            _ if self.role == Role::Refuser => Reply::Rejected(Rejection::NotKept),
-            None => Reply::Rejected(Rejection::Unsettled),
-            Some(_) if !self.keeps => Reply::Rejected(Rejection::NotKept),
+            _ if self.role == Role::Refuser => Reply::Rejected(RequestError::NotKept),
+            None => Reply::Rejected(RequestError::Unsettled),
+            Some(_) if !self.keeps => Reply::Rejected(RequestError::NotKept),
             Some(receipt) => Reply::Receipt(Box::new(receipt)),
         }
     }
@@ -375,8 +381,8 @@ impl Scripted {
     }
 
     /// A liar's counters do not match the root that it signs.
-    fn read_out(&mut self, id: u64, marks: &[Signed<Mark>]) -> Option<Reply> {
-        assert!(!marks.is_empty());
+    fn read_out(&mut self, id: u64, barriers: &[Signed<ReadBarrier>]) -> Option<Reply> {
+        assert!(!barriers.is_empty());
         let read = self.reads.remove(&id)?;
         let count = |query: &Query| {
             let account = self.account(query.account);
@@ -388,7 +394,7 @@ impl Scripted {
             }
         };
         let mut counters: Vec<_> = read.queries.iter().map(count).collect();
-        let readout = self.sign(Readout {
+        let read_result = self.sign(ReadResult {
             leaves: counters.len() as u32,
             root: read.tree(&counters).root(),
         });
@@ -397,6 +403,6 @@ impl Scripted {
             Role::WrongBatch => counters.clear(),
             _ => {}
         }
-        Some(Reply::Readout(counters, readout))
+        Some(Reply::ReadResult(counters, read_result))
     }
 }

@@ -7,7 +7,7 @@ use crate::{
 use lantern_core::gateway::{Effect, Input};
 use lantern_protocol::{
     Millis, ValidatorId, Verify,
-    wire::{Answer, Request},
+    wire::{ReplyFrame, Request},
 };
 use std::ops::Range;
 
@@ -159,14 +159,11 @@ fn a_second_vote_takes_back_nothing_that_the_first_covered() {
         _ => None,
     });
     let ask = first_ask.unwrap();
-    let answer = Answer {
+    let answer = ReplyFrame {
         id: ask.id,
         reply: world.validators[1].answer(ask).unwrap(),
     };
-    world.input(
-        0,
-        Input::Answer(1, answer.verified(&world.network).unwrap()),
-    );
+    world.input(0, Input::Reply(1, answer.verified(&world.network).unwrap()));
     assert_eq!(
         world.confirmed.len(),
         9,

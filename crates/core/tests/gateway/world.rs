@@ -10,8 +10,8 @@ use std::{
 };
 
 enum Packet {
-    Ask(usize, ValidatorId, Ask),
-    Answer(usize, ValidatorId, Answer),
+    Request(usize, ValidatorId, RequestFrame),
+    Reply(usize, ValidatorId, ReplyFrame),
     /// For this gateway, from the other.
     Sibling(usize, SiblingMessage),
 }
@@ -144,7 +144,7 @@ impl World {
     /// Loses what waits for a validator, as a dropped link does.
     pub fn forget_queue(&mut self, validator: ValidatorId) {
         self.packets
-            .retain(|_, it| !matches!(it, Packet::Ask(_, to, _) if *to == validator));
+            .retain(|_, it| !matches!(it, Packet::Request(_, to, _) if *to == validator));
         self.busy_until_us[usize::from(validator)] = 0;
     }
 
@@ -246,14 +246,14 @@ impl World {
                 .filter(|entry| entry.key().0 <= self.now)
             {
                 match entry.remove() {
-                    Packet::Ask(gateway, to, ask) => self.serve(gateway, to, ask),
+                    Packet::Request(gateway, to, ask) => self.serve(gateway, to, ask),
                     Packet::Sibling(gateway, message) => {
                         self.input(gateway, Input::Sibling(0, message))
                     }
-                    Packet::Answer(gateway, from, answer) => {
+                    Packet::Reply(gateway, from, answer) => {
                         self.input(
                             gateway,
-                            Input::Answer(from, answer.verified(&self.network).unwrap()),
+                            Input::Reply(from, answer.verified(&self.network).unwrap()),
                         );
                     }
                 }
@@ -291,7 +291,7 @@ impl World {
         }
     }
 
-    fn serve(&mut self, gateway: usize, validator: ValidatorId, ask: Ask) {
+    fn serve(&mut self, gateway: usize, validator: ValidatorId, ask: RequestFrame) {
         let (at, id) = (usize::from(validator), ask.id);
         self.validators[at].queue_ms =
             (self.busy_until_us[at] / 1_000).saturating_sub(self.now + self.round_trips[at] / 2);
@@ -308,7 +308,7 @@ impl World {
         if let Some(reply) = self.validators[at].answer(ask) {
             self.post(
                 self.now + self.round_trips[at] / 2,
-                Packet::Answer(gateway, validator, Answer { id, reply }),
+                Packet::Reply(gateway, validator, ReplyFrame { id, reply }),
             );
         }
     }
@@ -369,7 +369,7 @@ impl World {
         }
     }
 
-    fn send(&mut self, gateway: usize, validator: ValidatorId, ask: Ask) {
+    fn send(&mut self, gateway: usize, validator: ValidatorId, ask: RequestFrame) {
         let at = usize::from(validator);
         let transfers = if let Request::Vote(batch) = &ask.request {
             batch.signatures.len() as u64
@@ -378,12 +378,12 @@ impl World {
         };
         let arrival_us = 1_000 * (self.now + self.round_trips[at] / 2);
         if self.sheds && transfers > 0 && self.busy_until_us[at] > arrival_us + 1_000_000 {
-            let answer = Answer {
+            let answer = ReplyFrame {
                 id: ask.id,
-                reply: Reply::Rejected(Rejection::Busy),
+                reply: Reply::Rejected(RequestError::Busy),
             };
             let due = self.busy_until_us[at] / 1_000 + self.round_trips[at] / 2;
-            return self.post(due, Packet::Answer(gateway, validator, answer));
+            return self.post(due, Packet::Reply(gateway, validator, answer));
         }
         let cost_us = self.cost_us
             + if at == self.laggard.0 {
@@ -394,7 +394,7 @@ impl World {
         self.busy_until_us[at] = self.busy_until_us[at].max(arrival_us) + transfers * cost_us;
         self.post(
             self.busy_until_us[at] / 1_000,
-            Packet::Ask(gateway, validator, ask),
+            Packet::Request(gateway, validator, ask),
         );
     }
 }

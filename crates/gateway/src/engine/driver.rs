@@ -1,9 +1,9 @@
 //! The engine's thread: it turns messages into the core's inputs, and the core's effects into messages.
 
 use super::{
-    allowance::Allowance,
     intake::{Checked, Findings, Intake, Submission},
     padding::Padding,
+    reply_limit::ReplyLimit,
     watch::{Snapshot, Watch},
 };
 use crate::{Settings, problem::retry_after_ms, trace::Tracer};
@@ -18,7 +18,7 @@ use lantern_net::{Frame, Grant, Link};
 use lantern_protocol::{
     Address, Bundle, DoubleVote, Network, Receipt, SignedTransfer, Slot, ValidatorId, Verified,
     api::{Code, Outcome, PaymentEvent},
-    wire::{Answer, Request},
+    wire::{ReplyFrame, Request},
 };
 use parking_lot::Mutex;
 use std::{
@@ -74,7 +74,7 @@ pub enum Message {
     },
     Unsubscribe(Ticket),
     Checked(Findings),
-    Answer(ValidatorId, Verified<Answer>, Grant),
+    Reply(ValidatorId, Verified<ReplyFrame>, Grant),
     Link(ValidatorId, bool),
     Sibling(SiblingId, SiblingMessage, Grant),
     SiblingLink(SiblingId, bool),
@@ -89,7 +89,7 @@ impl Message {
     fn is_urgent(&self) -> bool {
         matches!(
             self,
-            Self::Answer(..)
+            Self::Reply(..)
                 | Self::Link(..)
                 | Self::Sibling(_, SiblingMessage::Status(_), _)
                 | Self::SiblingLink(..)
@@ -109,7 +109,7 @@ pub enum Sink {
 pub struct Driver {
     gateway: Gateway,
     links: Vec<Link>,
-    allowances: Vec<Arc<Mutex<Allowance>>>,
+    reply_limits: Vec<Arc<Mutex<ReplyLimit>>>,
     siblings: Vec<Link>,
     padding: Padding,
     intake: Intake,
@@ -126,7 +126,7 @@ impl Driver {
     pub fn new(
         network: Arc<Network>,
         settings: Settings,
-        (links, allowances): (Vec<Link>, Vec<Arc<Mutex<Allowance>>>),
+        (links, reply_limits): (Vec<Link>, Vec<Arc<Mutex<ReplyLimit>>>),
         siblings: Vec<Link>,
         inbox: Sender<Message>,
         tracer: Arc<Tracer>,
@@ -136,7 +136,7 @@ impl Driver {
             padding: Padding::new(settings.padding_kib),
             gateway: Gateway::new(network.clone(), settings, rand::random()),
             links,
-            allowances,
+            reply_limits,
             siblings,
             intake: Intake::new(network.clone(), inbox),
             watch: Watch::new(network.clone()),
@@ -298,7 +298,7 @@ impl Driver {
                     self.unconfirmed(ticket, refused, Code::Overloaded.into());
                 }
             }
-            Message::Answer(from, answer, _share) => self.input(Input::Answer(from, answer)),
+            Message::Reply(from, answer, _share) => self.input(Input::Reply(from, answer)),
             Message::Link(validator, up) => {
                 self.input(Input::Link { validator, up });
                 self.padding.set_link(validator, up);
@@ -353,13 +353,16 @@ impl Driver {
                 Effect::Send { to, ask } => {
                     self.tracer.sent(Instant::now(), &ask);
                     let frame = Frame::packed(&ask);
-                    if matches!(ask.request, Request::Look(_) | Request::Undecided(..)) {
+                    if matches!(
+                        ask.request,
+                        Request::AccountInfo(_) | Request::Undecided(..)
+                    ) {
                         for &validator in &to {
-                            self.allowances[usize::from(validator)].lock().ask();
+                            self.reply_limits[usize::from(validator)].lock().ask();
                         }
                     }
                     let send = match ask.request {
-                        Request::Letter(_) => Link::send_last,
+                        Request::Relayed(_) => Link::send_last,
                         _ => Link::send,
                     };
                     to.into_iter().for_each(|validator| {

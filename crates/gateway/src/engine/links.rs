@@ -5,17 +5,17 @@
 //!
 //! Any client can have looks and lists asked for, faster than they can be checked. So those have room of their own, and
 //! are dropped when it is full: to wait for it would leave the votes behind them unread. The rules ask again. An
-//! `allowance` keeps a Byzantine validator from making use of that.
+//! `reply_limit` keeps a Byzantine validator from making use of that.
 //!
 //! An answer is checked before the rules can say whether it was wanted, so a Byzantine validator can send good
 //! signatures without end. Each link therefore has a small allowance of time. Links that have used theirs take
 //! turns on one thread, which bounds what all Byzantine validators together can cost.
 
-use super::{allowance::Allowance, driver::Message};
+use super::{driver::Message, reply_limit::ReplyLimit};
 use crate::trace::Tracer;
 use lantern_net::{Budget, Dialer, Identity, Link, LinkEvent, LinkLimits, Received};
 use lantern_protocol::{
-    Invalid, Network, SecretKey, ValidatorId, Verified, Verify, decode, wire::Answer,
+    Invalid, Network, SecretKey, ValidatorId, Verified, Verify, decode, wire::ReplyFrame,
 };
 use parking_lot::Mutex;
 use std::{
@@ -36,7 +36,7 @@ const LOOK: u8 = 3;
 const LIST: u8 = 6;
 
 /// The room for one link's looks and lists: three of the longest, or 500 ordinary ones.
-const SURVEY_BYTES: usize = 2 << 20;
+const QUORUM_CALL_BYTES: usize = 2 << 20;
 
 /// No honest validator sends an invalid answer, so its link rests after each.
 const PENALTY: Duration = Duration::from_millis(200);
@@ -63,10 +63,10 @@ pub fn dial(
     key: Option<&SecretKey>,
     inbox: &Sender<Message>,
     tracer: &Arc<Tracer>,
-) -> (Vec<Link>, Vec<Arc<Mutex<Allowance>>>) {
+) -> (Vec<Link>, Vec<Arc<Mutex<ReplyLimit>>>) {
     let overtime = Arc::new(Semaphore::new(1));
     let start_checker = |validator| {
-        // The link's limits, or the room for surveys, bound what this channel holds.
+        // The link's limits, or the room for quorum calls, bound what this channel holds.
         let (sink, events) = unbounded_channel();
         let checker = Checker {
             network: network.clone(),
@@ -83,13 +83,13 @@ pub fn dial(
         .zip(endpoints);
     members
         .map(|((validator, member), endpoint)| {
-            let allowance = Arc::new(Mutex::new(Allowance::new(Instant::now())));
+            let reply_limit = Arc::new(Mutex::new(ReplyLimit::new(Instant::now())));
             let sorter = Sorter {
-                allowance: allowance.clone(),
+                reply_limit: reply_limit.clone(),
                 urgent: start_checker(validator),
                 bulk: start_checker(validator),
-                surveys: start_checker(validator),
-                survey_room: Budget::new(SURVEY_BYTES, SURVEY_BYTES),
+                quorum_calls: start_checker(validator),
+                quorum_call_room: Budget::new(QUORUM_CALL_BYTES, QUORUM_CALL_BYTES),
                 identity: Identity::key(member.key),
             };
             let dialer = Dialer::new(endpoint, member.key, key);
@@ -99,7 +99,7 @@ pub fn dial(
                     sorter.sort(event);
                 }
             });
-            (link, allowance)
+            (link, reply_limit)
         })
         .unzip()
 }
@@ -108,9 +108,9 @@ pub fn dial(
 struct Sorter {
     urgent: UnboundedSender<LinkEvent>,
     bulk: UnboundedSender<LinkEvent>,
-    surveys: UnboundedSender<LinkEvent>,
-    survey_room: Budget,
-    allowance: Arc<Mutex<Allowance>>,
+    quorum_calls: UnboundedSender<LinkEvent>,
+    quorum_call_room: Budget,
+    reply_limit: Arc<Mutex<ReplyLimit>>,
     identity: Identity,
 }
 
@@ -120,7 +120,7 @@ impl Sorter {
         if let LinkEvent::Received(Received { bytes, share }) = &mut event {
             match bytes.get(size_of::<u64>()) {
                 Some(&(LOOK | LIST)) => {
-                    if let Err(until) = self.allowance.lock().spend(Instant::now(), bytes.len()) {
+                    if let Err(until) = self.reply_limit.lock().spend(Instant::now(), bytes.len()) {
                         share.resize(LinkLimits::default().receive_bytes);
                         tokio::spawn(async move {
                             tokio::time::sleep_until(until.into()).await;
@@ -128,11 +128,12 @@ impl Sorter {
                         });
                         return;
                     }
-                    let Some(room) = self.survey_room.try_take(self.identity, bytes.len()) else {
+                    let Some(room) = self.quorum_call_room.try_take(self.identity, bytes.len())
+                    else {
                         return;
                     };
                     *share = room;
-                    checker = &self.surveys;
+                    checker = &self.quorum_calls;
                 }
                 Some(&kind) if kind != VOTE && bytes.len() > SMALL => checker = &self.bulk,
                 _ => {}
@@ -163,7 +164,7 @@ async fn listen(
                 Message::Link(validator, false)
             }
             LinkEvent::Received(Received { bytes, share }) => match checker.check(bytes).await {
-                Ok(answer) => Message::Answer(validator, answer, share),
+                Ok(answer) => Message::Reply(validator, answer, share),
                 Err(error) => {
                     tracing::debug!(validator, %error, "dropped an invalid answer");
                     tokio::time::sleep(PENALTY).await;
@@ -178,10 +179,10 @@ async fn listen(
 }
 
 impl Checker {
-    async fn check(&mut self, bytes: Vec<u8>) -> Result<Verified<Answer>, Invalid> {
+    async fn check(&mut self, bytes: Vec<u8>) -> Result<Verified<ReplyFrame>, Invalid> {
         let is_small = bytes.len() <= SMALL;
         let network = self.network.clone();
-        let check = move || decode::<Answer>(&bytes)?.verified(&network);
+        let check = move || decode::<ReplyFrame>(&bytes)?.verified(&network);
         self.run(is_small, check)
             .await
             .unwrap_or(Err(Invalid::Encoding))
@@ -260,7 +261,7 @@ async fn a_link_that_has_used_its_allowance_waits_its_turn_and_holds_up_no_other
 fn looks_and_lists_that_wait_to_be_checked_never_stop_a_link_being_read() {
     use lantern_protocol::{
         Nonce, Query, Signed, UndecidedPage, encode,
-        wire::{Look, Reply},
+        wire::{AccountInfo, Reply},
     };
     let key = SecretKey::from_seed(&[1; 32]);
     let query = Query {
@@ -279,7 +280,7 @@ fn looks_and_lists_that_wait_to_be_checked_never_stop_a_link_being_read() {
         statement,
         signature: key.sign("test", &[]),
     });
-    let look = Reply::Look(Box::new(Look {
+    let look = Reply::AccountInfo(Box::new(AccountInfo {
         account: None,
         depth: 16,
         locks: Vec::new(),
@@ -289,22 +290,22 @@ fn looks_and_lists_that_wait_to_be_checked_never_stop_a_link_being_read() {
     let (checker, waiting) = unbounded_channel();
     let identity = Identity::key(key.address());
     let sorter = Sorter {
-        allowance: Arc::new(Mutex::new(Allowance::new(Instant::now()))),
+        reply_limit: Arc::new(Mutex::new(ReplyLimit::new(Instant::now()))),
         urgent: checker.clone(),
         bulk: checker.clone(),
-        surveys: checker,
-        survey_room: Budget::new(SURVEY_BYTES, SURVEY_BYTES),
+        quorum_calls: checker,
+        quorum_call_room: Budget::new(QUORUM_CALL_BYTES, QUORUM_CALL_BYTES),
         identity,
     };
     let limit = LinkLimits::default().receive_bytes;
     let link = Budget::new(limit, limit);
     for reply in std::iter::repeat_n([look, list], 2_000).flatten() {
-        sorter.allowance.lock().ask();
-        let bytes = encode(&Answer { id: 0, reply });
+        sorter.reply_limit.lock().ask();
+        let bytes = encode(&ReplyFrame { id: 0, reply });
         let share = link
             .try_take(identity, bytes.len())
             .expect("the link has room");
         sorter.sort(LinkEvent::Received(Received { bytes, share }));
     }
-    assert!((1..=SURVEY_BYTES / Budget::OVERHEAD).contains(&waiting.len()));
+    assert!((1..=QUORUM_CALL_BYTES / Budget::OVERHEAD).contains(&waiting.len()));
 }

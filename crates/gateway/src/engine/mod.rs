@@ -3,11 +3,11 @@
 //! That thread never checks a signature and never waits. Senders' signatures are checked by the `intake`,
 //! and validators' by each of the `links`. Whatever waits in its inbox holds a share of some bound.
 
-mod allowance;
 mod driver;
 mod intake;
 mod links;
 mod padding;
+mod reply_limit;
 mod siblings;
 mod watch;
 
@@ -210,8 +210,8 @@ impl Engine {
 
     /// Takes a few validators' word on an account.
     pub async fn look(&self, address: Address) -> Result<AccountView, Problem> {
-        match self.call(Call::Look(address)).await? {
-            Response::Look(view) => Ok(*view),
+        match self.call(Call::AccountInfo(address)).await? {
+            Response::AccountInfo(view) => Ok(*view),
             other => unreachable!("a look ended in {other:?}"),
         }
     }

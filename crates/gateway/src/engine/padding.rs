@@ -5,7 +5,7 @@
 use lantern_net::{Frame, Link};
 use lantern_protocol::{
     ValidatorId,
-    wire::{Ask, Request},
+    wire::{Request, RequestFrame},
 };
 use std::{
     collections::VecDeque,
@@ -28,7 +28,7 @@ pub struct Padding {
 impl Padding {
     /// Sends `kib` down each.
     pub fn new(kib: usize) -> Self {
-        let frame = Frame::new(&Ask {
+        let frame = Frame::new(&RequestFrame {
             id: 0,
             request: Request::Padding(vec![0; FRAME_KIB << 10]),
         });

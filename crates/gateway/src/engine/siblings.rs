@@ -7,8 +7,8 @@ use super::driver::Message;
 use crate::Sibling;
 use lantern_core::gateway::SiblingId;
 use lantern_net::{
-    Acceptor, Budget, Connection, Dialer, Error, Identity, Link, LinkEvent, LinkLimits, Outbox,
-    Places,
+    Acceptor, Budget, Connection, Dialer, Error, Identity, Link, LinkEvent, LinkLimits, Places,
+    SendQueue,
 };
 use lantern_protocol::{SecretKey, decode};
 use std::{
@@ -122,7 +122,7 @@ async fn hear(
     };
 
     // Nothing is said this way but heartbeats.
-    let silence = Outbox::new(0);
+    let silence = SendQueue::new(0);
     tokio::select! {
         ended = read => ended,
         ended = writer.drain(&silence) => ended,

@@ -14,7 +14,7 @@ use lantern_protocol::{
     Millis, ValidatorId,
     api::{Breakdown, Stage},
     decode,
-    wire::{Answer, Ask, Reply, Request, Timing},
+    wire::{Reply, ReplyFrame, Request, RequestFrame, Timing},
 };
 use parking_lot::Mutex;
 use std::{
@@ -105,7 +105,7 @@ impl Tracer {
     }
 
     /// Notes that `ask` is being sent.
-    pub fn sent(&self, now: Instant, ask: &Ask) {
+    pub fn sent(&self, now: Instant, ask: &RequestFrame) {
         if matches!(ask.request, Request::Vote(_)) {
             self.sent_batch(now, ask.id);
         }
@@ -133,7 +133,7 @@ impl Tracer {
             return true;
         };
 
-        match Answer::peek(&received.bytes) {
+        match ReplyFrame::peek(&received.bytes) {
             Some((id, Reply::VOTE)) => self.voted(Instant::now(), validator, id),
             Some((id, Reply::TIMING)) => {
                 if let Ok(Reply::Timing(timing)) = decode(&received.bytes[size_of::<u64>()..]) {

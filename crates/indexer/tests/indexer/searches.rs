@@ -8,7 +8,7 @@ use axum::{Json, Router, routing::get};
 use lantern_client::{Error, History};
 use lantern_indexer::Database;
 use lantern_protocol::{
-    Entry, Prover, Receipt, Reference, Shortfall, Transfer,
+    Entry, InclusionBuilder, Receipt, Reference, Shortfall, Transfer,
     api::{Code, Problem},
     history::{Direction, MAX_LIMIT, Opening, Order, Page, Record, Search, VolumeQuery},
 };
@@ -123,7 +123,7 @@ async fn a_receipt_is_rebuilt_from_whatever_kind_of_entry_first_brought_its_tran
         unreachable!()
     };
     let receipt = Receipt {
-        inclusion: Prover::new(&batch).inclusion(36),
+        inclusion: InclusionBuilder::new(&batch).inclusion(36),
         certificate,
     };
 

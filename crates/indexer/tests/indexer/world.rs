@@ -1,8 +1,11 @@
 //! A network whose validators do as a test says.
 
-use lantern_net::{Acceptor, Frame, NetworkFolder, Outbox, Peers};
+use lantern_net::{Acceptor, Frame, NetworkFolder, Peers, SendQueue};
 use lantern_protocol::{
-    wire::{Answer, Ask, Export, MAX_PAGE, Page, Phase, Rejection, Reply, Request, Status},
+    wire::{
+        Export, MAX_PAGE, Page, Phase, Reply, ReplyFrame, Request, RequestError, RequestFrame,
+        Status,
+    },
     *,
 };
 use parking_lot::Mutex;
@@ -177,7 +180,7 @@ impl Script {
                     entries,
                 })
             }
-            _ => Reply::Rejected(Rejection::Forbidden),
+            _ => Reply::Rejected(RequestError::Forbidden),
         })
     }
 
@@ -411,12 +414,12 @@ async fn converse(
     let Ok(mut connection) = Acceptor::new(&key(id)).accept(socket).await else {
         return;
     };
-    let outbox = Outbox::new(1 << 24);
+    let outbox = SendQueue::new(1 << 24);
     let answer = async {
         while let Ok(bytes) = connection.reader.next().await {
-            let ask: Ask = decode(&bytes).unwrap();
+            let ask: RequestFrame = decode(&bytes).unwrap();
             if let Some(reply) = script.lock().answer(&network, id.into(), ask.request) {
-                outbox.send(Frame::new(&Answer { id: ask.id, reply }));
+                outbox.send(Frame::new(&ReplyFrame { id: ask.id, reply }));
             }
         }
     };

@@ -65,7 +65,7 @@ impl Args {
         let scratch = Scratch::create(&self.out)?;
         let host = scratch.start(&self.spec()?, &self.out).await?;
         let folder = host.files.folder()?;
-        let client = Client::new(folder.network, &folder.peers.gateways)?.with_patience(PATIENCE);
+        let client = Client::new(folder.network, &folder.peers.gateways)?.with_timeout(PATIENCE);
 
         let (config, hooks) = self.configure(&host.files).await?;
         let mut service = Some(self.start(&host.files.root)?);

@@ -99,7 +99,7 @@ impl Args {
         let host = scratch.start(&spec, &self.out).await?;
         let mut folder = host.files.folder()?;
         let client =
-            Client::new(folder.network.clone(), &folder.peers.gateways)?.with_patience(PATIENCE);
+            Client::new(folder.network.clone(), &folder.peers.gateways)?.with_timeout(PATIENCE);
 
         let tap = Tap::before(&mut folder.peers.gateways).await?;
         let (mut service, hooks) = Service::start(&self, &host.files.root, &folder).await?;

@@ -11,7 +11,7 @@ use futures_util::future::join_all;
 use lantern_net::NetworkFolder;
 use lantern_protocol::{
     Reference, SignedBatch, Transfer, ValidatorId, Vote,
-    wire::{Rejection, Reply, Request},
+    wire::{Reply, Request, RequestError},
 };
 
 /// Each forgery is fined, and the real gateway with that key pays. So they are few.
@@ -43,7 +43,7 @@ pub async fn forge(exam: &Exam, folder: &NetworkFolder) {
             .iter()
             .map(|line| line.ask_then(Request::Vote(forged.clone()), Some(vouch.clone())));
         for (reply, id) in join_all(asks).await.into_iter().zip(&honest) {
-            if let Some(reply @ (Reply::Vote { .. } | Reply::Rejected(Rejection::Invalid(_)))) =
+            if let Some(reply @ (Reply::Vote { .. } | Reply::Rejected(RequestError::Invalid(_)))) =
                 reply
             {
                 let how = || format!("validator {id}, forgery {turn}: {reply:?}");

@@ -70,7 +70,7 @@ async fn read(exam: &Exam, name: &'static str, last: &Transfer) {
 async fn resend(exam: &Exam, signed: &SignedTransfer) {
     let gateway = exam.singles[rand::random_range(0..exam.singles.len())].clone();
     match gateway
-        .with_patience(Duration::from_secs(1))
+        .with_timeout(Duration::from_secs(1))
         .pay(signed)
         .await
     {

@@ -17,7 +17,7 @@ use futures_util::{
 };
 use lantern_checker::{Act, Event};
 use lantern_protocol::{
-    Certificate, Prover, Receipt, SignedTransfer, ValidatorId, Verify, Vote, encode,
+    Certificate, InclusionBuilder, Receipt, SignedTransfer, ValidatorId, Verify, Vote, encode,
 };
 use rand::seq::SliceRandom;
 use std::sync::Arc;
@@ -125,7 +125,7 @@ async fn make(exam: &Exam, index: u64) -> Option<Pocket> {
     votes.sort_unstable_by_key(|vote| vote.voter);
     let certificate = Certificate { header, votes };
     let receipt = Receipt {
-        inclusion: Prover::new(&first.batch).inclusion(0),
+        inclusion: InclusionBuilder::new(&first.batch).inclusion(0),
         certificate,
     };
     receipt.verify(network).ok()?;

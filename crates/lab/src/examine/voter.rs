@@ -8,7 +8,7 @@ use crate::{
 use lantern_checker::{Event, Fault};
 use lantern_protocol::{
     Nonce, Position, Query, Read, SignedBatch, ValidatorId,
-    wire::{Phase, Refusal, Reply, Request},
+    wire::{Phase, Reply, Request, VoteRefusal},
 };
 use rand::seq::IndexedRandom;
 use std::time::Duration;
@@ -38,13 +38,13 @@ pub async fn press(exam: &Exam, id: ValidatorId) {
                 account,
             }],
         };
-        let (vote, mark, look) = tokio::join!(
+        let (vote, barrier, look) = tokio::join!(
             exam.ask(id, Request::Vote(rivals.clone())),
             exam.ask(id, Request::Read(read)),
-            exam.ask(id, Request::Look(account)),
+            exam.ask(id, Request::AccountInfo(account)),
         );
         if before.is_some_and(|it| it != Phase::Voting) && phase(exam, id).await == before {
-            let silent = [&vote, &mark, &look]
+            let silent = [&vote, &barrier, &look]
                 .iter()
                 .all(|it| matches!(it, None | Some(Reply::Rejected(_))));
             exam.check(
@@ -53,7 +53,7 @@ pub async fn press(exam: &Exam, id: ValidatorId) {
                 || {
                     format!(
                         "validator {id}, {before:?}, said {:.300}",
-                        format!("{look:?} {mark:?} {vote:?}")
+                        format!("{look:?} {barrier:?} {vote:?}")
                     )
                 },
             );
@@ -71,11 +71,11 @@ pub async fn press(exam: &Exam, id: ValidatorId) {
             }
             let locks = refusals
                 .iter()
-                .filter(|it| matches!(it, Refusal::Conflict(_)));
+                .filter(|it| matches!(it, VoteRefusal::Conflict(_)));
             locks.for_each(|_| exam.saw("rivals refused on a lock alone"));
         }
-        if let Some(Reply::Mark(mark)) = mark {
-            let position = mark.statement.position;
+        if let Some(Reply::ReadBarrier(barrier)) = barrier {
+            let position = barrier.statement.position;
             if let Some((earlier, at)) = last.replace((position, exam.clock.now())) {
                 let how = || format!("validator {id} signed {earlier:?}, and then {position:?}");
                 exam.check(
@@ -107,7 +107,9 @@ async fn remembers(exam: &Exam, id: ValidatorId, vanished: Micros) {
         .filter(|(at, _)| at + SECOND < vanished)
         .take(PAYERS as usize)
     {
-        if let Some(Reply::Look(look)) = exam.ask(id, Request::Look(transfer.sender)).await {
+        if let Some(Reply::AccountInfo(look)) =
+            exam.ask(id, Request::AccountInfo(transfer.sender)).await
+        {
             let held = look.account.is_some_and(|it| it.next > transfer.sequence);
             let how = || format!("validator {id} lacks {transfer:?}");
             exam.check("P10 its first answers hold what it had lost", held, how);

@@ -2,7 +2,9 @@
 //! shares the next, as in a validator's write-ahead log.
 
 use anyhow::{Context, Result};
-use lantern_net::{Acceptor, Connection, Error, Frame, Outbox, bind, keep_send_queue_short, widen};
+use lantern_net::{
+    Acceptor, Connection, Error, Frame, SendQueue, bind, keep_send_queue_short, widen,
+};
 use lantern_protocol::SecretKey;
 use std::{
     convert::Infallible,
@@ -28,7 +30,7 @@ const MAX_WAITING: usize = 256;
 const OUTBOX_BYTES: usize = 1 << 20;
 
 /// A batch, and where its acknowledgement goes.
-type Received = (Vec<u8>, Outbox);
+type Received = (Vec<u8>, SendQueue);
 
 /// Listens as a validator of `host` would.
 pub fn listen(host: &str, port: u16) -> Result<TcpListener> {
@@ -66,7 +68,7 @@ async fn read(
         mut reader, writer, ..
     } = acceptor.accept(socket).await?;
 
-    let acknowledgements = Outbox::new(OUTBOX_BYTES);
+    let acknowledgements = SendQueue::new(OUTBOX_BYTES);
     let receive = async {
         loop {
             let bytes = reader.next().await?;

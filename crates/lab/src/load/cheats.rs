@@ -14,9 +14,9 @@ use crate::{
 use futures_util::future::{BoxFuture, join, join_all};
 use lantern_checker::{Act, Event};
 use lantern_protocol::{
-    Certificate, MAX_BATCH, Prover, Receipt, SignedBatch, SignedTransfer, Transfer, ValidatorId,
-    Verify, Vote, encode,
-    wire::{Refusal, Reply, Request},
+    Certificate, InclusionBuilder, MAX_BATCH, Receipt, SignedBatch, SignedTransfer, Transfer,
+    ValidatorId, Verify, Vote, encode,
+    wire::{Reply, Request, VoteRefusal},
 };
 use rand::seq::SliceRandom;
 use std::{
@@ -31,7 +31,7 @@ const PAUSE: Duration = Duration::from_millis(100);
 /// A batch, and the votes on it so far.
 struct Attempt {
     batch: SignedBatch,
-    votes: Vec<(Vote, Vec<Refusal>)>,
+    votes: Vec<(Vote, Vec<VoteRefusal>)>,
 }
 
 /// Each of `rows` reaches about 40% of the validators, and its sender vanishes.
@@ -104,7 +104,7 @@ pub async fn withhold(run: Arc<Run>, due: Due) {
         let mut attempt = Attempt::new(&run, vec![due.signed]);
         attempt.show(&run, &everyone).await;
         // The validators may have finished it first.
-        if attempt.receipt(&run).is_some() || attempt.refused(&run, 0, &Refusal::Settled) {
+        if attempt.receipt(&run).is_some() || attempt.refused(&run, 0, &VoteRefusal::Settled) {
             break;
         }
         sleep(PAUSE).await;
@@ -260,7 +260,7 @@ impl Attempt {
 
     /// Whether an honest validator has locked or settled the transfer at `leaf`.
     fn taken(&self, run: &Run, leaf: u16) -> bool {
-        self.holders(run, leaf).next().is_some() || self.refused(run, leaf, &Refusal::Settled)
+        self.holders(run, leaf).next().is_some() || self.refused(run, leaf, &VoteRefusal::Settled)
     }
 
     /// The honest validators that voted for the transfer at `leaf`.
@@ -274,7 +274,7 @@ impl Attempt {
             .filter(|&voter| run.is_honest(voter))
     }
 
-    fn refused(&self, run: &Run, leaf: u16, reason: &Refusal) -> bool {
+    fn refused(&self, run: &Run, leaf: u16, reason: &VoteRefusal) -> bool {
         let honest = self
             .votes
             .iter()
@@ -298,7 +298,7 @@ impl Attempt {
             votes,
         };
         let receipt = Receipt {
-            inclusion: Prover::new(&self.batch.batch).inclusion(0),
+            inclusion: InclusionBuilder::new(&self.batch.batch).inclusion(0),
             certificate,
         };
         receipt.verify(&run.network).ok()?;

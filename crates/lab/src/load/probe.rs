@@ -56,8 +56,12 @@ pub async fn settled(run: &Run, slot: Slot, poll: Duration) {
 }
 
 async fn look(run: &Run, witness: ValidatorId, slot: Slot) -> (ValidatorId, Option<bool>) {
-    match run.line(witness).ask(Request::Look(slot.sender)).await {
-        Some(Reply::Look(look)) => (
+    match run
+        .line(witness)
+        .ask(Request::AccountInfo(slot.sender))
+        .await
+    {
+        Some(Reply::AccountInfo(look)) => (
             witness,
             Some(look.account.is_some_and(|it| it.next > slot.sequence)),
         ),

@@ -15,7 +15,7 @@ use anyhow::{Result, bail};
 use lantern_net::{Frame, Link, LinkEvent, LinkLimits, Received};
 use lantern_protocol::{
     Batch, Certificate, Entry, Header, MAX_RUN, Millis, SignedBatch, Slot, Verify, Vote, decode,
-    wire::{Answer, Ask, Rejection, Reply, Request},
+    wire::{Reply, ReplyFrame, Request, RequestError, RequestFrame},
 };
 use std::{
     collections::{BTreeMap, HashSet},
@@ -194,7 +194,7 @@ impl Gateway {
     fn launch(&mut self, now: Micros, chosen: &[Due]) -> Result<()> {
         let signed = SignedBatch::new(unix_ms(), chosen.iter().map(|due| due.signed).collect())?;
         let (id, batch) = (self.new_id(), signed.batch.clone());
-        let frame = Frame::new(&Ask {
+        let frame = Frame::new(&RequestFrame {
             id,
             request: Request::Vote(signed),
         });
@@ -218,14 +218,14 @@ impl Gateway {
 
     fn on_answer(&mut self, clock: Clock, bytes: &[u8]) -> Result<()> {
         let answer =
-            decode::<Answer>(bytes).and_then(|answer| answer.verified(self.stage.network()));
-        let Answer { id, reply } = match answer {
+            decode::<ReplyFrame>(bytes).and_then(|answer| answer.verified(self.stage.network()));
+        let ReplyFrame { id, reply } = match answer {
             Ok(answer) => answer.into_inner(),
             Err(invalid) => bail!("the validator sent an invalid answer: {invalid}"),
         };
         match reply {
             Reply::Vote { header, vote, .. } => self.on_vote(clock, id, header, vote),
-            Reply::Look(look) => {
+            Reply::AccountInfo(look) => {
                 let next = look.account.map_or(0, |account| account.next);
                 if let Some(&Probe { due, .. }) =
                     self.probes.get(&id).filter(|it| it.slot.sequence < next)
@@ -238,7 +238,7 @@ impl Gateway {
                         .finish(clock.now() - due);
                 }
             }
-            Reply::Rejected(Rejection::Busy | Rejection::NotReady) => self.hasten(id),
+            Reply::Rejected(RequestError::Busy | RequestError::NotReady) => self.hasten(id),
             Reply::Timing(_) => {}
             other => self
                 .stage
@@ -285,7 +285,7 @@ impl Gateway {
             Entry::Batch(batch.clone(), certificate.clone()).listing(self.stage.network());
         // Listed first, so that the real validator never holds what its peers do not.
         lock(&self.stage.feed).push(unix_ms(), listing, batch.clone(), certificate.clone());
-        self.link.send(Frame::new(&Ask {
+        self.link.send(Frame::new(&RequestFrame {
             id: 0,
             request: Request::Certify(certificate),
         }));
@@ -310,9 +310,9 @@ impl Gateway {
     fn watch(&mut self, now: Micros, slot: Slot, due: Micros) {
         let id = self.new_id();
         self.outcome.timeline.at(due).settle.due += 1;
-        self.link.send(Frame::new(&Ask {
+        self.link.send(Frame::new(&RequestFrame {
             id,
-            request: Request::Look(slot.sender),
+            request: Request::AccountInfo(slot.sender),
         }));
         self.probes.insert(
             id,
@@ -346,9 +346,9 @@ impl Gateway {
             .filter(|(_, probe)| probe.again_at <= now)
         {
             probe.again_at = now + LOOK_AGAIN;
-            self.link.send(Frame::new(&Ask {
+            self.link.send(Frame::new(&RequestFrame {
                 id,
-                request: Request::Look(probe.slot.sender),
+                request: Request::AccountInfo(probe.slot.sender),
             }));
         }
     }

@@ -8,10 +8,10 @@ use super::{REAL, Stage};
 use crate::{line::lock, testnet::Node};
 use anyhow::{Context, Result};
 use lantern_core::validator::poll_interval;
-use lantern_net::{Acceptor, Connection, Frame, Link, LinkEvent, LinkLimits, Outbox};
+use lantern_net::{Acceptor, Connection, Frame, Link, LinkEvent, LinkLimits, SendQueue};
 use lantern_protocol::{
     Position, ValidatorId, decode,
-    wire::{Answer, Ask, MAX_FRAME, Page, Rejection, Reply, Report, Request},
+    wire::{MAX_FRAME, Page, Reply, ReplyFrame, Report, Request, RequestError, RequestFrame},
 };
 use std::{
     sync::{Arc, Mutex},
@@ -106,7 +106,7 @@ impl Peer {
         let dialer = stage.folder.dialer(REAL, Some(stage.key(id)));
         let link = Link::spawn(dialer, LinkLimits::default(), move |event| {
             if let LinkEvent::Received(received) = event
-                && let Ok(Answer {
+                && let Ok(ReplyFrame {
                     reply: Reply::Page(page),
                     ..
                 }) = decode(&received.bytes)
@@ -133,19 +133,19 @@ impl Peer {
     }
 
     fn tell(&self, request: Request) {
-        self.link.send(Frame::new(&Ask { id: 0, request }));
+        self.link.send(Frame::new(&RequestFrame { id: 0, request }));
     }
 
     async fn serve(&self, everyone: &[Self], acceptor: &Acceptor, socket: TcpStream) -> Result<()> {
         let Connection {
             mut reader, writer, ..
         } = acceptor.accept(socket).await?;
-        let outbox = Outbox::new(2 * MAX_FRAME);
+        let outbox = SendQueue::new(2 * MAX_FRAME);
         let answer = async {
             loop {
-                let Ask { id, request } = decode(&reader.next().await?)?;
+                let RequestFrame { id, request } = decode(&reader.next().await?)?;
                 if let Some(reply) = self.answer(everyone, request) {
-                    outbox.send(Frame::new(&Answer { id, reply }));
+                    outbox.send(Frame::new(&ReplyFrame { id, reply }));
                 }
             }
         };
@@ -179,7 +179,7 @@ impl Peer {
                     yours: None,
                 })));
             }
-            Request::Blob(_) => return Some(Reply::Rejected(Rejection::NotKept)),
+            Request::Blob(_) => return Some(Reply::Rejected(RequestError::NotKept)),
             Request::Propose(cut) if self.id == FIRST => stage.on_cut(&cut.statement),
             Request::Endorse(claim) if self.id == FIRST && stage.endorses(&claim.statement) => {
                 everyone.iter().for_each(|peer| {

@@ -90,7 +90,7 @@ impl Committee {
             .map(|id| Vote::new(&self.network, id, &key(id as u8), &header, vec![]))
             .collect();
         Receipt {
-            inclusion: Prover::new(&batch).inclusion(0),
+            inclusion: InclusionBuilder::new(&batch).inclusion(0),
             certificate: Certificate { header, votes },
         }
     }
@@ -106,13 +106,13 @@ impl Committee {
                 counters.debited += u128::from(transfer.amount);
             }
         }
-        let readout = Readout {
+        let read_result = ReadResult {
             leaves: 1,
             root: merkle::leaf(&encode(&(query, counters))),
         };
         let witness = |signer| {
             let signature =
-                Signed::new(&self.network, signer, &key(signer as u8), readout).signature;
+                Signed::new(&self.network, signer, &key(signer as u8), read_result).signature;
             Witness {
                 signer,
                 counters,

@@ -4,7 +4,7 @@ use lantern_core::validator::{Caller, Source};
 use lantern_net::Identity;
 use lantern_protocol::{
     Certificate, Digest, Genesis, Member, SecretKey, Signature, Signed, SignedBatch,
-    SignedTransfer, State, Transfer, Vote, encode, wire::Letter,
+    SignedTransfer, State, Transfer, Vote, encode, wire::RelayedMessage,
 };
 
 fn key(validator: u8) -> SecretKey {
@@ -89,9 +89,9 @@ fn a_carrier_is_not_fined_for_what_a_letters_writer_put_in_it() {
         &hub.network,
         3,
         &key(3),
-        Letter {
+        RelayedMessage {
             to: 0,
-            mail: vec![0xff],
+            payload: vec![0xff],
         },
     );
     let forged = Signed {
@@ -99,9 +99,9 @@ fn a_carrier_is_not_fined_for_what_a_letters_writer_put_in_it() {
         ..letter.clone()
     };
     let ask = |letter| {
-        encode(&Ask {
+        encode(&RequestFrame {
             id: 0,
-            request: Request::Letter(letter),
+            request: Request::Relayed(letter),
         })
     };
     assert_eq!(fine_for(&hub, &carrier, ask(letter)), Duration::ZERO);
@@ -148,7 +148,7 @@ fn forgery(hub: &Hub, id: u64, voters: u8) -> [Vec<u8>; 2] {
         )
     };
     let vouch = Request::Vouch((0..voters).map(vote).collect());
-    [Request::Vote(signed), vouch].map(|request| encode(&Ask { id, request }))
+    [Request::Vote(signed), vouch].map(|request| encode(&RequestFrame { id, request }))
 }
 
 fn listed() -> (Hub, Arc<Inlet>) {
@@ -215,13 +215,13 @@ fn a_vouch_for_no_waiting_batch_is_not_kept() {
 fn certified(hub: &Hub, id: u64, voters: u8) -> [Vec<u8>; 2] {
     let [batch, vouch] = forgery(hub, 7, voters);
     let [Request::Vote(signed), Request::Vouch(votes)] =
-        [&batch, &vouch].map(|it| decode::<Ask>(it).unwrap().request)
+        [&batch, &vouch].map(|it| decode::<RequestFrame>(it).unwrap().request)
     else {
         unreachable!()
     };
     [
         batch,
-        encode(&Ask {
+        encode(&RequestFrame {
             id,
             request: Request::Certify(Certificate {
                 header: signed.batch.header(),
@@ -233,7 +233,7 @@ fn certified(hub: &Hub, id: u64, voters: u8) -> [Vec<u8>; 2] {
 
 /// The next request that reaches the rules.
 fn next_request(hub: &Hub) -> Option<Request> {
-    let Work::Message(_, Input::Ask(_, ask), ..) = verify(hub, next(hub))? else {
+    let Work::Message(_, Input::Request(_, ask), ..) = verify(hub, next(hub))? else {
         unreachable!()
     };
     Some(ask.into_inner().request)
@@ -300,7 +300,7 @@ fn a_last_certificate_overtakes_later_batches_but_never_its_own() {
     }
 
     let next_ask = || match hub.verified.pop(Some(Instant::now())).ok()?? {
-        Work::Message(_, Input::Ask(_, ask), ..) => {
+        Work::Message(_, Input::Request(_, ask), ..) => {
             Some((ask.id, matches!(ask.request, Request::Vote(_))))
         }
         _ => None,
@@ -317,7 +317,7 @@ fn messages_that_a_certificate_has_overtaken_never_hold_it_back() {
     for bytes in forgery(&hub, 8, 2) {
         send(&hub, &gateway, bytes);
     }
-    send(&hub, &gateway, encode(&Ask { id: 9, request }));
+    send(&hub, &gateway, encode(&RequestFrame { id: 9, request }));
 
     // A thread has taken these from the queue, and is descheduled before it opens them.
     let taken: Vec<_> = std::iter::from_fn(|| try_next(&hub)).collect();
@@ -336,7 +336,8 @@ fn messages_that_a_certificate_has_overtaken_never_hold_it_back() {
 fn a_gateway_that_the_rules_are_behind_on_holds_up_only_itself() {
     let hub = hub();
     let [liar, honest] = [0, 1].map(|gateway| connect(&hub, Source::Gateway(gateway), 0));
-    let send = |inlet: &Arc<Inlet>, request| send(&hub, inlet, encode(&Ask { id: 0, request }));
+    let send =
+        |inlet: &Arc<Inlet>, request| send(&hub, inlet, encode(&RequestFrame { id: 0, request }));
     let waiting = || {
         hub.unverified
             .pop(Some(Instant::now()))
@@ -360,22 +361,22 @@ fn a_gateway_that_the_rules_are_behind_on_holds_up_only_itself() {
 }
 
 fn status() -> Vec<u8> {
-    encode(&Ask {
+    encode(&RequestFrame {
         id: 0,
         request: Request::Status,
     })
 }
 
-fn letter_by(hub: &Hub, author: u8, mail: Vec<u8>) -> Vec<u8> {
+fn letter_by(hub: &Hub, author: u8, payload: Vec<u8>) -> Vec<u8> {
     let letter = Signed::new(
         &hub.network,
         author.into(),
         &key(author),
-        Letter { to: 0, mail },
+        RelayedMessage { to: 0, payload },
     );
-    encode(&Ask {
+    encode(&RequestFrame {
         id: 0,
-        request: Request::Letter(letter),
+        request: Request::Relayed(letter),
     })
 }
 
@@ -496,7 +497,7 @@ fn strangers_get_a_bounded_share_of_verifying_while_a_listed_gateway_has_work() 
     };
     let transfers = (0..500).map(|sequence| transfer(sequence).sign(&hub.network, &key(9)));
     let batch = SignedBatch::new(0, transfers.collect()).unwrap();
-    let batch = encode(&Ask {
+    let batch = encode(&RequestFrame {
         id: 0,
         request: Request::Vote(batch),
     });

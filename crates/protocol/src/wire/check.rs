@@ -1,15 +1,15 @@
 //! All the checks on a message that need no state: its sizes, and every signature that will be relied on.
 
 use super::{
-    Answer, Ask, Held, Letter, MAX_NOTICED, MAX_NOTICES, MAX_PAGE, MAX_REPORT, MAX_WATCHED, Mail,
-    PAGE_OUTLINES, Refusal, Reply, Report, Request,
+    MAX_NOTICED, MAX_NOTICES, MAX_PAGE, MAX_REPORT, MAX_WATCHED, PAGE_SET_BYTES, RelayPayload,
+    RelayedMessage, Reply, ReplyFrame, Report, ReportedLock, Request, RequestFrame, VoteRefusal,
 };
 use crate::{
     Counters, Equivocation, Invalid, MAX_BATCH, MAX_QUERIES, MAX_RUN, Network, Signed,
     SignedTransfer, UndecidedPage, Verify, Vote, decode, verify::require,
 };
 
-impl Verify for Ask {
+impl Verify for RequestFrame {
     fn verify(&self, network: &Network) -> Result<(), Invalid> {
         match &self.request {
             Request::Vote(batch) | Request::Finish(batch) => batch.verify(network),
@@ -19,14 +19,14 @@ impl Verify for Ask {
                 (1..=MAX_QUERIES).contains(&read.queries.len()),
                 Invalid::Size,
             ),
-            Request::Meet(marks) => {
+            Request::AwaitBarriers(barriers) => {
                 require(
-                    marks
+                    barriers
                         .iter()
-                        .all(|mark| mark.statement.skipped.len() <= MAX_QUERIES),
+                        .all(|barrier| barrier.statement.skipped.len() <= MAX_QUERIES),
                     Invalid::Size,
                 )?;
-                Signed::verify_all(network, marks)
+                Signed::verify_all(network, barriers)
             }
             Request::Notices { recipients, .. } => {
                 require(recipients.len() <= MAX_NOTICED, Invalid::Size)
@@ -34,8 +34,8 @@ impl Verify for Ask {
             Request::Payments { accounts, .. } => {
                 require(accounts.len() <= MAX_WATCHED, Invalid::Size)
             }
-            Request::Letter(letter) => verify_letter(letter, network),
-            Request::Relay(reaches) => {
+            Request::Relayed(relayed) => verify_relayed(relayed, network),
+            Request::OfferToRelay(reaches) => {
                 require(reaches.len() <= network.size(), Invalid::Size)?;
                 require(reaches.is_sorted(), Invalid::Order)
             }
@@ -49,7 +49,7 @@ impl Verify for Ask {
             // A vouch is checked with its batch, or not used.
             Request::Vouch(_)
             | Request::Receipt(_)
-            | Request::Look(_)
+            | Request::AccountInfo(_)
             | Request::Undecided(..)
             | Request::Export(_)
             | Request::Status
@@ -62,7 +62,7 @@ impl Verify for Ask {
     }
 }
 
-impl Verify for Answer {
+impl Verify for ReplyFrame {
     fn verify(&self, network: &Network) -> Result<(), Invalid> {
         match &self.reply {
             Reply::Vote {
@@ -75,21 +75,24 @@ impl Verify for Answer {
                 SignedTransfer::verify_all(network, refusals.iter().filter_map(conflict))
             }
             Reply::Receipt(receipt) => receipt.verify(network),
-            Reply::Look(look) => {
+            Reply::AccountInfo(look) => {
                 require(look.locks.len() <= MAX_RUN, Invalid::Size)?;
                 SignedTransfer::verify_all(network, &look.locks)?;
                 look.proof
                     .iter()
                     .try_for_each(|proof| proof.verify(network))
             }
-            Reply::Mark(mark) => {
-                require(mark.statement.skipped.len() <= MAX_QUERIES, Invalid::Size)?;
-                mark.verify(network)
+            Reply::ReadBarrier(barrier) => {
+                require(
+                    barrier.statement.skipped.len() <= MAX_QUERIES,
+                    Invalid::Size,
+                )?;
+                barrier.verify(network)
             }
             // Only the reader knows the queries, so it must match the counters to the root itself.
-            Reply::Readout(counters, readout) => {
+            Reply::ReadResult(counters, read_result) => {
                 counters.iter().try_for_each(Counters::check_fields)?;
-                readout.verify(network)
+                read_result.verify(network)
             }
             Reply::Undecided(page) => {
                 require(
@@ -118,11 +121,14 @@ impl Verify for Answer {
             Reply::Checkpoint(checkpoint) => {
                 checkpoint.iter().try_for_each(|it| it.verify(network))
             }
-            Reply::Letter(letter) => letter.verify(network),
+            Reply::Relayed(relayed) => relayed.verify(network),
             // A page's `end` is only ever shown back to its signer, which checks it then.
             Reply::Page(page) => {
                 require(page.entries.len() <= MAX_PAGE, Invalid::Size)?;
-                require(page.outline_bytes() <= 2 * PAGE_OUTLINES, Invalid::Size)?;
+                require(
+                    page.certified_set_bytes() <= 2 * PAGE_SET_BYTES,
+                    Invalid::Size,
+                )?;
                 page.checkpoint
                     .iter()
                     .try_for_each(|checkpoint| checkpoint.verify(network))
@@ -134,24 +140,24 @@ impl Verify for Answer {
     }
 }
 
-fn conflict(refusal: &Refusal) -> Option<&SignedTransfer> {
-    if let Refusal::Conflict(other) = refusal {
+fn conflict(refusal: &VoteRefusal) -> Option<&SignedTransfer> {
+    if let VoteRefusal::Conflict(other) = refusal {
         Some(other)
     } else {
         None
     }
 }
 
-fn verify_letter(letter: &Signed<Letter>, network: &Network) -> Result<(), Invalid> {
-    letter.verify(network)?;
-    match decode(&letter.statement.mail)? {
-        Mail::Ask(ask) if may_be_relayed(&ask.request) => ask.verify(network),
-        Mail::Answer(answer) if may_be_relayed_back(&answer.reply) => answer.verify(network),
-        Mail::Ask(_) | Mail::Answer(_) => Err(Invalid::Encoding),
+fn verify_relayed(relayed: &Signed<RelayedMessage>, network: &Network) -> Result<(), Invalid> {
+    relayed.verify(network)?;
+    match decode(&relayed.statement.payload)? {
+        RelayPayload::Request(ask) if may_be_relayed(&ask.request) => ask.verify(network),
+        RelayPayload::Reply(answer) if may_be_relayed_back(&answer.reply) => answer.verify(network),
+        RelayPayload::Request(_) | RelayPayload::Reply(_) => Err(Invalid::Encoding),
     }
 }
 
-/// Whether validators ask this of each other. A client's request in a letter would take the places, such as open
+/// Whether validators ask this of each other. A client's request in a relayed message would take the places, such as open
 /// reads, of the gateway that carried it.
 fn may_be_relayed(request: &Request) -> bool {
     use Request as R;
@@ -159,9 +165,11 @@ fn may_be_relayed(request: &Request) -> bool {
         R::Vote(_) | R::Certify(_) | R::Deliver(_) | R::Finish(_) | R::Proofs(_) => true,
         R::Follow { .. } | R::Fetch(_) | R::Report { .. } => true,
         R::Propose(_) | R::Endorse(_) | R::Blob(_) => true,
-        R::Receipt(_) | R::Look(_) | R::Read(_) | R::Meet(_) | R::Undecided(..) => false,
+        R::Receipt(_) | R::AccountInfo(_) | R::Read(_) | R::AwaitBarriers(_) | R::Undecided(..) => {
+            false
+        }
         R::Payments { .. } | R::Notices { .. } | R::Export(_) | R::Status | R::Checkpoint => false,
-        R::Relay(_) | R::Letter(_) | R::Padding(_) | R::Vouch(_) => false,
+        R::OfferToRelay(_) | R::Relayed(_) | R::Padding(_) | R::Vouch(_) => false,
     }
 }
 
@@ -187,15 +195,16 @@ impl Verify for Report {
             Invalid::Order,
         )?;
         for held in &self.held {
-            let is_contested = held.rival.is_some_and(|rival| {
-                rival.transfer.slot() == held.slot() && rival.transfer != held.signed.transfer
+            let is_contested = held.conflicting.is_some_and(|conflicting| {
+                conflicting.transfer.slot() == held.slot()
+                    && conflicting.transfer != held.signed.transfer
             });
             require(
-                is_contested || (held.rival.is_none() && !held.has_more),
+                is_contested || (held.conflicting.is_none() && !held.has_more),
                 Invalid::NoConflict,
             )?;
         }
 
-        SignedTransfer::verify_all(network, self.held.iter().flat_map(Held::candidates))
+        SignedTransfer::verify_all(network, self.held.iter().flat_map(ReportedLock::candidates))
     }
 }

@@ -1,6 +1,6 @@
 //! The parts of which messages are made.
 
-use super::{Answer, Ask};
+use super::{ReplyFrame, RequestFrame};
 use crate::{
     Account, Address, Build, Bundle, Checkpoint, Entry, Equivocation, Invalid, Listing, Millis,
     Position, Signed, SignedTransfer, Slot, Statement, Transfer, ValidatorId,
@@ -11,7 +11,7 @@ use utoipa::ToSchema;
 
 /// Why a vote stopped short of a transfer. All but `Conflict` and `Settled` mean "not yet", and are never final.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum Refusal {
+pub enum VoteRefusal {
     /// An earlier transfer has not settled here. Deliver or finish it.
     Gap {
         /// The account's next sequence.
@@ -38,7 +38,7 @@ pub enum Refusal {
 /// Why a whole request was turned down.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
 #[expect(missing_docs, reason = "each variant's message says it")]
-pub enum Rejection {
+pub enum RequestError {
     #[error("the request is invalid: {0}")]
     Invalid(Invalid),
     #[error("only validators may ask this")]
@@ -80,7 +80,7 @@ pub enum Delivery {
 
 /// One validator's unsigned word on an account.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Look {
+pub struct AccountInfo {
     /// The account, if it exists.
     pub account: Option<Account>,
     /// The longest run of its transfers that a vote will cover.
@@ -233,11 +233,11 @@ pub struct Page {
 }
 
 impl Page {
-    /// How many bytes its outlines take.
-    pub fn outline_bytes(&self) -> usize {
+    /// How many bytes its certified sets take.
+    pub fn certified_set_bytes(&self) -> usize {
         self.entries
             .iter()
-            .filter_map(|(_, listing)| listing.outline())
+            .filter_map(|(_, listing)| listing.certified_set())
             .map(|it| it.weight())
             .sum()
     }
@@ -245,16 +245,16 @@ impl Page {
 
 /// What binds a validator's votes in one slot.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Held {
+pub struct ReportedLock {
     /// The transfer that it is locked to.
     pub signed: SignedTransfer,
     /// A second, if it has lost its disk and cannot tell which it voted for. It then votes for none.
-    pub rival: Option<SignedTransfer>,
+    pub conflicting: Option<SignedTransfer>,
     /// Whether there were still more, which it did not keep.
     pub has_more: bool,
 }
 
-impl Held {
+impl ReportedLock {
     /// The slot.
     pub fn slot(&self) -> Slot {
         self.signed.transfer.slot()
@@ -262,15 +262,15 @@ impl Held {
 
     /// The transfer, and its rival.
     pub fn candidates(&self) -> impl Iterator<Item = &SignedTransfer> {
-        std::iter::once(&self.signed).chain(&self.rival)
+        std::iter::once(&self.signed).chain(&self.conflicting)
     }
 }
 
-impl From<SignedTransfer> for Held {
+impl From<SignedTransfer> for ReportedLock {
     fn from(signed: SignedTransfer) -> Self {
         Self {
             signed,
-            rival: None,
+            conflicting: None,
             has_more: false,
         }
     }
@@ -282,7 +282,7 @@ pub struct Report {
     /// Where its feed ends. Locks that have since settled are found there.
     pub position: Position,
     /// At most [`MAX_REPORT`](super::MAX_REPORT) of its open locks, in rising order of slot.
-    pub held: Vec<Held>,
+    pub held: Vec<ReportedLock>,
     /// Whether more may follow.
     pub more: bool,
     /// The latest position that it has seen the asker sign.
@@ -309,22 +309,22 @@ pub struct Timing {
 
 /// A message between validators that cannot reach each other. Signed, so anyone may carry it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Letter {
+pub struct RelayedMessage {
     /// The addressee.
     pub to: ValidatorId,
-    /// The bytes of a [`Mail`]. A carrier need not read them, and decoding cannot be made to recurse.
-    pub mail: Vec<u8>,
+    /// The bytes of a [`RelayPayload`]. A relay need not read them, and decoding cannot be made to recurse.
+    pub payload: Vec<u8>,
 }
 
-impl Statement for Letter {
+impl Statement for RelayedMessage {
     const DOMAIN: &'static str = "lantern/letter";
 }
 
-/// What a letter holds.
+/// What a relayed message holds.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum Mail {
+pub enum RelayPayload {
     /// A request, of a kind that validators make of each other.
-    Ask(Ask),
+    Request(RequestFrame),
     /// A reply to one.
-    Answer(Answer),
+    Reply(ReplyFrame),
 }

@@ -4,10 +4,10 @@ use crate::fixture::*;
 use lantern_protocol::*;
 
 fn bundle(batch: &Batch, leaves: impl IntoIterator<Item = usize>) -> Bundle {
-    let prover = Prover::new(batch);
+    let builder = InclusionBuilder::new(batch);
     let inclusions = leaves
         .into_iter()
-        .map(|leaf| prover.inclusion(leaf))
+        .map(|leaf| builder.inclusion(leaf))
         .collect();
     Bundle {
         inclusions,

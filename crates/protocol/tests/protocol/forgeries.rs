@@ -1,7 +1,7 @@
 //! Every signature in every kind of request and reply is checked.
 //!
 //! Each sample message is built once honestly, and then once for each of its signatures, with that one
-//! spoilt. A signature is spoilt as it is made, so whatever covers it (a batch's seal, a letter, a signed
+//! spoilt. A signature is spoilt as it is made, so whatever covers it (a batch's seal, a relayed message, a signed
 //! page) is made over the bad one and stays valid. Only the check of that very signature can refuse the
 //! message.
 //!
@@ -76,7 +76,7 @@ impl Forger {
 
     fn receipt(&mut self) -> Receipt {
         Receipt {
-            inclusion: Prover::new(&batch().batch).inclusion(0),
+            inclusion: InclusionBuilder::new(&batch().batch).inclusion(0),
             certificate: self.certificate(),
         }
     }
@@ -107,10 +107,10 @@ impl Forger {
         vec![self.batch_entry(), self.receipt().into()]
     }
 
-    fn mark(&mut self, signer: ValidatorId) -> Signed<Mark> {
+    fn barrier(&mut self, signer: ValidatorId) -> Signed<ReadBarrier> {
         self.statement(
             signer,
-            Mark {
+            ReadBarrier {
                 read: Digest::default(),
                 position: START,
                 skipped: vec![],
@@ -128,12 +128,12 @@ impl Forger {
         }
     }
 
-    fn letter(&mut self, mail: &Mail) -> Signed<Letter> {
+    fn relayed(&mut self, payload: &RelayPayload) -> Signed<RelayedMessage> {
         self.statement(
             0,
-            Letter {
+            RelayedMessage {
                 to: 1,
-                mail: encode(mail),
+                payload: encode(payload),
             },
         )
     }
@@ -145,10 +145,10 @@ impl Forger {
         }
     }
 
-    fn held(&mut self, sender: u8) -> Held {
-        Held {
+    fn held(&mut self, sender: u8) -> ReportedLock {
+        ReportedLock {
             signed: self.transfer(sender, 0, 1),
-            rival: Some(self.transfer(sender, 0, 2)),
+            conflicting: Some(self.transfer(sender, 0, 2)),
             has_more: false,
         }
     }
@@ -180,13 +180,13 @@ const REQUESTS: &[Sample<Request>] = &[
     |forger| Request::Deliver(forger.receipt().into()),
     |forger| Request::Proofs(vec![forger.equivocation(), forger.equivocation()]),
     |_| Request::Receipt(slot()),
-    |_| Request::Look(address(ALICE)),
+    |_| Request::AccountInfo(address(ALICE)),
     |_| {
         Request::Read(Read {
             queries: vec![reads::query()],
         })
     },
-    |forger| Request::Meet((0..3).map(|signer| forger.mark(signer)).collect()),
+    |forger| Request::AwaitBarriers((0..3).map(|signer| forger.barrier(signer)).collect()),
     |_| Request::Undecided(reads::query(), None),
     |_| Request::Payments {
         accounts: vec![address(CAROL)],
@@ -200,14 +200,14 @@ const REQUESTS: &[Sample<Request>] = &[
     |_| Request::Status,
     |_| Request::Checkpoint,
     |_| Request::Blob(Digest::default()),
-    |_| Request::Relay(vec![0, 1]),
+    |_| Request::OfferToRelay(vec![0, 1]),
     |forger| {
         let request = Request::Finish(forger.batch());
-        Request::Letter(forger.letter(&Mail::Ask(Ask { id: 1, request })))
+        Request::Relayed(forger.relayed(&RelayPayload::Request(RequestFrame { id: 1, request })))
     },
     |forger| {
         let reply = Reply::Entries(forger.entries());
-        Request::Letter(forger.letter(&Mail::Answer(Answer { id: 1, reply })))
+        Request::Relayed(forger.relayed(&RelayPayload::Reply(ReplyFrame { id: 1, reply })))
     },
     |_| Request::Follow {
         from: START,
@@ -239,27 +239,27 @@ const REPLIES: &[Sample<Reply>] = &[
         header: batch().batch.header(),
         vote: forger.vote(0, &[(0, 0), (1, 0)]),
         refusals: [ALICE, BOB]
-            .map(|sender| Refusal::Conflict(forger.transfer(sender, 0, 9).into()))
+            .map(|sender| VoteRefusal::Conflict(forger.transfer(sender, 0, 9).into()))
             .into(),
     },
     |_| Reply::Delivered(Delivery::Settled),
     |forger| Reply::Receipt(forger.receipt().into()),
     |forger| {
         let locks = vec![forger.transfer(ALICE, 0, 1), forger.transfer(ALICE, 1, 1)];
-        Reply::Look(Box::new(Look {
+        Reply::AccountInfo(Box::new(AccountInfo {
             account: None,
             depth: 16,
             locks,
             proof: Some(forger.equivocation()),
         }))
     },
-    |forger| Reply::Mark(forger.mark(0)),
+    |forger| Reply::ReadBarrier(forger.barrier(0)),
     |forger| {
-        Reply::Readout(
+        Reply::ReadResult(
             vec![],
             forger.statement(
                 0,
-                Readout {
+                ReadResult {
                     leaves: 1,
                     root: Digest::default(),
                 },
@@ -307,7 +307,7 @@ const REPLIES: &[Sample<Reply>] = &[
     |forger| Reply::Checkpoint(Some(forger.checkpoint())),
     |_| Reply::Blob(vec![1]),
     |forger| {
-        Reply::Letter(forger.letter(&Mail::Ask(Ask {
+        Reply::Relayed(forger.relayed(&RelayPayload::Request(RequestFrame {
             id: 1,
             request: Request::Fetch(Vec::new()),
         })))
@@ -332,7 +332,7 @@ const REPLIES: &[Sample<Reply>] = &[
             yours: None,
         }))
     },
-    |_| Reply::Rejected(Rejection::Busy),
+    |_| Reply::Rejected(RequestError::Busy),
 ];
 
 /// A status holds no signature, so any will do: this is the one whose bytes are all zero.
@@ -346,17 +346,17 @@ fn signatures_in_request(request: &Request) -> usize {
         Request::Vote(batch) | Request::Finish(batch) => batch.signatures.len(),
         Request::Certify(certificate) => certificate.votes.len(),
         Request::Deliver(entry) => signatures_in_entry(entry),
-        Request::Meet(marks) => marks.len(),
+        Request::AwaitBarriers(barriers) => barriers.len(),
         Request::Proofs(proofs) => 2 * proofs.len(),
-        Request::Letter(letter) => match decode(&letter.statement.mail).unwrap() {
-            Mail::Ask(ask) => 1 + signatures_in_request(&ask.request),
-            Mail::Answer(answer) => 1 + signatures_in_reply(&answer.reply),
+        Request::Relayed(relayed) => match decode(&relayed.statement.payload).unwrap() {
+            RelayPayload::Request(ask) => 1 + signatures_in_request(&ask.request),
+            RelayPayload::Reply(answer) => 1 + signatures_in_reply(&answer.reply),
         },
         Request::Propose(_) | Request::Endorse(_) => 1,
-        // These votes mean nothing without their batch. `vouches.rs` spoils them, through `Ask::vouched`.
+        // These votes mean nothing without their batch. `vouches.rs` spoils them, through `RequestFrame::vouched`.
         Request::Vouch(_) => 0,
         Request::Receipt(_)
-        | Request::Look(_)
+        | Request::AccountInfo(_)
         | Request::Read(_)
         | Request::Undecided(..)
         | Request::Payments { .. }
@@ -365,7 +365,7 @@ fn signatures_in_request(request: &Request) -> usize {
         | Request::Status
         | Request::Checkpoint
         | Request::Blob(_)
-        | Request::Relay(_)
+        | Request::OfferToRelay(_)
         | Request::Follow { .. }
         | Request::Fetch(_)
         | Request::Report { .. }
@@ -380,12 +380,12 @@ fn signatures_in_reply(reply: &Reply) -> usize {
         Reply::Vote { refusals, .. } => {
             1 + refusals
                 .iter()
-                .filter(|refusal| matches!(refusal, Refusal::Conflict(_)))
+                .filter(|refusal| matches!(refusal, VoteRefusal::Conflict(_)))
                 .count()
         }
         Reply::Receipt(receipt) => receipt.certificate.votes.len(),
-        Reply::Look(look) => look.locks.len() + 2 * look.proof.iter().count(),
-        Reply::Mark(_) | Reply::Readout(..) => 1,
+        Reply::AccountInfo(look) => look.locks.len() + 2 * look.proof.iter().count(),
+        Reply::ReadBarrier(_) | Reply::ReadResult(..) => 1,
         Reply::Undecided(page) => 1 + 3 * page.statement.transfers.len(),
         Reply::Notices(_) | Reply::Timing(_) => 0,
         Reply::Payments(page) => page
@@ -397,8 +397,8 @@ fn signatures_in_reply(reply: &Reply) -> usize {
             entries.iter().map(signatures_in_entry).sum()
         }
         Reply::Checkpoint(checkpoint) => checkpoint.iter().map(in_checkpoint).sum(),
-        // A relay reads only the envelope. The addressee checks the contents, as a `Request::Letter`.
-        Reply::Letter(_) => 1,
+        // A relay reads only the envelope. The addressee checks the contents, as a `Request::Relayed`.
+        Reply::Relayed(_) => 1,
         // A page's `end` returns to its signer as a report's `yours`. Only the signer acts on it, and its
         // rules check the signature then. A bad one must not spoil the report of the honest peer that kept it.
         Reply::Page(page) => page.checkpoint.iter().map(in_checkpoint).sum(),
@@ -464,12 +464,12 @@ fn spoil_each_signature<T: borsh::BorshSerialize + BorshDeserialize + Debug>(
 
 #[test]
 fn a_request_with_any_one_signature_spoilt_is_refused() {
-    let verify = |request, network: &Network| Ask { id: 1, request }.verify(network);
+    let verify = |request, network: &Network| RequestFrame { id: 1, request }.verify(network);
     spoil_each_signature(REQUESTS, signatures_in_request, verify);
 }
 
 #[test]
 fn a_reply_with_any_one_signature_spoilt_is_refused() {
-    let verify = |reply, network: &Network| Answer { id: 1, reply }.verify(network);
+    let verify = |reply, network: &Network| ReplyFrame { id: 1, reply }.verify(network);
     spoil_each_signature(REPLIES, signatures_in_reply, verify);
 }

@@ -35,7 +35,7 @@ fn proof(network: &Network, said: &[Counters]) -> ReadProof {
             network,
             signer,
             &validator(signer),
-            Readout {
+            ReadResult {
                 leaves: 3,
                 root: tree.root(),
             },

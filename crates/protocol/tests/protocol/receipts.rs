@@ -6,7 +6,7 @@ use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 fn receipt(leaf: usize, certificate: Certificate) -> Receipt {
     Receipt {
-        inclusion: Prover::new(&batch().batch).inclusion(leaf),
+        inclusion: InclusionBuilder::new(&batch().batch).inclusion(leaf),
         certificate,
     }
 }
@@ -242,7 +242,7 @@ fn coverage_matches_a_count_of_the_votes() {
     let transfers = (1..=5)
         .flat_map(|sender| (0..sender).map(move |sequence| signed(sender as u8, sequence, 1)));
     let batch = SignedBatch::new(ISSUED, transfers.collect()).unwrap().batch;
-    let (header, prover, mut verdicts) = (batch.header(), Prover::new(&batch), [0; 2]);
+    let (header, builder, mut verdicts) = (batch.header(), InclusionBuilder::new(&batch), [0; 2]);
     for size in (4..=13).cycle().take(400) {
         let network = Network::new(genesis(size)).unwrap();
         let voters = rng.random_range(network.quorum()..=network.size());
@@ -262,7 +262,7 @@ fn coverage_matches_a_count_of_the_votes() {
                     .filter(|&&(it, accepted)| it == run && accepted <= offset);
                 let expected = voters - refusals.count() >= network.quorum();
                 assert_eq!(
-                    prover
+                    builder
                         .inclusion(leaf)
                         .verify_in(&network, &certificate)
                         .is_ok(),

@@ -199,7 +199,7 @@ fn any_two_quorums_share_an_honest_validator() {
 #[test]
 fn remembering_good_signatures_changes_no_verdict() {
     // With so few places, good and bad share them.
-    let network = network().with_memo(2);
+    let network = network().with_signature_cache(2);
     let good = signed(ALICE, 0, 1250);
     for _ in 0..2 {
         for (why, transfer, invalid) in bad() {

@@ -1,8 +1,8 @@
 use crate::fixture::*;
 use lantern_protocol::{wire::*, *};
 
-fn ask(signed: SignedBatch) -> Ask {
-    Ask {
+fn ask(signed: SignedBatch) -> RequestFrame {
+    RequestFrame {
         id: 0,
         request: Request::Vote(signed),
     }
@@ -86,7 +86,7 @@ fn nothing_but_a_batch_can_be_vouched_for() {
         header: batch().batch.header(),
         votes: votes(&[0, 1], &batch()),
     };
-    let ask = Ask {
+    let ask = RequestFrame {
         id: 0,
         request: Request::Certify(short.clone()),
     };
@@ -98,7 +98,7 @@ fn nothing_but_a_batch_can_be_vouched_for() {
 
 #[test]
 fn asks_that_are_checked_together_get_the_verdicts_that_they_would_alone() {
-    let certify = |votes| Ask {
+    let certify = |votes| RequestFrame {
         id: 0,
         request: Request::Certify(Certificate {
             header: batch().batch.header(),
@@ -122,7 +122,7 @@ fn asks_that_are_checked_together_get_the_verdicts_that_they_would_alone() {
     for network in [
         network(),
         network().with_backend(Backend::Conservative),
-        network().with_memo(64),
+        network().with_signature_cache(64),
     ] {
         for subset in (0..16).rev() {
             let chosen = || (0..4).filter(move |at| subset >> at & 1 == 1);

@@ -4,32 +4,32 @@ use crate::{fixture::*, reads, receipts, transfers};
 use lantern_protocol::{Invalid::*, wire::*, *};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
-fn ask(request: Request) -> Ask {
-    Ask { id: 1, request }
+fn ask(request: Request) -> RequestFrame {
+    RequestFrame { id: 1, request }
 }
 
-fn answer(reply: Reply) -> Answer {
-    Answer { id: 1, reply }
+fn answer(reply: Reply) -> ReplyFrame {
+    ReplyFrame { id: 1, reply }
 }
 
-fn letter(mail: &Mail) -> Request {
-    Request::Letter(Signed::new(
+fn relayed(payload: &RelayPayload) -> Request {
+    Request::Relayed(Signed::new(
         &network(),
         0,
         &validator(0),
-        Letter {
+        RelayedMessage {
             to: 1,
-            mail: encode(mail),
+            payload: encode(payload),
         },
     ))
 }
 
 /// A batch of one, sent for a vote, and the vote that comes back.
-pub fn exchange() -> (Ask, Answer) {
+pub fn exchange() -> (RequestFrame, ReplyFrame) {
     let batch = SignedBatch::new(ISSUED, vec![signed(ALICE, 0, 1250)]).unwrap();
     let header = batch.batch.header();
     let vote = vote(&network(), 0, &header, &[(0, 0)]);
-    let refusals = vec![Refusal::Unfunded { available: 1249 }];
+    let refusals = vec![VoteRefusal::Unfunded { available: 1249 }];
     (
         ask(Request::Vote(batch)),
         answer(Reply::Vote {
@@ -50,7 +50,7 @@ fn oversized_and_forged_requests_are_refused() {
     let forged = ask(Request::Deliver(
         spoilt(&receipts::good()[0], |it| it.inclusion.leaf = 1).into(),
     ));
-    let nested = Mail::Ask(ask(letter(&Mail::Ask(ask(Request::Status)))));
+    let nested = RelayPayload::Request(ask(relayed(&RelayPayload::Request(ask(Request::Status)))));
     assert_eq!(read(MAX_QUERIES).verify(&network()), Ok(()));
     assert_refused(vec![
         ("an empty read", read(0), Size),
@@ -69,20 +69,20 @@ fn oversized_and_forged_requests_are_refused() {
         ),
         (
             "a forgery in a letter",
-            ask(letter(&Mail::Ask(forged))),
+            ask(relayed(&RelayPayload::Request(forged))),
             Root,
         ),
         (
             "a client's request in a letter",
-            ask(letter(&Mail::Ask(read(1)))),
+            ask(relayed(&RelayPayload::Request(read(1)))),
             Encoding,
         ),
         (
             "an offer to reach more validators than there are",
-            ask(Request::Relay(vec![0; 2_000])),
+            ask(Request::OfferToRelay(vec![0; 2_000])),
             Size,
         ),
-        ("a letter in a letter", ask(letter(&nested)), Encoding),
+        ("a letter in a letter", ask(relayed(&nested)), Encoding),
     ]);
 }
 
@@ -97,11 +97,11 @@ fn a_validators_lies_are_refused() {
         })
     };
     let (_, forgery, reason) = transfers::bad().remove(0);
-    let readout = Signed::new(
+    let read_result = Signed::new(
         &network(),
         0,
         &validator(0),
-        Readout {
+        ReadResult {
             leaves: 1,
             root: header.root,
         },
@@ -118,23 +118,23 @@ fn a_validators_lies_are_refused() {
                     issued: 0,
                     ..header
                 },
-                vec![Refusal::Settled; 2],
+                vec![VoteRefusal::Settled; 2],
             ),
             reason,
         ),
         (
             "a shortfall with no refusal",
-            vote(header, vec![Refusal::Settled]),
+            vote(header, vec![VoteRefusal::Settled]),
             Size,
         ),
         (
             "a forged conflict",
-            vote(header, vec![Refusal::Conflict(forgery.into()); 2]),
+            vote(header, vec![VoteRefusal::Conflict(forgery.into()); 2]),
             reason,
         ),
         (
             "a counter that JSON would round",
-            answer(Reply::Readout(inexact, readout)),
+            answer(Reply::ReadResult(inexact, read_result)),
             Sequence,
         ),
     ]);
@@ -144,7 +144,7 @@ fn a_validators_lies_are_refused() {
 fn a_length_is_not_believed_before_its_bytes_arrive() {
     let empty = encode(&ask(Request::Fetch(Vec::new())));
     let huge = [&empty[..empty.len() - 4], &u32::MAX.to_le_bytes()].concat();
-    assert_eq!(decode::<Ask>(&huge), Err(Encoding));
+    assert_eq!(decode::<RequestFrame>(&huge), Err(Encoding));
 }
 
 #[test]
@@ -152,19 +152,19 @@ fn mangled_messages_never_panic_and_have_one_encoding() {
     let (network, mut rng, (vote_ask, vote_answer)) =
         (network(), StdRng::seed_from_u64(1), exchange());
     let samples = [
-        Mail::Ask(ask(letter(&Mail::Ask(vote_ask.clone())))),
-        Mail::Ask(vote_ask),
-        Mail::Ask(ask(Request::Deliver(Entry::Batch(
+        RelayPayload::Request(ask(relayed(&RelayPayload::Request(vote_ask.clone())))),
+        RelayPayload::Request(vote_ask),
+        RelayPayload::Request(ask(Request::Deliver(Entry::Batch(
             batch().batch,
             receipts::uneven(),
         )))),
-        Mail::Ask(ask(Request::Deliver(receipts::good().remove(7).into()))),
-        Mail::Answer(vote_answer),
-        Mail::Answer(answer(Reply::Undecided(reads::pages().remove(1)))),
+        RelayPayload::Request(ask(Request::Deliver(receipts::good().remove(7).into()))),
+        RelayPayload::Reply(vote_answer),
+        RelayPayload::Reply(answer(Reply::Undecided(reads::pages().remove(1)))),
     ];
-    let verify = |mail: &Mail| match mail {
-        Mail::Ask(ask) => ask.verify(&network),
-        Mail::Answer(answer) => answer.verify(&network),
+    let verify = |payload: &RelayPayload| match payload {
+        RelayPayload::Request(ask) => ask.verify(&network),
+        RelayPayload::Reply(answer) => answer.verify(&network),
     };
     assert!(samples.iter().all(|sample| verify(sample).is_ok()));
     for mut bytes in samples.iter().map(encode).cycle().take(12_000) {
@@ -172,9 +172,9 @@ fn mangled_messages_never_panic_and_have_one_encoding() {
             let at = rng.random_range(0..bytes.len());
             bytes[at] = [0, 1, 0xff, rng.random()][rng.random_range(0..4)];
         }
-        if let Ok(mail) = decode::<Mail>(&bytes) {
-            assert_eq!(encode(&mail), bytes);
-            let _ = verify(&mail);
+        if let Ok(payload) = decode::<RelayPayload>(&bytes) {
+            assert_eq!(encode(&payload), bytes);
+            let _ = verify(&payload);
         }
     }
 }

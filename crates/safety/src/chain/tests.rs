@@ -52,7 +52,7 @@ fn a_cut_behind_the_fence_is_refused() {
     let attempt = node
         .safety
         .begin_attempt(node.now, node.safety.fence(), Instant::ZERO);
-    assert_eq!(attempt.unwrap_err(), Rejection::Fenced);
+    assert_eq!(attempt.unwrap_err(), RequestError::Fenced);
 }
 
 #[test]

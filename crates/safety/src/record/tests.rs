@@ -11,7 +11,7 @@ fn a_large_records_weight_is_near_its_length() {
     };
     certificate.votes = vec![certificate.votes[0].clone(); 67];
     let receipt = Receipt {
-        inclusion: Prover::new(&signed.batch).inclusion(0),
+        inclusion: InclusionBuilder::new(&signed.batch).inclusion(0),
         certificate: certificate.clone(),
     };
     let end = Signed::new(&network(), 0, &key(0), Position::default());
@@ -23,7 +23,7 @@ fn a_large_records_weight_is_near_its_length() {
         Record::Learnt(Arc::new(receipt.into())),
         Record::Locks(
             run.iter()
-                .map(|&signed| Held::from(signed).into())
+                .map(|&signed| ReportedLock::from(signed).into())
                 .collect(),
         ),
         Record::Cursors(vec![(Position::default(), Some(end)); 100]),

@@ -1,12 +1,12 @@
 use crate::fixture::*;
 use lantern_protocol::wire::MAX_REPORT;
 
-fn may_vote(node: &mut Node, issued: WallTime) -> Result<(), Rejection> {
+fn may_vote(node: &mut Node, issued: WallTime) -> Result<(), RequestError> {
     let signed = batch(issued, &[bob(0, 1)]);
     node.safety.vote(node.now, &signed).map(drop)
 }
 
-fn fence(node: &mut Node, at: WallTime, after: Option<Slot>) -> Result<Report, Rejection> {
+fn fence(node: &mut Node, at: WallTime, after: Option<Slot>) -> Result<Report, RequestError> {
     let report = node
         .safety
         .report_locks(node.now.wall, Some(at), after, None)?;
@@ -31,17 +31,17 @@ fn recovery_fences_off_every_batch_that_a_forgotten_vote_can_be_on() {
     assert_eq!(may_vote(&mut before, latest), Ok(()));
     assert_eq!(
         may_vote(&mut before, latest + Duration(1)),
-        Err(Rejection::Early)
+        Err(RequestError::Early)
     );
 
     let mut after = Node::wiped();
     let fence = after.now.wall + SKEW;
     assert_eq!(after.safety.fence_to_request(), Some(fence));
-    assert_eq!(may_vote(&mut after, fence), Err(Rejection::NotReady));
+    assert_eq!(may_vote(&mut after, fence), Err(RequestError::NotReady));
 
     let mut after = after.joined();
     assert_eq!(after.safety.fence_to_request(), None);
-    assert_eq!(may_vote(&mut after, fence), Err(Rejection::Fenced));
+    assert_eq!(may_vote(&mut after, fence), Err(RequestError::Fenced));
     assert_eq!(may_vote(&mut after, fence + Duration(1)), Ok(()));
 }
 
@@ -107,7 +107,7 @@ fn a_fence_is_durable_before_its_report_leaves_and_never_falls() {
     let at = node.now.wall - DELAY;
     assert_eq!(
         fence(&mut node, at + Duration(1), None),
-        Err(Rejection::Early)
+        Err(RequestError::Early)
     );
 
     let report = node
@@ -117,8 +117,8 @@ fn a_fence_is_durable_before_its_report_leaves_and_never_falls() {
     fence(&mut node, at - Duration(5), None).unwrap();
 
     let mut node = node.crash();
-    assert_eq!(fence(&mut node, at, None), Err(Rejection::NotReady));
-    assert_eq!(may_vote(&mut node.joined(), at), Err(Rejection::Fenced));
+    assert_eq!(fence(&mut node, at, None), Err(RequestError::NotReady));
+    assert_eq!(may_vote(&mut node.joined(), at), Err(RequestError::Fenced));
 }
 
 #[test]
@@ -219,7 +219,7 @@ fn where_peers_disagree_no_transfer_gets_a_vote() {
     for amount in 1..=3 {
         assert!(matches!(
             node.refusal(&[alice(0, amount)]),
-            Some((0, Refusal::Conflict(_)))
+            Some((0, VoteRefusal::Conflict(_)))
         ));
     }
 }
@@ -227,7 +227,7 @@ fn where_peers_disagree_no_transfer_gets_a_vote() {
 #[test]
 fn a_third_transfer_in_a_slot_is_dropped_but_its_size_is_bounded() {
     let third = report([alice(0, 3)]);
-    let second_hand = report([Held {
+    let second_hand = report([ReportedLock {
         has_more: true,
         ..alice(0, 1).into()
     }]);

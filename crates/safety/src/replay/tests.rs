@@ -100,7 +100,7 @@ fn a_transfer_that_settled_before_a_restart_gets_no_new_vote() {
     node.sync();
     assert_eq!(
         node.crash().joined().refusal(&[alice(0, 5)]),
-        Some((0, Refusal::Settled))
+        Some((0, VoteRefusal::Settled))
     );
 }
 

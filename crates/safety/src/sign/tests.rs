@@ -1,7 +1,7 @@
 use crate::fixture::*;
 
-fn mark(node: &Node) -> Pending<Signed<Mark>> {
-    node.safety.sign_claim(Mark {
+fn barrier(node: &Node) -> Pending<Signed<ReadBarrier>> {
+    node.safety.sign_claim(ReadBarrier {
         read: Digest::default(),
         position: node.safety.position(),
         skipped: Vec::new(),
@@ -12,13 +12,13 @@ fn mark(node: &Node) -> Pending<Signed<Mark>> {
 fn a_claim_about_the_log_waits_for_the_log() {
     let mut node = Node::voting();
     node.settle(&[alice(0, 1)]);
-    let mark = mark(&node);
-    assert!(!node.safety.wal().is_durable(&mark));
-    node.open(mark).verify(&network()).unwrap();
+    let barrier = barrier(&node);
+    assert!(!node.safety.wal().is_durable(&barrier));
+    node.open(barrier).verify(&network()).unwrap();
 }
 
 #[test]
 #[should_panic(expected = "caught up")]
 fn no_claim_is_signed_before_joining() {
-    drop(mark(&Node::wiped()));
+    drop(barrier(&Node::wiped()));
 }

@@ -24,7 +24,7 @@ use crate::{Hasher, Instant, Safety, WallTime};
 use account::{Account, Copies, Form};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lantern_protocol::{
-    Address, Equivocation, SignedBatch, SignedTransfer, Slot, Transfer, wire::Held,
+    Address, Equivocation, SignedBatch, SignedTransfer, Slot, Transfer, wire::ReportedLock,
 };
 use pinned::{Number, Pinned};
 use std::{collections::VecDeque, ops::Range};
@@ -43,7 +43,7 @@ pub struct Lock {
     pub signed: SignedTransfer,
     /// A second transfer that a forgotten vote may have been for. Then no transfer gets a vote here, so a third could
     /// bind us no further.
-    pub(crate) rival: Option<Box<SignedTransfer>>,
+    pub(crate) conflicting: Option<Box<SignedTransfer>>,
     /// Whether a third was reported and dropped. It may be the certified one, and reads must allow for that (P8).
     pub(crate) has_more: bool,
     /// No later than the issue of any batch in which it got a vote. A recovering peer needs to hear only of locks from
@@ -56,7 +56,7 @@ impl Lock {
     fn voted(signed: &SignedBatch, leaf: usize) -> Self {
         Self {
             signed: signed.get(leaf),
-            rival: None,
+            conflicting: None,
             has_more: false,
             issued: WallTime(signed.batch.header().issued),
         }
@@ -68,7 +68,7 @@ impl Lock {
 
     /// The locked transfer, and its rival.
     pub(crate) fn candidates(&self) -> impl Iterator<Item = &SignedTransfer> {
-        std::iter::once(&self.signed).chain(self.rival.as_deref())
+        std::iter::once(&self.signed).chain(self.conflicting.as_deref())
     }
 
     /// What stops `transfer` from getting a vote.
@@ -81,7 +81,7 @@ impl Lock {
     pub fn equivocation(&self) -> Option<Equivocation> {
         Some(Equivocation {
             first: self.signed,
-            second: **self.rival.as_ref()?,
+            second: **self.conflicting.as_ref()?,
         })
     }
 
@@ -91,17 +91,17 @@ impl Lock {
     }
 
     /// What a report says of it.
-    pub(crate) fn held(&self) -> Held {
-        Held {
+    pub(crate) fn held(&self) -> ReportedLock {
+        ReportedLock {
             signed: self.signed,
-            rival: self.rival.as_deref().copied(),
+            conflicting: self.conflicting.as_deref().copied(),
             has_more: self.has_more,
         }
     }
 
     /// Takes in what a peer holds in the same slot. Returns whether that changed anything.
-    fn merge(&mut self, held: &Held) -> bool {
-        let before = (self.rival.is_some(), self.has_more, self.issued);
+    fn merge(&mut self, held: &ReportedLock) -> bool {
+        let before = (self.conflicting.is_some(), self.has_more, self.issued);
         for candidate in held.candidates() {
             if self
                 .candidates()
@@ -109,8 +109,8 @@ impl Lock {
             {
                 continue;
             }
-            match self.rival {
-                None => self.rival = Some(Box::new(*candidate)),
+            match self.conflicting {
+                None => self.conflicting = Some(Box::new(*candidate)),
                 Some(_) => self.has_more = true,
             }
         }
@@ -118,15 +118,15 @@ impl Lock {
 
         // Nothing says when the forgotten vote was cast, so every later recovery must be told of it.
         self.issued = WallTime::ZERO;
-        before != (self.rival.is_some(), self.has_more, self.issued)
+        before != (self.conflicting.is_some(), self.has_more, self.issued)
     }
 }
 
-impl From<Held> for Lock {
-    fn from(held: Held) -> Self {
+impl From<ReportedLock> for Lock {
+    fn from(held: ReportedLock) -> Self {
         Self {
             signed: held.signed,
-            rival: held.rival.map(Box::new),
+            conflicting: held.conflicting.map(Box::new),
             has_more: held.has_more,
             issued: WallTime::ZERO,
         }
@@ -230,7 +230,7 @@ impl Locks {
         time: WallTime,
         after: Option<Slot>,
         limit: usize,
-    ) -> Vec<Held> {
+    ) -> Vec<ReportedLock> {
         let first_sender = after.map(|slot| slot.sender);
         let mut accounts: Vec<_> = (self.iter())
             .filter(|(sender, _)| Some(**sender) >= first_sender)
@@ -352,7 +352,7 @@ impl Locks {
     }
 
     /// Takes on what a peer holds in an unsettled slot. Returns the slot's lock, if that changed.
-    pub(crate) fn adopt(&mut self, held: &Held) -> Option<&Lock> {
+    pub(crate) fn adopt(&mut self, held: &ReportedLock) -> Option<&Lock> {
         let (locked, totals) = self.open(held.slot().sender);
         let (lock, is_new) = locked.get_or_insert(held.clone().into());
         if !is_new {

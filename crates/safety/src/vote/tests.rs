@@ -52,7 +52,7 @@ fn a_run_must_continue_its_accounts_sequence() {
     node.vote(&[alice(0, 1)]);
     assert_eq!(
         node.refusal(&[alice(1, 1)]),
-        Some((0, Refusal::Gap { next: 0 }))
+        Some((0, VoteRefusal::Gap { next: 0 }))
     );
 
     node.settle(&[alice(0, 1)]);
@@ -62,7 +62,7 @@ fn a_run_must_continue_its_accounts_sequence() {
 #[test]
 fn a_runs_transfers_together_may_spend_all_but_the_reserve() {
     let run = [alice(0, FUNDS - 5), alice(1, 5), alice(2, 1)];
-    let unfunded = Refusal::Unfunded { available: 0 };
+    let unfunded = VoteRefusal::Unfunded { available: 0 };
     assert_eq!(Node::voting().refusal(&run), Some((2, unfunded)));
 }
 
@@ -70,7 +70,7 @@ fn a_runs_transfers_together_may_spend_all_but_the_reserve() {
 fn a_credit_that_is_only_locked_funds_nothing() {
     let mut node = Node::voting();
     node.vote(&[bob(0, 1)]);
-    let unfunded = Refusal::Unfunded { available: FUNDS };
+    let unfunded = VoteRefusal::Unfunded { available: FUNDS };
     assert_eq!(node.refusal(&[alice(0, FUNDS + 1)]), Some((0, unfunded)));
 
     node.settle(&[bob(0, 1)]);
@@ -81,7 +81,7 @@ fn a_credit_that_is_only_locked_funds_nothing() {
 fn it_takes_the_reserve_to_open_an_account() {
     let mut node = Node::voting();
     let small = pay(ALICE, 0, CAROL, RESERVE - 1);
-    assert_eq!(node.refusal(&[small]), Some((0, Refusal::Unopened)));
+    assert_eq!(node.refusal(&[small]), Some((0, VoteRefusal::Unopened)));
     assert_eq!(node.refusal(&[pay(ALICE, 0, CAROL, RESERVE)]), None);
 }
 
@@ -91,14 +91,14 @@ fn a_vote_covers_the_depth_that_a_stake_has_bought() {
     assert_eq!(node.refusal(&alices_run(0..16)), None);
     assert_eq!(
         node.refusal(&alices_run(0..40)),
-        Some((16, Refusal::TooDeep { depth: 16 }))
+        Some((16, VoteRefusal::TooDeep { depth: 16 }))
     );
 
     node.settle(&[pay(BOB, 0, ALICE.stake_address(), RESERVE)]);
     assert_eq!(node.safety.depth(&ALICE), 32);
     assert_eq!(
         node.refusal(&alices_run(0..40)),
-        Some((32, Refusal::TooDeep { depth: 32 }))
+        Some((32, VoteRefusal::TooDeep { depth: 32 }))
     );
 }
 
@@ -108,7 +108,7 @@ fn a_settled_slot_gets_a_vote_only_for_the_transfer_that_settled() {
     node.settle(&[alice(0, FUNDS - 1)]);
     assert_eq!(
         node.refusal(&[alice(0, 1), alice(1, 1)]),
-        Some((0, Refusal::Settled))
+        Some((0, VoteRefusal::Settled))
     );
 
     // The settled transfer is neither paid for again, nor locked again.
@@ -126,7 +126,7 @@ fn after_our_lock_has_lost_even_the_winner_gets_no_vote() {
 
     for amount in [1, 2] {
         let accepted = node.vote(&[alice(0, amount)]);
-        assert_eq!(accepted.refusals, [Refusal::Settled]);
+        assert_eq!(accepted.refusals, [VoteRefusal::Settled]);
         assert_eq!(accepted.revoted, 0);
     }
 }
@@ -163,7 +163,7 @@ fn locking_without_voting_binds_as_a_vote_does() {
 
     let mut node = node.crash();
     let early = node.safety.lock_without_voting(node.now, &signed);
-    assert_eq!(early.unwrap_err(), Rejection::NotReady);
+    assert_eq!(early.unwrap_err(), RequestError::NotReady);
     assert_eq!(
         node.joined().refusal(&[alice(0, 2)]),
         Some((0, conflict(alice(0, 1))))

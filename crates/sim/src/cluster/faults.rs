@@ -2,7 +2,7 @@
 
 use super::{Cluster, Party};
 use crate::{MemoryDisk, liars::Kind};
-use lantern_core::validator::{Input, Record, Room};
+use lantern_core::validator::{DiskPressure, Input, Record};
 use lantern_protocol::{Millis, ValidatorId};
 
 impl Cluster {
@@ -42,8 +42,8 @@ impl Cluster {
     }
 
     /// Tells a validator how much room its disk has, until its next start.
-    pub fn cramp(&mut self, validator: Party, room: Room) {
-        self.handle(validator, Input::Room(room));
+    pub fn cramp(&mut self, validator: Party, disk_pressure: DiskPressure) {
+        self.handle(validator, Input::DiskPressure(disk_pressure));
     }
 
     /// Tells a validator that gateways' messages `wait` for it, until its next start.

@@ -87,10 +87,11 @@ impl Cluster {
             entropy,
             parked_bytes,
         };
-        let mut restored = Restore::from_disk(identity.clone(), disk.base(), disk, disk.end(), now)
-            .unwrap_or_else(|damaged| {
-                panic!("validator {id} cannot read what it wrote: {damaged}")
-            });
+        let mut restored =
+            Restore::from_disk(identity.clone(), disk.snapshot(), disk, disk.end(), now)
+                .unwrap_or_else(|damaged| {
+                    panic!("validator {id} cannot read what it wrote: {damaged}")
+                });
         if resumes {
             restored.resume();
         }
@@ -155,9 +156,9 @@ impl Cluster {
                     let (at, end) = (host.synced_at, host.disk.end());
                     self.schedule(at, validator, Happening::Chore(Chore::Sync(end)));
                 }
-                Effect::Answer(connection, answer) => self.answer(validator, connection, &answer),
-                Effect::Ask(Audience::One(peer), ask) => self.send(validator, [peer], &ask),
-                Effect::Ask(Audience::All, ask) => {
+                Effect::Reply(connection, answer) => self.answer(validator, connection, &answer),
+                Effect::Request(Audience::One(peer), ask) => self.send(validator, [peer], &ask),
+                Effect::Request(Audience::All, ask) => {
                     let me = self.host(validator).id;
                     self.send(
                         validator,
@@ -234,7 +235,7 @@ impl Cluster {
                     .take()
                     .expect("each job runs once");
                 let done = self.work(validator, job);
-                self.watch_base(validator);
+                self.watch_snapshot(validator);
                 self.later(validator, self.conditions.job, Chore::Report(done));
             }
             Chore::Report(done) => {
@@ -250,8 +251,8 @@ impl Cluster {
             Chore::Prune => {
                 let keep_from = self
                     .validator(validator)
-                    .base()
-                    .map_or(0, |base| base.keep_from);
+                    .snapshot()
+                    .map_or(0, |snapshot| snapshot.keep_from);
                 if keep_from > self.disk(validator).first() {
                     self.host_mut(validator).disk.prune(keep_from);
                     self.reach("pruned");

@@ -19,7 +19,7 @@ use lantern_core::{
 };
 use lantern_protocol::{
     Millis, ValidatorId, Verified,
-    wire::{Answer, Ask, Phase},
+    wire::{Phase, ReplyFrame, RequestFrame},
 };
 use std::{
     cmp::Reverse,
@@ -86,8 +86,8 @@ struct Station {
 }
 
 enum Happening {
-    Ask(Caller, Rc<Verified<Ask>>),
-    Answer(ValidatorId, Verified<Answer>),
+    Request(Caller, Rc<Verified<RequestFrame>>),
+    Reply(ValidatorId, Verified<ReplyFrame>),
     Chore(Chore),
 }
 
@@ -111,7 +111,7 @@ pub struct Cluster {
     wires: wires::Wires,
     pub(crate) watch: watch::Watch,
     /// The answers that have reached clients: for whom, and from whom.
-    pub(crate) inbox: VecDeque<(Party, ValidatorId, Verified<Answer>)>,
+    pub(crate) inbox: VecDeque<(Party, ValidatorId, Verified<ReplyFrame>)>,
     /// How often each rare path was taken.
     pub(crate) paths: BTreeMap<&'static str, u64>,
     /// Whether each event is told on standard error.
@@ -264,12 +264,12 @@ impl Cluster {
             happening,
         ) {
             _ if station.life != life => {}
-            (None, Happening::Answer(from, answer)) => self.inbox.push_back((party, from, answer)),
+            (None, Happening::Reply(from, answer)) => self.inbox.push_back((party, from, answer)),
             (Some(until), happening) if until > at => self.schedule(until, party, happening),
-            (_, Happening::Ask(caller, ask)) => {
-                self.handle(party, Input::Ask(caller, Rc::unwrap_or_clone(ask)))
+            (_, Happening::Request(caller, ask)) => {
+                self.handle(party, Input::Request(caller, Rc::unwrap_or_clone(ask)))
             }
-            (_, Happening::Answer(from, answer)) => self.handle(party, Input::Answer(from, answer)),
+            (_, Happening::Reply(from, answer)) => self.handle(party, Input::Reply(from, answer)),
             (_, Happening::Chore(chore)) => self.do_chore(party, chore),
         }
         true

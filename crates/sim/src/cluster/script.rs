@@ -5,9 +5,9 @@
 
 use super::{Cluster, Party};
 use lantern_protocol::{
-    Account, Balance, Certificate, Entry, Millis, Nonce, Prover, Query, Read, ReadProof, Receipt,
-    SignedBatch, SignedTransfer, ValidatorId, Vote, Witness,
-    wire::{Ask, Delivery, Refusal, Rejection, Reply, Request},
+    Account, Balance, Certificate, Entry, InclusionBuilder, Millis, Nonce, Query, Read, ReadProof,
+    Receipt, SignedBatch, SignedTransfer, ValidatorId, Vote, Witness,
+    wire::{Delivery, Reply, Request, RequestError, RequestFrame, VoteRefusal},
 };
 use std::collections::BTreeMap;
 
@@ -21,9 +21,9 @@ impl Cluster {
         self.validators().end
     }
 
-    /// An offer to carry letters to every validator.
+    /// An offer to carry relayed messages to every validator.
     pub fn offer_to_relay(&self) -> Request {
-        Request::Relay(self.validators().collect())
+        Request::OfferToRelay(self.validators().collect())
     }
 
     /// A batch of `transfers`, issued now.
@@ -32,7 +32,7 @@ impl Cluster {
             .expect("the transfers form runs")
     }
 
-    /// Sends a request, as a client or as a lying validator, and lets no time pass. Returns the ask's id.
+    /// Sends a request, as a client or as a lying validator, and lets no time pass. Returns the request's id.
     pub fn tell(
         &mut self,
         from: Party,
@@ -40,7 +40,7 @@ impl Cluster {
         request: Request,
     ) -> u64 {
         let id = self.dice.any();
-        self.send(from, to, &Ask { id, request });
+        self.send(from, to, &RequestFrame { id, request });
         id
     }
 
@@ -71,7 +71,7 @@ impl Cluster {
         &mut self,
         voter: ValidatorId,
         batch: &SignedBatch,
-    ) -> Result<(Vote, Vec<Refusal>), Rejection> {
+    ) -> Result<(Vote, Vec<VoteRefusal>), RequestError> {
         match self.ask(voter, Request::Vote(batch.clone())) {
             Some(Reply::Vote { vote, refusals, .. }) => Ok((vote, refusals)),
             Some(Reply::Rejected(rejection)) => Err(rejection),
@@ -104,7 +104,7 @@ impl Cluster {
     /// The receipt for the transfer at `leaf`. It verifies only if `certificate` covers that.
     pub fn receipt(batch: &SignedBatch, leaf: usize, certificate: &Certificate) -> Receipt {
         Receipt {
-            inclusion: Prover::new(&batch.batch).inclusion(leaf),
+            inclusion: InclusionBuilder::new(&batch.batch).inclusion(leaf),
             certificate: certificate.clone(),
         }
     }
@@ -114,7 +114,7 @@ impl Cluster {
         &mut self,
         validator: ValidatorId,
         entry: impl Into<Entry>,
-    ) -> Result<Delivery, Rejection> {
+    ) -> Result<Delivery, RequestError> {
         match self.ask(validator, Request::Deliver(entry.into())) {
             Some(Reply::Delivered(delivery)) => Ok(delivery),
             Some(Reply::Rejected(rejection)) => Err(rejection),
@@ -161,11 +161,15 @@ impl Cluster {
         let mut witnesses = BTreeMap::new();
         while witnesses.len() < self.founding.network.quorum() {
             match self.await_reply(id, end)? {
-                (_, Reply::Mark(mark)) => {
-                    self.tell(client, everyone.clone(), Request::Meet(vec![mark]));
+                (_, Reply::ReadBarrier(barrier)) => {
+                    self.tell(
+                        client,
+                        everyone.clone(),
+                        Request::AwaitBarriers(vec![barrier]),
+                    );
                 }
-                (signer, Reply::Readout(counters, readout)) => {
-                    let (counters, signature) = (counters[0], readout.signature);
+                (signer, Reply::ReadResult(counters, read_result)) => {
+                    let (counters, signature) = (counters[0], read_result.signature);
                     witnesses.insert(
                         signer,
                         Witness {

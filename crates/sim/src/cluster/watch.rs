@@ -6,9 +6,9 @@
 use super::{Cluster, Party};
 use lantern_core::validator::{Effect, Record};
 use lantern_protocol::{
-    Account, Address, Batch, Bundle, Certificate, Digest, Entry, Header, Prover, Slot, State,
-    Transfer, Vote, decode,
-    wire::{Answer, Ask, Mail, Reply, Request},
+    Account, Address, Batch, Bundle, Certificate, Digest, Entry, Header, InclusionBuilder, Slot,
+    State, Transfer, Vote, decode,
+    wire::{RelayPayload, Reply, ReplyFrame, Request, RequestFrame},
 };
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -71,7 +71,7 @@ impl Cluster {
                 .transfers()
                 .iter()
                 .position(|transfer| transfer.slot() == slot)?;
-            let inclusion = Prover::new(batch).inclusion(leaf);
+            let inclusion = InclusionBuilder::new(batch).inclusion(leaf);
             let is_covered =
                 certificate.covers(&self.founding.network, inclusion.run, inclusion.offset());
             is_covered.then(|| Bundle {
@@ -81,7 +81,7 @@ impl Cluster {
         })
     }
 
-    pub(super) fn watch_ask(&mut self, from: Party, ask: &Ask) {
+    pub(super) fn watch_ask(&mut self, from: Party, ask: &RequestFrame) {
         match &ask.request {
             Request::Vote(signed) if !self.watch.batches.contains_key(&signed.batch.header()) => {
                 self.watch
@@ -101,7 +101,7 @@ impl Cluster {
 
     pub(super) fn watch_effect(&mut self, from: Party, effect: &Effect) {
         let certificate = match effect {
-            Effect::Answer(_, answer) => return self.watch_answer(from, answer),
+            Effect::Reply(_, answer) => return self.watch_answer(from, answer),
             Effect::Append(Record::Certified(_, certificate)) => certificate,
             Effect::Append(Record::Learnt(entry)) => match &**entry {
                 Entry::Batch(_, certificate) => certificate,
@@ -115,11 +115,11 @@ impl Cluster {
         }
     }
 
-    fn watch_answer(&mut self, from: Party, answer: &Answer) {
+    fn watch_answer(&mut self, from: Party, answer: &ReplyFrame) {
         match &answer.reply {
             Reply::Vote { header, vote, .. } => self.watch_vote(from, header, vote),
-            Reply::Letter(letter) => {
-                if let Ok(Mail::Answer(answer)) = decode(&letter.statement.mail) {
+            Reply::Relayed(relayed) => {
+                if let Ok(RelayPayload::Reply(answer)) = decode(&relayed.statement.payload) {
                     self.watch_answer(from, &answer);
                 }
             }
@@ -207,11 +207,11 @@ impl Cluster {
     }
 
     /// Of any two checkpoints, one must contain the other.
-    pub(super) fn watch_base(&mut self, validator: Party) {
+    pub(super) fn watch_snapshot(&mut self, validator: Party) {
         let Some(state) = self
             .disk(validator)
-            .base()
-            .map(|base| base.checkpoint.claim.state)
+            .snapshot()
+            .map(|snapshot| snapshot.checkpoint.claim.state)
         else {
             return;
         };

@@ -5,7 +5,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use lantern_core::validator::{Caller, Connection, Record, Source};
 use lantern_protocol::{
     Millis, ValidatorId, Verified, Verify, decode, encode,
-    wire::{Answer, Ask, MAX_FRAME, Reply},
+    wire::{MAX_FRAME, Reply, ReplyFrame, RequestFrame},
 };
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -53,7 +53,12 @@ impl Cluster {
     }
 
     /// Sends a request under an id that the caller chose.
-    pub fn send(&mut self, from: Party, to: impl IntoIterator<Item = ValidatorId>, ask: &Ask) {
+    pub fn send(
+        &mut self,
+        from: Party,
+        to: impl IntoIterator<Item = ValidatorId>,
+        ask: &RequestFrame,
+    ) {
         self.watch_ask(from, ask);
         let Some(ask) = self.frame(from, ask).map(Rc::new) else {
             return;
@@ -75,12 +80,12 @@ impl Cluster {
                 .copied()
                 .unwrap_or(validator);
             for at in self.arrivals(from, to).into_iter().flatten() {
-                self.schedule(at, to, Happening::Ask(caller, ask.clone()));
+                self.schedule(at, to, Happening::Request(caller, ask.clone()));
             }
         }
     }
 
-    pub(super) fn answer(&mut self, from: Party, connection: Connection, answer: &Answer) {
+    pub(super) fn answer(&mut self, from: Party, connection: Connection, answer: &ReplyFrame) {
         if let Reply::Report(report) = &answer.reply {
             self.wires.reported_locks += report
                 .held
@@ -99,9 +104,9 @@ impl Cluster {
             return;
         };
         if let Some(at) = again {
-            self.schedule(at, to, Happening::Answer(id, answer.clone()));
+            self.schedule(at, to, Happening::Reply(id, answer.clone()));
         }
-        self.schedule(at, to, Happening::Answer(id, answer));
+        self.schedule(at, to, Happening::Reply(id, answer));
     }
 
     /// Breaks every connection of `party`.

@@ -9,10 +9,12 @@ impl Lie for BadSignatures {
     fn reply(&mut self, mouth: &mut Mouth, to: To, mut reply: Reply) {
         let signed = match &mut reply {
             Reply::Vote { vote, .. } => Some((&mut vote.voter, &mut vote.signature)),
-            Reply::Mark(mark) => Some((&mut mark.signer, &mut mark.signature)),
-            Reply::Readout(_, readout) => Some((&mut readout.signer, &mut readout.signature)),
+            Reply::ReadBarrier(barrier) => Some((&mut barrier.signer, &mut barrier.signature)),
+            Reply::ReadResult(_, read_result) => {
+                Some((&mut read_result.signer, &mut read_result.signature))
+            }
             Reply::Undecided(page) => Some((&mut page.signer, &mut page.signature)),
-            Reply::Letter(letter) => Some((&mut letter.signer, &mut letter.signature)),
+            Reply::Relayed(relayed) => Some((&mut relayed.signer, &mut relayed.signature)),
             Reply::Page(page) => page
                 .end
                 .as_mut()

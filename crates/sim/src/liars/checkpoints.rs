@@ -5,7 +5,7 @@ use super::{Lie, Mouth, To};
 use lantern_core::validator::{Audience, Effect};
 use lantern_protocol::{
     Address, Checkpoint, Cut, Digest, Slot,
-    wire::{Ask, Reply, Request},
+    wire::{Reply, Request, RequestFrame},
 };
 
 #[derive(Default)]
@@ -41,7 +41,7 @@ impl Lie for LiesInCheckpoints {
         mouth.reply(to, reply);
     }
 
-    fn ask(&mut self, mouth: &mut Mouth, audience: Audience, ask: Ask) {
+    fn ask(&mut self, mouth: &mut Mouth, audience: Audience, ask: RequestFrame) {
         match ask.request {
             Request::Propose(cut) => {
                 let cuts =
@@ -66,7 +66,7 @@ impl Lie for LiesInCheckpoints {
                 }
                 mouth.tell(audience, Request::Endorse(mouth.sign(claim)));
             }
-            _ => mouth.said.push_back(Effect::Ask(audience, ask)),
+            _ => mouth.said.push_back(Effect::Request(audience, ask)),
         }
     }
 }

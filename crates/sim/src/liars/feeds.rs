@@ -58,8 +58,8 @@ fn falsify(mouth: &mut Mouth, page: &mut Page) {
         }
         6 => {
             for (_, listing) in &mut page.entries {
-                if let Listing::Outline(outline) = listing {
-                    outline.left_out.0.push(mouth.dice.below(8) as u64);
+                if let Listing::CertifiedSet(certified_set) = listing {
+                    certified_set.left_out.0.push(mouth.dice.below(8) as u64);
                 }
             }
         }

@@ -4,7 +4,7 @@ use super::{Kind, Lie, Mouth, To};
 use lantern_core::validator::Audience;
 use lantern_protocol::{
     Millis,
-    wire::{Ask, Reply, Request},
+    wire::{Reply, Request, RequestFrame},
 };
 
 pub struct Fickle {
@@ -30,7 +30,7 @@ impl Lie for Fickle {
         self.lie.reply(mouth, to, reply);
     }
 
-    fn ask(&mut self, mouth: &mut Mouth, audience: Audience, ask: Ask) {
+    fn ask(&mut self, mouth: &mut Mouth, audience: Audience, ask: RequestFrame) {
         self.lie.ask(mouth, audience, ask);
     }
 

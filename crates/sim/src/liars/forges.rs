@@ -8,9 +8,9 @@
 use super::{Lie, Mouth, To};
 use lantern_core::validator::Audience;
 use lantern_protocol::{
-    Account, Certificate, Checkpoint, ChunkWriter, Digest, Entry, Mark, Millis, Position, Signed,
-    SignedBatch, SignedTransfer, StateClaim, Statement, Transfer, ValidatorId, Vote,
-    wire::{Held, Page, Reply, Request},
+    Account, Certificate, Checkpoint, ChunkWriter, Digest, Entry, Millis, Position, ReadBarrier,
+    Signed, SignedBatch, SignedTransfer, StateClaim, Statement, Transfer, ValidatorId, Vote,
+    wire::{Page, Reply, ReportedLock, Request},
 };
 use std::collections::BTreeMap;
 
@@ -50,15 +50,18 @@ impl Lie for Forges {
                     mouth.reply(to, Reply::Blob(bytes.clone()));
                 }
             }
-            // A peer's mark that says it has seen nothing, so that nobody waits to catch up with it.
+            // A peer's barrier that says it has seen nothing, so that nobody waits to catch up with it.
             Request::Read(read) => {
-                let mark = Mark {
+                let barrier = ReadBarrier {
                     read: read.id(),
                     position: Position::default(),
                     skipped: Vec::new(),
                 };
                 let signer = mouth.dice.below(mouth.identity.network.size()) as ValidatorId;
-                mouth.reply(to, Reply::Mark(in_the_name_of(mouth, signer, mark)));
+                mouth.reply(
+                    to,
+                    Reply::ReadBarrier(in_the_name_of(mouth, signer, barrier)),
+                );
             }
             _ => {}
         }
@@ -76,7 +79,9 @@ impl Lie for Forges {
             }
             // Alone, so that it is in order. A recovering validator would lock the victim's slot to it.
             Reply::Report(report) if report.held.is_empty() => {
-                report.held.extend(self.theft(mouth).map(Held::from));
+                report
+                    .held
+                    .extend(self.theft(mouth).map(ReportedLock::from));
             }
             _ => {}
         }

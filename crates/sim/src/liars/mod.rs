@@ -26,7 +26,7 @@ use lantern_core::{
 };
 use lantern_protocol::{
     Header, Position, Shortfall, Signed, Statement, Vote, decode,
-    wire::{Answer, Ask, Refusal, Reply, Request},
+    wire::{Reply, ReplyFrame, Request, RequestFrame, VoteRefusal},
 };
 use std::collections::VecDeque;
 use strum::VariantArray;
@@ -53,7 +53,7 @@ pub enum Kind {
     BadSignatures,
     /// Answers a batch with a vote for another.
     WrongBatch,
-    /// Gives false marks, balances and receipts.
+    /// Gives false barriers, balances and receipts.
     LiesInReads,
     /// Lists phantom entries and false positions, and sends garbage or drips.
     LiesInFeeds,
@@ -69,7 +69,7 @@ pub enum Kind {
     SpoilsCheckpoints,
     /// Lies in its feed and its blobs, and in nothing else.
     LiesAsSource,
-    /// Forges entries, checkpoints, locks and marks that would do harm if believed.
+    /// Forges entries, checkpoints, locks and barriers that would do harm if believed.
     Forges,
     /// Is each of the others in turn.
     Fickle,
@@ -136,7 +136,7 @@ impl Kind {
     }
 }
 
-/// Where a reply goes: the connection, and the ask's id.
+/// Where a reply goes: the connection, and the request's id.
 type To = (Connection, u64);
 
 /// What sets one liar apart. By default it does what the validator inside would.
@@ -150,8 +150,8 @@ trait Lie: Send {
     }
 
     /// Says something, or nothing, in place of the validator's ask.
-    fn ask(&mut self, mouth: &mut Mouth, audience: Audience, ask: Ask) {
-        mouth.said.push_back(Effect::Ask(audience, ask));
+    fn ask(&mut self, mouth: &mut Mouth, audience: Audience, ask: RequestFrame) {
+        mouth.said.push_back(Effect::Request(audience, ask));
     }
 
     /// Time passed.
@@ -169,15 +169,15 @@ struct Mouth {
 impl Mouth {
     fn reply(&mut self, (connection, id): To, reply: Reply) {
         self.said
-            .push_back(Effect::Answer(connection, Answer { id, reply }));
+            .push_back(Effect::Reply(connection, ReplyFrame { id, reply }));
     }
 
     fn tell(&mut self, audience: Audience, request: Request) {
         self.said
-            .push_back(Effect::Ask(audience, Ask { id: 0, request }));
+            .push_back(Effect::Request(audience, RequestFrame { id: 0, request }));
     }
 
-    fn vote(&mut self, to: To, header: Header, short: Vec<(Shortfall, Refusal)>) {
+    fn vote(&mut self, to: To, header: Header, short: Vec<(Shortfall, VoteRefusal)>) {
         let (
             Identity {
                 network, me, key, ..
@@ -240,7 +240,7 @@ impl Machine for Liar {
     fn handle(&mut self, now: Time, input: Input) {
         self.mouth.now = now;
         match &input {
-            Input::Ask(Caller { connection, .. }, ask) => {
+            Input::Request(Caller { connection, .. }, ask) => {
                 self.lie
                     .hear(&mut self.mouth, (*connection, ask.id), &ask.request);
             }
@@ -253,10 +253,10 @@ impl Machine for Liar {
     fn poll(&mut self) -> Option<Effect> {
         while self.mouth.said.is_empty() {
             match self.validator.poll()? {
-                Effect::Answer(connection, Answer { id, reply }) => {
+                Effect::Reply(connection, ReplyFrame { id, reply }) => {
                     self.lie.reply(&mut self.mouth, (connection, id), reply);
                 }
-                Effect::Ask(audience, ask) => self.lie.ask(&mut self.mouth, audience, ask),
+                Effect::Request(audience, ask) => self.lie.ask(&mut self.mouth, audience, ask),
                 effect => return Some(effect),
             }
         }

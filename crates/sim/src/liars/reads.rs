@@ -1,10 +1,10 @@
-//! Answers a read at once, with a mark that hides all or can never be reached, and with well-signed false
+//! Answers a read at once, with a barrier that hides all or can never be reached, and with well-signed false
 //! counters. It denies receipts, undecided transfers and payments.
 
 use super::{Lie, Mouth, To};
 use lantern_protocol::{
-    Counters, Mark, Position, Read, Readout, UndecidedPage,
-    wire::{Rejection, Reply, Request},
+    Counters, Position, Read, ReadBarrier, ReadResult, UndecidedPage,
+    wire::{Reply, Request, RequestError},
 };
 
 pub struct LiesInReads;
@@ -18,12 +18,15 @@ impl Lie for LiesInReads {
 
     fn reply(&mut self, mouth: &mut Mouth, to: To, mut reply: Reply) {
         match &mut reply {
-            Reply::Mark(_) | Reply::Readout(..) => return,
+            Reply::ReadBarrier(_) | Reply::ReadResult(..) => return,
             Reply::Receipt(_) => {
-                reply =
-                    Reply::Rejected(mouth.dice.pick(&[Rejection::Unsettled, Rejection::NotKept]));
+                reply = Reply::Rejected(
+                    mouth
+                        .dice
+                        .pick(&[RequestError::Unsettled, RequestError::NotKept]),
+                );
             }
-            Reply::Look(look) => {
+            Reply::AccountInfo(look) => {
                 look.locks.clear();
                 if let Some(account) = &mut look.account {
                     (account.next, account.balance) =
@@ -56,7 +59,7 @@ fn misread(mouth: &mut Mouth, to: To, read: &Read) {
     };
     mouth.reply(
         to,
-        Reply::Mark(mouth.sign(Mark {
+        Reply::ReadBarrier(mouth.sign(ReadBarrier {
             read: read.id(),
             position,
             skipped,
@@ -70,9 +73,9 @@ fn misread(mouth: &mut Mouth, to: To, read: &Read) {
         undecided: false,
     };
     let counters: Vec<_> = read.queries.iter().map(|_| invent()).collect();
-    let readout = mouth.sign(Readout {
+    let read_result = mouth.sign(ReadResult {
         leaves: counters.len() as u32,
         root: read.tree(&counters).root(),
     });
-    mouth.reply(to, Reply::Readout(counters, readout));
+    mouth.reply(to, Reply::ReadResult(counters, read_result));
 }

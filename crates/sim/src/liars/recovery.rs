@@ -5,7 +5,7 @@ use super::{Lie, Mouth, To};
 use lantern_core::validator::Audience;
 use lantern_protocol::{
     Millis, Position, Signature, Signed, SignedTransfer,
-    wire::{Held, Reply, Report, Request},
+    wire::{Reply, Report, ReportedLock, Request},
 };
 use std::collections::{BTreeMap, VecDeque};
 
@@ -92,17 +92,17 @@ impl LiesInRecovery {
 }
 
 /// A well-formed report of `transfers`. Where a slot has more than two, it shows two and says that there were more.
-fn as_report(transfers: impl Iterator<Item = SignedTransfer>) -> Vec<Held> {
+fn as_report(transfers: impl Iterator<Item = SignedTransfer>) -> Vec<ReportedLock> {
     let mut slots = BTreeMap::new();
     for signed in transfers {
         let held = slots
             .entry(signed.transfer.slot())
-            .or_insert(Held::from(signed));
+            .or_insert(ReportedLock::from(signed));
         if held
             .candidates()
             .all(|kept| kept.transfer != signed.transfer)
         {
-            held.has_more = held.rival.replace(signed).is_some();
+            held.has_more = held.conflicting.replace(signed).is_some();
         }
     }
     slots.into_values().collect()

@@ -4,14 +4,14 @@
 use super::{Lie, Mouth, To};
 use lantern_protocol::{
     Shortfall, SignedBatch,
-    wire::{Refusal, Rejection, Reply, Request},
+    wire::{Reply, Request, RequestError, VoteRefusal},
 };
 
 pub struct Refuses;
 
 impl Lie for Refuses {
     fn hear(&mut self, mouth: &mut Mouth, to: To, request: &Request) {
-        use Rejection::{Busy, Early, Fenced, NotReady};
+        use RequestError::{Busy, Early, Fenced, NotReady};
         let Request::Vote(signed) = request else {
             return;
         };
@@ -41,18 +41,18 @@ impl Lie for Refuses {
     }
 }
 
-fn excuse(mouth: &mut Mouth, signed: &SignedBatch, is_first: bool) -> Refusal {
+fn excuse(mouth: &mut Mouth, signed: &SignedBatch, is_first: bool) -> VoteRefusal {
     match mouth.dice.below(5) {
-        0 => Refusal::Gap {
+        0 => VoteRefusal::Gap {
             next: mouth.distort(0),
         },
-        1 => Refusal::Unfunded {
+        1 => VoteRefusal::Unfunded {
             available: mouth.distort(0),
         },
-        2 => Refusal::Unopened,
-        3 if is_first => Refusal::Conflict(Box::new(
+        2 => VoteRefusal::Unopened,
+        3 if is_first => VoteRefusal::Conflict(Box::new(
             signed.get(mouth.dice.below(signed.signatures.len())),
         )),
-        _ => Refusal::Settled,
+        _ => VoteRefusal::Settled,
     }
 }

@@ -4,7 +4,7 @@ use super::{Lie, Mouth, To};
 use lantern_core::validator::{Audience, Effect};
 use lantern_protocol::{
     Millis,
-    wire::{Answer, Ask, Reply},
+    wire::{Reply, ReplyFrame, RequestFrame},
 };
 use std::collections::VecDeque;
 
@@ -27,11 +27,11 @@ impl Slow {
 
 impl Lie for Slow {
     fn reply(&mut self, mouth: &mut Mouth, (connection, id): To, reply: Reply) {
-        self.hold(mouth, Effect::Answer(connection, Answer { id, reply }));
+        self.hold(mouth, Effect::Reply(connection, ReplyFrame { id, reply }));
     }
 
-    fn ask(&mut self, mouth: &mut Mouth, audience: Audience, ask: Ask) {
-        self.hold(mouth, Effect::Ask(audience, ask));
+    fn ask(&mut self, mouth: &mut Mouth, audience: Audience, ask: RequestFrame) {
+        self.hold(mouth, Effect::Request(audience, ask));
     }
 
     fn tick(&mut self, mouth: &mut Mouth) {

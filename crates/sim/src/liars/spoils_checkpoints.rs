@@ -6,7 +6,7 @@ use super::{Lie, Mouth, To};
 use lantern_core::validator::{Audience, Effect};
 use lantern_protocol::{
     Cut, Millis, Position, StateClaim,
-    wire::{Ask, Reply, Request},
+    wire::{Reply, Request, RequestFrame},
 };
 
 #[derive(Default)]
@@ -40,9 +40,9 @@ impl Lie for SpoilsCheckpoints {
         }
     }
 
-    fn ask(&mut self, mouth: &mut Mouth, audience: Audience, ask: Ask) {
+    fn ask(&mut self, mouth: &mut Mouth, audience: Audience, ask: RequestFrame) {
         if !matches!(ask.request, Request::Propose(_) | Request::Endorse(_)) {
-            mouth.said.push_back(Effect::Ask(audience, ask));
+            mouth.said.push_back(Effect::Request(audience, ask));
         }
     }
 

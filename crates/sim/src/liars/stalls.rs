@@ -3,7 +3,7 @@
 
 use super::{Lie, Mouth, To};
 use lantern_core::validator::{Audience, Effect};
-use lantern_protocol::wire::{Ask, Reply, Request};
+use lantern_protocol::wire::{Reply, Request, RequestFrame};
 
 pub struct Stalls;
 
@@ -14,12 +14,12 @@ impl Lie for Stalls {
         }
     }
 
-    fn ask(&mut self, mouth: &mut Mouth, audience: Audience, ask: Ask) {
+    fn ask(&mut self, mouth: &mut Mouth, audience: Audience, ask: RequestFrame) {
         if matches!(
             ask.request,
             Request::Follow { .. } | Request::Fetch(_) | Request::Report { .. } | Request::Blob(_)
         ) {
-            mouth.said.push_back(Effect::Ask(audience, ask));
+            mouth.said.push_back(Effect::Request(audience, ask));
         }
     }
 }

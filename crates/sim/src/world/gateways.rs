@@ -6,7 +6,7 @@ use lantern_core::gateway::{Call, Effect, Gateway, Input, Response, Settings, Ti
 use lantern_protocol::{
     Batch, Certificate, Millis, SignedTransfer, ValidatorId, Verified,
     api::Code,
-    wire::{Answer, Ask, Request},
+    wire::{ReplyFrame, Request, RequestFrame},
 };
 use std::sync::Arc;
 
@@ -15,7 +15,7 @@ pub const HONEST: usize = 0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Cheat {
-    /// Ignores half the wallets, and carries no letters.
+    /// Ignores half the wallets, and carries no relayed messages.
     Censors,
     /// Alters receipts, proofs, batches and certificates.
     Forges,
@@ -130,10 +130,10 @@ impl Gateways {
         scene: &Scene,
         party: Party,
         from: ValidatorId,
-        answer: Verified<Answer>,
+        answer: Verified<ReplyFrame>,
     ) {
         if let Some(process) = self.0.iter_mut().find(|process| process.party == party) {
-            process.handle(scene, Input::Answer(from, answer));
+            process.handle(scene, Input::Reply(from, answer));
         }
     }
 
@@ -196,14 +196,14 @@ impl Cheat {
     fn lets_through(self, effect: &mut Effect, dice: &mut Dice) -> bool {
         match (self, effect) {
             (Self::Censors, Effect::Send { ask, .. }) => {
-                return !matches!(ask.request, Request::Letter(_));
+                return !matches!(ask.request, Request::Relayed(_));
             }
             (
                 Self::Withholds,
                 Effect::Send {
                     to,
                     ask:
-                        Ask {
+                        RequestFrame {
                             request: Request::Certify(_),
                             ..
                         },
@@ -229,7 +229,7 @@ fn forge(effect: &mut Effect, dice: &mut Dice) {
         Effect::Unconfirmed { failure, .. } => failure.code = Code::Conflict,
         Effect::Send {
             ask:
-                Ask {
+                RequestFrame {
                     request: Request::Certify(certificate),
                     ..
                 },
@@ -237,7 +237,7 @@ fn forge(effect: &mut Effect, dice: &mut Dice) {
         } => cheapen(certificate, dice),
         Effect::Send {
             ask:
-                Ask {
+                RequestFrame {
                     request: Request::Vote(signed),
                     ..
                 },
@@ -247,7 +247,8 @@ fn forge(effect: &mut Effect, dice: &mut Dice) {
             transfers[0].recipient = transfers[0].sender;
             let header = signed.batch.header();
             signed.batch = Arc::new(
-                Batch::new(header.issued, transfers, header.seal).expect("the runs are the same"),
+                Batch::new(header.issued, transfers, header.signatures_hash)
+                    .expect("the runs are the same"),
             );
         }
         Effect::Answered {

@@ -7,7 +7,7 @@ use lantern_checker::{Event, Fault};
 use lantern_protocol::{
     Certificate, Entry, Millis, Receipt, SignedBatch, SignedTransfer, Transfer, ValidatorId, Vote,
     encode,
-    wire::{Answer, Reply, Request},
+    wire::{Reply, ReplyFrame, Request},
 };
 use std::collections::{BTreeMap, VecDeque};
 
@@ -68,7 +68,12 @@ impl Plot {
         self.steps.is_empty()
     }
 
-    pub fn hear(&mut self, scene: &mut Scene, from: ValidatorId, Answer { id, reply }: Answer) {
+    pub fn hear(
+        &mut self,
+        scene: &mut Scene,
+        from: ValidatorId,
+        ReplyFrame { id, reply }: ReplyFrame,
+    ) {
         match reply {
             Reply::Vote { header, vote, .. } if scene.plan.honest.contains(&from) => {
                 if let Some((_, votes)) = self

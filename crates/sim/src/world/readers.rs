@@ -94,7 +94,7 @@ impl Readers {
                         cursor: None,
                     },
                 ),
-                1..4 => gateways.call(scene, gateway, ticket, Call::Look(account)),
+                1..4 => gateways.call(scene, gateway, ticket, Call::AccountInfo(account)),
                 _ => gateways.call(
                     scene,
                     gateway,

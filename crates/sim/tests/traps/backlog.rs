@@ -3,7 +3,7 @@
 use super::*;
 use lantern_protocol::{
     Millis,
-    wire::{Delivery, Rejection, Reply, Request},
+    wire::{Delivery, Reply, Request, RequestError},
 };
 use std::ops::Range;
 
@@ -97,7 +97,7 @@ fn a_validator_that_does_not_vote_yet_does_not_wait_for_its_own_queue() {
     assert_eq!(behind, prompt);
 }
 
-/// The bytes of the letters that a validator with stuck transfers writes in four seconds, while all its peers are
+/// The bytes of the relayed messages that a validator with stuck transfers writes in four seconds, while all its peers are
 /// silent. Checks that they are within its allowance, and returns that too.
 fn letters_written_among(validators: ValidatorId) -> (usize, usize) {
     // Its part of the postage, in bytes a millisecond, and a second's worth of debt.
@@ -118,8 +118,8 @@ fn letters_written_among(validators: ValidatorId) -> (usize, usize) {
             cluster.tell(cluster.client(), [0], cluster.offer_to_relay()),
             cluster.now() + 500,
         );
-        while let Some((_, Reply::Letter(letter))) = cluster.await_reply(offer, end) {
-            costs.push(128 + letter.statement.mail.len());
+        while let Some((_, Reply::Relayed(relayed))) = cluster.await_reply(offer, end) {
+            costs.push(128 + relayed.statement.payload.len());
         }
     }
     let (spent, dearest) = (costs.iter().sum::<usize>(), costs.iter().max().unwrap());
@@ -205,7 +205,7 @@ fn a_laggard_with_no_room_to_park_stops_voting_before_its_locks_pile_up() {
     assert_eq!(cluster.validator(0).status().locked, 36_000);
     assert_eq!(
         cluster.validator(0).rejects_batches(),
-        Some(Rejection::Busy)
+        Some(RequestError::Busy)
     );
     cluster.heal();
     assert!(cluster.run_until(10_000, |it| it.validator(0).rejects_batches().is_none()));

@@ -4,14 +4,14 @@ use super::*;
 use lantern_core::validator::Disk;
 use lantern_protocol::{
     Cut, Invalid, Position, Signed,
-    wire::{Delivery, Refusal, Reply, Request},
+    wire::{Delivery, Reply, Request, VoteRefusal},
 };
 
 #[test]
 fn f_plus_one_signatures_are_no_checkpoint() {
     let mut cluster = cluster();
     prune(&mut cluster, HONEST, 1);
-    let mut checkpoint = cluster.validator(0).base().unwrap().checkpoint.clone();
+    let mut checkpoint = cluster.validator(0).snapshot().unwrap().checkpoint.clone();
     checkpoint.signatures.truncate(2);
     assert_eq!(
         checkpoint.verify(&cluster.founding.network),
@@ -72,7 +72,7 @@ fn a_lock_and_a_withheld_receipt_outlive_pruning_and_installing() {
     for voter in [0, 1] {
         assert_eq!(
             cluster.vote(voter, &cluster.batch(&[other])).unwrap().1,
-            [Refusal::Conflict(Box::new(paid))]
+            [VoteRefusal::Conflict(Box::new(paid))]
         );
     }
     assert_eq!(cluster.deliver(2, receipt), Ok(Delivery::Settled));

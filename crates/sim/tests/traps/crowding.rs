@@ -110,23 +110,24 @@ fn read_of(cluster: &Cluster, queries: usize) -> Request {
     })
 }
 
-/// Sends validator 0 a read, then `flood`, and then the marks. Returns whether it still answered.
+/// Sends validator 0 a read, then `flood`, and then the barriers. Returns whether it still answered.
 fn a_read_outlasts(cluster: &mut Cluster, flood: impl Fn(&mut Cluster)) -> bool {
     let client = cluster.client();
     let id = cluster.tell(client, HONEST.iter().copied(), read_of(cluster, 1));
-    let mut marks = Vec::new();
-    while let Some((_, Reply::Mark(mark))) = cluster.await_reply(id, cluster.now() + 100) {
-        marks.push(mark);
+    let mut barriers = Vec::new();
+    while let Some((_, Reply::ReadBarrier(barrier))) = cluster.await_reply(id, cluster.now() + 100)
+    {
+        barriers.push(barrier);
     }
 
     flood(cluster);
     cluster.run(100);
-    marks
+    barriers
         .into_iter()
-        .for_each(|mark| _ = cluster.tell(client, [0], Request::Meet(vec![mark])));
+        .for_each(|barrier| _ = cluster.tell(client, [0], Request::AwaitBarriers(vec![barrier])));
     matches!(
         cluster.await_reply(id, cluster.now() + 2_000),
-        Some((0, Reply::Readout(..)))
+        Some((0, Reply::ReadResult(..)))
     )
 }
 

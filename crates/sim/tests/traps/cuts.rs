@@ -1,7 +1,7 @@
 //! The holes that a hostile reading of the turns found. `journal/incidents/hostile-review.md` tells each.
 
 use super::*;
-use lantern_core::validator::{Disk, Room};
+use lantern_core::validator::{Disk, DiskPressure};
 use lantern_protocol::{
     Certificate, Entry, MAX_RUN, Millis, Shortfall, SignedBatch, Vote, wire::Request,
 };
@@ -270,7 +270,7 @@ fn a_cramped_validator_installs_the_checkpoint_that_it_was_left_out_of() {
     cluster.pay(cluster.founding.transfer(ALICE, 0, SHOP, 1), ALL);
     // The liar falls silent. With one vote too few the others' logs cannot grow, so they never sign again.
     cluster.crash(LIAR);
-    cluster.cramp(left_out, Room::Cramped);
+    cluster.cramp(left_out, DiskPressure::High);
     assert!(cluster.run_until(600_000, |it| it.validator(left_out).status().checkpoint > 0));
 }
 

@@ -3,7 +3,7 @@
 use super::*;
 use lantern_protocol::{
     Entry, Signed,
-    wire::{Letter, Refusal, Reply, Request},
+    wire::{RelayedMessage, Reply, Request, VoteRefusal},
 };
 
 #[test]
@@ -49,18 +49,18 @@ fn a_missed_credit() -> (Cluster, SignedTransfer) {
     cluster.run(5_000);
     assert_eq!(
         cluster.vote(2, &cluster.batch(&[debit])).unwrap().1,
-        [Refusal::Unfunded { available: 0 }]
+        [VoteRefusal::Unfunded { available: 0 }]
     );
     (cluster, debit)
 }
 
-/// The client carries a letter from validator 2, and its answer. It cannot forge them, and need not read them.
-fn carry(cluster: &mut Cluster, letter: Signed<Letter>) {
-    if letter.statement.to != LIAR
-        && let Some(Reply::Letter(answer)) =
-            cluster.ask(letter.statement.to, Request::Letter(letter))
+/// The client carries a relayed message from validator 2, and its answer. It cannot forge them, and need not read them.
+fn carry(cluster: &mut Cluster, relayed: Signed<RelayedMessage>) {
+    if relayed.statement.to != LIAR
+        && let Some(Reply::Relayed(answer)) =
+            cluster.ask(relayed.statement.to, Request::Relayed(relayed))
     {
-        cluster.tell(cluster.client(), [2], Request::Letter(answer));
+        cluster.tell(cluster.client(), [2], Request::Relayed(answer));
     }
 }
 
@@ -71,8 +71,8 @@ fn a_missed_credit_reaches_a_validator_that_can_reach_no_other() {
         cluster.tell(cluster.client(), [2], cluster.offer_to_relay()),
         cluster.now() + 5_000,
     );
-    while let Some((_, Reply::Letter(letter))) = cluster.await_reply(offer, end) {
-        carry(&mut cluster, letter);
+    while let Some((_, Reply::Relayed(relayed))) = cluster.await_reply(offer, end) {
+        carry(&mut cluster, relayed);
     }
     cluster.pay(debit, HONEST);
 }
@@ -82,8 +82,8 @@ fn a_missed_credit_arrives_even_if_only_the_first_letter_of_each_offer_is_carrie
     let (mut cluster, debit) = a_missed_credit();
     let end = cluster.now() + 10_000;
     while cluster.now() < end && cluster.account(2, SHOP).balance == 0 {
-        if let Some(Reply::Letter(letter)) = cluster.ask(2, cluster.offer_to_relay()) {
-            carry(&mut cluster, letter);
+        if let Some(Reply::Relayed(relayed)) = cluster.ask(2, cluster.offer_to_relay()) {
+            carry(&mut cluster, relayed);
         }
     }
     cluster.pay(debit, HONEST);

@@ -5,7 +5,7 @@ use lantern_core::gateway::{Call, Effect, Gateway, Input, Response, Settings};
 use lantern_protocol::{
     Nonce, Query,
     api::UndecidedQuery,
-    wire::{Answer, Reply, Request},
+    wire::{Reply, ReplyFrame, Request},
 };
 use std::collections::{BTreeSet, VecDeque};
 
@@ -99,8 +99,8 @@ fn a_list_arrives_though_it_waits_twelve_seconds_in_the_validators_queues() {
         }
         for &id in &ids {
             while let Some((from, reply)) = cluster.await_reply(id, cluster.now()) {
-                let answer = Answer { id, reply }.verified(&network).unwrap();
-                gateway.handle(cluster.time(client), Input::Answer(from, answer));
+                let answer = ReplyFrame { id, reply }.verified(&network).unwrap();
+                gateway.handle(cluster.time(client), Input::Reply(from, answer));
             }
         }
 

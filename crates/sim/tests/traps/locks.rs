@@ -4,7 +4,7 @@ use super::{review::answer_as_liar, *};
 use lantern_core::validator::Disk;
 use lantern_protocol::{
     Entry, MAX_RUN, Nonce, Position, Query, Shortfall,
-    wire::{Held, Refusal, Reply, Report, Request},
+    wire::{Reply, Report, ReportedLock, Request, VoteRefusal},
 };
 use std::ops::Range;
 
@@ -45,18 +45,18 @@ fn run(cluster: &Cluster, sequences: Range<u64>) -> Vec<SignedTransfer> {
 }
 
 /// Two transfers that Alice never meant to have certified, for each of these slots.
-pub fn decoys(cluster: &Cluster, sequences: Range<u64>) -> Vec<Held> {
+pub fn decoys(cluster: &Cluster, sequences: Range<u64>) -> Vec<ReportedLock> {
     let decoy = |sequence, amount| cluster.founding.transfer(ALICE, sequence, RIVAL, amount);
     sequences
-        .map(|sequence| Held {
-            rival: Some(decoy(sequence, 2)),
+        .map(|sequence| ReportedLock {
+            conflicting: Some(decoy(sequence, 2)),
             ..decoy(sequence, 1).into()
         })
         .collect()
 }
 
 /// Has `victim` lose its disk and begin to recover, with the liar's `held` as the first report that it hears.
-fn wipe_and_lie(cluster: &mut Cluster, victim: ValidatorId, held: &[Held]) {
+fn wipe_and_lie(cluster: &mut Cluster, victim: ValidatorId, held: &[ReportedLock]) {
     cluster.wipe(victim);
     cluster.isolate(victim);
     cluster.start(victim);
@@ -65,7 +65,7 @@ fn wipe_and_lie(cluster: &mut Cluster, victim: ValidatorId, held: &[Held]) {
     cluster.heal();
 }
 
-fn lie(cluster: &mut Cluster, victim: ValidatorId, held: &[Held]) {
+fn lie(cluster: &mut Cluster, victim: ValidatorId, held: &[ReportedLock]) {
     let report = Report {
         position: Position::default(),
         held: held.to_vec(),
@@ -79,7 +79,7 @@ fn lie(cluster: &mut Cluster, victim: ValidatorId, held: &[Held]) {
 }
 
 /// Has `victim` lose its disk and recover, having heard the liar's `held` before any honest report.
-pub fn recover_amid(cluster: &mut Cluster, victim: ValidatorId, held: &[Held]) {
+pub fn recover_amid(cluster: &mut Cluster, victim: ValidatorId, held: &[ReportedLock]) {
     wipe_and_lie(cluster, victim, held);
     let deadline = cluster.now() + 60_000;
     if !cluster.run_until(20_000, |cluster| cluster.is_voting(victim)) {
@@ -161,12 +161,12 @@ fn deliver_deep_receipts(victims: &[ValidatorId], is_pruned: bool, settled: usiz
             .iter()
             .all(|&id| cluster.account(id, ALICE).next >= 18)
     }));
-    let rival = cluster.batch(&[cluster.founding.transfer(ALICE, 18, RIVAL, 3)]);
-    assert!(
-        !cluster
-            .collect(&rival, HONEST, &[LIAR])
-            .covers(&cluster.founding.network, 0, 0)
-    );
+    let conflicting = cluster.batch(&[cluster.founding.transfer(ALICE, 18, RIVAL, 3)]);
+    assert!(!cluster.collect(&conflicting, HONEST, &[LIAR]).covers(
+        &cluster.founding.network,
+        0,
+        0
+    ));
 
     cluster
         .deliver(0, Cluster::receipt(&batch, 39, &certificate))
@@ -188,7 +188,7 @@ fn a_vote_covers_an_accounts_depth_and_no_more() {
                 accepted: depth
             }]
         );
-        assert_eq!(refusals, [Refusal::TooDeep { depth }]);
+        assert_eq!(refusals, [VoteRefusal::TooDeep { depth }]);
 
         let look = cluster.validator(0).look(&cluster.founding.address(ALICE));
         assert_eq!((look.depth, look.locks.len()), (depth, depth.into()));
@@ -202,7 +202,7 @@ fn a_vote_covers_an_accounts_depth_and_no_more() {
     cluster.pay(unstaked[0], HONEST);
     assert_eq!(
         cluster.vote(0, &cluster.batch(&unstaked)).unwrap().1,
-        [Refusal::TooDeep { depth: 16 }]
+        [VoteRefusal::TooDeep { depth: 16 }]
     );
 }
 
@@ -264,7 +264,7 @@ fn a_report_with_a_lock_that_no_honest_validator_can_hold_is_refused_whole() {
 
         let mut held = decoys(&cluster, 0..16);
         held.push(cluster.founding.transfer(sender, sequence, BOB, 1).into());
-        held.sort_by_key(Held::slot);
+        held.sort_by_key(ReportedLock::slot);
         wipe_and_lie(&mut cluster, 0, &held);
         cluster.run(10_000);
         assert_eq!(cluster.count(0, Event::ReportRefused), 1);
@@ -382,7 +382,7 @@ fn a_sender_casts_doubt_on_no_more_than_it_keeps_in_its_contested_account() {
         .receipts()
         .next()
         .unwrap();
-    let for_good = Held {
+    let for_good = ReportedLock {
         has_more: true,
         ..decoys[2].clone()
     };
@@ -411,10 +411,10 @@ fn a_cut_that_fails_writes_no_locks() {
     let locked = run(&cluster, 1..1_025);
     cluster.vote(0, &cluster.batch(&locked)).unwrap();
     let rest = cluster.account(0, ALICE).balance - RESERVE;
-    let rival = cluster.batch(&[cluster.founding.transfer(ALICE, 1, RIVAL, rest)]);
-    let certificate = cluster.collect(&rival, &[1, 2], &[LIAR]);
+    let conflicting = cluster.batch(&[cluster.founding.transfer(ALICE, 1, RIVAL, rest)]);
+    let certificate = cluster.collect(&conflicting, &[1, 2], &[LIAR]);
     cluster
-        .deliver(0, Entry::Batch(rival.batch, certificate))
+        .deliver(0, Entry::Batch(conflicting.batch, certificate))
         .unwrap();
     cluster.run(1_000);
 
@@ -442,12 +442,12 @@ fn questions_about_a_frozen_account_bring_only_so_many_of_its_locks_each_second(
         let transfer = |sequence| cluster.founding.transfer(ALICE, sequence, SHOP, amount);
         cluster.batch(&(1..=length).map(transfer).collect::<Vec<_>>())
     };
-    let [long, rival] = [run(1, LOCKS), run(2, 1)];
+    let [long, conflicting] = [run(1, LOCKS), run(2, 1)];
     cluster.vote(0, &long).unwrap();
-    cluster.vote(1, &rival).unwrap();
+    cluster.vote(1, &conflicting).unwrap();
     cluster.run(20_000);
 
-    let questions: [&dyn Fn(u8) -> Request; 2] = [&|_| Request::Look(alice), &|nth| {
+    let questions: [&dyn Fn(u8) -> Request; 2] = [&|_| Request::AccountInfo(alice), &|nth| {
         Request::Undecided(
             Query {
                 nonce: Nonce([nth; 16]),
@@ -467,7 +467,7 @@ fn questions_about_a_frozen_account_bring_only_so_many_of_its_locks_each_second(
             let end = cluster.now() + 200;
             for id in ids {
                 signatures += match cluster.await_reply(id, end) {
-                    Some((_, Reply::Look(look))) => look.locks.len(),
+                    Some((_, Reply::AccountInfo(look))) => look.locks.len(),
                     Some((_, Reply::Undecided(page))) => 3 * page.statement.transfers.len(),
                     _ => 0,
                 };
@@ -479,12 +479,15 @@ fn questions_about_a_frozen_account_bring_only_so_many_of_its_locks_each_second(
             cluster.now() - began
         );
 
-        let ordinary = Request::Look(cluster.founding.address(SHOP));
-        assert!(matches!(cluster.ask(0, ordinary), Some(Reply::Look(_))));
+        let ordinary = Request::AccountInfo(cluster.founding.address(SHOP));
+        assert!(matches!(
+            cluster.ask(0, ordinary),
+            Some(Reply::AccountInfo(_))
+        ));
         cluster.run(1_000);
         assert!(matches!(
             cluster.ask(0, question(255)),
-            Some(Reply::Look(_) | Reply::Undecided(_))
+            Some(Reply::AccountInfo(_) | Reply::Undecided(_))
         ));
         cluster.run(10_000);
     }

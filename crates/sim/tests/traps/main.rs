@@ -3,6 +3,7 @@
 //! Validator 3 is the liar. It is stopped, and the test signs whatever it likes in its name.
 
 mod backlog;
+mod certified_sets;
 mod checkpoints;
 mod crowding;
 mod cuts;
@@ -10,7 +11,6 @@ mod following;
 mod leftovers;
 mod lists;
 mod locks;
-mod outlines;
 mod paying;
 mod reading;
 mod recovery;

@@ -3,7 +3,7 @@
 use super::*;
 use lantern_protocol::{
     Entry, Invalid, Shortfall,
-    wire::{Delivery, Refusal},
+    wire::{Delivery, VoteRefusal},
 };
 
 #[test]
@@ -24,7 +24,7 @@ fn a_later_transfer_is_never_certified_past_a_contested_one() {
             accepted: 0
         }]
     );
-    assert_eq!(refusals, [Refusal::Conflict(Box::new(other))]);
+    assert_eq!(refusals, [VoteRefusal::Conflict(Box::new(other))]);
     let certificate = cluster.collect(&batch, HONEST, &[LIAR]);
     assert_eq!(
         Cluster::receipt(&batch, 1, &certificate).verify(&cluster.founding.network),
@@ -33,7 +33,7 @@ fn a_later_transfer_is_never_certified_past_a_contested_one() {
     // Nor can the second start a run of its own.
     assert_eq!(
         cluster.vote(0, &cluster.batch(&[second])).unwrap().1,
-        [Refusal::Gap { next: 0 }]
+        [VoteRefusal::Gap { next: 0 }]
     );
 }
 
@@ -50,7 +50,7 @@ fn a_run_may_start_with_settled_transfers_only_if_they_are_the_ones_that_settled
         .unwrap();
     assert_eq!(
         (vote.shortfalls[0].accepted, refusals),
-        (0, vec![Refusal::Settled])
+        (0, vec![VoteRefusal::Settled])
     );
     assert_eq!(
         cluster
@@ -78,7 +78,7 @@ fn a_validator_whose_lock_was_beaten_never_signs_the_winner() {
     assert_eq!(cluster.deliver(2, receipt), Ok(Delivery::Settled));
     assert_eq!(
         cluster.vote(2, &cluster.batch(&[winner])).unwrap().1,
-        [Refusal::Settled]
+        [VoteRefusal::Settled]
     );
 }
 
@@ -137,7 +137,7 @@ fn an_overdraft_by_one_unit_holds_up_nothing_else_in_its_batch() {
     ]);
     assert_eq!(
         cluster.vote(0, &batch).unwrap().1,
-        [Refusal::Unfunded { available: 40 }]
+        [VoteRefusal::Unfunded { available: 40 }]
     );
 
     let certificate = cluster.collect(&batch, HONEST, &[]);
@@ -153,7 +153,7 @@ fn paying_oneself_makes_no_money_and_cannot_fund_the_same_run() {
     let run = [0, 1].map(|sequence| cluster.founding.transfer(ALICE, sequence, ALICE, 100));
     assert_eq!(
         cluster.vote(0, &cluster.batch(&run)).unwrap().1,
-        [Refusal::Unfunded { available: 0 }]
+        [VoteRefusal::Unfunded { available: 0 }]
     );
     cluster.pay(run[0], HONEST);
     let account = cluster.account(0, ALICE);
@@ -176,7 +176,7 @@ fn a_reserve_bounds_the_accounts_that_dust_can_open() {
     let dust = cluster.founding.transfer(ALICE, 0, SHOP, 4);
     assert_eq!(
         cluster.vote(0, &cluster.batch(&[dust])).unwrap().1,
-        [Refusal::Unopened]
+        [VoteRefusal::Unopened]
     );
     cluster.pay(cluster.founding.transfer(BOB, 0, SHOP, 5), ALL);
     cluster.pay(dust, ALL);
@@ -184,6 +184,6 @@ fn a_reserve_bounds_the_accounts_that_dust_can_open() {
     let onward = cluster.batch(&[cluster.founding.transfer(SHOP, 0, BOB, 5)]);
     assert_eq!(
         cluster.vote(0, &onward).unwrap().1,
-        [Refusal::Unfunded { available: 4 }]
+        [VoteRefusal::Unfunded { available: 4 }]
     );
 }

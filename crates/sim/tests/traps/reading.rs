@@ -3,7 +3,7 @@
 use super::*;
 use lantern_protocol::{
     Nonce, Query, Read,
-    wire::{Ask, Reply, Request},
+    wire::{Reply, Request, RequestFrame},
 };
 
 #[test]
@@ -143,7 +143,7 @@ fn a_read_that_is_asked_again_is_kept_and_waits_only_for_the_locks_that_it_first
     let request = Request::Read(Read {
         queries: vec![query],
     });
-    let ask = Ask {
+    let ask = RequestFrame {
         id: cluster.tell(cluster.client(), [0], request.clone()),
         request,
     };
@@ -154,11 +154,11 @@ fn a_read_that_is_asked_again_is_kept_and_waits_only_for_the_locks_that_it_first
         cluster.send(cluster.client(), [0], &ask);
     }
     cluster.deliver(0, receipt).unwrap();
-    // A mark may be lost, so it is sent each time.
+    // A barrier may be lost, so it is sent each time.
     for _ in 0..2 {
         assert!(matches!(
             cluster.await_reply(ask.id, cluster.now() + 1_000),
-            Some((0, Reply::Mark(_)))
+            Some((0, Reply::ReadBarrier(_)))
         ));
         cluster.send(cluster.client(), [0], &ask);
     }

@@ -1,7 +1,7 @@
 //! Old and lost disks.
 
 use super::*;
-use lantern_protocol::wire::{Refusal, Rejection, Reply, Request};
+use lantern_protocol::wire::{Reply, Request, RequestError, VoteRefusal};
 
 #[test]
 fn a_forgotten_vote_can_never_join_a_certificate() {
@@ -16,7 +16,7 @@ fn a_forgotten_vote_can_never_join_a_certificate() {
 
     // It recovered seeing nothing, and will sign another. So nobody may add to its old vote.
     for voter in 0..4 {
-        assert_eq!(cluster.vote(voter, &first), Err(Rejection::Fenced));
+        assert_eq!(cluster.vote(voter, &first), Err(RequestError::Fenced));
     }
     cluster.pay(cluster.founding.transfer(ALICE, 0, RIVAL, 100), ALL);
 }
@@ -36,7 +36,7 @@ fn a_forgotten_vote_that_is_in_a_certificate_still_binds() {
     for _ in 0..2 {
         for transfer in [paid, other] {
             let refusals = cluster.vote(0, &cluster.batch(&[transfer])).unwrap().1;
-            assert!(matches!(refusals[..], [Refusal::Conflict(_)]));
+            assert!(matches!(refusals[..], [VoteRefusal::Conflict(_)]));
         }
         cluster.crash(0);
         cluster.start(0);
@@ -55,11 +55,11 @@ fn recovery_needs_a_quorum_of_others_and_resumes_after_a_crash() {
         cluster.start(0);
         cluster.run(20_000);
         let batch = cluster.batch(&[cluster.founding.transfer(ALICE, 0, SHOP, 1)]);
-        assert_eq!(cluster.vote(0, &batch), Err(Rejection::NotReady));
-        let look = Request::Look(cluster.founding.address(ALICE));
+        assert_eq!(cluster.vote(0, &batch), Err(RequestError::NotReady));
+        let look = Request::AccountInfo(cluster.founding.address(ALICE));
         assert_eq!(
             cluster.ask(0, look),
-            Some(Reply::Rejected(Rejection::NotReady))
+            Some(Reply::Rejected(RequestError::NotReady))
         );
         cluster.crash(0);
     }
@@ -97,7 +97,7 @@ fn a_batch_from_the_future_gets_no_vote_that_could_outlive_a_fence() {
     let mut cluster = cluster();
     cluster.skew(cluster.client(), 2_100);
     let batch = cluster.batch(&[cluster.founding.transfer(ALICE, 0, SHOP, 1)]);
-    assert_eq!(cluster.vote(0, &batch), Err(Rejection::Early));
+    assert_eq!(cluster.vote(0, &batch), Err(RequestError::Early));
 }
 
 #[test]

@@ -3,22 +3,22 @@
 use super::*;
 use lantern_protocol::{
     Millis, Signed, decode, encode,
-    wire::{Ask, Letter, Mail, Reply, Request},
+    wire::{RelayPayload, RelayedMessage, Reply, Request, RequestFrame},
 };
 use std::collections::BTreeSet;
 
-/// The letters that come back under the ask `id`, over the next `span`.
-fn letters(cluster: &mut Cluster, id: u64, span: Millis) -> Vec<Letter> {
+/// The relayed messages that come back under the request `id`, over the next `span`.
+fn relayed_messages(cluster: &mut Cluster, id: u64, span: Millis) -> Vec<RelayedMessage> {
     let end = cluster.now() + span;
     let replies = std::iter::from_fn(|| cluster.await_reply(id, end));
-    let letters = replies.filter_map(|(_, reply)| {
-        if let Reply::Letter(letter) = reply {
-            Some(letter)
+    let relayed_messages = replies.filter_map(|(_, reply)| {
+        if let Reply::Relayed(relayed) = reply {
+            Some(relayed)
         } else {
             None
         }
     });
-    letters.map(|letter| letter.statement).collect()
+    relayed_messages.map(|relayed| relayed.statement).collect()
 }
 
 /// Validator 0 has heard from no peer for a while.
@@ -29,16 +29,19 @@ fn cut_off() -> Cluster {
     cluster
 }
 
-fn addressees(letters: &[Letter]) -> BTreeSet<ValidatorId> {
-    letters.iter().map(|letter| letter.to).collect()
+fn addressees(relayed_messages: &[RelayedMessage]) -> BTreeSet<ValidatorId> {
+    relayed_messages.iter().map(|relayed| relayed.to).collect()
 }
 
 #[test]
 fn no_letter_is_written_to_a_peer_that_the_relay_cannot_reach() {
     let mut cluster = cut_off();
-    let offer = cluster.tell(cluster.client(), [0], Request::Relay(vec![0, 2]));
+    let offer = cluster.tell(cluster.client(), [0], Request::OfferToRelay(vec![0, 2]));
 
-    assert_eq!(addressees(&letters(&mut cluster, offer, 4_000)), [2].into());
+    assert_eq!(
+        addressees(&relayed_messages(&mut cluster, offer, 4_000)),
+        [2].into()
+    );
 }
 
 #[test]
@@ -51,28 +54,28 @@ fn false_offers_do_not_push_out_a_listed_gateways() {
         let stranger = cluster.add_client();
         cluster.tell(stranger, [0], cluster.offer_to_relay());
     }
-    letters(&mut cluster, offer, 200);
+    relayed_messages(&mut cluster, offer, 200);
 
     assert_eq!(
-        addressees(&letters(&mut cluster, offer, 3_000)),
+        addressees(&relayed_messages(&mut cluster, offer, 3_000)),
         [1, 2, 3].into()
     );
 }
 
-/// Hands validator 0 a letter in which `author` asks for `request`.
+/// Hands validator 0 a relayed message in which `author` asks for `request`.
 fn relay(cluster: &mut Cluster, author: ValidatorId, request: Request) -> u64 {
-    let letter = Letter {
+    let relayed = RelayedMessage {
         to: 0,
-        mail: encode(&Mail::Ask(Ask { id: 1, request })),
+        payload: encode(&RelayPayload::Request(RequestFrame { id: 1, request })),
     };
     let founding = &cluster.founding;
-    let letter = Signed::new(
+    let relayed = Signed::new(
         &founding.network,
         author,
         &founding.keys[usize::from(author)],
-        letter,
+        relayed,
     );
-    cluster.tell(cluster.client(), [0], Request::Letter(letter))
+    cluster.tell(cluster.client(), [0], Request::Relayed(relayed))
 }
 
 #[test]
@@ -92,13 +95,13 @@ fn a_validator_that_asks_for_much_by_letter_uses_up_only_its_own_allowance() {
         .collect();
     cluster.run(50);
     let honest = relay(&mut cluster, 1, Request::Blob(chunk));
-    assert_eq!(letters(&mut cluster, honest, 200).len(), 1);
+    assert_eq!(relayed_messages(&mut cluster, honest, 200).len(), 1);
 
     let answers: Vec<_> = flood
         .into_iter()
-        .flat_map(|id| letters(&mut cluster, id, 0))
+        .flat_map(|id| relayed_messages(&mut cluster, id, 0))
         .collect();
-    let bytes: usize = answers.iter().map(|letter| letter.mail.len()).sum();
+    let bytes: usize = answers.iter().map(|relayed| relayed.payload.len()).sum();
     assert!(
         (1..ALLOWED).contains(&bytes),
         "{bytes} bytes went back to the flooder"

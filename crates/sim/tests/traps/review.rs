@@ -7,10 +7,10 @@ use super::{
 use lantern_protocol::{
     Checkpoint, Digest, Equivocation, Nonce, Position, Query, Read, Signed, State, StateClaim,
     decode, encode,
-    wire::{Answer, Ask, Letter, Mail, Page, Reply, Request},
+    wire::{Page, RelayPayload, RelayedMessage, Reply, ReplyFrame, Request, RequestFrame},
 };
 
-/// Answers, by letter, a validator's next ask of the liar for which `answer` has a reply.
+/// Answers, by relayed message, a validator's next ask of the liar for which `answer` has a reply.
 pub fn answer_as_liar(
     cluster: &mut Cluster,
     validator: ValidatorId,
@@ -18,32 +18,33 @@ pub fn answer_as_liar(
 ) {
     let offer = cluster.tell(cluster.client(), [validator], cluster.offer_to_relay());
     let answer = loop {
-        let Some((_, Reply::Letter(letter))) = cluster.await_reply(offer, cluster.now() + 4_000)
+        let Some((_, Reply::Relayed(relayed))) = cluster.await_reply(offer, cluster.now() + 4_000)
         else {
             panic!("the liar is dark, so it is asked by letter");
         };
-        if letter.statement.to == LIAR
-            && let Ok(Mail::Ask(Ask { id, request })) = decode(&letter.statement.mail)
+        if relayed.statement.to == LIAR
+            && let Ok(RelayPayload::Request(RequestFrame { id, request })) =
+                decode(&relayed.statement.payload)
             && let Some(reply) = answer(request)
         {
-            break Answer { id, reply };
+            break ReplyFrame { id, reply };
         }
     };
-    let mail = encode(&Mail::Answer(answer));
+    let payload = encode(&RelayPayload::Reply(answer));
     let (network, key) = (
         &cluster.founding.network,
         &cluster.founding.keys[usize::from(LIAR)],
     );
-    let letter = Signed::new(
+    let relayed = Signed::new(
         network,
         LIAR,
         key,
-        Letter {
+        RelayedMessage {
             to: validator,
-            mail,
+            payload,
         },
     );
-    cluster.tell(cluster.client(), [validator], Request::Letter(letter));
+    cluster.tell(cluster.client(), [validator], Request::Relayed(relayed));
 }
 
 #[test]
@@ -186,23 +187,23 @@ fn replaying_its_letters_does_not_keep_a_validator_from_joining() {
         cluster.tell(cluster.client(), [0], cluster.offer_to_relay()),
         cluster.now() + 3_000,
     );
-    let mut letters = std::collections::BTreeMap::new();
-    while let Some((_, Reply::Letter(letter))) = cluster.await_reply(offer, end) {
-        if let Ok(Mail::Ask(Ask {
+    let mut relayed_messages = std::collections::BTreeMap::new();
+    while let Some((_, Reply::Relayed(relayed))) = cluster.await_reply(offer, end) {
+        if let Ok(RelayPayload::Request(RequestFrame {
             request: Request::Report { .. },
             ..
-        })) = decode(&letter.statement.mail)
+        })) = decode(&relayed.statement.payload)
         {
-            letters.insert(letter.statement.to, letter);
+            relayed_messages.insert(relayed.statement.to, relayed);
         }
     }
-    assert_eq!(letters.len(), 3);
+    assert_eq!(relayed_messages.len(), 3);
     for millisecond in 0..1_500 {
         if millisecond == 250 {
             cluster.heal();
         }
-        for (&to, letter) in &letters {
-            cluster.tell(cluster.client(), [to], Request::Letter(letter.clone()));
+        for (&to, relayed) in &relayed_messages {
+            cluster.tell(cluster.client(), [to], Request::Relayed(relayed.clone()));
         }
         cluster.run(1);
     }
@@ -231,11 +232,12 @@ fn rivals_never_hide_a_pocketed_payment_in_silence_after_lost_disks() {
                 queries: vec![query],
             }),
         );
-        let Some((_, Reply::Mark(mark))) = cluster.await_reply(id, cluster.now() + 5_000) else {
+        let Some((_, Reply::ReadBarrier(barrier))) = cluster.await_reply(id, cluster.now() + 5_000)
+        else {
             panic!("no mark")
         };
         assert_eq!(
-            mark.statement.skipped,
+            barrier.statement.skipped,
             [0],
             "validator {validator} says that the read is undecided"
         );
@@ -303,21 +305,22 @@ fn a_stream_of_reads_pushes_out_only_its_own() {
     });
     let (client, everyone) = (cluster.client(), cluster.validators());
     let id = cluster.tell(client, everyone.clone(), read.clone());
-    let mut marks = Vec::new();
-    while let Some((_, Reply::Mark(mark))) = cluster.await_reply(id, cluster.now() + 500) {
-        marks.push(mark);
+    let mut barriers = Vec::new();
+    while let Some((_, Reply::ReadBarrier(barrier))) = cluster.await_reply(id, cluster.now() + 500)
+    {
+        barriers.push(barrier);
     }
     // Between the honest read's two rounds come more reads than there is room for.
     for flooder in 1..19 {
         (0..128).for_each(|_| _ = cluster.tell(flooder, [0], read.clone()));
     }
     cluster.run(100);
-    marks
+    barriers
         .into_iter()
-        .for_each(|mark| _ = cluster.tell(client, [0], Request::Meet(vec![mark])));
+        .for_each(|barrier| _ = cluster.tell(client, [0], Request::AwaitBarriers(vec![barrier])));
     assert!(matches!(
         cluster.await_reply(id, cluster.now() + 2_000),
-        Some((0, Reply::Readout(..)))
+        Some((0, Reply::ReadResult(..)))
     ));
 }
 

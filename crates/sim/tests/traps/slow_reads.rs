@@ -4,7 +4,7 @@ use super::*;
 use lantern_core::gateway::{Call, Effect, Gateway, Input, Settings};
 use lantern_protocol::{
     Millis, Nonce, Query, Read,
-    wire::{Answer, Ask, Reply, Request},
+    wire::{Reply, ReplyFrame, Request, RequestFrame},
 };
 use std::collections::BTreeSet;
 
@@ -47,8 +47,8 @@ fn read_in_a_backlog(behind: Millis) -> Option<Millis> {
         }
         for &id in &ids {
             while let Some((from, reply)) = cluster.await_reply(id, cluster.now()) {
-                let answer = Answer { id, reply }.verified(&network).unwrap();
-                gateway.handle(cluster.time(client), Input::Answer(from, answer));
+                let answer = ReplyFrame { id, reply }.verified(&network).unwrap();
+                gateway.handle(cluster.time(client), Input::Reply(from, answer));
             }
         }
         gateway.tick(cluster.time(client));
@@ -140,7 +140,7 @@ fn a_read_cannot_be_kept_for_ever() {
     let request = Request::Read(Read {
         queries: vec![query],
     });
-    let ask = Ask {
+    let ask = RequestFrame {
         id: cluster.tell(cluster.client(), [0], request.clone()),
         request,
     };

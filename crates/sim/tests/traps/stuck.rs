@@ -1,7 +1,7 @@
 //! Stuck and contested accounts.
 
 use super::*;
-use lantern_protocol::wire::{Delivery, Refusal};
+use lantern_protocol::wire::{Delivery, VoteRefusal};
 
 #[test]
 fn one_honest_lock_is_enough_even_with_the_liar_dark() {
@@ -71,7 +71,7 @@ fn a_contested_slot_is_never_unlocked_and_settles_when_its_certificate_turns_up(
         );
         assert_eq!(
             cluster.vote(voter, &cluster.batch(&[other])).unwrap().1,
-            [Refusal::Conflict(Box::new(paid))]
+            [VoteRefusal::Conflict(Box::new(paid))]
         );
     }
     // Frozen, it still receives.
@@ -103,7 +103,7 @@ fn an_unfunded_transfer_can_be_replayed_once_money_arrives() {
     let early = cluster.founding.transfer(SHOP, 0, RIVAL, 10);
     assert_eq!(
         cluster.vote(0, &cluster.batch(&[early])).unwrap().1,
-        [Refusal::Unfunded { available: 0 }]
+        [VoteRefusal::Unfunded { available: 0 }]
     );
     cluster.pay(cluster.founding.transfer(ALICE, 0, SHOP, 10), HONEST);
     cluster.pay(early, HONEST);

@@ -134,7 +134,7 @@ fn nor_do_thousands_of_parts_of_a_batch_that_the_follower_has_settled() {
     cluster.run(10);
     assert_eq!(cluster.validator(1).status().settled, 2 * MAX_RUN as u64);
 
-    // Each of ten pages of outlines costs a poll and a grace, but no more.
+    // Each of ten pages of certified sets costs a poll and a grace, but no more.
     cluster.heal();
     let took = time_to_follow(&mut cluster, 0, 1);
     assert!(took < 5_500, "following took {took} ms");

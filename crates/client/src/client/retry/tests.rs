@@ -42,7 +42,7 @@ fn client() -> Client {
     let urls: Vec<_> = vector().into_iter().rev().map(|(url, _)| url).collect();
     Client::new(Network::new(genesis).unwrap(), &urls)
         .unwrap()
-        .with_patience(Duration::from_secs(60))
+        .with_timeout(Duration::from_secs(60))
 }
 
 /// One request: its gateway's place in Alice's order, and when it was made, in milliseconds.

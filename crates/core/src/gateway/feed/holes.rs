@@ -3,7 +3,7 @@
 //! One poll reads on from one position, and serves every hole that begins at or after it. So however many holes
 //! there are, a validator has one poll at a time for them.
 
-use crate::gateway::{Ticket, context::AskId};
+use crate::gateway::{Ticket, context::RequestId};
 use lantern_protocol::{Millis, Position, wire::MAX_WATCHED};
 use std::collections::BTreeMap;
 
@@ -21,7 +21,7 @@ pub struct Hole {
 }
 
 pub struct Poll {
-    pub id: AskId,
+    pub id: RequestId,
     pub from: Position,
     pub riders: Vec<Ticket>,
 }
@@ -50,7 +50,7 @@ impl Holes {
         !self.open.is_empty() && now >= self.rest_until
     }
 
-    pub fn awaits(&self, id: AskId) -> bool {
+    pub fn awaits(&self, id: RequestId) -> bool {
         self.poll.as_ref().is_some_and(|poll| poll.id == id)
     }
 

@@ -21,7 +21,7 @@ mod subscriber;
 
 use super::{
     Client, Cursor, Effect, Ticket,
-    context::{AskId, Context},
+    context::{Context, RequestId},
     reads::{Reader, Reads},
 };
 use lantern_protocol::{
@@ -73,7 +73,7 @@ impl Feed {
         (!self.sources.is_empty()).then_some(self.next_step)
     }
 
-    pub fn awaits(&self, from: ValidatorId, id: AskId) -> bool {
+    pub fn awaits(&self, from: ValidatorId, id: RequestId) -> bool {
         self.sources
             .get(usize::from(from))
             .is_some_and(|source| source.awaits(id))
@@ -140,7 +140,7 @@ impl Feed {
         }
     }
 
-    pub fn hear(&mut self, context: &mut Context, from: ValidatorId, id: AskId, reply: Reply) {
+    pub fn hear(&mut self, context: &mut Context, from: ValidatorId, id: RequestId, reply: Reply) {
         let is_fast = self.fast.contains(&from);
         let source = &mut self.sources[usize::from(from)];
         let news = source.hear(context.now.0, is_fast, &mut self.subscribers, id, reply);

@@ -10,7 +10,7 @@ use super::{
 };
 use crate::gateway::{
     Ticket,
-    context::{AskId, Context},
+    context::{Context, RequestId},
 };
 use lantern_protocol::{
     Bundle, Millis, Position, ValidatorId,
@@ -37,7 +37,7 @@ const SLOW_REST: Millis = 250;
 enum Watch {
     RestingUntil(Millis),
     Asked {
-        id: AskId,
+        id: RequestId,
         at: Millis,
     },
     Answered {
@@ -207,7 +207,7 @@ impl Source {
         }
     }
 
-    pub fn awaits(&self, id: AskId) -> bool {
+    pub fn awaits(&self, id: RequestId) -> bool {
         let is_watch = matches!(self.watch, Watch::Asked { id: asked, .. } if asked == id);
         is_watch || self.due.awaits(id) || self.backlog.awaits(id)
     }
@@ -311,7 +311,7 @@ impl Source {
         now: Millis,
         is_fast: bool,
         subscribers: &mut Subscribers,
-        id: AskId,
+        id: RequestId,
         reply: Reply,
     ) -> Vec<(Ticket, Vec<Bundle>)> {
         let is_due = self.due.awaits(id);

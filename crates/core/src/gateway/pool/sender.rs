@@ -7,7 +7,7 @@ use super::Submitter;
 use crate::gateway::{
     Client, Failure, Ticket,
     clients::Owner,
-    context::{AskId, Context},
+    context::{Context, RequestId},
     queue::{Places, Queue},
     round::FailedRun,
     siblings::{Passed, SiblingId},
@@ -78,7 +78,7 @@ pub enum State {
 /// A sender's latest run that is out for votes.
 #[derive(Clone, Copy)]
 pub struct SentRun {
-    pub round: AskId,
+    pub round: RequestId,
     /// The sequence after its last.
     pub end: u64,
     pub length: usize,

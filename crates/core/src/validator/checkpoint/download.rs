@@ -78,7 +78,7 @@ impl Download {
             .fetchers
             .iter()
             .filter(|fetcher| fetcher.is_prompt(now));
-        let room = fetches_at_once(replica, MAX_DOWNLOADS)
+        let disk_pressure = fetches_at_once(replica, MAX_DOWNLOADS)
             .saturating_sub(prompt.count() + self.storing.len());
         let claimed: BTreeSet<_> = self.fetchers.iter().flat_map(Fetcher::claimed).collect();
         let is_unclaimed = |name: &&Digest| !claimed.contains(name) && !self.storing.contains(name);
@@ -86,7 +86,7 @@ impl Download {
             .missing
             .iter()
             .filter(is_unclaimed)
-            .take(room)
+            .take(disk_pressure)
             .copied()
             .collect();
 
@@ -127,7 +127,7 @@ impl Download {
 
         if self.missing.contains(&name) && self.storing.insert(name) {
             let job = match self.chunks {
-                None => Job::store_manifest(peer, name, bytes, replica.base_state().manifest),
+                None => Job::store_manifest(peer, name, bytes, replica.snapshot_state().manifest),
                 Some(_) => Job::store_chunk(peer, name, bytes),
             };
             net.start_job_at_once(replica, job);

@@ -6,7 +6,7 @@
 
 use super::{Checkpoints, Stage, download::Download, log_share, schedule::Timing};
 use crate::validator::{
-    disk::{Base, Installed, Room},
+    disk::{DiskPressure, Installed, Snapshot},
     event::Event,
     follow::Follower,
     jobs::{Job, Reconciled, Reconciler, Stored},
@@ -61,7 +61,7 @@ impl Checkpoints {
         self.download
             .take_if(|download| download.has_stalled(replica.now().steady));
 
-        // The disk holds the base and one more state. A candidate makes way once its signatures have had time to come.
+        // The disk holds the snapshot and one more state. A candidate makes way once its signatures have had time to come.
         let has_room = matches!(self.stage, Stage::Idle) && self.new_candidate(replica).is_none();
         if has_room
             && !self.is_bound_to_install()
@@ -72,7 +72,7 @@ impl Checkpoints {
         {
             // A cut comes first, unless we cannot hope to catch up with it.
             let is_cut_hopeless =
-                reason == InstallReason::FarBehind || replica.room() == Room::Full;
+                reason == InstallReason::FarBehind || replica.disk_pressure() == DiskPressure::Full;
             if self.schedule.awaited.is_none() || is_cut_hopeless {
                 self.download = Some(Download::new(replica, checkpoint.clone(), is_backed));
                 self.candidate = None;
@@ -125,7 +125,7 @@ impl Checkpoints {
 
         // Without our votes the others' logs may never grow, and then no other checkpoint comes. But the disk takes a
         // moment to show what the last one freed.
-        if replica.room() >= Room::Cramped
+        if replica.disk_pressure() >= DiskPressure::High
             && now.steady >= replica.safety().undo_horizon() + timing.margin
         {
             return Some(InstallReason::DiskNearlyFull);
@@ -170,7 +170,7 @@ impl Checkpoints {
 
         // Find how much of the log the checkpoint holds. A parked transfer may settle while the ledger is being
         // compared, and so be missed. So the search stops short of the first entry that has one.
-        let from = replica.base_index();
+        let from = replica.snapshot_index();
         let oldest_parked = replica.safety().parked().entries().next();
         let until = oldest_parked.map_or(replica.safety().wal().end(), |oldest| {
             oldest.index.max(from)
@@ -199,7 +199,7 @@ impl Checkpoints {
         }
     }
 
-    /// Moves the base to the downloaded checkpoint, which holds all of the log before `covered`.
+    /// Moves the snapshot to the downloaded checkpoint, which holds all of the log before `covered`.
     fn install(
         &mut self,
         replica: &mut Replica,
@@ -213,7 +213,7 @@ impl Checkpoints {
 
         // The log that stays still counts towards the next checkpoint. Its share of the records is near enough.
         let end = replica.safety().wal().end().0;
-        let records = u128::from(end - replica.base_index().0).max(1);
+        let records = u128::from(end - replica.snapshot_index().0).max(1);
         let kept_weight = u128::from(self.growth(replica)) * u128::from(end - covered.0) / records;
 
         let point = replica.relog_state(covered, follower.cursors());
@@ -226,19 +226,19 @@ impl Checkpoints {
             self.downloaded_at = replica.now().wall;
 
             point.weight = point.weight.saturating_sub(kept_weight as u64);
-            self.move_base(replica, net, replica.safety().wal().hold(checkpoint), point);
+            self.move_snapshot(replica, net, replica.safety().wal().hold(checkpoint), point);
         } else {
-            let base = Base {
+            let snapshot = Snapshot {
                 installed: Installed::pending(checkpoint.claim.state.transfers),
                 checkpoint,
                 covered: point.covered.0,
                 keep_from: point.keep_from.0,
             };
-            net.start_job(replica, Job::install(base));
+            net.start_job(replica, Job::install(snapshot));
         }
     }
 
-    /// The new base is on the disk, so the ledger must be loaded from it.
+    /// The new snapshot is on the disk, so the ledger must be loaded from it.
     pub fn on_installed(&mut self, replica: &mut Replica, net: &mut Net) {
         replica.count(Event::Installed);
         net.reload(replica);
@@ -261,7 +261,7 @@ fn best_checkpoint<'a>(
     follower: &'a Follower,
 ) -> Option<(&'a Checkpoint, bool)> {
     let transfers = |checkpoint: &Checkpoint| checkpoint.claim.state.transfers;
-    let ours = replica.base_state().transfers;
+    let ours = replica.snapshot_state().transfers;
     let mut newer: Vec<_> = follower
         .checkpoints()
         .filter(|shown| transfers(shown) > ours)

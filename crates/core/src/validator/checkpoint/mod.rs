@@ -12,7 +12,7 @@ mod install;
 mod schedule;
 
 use super::{
-    disk::{Base, Room},
+    disk::{DiskPressure, Snapshot},
     event::Event,
     follow::{FetchPolicy, Follower},
     jobs::{Builder, Built, Hint, Job, Slice},
@@ -32,7 +32,7 @@ enum Stage {
     Idle,
     /// Computing the state at a cut.
     Building(Attempt, PrunePoint),
-    /// Writing the new base.
+    /// Writing the new snapshot.
     Adopting,
 }
 
@@ -51,9 +51,9 @@ pub(super) struct Checkpoints {
     stage: Stage,
     candidate: Option<Candidate>,
     download: Option<Download>,
-    /// The log's weight at the base's cut.
-    weight_at_base: u64,
-    /// When a downloaded checkpoint last became the base. No cut was taken up during that download.
+    /// The log's weight at the snapshot's cut.
+    weight_at_snapshot: u64,
+    /// When a downloaded checkpoint last became the snapshot. No cut was taken up during that download.
     downloaded_at: WallTime,
 }
 
@@ -107,9 +107,9 @@ impl Checkpoints {
             .on_cut(replica, readiness, cut.signer, cut.statement);
     }
 
-    /// How much the log has grown since the base's cut.
+    /// How much the log has grown since the snapshot's cut.
     fn growth(&self, replica: &Replica) -> u64 {
-        replica.safety().wal().weight() - self.weight_at_base
+        replica.safety().wal().weight() - self.weight_at_snapshot
     }
 
     fn readiness(&self, replica: &Replica) -> Readiness {
@@ -117,7 +117,7 @@ impl Checkpoints {
 
         // Without room we do not vote, so the log might never grow to the usual size.
         let is_due = growth >= replica.network().parameters().checkpoint_bytes
-            || replica.room() >= Room::Cramped;
+            || replica.disk_pressure() >= DiskPressure::High;
 
         // A build that has had nearly a whole turn is not replaced. No attacker can cause one, and if it gave way to the
         // next cut, a validator that slow would never finish any.
@@ -185,7 +185,7 @@ impl Checkpoints {
         let prune_point = replica.relog_state(covered, follower.cursors());
 
         // Old blobs are deleted at once. Held for a sync, this would run after the slices and delete what they wrote.
-        net.start_job_at_once(replica, Job::retain(replica.base_state().manifest));
+        net.start_job_at_once(replica, Job::retain(replica.snapshot_state().manifest));
 
         replica.collect_new_steps();
         let builder = Builder::new(replica.network().clone(), replica.hasher().clone(), hint);
@@ -261,26 +261,26 @@ impl Checkpoints {
         replica.count(Event::Checkpointed);
 
         let prune_point = replica.relog_locks(candidate.prune_point);
-        self.move_base(replica, net, checkpoint, prune_point);
+        self.move_snapshot(replica, net, checkpoint, prune_point);
     }
 
-    /// Makes `checkpoint` the base, once the records that were logged again for it are durable.
-    fn move_base(
+    /// Makes `checkpoint` the snapshot, once the records that were logged again for it are durable.
+    fn move_snapshot(
         &mut self,
         replica: &Replica,
         net: &mut Net,
         checkpoint: Pending<Checkpoint>,
         point: PrunePoint,
     ) {
-        self.weight_at_base = point.weight;
+        self.weight_at_snapshot = point.weight;
         self.stage = Stage::Adopting;
 
         let installed = replica
-            .base()
-            .map(|base| base.installed)
+            .snapshot()
+            .map(|snapshot| snapshot.installed)
             .unwrap_or_default();
         let job = checkpoint.map_with((point, installed), |checkpoint, (point, installed)| {
-            Job::adopt(Base {
+            Job::adopt(Snapshot {
                 checkpoint,
                 covered: point.covered.0,
                 keep_from: point.keep_from.0,
@@ -290,9 +290,9 @@ impl Checkpoints {
         net.start_pending_job(replica, job);
     }
 
-    pub fn on_adopted(&mut self, replica: &mut Replica, base: Base) {
+    pub fn on_adopted(&mut self, replica: &mut Replica, snapshot: Snapshot) {
         self.stage = Stage::Idle;
-        replica.set_base(base);
+        replica.set_snapshot(snapshot);
     }
 }
 

@@ -18,7 +18,7 @@ use crate::validator::{
 use lantern_protocol::{
     Address, Certificate, Equivocation, Header, MAX_BATCH, Shortfall, SignedBatch, SignedTransfer,
     Slot, Transfer, ValidatorId, Vote,
-    wire::{Refusal, Request},
+    wire::{Request, VoteRefusal},
 };
 use lantern_safety::{Duration, Instant, Pending};
 use std::collections::{BTreeMap, BTreeSet};
@@ -199,13 +199,18 @@ impl Collector {
     }
 
     /// Looks in a voter's refusals for transfers that conflict with those that we issued.
-    pub fn on_refusals(&mut self, replica: &mut Replica, header: &Header, refusals: &[Refusal]) {
+    pub fn on_refusals(
+        &mut self,
+        replica: &mut Replica,
+        header: &Header,
+        refusals: &[VoteRefusal],
+    ) {
         if !self.rounds.contains_key(header) {
             return;
         }
 
         for refusal in refusals {
-            if let Refusal::Conflict(second) = refusal
+            if let VoteRefusal::Conflict(second) = refusal
                 && let Slot { sender, sequence } = second.transfer.slot()
                 && let Some(locked) = replica.safety().locks().of(&sender)
                 && let Some(lock) = locked.get(sequence)

@@ -24,7 +24,7 @@ use super::{
 use collector::Collector;
 use lantern_protocol::{
     Address, Header, SignedBatch, SignedTransfer, Slot, ValidatorId, Vote,
-    wire::{Refusal, Request},
+    wire::{Request, VoteRefusal},
 };
 use lantern_safety::Instant;
 use pacing::{Pacing, budget, finishable_locks, frozen_per_period};
@@ -225,7 +225,7 @@ impl Finisher {
         net: &mut Net,
         header: Header,
         vote: Vote,
-        refusals: &[Refusal],
+        refusals: &[VoteRefusal],
     ) {
         self.collector.on_refusals(replica, &header, refusals);
         self.collector.on_vote(replica, net, header, vote);

@@ -14,7 +14,7 @@ mod peer;
 pub(super) use fetcher::{Fetcher, fetches_at_once};
 
 use super::{
-    disk::Room,
+    disk::DiskPressure,
     event::Event,
     net::Net,
     replica::Replica,
@@ -25,7 +25,7 @@ use super::{
 };
 use crate::limits::RateLimit;
 use lantern_protocol::{
-    Checkpoint, Digest, Entry, EntryId, Outline, Position, Signed, ValidatorId,
+    CertifiedSet, Checkpoint, Digest, Entry, EntryId, Position, Signed, ValidatorId,
     wire::{Page, Request},
 };
 use lantern_safety::{Cursors, Duration, Instant, entry_weight};
@@ -142,7 +142,7 @@ impl Follower {
     pub fn tick(&mut self, replica: &mut Replica, net: &mut Net, policy: &FetchPolicy) {
         for peer in replica.others() {
             self.peer_mut(peer)
-                .judge_outlines(replica, policy.proposers.contains(&peer));
+                .judge_certified_sets(replica, policy.proposers.contains(&peer));
         }
 
         // Fetches go first: on a path that carries little, they matter more than news of what else we lack.
@@ -175,7 +175,7 @@ impl Follower {
                 self.peer_mut(peer).list_again();
             }
         }
-        if replica.room() == Room::Full || policy.is_paused {
+        if replica.disk_pressure() == DiskPressure::Full || policy.is_paused {
             return;
         }
 
@@ -201,8 +201,8 @@ impl Follower {
             .iter()
             .filter(|peer| peer.fetcher.is_prompt(now))
             .count();
-        let mut room = fetches_at_once(replica, MAX_FETCHES).saturating_sub(under_way);
-        if room == 0 || !self.peers.iter().any(is_due) {
+        let mut disk_pressure = fetches_at_once(replica, MAX_FETCHES).saturating_sub(under_way);
+        if disk_pressure == 0 || !self.peers.iter().any(is_due) {
             return;
         }
 
@@ -225,8 +225,8 @@ impl Follower {
             if is_due(self.peer(peer)) && self.fetch_from(replica, net, peer, binding) {
                 claimed.extend(self.peer(peer).claimed());
                 claimed_promptly.extend(self.peer(peer).claimed());
-                room -= 1;
-                if room == 0 {
+                disk_pressure -= 1;
+                if disk_pressure == 0 {
                     break;
                 }
             }
@@ -365,21 +365,24 @@ fn choose_entries(
         }
 
         // One peer at a time for each batch, and one entry until we have the batch to judge the others by.
-        if let Some(outline) = &lacking.outline {
-            let root = outline.header.root;
-            let can_judge = replica.can_judge(outline);
+        if let Some(certified_set) = &lacking.certified_set {
+            let root = certified_set.header.root;
+            let can_judge = replica.can_judge(certified_set);
             if claimed.contains(&root) || (!can_judge && roots.contains(&root)) {
                 continue;
             }
             lacking.is_redundant =
-                can_judge && (lacking.is_redundant || replica.is_redundant(outline));
+                can_judge && (lacking.is_redundant || replica.is_redundant(certified_set));
             if lacking.is_redundant {
                 continue;
             }
 
             roots.insert(root);
             if !can_judge {
-                new_batches.insert(outline.header, (ids.len(), outline.left_out.count()));
+                new_batches.insert(
+                    certified_set.header,
+                    (ids.len(), certified_set.left_out.count()),
+                );
             }
         }
         ids.push(lacking.id);
@@ -391,7 +394,7 @@ fn choose_entries(
     // In a backlog a batch has several entries, and each carries all of it. Take the one that certifies most, since
     // it may make the others redundant.
     for lacking in &feed.lacking {
-        if let Some(Outline { header, left_out }) = &lacking.outline
+        if let Some(CertifiedSet { header, left_out }) = &lacking.certified_set
             && let Some((place, fewest)) = new_batches.get_mut(header)
             && left_out.count() < *fewest
             && !replica.feed().knows(&lacking.id)

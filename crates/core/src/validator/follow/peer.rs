@@ -11,8 +11,8 @@ use crate::validator::{
     },
 };
 use lantern_protocol::{
-    Checkpoint, Digest, EntryId, Listing, Outline, Position, Signed, ValidatorId,
-    wire::{MAX_PAGE, PAGE_OUTLINES, Page, Request},
+    CertifiedSet, Checkpoint, Digest, EntryId, Listing, Position, Signed, ValidatorId,
+    wire::{MAX_PAGE, PAGE_SET_BYTES, Page, Request},
 };
 use lantern_safety::{Duration, Instant};
 use std::collections::{BTreeSet, VecDeque};
@@ -22,9 +22,9 @@ use std::collections::{BTreeSet, VecDeque};
 pub(super) struct Lacking {
     index: u64,
     pub id: EntryId,
-    pub outline: Option<Outline>,
+    pub certified_set: Option<CertifiedSet>,
     pub fetch_at: Instant,
-    /// Whether its outline has shown that it holds no news, so that it only waits to be passed over.
+    /// Whether its certified set has shown that it holds no news, so that it only waits to be passed over.
     pub is_redundant: bool,
 }
 
@@ -48,9 +48,9 @@ pub(super) struct Peer {
     pub fetcher: Fetcher,
     /// The roots of the batches in its latest fetch.
     pub fetching: BTreeSet<Digest>,
-    /// When the waste that we remember from it is paid for: its entries, and its outlines.
+    /// When the waste that we remember from it is paid for: its entries, and its certified sets.
     pub entries_paid_at: Instant,
-    outlines_paid_at: Instant,
+    certified_sets_paid_at: Instant,
 
     /// The latest position that it signed.
     pub end: Option<Signed<Position>>,
@@ -101,12 +101,12 @@ impl Peer {
     }
 
     fn has_room(&self) -> bool {
-        let outlines = self
+        let certified_sets = self
             .lacking
             .iter()
-            .filter_map(|lacking| lacking.outline.as_ref());
+            .filter_map(|lacking| lacking.certified_set.as_ref());
         self.lacking.len() < MAX_PAGE
-            && outlines.map(Outline::weight).sum::<usize>() < PAGE_OUTLINES
+            && certified_sets.map(CertifiedSet::weight).sum::<usize>() < PAGE_SET_BYTES
     }
 
     /// Asks for its next page, if that is due.
@@ -135,7 +135,7 @@ impl Peer {
             let id = *self.poll.get_or_insert_with(|| net.new_id());
             let request = Request::Follow {
                 from: self.listed,
-                checkpoint: replica.base_state().transfers,
+                checkpoint: replica.snapshot_state().transfers,
             };
             net.ask_at_once(replica, peer, id, request);
         }
@@ -164,7 +164,8 @@ impl Peer {
         if self.poll.take_if(|poll| *poll == id).is_none() {
             return;
         }
-        let is_full = page.entries.len() == MAX_PAGE || page.outline_bytes() >= PAGE_OUTLINES;
+        let is_full =
+            page.entries.len() == MAX_PAGE || page.certified_set_bytes() >= PAGE_SET_BYTES;
 
         let position = |end: &Option<Signed<Position>>| end.as_ref().map(|end| end.statement);
         if position(&page.end) > position(&self.end) {
@@ -173,7 +174,7 @@ impl Peer {
 
         // If it has pruned transfers that our checkpoint lacks, its entries would not bring us to its position.
         self.checkpoint = page.checkpoint;
-        self.needs_checkpoint = page.needs > replica.base_state().transfers;
+        self.needs_checkpoint = page.needs > replica.snapshot_state().transfers;
         if self.needs_checkpoint {
             return;
         }
@@ -198,23 +199,23 @@ impl Peer {
             if replica.feed().knows(&id) {
                 continue;
             }
-            let outline = match listing {
-                Listing::Outline(outline) => Some(outline),
+            let certified_set = match listing {
+                Listing::CertifiedSet(certified_set) => Some(certified_set),
                 Listing::Id(_) => None,
             };
             self.lacking.push_back(Lacking {
                 index,
                 id,
-                outline,
+                certified_set,
                 fetch_at,
                 is_redundant: false,
             });
         }
     }
 
-    /// Passes over the entries whose outlines show no news. This goes on while we back off from fetching, so an honest
+    /// Passes over the entries whose certified sets show no news. This goes on while we back off from fetching, so an honest
     /// peer that was made to list such entries holds nobody up.
-    pub fn judge_outlines(&mut self, replica: &mut Replica, is_proposer: bool) {
+    pub fn judge_certified_sets(&mut self, replica: &mut Replica, is_proposer: bool) {
         let now = replica.now().steady;
         let heard_until = replica.heard_until();
         if now < self.judge_at || !self.is_ahead_since(heard_until) {
@@ -222,7 +223,7 @@ impl Peer {
         }
         self.judge_at = now + JUDGE_INTERVAL;
 
-        let remembers = now >= self.outlines_paid_at || is_proposer;
+        let remembers = now >= self.certified_sets_paid_at || is_proposer;
         let mut remembered_bytes = 0;
         let mut wanted = 0;
         self.lacking.retain(|lacking| {
@@ -232,15 +233,17 @@ impl Peer {
             {
                 return true;
             }
-            let outline = lacking.outline.as_ref();
-            let Some(outline) = outline.filter(|outline| replica.is_redundant(outline)) else {
+            let certified_set = lacking.certified_set.as_ref();
+            let Some(certified_set) =
+                certified_set.filter(|certified_set| replica.is_redundant(certified_set))
+            else {
                 wanted += 1;
                 return true;
             };
 
             if remembers {
-                remembered_bytes += outline.weight();
-                replica.remember_unfetched(lacking.id, outline);
+                remembered_bytes += certified_set.weight();
+                replica.remember_unfetched(lacking.id, certified_set);
             }
             replica.count(Event::Unfetched);
             false
@@ -248,6 +251,6 @@ impl Peer {
 
         // Each peer has an equal part of the rate.
         let cost = Duration((remembered_bytes * replica.network().size()) as u64 / WASTE_PER_MILLI);
-        self.outlines_paid_at = self.outlines_paid_at.max(now + cost);
+        self.certified_sets_paid_at = self.certified_sets_paid_at.max(now + cost);
     }
 }

@@ -168,13 +168,18 @@ impl Builder {
                 .for_each(|run| advance(&entry.transfers()[run.end - 1]));
         }
 
-        // Each leaf only once: a Byzantine proposer can make up any number of outlines for a batch, and name them all.
+        // Each leaf only once: a Byzantine proposer can make up any number of certified sets for a batch, and name them all.
         let mut unseen = Map::with_hasher(self.hasher.clone());
-        for Unfetched { batch, outline, .. } in &hint.unfetched {
+        for Unfetched {
+            batch,
+            certified_set,
+            ..
+        } in &hint.unfetched
+        {
             let unseen = unseen
-                .entry(outline.header)
-                .or_insert_with(|| Leaves::all(&outline.header));
-            for leaf in outline.covered(unseen.clone()) {
+                .entry(certified_set.header)
+                .or_insert_with(|| Leaves::all(&certified_set.header));
+            for leaf in certified_set.covered(unseen.clone()) {
                 unseen.remove(leaf);
                 advance(&batch.transfers()[leaf]);
             }

@@ -9,8 +9,8 @@ use crate::validator::{
     tuning::jobs::{MEMORY_SPEEDUP, REPLY_BYTES, SCAN_BYTES},
 };
 use lantern_protocol::{
-    Address, Bundle, Digest, Entry, Network, Position, Prover, Slot, Transfer,
-    wire::{Export, MAX_NOTICES, MAX_PAGE, Notice, Notices, Payments, Rejection, Reply},
+    Address, Bundle, Digest, Entry, InclusionBuilder, Network, Position, Slot, Transfer,
+    wire::{Export, MAX_NOTICES, MAX_PAGE, Notice, Notices, Payments, Reply, RequestError},
 };
 use lantern_safety::{Hasher, LogIndex, entry_weight};
 use std::{collections::BTreeSet, sync::Arc};
@@ -41,7 +41,7 @@ pub(in crate::validator) struct Stretch {
 impl Lookup {
     pub fn run(self, network: &Network, disk: &dyn Disk) -> Reply {
         let entry = |index| read_entry(disk, index).ok().flatten();
-        let not_kept = Reply::Rejected(Rejection::NotKept);
+        let not_kept = Reply::Rejected(RequestError::NotKept);
         match self {
             Self::Receipt(slot, index) => entry(index)
                 .and_then(|entry| {
@@ -192,10 +192,10 @@ fn bundle(network: &Network, entry: &Entry, wanted: impl Fn(&Transfer) -> bool) 
             let leaves: Vec<_> = certified
                 .filter(|&leaf| wanted(&batch.transfers()[leaf]))
                 .collect();
-            let prover = (!leaves.is_empty()).then(|| Prover::new(batch))?;
+            let builder = (!leaves.is_empty()).then(|| InclusionBuilder::new(batch))?;
             let inclusions = leaves
                 .into_iter()
-                .map(|leaf| prover.inclusion(leaf))
+                .map(|leaf| builder.inclusion(leaf))
                 .collect();
             Some(Bundle {
                 inclusions,

@@ -10,7 +10,7 @@ pub(super) use reconcile::{Reconciled, Reconciler};
 
 use super::{
     caller::{Connection, Return},
-    disk::{Base, Disk},
+    disk::{Disk, Snapshot},
 };
 use lantern_protocol::{Account, Digest, Manifest, Network, ValidatorId, decode, wire::Reply};
 use lantern_safety::WallTime;
@@ -31,8 +31,8 @@ enum Work {
     StoreManifest(ValidatorId, Digest, Vec<u8>, Digest),
     StoreChunk(ValidatorId, Digest, Vec<u8>),
     Reconcile(Box<Reconciler>, Vec<Account>, usize),
-    Adopt(Base),
-    Install(Base),
+    Adopt(Snapshot),
+    Install(Snapshot),
 }
 
 #[derive(Debug)]
@@ -42,7 +42,7 @@ pub(super) enum Outcome {
     Built(WallTime, Built),
     Stored(ValidatorId, Digest, Stored),
     Reconciled(Reconciled),
-    Adopted(Base),
+    Adopted(Snapshot),
     Installed,
 }
 
@@ -83,9 +83,9 @@ impl Job {
         peer: ValidatorId,
         name: Digest,
         bytes: Vec<u8>,
-        base: Digest,
+        snapshot: Digest,
     ) -> Self {
-        Self(Work::StoreManifest(peer, name, bytes, base))
+        Self(Work::StoreManifest(peer, name, bytes, snapshot))
     }
 
     pub(super) fn store_chunk(peer: ValidatorId, name: Digest, bytes: Vec<u8>) -> Self {
@@ -96,12 +96,12 @@ impl Job {
         Self(Work::Reconcile(reconciler, ours, end))
     }
 
-    pub(super) fn adopt(base: Base) -> Self {
-        Self(Work::Adopt(base))
+    pub(super) fn adopt(snapshot: Snapshot) -> Self {
+        Self(Work::Adopt(snapshot))
     }
 
-    pub(super) fn install(base: Base) -> Self {
-        Self(Work::Install(base))
+    pub(super) fn install(snapshot: Snapshot) -> Self {
+        Self(Work::Install(snapshot))
     }
 
     /// The connection that a lookup is for. Lookups only read: they may run side by side, and be dropped.
@@ -114,12 +114,12 @@ impl Job {
         }
     }
 
-    /// If it is a lookup that a letter asked for: the validator that wrote the letter.
+    /// If it is a lookup that a relayed message asked for: the validator that wrote the relayed message.
     pub fn relayed_for(&self) -> Option<ValidatorId> {
         let Work::Lookup(to, _) = &self.0 else {
             return None;
         };
-        to.letter.map(|(author, _)| author)
+        to.relayed.map(|(author, _)| author)
     }
 
     /// If it is a lookup: the memory that it holds while it waits, beyond its own size.
@@ -151,9 +151,9 @@ impl Job {
             {
                 Outcome::Stored(peer, name, Stored::Wrong)
             }
-            Work::StoreManifest(peer, name, bytes, base) => {
+            Work::StoreManifest(peer, name, bytes, snapshot) => {
                 disk.put_blob(&name, &bytes);
-                retain(disk, &[base, name]);
+                retain(disk, &[snapshot, name]);
                 let mut missing = chunks(disk, &name);
                 let chunks = missing.len();
                 missing.retain(|chunk| disk.blob(chunk).is_none());
@@ -166,12 +166,12 @@ impl Job {
             Work::Reconcile(reconciler, ours, end) => {
                 Outcome::Reconciled(reconciler.reconcile(ours, end, network, disk))
             }
-            Work::Adopt(base) => {
-                disk.set_base(&base);
-                Outcome::Adopted(base)
+            Work::Adopt(snapshot) => {
+                disk.set_snapshot(&snapshot);
+                Outcome::Adopted(snapshot)
             }
-            Work::Install(base) => {
-                disk.set_base(&base);
+            Work::Install(snapshot) => {
+                disk.set_snapshot(&snapshot);
                 Outcome::Installed
             }
         })

@@ -10,7 +10,7 @@ use crate::validator::{
     caller::Source,
     tuning::net::{SHOWN_BURST, SHOWN_PER_MILLI},
 };
-use lantern_protocol::{BASE_DEPTH, wire::Rejection};
+use lantern_protocol::{BASE_DEPTH, wire::RequestError};
 use lantern_safety::Instant;
 use std::collections::BTreeMap;
 
@@ -27,14 +27,14 @@ impl LongAnswers {
         now: Instant,
         source: Source,
         signatures: usize,
-    ) -> Result<(), Rejection> {
+    ) -> Result<(), RequestError> {
         if signatures <= usize::from(BASE_DEPTH) {
             return Ok(());
         }
 
         let limit = self.limits.entry(source).or_default();
         if !limit.allows(now, SHOWN_BURST) {
-            return Err(Rejection::Busy);
+            return Err(RequestError::Busy);
         }
         limit.charge(now, signatures as u64);
         Ok(())

@@ -2,10 +2,10 @@
 //!
 //! A reply goes back the way that its request came. A request reaches a peer through a gateway if the direct link is
 //! silent, since P5 must hold for a sender that reaches a quorum whose members cannot reach each other. Such a relayed
-//! message is a [`Letter`]. Letters are signed in both directions, so a relay can drop or repeat them, and nothing else.
+//! message is a [`RelayedMessage`]. Relayed messages are signed in both directions, so a relay can drop or repeat them, and nothing else.
 
+mod effects;
 mod long_answers;
-mod outbox;
 mod relays;
 
 use super::{
@@ -19,28 +19,28 @@ use super::{
         net::{SILENCE, SILENCE_BEFORE_RELAYING_BATCHES},
     },
 };
+use effects::{EffectQueue, Outgoing, Size};
 use lantern_protocol::{
     Signed, ValidatorId, decode,
-    wire::{Answer, Ask, Letter, Mail, Rejection, Reply, Request},
+    wire::{RelayPayload, RelayedMessage, Reply, ReplyFrame, Request, RequestError, RequestFrame},
 };
 use lantern_safety::{Duration, Instant, Pending};
 use long_answers::LongAnswers;
-use outbox::{Outbox, Outgoing, Size};
 use relays::Relays;
 use std::cell::LazyCell;
 
-/// What a [`Mail`] takes beside its request or reply: a tag and an id.
-const MAIL_HEADER: usize = 9;
+/// What a [`RelayPayload`] takes beside its request or reply: a tag and an id.
+const PAYLOAD_HEADER: usize = 9;
 
-/// What a letter held.
+/// What a relayed message held.
 pub(super) enum Relayed {
-    Ask(ValidatorId, Return, Request),
-    Answer(ValidatorId, Answer),
+    Request(ValidatorId, Return, Request),
+    Reply(ValidatorId, ReplyFrame),
 }
 
 #[derive(Debug)]
 pub(super) struct Net {
-    outbox: Outbox,
+    queue: EffectQueue,
     synced_at: Instant,
     last_id: u64,
     /// When each peer last answered on its own link.
@@ -53,7 +53,7 @@ impl Net {
     /// `first_id` must be unpredictable, so that no answer to an earlier process can be replayed to this one.
     pub fn new(replica: &Replica, first_id: u64) -> Self {
         Self {
-            outbox: Outbox::new(replica.safety().wal().synced()),
+            queue: EffectQueue::new(replica.safety().wal().synced()),
             synced_at: Instant::ZERO,
             last_id: first_id,
             // This gives every link time to come up.
@@ -67,14 +67,14 @@ impl Net {
     pub fn poll(&mut self, replica: &mut Replica) -> Option<Effect> {
         match replica.take_event() {
             Some(event) => Some(Effect::Event(event)),
-            None => self.outbox.poll(replica),
+            None => self.queue.poll(replica),
         }
     }
 
     /// The replica has been told of a sync.
     pub fn on_synced(&mut self, replica: &Replica) {
         self.synced_at = replica.now().steady;
-        self.outbox.release_durable(replica);
+        self.queue.release_durable(replica);
     }
 
     pub fn tick(&mut self, replica: &Replica) {
@@ -83,13 +83,13 @@ impl Net {
 
         if now >= self.synced_at + SYNC_INTERVAL {
             self.synced_at = now;
-            self.outbox.request_sync(replica);
+            self.queue.request_sync(replica);
         }
     }
 
     /// Whether so much waits for the disk that requests from `source` must be dropped.
     pub fn is_full_for(&self, source: Source) -> bool {
-        self.outbox.is_full_for(source)
+        self.queue.is_full_for(source)
     }
 
     /// An id for a request, which its answer will carry.
@@ -113,7 +113,7 @@ impl Net {
         replica: &Replica,
         source: Source,
         transfers: usize,
-    ) -> Result<(), Rejection> {
+    ) -> Result<(), RequestError> {
         self.long_answers
             .charge(replica.now().steady, source, transfers)
     }
@@ -125,29 +125,29 @@ impl Net {
 
     /// Replies with something that was signed, once it can be opened.
     pub fn reply_pending(&mut self, replica: &Replica, to: Return, reply: Pending<Reply>) {
-        let bytes = MAIL_HEADER + reply.encoded_len();
+        let bytes = PAYLOAD_HEADER + reply.encoded_len();
         if self.pay_if_relayed(replica, to, || bytes) {
-            let outgoing = reply.map_with(to, |reply, to| Outgoing::Answer(to, reply));
-            self.outbox
+            let outgoing = reply.map_with(to, |reply, to| Outgoing::Reply(to, reply));
+            self.queue
                 .send_when_durable(replica, outgoing, Size { messages: 1, bytes });
         }
     }
 
     /// Replies with something that is drawn only from what is already durable.
     pub fn reply_at_once(&mut self, replica: &Replica, to: Return, reply: Reply) {
-        if self.pay_if_relayed(replica, to, || mail_bytes(&reply)) {
-            self.outbox.send(replica, Outgoing::Answer(to, reply));
+        if self.pay_if_relayed(replica, to, || payload_bytes(&reply)) {
+            self.queue.send(replica, Outgoing::Reply(to, reply));
         }
     }
 
-    /// Whether a reply may be sent. One that answers a letter is charged to that letter's author.
+    /// Whether a reply may be sent. One that answers a relayed message is charged to that relayed message's author.
     fn pay_if_relayed(
         &mut self,
         replica: &Replica,
         to: Return,
         bytes: impl FnOnce() -> usize,
     ) -> bool {
-        to.letter.is_none_or(|(author, _)| {
+        to.relayed.is_none_or(|(author, _)| {
             let now = replica.now().steady;
             self.relays
                 .pay_for_answer(replica.network(), to, author, bytes(), now)
@@ -161,11 +161,11 @@ impl Net {
             replica,
             audience,
             SILENCE,
-            &LazyCell::new(|| mail_bytes(&request)),
+            &LazyCell::new(|| payload_bytes(&request)),
         );
-        self.outbox.send(
+        self.queue.send(
             replica,
-            Outgoing::Ask(audience, Ask { id, request }, relays),
+            Outgoing::Request(audience, RequestFrame { id, request }, relays),
         );
     }
 
@@ -202,18 +202,18 @@ impl Net {
         request: Pending<Request>,
         silence: Duration,
     ) {
-        let bytes = LazyCell::new(|| MAIL_HEADER + request.encoded_len());
+        let bytes = LazyCell::new(|| PAYLOAD_HEADER + request.encoded_len());
         let relays = self.choose_relays(replica, audience, silence, &bytes);
         let size = Size {
             messages: 1 + relays.len(),
             bytes: relays.iter().map(|_| *bytes).sum(),
         };
 
-        let outgoing = request
-            .map_with((audience, id, relays), |request, (audience, id, relays)| {
-                Outgoing::Ask(audience, Ask { id, request }, relays)
+        let outgoing =
+            request.map_with((audience, id, relays), |request, (audience, id, relays)| {
+                Outgoing::Request(audience, RequestFrame { id, request }, relays)
             });
-        self.outbox.send_when_durable(replica, outgoing, size);
+        self.queue.send_when_durable(replica, outgoing, size);
     }
 
     /// Chooses and pays relays for a request of so many `bytes`, for each of `audience` that has kept this `silence`.
@@ -241,7 +241,7 @@ impl Net {
                 limit.pay(replica.network(), **bytes, now)
             }) {
                 chosen.push((peer, relay));
-                self.outbox.push(replica, Effect::Event(Event::Relayed));
+                self.queue.push(replica, Effect::Event(Event::Relayed));
             }
         }
         chosen
@@ -252,34 +252,34 @@ impl Net {
         self.relays.offer(way, reaches, now);
     }
 
-    /// Opens a letter that came from a `relay`. Its contents were verified with it.
-    pub fn open_letter(
+    /// Opens a relayed message that came from a `relay`. Its contents were verified with it.
+    pub fn open_relayed(
         &mut self,
         replica: &Replica,
         relay: Return,
-        letter: Signed<Letter>,
+        relayed: Signed<RelayedMessage>,
     ) -> Option<Relayed> {
-        let author = letter.signer;
-        if letter.statement.to != replica.me() || author == replica.me() {
+        let author = relayed.signer;
+        if relayed.statement.to != replica.me() || author == replica.me() {
             return None;
         }
 
-        match decode(&letter.statement.mail).expect("a verified letter decodes") {
-            Mail::Ask(Ask { id, request }) => {
+        match decode(&relayed.statement.payload).expect("a verified letter decodes") {
+            RelayPayload::Request(RequestFrame { id, request }) => {
                 // An answer that could not be paid for is not worth reading from the disk.
                 let reads_disk = matches!(request, Request::Fetch(_) | Request::Blob(_));
                 if reads_disk && !self.relays.may_answer(relay, author, replica.now().steady) {
                     return None;
                 }
                 let to = Return {
-                    letter: Some((author, id)),
+                    relayed: Some((author, id)),
                     ..relay
                 };
-                Some(Relayed::Ask(author, to, request))
+                Some(Relayed::Request(author, to, request))
             }
-            Mail::Answer(answer) => {
+            RelayPayload::Reply(answer) => {
                 self.relays.prove(relay.connection);
-                Some(Relayed::Answer(author, answer))
+                Some(Relayed::Reply(author, answer))
             }
         }
     }
@@ -302,7 +302,7 @@ impl Net {
 
     /// Starts a job that does not rely on the log.
     pub fn start_job_at_once(&mut self, replica: &Replica, job: Job) {
-        self.outbox.push(replica, Effect::Job(job));
+        self.queue.push(replica, Effect::Job(job));
     }
 
     /// Has the driver rebuild this validator from its disk, once the log is durable.
@@ -317,12 +317,12 @@ impl Net {
 
     fn hold_effect(&mut self, replica: &Replica, effect: Pending<Effect>, bytes: usize) {
         let size = Size { messages: 1, bytes };
-        self.outbox
+        self.queue
             .send_when_durable(replica, effect.map(Outgoing::Other), size);
     }
 }
 
-/// How many bytes a request or a reply takes inside a letter.
-fn mail_bytes(message: &impl borsh::BorshSerialize) -> usize {
-    MAIL_HEADER + borsh::object_length(message).expect("counting cannot fail")
+/// How many bytes a request or a reply takes inside a relayed message.
+fn payload_bytes(message: &impl borsh::BorshSerialize) -> usize {
+    PAYLOAD_HEADER + borsh::object_length(message).expect("counting cannot fail")
 }

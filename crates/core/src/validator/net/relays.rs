@@ -1,10 +1,10 @@
-//! Which relays carry this validator's letters, and how many bytes of them.
+//! Which relays carry this validator's relayed messages, and how many bytes of them.
 //!
-//! Anyone may offer to relay, and anyone who relays may drop what it is given. So a letter goes to up to three
+//! Anyone may offer to relay, and anyone who relays may drop what it is given. So a relayed message goes to up to three
 //! relays: the one that last brought an answer, a listed gateway, and one of the rest, the last two in turn.
 //! Unauthenticated callers' offers cannot push out a listed gateway's, or use up its bytes.
 //!
-//! A letter that answers is charged to the validator that asked. A relay's link also carries votes, and a
+//! A relayed message that answers is charged to the validator that asked. A relay's link also carries votes, and a
 //! Byzantine validator could otherwise fill it by asking for a checkpoint's chunks, at 200 bytes a time.
 
 use crate::{
@@ -26,7 +26,7 @@ struct Offer {
     reaches: Vec<ValidatorId>,
 }
 
-/// Whose rate limit pays for a letter that asks.
+/// Whose rate limit pays for a relayed message that asks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Payer {
     Gateway(u16),
@@ -45,7 +45,7 @@ enum Route {
 /// What may be sent back through one relay. Half is for whoever asks first, so that a lone validator that is cut
 /// off catches up quickly. Half is in equal parts, so that Byzantine validators cannot take it all.
 #[derive(Debug, Default)]
-struct Allowance {
+struct ReturnLimits {
     common: RelayLimit,
     own: BTreeMap<ValidatorId, RelayLimit>,
 }
@@ -59,11 +59,11 @@ pub(super) struct Relays {
     /// The relay that last brought an answer.
     proven: Option<Connection>,
     limits: BTreeMap<Payer, RelayLimit>,
-    allowances: BTreeMap<Route, Allowance>,
+    return_limits: BTreeMap<Route, ReturnLimits>,
 }
 
 impl Relays {
-    /// Takes an offer, from whoever `way` leads to, to carry letters to the validators in `reaches`.
+    /// Takes an offer, from whoever `way` leads to, to carry relayed messages to the validators in `reaches`.
     pub fn offer(&mut self, way: Return, reaches: Vec<ValidatorId>, now: Instant) {
         let offer = Offer {
             way,
@@ -107,9 +107,9 @@ impl Relays {
         self.proven = Some(connection);
     }
 
-    /// The relays for a letter that asks `peer`, of those whose rate limit can `pay` for it.
+    /// The relays for a relayed message that asks `peer`, of those whose rate limit can `pay` for it.
     ///
-    /// A lost letter counts against its addressee. So the proven relay always gets a copy, or one relay that drops
+    /// A lost relayed message counts against its addressee. So the proven relay always gets a copy, or one relay that drops
     /// its turns would make every peer look as if it stalls.
     pub fn choose(
         &mut self,
@@ -152,9 +152,9 @@ impl Relays {
 
     /// Whether an answer to `author` could go back by `way` just now. If not, it is not worth reading from disk.
     pub fn may_answer(&self, way: Return, author: ValidatorId, now: Instant) -> bool {
-        self.allowances.get(&route(way)).is_none_or(|allowance| {
-            allowance.common.is_allowed(now)
-                || allowance
+        self.return_limits.get(&route(way)).is_none_or(|limits| {
+            limits.common.is_allowed(now)
+                || limits
                     .own
                     .get(&author)
                     .is_none_or(|own| own.is_allowed(now))
@@ -171,16 +171,16 @@ impl Relays {
         now: Instant,
     ) -> bool {
         // Forgetting a connection's debts gives it no more than dialling again would.
-        if self.allowances.len() > MAX_UNLISTED_RELAYS + self.listed.len()
-            && let Some(oldest) = self.allowances.first_entry()
+        if self.return_limits.len() > MAX_UNLISTED_RELAYS + self.listed.len()
+            && let Some(oldest) = self.return_limits.first_entry()
             && matches!(oldest.key(), Route::Unlisted(_))
         {
             oldest.remove();
         }
 
-        let allowance = self.allowances.entry(route(way)).or_default();
-        allowance.common.pay_from_part(network, 2, bytes, now)
-            || allowance.own.entry(author).or_default().pay_from_part(
+        let limits = self.return_limits.entry(route(way)).or_default();
+        limits.common.pay_from_part(network, 2, bytes, now)
+            || limits.own.entry(author).or_default().pay_from_part(
                 network,
                 2 * network.size(),
                 bytes,

@@ -5,19 +5,19 @@
 //!
 //! 1. Each validator waits until the transfers from or to the account that it has locked have settled (`waits.rs`). A
 //!    lock holds its signed transfer, so if no certificate comes, the validators make one (`finish`). It then signs the
-//!    end of its feed. That is a *mark*, and it acts as a read barrier.
-//! 2. The reader passes the marks on. A validator answers once it has followed the feeds of a quorum to their marks.
+//!    end of its feed. That is a *barrier*, and it acts as a read barrier.
+//! 2. The reader passes the barriers on. A validator answers once it has followed the feeds of a quorum to their barriers.
 //!
-//! Take any transfer that was certified before the read began. Its voters and the signers of those marks are two
-//! quorums, so they share an honest validator. A mark names the read's id, which hashes the reader's nonce, so that
-//! validator made its mark after it voted. It had the lock or had settled the transfer, so its mark lies after the
+//! Take any transfer that was certified before the read began. Its voters and the signers of those barriers are two
+//! quorums, so they share an honest validator. A barrier names the read's id, which hashes the reader's nonce, so that
+//! validator made its barrier after it voted. It had the lock or had settled the transfer, so its barrier lies after the
 //! transfer. (If it lost its disk in between, recovery gave it one or the other back before it took any read.)
 //!
 //! A ledger depends only on the set of certified transfers, so whoever has followed that feed has settled the transfer
 //! too. So every honest answer includes it, and so does the median of a quorum of answers, of which most are honest.
 //!
 //! The exception is a sender that has signed two transfers for its next slot. Its locks may never settle, so they are
-//! skipped. The mark says so, and the answer is flagged *undecided*: it may lack such a transfer. The reader can then ask
+//! skipped. The barrier says so, and the answer is flagged *undecided*: it may lack such a transfer. The reader can then ask
 //! for the list of them (`undecided.rs`).
 
 mod undecided;
@@ -32,8 +32,8 @@ use super::{
     tuning::reads::{MAX_READS_PER_CONNECTION, READ_LIFETIME, READ_OVERHEAD, READ_TIMEOUT, ROOM},
 };
 use lantern_protocol::{
-    Address, Counters, Digest, Mark, Query, Read, Readout, Signed, Slot, ValidatorId,
-    wire::{Rejection, Reply},
+    Address, Counters, Digest, Query, Read, ReadBarrier, ReadResult, Signed, Slot, ValidatorId,
+    wire::{Reply, RequestError},
 };
 use lantern_safety::Instant;
 use std::collections::{BTreeMap, BTreeSet};
@@ -52,7 +52,7 @@ enum RoundOne {
 /// What round one ends in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Wanted {
-    Mark,
+    ReadBarrier,
     /// The first query's undecided transfers, after this slot.
     List(Option<Slot>),
 }
@@ -70,7 +70,7 @@ struct Reading {
     round_one: RoundOne,
     /// The accounts for which round one skipped a lock.
     skipped: BTreeSet<Address>,
-    marks: BTreeMap<ValidatorId, Mark>,
+    barriers: BTreeMap<ValidatorId, ReadBarrier>,
     is_answered: bool,
 }
 
@@ -88,7 +88,7 @@ impl Reads {
         to: Return,
         read: Read,
         wanted: Wanted,
-    ) -> Result<(), Rejection> {
+    ) -> Result<(), RequestError> {
         let id = read.id();
         let is_same =
             |other: &&mut Reading| other.to == to && other.id == id && other.wanted == wanted;
@@ -97,11 +97,11 @@ impl Reads {
             return Ok(());
         }
 
-        let is_list = wanted != Wanted::Mark;
+        let is_list = wanted != Wanted::ReadBarrier;
         let is_theirs =
             |other: &&Reading| other.to.connection == to.connection && other.is_list() == is_list;
         if self.readings.iter().filter(is_theirs).count() >= MAX_READS_PER_CONNECTION {
-            return Err(Rejection::Busy);
+            return Err(RequestError::Busy);
         }
 
         self.readings.push(Reading {
@@ -113,7 +113,7 @@ impl Reads {
             expires_at: now + READ_TIMEOUT,
             round_one: RoundOne::Arrived,
             skipped: BTreeSet::new(),
-            marks: BTreeMap::new(),
+            barriers: BTreeMap::new(),
             // A list has no round two.
             is_answered: is_list,
         });
@@ -148,18 +148,20 @@ impl Reads {
         }
     }
 
-    /// Takes the marks that a reader passes on.
-    pub fn on_marks(&mut self, from: Return, marks: Vec<Signed<Mark>>) {
-        let Some(id) = marks.first().map(|mark| mark.statement.read) else {
+    /// Takes the barriers that a reader passes on.
+    pub fn on_barriers(&mut self, from: Return, barriers: Vec<Signed<ReadBarrier>>) {
+        let Some(id) = barriers.first().map(|barrier| barrier.statement.read) else {
             return;
         };
 
         for reading in &mut self.readings {
             if reading.id == id && reading.to.connection == from.connection {
-                let marks = marks.iter().filter(|mark| mark.statement.read == id);
+                let barriers = barriers
+                    .iter()
+                    .filter(|barrier| barrier.statement.read == id);
                 reading
-                    .marks
-                    .extend(marks.map(|mark| (mark.signer, mark.statement.clone())));
+                    .barriers
+                    .extend(barriers.map(|barrier| (barrier.signer, barrier.statement.clone())));
             }
         }
     }
@@ -228,12 +230,12 @@ impl Reading {
 
         self.round_one = RoundOne::Replied;
         match self.wanted {
-            Wanted::Mark => self.send_mark(replica, net),
+            Wanted::ReadBarrier => self.send_barrier(replica, net),
             Wanted::List(after) => self.send_list(replica, net, after),
         }
     }
 
-    fn send_mark(&self, replica: &mut Replica, net: &mut Net) {
+    fn send_barrier(&self, replica: &mut Replica, net: &mut Net) {
         if !self.skipped.is_empty() {
             replica.count(Event::Skipped);
         }
@@ -242,12 +244,12 @@ impl Reading {
             .filter(|(account, _)| self.skipped.contains(account))
             .map(|(_, index)| index)
             .collect();
-        let mark = replica.safety().sign_claim(Mark {
+        let barrier = replica.safety().sign_claim(ReadBarrier {
             read: self.id,
             position: replica.safety().position(),
             skipped,
         });
-        net.reply_pending(replica, self.to, mark.map(Reply::Mark));
+        net.reply_pending(replica, self.to, barrier.map(Reply::ReadBarrier));
     }
 
     fn send_list(&self, replica: &Replica, net: &mut Net, after: Option<Slot>) {
@@ -263,13 +265,13 @@ impl Reading {
         }
     }
 
-    /// Round two: answers, once we have caught up with the marks of a quorum.
+    /// Round two: answers, once we have caught up with the barriers of a quorum.
     fn round_two(&mut self, replica: &Replica, net: &mut Net, follower: &mut Follower) {
         if self.is_answered {
             return;
         }
-        let followed: Vec<_> = (self.marks.iter())
-            .filter(|(signer, mark)| follower.follow_to(replica, **signer, mark.position))
+        let followed: Vec<_> = (self.barriers.iter())
+            .filter(|(signer, barrier)| follower.follow_to(replica, **signer, barrier.position))
             .collect();
         if followed.len() < replica.network().quorum() {
             return;
@@ -278,7 +280,7 @@ impl Reading {
         // The honest voter may be any of them, so a lock that any of them skipped makes the account undecided.
         let skipped: BTreeSet<u16> = followed
             .iter()
-            .flat_map(|(_, mark)| &mark.skipped)
+            .flat_map(|(_, barrier)| &barrier.skipped)
             .copied()
             .collect();
         let count = |(query, index): (&Query, u16)| {
@@ -293,12 +295,12 @@ impl Reading {
         };
         let counters: Vec<_> = self.read.queries.iter().zip(0..).map(count).collect();
 
-        let readout = replica.safety().sign_claim(Readout {
+        let read_result = replica.safety().sign_claim(ReadResult {
             leaves: counters.len() as u32,
             root: self.read.tree(&counters).root(),
         });
-        let reply = readout.map_with(counters, |readout, counters| {
-            Reply::Readout(counters, readout)
+        let reply = read_result.map_with(counters, |read_result, counters| {
+            Reply::ReadResult(counters, read_result)
         });
         net.reply_pending(replica, self.to, reply);
         self.is_answered = true;
@@ -313,7 +315,7 @@ impl Reading {
         }
     }
 
-    /// The others may need our mark even after we have answered, so both rounds must have ended.
+    /// The others may need our barrier even after we have answered, so both rounds must have ended.
     fn is_over(&self) -> bool {
         self.is_answered && matches!(self.round_one, RoundOne::Replied)
     }
@@ -330,7 +332,7 @@ impl Reading {
     }
 
     fn is_list(&self) -> bool {
-        self.wanted != Wanted::Mark
+        self.wanted != Wanted::ReadBarrier
     }
 
     fn is_a_gateways(&self) -> bool {

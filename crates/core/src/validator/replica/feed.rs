@@ -3,8 +3,10 @@
 //! Whoever holds every entry before a position, and the checkpoint that the page names, holds all that
 //! this validator held there. A page lists only what is durable, so a position never changes its meaning.
 
-use crate::validator::tuning::replica::{LISTED_CHECKPOINTS, MAX_OUTLINE_BYTES, MAX_PASSED_OVER};
-use lantern_protocol::{EntryId, Listing, Outline, wire::PAGE_OUTLINES};
+use crate::validator::tuning::replica::{
+    LISTED_CHECKPOINTS, MAX_CERTIFIED_SET_BYTES, MAX_PASSED_OVER,
+};
+use lantern_protocol::{CertifiedSet, EntryId, Listing, wire::PAGE_SET_BYTES};
 use lantern_safety::{Hasher, Listed, LogIndex, Map};
 use std::collections::VecDeque;
 
@@ -25,12 +27,12 @@ struct Item {
 
 #[derive(Debug)]
 pub(in crate::validator) struct Feed {
-    /// Oldest first, and the last is the base's. Every entry from the first on is listed.
+    /// Oldest first, and the last is the snapshot's. Every entry from the first on is listed.
     covers: VecDeque<Cover>,
     items: VecDeque<Item>,
     /// Each with its entry's index.
-    outlines: VecDeque<(LogIndex, Outline)>,
-    outline_bytes: usize,
+    certified_sets: VecDeque<(LogIndex, CertifiedSet)>,
+    certified_set_bytes: usize,
     /// The entries that need not be fetched, with the index of those that are listed.
     known: Map<EntryId, Option<LogIndex>>,
     /// Those of them that are not listed, oldest first.
@@ -43,8 +45,8 @@ impl Feed {
         Self {
             covers: [Cover { index, transfers }].into(),
             items: VecDeque::new(),
-            outlines: VecDeque::new(),
-            outline_bytes: 0,
+            certified_sets: VecDeque::new(),
+            certified_set_bytes: 0,
             known: Map::with_hasher(hasher),
             passed_over: VecDeque::new(),
         }
@@ -70,15 +72,15 @@ impl Feed {
         });
         self.known.insert(id, Some(index));
 
-        if let Listing::Outline(outline) = listed.listing {
-            self.outline_bytes += outline.weight();
-            self.outlines.push_back((index, outline));
+        if let Listing::CertifiedSet(certified_set) = listed.listing {
+            self.certified_set_bytes += certified_set.weight();
+            self.certified_sets.push_back((index, certified_set));
         }
         while let Some((_, oldest)) = self
-            .outlines
-            .pop_front_if(|_| self.outline_bytes > MAX_OUTLINE_BYTES)
+            .certified_sets
+            .pop_front_if(|_| self.certified_set_bytes > MAX_CERTIFIED_SET_BYTES)
         {
-            self.outline_bytes -= oldest.weight();
+            self.certified_set_bytes -= oldest.weight();
         }
     }
 
@@ -102,21 +104,26 @@ impl Feed {
         end: LogIndex,
         most: usize,
     ) -> (Vec<(u64, Listing)>, LogIndex) {
-        let first_outline = self.outlines.partition_point(|(index, _)| *index < from);
-        let mut outlines = self.outlines.range(first_outline..).peekable();
+        let first_certified_set = self
+            .certified_sets
+            .partition_point(|(index, _)| *index < from);
+        let mut certified_sets = self.certified_sets.range(first_certified_set..).peekable();
 
         let mut entries = Vec::new();
         let mut bytes = 0;
         for item in self.items_from(from).take_while(|item| item.index < end) {
-            if entries.len() == most || bytes >= PAGE_OUTLINES {
+            if entries.len() == most || bytes >= PAGE_SET_BYTES {
                 return (entries, item.index);
             }
 
-            while outlines.next_if(|(index, _)| *index < item.index).is_some() {}
-            let listing = match outlines.next_if(|(index, _)| *index == item.index) {
-                Some((_, outline)) => {
-                    bytes += outline.weight();
-                    Listing::Outline(outline.clone())
+            while certified_sets
+                .next_if(|(index, _)| *index < item.index)
+                .is_some()
+            {}
+            let listing = match certified_sets.next_if(|(index, _)| *index == item.index) {
+                Some((_, certified_set)) => {
+                    bytes += certified_set.weight();
+                    Listing::CertifiedSet(certified_set.clone())
                 }
                 None => Listing::Id(item.id),
             };
@@ -157,7 +164,7 @@ impl Feed {
             .fold(index, Ord::min)
     }
 
-    /// Takes note of a new base.
+    /// Takes note of a new snapshot.
     pub(super) fn cover(&mut self, index: LogIndex, transfers: u64) {
         self.covers.push_back(Cover { index, transfers });
         if self.covers.len() > LISTED_CHECKPOINTS {

@@ -9,38 +9,38 @@
 //! replayed or adopted have no batch, and are overdue at once.
 
 mod batches;
+mod certified_sets;
 mod delay;
 mod feed;
-mod outlines;
 mod overdue;
 mod pruning;
 mod settling;
 mod undo;
 
+pub(super) use certified_sets::Unfetched;
 pub(super) use feed::Feed;
-pub(super) use outlines::Unfetched;
 pub(super) use overdue::{Contest, Line, Overdue};
 pub(super) use pruning::PrunePoint;
 pub(super) use undo::Step;
 
 use super::{
     Source,
-    disk::{Base, Room},
+    disk::{DiskPressure, Snapshot},
     event::Event,
     tuning::{MAX_QUEUE_DELAY, replica::MAX_LOCKED_WHILE_BEHIND},
 };
 use batches::Batches;
+use certified_sets::CertifiedSets;
 use delay::CertificateDelay;
 use lantern_protocol::{
     Address, Equivocation, Network, Position, Signed, SignedBatch, Slot, Transfer, ValidatorId,
     Vote,
-    wire::{Phase, Refusal, Rejection, Report},
+    wire::{Phase, Report, RequestError, VoteRefusal},
 };
 use lantern_safety::{
     Accepted, Cursors, Duration, Hasher, ImpossibleLock, Instant, Located, LogIndex, Now, Pending,
     Record, Safety, WallTime,
 };
-use outlines::Outlines;
 use std::{collections::VecDeque, iter::repeat_n, sync::Arc};
 use undo::UndoLog;
 
@@ -51,7 +51,7 @@ pub(super) struct Parts {
     pub hasher: Hasher,
     pub safety: Safety,
     pub feed: Feed,
-    pub base: Option<Base>,
+    pub snapshot: Option<Snapshot>,
     pub parked_limit: usize,
 }
 
@@ -64,18 +64,18 @@ pub(super) struct Replica {
     now: Now,
     /// How long gateways' messages wait before they are handled.
     queue_delay: Duration,
-    room: Room,
+    disk_pressure: DiskPressure,
     /// The bytes of parked entries that it has room for.
     parked_limit: usize,
 
     safety: Safety,
     feed: Feed,
     batches: Batches,
-    outlines: Outlines,
+    certified_sets: CertifiedSets,
     overdue: Overdue,
     undo: UndoLog,
     certificate_delay: CertificateDelay,
-    base: Option<Base>,
+    snapshot: Option<Snapshot>,
     events: VecDeque<Event>,
 }
 
@@ -84,20 +84,20 @@ impl Replica {
     pub fn new(parts: Parts, now: Now) -> Self {
         let mut replica = Self {
             batches: Batches::new(parts.hasher.clone()),
-            outlines: Outlines::new(parts.hasher.clone()),
+            certified_sets: CertifiedSets::new(parts.hasher.clone()),
             network: parts.network,
             me: parts.me,
             hasher: parts.hasher,
             now,
             queue_delay: Duration::ZERO,
-            room: Room::Enough,
+            disk_pressure: DiskPressure::Normal,
             parked_limit: parts.parked_limit,
             safety: parts.safety,
             feed: parts.feed,
             overdue: Overdue::default(),
             undo: UndoLog::default(),
             certificate_delay: CertificateDelay::default(),
-            base: parts.base,
+            snapshot: parts.snapshot,
             events: VecDeque::new(),
         };
 
@@ -171,12 +171,12 @@ impl Replica {
         }
     }
 
-    pub fn room(&self) -> Room {
-        self.room
+    pub fn disk_pressure(&self) -> DiskPressure {
+        self.disk_pressure
     }
 
-    pub fn set_room(&mut self, room: Room) {
-        self.room = room;
+    pub fn set_disk_pressure(&mut self, disk_pressure: DiskPressure) {
+        self.disk_pressure = disk_pressure;
     }
 
     pub fn expect(&mut self, located: Located) {
@@ -215,7 +215,7 @@ impl Replica {
         let parameters = self.network.parameters();
         let oldest = self.now.steady - Duration(2 * parameters.cut_margin() + parameters.cut_lag());
         self.undo.forget_before(oldest);
-        self.outlines.forget_before(oldest);
+        self.certified_sets.forget_before(oldest);
     }
 }
 
@@ -226,7 +226,7 @@ impl Replica {
         &mut self,
         signed: &SignedBatch,
         from: Source,
-    ) -> Result<(Pending<Vote>, Vec<Refusal>), Rejection> {
+    ) -> Result<(Pending<Vote>, Vec<VoteRefusal>), RequestError> {
         self.check_capacity(signed)?;
         let (vote, mut accepted) = self.safety.vote(self.now, signed)?;
 
@@ -240,7 +240,7 @@ impl Replica {
     pub fn lock_without_voting(
         &mut self,
         signed: &SignedBatch,
-    ) -> Result<Vec<Equivocation>, Rejection> {
+    ) -> Result<Vec<Equivocation>, RequestError> {
         self.check_capacity(signed)?;
         let accepted = self.safety.lock_without_voting(self.now, signed)?;
 
@@ -250,27 +250,27 @@ impl Replica {
     }
 
     /// Refuses a batch if we are busy. One that could never get a vote is told so instead, or it would be sent again.
-    fn check_capacity(&self, signed: &SignedBatch) -> Result<(), Rejection> {
+    fn check_capacity(&self, signed: &SignedBatch) -> Result<(), RequestError> {
         if !self.is_busy() {
             return Ok(());
         }
         let issued = WallTime(signed.batch.header().issued);
         self.safety.check_may_vote(self.now.wall, issued)?;
-        Err(Rejection::Busy)
+        Err(RequestError::Busy)
     }
 
     fn is_busy(&self) -> bool {
         let max_locked = MAX_LOCKED_WHILE_BEHIND + self.overdue.frozen();
-        self.room >= Room::Cramped
+        self.disk_pressure >= DiskPressure::High
             || (self.is_parking_full() && self.safety.locks().accounts() > max_locked)
     }
 
     /// Why any batch would be turned down just now.
-    pub fn rejects_batches(&self) -> Option<Rejection> {
+    pub fn rejects_batches(&self) -> Option<RequestError> {
         if self.is_voting() {
-            self.is_busy().then_some(Rejection::Busy)
+            self.is_busy().then_some(RequestError::Busy)
         } else {
-            Some(Rejection::NotReady)
+            Some(RequestError::NotReady)
         }
     }
 
@@ -278,7 +278,7 @@ impl Replica {
         self.count_times(Event::Revoted, accepted.revoted);
         self.count_times(Event::Contested, accepted.equivocations.len());
 
-        self.outlines.keep(self.now.steady, &signed.batch);
+        self.certified_sets.keep(self.now.steady, &signed.batch);
         self.batches
             .insert(self.now.steady, &signed.batch, accepted, from);
     }
@@ -293,7 +293,7 @@ impl Replica {
     }
 
     pub fn log_new_equivocations(&mut self) {
-        if self.room < Room::Full {
+        if self.disk_pressure < DiskPressure::Full {
             self.safety.log_new_equivocations();
         } else {
             self.safety.skip_logging_new_equivocations();
@@ -366,7 +366,7 @@ impl Replica {
         fence: Option<WallTime>,
         after: Option<Slot>,
         theirs: Option<Signed<Position>>,
-    ) -> Result<Pending<Report>, Rejection> {
+    ) -> Result<Pending<Report>, RequestError> {
         let old_fence = self.safety.fence();
         let report = self
             .safety

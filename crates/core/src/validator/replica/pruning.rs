@@ -1,7 +1,7 @@
-//! What the replica does for checkpoints: it lends its undo log, signs a state, and moves its base.
+//! What the replica does for checkpoints: it lends its undo log, signs a state, and moves its snapshot.
 
 use super::{Replica, Step, Unfetched, undo::UndoLog};
-use crate::validator::{disk::Base, event::Event};
+use crate::validator::{disk::Snapshot, event::Event};
 use lantern_protocol::{Signed, State, StateClaim};
 use lantern_safety::{Attempt, Cursors, LogIndex, Pending};
 
@@ -17,25 +17,25 @@ pub(in crate::validator) struct PrunePoint {
 }
 
 impl Replica {
-    pub fn base(&self) -> Option<&Base> {
-        self.base.as_ref()
+    pub fn snapshot(&self) -> Option<&Snapshot> {
+        self.snapshot.as_ref()
     }
 
     /// The state that the log is replayed on.
-    pub fn base_state(&self) -> State {
-        Base::state_of(self.base(), &self.network)
+    pub fn snapshot_state(&self) -> State {
+        Snapshot::state_of(self.snapshot(), &self.network)
     }
 
     /// The first record that is replayed.
-    pub fn base_index(&self) -> LogIndex {
-        Base::index_of(self.base())
+    pub fn snapshot_index(&self) -> LogIndex {
+        Snapshot::index_of(self.snapshot())
     }
 
-    /// Takes a base that is on the disk.
-    pub fn set_base(&mut self, base: Base) {
-        let transfers = base.checkpoint.claim.state.transfers;
-        self.feed.cover(LogIndex(base.covered), transfers);
-        self.base = Some(base);
+    /// Takes a snapshot that is on the disk.
+    pub fn set_snapshot(&mut self, snapshot: Snapshot) {
+        let transfers = snapshot.checkpoint.claim.state.transfers;
+        self.feed.cover(LogIndex(snapshot.covered), transfers);
+        self.snapshot = Some(snapshot);
     }
 
     pub fn on_pruned(&mut self, first: LogIndex) {
@@ -46,9 +46,9 @@ impl Replica {
         &self.undo
     }
 
-    /// The entries that were lately passed over for their outlines.
+    /// The entries that were lately passed over for their certified sets.
     pub fn unfetched(&self) -> impl Iterator<Item = &Unfetched> {
-        self.outlines.unfetched()
+        self.certified_sets.unfetched()
     }
 
     /// Starts, or starts again, to collect what settles for [`Self::take_new_steps`].
@@ -79,21 +79,21 @@ impl Replica {
         self.safety.add_endorsement(endorsement);
     }
 
-    /// The base is about to be a downloaded checkpoint that the ledger already holds.
+    /// The snapshot is about to be a downloaded checkpoint that the ledger already holds.
     pub fn adopt_checkpoint(&mut self) {
         self.safety.adopt_checkpoint(self.now.steady);
     }
 
     /// Logs again all that must outlive the records before `covered`, except the locks.
     pub fn relog_state(&mut self, covered: LogIndex, cursors: Cursors) -> PrunePoint {
-        let covered = covered.max(self.base_index());
+        let covered = covered.max(self.snapshot_index());
         for listed in self.safety.relog_state(covered, cursors) {
             self.feed.push(listed);
         }
 
         // From now on, a late certificate for a batch in those records is logged with its batch.
         self.batches.release_records(covered);
-        self.outlines.release_records(covered);
+        self.certified_sets.release_records(covered);
 
         PrunePoint {
             covered,

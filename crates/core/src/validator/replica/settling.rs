@@ -6,10 +6,10 @@
 //! their room, and what is fetched from peers has room of its own.
 
 use super::{Feed, Replica, delay::CertificateDelay};
-use crate::validator::{caller::Source, disk::Room, event::Event};
+use crate::validator::{caller::Source, disk::DiskPressure, event::Event};
 use lantern_protocol::{
-    Certificate, Entry, EntryId, Outline, ValidatorId,
-    wire::{Delivery, Rejection},
+    Certificate, CertifiedSet, Entry, EntryId, ValidatorId,
+    wire::{Delivery, RequestError},
 };
 use lantern_safety::{CertifiedEntry, Known, Listed, Settled};
 use std::sync::Arc;
@@ -34,7 +34,7 @@ impl Replica {
     }
 
     /// Takes an entry that a caller brought unasked.
-    pub fn deliver(&mut self, from: Source, entry: Entry) -> Result<Delivery, Rejection> {
+    pub fn deliver(&mut self, from: Source, entry: Entry) -> Result<Delivery, RequestError> {
         // Anyone can send any number of entries with no news, so those must leave no trace: they would push out the ones
         // that a cut may name. If a cut does name this one, it is in the proposer's feed, and we will fetch it from there.
         if self.safety.has_settled(&entry) {
@@ -45,7 +45,7 @@ impl Replica {
         let is_gateways_own = matches!((from, &entry), (Source::Gateway(_), Entry::Batch(..)));
         let is_half_full = self.safety.parked().unasked_bytes() > self.parked_limit / 2;
         if self.has_no_room() || (is_half_full && !is_gateways_own) {
-            return Err(Rejection::Busy);
+            return Err(RequestError::Busy);
         }
 
         self.learn(entry.clone(), None);
@@ -58,7 +58,7 @@ impl Replica {
 
     /// Whether entries that we did not ask for must be dropped.
     fn has_no_room(&self) -> bool {
-        self.is_parking_full() || self.room == Room::Full
+        self.is_parking_full() || self.disk_pressure == DiskPressure::Full
     }
 
     pub(super) fn is_parking_full(&self) -> bool {
@@ -101,7 +101,7 @@ impl Replica {
         };
         if let Some(batch) = certified.batch() {
             let seen = self.batches.get(&batch.header());
-            let kept = self.outlines.keep(self.now.steady, batch);
+            let kept = self.certified_sets.keep(self.now.steady, batch);
             known.rows = seen.map(|seen| &*seen.rows);
             known.open = Some(&kept.open);
             known.batch_record = seen.and_then(|seen| seen.record).or(kept.record);
@@ -116,7 +116,7 @@ impl Replica {
             return false;
         }
         if batch_record.is_none() {
-            self.outlines.on_logged(&settled.entry);
+            self.certified_sets.on_logged(&settled.entry);
         }
         self.feed.push(Listed {
             index: settled.entry.index,
@@ -144,7 +144,7 @@ impl Replica {
         if let Entry::Batch(batch, _) = &*settled.entry.entry {
             let header = batch.header();
             let done = settled.applied.iter().chain(&settled.repeated);
-            let open = self.outlines.mark_settled(&header, done.copied());
+            let open = self.certified_sets.mark_settled(&header, done.copied());
 
             // The first test is only to spare the second, which is a lookup.
             self.batches.retain_recent_runs(&header, |last_leaf| {
@@ -162,19 +162,21 @@ impl Replica {
         &self.feed
     }
 
-    /// Whether we have the batch that `outline` is of.
-    pub fn can_judge(&self, outline: &Outline) -> bool {
-        self.outlines.can_judge(outline)
+    /// Whether we have the batch that `certified_set` is of.
+    pub fn can_judge(&self, certified_set: &CertifiedSet) -> bool {
+        self.certified_sets.can_judge(certified_set)
     }
 
-    /// Whether all that `outline` covers is known to have settled, so that its entry need not be fetched.
-    pub fn is_redundant(&mut self, outline: &Outline) -> bool {
-        self.outlines.is_redundant(self.safety.ledger(), outline)
+    /// Whether all that `certified_set` covers is known to have settled, so that its entry need not be fetched.
+    pub fn is_redundant(&mut self, certified_set: &CertifiedSet) -> bool {
+        self.certified_sets
+            .is_redundant(self.safety.ledger(), certified_set)
     }
 
     /// Remembers an entry that [is redundant](Self::is_redundant), so that no feed offers it again, and in case a cut names it.
-    pub fn remember_unfetched(&mut self, id: EntryId, outline: &Outline) {
-        self.outlines.note_unfetched(self.now.steady, id, outline);
+    pub fn remember_unfetched(&mut self, id: EntryId, certified_set: &CertifiedSet) {
+        self.certified_sets
+            .note_unfetched(self.now.steady, id, certified_set);
         self.feed.pass_over(id);
     }
 }

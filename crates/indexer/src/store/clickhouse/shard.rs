@@ -8,7 +8,7 @@ use std::{fmt::Display, time::Duration};
 const DEFAULT_DATABASE: &str = "lantern";
 
 /// Longer than any statement should take, so that a server that hangs counts as down.
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The server closes a connection that is idle for three seconds, and a request must not meet that close.
 const IDLE: Duration = Duration::from_secs(2);
@@ -53,7 +53,7 @@ impl Shard {
 
         let mut http = reqwest::Client::builder()
             .no_proxy()
-            .timeout(PATIENCE)
+            .timeout(TIMEOUT)
             .pool_idle_timeout(IDLE);
         if url.scheme() == "http" {
             // Loading the system's roots is slow, and fails where there are none.

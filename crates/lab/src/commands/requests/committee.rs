@@ -9,10 +9,10 @@ use crate::{
 };
 use anyhow::{Context as _, Result};
 use borsh::BorshDeserialize as _;
-use lantern_net::{Acceptor, Connection, Frame, Outbox};
+use lantern_net::{Acceptor, Connection, Frame, SendQueue};
 use lantern_protocol::{
     Header, Network, Position, SecretKey, ValidatorId, Vote, encode,
-    wire::{Answer, MAX_FRAME, Phase, Reply, Request, Status},
+    wire::{MAX_FRAME, Phase, Reply, ReplyFrame, Request, Status},
 };
 use std::{sync::Arc, time::Duration};
 use tokio::{
@@ -21,7 +21,7 @@ use tokio::{
     time::sleep,
 };
 
-/// The byte after an ask's id that marks a [`Request::Vote`]. Only its header is decoded, since decoding the batch
+/// The byte after a request's id that marks a [`Request::Vote`]. Only its header is decoded, since decoding the batch
 /// would build its Merkle tree once for each member.
 const VOTE: u8 = 0;
 
@@ -73,7 +73,7 @@ impl Member {
         let Connection {
             mut reader, writer, ..
         } = acceptor.accept(socket).await?;
-        let outbox = Outbox::new(MAX_FRAME);
+        let outbox = SendQueue::new(MAX_FRAME);
         let answer = async {
             loop {
                 self.answer(&reader.next().await?, &outbox)?;
@@ -85,7 +85,7 @@ impl Member {
         }
     }
 
-    fn answer(&self, mut ask: &[u8], outbox: &Outbox) -> Result<()> {
+    fn answer(&self, mut ask: &[u8], outbox: &SendQueue) -> Result<()> {
         let id = u64::deserialize(&mut ask)?;
         let reply = match ask {
             [VOTE, batch @ ..] => self.vote(Header::deserialize(&mut &*batch)?),
@@ -93,7 +93,7 @@ impl Member {
             _ => return Ok(()),
         };
 
-        let frame = Frame::new(&Answer { id, reply });
+        let frame = Frame::new(&ReplyFrame { id, reply });
         let (outbox, delay) = (outbox.clone(), self.delay);
         tokio::spawn(async move {
             sleep(delay).await;

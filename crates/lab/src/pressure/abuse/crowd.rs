@@ -16,7 +16,7 @@ use anyhow::{Context, Result, ensure};
 use lantern_net::{Connection, Dialer, Frame, NetworkFolder};
 use lantern_protocol::{
     api::NetworkStatus,
-    wire::{Ask, Request},
+    wire::{Request, RequestFrame},
 };
 use serde_json::{Value, json};
 use std::{
@@ -140,7 +140,7 @@ async fn keep_a_place(dialer: Dialer, address: Ipv4Addr, endpoint: SocketAddr) {
         } = dialer.shake_hands(socket).await?;
         loop {
             writer
-                .write(&[Frame::new(&Ask {
+                .write(&[Frame::new(&RequestFrame {
                     id: 0,
                     request: Request::Status,
                 })])

@@ -204,7 +204,7 @@ async fn follow_up(flood: &Flood, mut unsettled: Vec<Sender>) -> Aftermath {
 
 async fn has_settled(flood: &Flood, account: Address) -> bool {
     let reply = flood.lines[usize::from(flood.honest[0])]
-        .ask(Request::Look(account))
+        .ask(Request::AccountInfo(account))
         .await;
-    matches!(reply, Some(Reply::Look(look)) if look.account.is_some_and(|account| account.next > 0))
+    matches!(reply, Some(Reply::AccountInfo(look)) if look.account.is_some_and(|account| account.next > 0))
 }

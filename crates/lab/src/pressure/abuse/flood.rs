@@ -13,7 +13,7 @@ use futures_util::{SinkExt, StreamExt};
 use lantern_net::Frame;
 use lantern_protocol::{
     Network, Reference, SignedBatch, SignedTransfer, Transfer, ValidatorId, encode,
-    wire::{Ask, Request},
+    wire::{Request, RequestFrame},
 };
 use rayon::{ThreadPool, ThreadPoolBuilder, prelude::*};
 use std::{
@@ -141,7 +141,7 @@ impl Flood {
         let mut connection = self.scene.folder.dialer(validator, None).connect().await?;
         connection
             .writer
-            .write(&[Frame::new(&Ask { id: 0, request })])
+            .write(&[Frame::new(&RequestFrame { id: 0, request })])
             .await?;
         Ok(connection.reader.next().await?)
     }

@@ -277,10 +277,10 @@ impl Hoarder {
     async fn sampled_locks(&self) -> Option<usize> {
         let (account, holder) = self.sample?;
         match self.flood.lines[usize::from(holder)]
-            .ask(Request::Look(account))
+            .ask(Request::AccountInfo(account))
             .await?
         {
-            Reply::Look(look) => Some(look.locks.len()),
+            Reply::AccountInfo(look) => Some(look.locks.len()),
             _ => None,
         }
     }

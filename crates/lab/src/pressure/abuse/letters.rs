@@ -18,11 +18,14 @@ use crate::{
 };
 use anyhow::{Context, Result, ensure};
 use futures_util::StreamExt as _;
-use lantern_net::{Acceptor, Connection, Frame, NetworkFolder, Outbox, Reader};
+use lantern_net::{Acceptor, Connection, Frame, NetworkFolder, Reader, SendQueue};
 use lantern_protocol::{
     Batch, Digest, Manifest, Nonce, Query, Read, Reference, SecretKey, Signed, Transfer,
     ValidatorId, Vote, decode, encode,
-    wire::{Answer, Ask, Letter, MAX_FRAME, Mail, Rejection, Reply, Request},
+    wire::{
+        MAX_FRAME, RelayPayload, RelayedMessage, Reply, ReplyFrame, Request, RequestError,
+        RequestFrame,
+    },
 };
 use serde_json::{Value, json};
 use std::{
@@ -165,7 +168,7 @@ impl Liar {
             return;
         }
 
-        let outbox = Outbox::new(MAX_FRAME);
+        let outbox = SendQueue::new(MAX_FRAME);
         tokio::select! {
             _ = writer.drain(&outbox) => {}
             () = self.read(reader, &outbox) => {}
@@ -173,7 +176,7 @@ impl Liar {
         }
     }
 
-    async fn write_letters(&self, outbox: &Outbox) {
+    async fn write_letters(&self, outbox: &SendQueue) {
         let network = &self.flood.scene.folder.network;
         let mut ticks = interval(LETTER_EVERY);
         for number in 0_usize.. {
@@ -190,37 +193,40 @@ impl Liar {
                 Request::Blob(self.chunk)
             };
 
-            let mail = encode(&Mail::Ask(Ask {
+            let payload = encode(&RelayPayload::Request(RequestFrame {
                 id: rand::random(),
                 request,
             }));
-            let letter = Letter {
+            let relayed = RelayedMessage {
                 to: self.victims[number % self.victims.len()],
-                mail,
+                payload,
             };
-            let reply = Reply::Letter(Signed::new(network, self.id, &self.key, letter));
-            outbox.send(Frame::new(&Answer { id: 0, reply }));
+            let reply = Reply::Relayed(Signed::new(network, self.id, &self.key, relayed));
+            outbox.send(Frame::new(&ReplyFrame { id: 0, reply }));
             self.flood.to_validators.fetch_add(1, Relaxed);
         }
     }
 
-    async fn read(&self, mut reader: Reader, outbox: &Outbox) {
+    async fn read(&self, mut reader: Reader, outbox: &SendQueue) {
         while let Ok(bytes) = reader.next().await {
             match decode(&bytes) {
-                Ok(Ask {
+                Ok(RequestFrame {
                     id,
                     request: Request::Vote(signed),
                 }) => {
-                    outbox.send(Frame::new(&Answer {
+                    outbox.send(Frame::new(&ReplyFrame {
                         id,
                         reply: self.vote(&signed.batch),
                     }));
                 }
-                Ok(Ask {
-                    request: Request::Letter(letter),
+                Ok(RequestFrame {
+                    request: Request::Relayed(relayed),
                     ..
                 }) => {
-                    let is_answer = matches!(decode(&letter.statement.mail), Ok(Mail::Answer(_)));
+                    let is_answer = matches!(
+                        decode(&relayed.statement.payload),
+                        Ok(RelayPayload::Reply(_))
+                    );
                     self.answers.fetch_add(is_answer.into(), Relaxed);
                 }
                 _ => {}
@@ -236,7 +242,7 @@ impl Liar {
                 && transfer.reference == Reference::default()
         };
         if !batch.transfers().iter().any(is_bait) {
-            return Reply::Rejected(Rejection::NotReady);
+            return Reply::Rejected(RequestError::NotReady);
         }
 
         let header = batch.header();

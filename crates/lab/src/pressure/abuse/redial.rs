@@ -8,7 +8,7 @@ use anyhow::Result;
 use lantern_net::{Dialer, Frame};
 use lantern_protocol::{
     Address, Position,
-    wire::{Ask, MAX_WATCHED, Request},
+    wire::{MAX_WATCHED, Request, RequestFrame},
 };
 use serde_json::{Value, json};
 use std::{
@@ -39,7 +39,7 @@ async fn attack(flood: Arc<Flood>) -> Result<Value> {
         accounts: vec![Address::default(); MAX_WATCHED],
         from: Position::default(),
     };
-    let frame = Frame::new(&Ask { id: 0, request });
+    let frame = Frame::new(&RequestFrame { id: 0, request });
 
     let mut tasks = JoinSet::new();
     for validator in flood.scene.folder.network.validators() {

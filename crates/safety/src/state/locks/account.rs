@@ -158,8 +158,9 @@ impl<'a> Locked<'a> {
 
     /// Every locked transfer, and every rival.
     pub fn candidates(self) -> impl Iterator<Item = SignedTransfer> {
-        self.iter()
-            .flat_map(|lock| std::iter::once(lock.signed).chain(lock.rival.as_deref().copied()))
+        self.iter().flat_map(|lock| {
+            std::iter::once(lock.signed).chain(lock.conflicting.as_deref().copied())
+        })
     }
 
     fn nth(self, at: usize) -> Cow<'a, Lock> {

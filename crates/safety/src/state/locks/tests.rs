@@ -190,8 +190,8 @@ fn a_page_begins_after_the_last_ones_slot() {
 
 #[test]
 fn a_lock_takes_the_bytes_that_it_says() {
-    let held = Held {
-        rival: Some(transfer(1, 0)),
+    let held = ReportedLock {
+        conflicting: Some(transfer(1, 0)),
         ..transfer(0, 0).into()
     };
     let lock = Lock::from(held);

@@ -4,7 +4,7 @@ use super::{Mouth, Overheard, To};
 use lantern_core::validator::Connection;
 use lantern_protocol::{
     EntryId, Millis, ValidatorId, encode,
-    wire::{Ask, Letter, Look, Mail, Reply, Request},
+    wire::{AccountInfo, RelayPayload, RelayedMessage, Reply, Request, RequestFrame},
 };
 use std::collections::BTreeMap;
 
@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 const SIGNATURES_PER_MS: usize = 100;
 /// How long a gateway relays after it has offered to, and how long one that is silent is remembered.
 const REMEMBERED: Millis = 15_000;
-/// The least time between two rounds of letters.
+/// The least time between two rounds of relayed messages.
 const LETTERS_EVERY: Millis = 10;
 
 #[derive(Default)]
@@ -39,13 +39,13 @@ impl GatewayFlood {
 
         let locks = overheard.newest((now - last) as usize * SIGNATURES_PER_MS);
         if !locks.is_empty() {
-            let look = Look {
+            let look = AccountInfo {
                 account: None,
                 depth: 0,
                 locks,
                 proof: None,
             };
-            mouth.reply((gateway, 0), Reply::Look(Box::new(look)));
+            mouth.reply((gateway, 0), Reply::AccountInfo(Box::new(look)));
         }
     }
 
@@ -69,17 +69,17 @@ impl GatewayFlood {
         }
         self.next_letters = now + LETTERS_EVERY;
 
-        let mail = encode(&Mail::Ask(Ask {
+        let payload = encode(&RelayPayload::Request(RequestFrame {
             id: 0,
             request: Request::Fetch(entries.to_vec()),
         }));
         for &victim in victims {
-            let letter = mouth.sign(Letter {
+            let relayed = mouth.sign(RelayedMessage {
                 to: victim,
-                mail: mail.clone(),
+                payload: payload.clone(),
             });
             for (&gateway, &(id, _)) in &self.offers {
-                mouth.reply((gateway, id), Reply::Letter(letter.clone()));
+                mouth.reply((gateway, id), Reply::Relayed(relayed.clone()));
             }
         }
     }

@@ -6,7 +6,7 @@
 
 use super::{Mouth, To};
 use lantern_core::validator::Connection;
-use lantern_protocol::{Header, Millis, Shortfall, SignedBatch, wire::Refusal};
+use lantern_protocol::{Header, Millis, Shortfall, SignedBatch, wire::VoteRefusal};
 use std::collections::VecDeque;
 
 /// The delay that it feigns: the longest that a gateway will believe.
@@ -69,7 +69,7 @@ impl LateVotes {
             .and_then(|index| self.kept.remove(index))
         {
             let refusals =
-                (0..kept.runs).map(|run| (Shortfall { run, accepted: 0 }, Refusal::Unopened));
+                (0..kept.runs).map(|run| (Shortfall { run, accepted: 0 }, VoteRefusal::Unopened));
             mouth.vote(kept.to, kept.header, refusals.collect());
         }
     }

@@ -30,8 +30,8 @@ use lantern_core::{
     validator::{Caller, Effect, Input, Machine, Validator},
 };
 use lantern_protocol::{
-    Mark, Position, Read,
-    wire::{Answer, Ask, Reply, Request},
+    Position, Read, ReadBarrier,
+    wire::{Reply, ReplyFrame, Request, RequestFrame},
 };
 use late_votes::LateVotes;
 use overheard::Overheard;
@@ -54,11 +54,11 @@ impl Machine for Worst {
     fn handle(&mut self, now: Time, input: Input) {
         self.mouth.now = now;
         match &input {
-            Input::Ask(_, ask) if PeerFlood::is_flood(ask.id) => return,
-            Input::Answer(peer, answer) if PeerFlood::is_flood(answer.id) => {
+            Input::Request(_, ask) if PeerFlood::is_flood(ask.id) => return,
+            Input::Reply(peer, answer) if PeerFlood::is_flood(answer.id) => {
                 return self.peer_flood.answered(*peer, answer.id, now.steady);
             }
-            Input::Ask(caller, ask) => self.hear(*caller, ask),
+            Input::Request(caller, ask) => self.hear(*caller, ask),
             Input::Tick => {
                 self.peer_flood.fence(&mut self.mouth);
                 self.drip.tick(&mut self.mouth);
@@ -72,11 +72,11 @@ impl Machine for Worst {
     fn poll(&mut self) -> Option<Effect> {
         while self.mouth.said.is_empty() {
             match self.validator.poll()? {
-                Effect::Answer(connection, Answer { id, reply }) => {
+                Effect::Reply(connection, ReplyFrame { id, reply }) => {
                     self.censor((connection, id), reply)
                 }
                 // So it never proposes, endorses or finishes anything.
-                Effect::Ask(_, ask) if !is_for_its_own_good(&ask.request) => {}
+                Effect::Request(_, ask) if !is_for_its_own_good(&ask.request) => {}
                 effect => return Some(effect),
             }
         }
@@ -103,7 +103,7 @@ impl Worst {
         }
     }
 
-    fn hear(&mut self, caller: Caller, ask: &Ask) {
+    fn hear(&mut self, caller: Caller, ask: &RequestFrame) {
         let (mouth, to) = (&mut self.mouth, (caller.connection, ask.id));
         match &ask.request {
             // The floods keep time with the batches of gateways, since an idle network cannot be slowed.
@@ -125,8 +125,8 @@ impl Worst {
                 self.gateway_flood
                     .send_signatures(mouth, caller.connection, &self.overheard);
             }
-            Request::Relay(_) => self.gateway_flood.offered(mouth, to),
-            Request::Read(read) => give_unreachable_mark(mouth, to, read),
+            Request::OfferToRelay(_) => self.gateway_flood.offered(mouth, to),
+            Request::Read(read) => give_unreachable_barrier(mouth, to, read),
             request => self.spoiler.hear(mouth, to, request),
         }
     }
@@ -157,16 +157,16 @@ fn is_for_its_own_good(request: &Request) -> bool {
     )
 }
 
-/// Its mark is among the first quorum that a reader passes on, and nobody can ever catch up with it.
-fn give_unreachable_mark(mouth: &mut Mouth, to: To, read: &Read) {
+/// Its barrier is among the first quorum that a reader passes on, and nobody can ever catch up with it.
+fn give_unreachable_barrier(mouth: &mut Mouth, to: To, read: &Read) {
     let position = Position {
         incarnation: 0,
         index: u64::MAX,
     };
-    let mark = mouth.sign(Mark {
+    let barrier = mouth.sign(ReadBarrier {
         read: read.id(),
         position,
         skipped: Vec::new(),
     });
-    mouth.reply(to, Reply::Mark(mark));
+    mouth.reply(to, Reply::ReadBarrier(barrier));
 }

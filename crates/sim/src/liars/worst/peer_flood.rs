@@ -5,7 +5,7 @@ use super::{Mouth, Overheard};
 use lantern_core::validator::{Audience, Effect, Identity};
 use lantern_protocol::{
     Address, Millis, Position, Slot, ValidatorId,
-    wire::{Ask, Request},
+    wire::{Request, RequestFrame},
 };
 
 /// The ids of its asks. A validator's own ids start at a random number, so they are never these.
@@ -66,7 +66,7 @@ impl PeerFlood {
         }
     }
 
-    /// Whether an ask with this `id` is part of the league's flood.
+    /// Whether a request with this `id` is part of the league's flood.
     pub fn is_flood(id: u64) -> bool {
         matches!(id, FINISH | VOTE | SCAN | FENCE)
     }
@@ -184,5 +184,5 @@ impl PeerFlood {
 fn ask(mouth: &mut Mouth, audience: Audience, id: u64, request: Request) {
     mouth
         .said
-        .push_back(Effect::Ask(audience, Ask { id, request }));
+        .push_back(Effect::Request(audience, RequestFrame { id, request }));
 }

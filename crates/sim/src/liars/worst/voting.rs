@@ -7,7 +7,7 @@
 use super::{Mouth, To};
 use lantern_protocol::{
     Address, Header, Millis, Shortfall, SignedBatch, Transfer,
-    wire::{Refusal, Rejection, Reply},
+    wire::{Reply, RequestError, VoteRefusal},
 };
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -64,7 +64,7 @@ impl Voter {
     /// Answers `signed` at once, or not at all.
     pub fn vote(&self, mouth: &mut Mouth, to: To, signed: &SignedBatch) {
         if mouth.now.steady < self.backlog_until {
-            mouth.reply(to, Reply::Rejected(Rejection::Fenced));
+            mouth.reply(to, Reply::Rejected(RequestError::Fenced));
         } else {
             vote_in_calm(mouth, to, signed);
         }
@@ -91,10 +91,10 @@ fn vote_in_calm(mouth: &mut Mouth, to: To, signed: &SignedBatch) {
 }
 
 /// Why a validator that lags would most likely refuse `transfer`.
-fn as_a_laggard(transfer: &Transfer) -> Refusal {
+fn as_a_laggard(transfer: &Transfer) -> VoteRefusal {
     match transfer.sequence {
-        0 => Refusal::Unfunded { available: 0 },
-        sequence => Refusal::Gap { next: sequence - 1 },
+        0 => VoteRefusal::Unfunded { available: 0 },
+        sequence => VoteRefusal::Gap { next: sequence - 1 },
     }
 }
 

@@ -21,7 +21,7 @@ const TIME_PER_EXCESS_BYTE: Duration = Duration::from_micros(10);
 const MAX_ASKED: usize = 8_192;
 
 /// One link's account.
-pub struct Allowance {
+pub struct ReplyLimit {
     /// Questions that it has been sent and has not answered.
     asked: usize,
     /// When its long answers so far will be paid for.
@@ -30,7 +30,7 @@ pub struct Allowance {
     excess_paid_at: Instant,
 }
 
-impl Allowance {
+impl ReplyLimit {
     pub fn new(now: Instant) -> Self {
         Self {
             asked: 0,
@@ -70,23 +70,23 @@ mod tests {
     #[test]
     fn answers_to_nothing_rest_the_link_for_their_length() {
         let now = Instant::now();
-        let mut allowance = Allowance::new(now);
+        let mut reply_limit = ReplyLimit::new(now);
         for second in 1..=3 {
             let until = now + Duration::from_secs(second);
-            assert_eq!(allowance.spend(now, 100_000), Err(until));
+            assert_eq!(reply_limit.spend(now, 100_000), Err(until));
         }
     }
 
     #[test]
     fn an_honest_validator_at_its_full_ration_is_never_held_up() {
         let began = Instant::now();
-        let mut allowance = Allowance::new(began);
+        let mut reply_limit = ReplyLimit::new(began);
         for second in 0..600_u64 {
             // The first four come at once, on the validator's credit.
             let now = began + Duration::from_secs(second.saturating_sub(3));
             for bytes in [SHORT; 5_000].into_iter().chain([LONGEST_LOOK]) {
-                allowance.ask();
-                assert_eq!(allowance.spend(now, bytes), Ok(()));
+                reply_limit.ask();
+                assert_eq!(reply_limit.spend(now, bytes), Ok(()));
             }
         }
     }
@@ -94,10 +94,10 @@ mod tests {
     #[test]
     fn a_client_that_keeps_asking_buys_a_byzantine_validator_no_more_long_answers() {
         let now = Instant::now();
-        let mut allowance = Allowance::new(now);
+        let mut reply_limit = ReplyLimit::new(now);
         let taken = (0..1_000).filter(|_| {
-            allowance.ask();
-            allowance.spend(now, LONGEST_LOOK).is_ok()
+            reply_limit.ask();
+            reply_limit.spend(now, LONGEST_LOOK).is_ok()
         });
         assert_eq!(taken.count(), 14);
     }

@@ -1,4 +1,4 @@
-//! The holes that a hostile reading of the outlines found. `journal/incidents/hostile-review.md` tells each.
+//! The holes that a hostile reading of the certified sets found. `journal/incidents/hostile-review.md` tells each.
 
 use super::*;
 use lantern_protocol::{Certificate, Shortfall, Vote, wire::Request};
@@ -42,7 +42,7 @@ fn certify(cluster: &mut Cluster, validator: ValidatorId, whole: &Certificate, a
 }
 
 #[test]
-fn an_outline_that_covers_one_transfer_more_is_fetched() {
+fn a_certified_set_that_covers_one_transfer_more_is_fetched() {
     for (held, listed) in [
         ([0, 0], [1, 0]),
         ([2, 2], [2, 3]),
@@ -58,7 +58,7 @@ fn an_outline_that_covers_one_transfer_more_is_fetched() {
 }
 
 #[test]
-fn an_outline_is_judged_again_once_another_of_its_batch_has_come() {
+fn a_certified_set_is_judged_again_once_another_of_its_batch_has_come() {
     let mut cluster = cluster();
     let whole = unfinishable(&mut cluster, &[ALICE, BOB], 0..1);
     certify(&mut cluster, FOLLOWER, &whole, &[1, 0]);

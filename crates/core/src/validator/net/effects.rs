@@ -11,7 +11,7 @@ use crate::validator::{
 };
 use lantern_protocol::{
     ValidatorId, encode,
-    wire::{Answer, Ask, Letter, Mail, Reply},
+    wire::{RelayPayload, RelayedMessage, Reply, ReplyFrame, RequestFrame},
 };
 use lantern_safety::{LogIndex, Pending};
 use std::collections::VecDeque;
@@ -19,9 +19,9 @@ use std::collections::VecDeque;
 /// Something to hand to the driver. Copies for relays are made and signed only as it leaves.
 #[derive(Debug)]
 pub(super) enum Outgoing {
-    Answer(Return, Reply),
+    Reply(Return, Reply),
     /// With each peer that must also get it through a relay, and that relay.
-    Ask(Audience, Ask, Vec<(ValidatorId, Return)>),
+    Request(Audience, RequestFrame, Vec<(ValidatorId, Return)>),
     Other(Effect),
 }
 
@@ -33,7 +33,7 @@ pub(super) struct Size {
 }
 
 #[derive(Debug)]
-pub(super) struct Outbox {
+pub(super) struct EffectQueue {
     /// Each with the end of the log when it became ready. The driver gets the records before that first.
     ready: VecDeque<(LogIndex, Effect)>,
     held: VecDeque<(Pending<Outgoing>, Size)>,
@@ -42,7 +42,7 @@ pub(super) struct Outbox {
     syncing: LogIndex,
 }
 
-impl Outbox {
+impl EffectQueue {
     pub fn new(synced: LogIndex) -> Self {
         Self {
             ready: VecDeque::new(),
@@ -92,27 +92,29 @@ impl Outbox {
 
     pub fn send(&mut self, replica: &Replica, outgoing: Outgoing) {
         match outgoing {
-            Outgoing::Answer(to, reply) => {
-                let reply = match to.letter {
+            Outgoing::Reply(to, reply) => {
+                let reply = match to.relayed {
                     None => reply,
-                    Some((author, id)) => {
-                        letter(replica, author, encode(&Mail::Answer(Answer { id, reply })))
-                    }
+                    Some((author, id)) => relayed(
+                        replica,
+                        author,
+                        encode(&RelayPayload::Reply(ReplyFrame { id, reply })),
+                    ),
                 };
                 self.answer(replica, to, reply);
             }
-            Outgoing::Ask(audience, ask, relays) => {
+            Outgoing::Request(audience, ask, relays) => {
                 if !relays.is_empty() {
-                    let mail = encode(&Mail::Ask(ask.clone()));
+                    let payload = encode(&RelayPayload::Request(ask.clone()));
                     for copies in relays.chunk_by(|(a, _), (b, _)| a == b) {
                         let (peer, _) = copies[0];
-                        let letter = letter(replica, peer, mail.clone());
+                        let relayed = relayed(replica, peer, payload.clone());
                         for &(_, relay) in copies {
-                            self.answer(replica, relay, letter.clone());
+                            self.answer(replica, relay, relayed.clone());
                         }
                     }
                 }
-                self.push(replica, Effect::Ask(audience, ask));
+                self.push(replica, Effect::Request(audience, ask));
             }
             Outgoing::Other(effect) => self.push(replica, effect),
         }
@@ -121,7 +123,7 @@ impl Outbox {
     fn answer(&mut self, replica: &Replica, to: Return, reply: Reply) {
         self.push(
             replica,
-            Effect::Answer(to.connection, Answer { id: to.id, reply }),
+            Effect::Reply(to.connection, ReplyFrame { id: to.id, reply }),
         );
     }
 
@@ -147,7 +149,11 @@ impl Outbox {
     }
 }
 
-/// Asks a relay to pass `mail` on `to` a peer.
-fn letter(replica: &Replica, to: ValidatorId, mail: Vec<u8>) -> Reply {
-    Reply::Letter(replica.safety().sign_letter(Letter { to, mail }))
+/// Asks a relay to pass `payload` on `to` a peer.
+fn relayed(replica: &Replica, to: ValidatorId, payload: Vec<u8>) -> Reply {
+    Reply::Relayed(
+        replica
+            .safety()
+            .sign_relayed(RelayedMessage { to, payload }),
+    )
 }

@@ -9,19 +9,19 @@
 
 use super::{
     Client, Response, Ticket,
-    context::{AskId, Context},
+    context::{Context, RequestId},
     deliveries::Deliveries,
 };
 use lantern_protocol::{
     Address, BASE_DEPTH, MAX_DEPTH, Millis, Receipt, ValidatorId,
     api::{AccountView, Code, Delivered, UndecidedQuery},
-    wire::{Delivery, Look, Reply, Request},
+    wire::{AccountInfo, Delivery, Reply, Request},
 };
 use std::{cmp::Reverse, collections::BTreeMap};
 
-/// What all surveys may hold. Each counts for `SURVEY_BYTES` beyond its messages, so 4,096 are open at most.
+/// What all quorum calls may hold. Each counts for `QUORUM_CALL_BYTES` beyond its messages, so 4,096 are open at most.
 const MAX_BYTES: usize = 64 << 20;
-const SURVEY_BYTES: usize = 16 << 10;
+const QUORUM_CALL_BYTES: usize = 16 << 10;
 
 const ASK_AGAIN_AFTER: Millis = 500;
 /// The wait doubles this often. It must stay well under the ten seconds for which a validator keeps a list going.
@@ -36,7 +36,7 @@ const MAX_UNATTENDED: usize = 64;
 /// How many validators a look asks at first, and how many it waits for.
 const LOOK: (usize, usize) = (7, 5);
 
-struct Survey {
+struct QuorumCall {
     client: Client,
     /// Who waits for the answer, and since when.
     caller: Option<(Ticket, Millis)>,
@@ -53,18 +53,18 @@ struct Survey {
 }
 
 #[derive(Default)]
-pub struct Surveys {
-    open: BTreeMap<AskId, Survey>,
+pub struct QuorumCalls {
+    open: BTreeMap<RequestId, QuorumCall>,
     deliveries: Deliveries,
     bytes: usize,
 }
 
-impl Surveys {
+impl QuorumCalls {
     pub fn is_busy(&self) -> bool {
         !self.open.is_empty()
     }
 
-    pub fn awaits(&self, id: AskId) -> bool {
+    pub fn awaits(&self, id: RequestId) -> bool {
         self.open.contains_key(&id)
     }
 
@@ -82,8 +82,8 @@ impl Surveys {
             Vec::new(),
             Request::Deliver(receipt.into()),
         );
-        if let Some(survey) = self.open.get_mut(&id) {
-            survey.queue(id, &mut self.deliveries);
+        if let Some(quorum_call) = self.open.get_mut(&id) {
+            quorum_call.queue(id, &mut self.deliveries);
         }
     }
 
@@ -99,7 +99,13 @@ impl Surveys {
             nearest = context.peers.up().collect();
         }
         nearest.truncate(LOOK.0);
-        self.start(context, client, ticket, nearest, Request::Look(address));
+        self.start(
+            context,
+            client,
+            ticket,
+            nearest,
+            Request::AccountInfo(address),
+        );
     }
 
     pub fn undecided(
@@ -113,8 +119,10 @@ impl Surveys {
         let mut unattended = self
             .open
             .iter_mut()
-            .filter(|(_, survey)| survey.caller.is_none());
-        let Some((&id, survey)) = unattended.find(|(_, survey)| survey.request == request) else {
+            .filter(|(_, quorum_call)| quorum_call.caller.is_none());
+        let Some((&id, quorum_call)) =
+            unattended.find(|(_, quorum_call)| quorum_call.request == request)
+        else {
             self.start(
                 context,
                 client,
@@ -124,8 +132,8 @@ impl Surveys {
             );
             return;
         };
-        survey.caller = Some((ticket, context.now.0));
-        if survey.answer_if_ready(context) {
+        quorum_call.caller = Some((ticket, context.now.0));
+        if quorum_call.answer_if_ready(context) {
             self.close(id);
         }
     }
@@ -137,12 +145,12 @@ impl Surveys {
         ticket: Ticket,
         to: Vec<ValidatorId>,
         request: Request,
-    ) -> AskId {
+    ) -> RequestId {
         let id = context.ask(to, request.clone());
-        let survey = Survey {
+        let quorum_call = QuorumCall {
             client,
             caller: Some((ticket, context.now.0)),
-            bytes: SURVEY_BYTES + size(&request),
+            bytes: QUORUM_CALL_BYTES + size(&request),
             request,
             started: context.now.0,
             asked_at: context.now.0,
@@ -150,29 +158,29 @@ impl Surveys {
             repeats: 0,
             replies: BTreeMap::new(),
         };
-        self.bytes += survey.bytes;
-        self.open.insert(id, survey);
+        self.bytes += quorum_call.bytes;
+        self.open.insert(id, quorum_call);
         self.make_room(context);
         id
     }
 
-    pub fn hear(&mut self, context: &mut Context, from: ValidatorId, id: AskId, reply: Reply) {
-        let Some(survey) = self
+    pub fn hear(&mut self, context: &mut Context, from: ValidatorId, id: RequestId, reply: Reply) {
+        let Some(quorum_call) = self
             .open
             .get_mut(&id)
-            .filter(|survey| survey.fits(from, &reply))
+            .filter(|quorum_call| quorum_call.fits(from, &reply))
         else {
             return;
         };
         let added = size(&reply);
-        let replaced = survey
+        let replaced = quorum_call
             .replies
             .insert(from, reply)
             .map_or(0, |replaced| size(&replaced));
-        survey.bytes = survey.bytes + added - replaced;
+        quorum_call.bytes = quorum_call.bytes + added - replaced;
         self.bytes = self.bytes + added - replaced;
 
-        if survey.answer_if_ready(context) {
+        if quorum_call.answer_if_ready(context) {
             self.close(id);
         }
         self.make_room(context);
@@ -183,69 +191,75 @@ impl Surveys {
         let mut unattended = self
             .open
             .values()
-            .filter(|survey| survey.caller.is_none())
+            .filter(|quorum_call| quorum_call.caller.is_none())
             .count();
-        self.open.retain(|&id, survey| {
-            let patience = ASK_AGAIN_AFTER << survey.repeats.saturating_sub(1).min(MAX_DOUBLINGS);
-            if !survey.is_queued && now >= survey.asked_at + patience {
-                survey.repeats += 1;
-                if survey.answer_if_ready(context) {
+        self.open.retain(|&id, quorum_call| {
+            let patience =
+                ASK_AGAIN_AFTER << quorum_call.repeats.saturating_sub(1).min(MAX_DOUBLINGS);
+            if !quorum_call.is_queued && now >= quorum_call.asked_at + patience {
+                quorum_call.repeats += 1;
+                if quorum_call.answer_if_ready(context) {
                     return false;
                 }
-                match survey.request {
-                    Request::Deliver(_) => survey.queue(id, &mut self.deliveries),
-                    _ => survey.ask_the_silent(context, id),
+                match quorum_call.request {
+                    Request::Deliver(_) => quorum_call.queue(id, &mut self.deliveries),
+                    _ => quorum_call.ask_the_silent(context, id),
                 }
             }
 
-            if let Some((ticket, _)) = survey
+            if let Some((ticket, _)) = quorum_call
                 .caller
                 .take_if(|(_, since)| now >= *since + GIVE_UP_AFTER)
             {
                 context.answer(ticket, Err(Code::Unavailable.into()));
-                if !matches!(survey.request, Request::Undecided(..)) || unattended == MAX_UNATTENDED
+                if !matches!(quorum_call.request, Request::Undecided(..))
+                    || unattended == MAX_UNATTENDED
                 {
                     return false;
                 }
                 unattended += 1;
             }
-            survey.caller.is_some() || now < survey.started + LIST_LIFETIME
+            quorum_call.caller.is_some() || now < quorum_call.started + LIST_LIFETIME
         });
-        self.bytes = self.open.values().map(|survey| survey.bytes).sum();
+        self.bytes = self
+            .open
+            .values()
+            .map(|quorum_call| quorum_call.bytes)
+            .sum();
 
         self.deliveries.retain(|id| self.open.contains_key(&id));
         while let Some(id) = self.deliveries.pop(context.now, context.network.size()) {
-            let survey = self
+            let quorum_call = self
                 .open
                 .get_mut(&id)
                 .expect("only open surveys were retained");
-            survey.is_queued = false;
-            survey.ask_the_silent(context, id);
+            quorum_call.is_queued = false;
+            quorum_call.ask_the_silent(context, id);
         }
     }
 
-    fn close(&mut self, id: AskId) -> Survey {
-        let survey = self
+    fn close(&mut self, id: RequestId) -> QuorumCall {
+        let quorum_call = self
             .open
             .remove(&id)
             .expect("only an open survey is closed");
-        self.bytes -= survey.bytes;
-        survey
+        self.bytes -= quorum_call.bytes;
+        quorum_call
     }
 
-    /// Once too much is held, ends the surveys of the clients that hold most, the oldest first. It frees an eighth
+    /// Once too much is held, ends the quorum calls of the clients that hold most, the oldest first. It frees an eighth
     /// at a time, so that a flood does not cause a sort for each call.
     fn make_room(&mut self, context: &mut Context) {
         if self.bytes <= MAX_BYTES {
             return;
         }
 
-        // Each survey is ranked by what its client would hold if it had only this one and its newer ones.
+        // Each quorum call is ranked by what its client would hold if it had only this one and its newer ones.
         let mut held: BTreeMap<Client, usize> = BTreeMap::new();
         let mut ranked = Vec::new();
-        for (&id, survey) in self.open.iter().rev() {
-            let held = held.entry(survey.client).or_default();
-            *held += survey.bytes;
+        for (&id, quorum_call) in self.open.iter().rev() {
+            let held = held.entry(quorum_call.client).or_default();
+            *held += quorum_call.bytes;
             ranked.push((*held, Reverse(id)));
         }
         ranked.sort_unstable();
@@ -264,13 +278,13 @@ fn size(message: &impl borsh::BorshSerialize) -> usize {
     borsh::object_length(message).expect("a message's length fits in memory")
 }
 
-impl Survey {
-    fn queue(&mut self, id: AskId, deliveries: &mut Deliveries) {
+impl QuorumCall {
+    fn queue(&mut self, id: RequestId, deliveries: &mut Deliveries) {
         self.is_queued = true;
         deliveries.push(self.client, id, size(&self.request) as u64);
     }
 
-    fn ask_the_silent(&mut self, context: &mut Context, id: AskId) {
+    fn ask_the_silent(&mut self, context: &mut Context, id: RequestId) {
         self.asked_at = context.now.0;
         let silent = context
             .peers
@@ -295,7 +309,7 @@ impl Survey {
     fn fits(&self, from: ValidatorId, reply: &Reply) -> bool {
         match (&self.request, reply) {
             (Request::Deliver(_), Reply::Delivered(_)) => true,
-            (Request::Look(address), Reply::Look(look)) => {
+            (Request::AccountInfo(address), Reply::AccountInfo(look)) => {
                 look.account
                     .is_none_or(|account| account.address == *address)
                     && look
@@ -320,9 +334,9 @@ impl Survey {
         let (quorum, late) = (context.network.quorum(), self.repeats > 0);
         let replies = self.replies.values();
         match &self.request {
-            Request::Look(address) => {
+            Request::AccountInfo(address) => {
                 let looks = replies.filter_map(|it| {
-                    if let Reply::Look(look) = it {
+                    if let Reply::AccountInfo(look) = it {
                         Some(&**look)
                     } else {
                         None
@@ -330,7 +344,7 @@ impl Survey {
                 });
                 let enough = if late { 1 } else { LOOK.1.min(quorum) };
                 (self.replies.len() >= enough)
-                    .then(|| Response::Look(Box::new(merge(*address, looks.collect()))))
+                    .then(|| Response::AccountInfo(Box::new(merge(*address, looks.collect()))))
             }
             _ if self.replies.len() < quorum => None,
             Request::Deliver(_) => {
@@ -365,7 +379,7 @@ impl Survey {
 }
 
 /// The median account, with the locks and the proof that anyone showed: those carry their own signatures.
-fn merge(address: Address, mut looks: Vec<&Look>) -> AccountView {
+fn merge(address: Address, mut looks: Vec<&AccountInfo>) -> AccountView {
     looks.sort_by_key(|look| look.depth);
     let depth = looks[looks.len() / 2].depth.clamp(BASE_DEPTH, MAX_DEPTH);
 

@@ -1,7 +1,7 @@
 //! Judging a batch that a peer lists by its transfers, without fetching it.
 //!
 //! A Byzantine validator can vary its own vote, and so make any number of certificates for one batch, and a different
-//! one for each validator. Honest feeds then list them all. But a feed gives each one's *outline*, which says which
+//! one for each validator. Honest feeds then list them all. But a feed gives each one's *certified set*, which says which
 //! transfers it certifies. Whoever has the batch can see from that whether the entry would settle anything. If not, the
 //! entry is *redundant*, and as good as held.
 
@@ -9,7 +9,7 @@ use crate::{
     limits::BoundedMap,
     validator::tuning::replica::{BATCH_OVERHEAD, MAX_BATCHED_TRANSFERS},
 };
-use lantern_protocol::{Batch, Entry, EntryId, Header, Leaves, Outline};
+use lantern_protocol::{Batch, CertifiedSet, Entry, EntryId, Header, Leaves};
 use lantern_safety::{Hasher, IndexedEntry, Instant, Ledger, LogIndex};
 use std::{collections::VecDeque, sync::Arc};
 
@@ -29,17 +29,17 @@ pub(super) struct Kept {
 pub(in crate::validator) struct Unfetched {
     pub id: EntryId,
     pub batch: Arc<Batch>,
-    pub outline: Outline,
+    pub certified_set: CertifiedSet,
 }
 
 #[derive(Debug)]
-pub(super) struct Outlines {
+pub(super) struct CertifiedSets {
     batches: BoundedMap<Header, Kept>,
-    /// Oldest first. Each peer's outlines are remembered at a limited rate, which bounds this.
+    /// Oldest first. Each peer's certified sets are remembered at a limited rate, which bounds this.
     unfetched: VecDeque<(Instant, Unfetched)>,
 }
 
-impl Outlines {
+impl CertifiedSets {
     pub fn new(hasher: Hasher) -> Self {
         Self {
             batches: BoundedMap::new(hasher, MAX_BATCHED_TRANSFERS),
@@ -93,18 +93,18 @@ impl Outlines {
         Some(open)
     }
 
-    pub fn can_judge(&self, outline: &Outline) -> bool {
-        self.batches.get(&outline.header).is_some()
+    pub fn can_judge(&self, certified_set: &CertifiedSet) -> bool {
+        self.batches.get(&certified_set.header).is_some()
     }
 
-    /// Whether all that `outline` covers is known to be settled.
-    pub fn is_redundant(&mut self, ledger: &Ledger, outline: &Outline) -> bool {
-        let Some(Kept { batch, open, .. }) = self.batches.get_mut(&outline.header) else {
+    /// Whether all that `certified_set` covers is known to be settled.
+    pub fn is_redundant(&mut self, ledger: &Ledger, certified_set: &CertifiedSet) -> bool {
+        let Some(Kept { batch, open, .. }) = self.batches.get_mut(&certified_set.header) else {
             return false;
         };
 
-        // A leaf is found settled only once, so this costs little however many outlines name the batch.
-        outline.covered(open.clone()).all(|leaf| {
+        // A leaf is found settled only once, so this costs little however many certified sets name the batch.
+        certified_set.covered(open.clone()).all(|leaf| {
             let transfer = &batch.transfers()[leaf];
             let is_settled = transfer.sequence < ledger.next(&transfer.sender);
             if is_settled {
@@ -115,12 +115,12 @@ impl Outlines {
     }
 
     /// Remembers an entry that has just been found redundant.
-    pub fn note_unfetched(&mut self, now: Instant, id: EntryId, outline: &Outline) {
-        let kept = self.batches.get(&outline.header);
+    pub fn note_unfetched(&mut self, now: Instant, id: EntryId, certified_set: &CertifiedSet) {
+        let kept = self.batches.get(&certified_set.header);
         let unfetched = Unfetched {
             id,
             batch: kept.expect("it was judged by its batch").batch.clone(),
-            outline: outline.clone(),
+            certified_set: certified_set.clone(),
         };
         self.unfetched.push_back((now, unfetched));
     }

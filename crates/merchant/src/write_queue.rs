@@ -9,12 +9,12 @@ const MAX_WRITE: usize = 512;
 type Waiting<Order, Record> = (Order, oneshot::Sender<Result<Record, Error>>);
 
 /// The queue.
-pub struct Desk<Order, Record> {
+pub struct WriteQueue<Order, Record> {
     sender: mpsc::Sender<Waiting<Order, Record>>,
     receiver: Mutex<mpsc::Receiver<Waiting<Order, Record>>>,
 }
 
-impl<Order, Record> Desk<Order, Record> {
+impl<Order, Record> WriteQueue<Order, Record> {
     pub fn new() -> Self {
         let (sender, receiver) = mpsc::channel(MAX_WAITING);
         Self {

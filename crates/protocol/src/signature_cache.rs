@@ -14,13 +14,13 @@ use std::{
     sync::atomic::{AtomicU64, Ordering::Relaxed},
 };
 
-pub(crate) struct Memo {
+pub(crate) struct SignatureCache {
     secret: SipHasher13,
     /// A newer fingerprint simply takes an older one's place. Zero is an empty place.
     places: Box<[AtomicU64]>,
 }
 
-impl Memo {
+impl SignatureCache {
     pub fn new(places: usize) -> Self {
         let places = (0..places).map(|_| AtomicU64::new(0)).collect();
         Self {
@@ -72,7 +72,7 @@ impl Memo {
     }
 }
 
-impl std::fmt::Debug for Memo {
+impl std::fmt::Debug for SignatureCache {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         f.write_str("Memo")
     }

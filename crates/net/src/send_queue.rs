@@ -26,7 +26,7 @@ const OVERHEAD: usize = 64;
 
 /// The frames that wait for one connection. Clones share the queue, and any thread may send.
 #[derive(Clone)]
-pub struct Outbox(Arc<Shared>);
+pub struct SendQueue(Arc<Shared>);
 
 struct Shared {
     limit: usize,
@@ -51,7 +51,7 @@ impl Queue {
     }
 }
 
-impl Outbox {
+impl SendQueue {
     /// A queue of at most `limit` bytes, or one frame of any size.
     pub fn new(limit: usize) -> Self {
         Self(Arc::new(Shared {
@@ -137,7 +137,7 @@ impl Writer {
     }
 
     /// Sends all that enters `outbox`, and heartbeats between, until the connection fails.
-    pub async fn drain(mut self, outbox: &Outbox) -> Result<Infallible, Error> {
+    pub async fn drain(mut self, outbox: &SendQueue) -> Result<Infallible, Error> {
         loop {
             let frames = timeout(HEARTBEAT_AFTER, outbox.gather()).await;
             self.write(&frames.unwrap_or_else(|_| vec![Frame::HEARTBEAT]))
