@@ -1,17 +1,58 @@
-//! Pins the bytes of every message and of every record of the log, in the files under `golden/`.
+//! Freezes the bytes of every message and of every record of the log, in one folder under `golden/` for each version.
 //!
-//! Validators of different builds talk to each other, and a new build reads the log that an old one wrote. So a
-//! format must never change by accident. To change one on purpose, raise its version, and rewrite the files:
+//! Validators of different builds talk to each other, and a new build reads the log that an old one wrote. So no file
+//! here is ever rewritten. To add a kind of message or record, raise the version that this build reads, and write that
+//! version's folder:
 //!
 //!     UPDATE_GOLDEN=1 cargo test --workspace --test golden
 //!
-//! A new kind of message or record stops this file compiling. Name it here, and the test then asks for a sample.
+//! Every line of the earlier folders must still hold, so an old kind cannot change. `docs/releases.md` has the rule.
+//!
+//! A new kind stops this file compiling. Name it here, and the test then asks for a sample.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lantern_core::validator::{Record, Snapshot};
 use lantern_fuzz::TARGETS;
 use lantern_protocol::{api::Outcome, wire::*, *};
-use std::{collections::BTreeSet, fmt::Write, path::Path};
+use lantern_store::{Setup, Store};
+use std::{
+    collections::BTreeSet,
+    fmt::{Debug, Write},
+    fs,
+    path::{Path, PathBuf},
+};
+
+#[derive(Clone, Copy)]
+struct Format {
+    name: &'static str,
+    versions: Versions,
+}
+
+const WIRE: Format = Format {
+    name: "wire",
+    versions: wire::VERSIONS,
+};
+
+const STORE: Format = Format {
+    name: "store",
+    versions: lantern_store::VERSIONS,
+};
+
+/// A gateway's stream, at `/v1/stream`.
+const API: Format = Format {
+    name: "api",
+    versions: Versions {
+        writes: 1,
+        reads: 1,
+    },
+};
+
+impl Format {
+    fn path(self, version: u8, file: &str) -> PathBuf {
+        let name = format!("golden/{}-{version}/{file}.txt", self.name);
+        Path::new(env!("CARGO_MANIFEST_DIR")).join(name)
+    }
+}
 
 /// Names each listed variant. The `match` has no wildcard, so the list must be complete. A variant that has been
 /// renamed keeps its label in the files, as `Variant = "Label"`, so that a rename shows no difference there.
@@ -41,6 +82,7 @@ fn tags<T: BorshDeserialize>() -> BTreeSet<u8> {
 
 /// Pins `samples`, which must hold every kind of `T`.
 fn pin_kinds<T: BorshSerialize + BorshDeserialize>(
+    format: Format,
     file: &str,
     samples: impl Iterator<Item = T>,
     name: fn(&T) -> &'static str,
@@ -52,23 +94,44 @@ fn pin_kinds<T: BorshSerialize + BorshDeserialize>(
 
     let sampled: BTreeSet<u8> = lines.iter().map(|(_, bytes)| bytes[0]).collect();
     assert_eq!(sampled, tags::<T>(), "each kind in {file} needs a sample");
-    pin(file, &lines);
+    pin(format, file, &lines);
 }
 
-fn pin(file: &str, lines: &[(&str, Vec<u8>)]) {
+/// Holds `lines` to the files of `format`: they must be all of its newest version, and include every earlier one.
+fn pin(format: Format, file: &str, lines: &[(&str, Vec<u8>)]) {
     let mut text = String::new();
     for (name, bytes) in lines {
         writeln!(text, "{name} {}", hex::encode(bytes)).unwrap();
     }
 
-    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("golden/{file}.txt"));
-    if std::env::var_os("UPDATE_GOLDEN").is_some() {
-        std::fs::write(&path, &text).unwrap();
+    let newest = format.path(format.versions.reads, file);
+    if std::env::var_os("UPDATE_GOLDEN").is_some() && !newest.exists() {
+        fs::create_dir_all(newest.with_file_name("")).unwrap();
+        fs::write(&newest, &text).unwrap();
     }
     assert!(
-        std::fs::read_to_string(&path).unwrap() == text,
-        "the format of {file} has changed. If that is meant, run this test with UPDATE_GOLDEN=1"
+        fs::read_to_string(&newest).is_ok_and(|frozen| frozen == text),
+        "this build does not write what {newest:?} holds: see the top of this test"
     );
+
+    for earlier in (0..format.versions.reads).map(|version| format.path(version, file)) {
+        for frozen in fs::read_to_string(&earlier).unwrap_or_default().lines() {
+            let is_kept = text.lines().any(|line| line == frozen);
+            assert!(is_kept, "{earlier:?} no longer holds: {frozen:.40}");
+        }
+    }
+}
+
+/// Pins the kinds of `T` that have no fields. They differ in nothing but their order.
+fn pin_plain<T: BorshDeserialize + Debug>(file: &str) {
+    let kinds: Vec<_> = (0..=u8::MAX)
+        .filter_map(|tag| Some((format!("{:?}", decode::<T>(&[tag]).ok()?), tag)))
+        .collect();
+    let lines: Vec<_> = kinds
+        .iter()
+        .map(|(name, tag)| (name.as_str(), vec![*tag]))
+        .collect();
+    pin(WIRE, file, &lines);
 }
 
 fn requests() -> impl Iterator<Item = Request> {
@@ -86,7 +149,12 @@ fn requests_keep_their_bytes() {
     let name = names!(Request: Vote Certify Deliver Receipt AccountInfo = "Look" Read
         AwaitBarriers = "Meet" Undecided Payments Export Status Checkpoint Blob OfferToRelay = "Relay"
         Relayed = "Letter" Follow Fetch Report Finish Propose Endorse Padding Vouch Proofs Notices);
-    pin_kinds("requests", requests().chain(vouch).chain([padding]), name);
+    pin_kinds(
+        WIRE,
+        "requests",
+        requests().chain(vouch).chain([padding]),
+        name,
+    );
 }
 
 #[test]
@@ -111,7 +179,12 @@ fn replies_keep_their_bytes() {
     let name = names!(Reply: Vote Delivered Receipt AccountInfo = "Look" ReadBarrier = "Mark"
         ReadResult = "Readout" Undecided Payments Export Status Checkpoint Blob Relayed = "Letter"
         Page Entries Report Rejected Notices Timing);
-    pin_kinds("replies", replies.chain([Reply::Status(status)]), name);
+    pin_kinds(
+        WIRE,
+        "replies",
+        replies.chain([Reply::Status(status)]),
+        name,
+    );
 }
 
 #[test]
@@ -128,18 +201,18 @@ fn refusals_keep_their_bytes() {
         VoteRefusal::TooDeep { depth: 3 },
     ];
     let name = names!(VoteRefusal: Gap Unfunded Unopened Conflict Settled TooDeep);
-    pin_kinds("refusals", refusals.into_iter().chain(conflict), name);
+    pin_kinds(WIRE, "refusals", refusals.into_iter().chain(conflict), name);
 
     let plain = (0..=u8::MAX).filter_map(|tag| decode(&[tag]).ok());
     let invalid = RequestError::Invalid(Invalid::Root);
     let name = names!(RequestError: Invalid Forbidden NotReady Busy Early Fenced Unsettled NotKept);
-    pin_kinds("rejections", plain.chain([invalid]), name);
+    pin_kinds(WIRE, "rejections", plain.chain([invalid]), name);
 }
 
 #[test]
 fn a_streams_outcomes_keep_their_bytes() {
     let name = names!(Outcome: Confirmed Unconfirmed);
-    pin_kinds("outcomes", seeds("stream"), name);
+    pin_kinds(API, "outcomes", seeds("stream"), name);
 }
 
 #[test]
@@ -148,6 +221,7 @@ fn envelopes_keep_their_bytes() {
     let answer: ReplyFrame = seeds("answer").next().unwrap();
     let payload = [RelayPayload::Request(ask), RelayPayload::Reply(answer)];
     pin_kinds(
+        WIRE,
         "envelopes",
         payload.into_iter(),
         names!(RelayPayload: Request = "Ask" Reply = "Answer"),
@@ -164,8 +238,54 @@ fn records_keep_their_bytes() {
 
     let name =
         names!(Record: Voted Certified Learnt Locks Cursors Recovery Founded Suspect Jump Proofs);
-    pin_kinds("records", seeds("record").chain(proofs).chain(others), name);
+    pin_kinds(
+        STORE,
+        "records",
+        seeds("record").chain(proofs).chain(others),
+        name,
+    );
 
     let snapshot: Snapshot = seeds("record").next().unwrap();
-    pin("base", &[("Base", encode(&snapshot))]);
+    pin(STORE, "base", &[("Base", encode(&snapshot))]);
+}
+
+#[test]
+fn the_kinds_inside_messages_keep_their_order() {
+    pin_plain::<Invalid>("invalid");
+    pin_plain::<Phase>("phases");
+    pin_plain::<Delivery>("deliveries");
+}
+
+#[test]
+fn a_stores_files_keep_their_bytes() {
+    let scratch = tempfile::TempDir::new().unwrap();
+    let folder = scratch.path().join("store");
+    let store = Store::create(Setup {
+        folder: folder.clone(),
+        owner: Digest([1; 32]),
+        genesis_state: scratch.path().join("state"),
+        segment_bytes: 32,
+    })
+    .unwrap();
+
+    // Enough to fill a segment, which then ends with its table.
+    let mut log = store.open_log().unwrap();
+    for byte in 1..=3 {
+        log.append(|record| record.extend([byte; 12]));
+        log.sync().unwrap();
+    }
+    log.sync_watermark().unwrap();
+    store.set_snapshot(b"base").unwrap();
+
+    let in_log = fs::read_dir(folder.join("log")).unwrap();
+    let mut names: Vec<_> = in_log
+        .map(|entry| format!("log/{}", entry.unwrap().file_name().display()))
+        .chain(["base".into()])
+        .collect();
+    names.sort();
+    let lines: Vec<_> = names
+        .iter()
+        .map(|name| (name.as_str(), fs::read(folder.join(name)).unwrap()))
+        .collect();
+    pin(STORE, "files", &lines);
 }

@@ -42,7 +42,10 @@ mod validator;
 // Taking payments.
 mod merchant;
 
-use clap::{Parser, Subcommand};
+// Installing.
+mod manual;
+
+use clap::{CommandFactory as _, Parser, Subcommand};
 use lantern_protocol::Build;
 use output::Output;
 use std::process::ExitCode;
@@ -121,6 +124,12 @@ enum Command {
     // Taking payments.
     /// Run a shop's or an exchange's service: invoices, deposits, payouts and a dashboard
     Merchant(merchant::Args),
+
+    // Installing.
+    /// Print completions for a shell
+    Completions(manual::CompletionsArgs),
+    /// Write a manual page for each command
+    Manual(manual::Args),
 }
 
 async fn run(command: Command, out: Output) -> anyhow::Result<()> {
@@ -156,6 +165,10 @@ async fn run(command: Command, out: Output) -> anyhow::Result<()> {
         Command::Status(args) => status::run(args, out).await,
         // Taking payments.
         Command::Merchant(args) => merchant::run(args, out).await,
+
+        // Installing.
+        Command::Completions(args) => manual::completions(args, Cli::command()),
+        Command::Manual(args) => manual::run(args, Cli::command()),
     }
 }
 

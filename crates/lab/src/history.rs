@@ -13,7 +13,7 @@ use crate::{
     measure::{Clock, Micros, SECOND},
     report::round,
     scenario::Scenario,
-    testnet::{Conduct, Files, HOST, Process, Usage, free_ports, lantern},
+    testnet::{Conduct, Files, HOST, Process, Usage, lantern},
 };
 use anyhow::{Result, bail};
 use database::Database;
@@ -105,7 +105,7 @@ impl Indexer {
     /// Starts one beside the network of `files`, and waits until it follows the validators.
     pub async fn start(files: &Files, clickhouse: &[String], logs: &Path) -> Result<Self> {
         let database = Database::new(clickhouse, files.root.join("history"))?;
-        let address = format!("{HOST}:{}", free_ports(1)?);
+        let address = format!("{HOST}:{}", lantern_net::reserve_ports(1)?);
         let mut command = vec![
             lantern()?.into(),
             "indexer".into(),

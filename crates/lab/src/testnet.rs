@@ -21,7 +21,7 @@ pub use files::Files;
 pub use host::Host;
 pub use ledgers::{add_chunk, final_state, opening_ledger};
 pub use links::{Dialer, Links, WideArea};
-pub use local::{HOST, PLAYED, Scratch, free_ports};
+pub use local::{HOST, PLAYED, Scratch};
 pub use machine::MachineTime;
 pub use monitor::{Monitor, Note, Sample};
 pub use process::{Process, Tether, Usage, lantern, raise_file_limit};

@@ -3,7 +3,7 @@
 use crate::{Evicted, Knock, Reader, Writer, socket::Socket, tls};
 use lantern_protocol::{
     Address, SecretKey,
-    wire::{ALPN, MAX_FRAME},
+    wire::{MAX_FRAME, VERSIONS},
 };
 use rustls::{AlertDescription, CertificateError, pki_types::ServerName};
 use std::{io, sync::Arc, time::Duration};
@@ -23,7 +23,7 @@ pub(crate) type Stream = TlsStream<Socket>;
 #[derive(Debug, thiserror::Error)]
 #[expect(missing_docs, reason = "each variant's message says it")]
 pub enum Error {
-    #[error("the other side does not speak {}; upgrade the older of the two", ALPN.escape_ascii())]
+    #[error("the other side does not speak {VERSIONS} of the wire; upgrade the older of the two")]
     Version,
     #[error("the other side does not hold the key that the genesis names; check peers.toml")]
     WrongKey,
@@ -84,7 +84,8 @@ pub struct Connection {
 impl Connection {
     fn new(mut stream: Stream) -> Result<Self, Error> {
         let (_, session) = stream.get_ref();
-        if session.alpn_protocol() != Some(ALPN) {
+        // TLS has refused a side that offers only other versions, but not one that offers none.
+        if session.alpn_protocol().is_none() {
             return Err(Error::Version);
         }
         let presented = session.peer_certificates().and_then(<[_]>::first);
@@ -173,29 +174,55 @@ impl Acceptor {
 }
 
 #[cfg(test)]
-#[tokio::test]
-async fn both_sides_name_an_unknown_version() {
-    let key = SecretKey::from_seed(&[1; 32]);
-    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let mut config = tls::client(&key, key.address());
-    config.alpn_protocols = vec![b"lantern/1".to_vec()];
-    let (endpoint, connector) = (
-        listener.local_addr().unwrap().to_string(),
-        Arc::new(config).into(),
-    );
-    let dialer = Dialer {
-        endpoint,
-        connector,
-        server: key.address(),
-        identity: None,
-    };
-    let accept = async {
-        Acceptor::new(&key)
-            .accept(listener.accept().await.unwrap().0)
-            .await
-    };
-    assert!(matches!(
-        tokio::join!(accept, dialer.connect()),
-        (Err(Error::Version), Err(Error::Version))
-    ));
+mod tests {
+    use super::*;
+    use lantern_protocol::Versions;
+
+    /// What the dialler and the acceptor make of a handshake, when each offers these ALPN names.
+    async fn meet(dials: Vec<Vec<u8>>, accepts: Vec<Vec<u8>>) -> [Result<Connection, Error>; 2] {
+        let key = SecretKey::from_seed(&[1; 32]);
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+
+        let mut client = tls::client(&key, key.address());
+        client.alpn_protocols = dials;
+        let dialer = Dialer {
+            endpoint: listener.local_addr().unwrap().to_string(),
+            connector: Arc::new(client).into(),
+            server: key.address(),
+            identity: None,
+        };
+
+        let mut server = tls::server(&key);
+        server.alpn_protocols = accepts;
+        let acceptor = Acceptor(Arc::new(server).into());
+        let accept = async { acceptor.accept(listener.accept().await.unwrap().0).await };
+
+        tokio::join!(dialer.connect(), accept).into()
+    }
+
+    #[tokio::test]
+    async fn both_sides_name_an_unknown_version() {
+        for offered in [vec![b"lantern/1".to_vec()], Vec::new()] {
+            let ends = meet(offered, tls::alpn_names(VERSIONS)).await;
+            assert!(matches!(ends, [Err(Error::Version), Err(Error::Version)]));
+        }
+    }
+
+    #[tokio::test]
+    async fn through_a_change_of_format_a_release_meets_its_neighbours_and_no_others() {
+        let [old, new] = [VERSIONS.reads, VERSIONS.reads + 1];
+        let releases = [(old, old), (old, new), (new, new)]
+            .map(|(writes, reads)| tls::alpn_names(Versions { writes, reads }));
+
+        for (first, dials) in releases.iter().enumerate() {
+            for (second, accepts) in releases.iter().enumerate() {
+                let ends = meet(dials.clone(), accepts.clone()).await;
+                if first.abs_diff(second) <= 1 {
+                    assert!(matches!(ends, [Ok(_), Ok(_)]));
+                } else {
+                    assert!(matches!(ends, [Err(Error::Version), Err(Error::Version)]));
+                }
+            }
+        }
+    }
 }

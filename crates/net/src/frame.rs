@@ -218,3 +218,16 @@ pub struct Received {
     /// Keep this for as long as the message, or what was decoded from it, waits in a queue.
     pub share: Grant,
 }
+
+#[test]
+fn the_flags_of_a_length_are_frozen() {
+    let frame = Frame::new(&[7u8; 2]);
+    assert_eq!(frame.0[..], [2, 0, 0, 0, 7, 7]);
+    assert_eq!(frame.piece(0).0.0[..], [2, 0, 0, 0x60, 7, 7]);
+
+    let long = Frame::new(&[7u8; 2 * Frame::PIECE]);
+    assert_eq!(long.piece(0).0.0[3], 0x40);
+
+    let repeated = [b"0123456789abcdefghijklmnopqrstuvwxyz"; 2];
+    assert_eq!(Frame::packed(&repeated).0[..4], [72, 0, 0, 0x80]);
+}

@@ -3,7 +3,7 @@
 //! A committee key signs both votes and handshakes. That is safe because what TLS signs begins with 64
 //! spaces, which reads as a domain of 32 spaces, and no statement of the protocol has that domain.
 
-use lantern_protocol::{Address, Backend, Claim, SecretKey, Signature, wire::ALPN};
+use lantern_protocol::{Address, Backend, Claim, SecretKey, Signature, Versions, wire};
 use rustls::{
     CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error, ServerConfig,
     SignatureAlgorithm, SignatureScheme,
@@ -37,7 +37,7 @@ pub(crate) fn client(identity: &SecretKey, server: Address) -> ClientConfig {
         .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(certified(
             identity,
         ))));
-    config.alpn_protocols = vec![ALPN.to_vec()];
+    config.alpn_protocols = alpn_names(wire::VERSIONS);
     config.resumption = Resumption::disabled();
     config.enable_sni = false;
     config
@@ -52,9 +52,17 @@ pub(crate) fn server(identity: &SecretKey) -> ServerConfig {
         .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(certified(
             identity,
         ))));
-    config.alpn_protocols = vec![ALPN.to_vec()];
+    config.alpn_protocols = alpn_names(wire::VERSIONS);
     config.send_tls13_tickets = 0;
     config
+}
+
+/// The newest comes first, since a server takes the first of its own that the client offers.
+pub(crate) fn alpn_names(versions: Versions) -> Vec<Vec<u8>> {
+    let newest_first = versions.spoken().rev();
+    newest_first
+        .map(|version| format!("lantern/{version}").into_bytes())
+        .collect()
 }
 
 /// The key that the other side presented.

@@ -25,6 +25,7 @@ mod stake;
 mod text;
 mod transfer;
 mod verify;
+mod versions;
 mod vote;
 mod vouch;
 pub mod wire;
@@ -48,6 +49,7 @@ pub use stake::{BASE_DEPTH, MAX_DEPTH};
 pub use text::{ParseError, decimal};
 pub use transfer::{Equivocation, Reference, SignedTransfer, Slot, Transfer, TransferId};
 pub use verify::{Invalid, Signed, Statement, Verified, Verify};
+pub use versions::Versions;
 pub use vote::{Certificate, Shortfall, Vote};
 
 /// A time of day, in milliseconds since the Unix epoch, or a span in milliseconds.

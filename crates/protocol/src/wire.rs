@@ -15,12 +15,15 @@ pub use parts::{
 use crate::{
     Address, Certificate, Checkpoint, Counters, Cut, Digest, Entry, EntryId, Equivocation, Header,
     Millis, Position, Query, Read, ReadBarrier, ReadResult, Receipt, Signed, SignedBatch, Slot,
-    StateClaim, UndecidedPage, ValidatorId, Vote,
+    StateClaim, UndecidedPage, ValidatorId, Versions, Vote,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
-/// The version of these messages, agreed by ALPN in the TLS handshake.
-pub const ALPN: &[u8] = b"lantern/3";
+/// The versions of these messages. The TLS handshake agrees on one, by the ALPN name `lantern/N`.
+pub const VERSIONS: Versions = Versions {
+    writes: 3,
+    reads: 3,
+};
 
 /// The longest frame, in bytes.
 pub const MAX_FRAME: usize = 8 << 20;

@@ -23,10 +23,10 @@ pub enum Error {
     #[error("{} is not empty, and a store is created only once; to use it, just start", .0.display())]
     Exists(PathBuf),
     #[error(
-        "the store at {} has version {version}, and this build reads only version {}; nothing was changed. Run the \
+        "the store at {} has version {version}, which this build, of {}, cannot read; nothing was changed. Run the \
          build that wrote it, or move the store aside, and the validator will recover from its peers",
         path.display(),
-        crate::VERSION
+        crate::VERSIONS
     )]
     Version { path: PathBuf, version: u8 },
     #[error("the store at {} belongs to another network or another validator", .0.display())]

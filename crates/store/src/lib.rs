@@ -21,14 +21,20 @@ pub use error::Error;
 pub use log::{Log, LogReader};
 
 use error::At as _;
-use lantern_protocol::Digest;
+use lantern_protocol::{Digest, Versions};
 use std::{
     fs::{self, File, TryLockError},
     path::PathBuf,
 };
 
-/// The version of this layout, and of the records in it.
-const VERSION: u8 = 2;
+/// The versions of this layout, and of the records in it.
+pub const VERSIONS: Versions = Versions {
+    writes: 2,
+    reads: 2,
+};
+
+/// The first version that was released. Each later one only adds to it.
+const FIRST_VERSION: u8 = 2;
 
 const LABEL: &str = "label";
 const BASE: &str = "base";
@@ -90,16 +96,32 @@ impl Store {
         })
     }
 
-    fn check_label(&self) -> Result<(), Error> {
+    /// The label names the newest version that the store may hold. So it is raised before this build writes anything,
+    /// and an older build then refuses the store, where it would have taken a record that it cannot read for damage.
+    fn check_label(&self, ours: Versions) -> Result<(), Error> {
         let folder = &self.setup.folder;
-        match file::read_checked(&folder.join(LABEL))?[..] {
-            [VERSION, ref owner @ ..] if *owner == self.setup.owner.0 => Ok(()),
-            [VERSION, ..] | [] => Err(Error::Foreign(folder.clone())),
-            [version, ..] => Err(Error::Version {
-                path: folder.clone(),
-                version,
-            }),
+        let label = file::read_checked(&folder.join(LABEL))?;
+        let Some((&version, owner)) = label.split_first() else {
+            return Err(Error::Foreign(folder.clone()));
+        };
+
+        if !(FIRST_VERSION..=ours.reads).contains(&version) {
+            let path = folder.clone();
+            return Err(Error::Version { path, version });
         }
+        if owner != self.setup.owner.0 {
+            return Err(Error::Foreign(folder.clone()));
+        }
+
+        if version < ours.writes {
+            self.write_label(ours.writes)?;
+        }
+        Ok(())
+    }
+
+    fn write_label(&self, version: u8) -> Result<(), Error> {
+        let label = [&[version][..], &self.setup.owner.0].concat();
+        file::replace(&self.setup.folder.join(LABEL), &label)
     }
 
     /// Gives up on a damaged store, and leaves an empty one. The blobs stay, since each
@@ -108,10 +130,7 @@ impl Store {
         let folder = &self.setup.folder;
         // Without a snapshot the store is damaged, so a crash from here on leads back here.
         file::gone(fs::remove_file(folder.join(BASE))).at(folder)?;
-        file::replace(
-            &folder.join(LABEL),
-            &[&[VERSION][..], &self.setup.owner.0].concat(),
-        )?;
+        self.write_label(VERSIONS.writes)?;
         let log = folder.join(LOG);
         let moved = keep_as.map_or_else(
             || fs::remove_dir_all(&log),
@@ -125,7 +144,7 @@ impl Store {
 
     /// Checks the version and the owner, and opens the log. Only one may be open at a time.
     pub fn open_log(&self) -> Result<Log, Error> {
-        self.check_label()?;
+        self.check_label(VERSIONS)?;
         Log::open(self.setup.folder.join(LOG), self.setup.segment_bytes.into())
     }
 
@@ -151,4 +170,26 @@ impl Store {
         let space = rustix::fs::statvfs(folder).map_err(Into::into).at(folder)?;
         Ok(space.f_bavail.saturating_mul(space.f_frsize))
     }
+}
+
+#[test]
+fn through_a_change_of_format_a_store_can_go_back_one_release_and_no_further() {
+    let folder = tempfile::TempDir::new().unwrap();
+    let store = Store::create(Setup {
+        folder: folder.path().join("store"),
+        owner: Digest([1; 32]),
+        genesis_state: folder.path().join("state"),
+        segment_bytes: 1 << 10,
+    })
+    .unwrap();
+
+    let [old, new] = [VERSIONS.reads, VERSIONS.reads + 1];
+    let [before, reader, writer] =
+        [(old, old), (old, new), (new, new)].map(|(writes, reads)| Versions { writes, reads });
+    for release in [before, reader, before, reader, writer, reader] {
+        store.check_label(release).unwrap();
+    }
+
+    let refusal = store.check_label(before);
+    assert!(matches!(refusal, Err(Error::Version { version, .. }) if version == new));
 }

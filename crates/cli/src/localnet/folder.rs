@@ -2,7 +2,7 @@
 
 use super::reach::Reach;
 use crate::{genesis::balances::Balances, options::create_folder, output::Output};
-use anyhow::{Context as _, Result, ensure};
+use anyhow::{Result, ensure};
 use lantern_client::Phrase;
 use lantern_net::{KeyFile, NetworkFolder, Peers};
 use lantern_protocol::{Genesis, Member, Network, Parameters, ValidatorId};
@@ -158,12 +158,11 @@ impl Folder {
         reach: Reach,
     ) -> Result<NetworkFolder> {
         let mut folder = NetworkFolder::load(&self.network())?;
-        let mut ports = Ports::default();
         folder.peers = Peers::default();
         for index in 0..gateways.into() {
             let (path, local) = (
                 self.gateway(index),
-                ports.take(if index == 0 { preferred } else { 0 })?,
+                take_port(if index == 0 { preferred } else { 0 })?,
             );
             let listen = reach.listen(local);
             fs::create_dir_all(path.with_file_name(""))?;
@@ -178,12 +177,13 @@ impl Folder {
             folder.peers.gateways.push(format!("http://{local}"));
         }
         if has_indexer {
-            let local = ports.take(if preferred == 0 { 0 } else { INDEXER_PORT })?;
+            let local = take_port(if preferred == 0 { 0 } else { INDEXER_PORT })?;
             folder.peers.indexers.push(format!("http://{local}"));
         }
         for id in folder.network.validators() {
             let mut config: lantern_node::Config = lantern_net::read_toml(&self.validator(id))?;
-            (config.listen, config.admin) = (ports.take(0)?, ports.take(0)?);
+            config.listen = take_port(0)?;
+            config.admin = take_port(0)?;
             config.save(&self.validator(id))?;
             folder.peers.validators.push(config.listen.to_string());
         }
@@ -192,22 +192,14 @@ impl Folder {
     }
 }
 
-/// Ports that are held until all are chosen, so that none is chosen twice.
-#[derive(Default)]
-pub struct Ports(Vec<TcpListener>);
-
-impl Ports {
-    pub fn take(&mut self, preferred: u16) -> Result<SocketAddr> {
-        // Below the range from which the kernel gives ports to outgoing connections, which would take them.
-        let others = std::iter::repeat_with(|| rand::random_range(10_000..32_000)).take(1000);
-        let mut ports = Some(preferred)
-            .filter(|&port| port != 0)
-            .into_iter()
-            .chain(others);
-        let listener = ports.find_map(|port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).ok());
-        let listener = listener.context("found no free port on this machine")?;
-        let address = listener.local_addr()?;
-        self.0.push(listener);
-        Ok(address)
-    }
+/// A loopback address with the `preferred` port if that is free and not zero, or else with any free one.
+pub fn take_port(preferred: u16) -> Result<SocketAddr> {
+    let is_free = preferred != 0 && TcpListener::bind((Ipv4Addr::LOCALHOST, preferred)).is_ok();
+    let port = if is_free {
+        lantern_net::hold_port(preferred);
+        preferred
+    } else {
+        lantern_net::reserve_ports(1)?
+    };
+    Ok((Ipv4Addr::LOCALHOST, port).into())
 }

@@ -1,7 +1,7 @@
 //! A localnet's demo shop, with its merchant service, a faucet and the browser wallet.
 
 use super::{
-    folder::{Folder, Ports, opening_balance},
+    folder::{Folder, opening_balance, take_port},
     reach::{Reach, qr_code},
 };
 use crate::output::Output;
@@ -48,7 +48,7 @@ pub async fn serve(
     let client = Client::new(network.network.clone(), &network.peers.gateways)?;
     let wallet = |name| Wallet::open(&folder.wallet(name), client.clone());
     let (shop, faucet) = (wallet("shop")?, wallet("faucet")?);
-    let local = Ports::default().take(args.shop_port)?;
+    let local = take_port(args.shop_port)?;
     let listen = reach.listen(local);
     let listener = TcpListener::bind(listen).await?;
     let config = Config {

@@ -4,7 +4,7 @@ use crate::{
     floor::{Figures, FloorSummary, Plan},
     measure::{SECOND, unix_ms},
     summary::Summary,
-    testnet::{Conduct, Files, HOST, Node, Scratch, free_ports, is_picked},
+    testnet::{Conduct, Files, HOST, Node, Scratch, is_picked},
 };
 use anyhow::{Context, Result, ensure};
 use lantern_gateway::Settings;
@@ -96,7 +96,7 @@ fn load(path: &Path) -> Result<FloorSummary> {
 
 impl Args {
     async fn run_here(&self, validators: u16) -> Result<FloorSummary> {
-        let port = free_ports(validators)?;
+        let port = lantern_net::reserve_ports(validators)?;
         let receivers = (0..validators).map(|id| {
             let is_absent = is_picked(self.absent.unwrap_or(0), validators, id);
             (!is_absent).then(|| (HOST.to_owned(), port + id))

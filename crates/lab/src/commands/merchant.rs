@@ -10,7 +10,7 @@ mod shop;
 use crate::{
     grants::Grants,
     measure::{Clock, Micros, SECOND},
-    testnet::{Files, HOST, Process, Scratch, Shape, Spec, Usage, free_ports, lantern},
+    testnet::{Files, HOST, Process, Scratch, Shape, Spec, Usage, lantern},
     traffic::{Act, Row},
     wallets,
 };
@@ -134,7 +134,7 @@ impl Args {
             "lab".into(),
             "network".into(),
             account,
-            (Ipv4Addr::LOCALHOST, free_ports(1)?).into(),
+            (Ipv4Addr::LOCALHOST, lantern_net::reserve_ports(1)?).into(),
         );
         let config = Config {
             webhook: Some(Endpoint::new(format!("http://{}", hooks.local_addr()?))),

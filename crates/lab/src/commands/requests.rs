@@ -10,7 +10,7 @@ use crate::{
     line::lock,
     load::stream::{self, News},
     measure::{Clock, Latencies, Micros, SECOND, unix_ms},
-    testnet::{Cores, Files, HOST, Host, Node, PLAYED, Scratch, Shape, Spec, free_ports},
+    testnet::{Cores, Files, HOST, Host, Node, PLAYED, Scratch, Shape, Spec},
     wallets,
 };
 use anyhow::{Context as _, Result, bail, ensure};
@@ -127,7 +127,7 @@ impl Args {
 
     fn spec(&self) -> Result<Spec> {
         let validators = if self.played.is_some() { PLAYED } else { HOST };
-        let port = free_ports(2 * self.shape.validators + 3)?;
+        let port = lantern_net::reserve_ports(2 * self.shape.validators + 3)?;
         let seed = rand::random::<u32>().into();
         let shape = self.shape.clone();
         shape.on(vec![validators.into()], vec![HOST.into()], port, seed)

@@ -9,7 +9,7 @@ use crate::{
     solo::{Gateway, Outcome, Peers, REAL, Stage, bare_verify_us},
     testnet::{
         Cores, Files, HOST, Host, Node, Note, PLAYED, Scratch, Shape, Spec, Usage, final_state,
-        free_ports, opening_ledger,
+        opening_ledger,
     },
     traffic::{Mix, Rows, Schedule, Shard},
 };
@@ -161,7 +161,7 @@ impl Args {
         let spec = self.shape.clone().on(
             validators,
             gateways,
-            free_ports(2 * (size + self.gateways))?,
+            lantern_net::reserve_ports(2 * (size + self.gateways))?,
             seed,
         )?;
         ensure!(spec.faulty() == 0, "the lab plays only honest validators");

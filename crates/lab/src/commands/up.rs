@@ -36,6 +36,9 @@ pub struct Args {
 /// Runs the nodes until it is stopped. A second `up` resumes from the same stores.
 pub async fn run(args: Args) -> Result<ExitCode> {
     let files = Files::open(&args.dir)?;
+    // The first nodes dial out before the last ones listen, and a killed node leaves its port idle.
+    (files.spec.port..files.spec.floor_port(0)?).for_each(lantern_net::hold_port);
+
     let scenario = args
         .scenario
         .as_ref()

@@ -3,9 +3,9 @@
 use super::{Files, Host, Shape, Spec};
 use crate::wallets::Opening;
 use anyhow::{Context, Result};
+use lantern_net::reserve_ports;
 use std::{
     fs,
-    net::TcpListener,
     path::{Path, PathBuf},
 };
 
@@ -14,20 +14,10 @@ pub const HOST: &str = "127.0.0.1";
 /// Where the nodes that the lab plays are. It is not [`HOST`], so none of them is started as a process.
 pub const PLAYED: &str = "127.0.0.2";
 
-/// The first of `count` free ports in a row, below those that the system hands out by itself.
-pub fn free_ports(count: u16) -> Result<u16> {
-    let free =
-        |first: &u16| (*first..first + count).all(|port| TcpListener::bind((HOST, port)).is_ok());
-    (0..100)
-        .map(|_| rand::random_range(10_000..32_000 - count))
-        .find(free)
-        .context("there are no free ports")
-}
-
 impl Shape {
     /// This shape, on free ports of this machine.
     pub fn here(self, gateways: u16, seed: u64) -> Result<Spec> {
-        let port = free_ports(2 * self.validators + 3 * gateways)?;
+        let port = reserve_ports(2 * self.validators + 3 * gateways)?;
         self.on(
             vec![HOST.into()],
             vec![HOST.into(); gateways.into()],

@@ -1,7 +1,7 @@
 //! The service's instances and its database, and the faults that befall them.
 
 use super::{Args, Fault};
-use crate::testnet::{HOST, Process, free_ports, lantern};
+use crate::testnet::{HOST, Process, lantern};
 use anyhow::{Result, ensure};
 use lantern_client::{KeyFile, Phrase};
 use lantern_merchant::{Config, Endpoint};
@@ -56,7 +56,7 @@ impl Service {
             configs: Vec::new(),
             processes: Vec::new(),
         };
-        let first_port = free_ports(args.instances.into())?;
+        let first_port = lantern_net::reserve_ports(args.instances.into())?;
         for (index, port) in (first_port..).take(args.instances.into()).enumerate() {
             let name = format!("merchant-{index}");
             KeyFile::create(&root.join(&name), &phrase, 0, None)?;
