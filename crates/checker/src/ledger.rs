@@ -38,6 +38,11 @@ impl Ledger {
         }
     }
 
+    /// How many transfers it holds.
+    pub fn transfers(&self) -> u128 {
+        self.transfers
+    }
+
     /// Adds the bytes of any number of `Account`s, end to end and in any order.
     pub fn add(&mut self, accounts: &[u8]) {
         assert!(

@@ -1,5 +1,6 @@
 //! One module for each command.
 
+pub mod audit;
 pub mod bench;
 pub mod floor;
 pub mod liar;

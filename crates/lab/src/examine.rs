@@ -41,6 +41,9 @@ const PAYERS: u64 = 16;
 /// How many of the payers' recipients follow their feeds.
 const SUBSCRIBERS: u64 = 4;
 const PATIENCE: Micros = 30 * SECOND;
+/// How long after the load the clients may take to deliver what they kept. Against a network that has stopped, each of
+/// thousands of deliveries would otherwise wait out its patience, and the run would have no summary.
+const LAST_PATIENCE: Micros = 180 * SECOND;
 /// How many failures of one check are told in full.
 const EXAMPLES: u64 = 4;
 
@@ -144,22 +147,16 @@ impl Examiner {
         let folder = self.folder.clone();
         let exam = Arc::new(Exam::new(self)?);
         exam.clock.reach(0).await;
-        let payers = join_all((0..PAYERS).map(|index| payer::pay(&exam, index)));
-        let voters = exam
-            .spec
-            .with(Conduct::Honest)
-            .into_iter()
-            .map(|id| voter::press(&exam, id));
-        let subscribers = join_all((0..SUBSCRIBERS).map(|payer| subscriber::follow(&exam, payer)));
-        join5(
-            payers,
-            join_all(voters),
-            pocket::fill(&exam),
-            subscribers,
-            forger::forge(&exam, &folder),
-        )
-        .await;
-        pocket::empty(&exam).await;
+        let has_ended = tokio::select! {
+            () = exam.run_clients(&folder) => true,
+            () = exam.clock.reach(exam.span + LAST_PATIENCE) => false,
+        };
+        let name = "the clients end within 3 minutes of the load";
+        exam.check(name, has_ended, || "some were stopped".into());
+        // The tasks of clients that were stopped let go of it a moment later.
+        while Arc::strong_count(&exam) > 1 {
+            tokio::task::yield_now().await;
+        }
 
         let Exam {
             spec,
@@ -257,6 +254,22 @@ impl Exam {
             spec,
             shard,
         })
+    }
+
+    async fn run_clients(self: &Arc<Self>, folder: &NetworkFolder) {
+        let payers = join_all((0..PAYERS).map(|index| payer::pay(self, index)));
+        let honest = self.spec.with(Conduct::Honest);
+        let voters = honest.into_iter().map(|id| voter::press(self, id));
+        let subscribers = join_all((0..SUBSCRIBERS).map(|payer| subscriber::follow(self, payer)));
+        join5(
+            payers,
+            join_all(voters),
+            pocket::fill(self),
+            subscribers,
+            forger::forge(self, folder),
+        )
+        .await;
+        pocket::empty(self).await;
     }
 
     fn is_running(&self) -> bool {

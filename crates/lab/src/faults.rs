@@ -58,6 +58,22 @@ pub enum Fault {
     Starve,
     /// It reaches only the nodes that are partitioned at the same time. What it sends to the rest arrives afterwards.
     Partition,
+    /// Its machine loses power, and with it every write that was not synced.
+    PowerCut,
+    /// Its machine's disk does only so many operations a second.
+    SlowDisk,
+    /// Its machine's disk is full. It may stop and say so, and is then started again at the end.
+    FullDisk,
+    /// Its machine's clock is ahead by so many seconds, or behind if that is negative.
+    Skew,
+    /// Its machine loses so many percent of the packets that it sends.
+    Lossy,
+    /// Its machine loses every packet that it sends to the rest, but still receives.
+    Unheard,
+    /// Its machine loses every packet to and from the rest, and it is timed as it catches up.
+    Isolate,
+    /// Its machine loses every packet to and from those that are not split off at the same time.
+    Split,
 }
 
 /// How long after the load a fault ends that lasts for the rest of it. The last payments then do without the node too.
@@ -76,6 +92,8 @@ pub struct Episode {
     pub until: Micros,
     /// If it starves the node: how many busy loops it starts.
     pub busy_loops: u8,
+    /// How much, for a fault that [has an amount](Fault::has_amount).
+    pub amount: Option<i32>,
 }
 
 /// A fault that was injected or undone.
@@ -241,11 +259,31 @@ impl Episode {
             from,
             until,
             busy_loops: 1,
+            amount: None,
         }
     }
 }
 
 impl Fault {
+    /// Whether it strikes a whole machine. The lab cannot inject those, so whoever runs the machines must.
+    pub fn strikes_machine(self) -> bool {
+        self.has_amount()
+            || matches!(
+                self,
+                Self::PowerCut | Self::FullDisk | Self::Unheard | Self::Isolate | Self::Split
+            )
+    }
+
+    /// Whether a scenario must say how much.
+    pub fn has_amount(self) -> bool {
+        matches!(self, Self::SlowDisk | Self::Skew | Self::Lossy)
+    }
+
+    /// Whether it is a long absence, after which the validator is timed as it catches up.
+    pub fn is_absence(self) -> bool {
+        matches!(self, Self::Outage | Self::Isolate)
+    }
+
     /// Whether it is done to the node's links, and not to the node.
     pub fn breaks_links(self) -> bool {
         matches!(self, Self::Cut | Self::Outage | Self::Partition)

@@ -75,6 +75,8 @@ enum Command {
     Load(commands::load::Args),
     /// Many machines, beside step 4: run a shard of clients that check each answer as it comes.
     Examine(examine::Args),
+    /// Many machines, beside step 4: audit the supply as an outsider, each minute and after the load.
+    Audit(commands::audit::Args),
     /// Many machines, step 5: sum up this machine's nodes.
     State(state::Args),
     /// Many machines, step 6: merge the summaries into a report.
@@ -104,6 +106,7 @@ fn main() -> Result<ExitCode> {
         Command::Ready(args) => until_stopped(ready::run(args)),
         Command::Load(args) => until_stopped(commands::load::run(args, json)),
         Command::Examine(args) => until_stopped(examine::run(args)),
+        Command::Audit(args) => until_stopped(commands::audit::run(args)),
         Command::State(args) => until_stopped(state::run(args, json)),
         Command::Merge(args) => merge::run(args, json),
         Command::Liar(args) => until_stopped(commands::liar::run(args)),

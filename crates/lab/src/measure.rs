@@ -5,7 +5,7 @@ mod clock;
 mod latencies;
 mod timeline;
 
-pub use clock::{Clock, Micros, SECOND, unix_ms};
+pub use clock::{Clock, Micros, SECOND, steady_ms, unix_ms};
 pub use latencies::{Latencies, Spread};
 pub use timeline::{Second, Timeline};
 

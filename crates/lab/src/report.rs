@@ -42,6 +42,7 @@ pub struct Figures {
     validator_rss_mib: Option<f64>,
     validator_disk_mib: Option<f64>,
     catch_up_s: Option<f64>,
+    missed_in_absence: Option<u64>,
     rebuild_s: Option<f64>,
     faults: usize,
     violations: Vec<String>,
@@ -176,12 +177,11 @@ impl Report {
         let mut checked = loads.into_iter().map(|load| load.checked);
         let mut all = checked.next().expect("there is a load");
         checked.for_each(|other| all.merge(other));
+        let compared = json!({ "ledgers_compared": ledgers.len() });
         let verdict = all.judge(&opening_ledger(opening, comparison)?, ledgers);
         violations.extend(verdict.violations());
-        Ok(Self {
-            figures: run.figures(Some(verdict), violations),
-            run,
-        })
+        let figures = run.figures(Some(verdict), violations);
+        Ok(Self { figures, run }.with(compared))
     }
 
     /// The report of a run that made its own checks, and found `violations`.
@@ -351,8 +351,9 @@ impl Merged {
             rules_cpu_us: median(honest.iter().filter_map(rules_cpu_us)).map(round),
             validator_rss_mib: history::peak_mib(&honest, |sample| sample.peak_rss_kib),
             validator_disk_mib: history::peak_mib(&honest, |sample| sample.disk_kib),
-            catch_up_s: self.current_after(Fault::Outage).map(round),
-            rebuild_s: self.current_after(Fault::Wipe).map(round),
+            catch_up_s: self.current_after(Fault::is_absence).map(round),
+            missed_in_absence: self.missed_in_absence(),
+            rebuild_s: self.current_after(|fault| fault == Fault::Wipe).map(round),
             faults: self.spec.faulty() + self.marks.iter().filter(|mark| !mark.undone).count(),
             violations,
             seed: self.spec.seed,
@@ -467,26 +468,52 @@ impl Merged {
             .collect()
     }
 
-    /// The longest time from the end of such a `fault` until its validator was within a second of the others.
-    fn current_after(&self, fault: Fault) -> Option<f64> {
-        let honest = self.honest();
-        let others =
-            |at_ms: Millis| median(honest.iter().filter_map(|it| it.settled(at_ms - 1_000)));
+    /// The longest time from the end of a fault that is `wanted` until its validator was within a second of the others.
+    fn current_after(&self, wanted: impl Fn(Fault) -> bool) -> Option<f64> {
         let ends = self
             .marks
             .iter()
-            .filter(|mark| mark.undone && mark.fault == fault);
-        let times = ends.map(|end| {
-            let history = self.histories.of([end.node]).pop()?;
-            let mut since = history.counts().filter(|&(at_ms, _)| at_ms >= end.at_ms);
-            let (at_ms, _) =
-                since.find(|&(at_ms, settled)| Some(settled as f64) >= others(at_ms))?;
-            Some((at_ms - end.at_ms) as f64 / 1e3)
-        });
-        times
+            .filter(|mark| mark.undone && wanted(mark.fault));
+        ends.map(|end| self.seconds_until_current(end))
             .collect::<Option<Vec<_>>>()?
             .into_iter()
             .reduce(f64::max)
+    }
+
+    /// The time from `end` until its validator had settled as much as the median had a second before.
+    fn seconds_until_current(&self, end: &Mark) -> Option<f64> {
+        let honest = self.honest();
+        let others =
+            |at_ms: Millis| median(honest.iter().filter_map(|it| it.settled(at_ms - 1_000)));
+        let history = self.histories.of([end.node]).pop()?;
+        let mut since = history.counts().filter(|&(at_ms, _)| at_ms >= end.at_ms);
+        let (at_ms, _) = since.find(|&(at_ms, settled)| Some(settled as f64) >= others(at_ms))?;
+        Some((at_ms - end.at_ms) as f64 / 1e3)
+    }
+
+    /// How many transfers the validator of `mark` was then behind the median, going by its last word before.
+    fn behind(&self, mark: &Mark) -> Option<u64> {
+        let honest = self.honest();
+        let others = median(
+            honest
+                .iter()
+                .filter_map(|history| history.settled(mark.at_ms)),
+        )?;
+        let history = self.histories.of([mark.node]).pop()?;
+        let before = history
+            .counts()
+            .take_while(|&(at_ms, _)| at_ms <= mark.at_ms);
+        let (_, settled) = before.last()?;
+        Some((others as u64).saturating_sub(settled))
+    }
+
+    /// The fewest transfers that a validator missed in a long absence. It shows that the absence was real.
+    fn missed_in_absence(&self) -> Option<u64> {
+        let ends = self
+            .marks
+            .iter()
+            .filter(|mark| mark.undone && mark.fault.is_absence());
+        ends.map(|end| self.behind(end)).min()?
     }
 }
 

@@ -10,14 +10,14 @@ mod timetable;
 pub use limits::Limits;
 
 use crate::{
-    faults::{Episode, Fault},
+    faults::Episode,
     measure::Micros,
     testnet::{Files, Node, Spec, WideArea},
 };
 use anyhow::{Context, Result, bail, ensure};
 use lantern_protocol::ValidatorId;
 use serde::Deserialize;
-use std::{fs, path::Path};
+use std::{fs, num::NonZeroU16, path::Path};
 use toml::{Table, Value};
 
 /// Changes to a scenario's file, for a variant of it or a small rehearsal.
@@ -73,6 +73,10 @@ pub struct Clients {
     pub loads: u16,
     /// The gateway beside which one more shard examines, and sends none of its share of the rate.
     pub examiner: Option<u16>,
+    /// The gateway beside which an outsider audits the supply. Only on many machines.
+    pub auditor: Option<u16>,
+    /// How many gateways, numbered in a row, make a region. A load's wallets then prefer all of their own region's.
+    region: Option<NonZeroU16>,
     /// Validators at which settling is not measured, beyond those that have an outage.
     away: Vec<ValidatorId>,
 }
@@ -146,13 +150,13 @@ impl Scenario {
     pub fn plan(&self, spec: &Spec, span: Micros) -> Result<Vec<Episode>> {
         let gateways = spec.gateways().count();
         let is_beside_gateways = usize::from(self.clients.loads) <= gateways
-            && self
-                .clients
-                .examiner
-                .is_none_or(|beside| usize::from(beside) < gateways);
+            && [self.clients.examiner, self.clients.auditor]
+                .into_iter()
+                .flatten()
+                .all(|beside| usize::from(beside) < gateways);
         ensure!(
             is_beside_gateways,
-            "each load, and the examiner, runs beside a gateway"
+            "each load, the examiner and the auditor run beside a gateway"
         );
         timetable::plan(&self.faults, spec, span)
     }
@@ -209,6 +213,8 @@ impl Default for Clients {
         Self {
             loads: 1,
             examiner: None,
+            auditor: None,
+            region: None,
             away: Vec::new(),
         }
     }
@@ -220,12 +226,19 @@ impl Clients {
         u64::from(self.loads) + u64::from(self.examiner.is_some())
     }
 
+    /// The gateways in the region of `shard`, if there are regions.
+    pub fn near(&self, shard: u64) -> Option<Vec<usize>> {
+        let size = usize::from(self.region?.get());
+        let first = shard as usize / size * size;
+        Some((first..first + size).collect())
+    }
+
     /// The validators that are taken away for a long time, and then need a while to catch up.
     pub fn away(&self, plan: &[Episode]) -> Vec<ValidatorId> {
         let in_outage = plan
             .iter()
             .filter_map(|episode| match (episode.fault, episode.node) {
-                (Fault::Outage, Node::Validator(id)) => Some(id),
+                (fault, Node::Validator(id)) if fault.is_absence() => Some(id),
                 _ => None,
             });
         in_outage.chain(self.away.iter().copied()).collect()

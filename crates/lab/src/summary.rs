@@ -1,6 +1,7 @@
 //! What each machine hands back from a run. Summaries are small, and merge into the run's report.
 
 use crate::{
+    commands::audit::Audit,
     floor::FloorSummary,
     measure::{Micros, Timeline},
     testnet::{Note, Spec},
@@ -60,6 +61,8 @@ pub enum Summary {
     State(StateSummary),
     /// From `lantern-lab floor`.
     Floor(FloorSummary),
+    /// From `lantern-lab audit`.
+    Audits(Vec<Audit>),
 }
 
 impl LoadSummary {

@@ -19,7 +19,7 @@ mod spec;
 pub use cores::Cores;
 pub use files::Files;
 pub use host::Host;
-pub use ledgers::{add_chunk, final_state, opening_ledger};
+pub use ledgers::{add_chunk, final_state, opening_ledger, whole_network_at_rest};
 pub use links::{Dialer, Links, WideArea};
 pub use local::{HOST, PLAYED, Scratch};
 pub use machine::MachineTime;

@@ -75,6 +75,7 @@ fn a_mistake_in_a_scenario_is_refused() {
             "after the load",
         ),
         ("[40, 0]", "[41, 0]", "both ends"),
+        ("partition", "lossy", "need an amount"),
     ] {
         fs::write(
             folder.path().join("wrong.toml"),
@@ -84,6 +85,20 @@ fn a_mistake_in_a_scenario_is_refused() {
         let error = steps(folder.path(), "wrong.toml", "a").unwrap_err();
         assert!(error.contains(complaint), "{error}");
     }
+}
+
+#[test]
+fn faults_of_whole_machines_are_printed_with_the_steps_and_never_skipped() {
+    let folder = tempdir().unwrap();
+    let scenario = SMALL.replace("partition", "split");
+    fs::write(folder.path().join("split.toml"), scenario).unwrap();
+
+    let text = steps(folder.path(), "split.toml", "a,b,c,d").unwrap();
+    assert!(text.contains(r#""machines":["a","b"]"#), "{text}");
+
+    let played = lab(folder.path(), "scenario split.toml --out out").output();
+    let complaint = String::from_utf8(played.unwrap().stderr).unwrap();
+    assert!(complaint.contains("need many machines"), "{complaint}");
 }
 
 #[test]

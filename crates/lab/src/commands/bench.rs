@@ -137,7 +137,10 @@ pub async fn play_beside(
             spec: spec.clone(),
             folder: links.route(&folder, Dialer::Clients(shard.index as u16))?,
             shard,
-            near: shard.gateways(args.gateways.into()),
+            near: scenario
+                .clients
+                .near(shard.index)
+                .unwrap_or_else(|| shard.gateways(args.gateways.into())),
             away: scenario.clients.away(&plan),
             comparison,
         };

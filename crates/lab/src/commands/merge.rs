@@ -1,7 +1,8 @@
 //! `lantern-lab merge`: turns every machine's summaries into the run's report.
 
+use super::audit::{self, Audit};
 use crate::{
-    faults::{Fault, Mark},
+    faults::{Episode, Fault, Mark},
     floor,
     report::Report,
     scenario::{Changes, Scenario},
@@ -15,7 +16,7 @@ use std::{path::PathBuf, process::ExitCode};
 /// The arguments of `merge`.
 #[derive(Debug, clap::Args)]
 pub struct Args {
-    /// What `load`, `state` and perhaps `floor` wrote, on every machine.
+    /// What `load`, `state` and the other steps wrote, on every machine.
     #[arg(required = true)]
     summaries: Vec<PathBuf>,
     /// Where to keep opening states between runs.
@@ -39,11 +40,13 @@ pub fn run(args: Args, json: bool) -> Result<ExitCode> {
     let mut loads = Vec::new();
     let mut states = Vec::new();
     let mut floors = Vec::new();
+    let mut audits = Vec::new();
     for path in &args.summaries {
         match Summary::load(path)? {
             Summary::Load(load) => loads.push(*load),
             Summary::State(state) => states.push(state),
             Summary::Floor(floor) => floors.push(floor),
+            Summary::Audits(more) => audits.extend(more),
         }
     }
     let first = loads.first().context("there is no summary of a load")?;
@@ -53,7 +56,26 @@ pub fn run(args: Args, json: bool) -> Result<ExitCode> {
             ..mark
         })
     };
-    let notes = args.fault.into_iter().flatten().map(dated).collect();
+    let scenario = args
+        .scenario
+        .map(|file| Scenario::read(&file, &args.changes))
+        .transpose()?;
+    let plan = scenario
+        .as_ref()
+        .map(|scenario| scenario.plan(&first.spec, first.span))
+        .transpose()?;
+
+    // `up` has marked the faults that it took part in. The rest are marked when they were due.
+    let unmarked = plan
+        .iter()
+        .flatten()
+        .filter(|episode| episode.fault.strikes_machine() && episode.fault != Fault::FullDisk);
+    let marks = args.fault.into_iter().chain(unmarked.map(planned_marks));
+    let failures = audits
+        .iter()
+        .filter_map(Audit::violation)
+        .map(Note::Failure);
+    let notes = marks.flatten().map(dated).chain(failures).collect();
     states.push(StateSummary {
         spec: first.spec.id(),
         notes,
@@ -65,13 +87,23 @@ pub fn run(args: Args, json: bool) -> Result<ExitCode> {
     if !floors.is_empty() {
         report = report.above(floor::Figures::new(&floors)?);
     }
-    if let Some(file) = &args.scenario {
-        report = report.judged(
-            &Scenario::read(file, &args.changes)?.limits,
-            args.changes.capacity,
-        )?;
+    if !audits.is_empty() {
+        report = report.with(audit::figures(&audits));
+    }
+    if let Some(scenario) = &scenario {
+        report = report.judged(&scenario.limits, args.changes.capacity)?;
     }
     report.publish(&args.out, json)
+}
+
+/// The beginning and end of `episode`, timed from the start of the run.
+fn planned_marks(episode: &Episode) -> [Mark; 2] {
+    [(episode.from, false), (episode.until, true)].map(|(at, undone)| Mark {
+        at_ms: at / 1_000,
+        node: episode.node,
+        fault: episode.fault,
+        undone,
+    })
 }
 
 /// A fault's beginning and end, timed from the start of the run.

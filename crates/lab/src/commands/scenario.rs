@@ -73,6 +73,12 @@ pub async fn run(args: Args, json: bool) -> Result<ExitCode> {
         return Ok(ExitCode::SUCCESS);
     };
 
+    let strikes_machines = plan.iter().any(|episode| episode.fault.strikes_machine());
+    ensure!(
+        !strikes_machines && scenario.clients.auditor.is_none(),
+        "faults of whole machines, and an auditor, need many machines: see --steps"
+    );
+
     let capacity = match (changes.capacity, scenario.capacity) {
         (None, Some(overload)) => Some(
             args.measure_capacity(&scenario, overload, &out.join("capacity"))

@@ -2,7 +2,7 @@
 
 use crate::{
     summary::Summary,
-    testnet::{Files, final_state},
+    testnet::{Files, final_state, whole_network_at_rest},
 };
 use anyhow::Result;
 use std::{path::PathBuf, process::ExitCode};
@@ -13,6 +13,9 @@ pub struct Args {
     /// The folder that `prepare` made.
     #[arg(long)]
     dir: PathBuf,
+    /// First wait until every honest validator, on whichever machine, has settled the same number of transfers.
+    #[arg(long)]
+    wait_for_all: bool,
     /// The summary to write, for `merge`.
     #[arg(long)]
     out: PathBuf,
@@ -21,13 +24,25 @@ pub struct Args {
 /// Writes the fingerprint of each honest validator's ledger, with what each node used.
 pub async fn run(args: Args, json: bool) -> Result<ExitCode> {
     let files = Files::open(&args.dir)?;
+    if args.wait_for_all {
+        whole_network_at_rest(&files).await?;
+    }
+
     let state = final_state(&files, files.spec.fingerprint()).await?;
     let validators: Vec<_> = state.ledgers.iter().map(|&(id, _)| id).collect();
+    let settled: Vec<_> = state
+        .ledgers
+        .iter()
+        .map(|(_, ledger)| ledger.transfers())
+        .collect();
     Summary::State(state).save(&args.out)?;
     if json {
-        println!("{}", serde_json::json!({ "validators": validators }));
+        println!(
+            "{}",
+            serde_json::json!({ "validators": validators, "settled": settled })
+        );
     } else {
-        println!("took the final states of validators {validators:?}");
+        println!("took the final states of validators {validators:?}, after {settled:?} transfers");
     }
     Ok(ExitCode::SUCCESS)
 }

@@ -24,6 +24,9 @@ pub struct Args {
     /// For faults: how long the load lasts.
     #[arg(long, requires = "start_at")]
     seconds: Option<u32>,
+    /// The load has started, and this machine lost power since. Leaves out the faults that were due before now.
+    #[arg(long, requires = "start_at")]
+    resume: bool,
     #[command(flatten)]
     faults: faults::Options,
     /// Take the faults, the delays and the validators' settings from this scenario.
@@ -60,7 +63,14 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         plan.is_empty() || args.start_at.is_some(),
         "faults need --start-at and --seconds"
     );
-    let clock = args.start_at.map(Clock::starting_at_second).transpose()?;
+    let clock = match args.start_at {
+        Some(start) if args.resume => {
+            let clock = Clock::started_at_second(start)?;
+            plan.retain(|episode| episode.from >= clock.now());
+            Some(clock)
+        }
+        start => start.map(Clock::starting_at_second).transpose()?,
+    };
 
     let mut links = Links::new(
         scenario

@@ -5,7 +5,7 @@
 use super::{Episode, Fault, Mark};
 use crate::{
     load::Record,
-    measure::{Clock, unix_ms},
+    measure::{Clock, steady_ms},
     testnet::{Host, Links, Node, Note},
 };
 use anyhow::Result;
@@ -34,7 +34,9 @@ pub async fn inject(
     let local = host.files.nodes();
     let episodes = plan
         .iter()
-        .filter(|episode| local.contains(&episode.node) || episode.fault.breaks_links());
+        .filter(|episode| local.contains(&episode.node) || episode.fault.breaks_links())
+        // Of the faults that others inject, only a full disk leaves the lab something to do.
+        .filter(|episode| !episode.fault.strikes_machine() || episode.fault == Fault::FullDisk);
     let mut steps: Vec<_> = episodes
         .flat_map(|episode| {
             [
@@ -99,7 +101,21 @@ impl Injector<'_> {
             self.host.kill(node);
         }
         match fault {
-            Fault::Kill | Fault::Cut | Fault::Outage | Fault::Partition => Ok(()),
+            Fault::Kill
+            | Fault::Cut
+            | Fault::Outage
+            | Fault::Partition
+            | Fault::PowerCut
+            | Fault::SlowDisk
+            | Fault::Skew
+            | Fault::Lossy
+            | Fault::Unheard
+            | Fault::Isolate
+            | Fault::Split => Ok(()),
+            Fault::FullDisk => {
+                self.host.out_of_space.insert(node);
+                Ok(())
+            }
             Fault::Pause => self.host.pause(node, true),
             Fault::Starve => self.host.starve(node, episode.busy_loops),
             Fault::Backup => self.host.disks.begin_copy(node),
@@ -124,6 +140,10 @@ impl Injector<'_> {
         let undone = match fault {
             Fault::Pause | Fault::Snapshot => self.host.pause(node, false),
             Fault::Starve => self.host.feed(node),
+            Fault::FullDisk => {
+                self.host.out_of_space.remove(&node);
+                self.host.revive(node)
+            }
             _ if fault.kills() => self.host.revive(node),
             _ => Ok(()),
         };
@@ -170,7 +190,7 @@ impl Injector<'_> {
             if undone { " is over" } else { "" }
         );
         self.host.monitor.note(&Note::Mark(Mark {
-            at_ms: unix_ms(),
+            at_ms: steady_ms(),
             node,
             fault,
             undone,

@@ -2,7 +2,10 @@
 
 use anyhow::{Context, Result};
 use lantern_protocol::Millis;
-use std::time::{Duration, SystemTime};
+use std::{
+    sync::LazyLock,
+    time::{Duration, SystemTime},
+};
 use tokio::time::Instant;
 
 /// A time from the start of a run, or a span, in microseconds.
@@ -17,6 +20,12 @@ pub fn unix_ms() -> Millis {
         .elapsed()
         .unwrap_or_default()
         .as_millis() as Millis
+}
+
+/// The time of day, had the clock not been set since this was first called. A scenario may set it wrong on purpose.
+pub fn steady_ms() -> Millis {
+    static FIRST: LazyLock<(Millis, Instant)> = LazyLock::new(|| (unix_ms(), Instant::now()));
+    FIRST.0 + FIRST.1.elapsed().as_millis() as Millis
 }
 
 /// Tells the time of one run.
@@ -40,6 +49,18 @@ impl Clock {
     /// The same, for a start in whole seconds.
     pub fn starting_at_second(start: u64) -> Result<Self> {
         Self::starting_at(start.saturating_mul(1_000))
+    }
+
+    /// The clock of a run that started at the second `start`, which has passed.
+    pub fn started_at_second(start: u64) -> Result<Self> {
+        let ago = (SystemTime::UNIX_EPOCH + Duration::from_secs(start)).elapsed();
+        let ago = ago.context("the run has not started")?;
+        Ok(Self {
+            start: Instant::now()
+                .checked_sub(ago)
+                .context("the run started too long ago")?,
+            start_ms: start.saturating_mul(1_000),
+        })
     }
 
     /// The time, which is zero until the run starts.

@@ -65,7 +65,14 @@ impl Report {
         });
         let marks = run.marks.iter().map(|mark| {
             let at_s = round((mark.at_ms as f64 - run.start_ms as f64) / 1e3);
-            json!({ "at_s": at_s, "node": mark.node.to_string(), "fault": mark.fault, "undone": mark.undone })
+            json!({
+                "at_s": at_s,
+                "node": mark.node.to_string(),
+                "fault": mark.fault,
+                "undone": mark.undone,
+                "behind": run.behind(mark),
+                "current_after_s": mark.undone.then(|| run.seconds_until_current(mark)),
+            })
         });
         json!({ "seconds": Value::from_iter(seconds), "marks": Value::from_iter(marks) })
     }

@@ -27,6 +27,8 @@ pub struct Entry {
     gateways: Vec<u16>,
     /// For `starve`.
     busy_loops: Option<u8>,
+    /// For `slow_disk`, `skew` and `lossy`.
+    amount: Option<i32>,
 }
 
 impl Entry {
@@ -42,6 +44,10 @@ impl Entry {
         let until = self.until.map_or(span + AFTER_LOAD, micros);
         ensure!(from < span, "it is due after the load has ended");
         ensure!(from <= until, "it ends before it begins");
+        ensure!(
+            self.amount.is_some() == self.fault.has_amount(),
+            "slow_disk, skew and lossy need an amount, and no other fault has one"
+        );
 
         let honest = spec.with(Conduct::Honest);
         ensure!(
@@ -67,6 +73,7 @@ impl Entry {
             .into_iter()
             .map(|node| Episode {
                 busy_loops,
+                amount: self.amount,
                 ..Episode::new(node, self.fault, from, until)
             })
             .collect())
@@ -79,7 +86,7 @@ impl Entry {
                 // It would silently test less than it says, if the validator is dark.
                 let is_honest = spec.conduct(id) == Conduct::Honest;
                 ensure!(
-                    is_honest || self.fault == Fault::Partition,
+                    is_honest || matches!(self.fault, Fault::Partition | Fault::Split),
                     "{node} is faulty already"
                 );
             }
@@ -112,8 +119,14 @@ pub fn plan(entries: &[Entry], spec: &Spec, span: Micros) -> Result<Vec<Episode>
     for (index, episode) in plan.iter().enumerate() {
         let (node, at) = (episode.node, episode.from / SECOND);
         let earlier = || plan[..index].iter().filter(|earlier| earlier.node == node);
+        // What befalls a machine does not depend on the state of its processes, so it may overlap anything.
+        let is_apart = |earlier: &Episode| {
+            earlier.until < episode.from
+                || earlier.fault.strikes_machine()
+                || episode.fault.strikes_machine()
+        };
         ensure!(
-            earlier().all(|earlier| earlier.until < episode.from),
+            earlier().all(is_apart),
             "two faults overlap on {node} at {at} s"
         );
 

@@ -9,7 +9,7 @@ use super::{
 use anyhow::{Result, bail};
 use lantern_protocol::wire::Phase;
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     ffi::OsString,
     fs,
     path::{Path, PathBuf},
@@ -23,6 +23,8 @@ pub struct Host {
     pub monitor: Monitor,
     /// Their stores.
     pub disks: Disks,
+    /// The nodes whose disks have been filled on purpose. They may stop, if they give that as the reason.
+    pub out_of_space: BTreeSet<Node>,
     /// The cores of the nodes that may not use all of the lab's.
     cores: BTreeMap<Node, Cores>,
     starving: BTreeMap<Node, BusyLoops>,
@@ -39,6 +41,7 @@ impl Host {
             disks: Disks::new(files.clone()),
             files,
             monitor,
+            out_of_space: BTreeSet::new(),
             cores: BTreeMap::new(),
             starving: BTreeMap::new(),
             logs: logs.to_owned(),
@@ -154,12 +157,14 @@ impl Host {
             let log = fs::read(self.log(node)).unwrap_or_default();
             let log = String::from_utf8_lossy(&log);
             let lines: Vec<_> = log.lines().collect();
-            format!(
-                "{node} ended by itself ({status}): {}",
-                lines[lines.len().saturating_sub(4)..].join(" | ")
-            )
+            let last_words = lines[lines.len().saturating_sub(4)..].join(" | ");
+            if self.out_of_space.contains(&node) && last_words.contains("the disk is full") {
+                eprintln!("{node} stopped for its full disk, as it may");
+                return None;
+            }
+            Some(format!("{node} ended by itself ({status}): {last_words}"))
         };
-        ended.into_iter().map(describe).collect()
+        ended.into_iter().filter_map(describe).collect()
     }
 
     fn command(&self, node: Node) -> Result<Vec<OsString>> {

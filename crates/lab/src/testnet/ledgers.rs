@@ -29,6 +29,9 @@ const REST: [Duration; 3] = [
 /// How long validators that keep changing are waited for.
 const LONGEST: Duration = Duration::from_secs(240);
 
+/// How long the whole network is waited for. A validator that was away is allowed as long to catch up.
+const LONGEST_FOR_ALL: Duration = Duration::from_secs(180);
+
 /// The ledger of the genesis.
 pub fn opening_ledger(opening: &Opening, comparison: Comparison) -> Result<Ledger> {
     let blob = |name: &lantern_protocol::Digest| fs::read(opening.blobs.join(name.to_string()));
@@ -108,6 +111,46 @@ pub async fn final_state(files: &Files, comparison: Comparison) -> Result<StateS
         notes,
         ledgers,
     })
+}
+
+/// Waits until every honest validator votes, and all have stayed at the same count of transfers for a while.
+///
+/// Machines that all wait for this read their ledgers at the same point. If it never comes, they are read anyway.
+pub async fn whole_network_at_rest(files: &Files) -> Result<()> {
+    const POLL: Duration = Duration::from_millis(500);
+
+    let folder = files.folder()?;
+    let honest = files.spec.with(Conduct::Honest);
+    let lines: Vec<_> = honest.iter().map(|&id| Line::open(&folder, id)).collect();
+    let began = Instant::now();
+    let mut last = Vec::new();
+    let mut since = began;
+    while began.elapsed() < LONGEST_FOR_ALL {
+        let statuses = join_all(lines.iter().map(Line::status)).await;
+        let counts: Vec<_> = statuses
+            .into_iter()
+            .map(|status| status.filter(|status| status.phase == Phase::Voting))
+            .map(|status| Some(status?.settled))
+            .collect();
+        let agreed = counts
+            .iter()
+            .all(|count| count.is_some() && *count == counts[0]);
+        if !agreed || counts != last {
+            since = Instant::now();
+        }
+        if since.elapsed() >= REST[1] {
+            eprintln!("the network came to rest in {:.1?}", began.elapsed());
+            return Ok(());
+        }
+        last = counts;
+        tokio::time::sleep(POLL).await;
+    }
+
+    let most = last.iter().max().copied().flatten();
+    let counts = honest.iter().zip(&last);
+    let behind: Vec<_> = counts.filter(|(_, count)| **count != most).collect();
+    eprintln!("the network did not come to rest: {most:?} had settled, but these had {behind:?}");
+    Ok(())
 }
 
 /// Waits until nothing changes. Returns how many transfers each validator has settled.

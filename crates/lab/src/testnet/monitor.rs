@@ -5,7 +5,7 @@
 use super::{Files, MachineTime, Node, Usage, process::Thread};
 use crate::{
     line::{Line, lock},
-    measure::unix_ms,
+    measure::steady_ms,
 };
 use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -271,7 +271,7 @@ impl Shared {
 
     async fn sample_machine(self: Arc<Self>, host: String) {
         while let Some(time) = MachineTime::now() {
-            self.note(&Note::Machine(host.clone(), unix_ms(), time));
+            self.note(&Note::Machine(host.clone(), steady_ms(), time));
             tokio::time::sleep(MACHINE_PERIOD).await;
         }
     }
@@ -296,7 +296,7 @@ impl Shared {
             } else {
                 None
             };
-            let (at_ms, Some(usage)) = (unix_ms(), Usage::of(process)) else {
+            let (at_ms, Some(usage)) = (steady_ms(), Usage::of(process)) else {
                 continue;
             };
             let rules_ms = rules.as_ref().and_then(Thread::cpu_ms);

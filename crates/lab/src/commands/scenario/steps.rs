@@ -2,10 +2,13 @@
 
 use crate::{
     faults::Episode,
+    measure::SECOND,
     scenario::{Changes, Scenario},
+    testnet::Node,
 };
 use anyhow::{Context, Result, ensure};
-use std::path::Path;
+use serde_json::json;
+use std::{collections::BTreeSet, path::Path};
 
 /// The options of the network that only `bench` has. Here the lists of hosts decide both.
 const ONE_MACHINE: [&str; 2] = ["gateways", "cores"];
@@ -72,6 +75,7 @@ impl Options {
         let shards = scenario.clients.shards();
         let (validator_hosts, gateway_hosts) = (self.validator_hosts.join(","), hosts.join(","));
         let loads = loads(scenario, plan, &hosts, seconds);
+        let machine_faults = self.machine_faults(plan, &hosts);
         Ok(format!(
             "# $ME is the machine's own name. $START is when the load begins, in seconds since 1970: the same\n\
              # everywhere, and at least 20 s after step 3 ends.\n\
@@ -84,11 +88,47 @@ impl Options {
              lantern-lab ready --dir=net\n\
              # 4. All at once, each on the machine that is named after it:\n\
              {loads}\
-             # 5. On every machine, once every load has ended:\n\
-             lantern-lab state --dir=net --out=results/state-$ME.summary\n\
+             {machine_faults}\
+             # 5. On every machine, once every load and the examiner have ended:\n\
+             lantern-lab state --dir=net --wait-for-all --out=results/state-$ME.summary\n\
              # 6. Anywhere, with every machine's summaries copied there:\n\
              lantern-lab merge {source} --cache=cache --out=run --json results/*.summary\n"
         ))
+    }
+
+    /// A comment for each fault that strikes whole machines, with their names.
+    fn machine_faults(&self, plan: &[Episode], gateway_hosts: &[String]) -> String {
+        let host = |episode: &Episode| match episode.node {
+            Node::Validator(id) => {
+                self.validator_hosts[usize::from(id) % self.validator_hosts.len()].as_str()
+            }
+            Node::Gateway(index) => gateway_hosts[usize::from(index)].as_str(),
+        };
+        let describe = |episodes: &[Episode]| {
+            let first = episodes[0];
+            let fault = json!({
+                "from": first.from as f64 / SECOND as f64,
+                "until": first.until as f64 / SECOND as f64,
+                "fault": first.fault,
+                "amount": first.amount,
+                "machines": episodes.iter().map(host).collect::<BTreeSet<_>>(),
+            });
+            format!("#    {fault}\n")
+        };
+
+        let kind = |episode: &Episode| (episode.from, episode.until, episode.fault, episode.amount);
+        let lines: String = plan
+            .chunk_by(|one, next| kind(one) == kind(next))
+            .filter(|episodes| episodes[0].fault.strikes_machine())
+            .map(describe)
+            .collect();
+        if lines.is_empty() {
+            return lines;
+        }
+        format!(
+            "# Meanwhile inject these, with whatever the machines offer. After a power cut, repeat step 2 with --resume.\n\
+             {lines}"
+        )
     }
 }
 
@@ -107,7 +147,7 @@ fn source(file: &Path, changes: &Changes) -> String {
     words.join(" ")
 }
 
-/// A line for each shard.
+/// A line for each shard, and one for the auditor.
 fn loads(scenario: &Scenario, plan: &[Episode], gateway_hosts: &[String], seconds: i64) -> String {
     let clients = &scenario.clients;
     let line = |command: &str, shard: u16, options: &str, gateway: u16| {
@@ -121,7 +161,12 @@ fn loads(scenario: &Scenario, plan: &[Episode], gateway_hosts: &[String], second
 
     let mut options = scenario.load.words(|_| true);
     options.extend(clients.away(plan).iter().map(|id| format!("--away={id}")));
-    let loads = (0..clients.loads).map(|shard| line("load", shard, &options.join(" "), shard));
+    let loads = (0..clients.loads).map(|shard| {
+        let near = clients.near(shard.into()).into_iter().flatten();
+        let mut options = options.clone();
+        options.extend(near.map(|gateway| format!("--near={gateway}")));
+        line("load", shard, &options.join(" "), shard)
+    });
     let examiner = clients.examiner.map(|beside| {
         line(
             "examine",
@@ -130,5 +175,11 @@ fn loads(scenario: &Scenario, plan: &[Episode], gateway_hosts: &[String], second
             beside,
         )
     });
-    loads.chain(examiner).collect()
+    let auditor = clients.auditor.map(|beside| {
+        format!(
+            "lantern-lab audit --dir=net --start-at=$START --seconds={seconds} --out=results/audits.summary # {}\n",
+            gateway_hosts[usize::from(beside)]
+        )
+    });
+    loads.chain(examiner).chain(auditor).collect()
 }

@@ -64,13 +64,7 @@ const LAST_PAYMENTS: Duration = Duration::from_secs(2);
 
 /// The restart, in a load that lasts `span`.
 pub fn restart(span: Micros) -> Episode {
-    Episode {
-        node: RESTARTED,
-        fault: Fault::Kill,
-        from: span / 3,
-        until: span / 3,
-        busy_loops: 0,
-    }
+    Episode::new(RESTARTED, Fault::Kill, span / 3, span / 3)
 }
 
 async fn attack(flood: Arc<Flood>) -> Result<Value> {
