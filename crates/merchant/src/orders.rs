@@ -71,6 +71,10 @@ impl Merchant {
             ));
         }
 
+        if payout.reference != payout.id && Payout::is_id(payout.reference) {
+            return Err(invalid(&"a `reference` cannot begin as payouts' ids do"));
+        }
+
         // An account that has been opened stays open, so this need not be checked again at signing.
         let reserve = self.client.network().parameters().reserve;
         if payout.amount < reserve

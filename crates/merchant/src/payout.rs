@@ -11,12 +11,18 @@
 //!
 //! A payout's id is a hash of its idempotency key, and its transfer carries the id as its reference. So the
 //! network's history says which requests were paid, even to books that have forgotten them.
+//!
+//! A withdrawal may instead carry a reference that its customer chose, and ids can be guessed or read in the history.
+//! So every id begins with [`ID_PREFIX`], and no chosen reference may. A customer's transfer then names no payout.
 
 use crate::records::{Amount, Metadata};
 use lantern_protocol::{Address, Digest, Millis, Reference, Transfer, decimal};
 use serde::{Deserialize, Serialize};
 use strum::IntoStaticStr;
 use utoipa::ToSchema;
+
+/// The first bytes of every payout's id. One random reference in four billion has them too, and cannot be paid to.
+const ID_PREFIX: [u8; 4] = [0x9a, 0x70, 0x07, 0x1d];
 
 /// Why money leaves the account.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, IntoStaticStr)]
@@ -128,6 +134,18 @@ impl Payout {
 
     /// The id that `key` has among payouts of `kind`.
     pub(crate) fn id_of(kind: PayoutKind, key: &str) -> Reference {
+        let mut id = Self::unprefixed_id_of(kind, key);
+        id.0[..ID_PREFIX.len()].copy_from_slice(&ID_PREFIX);
+        id
+    }
+
+    /// Whether `reference` has the form of a payout's id.
+    pub(crate) fn is_id(reference: Reference) -> bool {
+        reference.0.starts_with(&ID_PREFIX)
+    }
+
+    /// The id that `key` had in version 2 of the books, whose refunds keep theirs.
+    pub(crate) fn unprefixed_id_of(kind: PayoutKind, key: &str) -> Reference {
         let domain: &[u8] = match kind {
             PayoutKind::Withdrawal => b"lantern/payout",
             PayoutKind::Refund => b"lantern/refund",

@@ -9,10 +9,10 @@ use crate::{Error, records::Totals};
 use serde::{Deserialize, Serialize};
 use sqlx::{AnyConnection, Executor};
 
-/// Each step, with the version that it leads to. Version 1 was never released, and cannot be migrated.
+/// Each step, with the version that it leads to. Versions 1 and 3 were never released, and cannot be migrated.
 const STEPS: [(u64, &str); 2] = [
     (2, include_str!("../../migrations/2-invoices.sql")),
-    (3, include_str!("../../migrations/3-treasury.sql")),
+    (4, include_str!("../../migrations/4-treasury.sql")),
 ];
 
 /// The version that this program reads and writes.
@@ -32,7 +32,7 @@ impl Record for Stamp {
 /// Runs the steps that are due, inside the caller's transaction. The caller stores the new version.
 pub async fn migrate(db: &mut AnyConnection) -> Result<(), Error> {
     let found = version(db).await?;
-    if found == 1 || found > VERSION {
+    if found != 0 && STEPS.iter().all(|(version, _)| *version != found) {
         return Err(refusal(found));
     }
 
@@ -73,7 +73,7 @@ async fn version(db: &mut AnyConnection) -> Result<u64, Error> {
 
 pub fn refusal(found: u64) -> Error {
     Error::Setup(format!(
-        "This database has version {found} of the books, and this program reads versions 2 to {VERSION}. \
+        "This database has version {found} of the books, and this program reads versions 2 and {VERSION}. \
          Nothing was changed. Use the program that wrote it."
     ))
 }

@@ -49,13 +49,14 @@ impl Books {
         amount: Option<u64>,
         requested_by: &str,
     ) -> Result<Payout, Error> {
-        let id = Payout::id_of(PayoutKind::Refund, key);
+        let ids = [Payout::id_of, Payout::unprefixed_id_of].map(|of| of(PayoutKind::Refund, key));
         let mut write = self.write_payouts().await?;
         let db = &mut write.inner.db;
         let found = sql::find::<Payment>(db, "id", &[payment]).await?.pop();
         let payment = found.ok_or(Error::NotFound("payment"))?;
         let invoices = sql::find::<Invoice>(db, "id", payment.invoice.as_slice()).await?;
-        let known = write.by_id(&[id]).await?.remove(&id);
+        let known = write.by_id(&ids).await?.into_values().next();
+        let id = known.as_ref().map_or(ids[0], |known| known.id);
 
         let left = (payment.amount - payment.refunded).saturating_sub(payment.refunding);
         let amount = amount.or(known.as_ref().map(|known| known.amount));

@@ -277,7 +277,7 @@ impl PayoutWrite<'_> {
 
         let excess = available - u128::from(cold.sweep_down_to.0);
         let amount = u64::try_from(excess).unwrap_or(u64::MAX);
-        let id = Reference(rand::random());
+        let id = Payout::id_of(PayoutKind::Sweep, &Reference(rand::random()).to_string());
         let sweep = Payout::new(id, PayoutKind::Sweep, cold.account, amount, self.inner.now);
         self.save(None, sweep.clone());
         Ok(Some(sweep))
@@ -436,7 +436,7 @@ impl PayoutWrite<'_> {
             self.save(Some(displaced), displaced.moved_to(PayoutStatus::Cancelled));
         }
 
-        let id = if has_reference && namesake.is_none() {
+        let id = if Payout::is_id(transfer.reference) && namesake.is_none() {
             transfer.reference
         } else {
             Payout::id_of(PayoutKind::Discovered, &transfer.id().to_string())

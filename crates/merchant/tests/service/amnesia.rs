@@ -334,3 +334,22 @@ async fn an_indexer_that_pages_slowly_for_ever_holds_up_no_other_source() {
     shop.start().await;
     assert_eq!(shop.paid("new", 100).await["sequence"], 201);
 }
+
+/// Ids can be guessed, and a paid payout's is public. Books that learn of such a transfer would take it for that payout's.
+#[tokio::test]
+async fn a_reference_that_names_another_payout_cannot_cancel_it() {
+    let mut shop = Shop::funded(1_000).await;
+    let waiting = shop.withdraw("waiting", 2_000).await;
+    let backup = shop.back_up().await;
+    let id = shop.get(&waiting).await["id"].clone();
+    let request = json!({"recipient": key(8).address(), "amount": "1", "reference": id});
+    let answer = shop.post("/v1/payouts", "hostile", request).await;
+    shop.paid("last", 100).await;
+
+    shop.stop().await;
+    shop.config.database = backup;
+    shop.start().await;
+    shop.paid("new", 100).await;
+    assert_eq!(shop.get(&waiting).await["status"], "awaiting_funds");
+    assert_eq!(answer["code"], "invalid");
+}

@@ -2,6 +2,7 @@
 
 use crate::{gateway::key, shop::Shop};
 use lantern_merchant::{Merchant, Scope, openapi_json};
+use lantern_protocol::Digest;
 use reqwest::{Client, StatusCode, redirect::Policy};
 use serde_json::json;
 
@@ -197,10 +198,13 @@ async fn books_of_the_second_version_are_migrated_once_no_refund_is_pending() {
         ["totals", "payments", "refunds"]
             .map(|table| format!("INSERT INTO {table} SELECT * FROM old_{table};")),
     );
+    let hash = Digest::of(&[b"lantern/refund", b"a"]);
+    script += &format!("UPDATE refunds SET id = '{}';", hex::encode(&hash.0[..16]));
     shop.execute(&script).await;
 
     for (change, words) in [
-        ("UPDATE totals SET version = 4", "has version 4"),
+        ("UPDATE totals SET version = 3", "has version 3"),
+        ("UPDATE totals SET version = 5", "has version 5"),
         (
             "UPDATE totals SET version = 2; UPDATE refunds SET status = 'signed'",
             "pending refunds",
