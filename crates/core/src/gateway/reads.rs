@@ -5,6 +5,10 @@
 //! passed on too. They go in a few messages at growing intervals, and only to validators that have not
 //! answered, because each message costs signature checks.
 //!
+//! A validator that may have forgotten a transfer in a recovery cannot say whom that pays, so its barrier casts doubt on
+//! every query, perhaps for ever. Any quorum of barriers makes a read fresh, and a quorum without such a barrier makes it
+//! certain too. So while few barriers are of that kind, they are held back unless the read turns out to need them.
+//!
 //! In a backlog a read takes longer than a caller can be kept waiting, and one that began again each time
 //! would never end. So a round goes on without its callers, and answers them when they ask again. Its proofs
 //! are as fresh as any, since each is signed over its reader's nonce.
@@ -35,6 +39,8 @@ const FULL_RATE: u64 = 100;
 const MAX_WAITING: usize = 8 * MAX_QUERIES;
 const MAX_OPEN: usize = 64;
 const MEET_AGAIN_AFTER: Millis = 40;
+/// How long a quorum of barriers waits for others to replace the doubtful ones: about the spread of a wide area's round trips.
+const WAIT_FOR_CERTAIN_BARRIERS: Millis = 200;
 const ASK_AGAIN_AFTER: Millis = 1_500;
 /// A round that nobody waits for is asked only often enough for validators to keep it.
 const RENEW_AFTER: Millis = 4_500;
@@ -65,6 +71,8 @@ struct Round {
     started: Millis,
     asked: Millis,
     barriers: BTreeMap<ValidatorId, Signed<ReadBarrier>>,
+    /// When it was first seen to have a quorum of barriers.
+    quorum_at: Option<Millis>,
     /// Whose barriers have not been passed on.
     unmet: Vec<ValidatorId>,
     /// When barriers were last passed on, and how often they have been.
@@ -241,6 +249,7 @@ impl Reads {
                     started,
                     asked: started,
                     barriers,
+                    quorum_at: None,
                     unmet,
                     met,
                     answers,
@@ -341,8 +350,13 @@ impl Round {
                 };
         let (met_at, meetings) = self.met;
         let meet_due = meetings == 0 || now >= met_at + (MEET_AGAIN_AFTER << (meetings - 1).min(2));
-        let meet =
-            self.barriers.len() >= quorum && (ask_again || (meet_due && !self.unmet.is_empty()));
+        if self.barriers.len() >= quorum {
+            self.quorum_at.get_or_insert(now);
+        }
+        let held_back = self.barriers_to_hold_back(context);
+        let has_news = self.unmet.iter().any(|signer| !held_back.contains(signer));
+        let meet = self.barriers.len() - held_back.len() >= quorum
+            && (ask_again || (meet_due && has_news));
         let silent = if ask_again || meet {
             silent()
         } else {
@@ -363,13 +377,35 @@ impl Round {
             self.unmet.sort_unstable();
             let barriers = self
                 .unmet
-                .drain(..)
+                .extract_if(.., |signer| !held_back.contains(signer))
                 .map(|signer| self.barriers[&signer].clone())
                 .collect();
             context.ask_again(id, silent, Request::AwaitBarriers(barriers));
             self.met = (now, meetings + 1);
         }
         true
+    }
+
+    /// The signers whose barriers cast doubt on every query, for as long as the read may yet do without them.
+    fn barriers_to_hold_back(&self, context: &Context) -> Vec<ValidatorId> {
+        let doubtful: Vec<_> = (self.barriers.values())
+            .filter(|barrier| barrier.statement.skipped.len() >= self.read.queries.len())
+            .map(|barrier| barrier.signer)
+            .collect();
+
+        // A quorum of the others may still not do, since a Byzantine validator's barrier may never be reached.
+        let has_replacements = self.barriers.len() - doubtful.len() >= context.network.quorum();
+        let may_get_replacements = doubtful.len() <= context.network.faults()
+            && self
+                .quorum_at
+                .is_none_or(|at| context.now.0 < at + WAIT_FOR_CERTAIN_BARRIERS);
+        let is_slow = context.now.0 >= self.started + ASK_AGAIN_AFTER;
+
+        if (has_replacements || may_get_replacements) && !is_slow {
+            doubtful
+        } else {
+            Vec::new()
+        }
     }
 
     fn proof(&self, leaf: usize) -> ReadProof {

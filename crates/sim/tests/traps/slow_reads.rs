@@ -1,19 +1,104 @@
 //! Reads and lists that take long.
 
 use super::*;
-use lantern_core::gateway::{Call, Effect, Gateway, Input, Settings};
+use lantern_core::gateway::{Call, Effect, Failure, Gateway, Input, Response, Settings};
 use lantern_protocol::{
     Millis, Nonce, Query, Read,
     wire::{Reply, ReplyFrame, Request, RequestFrame},
 };
 use std::collections::BTreeSet;
 
+/// Gives a real gateway the replies to the requests in `ids`, and sends its new ones. Returns its answer to a call, if any.
+fn drive(
+    gateway: &mut Gateway,
+    cluster: &mut Cluster,
+    ids: &mut BTreeSet<u64>,
+) -> Option<Result<Response, Failure>> {
+    let client = cluster.client();
+    for &id in &*ids {
+        while let Some((from, reply)) = cluster.await_reply(id, cluster.now()) {
+            let answer = ReplyFrame { id, reply }.verified(&cluster.founding.network);
+            gateway.handle(cluster.time(client), Input::Reply(from, answer.unwrap()));
+        }
+    }
+
+    gateway.tick(cluster.time(client));
+    let mut answer = None;
+    while let Some(effect) = gateway.poll() {
+        match effect {
+            Effect::Send { to, ask } => {
+                ids.insert(ask.id);
+                cluster.send(client, to, &ask);
+            }
+            Effect::Answered { result, .. } => answer = Some(result),
+            _ => {}
+        }
+    }
+    answer
+}
+
+/// Whether a read of `wallet` through a real gateway is flagged as undecided.
+fn is_undecided(cluster: &mut Cluster, wallet: usize) -> bool {
+    let network = cluster.founding.network.clone();
+    let query = Query {
+        nonce: Nonce([cluster.now() as u8; 16]),
+        account: cluster.founding.address(wallet),
+    };
+    let mut gateway = Gateway::new(network.clone(), Settings::default(), cluster.now());
+    let call = Input::Call {
+        client: 1,
+        ticket: 1,
+        call: Call::Read(query),
+    };
+    gateway.handle(cluster.time(cluster.client()), call);
+
+    let mut ids = BTreeSet::new();
+    loop {
+        cluster.run(1);
+        if let Some(answer) = drive(&mut gateway, cluster, &mut ids) {
+            // The next gateway numbers its requests afresh, so it must not meet late replies to these.
+            cluster.run(1_000);
+            drive(&mut gateway, cluster, &mut ids);
+
+            let Ok(Response::Read(proof)) = answer else {
+                panic!("{answer:?}")
+            };
+            return proof.verify(&network, &query).unwrap().counters.undecided;
+        }
+    }
+}
+
+#[test]
+fn one_validator_that_may_have_forgotten_a_payment_casts_doubt_only_while_a_read_needs_it() {
+    let mut cluster = honest_cluster();
+    scatter(&mut cluster);
+    for validator in 1..4 {
+        let rival = cluster.founding.transfer(ALICE, 0, RIVAL, validator.into());
+        cluster.vote(validator, &cluster.batch(&[rival])).unwrap();
+    }
+
+    // It is told of three transfers for the slot, keeps two, and cannot say whom the third pays.
+    cluster.wipe(0);
+    cluster.start(0);
+    cluster.heal();
+    joins(&mut cluster, 0);
+    cluster.run(3_000);
+
+    // Its barrier is among the first three to come.
+    cluster.pause(3, 100);
+    assert!(!is_undecided(&mut cluster, BOB));
+    assert!(is_undecided(&mut cluster, RIVAL));
+
+    cluster.crash(3);
+    assert!(is_undecided(&mut cluster, BOB));
+}
+
 /// How long a read through a real gateway takes, if it ends in 40 s. Payments go on, each reaches one validator
 /// first, and the others are `behind`. The reader asks again whenever it is told to.
 fn read_in_a_backlog(behind: Millis) -> Option<Millis> {
     let mut cluster = Cluster::new(Founding::new(4, &[100; 500], Parameters::default()));
-    let (network, client) = (cluster.founding.network.clone(), cluster.client());
-    let mut gateway = Gateway::new(network.clone(), Settings::default(), 1);
+    let client = cluster.client();
+    let mut gateway = Gateway::new(cluster.founding.network.clone(), Settings::default(), 1);
     ALL.iter().for_each(|&it| cluster.fall_behind(it, behind));
     let query = Query {
         nonce: Nonce([1; 16]),
@@ -45,23 +130,10 @@ fn read_in_a_backlog(behind: Millis) -> Option<Millis> {
                 },
             );
         }
-        for &id in &ids {
-            while let Some((from, reply)) = cluster.await_reply(id, cluster.now()) {
-                let answer = ReplyFrame { id, reply }.verified(&network).unwrap();
-                gateway.handle(cluster.time(client), Input::Reply(from, answer));
-            }
-        }
-        gateway.tick(cluster.time(client));
-        while let Some(effect) = gateway.poll() {
-            match effect {
-                Effect::Send { to, ask } => {
-                    ids.insert(ask.id);
-                    cluster.send(client, to, &ask);
-                }
-                Effect::Answered { result: Ok(_), .. } => return Some(cluster.now() - start),
-                Effect::Answered { .. } => is_asked = false,
-                _ => {}
-            }
+        match drive(&mut gateway, &mut cluster, &mut ids) {
+            Some(Ok(_)) => return Some(cluster.now() - start),
+            Some(Err(_)) => is_asked = false,
+            None => {}
         }
     }
     None
