@@ -127,7 +127,7 @@ pub struct Record {
     /// The transfer.
     pub transfer: Transfer,
     /// When its batch was issued, by the clock of the gateway that issued it, in milliseconds since 1970. The receipt
-    /// holds this time. Validators refuse a batch from more than a few seconds ahead, but not one that is backdated.
+    /// holds this time. Validators refuse a batch from more than a few seconds ahead, or from over a minute ago.
     pub issued: u64,
     /// When this indexer stored it, by the indexer's own clock. Nothing proves this.
     pub indexed: u64,

@@ -49,7 +49,9 @@ pub enum RequestError {
     Busy,
     #[error("the time is too far ahead of the validator's clock; check both clocks")]
     Early,
-    #[error("the batch was issued before the validator's fence; issue a new one")]
+    #[error(
+        "the batch was issued before the validator's fence, or over a minute ago by its clock; issue a new one"
+    )]
     Fenced,
     #[error("the validator has not settled that slot")]
     Unsettled,

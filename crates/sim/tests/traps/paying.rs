@@ -3,7 +3,7 @@
 use super::*;
 use lantern_protocol::{
     Entry, Invalid, Shortfall,
-    wire::{Delivery, VoteRefusal},
+    wire::{Delivery, RequestError, VoteRefusal},
 };
 
 #[test]
@@ -186,4 +186,16 @@ fn a_reserve_bounds_the_accounts_that_dust_can_open() {
         cluster.vote(0, &onward).unwrap().1,
         [VoteRefusal::Unfunded { available: 4 }]
     );
+}
+
+#[test]
+fn a_payer_cannot_have_a_payment_certified_under_an_old_date() {
+    let mut cluster = cluster();
+    let backdated = cluster.batch(&[cluster.founding.transfer(ALICE, 0, SHOP, 10)]);
+    let only_slow = cluster.batch(&[cluster.founding.transfer(BOB, 0, SHOP, 10)]);
+
+    cluster.run(55_000);
+    assert!(cluster.vote(0, &only_slow).is_ok());
+    cluster.run(10_000);
+    assert_eq!(cluster.vote(0, &backdated), Err(RequestError::Fenced));
 }

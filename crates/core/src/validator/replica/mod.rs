@@ -27,7 +27,10 @@ use super::{
     Source,
     disk::{DiskPressure, Snapshot},
     event::Event,
-    tuning::{MAX_QUEUE_DELAY, replica::MAX_LOCKED_WHILE_BEHIND},
+    tuning::{
+        MAX_QUEUE_DELAY,
+        replica::{MAX_BATCH_AGE, MAX_LOCKED_WHILE_BEHIND},
+    },
 };
 use batches::Batches;
 use certified_sets::CertifiedSets;
@@ -227,6 +230,9 @@ impl Replica {
         signed: &SignedBatch,
         from: Source,
     ) -> Result<(Pending<Vote>, Vec<VoteRefusal>), RequestError> {
+        if WallTime(signed.batch.header().issued) < self.now.wall - MAX_BATCH_AGE {
+            return Err(RequestError::Fenced);
+        }
         self.check_capacity(signed)?;
         let (vote, mut accepted) = self.safety.vote(self.now, signed)?;
 
