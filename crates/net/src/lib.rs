@@ -34,6 +34,6 @@ pub use knock::Knock;
 pub use link::{Link, LinkEvent, LinkLimits};
 pub use places::{Place, Places};
 pub use ports::{hold_port, reserve_ports};
-pub use process::{bind, keep_send_queue_short, narrow, stop_signal, widen};
+pub use process::{bind, keep_send_queue_short, narrow, stop_signal, thread_time, widen};
 pub use send_queue::{SendQueue, Writer};
 pub use socket::check_bbr;

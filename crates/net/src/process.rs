@@ -1,6 +1,7 @@
 //! What every server needs of the operating system.
 
-use std::{io, net::SocketAddr};
+use rustix::time::{ClockId, clock_gettime};
+use std::{io, net::SocketAddr, time::Duration};
 use tokio::{
     net::TcpSocket,
     signal::unix::{SignalKind, signal},
@@ -18,6 +19,13 @@ pub fn stop_signal() -> io::Result<impl Future<Output = ()>> {
             _ = interrupt.recv() => {}
         }
     })
+}
+
+/// The processor time that this thread has used. Unlike a clock, it charges nobody for a pause of the process.
+pub fn thread_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime)
+        .try_into()
+        .expect("a thread's time is not negative")
 }
 
 /// Claims a port without listening yet, even if the connections of an earlier process still linger on it.

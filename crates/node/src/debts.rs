@@ -9,9 +9,9 @@
 //! for little, never wait for a liar's. Answers are not counted, since they are how this validator catches up.
 
 use crate::fair::{Class, FairQueue, Lane};
+use lantern_net::thread_time;
 use lantern_protocol::Network;
 use parking_lot::Mutex;
-use rustix::time::{ClockId, clock_gettime};
 use std::time::{Duration, Instant};
 
 /// What a peer may owe without waiting: a few of a collector's batches. A third of the committee can spend it at once.
@@ -55,12 +55,6 @@ impl Stopwatch {
             started: (lane.class == Class::Peer).then(thread_time),
         }
     }
-}
-
-fn thread_time() -> Duration {
-    clock_gettime(ClockId::ThreadCPUTime)
-        .try_into()
-        .expect("a thread's time is not negative")
 }
 
 impl Debts {

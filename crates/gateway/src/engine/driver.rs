@@ -4,6 +4,7 @@ use super::{
     intake::{Checked, Findings, Intake, Submission},
     padding::Padding,
     reply_limit::ReplyLimit,
+    siblings::Losses,
     watch::{Snapshot, Watch},
 };
 use crate::{Settings, problem::retry_after_ms, trace::Tracer};
@@ -111,6 +112,7 @@ pub struct Driver {
     links: Vec<Link>,
     reply_limits: Vec<Arc<Mutex<ReplyLimit>>>,
     siblings: Vec<Link>,
+    sibling_losses: Vec<Losses>,
     padding: Padding,
     intake: Intake,
     watch: Watch,
@@ -137,6 +139,7 @@ impl Driver {
             gateway: Gateway::new(network.clone(), settings, rand::random()),
             links,
             reply_limits,
+            sibling_losses: vec![Losses::default(); siblings.len()],
             siblings,
             intake: Intake::new(network.clone(), inbox),
             watch: Watch::new(network.clone()),
@@ -163,6 +166,7 @@ impl Driver {
 
     pub fn run(mut self, inbox: &Receiver<Message>) {
         loop {
+            self.make_up_for_losses();
             self.gateway.tick(self.now.1);
             self.carry_out();
             for quorum in self.gateway.quorums() {
@@ -197,6 +201,14 @@ impl Driver {
                 }
             }
             self.take_deferred();
+        }
+    }
+
+    fn make_up_for_losses(&mut self) {
+        for sibling in 0..self.siblings.len() {
+            if self.sibling_losses[sibling].take(self.siblings[sibling].outbox()) {
+                self.input(Input::SiblingLink { sibling, up: true });
+            }
         }
     }
 
@@ -304,7 +316,10 @@ impl Driver {
                 self.padding.set_link(validator, up);
             }
             Message::Sibling(from, message, _grant) => self.input(Input::Sibling(from, message)),
-            Message::SiblingLink(sibling, up) => self.input(Input::SiblingLink { sibling, up }),
+            Message::SiblingLink(sibling, up) => {
+                self.sibling_losses[sibling].set_link(self.siblings[sibling].outbox(), up);
+                self.input(Input::SiblingLink { sibling, up });
+            }
             Message::Snapshot(sink, _room) => {
                 drop(sink.send(self.watch.snapshot(self.now.0, &self.gateway)))
             }
@@ -358,7 +373,9 @@ impl Driver {
                         Request::AccountInfo(_) | Request::Undecided(..)
                     ) {
                         for &validator in &to {
-                            self.reply_limits[usize::from(validator)].lock().ask();
+                            self.reply_limits[usize::from(validator)]
+                                .lock()
+                                .ask(self.now.0);
                         }
                     }
                     let send = match ask.request {

@@ -9,11 +9,12 @@
 //!
 //! An answer is checked before the rules can say whether it was wanted, so a Byzantine validator can send good
 //! signatures without end. Each link therefore has a small allowance of time. Links that have used theirs take
-//! turns on one thread, which bounds what all Byzantine validators together can cost.
+//! turns on one thread, which bounds what all Byzantine validators together can cost. They can keep that thread for
+//! a long time, and an honest link may overspend for a moment. So a link waits for its turn only until its allowance is back.
 
 use super::{driver::Message, reply_limit::ReplyLimit};
 use crate::trace::Tracer;
-use lantern_net::{Budget, Dialer, Identity, Link, LinkEvent, LinkLimits, Received};
+use lantern_net::{Budget, Dialer, Identity, Link, LinkEvent, LinkLimits, Received, thread_time};
 use lantern_protocol::{
     Invalid, Network, SecretKey, ValidatorId, Verified, Verify, decode, wire::ReplyFrame,
 };
@@ -195,14 +196,18 @@ impl Checker {
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Option<T> {
         let divisor = ALLOWANCE_DIVISOR.max(self.network.size() as u32 / 2);
-        if self.paid_at > Instant::now() + SAVED * divisor {
-            let _turn = self.overtime.acquire().await;
+        let overspent = self
+            .paid_at
+            .saturating_duration_since(Instant::now() + SAVED * divisor);
+        if !overspent.is_zero()
+            && let Ok(_turn) = tokio::time::timeout(overspent, self.overtime.acquire()).await
+        {
             return tokio::task::spawn_blocking(work).await.ok();
         }
 
         let timed = || {
-            let began = Instant::now();
-            (work(), began.elapsed())
+            let began = thread_time();
+            (work(), thread_time() - began)
         };
         let (outcome, took) = if is_small {
             timed()
@@ -210,8 +215,7 @@ impl Checker {
             tokio::task::spawn_blocking(timed).await.ok()?
         };
 
-        // Work also seems long if the process was paused in it, so no more than all savings are charged.
-        self.paid_at = self.paid_at.max(Instant::now()) + took.min(SAVED) * divisor;
+        self.paid_at = self.paid_at.max(Instant::now()) + took * divisor;
         Some(outcome)
     }
 }
@@ -249,12 +253,19 @@ async fn a_link_that_has_used_its_allowance_waits_its_turn_and_holds_up_no_other
     };
     let [mut liar, mut honest] = [checker(), checker()];
 
-    for _ in 0..2 {
-        liar.run(false, || std::thread::sleep(SAVED)).await;
-    }
+    let spend_twice_the_savings = || {
+        let until = thread_time() + 2 * SAVED;
+        while thread_time() < until {}
+    };
+    liar.run(false, spend_twice_the_savings).await;
     let _another_liars_turn = overtime.acquire().await;
     assert!(futures_util::FutureExt::now_or_never(liar.run(true, || ())).is_none());
     assert_eq!(honest.run(true, || ()).await, Some(()));
+
+    // A link that has overspent by a moment goes on after that moment, however long the liars keep the thread.
+    honest.paid_at = Instant::now() + SAVED * ALLOWANCE_DIVISOR + Duration::from_millis(100);
+    let outcome = tokio::time::timeout(Duration::from_secs(60), honest.run(true, || ()));
+    assert_eq!(outcome.await, Ok(Some(())));
 }
 
 #[test]
@@ -300,7 +311,7 @@ fn looks_and_lists_that_wait_to_be_checked_never_stop_a_link_being_read() {
     let limit = LinkLimits::default().receive_bytes;
     let link = Budget::new(limit, limit);
     for reply in std::iter::repeat_n([look, list], 2_000).flatten() {
-        sorter.reply_limit.lock().ask();
+        sorter.reply_limit.lock().ask(Instant::now());
         let bytes = encode(&ReplyFrame { id: 0, reply });
         let share = link
             .try_take(identity, bytes.len())

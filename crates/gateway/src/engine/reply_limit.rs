@@ -17,13 +17,17 @@ const CREDIT: Duration = Duration::from_secs(10);
 /// A link that breaks these rules is read at 100 KB a second.
 const TIME_PER_EXCESS_BYTE: Duration = Duration::from_micros(10);
 
-/// Some questions are never answered, and a validator must not save those up without limit.
-const MAX_ASKED: usize = 8_192;
+/// Some questions are never answered, and a validator must not save those up for ever. So each lapses after one or two
+/// of these spans. Their number has no cap, since clients choose it, and an honest validator answers all after a stall.
+const QUESTIONS_LAST: Duration = Duration::from_secs(30);
 
 /// One link's account.
 pub struct ReplyLimit {
     /// Questions that it has been sent and has not answered.
     asked: usize,
+    /// How many of those were sent before the present span, and when they lapse.
+    lapsing: usize,
+    lapse_at: Instant,
     /// When its long answers so far will be paid for.
     paid_at: Instant,
     /// When its excess so far will be.
@@ -34,14 +38,21 @@ impl ReplyLimit {
     pub fn new(now: Instant) -> Self {
         Self {
             asked: 0,
+            lapsing: 0,
+            lapse_at: now + QUESTIONS_LAST,
             paid_at: now,
             excess_paid_at: now,
         }
     }
 
     /// Notes that the validator is being asked for a look or a list.
-    pub fn ask(&mut self) {
-        self.asked = MAX_ASKED.min(self.asked + 1);
+    pub fn ask(&mut self, now: Instant) {
+        if now >= self.lapse_at {
+            self.asked -= self.lapsing;
+            self.lapsing = self.asked;
+            self.lapse_at = now + QUESTIONS_LAST;
+        }
+        self.asked += 1;
     }
 
     /// Takes an answer of so many `bytes`. If no honest validator would have sent it, says until when the link rests.
@@ -54,6 +65,7 @@ impl ReplyLimit {
         }
 
         self.asked -= 1;
+        self.lapsing = self.lapsing.saturating_sub(1);
         if is_long {
             self.paid_at = self.paid_at.max(now) + TIME_PER_LONG_BYTE * bytes as u32;
         }
@@ -85,10 +97,33 @@ mod tests {
             // The first four come at once, on the validator's credit.
             let now = began + Duration::from_secs(second.saturating_sub(3));
             for bytes in [SHORT; 5_000].into_iter().chain([LONGEST_LOOK]) {
-                reply_limit.ask();
+                reply_limit.ask(now);
                 assert_eq!(reply_limit.spend(now, bytes), Ok(()));
             }
         }
+    }
+
+    #[test]
+    fn an_honest_validator_may_answer_a_whole_flood_of_questions_after_a_stall() {
+        const FLOOD: usize = 50_000;
+        let began = Instant::now();
+        let mut reply_limit = ReplyLimit::new(began);
+        (0..FLOOD).for_each(|_| reply_limit.ask(began));
+
+        let after_the_stall = began + Duration::from_secs(20);
+        let taken = (0..=FLOOD).filter(|_| reply_limit.spend(after_the_stall, 100).is_ok());
+        assert_eq!(taken.count(), FLOOD);
+    }
+
+    #[test]
+    fn a_byzantine_validator_cannot_save_questions_up_for_ever() {
+        let began = Instant::now();
+        let mut reply_limit = ReplyLimit::new(began);
+        let times = (0..600).map(|second| began + Duration::from_secs(second));
+        times.for_each(|now| reply_limit.ask(now));
+
+        let taken = (0..600).filter(|_| reply_limit.spend(began, 100).is_ok());
+        assert_eq!(taken.count(), 60);
     }
 
     #[test]
@@ -96,7 +131,7 @@ mod tests {
         let now = Instant::now();
         let mut reply_limit = ReplyLimit::new(now);
         let taken = (0..1_000).filter(|_| {
-            reply_limit.ask();
+            reply_limit.ask(now);
             reply_limit.spend(now, LONGEST_LOOK).is_ok()
         });
         assert_eq!(taken.count(), 14);

@@ -27,6 +27,32 @@ const RECEIVE_BYTES: usize = 16 << 20;
 /// The most handshakes at once. Beyond this, those of the address that has the most are dropped.
 const HANDSHAKES: usize = 256;
 
+/// Watches for frames that an open link has dropped, because more than [`SEND_BYTES`] waited.
+///
+/// The rules pass a transfer, or send its outcome, once for each connection. So they must take such a loss for a new
+/// connection, or the transfer would wait until the gateway let it go.
+#[derive(Clone, Default)]
+pub struct Losses {
+    /// While the link is up: how many dropped frames the rules have made up for.
+    known: Option<u64>,
+}
+
+impl Losses {
+    pub fn set_link(&mut self, outbox: &SendQueue, is_up: bool) {
+        self.known = is_up.then(|| outbox.dropped());
+    }
+
+    /// Whether there is a new loss. It is told only once `outbox` has drained, so that what is sent again has room.
+    pub fn take(&mut self, outbox: &SendQueue) -> bool {
+        let has_lost = self.known.is_some_and(|known| known < outbox.dropped());
+        let is_due = has_lost && outbox.queued() == 0;
+        if is_due {
+            self.set_link(outbox, true);
+        }
+        is_due
+    }
+}
+
 pub fn dial(siblings: &[Sibling], key: Option<&SecretKey>, inbox: &Sender<Message>) -> Vec<Link> {
     let dial_one = |(id, sibling): (SiblingId, &Sibling)| {
         let inbox = inbox.clone();
@@ -127,4 +153,30 @@ async fn hear(
         ended = read => ended,
         ended = writer.drain(&silence) => ended,
     }
+}
+
+#[cfg(test)]
+#[tokio::test]
+async fn frames_that_an_open_link_dropped_are_made_up_for_once_it_has_drained() {
+    use lantern_net::Frame;
+    let key = SecretKey::from_seed(&[1; 32]);
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let limits = LinkLimits {
+        send_bytes: 1,
+        ..LinkLimits::default()
+    };
+    let link = Link::spawn(Dialer::new(&address, key.address(), None), limits, |_| {});
+    let (socket, _) = listener.accept().await.unwrap();
+    let mut sibling = Acceptor::new(&key).accept(socket).await.unwrap();
+
+    let mut losses = Losses::default();
+    losses.set_link(link.outbox(), true);
+    link.send(Frame::new(&"dropped"));
+    link.send(Frame::new(&"sent"));
+    assert!(!losses.take(link.outbox()), "the link has no room yet");
+
+    sibling.reader.length().await.unwrap();
+    assert!(losses.take(link.outbox()));
+    assert!(!losses.take(link.outbox()));
 }
