@@ -448,3 +448,11 @@ message to the rules' queue, as a verifying thread does. Its assertions are the 
 
 **Checked by an examiner who did not write the change,** by reading it. As strict. The message and both assertions are the same, and it now takes the real path to the rules. If it were not counted there, the
 gateway would not be held, and the first assertion would fail.
+
+## Unit tests that followed their code out of the safety core
+[The reasons](decisions/safety-core.md). None had failed, and none is a fault test. The unit tests of proofs of equivocation, live locks, `has_settled`, the history, parked bytes, records' weights, rows
+and the bound on forgotten transfers went from `crates/safety` to `core/src/validator/replica/tests.rs`, with the same assertions on a `Replica`. Two assertions changed.
+`locks_are_the_same_however_few_batches_stay_pinned` now lets the newest batch stay pinned when it alone is over the limit, as the code does. The test of frozen accounts no longer reads
+`Settled::resolved`, which is gone, and checks `is_frozen` after a restart too.
+
+verdict: pending

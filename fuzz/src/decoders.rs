@@ -6,7 +6,7 @@ use lantern_checker::{Act, Checker, Comparison, Event, Ledger, Promise, Setup};
 use lantern_client::{PaymentLink, Phrase, format_amount, parse_amount};
 use lantern_core::{
     gateway::Cursor,
-    validator::{Record, Snapshot},
+    validator::{Record, Snapshot, record_weight},
 };
 use lantern_protocol::{api::*, wire::*, *};
 use serde::{Serialize, de::DeserializeOwned};
@@ -103,7 +103,7 @@ pub fn stream(bytes: &[u8]) {
 pub fn record(bytes: &[u8]) {
     canonical::<Snapshot>(bytes);
     if let Some(Record::Learnt(entry)) =
-        canonical::<Record>(bytes).inspect(|record| _ = record.weight())
+        canonical::<Record>(bytes).inspect(|record| _ = record_weight(record))
     {
         use_entry(&entry);
     }

@@ -147,7 +147,7 @@ impl Driver<'_> {
 
         if now >= self.next_locator {
             self.next_locator = now + LOCATOR_LASTS;
-            let locator = Arc::new(self.machine.validator().locator().clone());
+            let locator = Arc::new(self.machine.validator().locator().share());
             *self.hub.locator.lock() = Some(locator);
         }
         Continue(())

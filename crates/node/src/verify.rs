@@ -567,7 +567,7 @@ fn locate(hub: &Hub, input: &Input) -> Option<Located> {
     };
 
     let locator = hub.locator.lock().clone()?;
-    Some(locator.locate(batch))
+    Some(Located::new(&locator, batch))
 }
 
 /// Fines whoever is to blame for an `invalid` message, which `took` this long to find out.

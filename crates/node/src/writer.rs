@@ -5,7 +5,7 @@ use crate::{
     fair::Lane,
     hub::{Work, spawn},
 };
-use lantern_core::validator::{Input, Record};
+use lantern_core::validator::{Input, Record, record_weight};
 use lantern_store::Log;
 use parking_lot::{Condvar, Mutex};
 use std::{
@@ -57,7 +57,7 @@ impl Writer {
             self.shared.wanted.notify_one();
             self.shared.taken.wait(&mut waiting);
         }
-        waiting.bytes += record.weight();
+        waiting.bytes += record_weight(&record);
         waiting.records.push(record);
     }
 

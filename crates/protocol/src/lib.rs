@@ -23,6 +23,7 @@ mod receipt;
 mod signature_cache;
 mod stake;
 mod text;
+pub mod time;
 mod transfer;
 mod verify;
 mod versions;

@@ -6,6 +6,7 @@ pub use lantern_protocol::{
     wire::{Phase, Report, ReportedLock, RequestError, VoteRefusal},
     *,
 };
+use std::collections::BTreeMap;
 pub use std::sync::Arc;
 
 pub const ALICE: Address = Address([0x11; 32]);
@@ -95,13 +96,6 @@ pub fn alices_run(sequences: std::ops::Range<u64>) -> Vec<SignedTransfer> {
     sequences.map(|sequence| alice(sequence, 1)).collect()
 }
 
-pub fn alice_equivocates(sequence: u64) -> Equivocation {
-    Equivocation {
-        first: alice(sequence, 1),
-        second: alice(sequence, 2),
-    }
-}
-
 pub fn batch(issued: WallTime, transfers: &[SignedTransfer]) -> SignedBatch {
     SignedBatch::new(issued.0, transfers.to_vec()).unwrap()
 }
@@ -141,19 +135,50 @@ pub fn replay(accounts: &[Account], from: LogIndex) -> Replay {
         key: key(0),
         hasher: Hasher::with_seeds(1, 2, 3, 4),
         secret: [7; 16],
-        caches: CacheSizes {
-            history_generations: 2,
-            pinned_transfers: 100,
-            stake_addresses: 2,
-        },
+        max_pinned: 100,
     };
     let mut replay = Replay::new(setup, 2, from);
     replay.load_accounts(accounts);
     replay
 }
 
+/// Hints that keep every permit. Every row that they give is the first of its shard, which may be wrong.
+#[derive(Default)]
+pub struct Permits(pub BTreeMap<Slot, Permit>);
+
+impl Permits {
+    fn keep(&mut self, settled: &Settled) {
+        let applied = settled
+            .applied
+            .iter()
+            .map(|&leaf| (&settled.entry, leaf.into()));
+        let woken = settled.woken.iter().map(|(entry, leaf)| (entry, *leaf));
+        assert_eq!(applied.len() + woken.len(), settled.permits.len());
+
+        for ((entry, leaf), permit) in applied.chain(woken).zip(&settled.permits) {
+            let slot = entry.entry.transfers()[leaf].slot();
+            self.0.extend(permit.map(|permit| (slot, permit)));
+        }
+    }
+}
+
+impl Hints for Permits {
+    fn rows(&mut self, _: &Safety, _: &[Transfer], _: usize) -> Rows {
+        [Row(0); 2]
+    }
+
+    fn permit(&self, slot: Slot) -> Option<Permit> {
+        self.0.get(&slot).copied()
+    }
+
+    fn stake_address(&mut self, sender: &Address) -> Address {
+        sender.stake_address()
+    }
+}
+
 pub struct Node {
     pub safety: Safety,
+    pub hints: Permits,
     /// The durable records.
     pub disk: Vec<Record>,
     pub now: Now,
@@ -177,9 +202,12 @@ impl Node {
     /// Starts on a checkpoint of these `accounts`, which covers the records before `from`.
     pub fn start_on(accounts: &[Account], from: LogIndex, disk: Vec<Record>) -> Self {
         let mut replay = replay(accounts, from);
+        let mut hints = Permits::default();
         for record in &disk[from.0 as usize..] {
             let batch_at = |index: LogIndex| disk[index.0 as usize].batch().cloned();
-            replay.record(record.clone(), batch_at).unwrap();
+            if let Some(settled) = replay.record(record.clone(), batch_at, &mut hints).unwrap() {
+                hints.keep(&settled);
+            }
         }
 
         let now = Now {
@@ -187,7 +215,12 @@ impl Node {
             steady: Instant(500),
         };
         let safety = replay.finish(now.wall);
-        Self { safety, disk, now }
+        Self {
+            safety,
+            hints,
+            disk,
+            now,
+        }
     }
 
     /// Hears from each peer that it holds no locks, and waits until new batches are beyond any fence.
@@ -226,7 +259,10 @@ impl Node {
 
     pub fn vote(&mut self, transfers: &[SignedTransfer]) -> Accepted {
         let signed = batch(self.now.wall, transfers);
-        self.safety.vote(self.now, &signed).unwrap().1
+        self.safety
+            .vote(self.now, &signed, &mut self.hints)
+            .unwrap()
+            .1
     }
 
     /// Votes on one run. Returns how many of its transfers were accepted, and why no more, unless all were.
@@ -247,7 +283,9 @@ impl Node {
 
     pub fn settle_entry(&mut self, entry: Entry, known: Known) -> Settled {
         let certified = CertifiedEntry::new(&self.safety.network, Arc::new(entry));
-        self.safety.settle(certified, known)
+        let settled = self.safety.settle(certified, known, &mut self.hints);
+        self.hints.keep(&settled);
+        settled
     }
 
     pub fn adopt(&mut self, peer: ValidatorId, report: &Report) -> Result<Adopted, ImpossibleLock> {
@@ -261,7 +299,10 @@ impl Node {
 
     pub fn locked(&self, sender: Address) -> Vec<SignedTransfer> {
         let locked = self.safety.locks().of(&sender);
-        locked.into_iter().flat_map(Locked::candidates).collect()
+        let locks = locked.into_iter().flat_map(Locked::iter);
+        locks
+            .flat_map(|lock| lock.candidates().copied().collect::<Vec<_>>())
+            .collect()
     }
 }
 

@@ -2,7 +2,8 @@
 //!
 //! [`Safety`] owns the validator's key, its accounts, its locks and its write-ahead log. Its fields are private, so the
 //! rest of the validator can change them only through the rules in this crate. Those rules do no I/O, and have no
-//! timeouts: when to retry, whom to ask and how much to hold in memory are all decided outside.
+//! timeouts: when to retry, whom to ask and how much to hold in memory are all decided outside. So is whatever serves only
+//! reads, statistics or speed: each rule returns what it did, and the caller keeps its own indexes from that.
 //!
 //! There are `n` validators, of which up to `f < n / 3` are Byzantine. A quorum is `n - f`, so any two quorums share at
 //! least `f + 1` validators, and so an honest one.
@@ -17,7 +18,7 @@
 //!
 //! | | Invariant | Kept by |
 //! |---|---|---|
-//! | 1 | A vote covers an unsettled transfer only if its slot is locked to that transfer, and to no other. It covers a settled one only if that is the transfer that settled, and the slot was not locked to another. | `vote.rs` |
+//! | 1 | A vote covers an unsettled transfer only if its slot is locked to that transfer, and to no other. It covers a settled one only if that is the transfer that settled, and the slot was not locked to another. | `vote.rs`, `permit.rs` |
 //! | 2 | A lock never moves to another transfer. It goes only when its slot settles. | `state/locks.rs` |
 //! | 3 | A vote covers only transfers that continue their account's sequence, and that its settled balance pays for. | `vote.rs` |
 //! | 4 | A vote, or any other claim about the log, leaves only after the log has been synced up to that point. | `wal.rs` |
@@ -59,7 +60,8 @@
 //! `lantern recover` after restoring a backup. `recovery.rs` says why.
 
 mod chain;
-mod equivocation;
+mod hints;
+mod permit;
 mod query;
 mod record;
 mod recovery;
@@ -67,7 +69,6 @@ mod replay;
 mod settle;
 mod sign;
 mod state;
-mod time;
 mod vote;
 mod wal;
 
@@ -75,20 +76,18 @@ mod wal;
 mod fixture;
 
 pub use chain::Attempt;
+pub use hints::{Hints, Row, Rows};
+pub use lantern_protocol::time::{Duration, Instant, Now, WallTime};
+pub use permit::Permit;
 pub use query::Spendable;
-pub use record::{Cursors, Record, entry_weight};
+pub use record::{Cursors, Record};
 pub use recovery::{Adopted, ImpossibleLock, RecoveryState};
-pub use replay::{CacheSizes, Listed, MissingBatch, Replay, Setup};
+pub use replay::{MissingBatch, Replay, Setup};
 pub use settle::{CertifiedEntry, IndexedEntry, Known, Settled};
 pub use sign::LogClaim;
 pub use state::{
-    Hasher, Map,
-    ledger::{Ledger, SHARDS, shard_of},
-    locator::{Located, Locator, Rows},
-    locks::{Lock, Locked, Locks},
-    parked::Parked,
+    Hasher, Index, Ledger, Locator, Lock, Locked, Locks, Map, Parked, SHARDS, shard_of,
 };
-pub use time::{Duration, Instant, Now, WallTime};
 pub use vote::Accepted;
 pub use wal::{LogIndex, Pending, Wal};
 
@@ -108,15 +107,8 @@ pub struct Safety {
     locks: Locks,
     /// The certified transfers that wait for a predecessor or a credit.
     parked: Parked,
-    /// Which transfer won each of the latest settled slots.
-    history: state::history::History,
-    /// Proofs that a sender signed two transfers for one slot.
-    equivocations: equivocation::Equivocations,
-    /// The slots in which recovery met more conflicting transfers than it kept.
-    forgotten: state::forgotten::Forgotten,
-    stake_addresses: state::stakes::StakeAddresses,
-    /// Where the next batch's accounts are, if another thread has found that out.
-    expected: Option<Located>,
+    /// The secret that keys each [`Permit`].
+    permit_key: siphasher::sip::SipHasher13,
 
     /// The fence, and whether it may vote yet.
     recovery: recovery::Recovery,

@@ -1,7 +1,7 @@
 //! What the rest of the validator may read. Nothing here changes any state.
 
-use crate::{Ledger, Locks, LogIndex, Parked, Safety, Wal, state::locator::Row};
-use lantern_protocol::{Account, Address, Entry, SignedTransfer, Slot};
+use crate::{Ledger, Locks, Parked, Row, Safety, Wal};
+use lantern_protocol::Address;
 
 /// What an account may send next.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -35,10 +35,11 @@ impl Safety {
 
     /// What `sender` may send next.
     pub fn spendable(&self, sender: &Address) -> Spendable {
-        self.spendable_of(self.ledger.get(sender))
+        self.spendable_at(sender, Row::UNKNOWN)
     }
 
-    pub(crate) fn spendable_of(&self, account: Option<&Account>) -> Spendable {
+    pub(crate) fn spendable_at(&self, sender: &Address, row: Row) -> Spendable {
+        let account = self.ledger.get_at(sender, row);
         let reserve = self.network.parameters().reserve;
         account.map_or_else(Spendable::default, |account| Spendable {
             next_sequence: account.next,
@@ -56,47 +57,4 @@ impl Safety {
         let stake = stake.map_or(0, |stake| stake.balance);
         self.network.parameters().depth(stake)
     }
-
-    /// An account's locks that could be certified as things stand. The rest are *dormant*: they come after a gap, or
-    /// after the settled balance runs out. A credit can change that, so it is worked out afresh each time.
-    pub fn live_locks(&self, sender: &Address) -> impl Iterator<Item = SignedTransfer> {
-        let spendable = self.spendable(sender);
-        let mut available = spendable.amount;
-
-        let locks = self.locks.of(sender).into_iter();
-        locks
-            .flat_map(|locked| locked.iter())
-            .zip(spendable.next_sequence..)
-            .map_while(move |(lock, sequence)| {
-                let transfer = &lock.signed.transfer;
-                let is_live = transfer.sequence == sequence
-                    && self.spend(&mut available, transfer, Row::UNKNOWN).is_ok();
-                is_live.then_some(lock.signed)
-            })
-    }
-
-    /// Whether all that a verified `entry` certifies has settled.
-    pub fn has_settled(&self, entry: &Entry) -> bool {
-        // Lookups are quicker in groups, but the first group usually gives the answer.
-        const GROUP: usize = 64;
-
-        let runs = entry.certified(&self.network).into_iter();
-        let lasts: Vec<_> = runs.map(|run| &entry.transfers()[run.end - 1]).collect();
-        lasts
-            .chunks(GROUP)
-            .all(|lasts| self.ledger.has_passed(lasts))
-    }
-
-    /// The record of the entry that settled `slot`, if that was recent enough to be remembered.
-    pub fn record_that_settled(&self, slot: Slot) -> Option<LogIndex> {
-        self.history.record(slot)
-    }
-
-    /// The most that a transfer can be for, of those that recovery was told of and did not keep. Usually zero.
-    pub fn largest_forgotten_amount(&self) -> u64 {
-        self.forgotten.largest()
-    }
 }
-
-#[cfg(test)]
-mod tests;

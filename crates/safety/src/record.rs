@@ -48,39 +48,6 @@ impl Record {
             _ => None,
         }
     }
-
-    /// Roughly how many bytes it takes.
-    pub fn weight(&self) -> u64 {
-        let bytes = match self {
-            Self::Voted(signed, _) => signed.signatures.len() * 160,
-            Self::Certified(_, certificate) => certificate_weight(certificate),
-            Self::Learnt(entry) => entry_weight(entry),
-            Self::Locks(locks) => locks.iter().map(Lock::bytes).sum(),
-            Self::Proofs(proofs) => size_of_val(proofs.as_slice()),
-            Self::Cursors(cursors) => cursors.len() * 100,
-            Self::Recovery(_) | Self::Founded | Self::Suspect | Self::Jump(_) => 0,
-        };
-        bytes as u64 + 64
-    }
-}
-
-fn certificate_weight(certificate: &Certificate) -> usize {
-    let votes = certificate.votes.iter();
-    votes.map(|vote| 70 + 4 * vote.shortfalls.len()).sum()
-}
-
-/// Roughly how many bytes an entry takes, on disk or in memory.
-pub fn entry_weight(entry: &Entry) -> usize {
-    let proof = match entry {
-        Entry::Batch(_, certificate) => certificate_weight(certificate),
-        Entry::Receipt(run) => {
-            let receipt = run.receipt();
-            let inclusion = &receipt.inclusion;
-            let run = size_of_val(&*inclusion.earlier) + size_of_val(&*inclusion.first_path);
-            certificate_weight(&receipt.certificate) + run + 600
-        }
-    };
-    size_of_val(entry.transfers()) + proof
 }
 
 #[cfg(test)]

@@ -40,10 +40,10 @@
 //! may have seen nothing later than the backup. An operator who restores a disk must run `lantern recover`, which forces
 //! a recovery ([`Record::Suspect`]). A validator that votes from an old disk is one of the `f`.
 
-use crate::{Duration, Instant, LogIndex, Pending, Record, Safety, WallTime};
+use crate::{Duration, Instant, Lock, LogIndex, Pending, Record, Safety, WallTime};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lantern_protocol::{
-    Address, BASE_DEPTH, Position, Signed, Slot, ValidatorId, Verify,
+    BASE_DEPTH, Position, Signed, Slot, ValidatorId, Verify,
     wire::{MAX_REPORT, Phase, Report, ReportedLock, RequestError},
 };
 use std::collections::BTreeSet;
@@ -68,21 +68,13 @@ pub(crate) struct Recovery {
     reported: BTreeSet<ValidatorId>,
     /// The record that says that it has *joined*: caught up since this start. Until there is one, it does not vote.
     joined_at: Option<LogIndex>,
-    /// The latest position that it signed.
-    signed_end: Option<Signed<Position>>,
 }
 
 /// What came of one page of a peer's report.
-#[derive(Debug, Default, PartialEq, Eq)]
+#[derive(Debug, Default)]
 pub struct Adopted {
-    /// The accounts whose locks changed.
-    pub senders: Vec<Address>,
-    /// How many of the changed locks are on one transfer.
-    pub plain: usize,
-    /// How many are on two, so that neither will get a vote.
-    pub conflicting: usize,
-    /// How many equivocations that showed for the first time.
-    pub equivocations: usize,
+    /// The locks that changed, as they now stand.
+    pub changed: Vec<Lock>,
     /// The slot after which the next page begins, unless this was the last.
     pub next_page: Option<Slot>,
 }
@@ -248,7 +240,7 @@ impl Safety {
             }
 
             for locks in accounts {
-                self.adopt_locks(locks, &mut adopted);
+                adopted.changed.extend(self.adopt_locks(locks));
             }
             if report.more {
                 adopted.next_page = report.held.last().map(ReportedLock::slot);
@@ -270,32 +262,17 @@ impl Safety {
         })
     }
 
-    /// Takes on those of one account's `locks` that have not settled. Only changes are logged, so repeats cost no disk.
-    fn adopt_locks(&mut self, locks: &[ReportedLock], adopted: &mut Adopted) {
-        let sender = locks[0].slot().sender;
-        let next = self.ledger.next(&sender);
-
-        let mut changed = Vec::new();
-        for held in locks.iter().filter(|held| held.slot().sequence >= next) {
-            let Some(lock) = self.locks.adopt(held).cloned() else {
-                continue;
-            };
-            match lock.equivocation() {
-                None => adopted.plain += 1,
-                Some(proof) => {
-                    adopted.conflicting += 1;
-                    adopted.equivocations += usize::from(self.learn_equivocation(proof));
-                }
-            }
-            changed.push(lock);
-        }
+    /// Takes on those of one account's `locks` that have not settled. Logs and returns only the changes, so that repeats
+    /// cost no disk.
+    fn adopt_locks(&mut self, locks: &[ReportedLock]) -> Vec<Lock> {
+        let next = self.ledger.next(&locks[0].slot().sender);
+        let open = locks.iter().filter(|held| held.slot().sequence >= next);
+        let changed: Vec<_> = open.filter_map(|held| self.locks.adopt(held)).collect();
 
         if !changed.is_empty() {
-            self.wal.append(Record::Locks(changed));
-            adopted.senders.push(sender);
+            self.wal.append(Record::Locks(changed.clone()));
         }
-        // Even if no lock changed, this peer's feed may have brought the credit that funds what it reported.
-        self.bound_forgotten(sender);
+        changed
     }
 
     /// How many peers' whole reports have been adopted.
@@ -357,17 +334,9 @@ impl Safety {
     ///
     /// It signs nothing until its joining is durable. Before that its disk may be old, and a position signed on that
     /// disk could replace, at its peers, the one that shows it.
-    pub fn signed_end(&mut self) -> Option<Signed<Position>> {
-        if !self.has_joined_durably() {
-            return None;
-        }
-
-        let end = self.synced_position();
-        let latest = self.recovery.signed_end.as_ref();
-        if latest.is_none_or(|signed| signed.statement != end) {
-            self.recovery.signed_end = Some(self.sign(end));
-        }
-        self.recovery.signed_end.clone()
+    pub fn sign_end(&self) -> Option<Signed<Position>> {
+        let may_sign = self.has_joined_durably();
+        may_sign.then(|| self.sign(self.synced_position()))
     }
 
     pub(crate) fn log_recovery_state(&mut self) -> LogIndex {

@@ -7,14 +7,9 @@
 //! So the ledger is a function of the *set* of certified transfers, and a certificate may be delivered however late,
 //! often or out of order. An entry is logged only if it adds to that set.
 
-use crate::{
-    LogIndex, Record, Rows, Safety,
-    state::{ledger::Applied, prefetch::Prefetcher},
-};
-use lantern_protocol::{
-    Address, Batch, Entry, EntryId, Equivocation, Leaves, Listing, Network, Transfer, ValidatorId,
-};
-use std::{borrow::Cow, ops::Range, sync::Arc};
+use crate::{Hints, LogIndex, Permit, Record, Row, Rows, Safety, state::Applied};
+use lantern_protocol::{Address, Batch, Entry, EntryId, Leaves, Listing, Network, Transfer};
+use std::{ops::Range, sync::Arc};
 
 /// A verified entry, with the transfers that a quorum of its votes covers.
 #[derive(Debug)]
@@ -74,14 +69,10 @@ pub struct IndexedEntry {
 /// What the caller knows of an entry already. It saves work, and none of it can make an uncertified transfer settle.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Known<'a> {
-    /// Where the vote on its batch found each leaf's accounts.
-    pub rows: Option<&'a [Rows]>,
     /// The leaves that may not have settled yet. The others are passed over.
     pub open: Option<&'a Leaves>,
     /// A record that holds its batch, so that only the certificate need be logged.
     pub batch_record: Option<LogIndex>,
-    /// The peer that it was fetched from. If it is parked, its memory is counted against that peer.
-    pub fetched_from: Option<ValidatorId>,
 }
 
 /// What came of an entry.
@@ -99,8 +90,10 @@ pub struct Settled {
     pub has_parked: bool,
     /// The parked transfers that settled because of it, in order, each as an entry and a leaf.
     pub woken: Vec<(IndexedEntry, usize)>,
-    /// The equivocations whose slots have now settled.
-    pub resolved: Vec<Equivocation>,
+    /// For each of `applied` and then each of `woken`: the permit to vote for it again, if we may.
+    pub permits: Vec<Option<Permit>>,
+    /// The entries that had something parked, and now have not.
+    pub unparked: Vec<LogIndex>,
     /// How many of our locks lost to a conflicting transfer.
     pub beaten: usize,
 }
@@ -112,16 +105,9 @@ impl Settled {
     }
 }
 
-/// Where an entry comes from.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Origin {
-    Network,
-    Replay,
-}
-
 /// The state of one call to [`Safety::apply_entry`].
 struct Settling {
-    origin: Origin,
+    is_replay: bool,
     /// The accounts that have changed, and that have parked transfers.
     to_wake: Vec<Address>,
     settled: Settled,
@@ -129,8 +115,13 @@ struct Settling {
 
 impl Safety {
     /// Applies or parks each transfer that an entry certifies, and logs the entry if any of them was new.
-    pub fn settle(&mut self, certified: CertifiedEntry, known: Known) -> Settled {
-        let settled = self.apply_entry(certified, self.wal.end(), known, Origin::Network);
+    pub fn settle(
+        &mut self,
+        certified: CertifiedEntry,
+        known: Known,
+        hints: &mut dyn Hints,
+    ) -> Settled {
+        let settled = self.apply_entry(certified, known.open, false, hints);
 
         if settled.is_news() {
             let entry = &settled.entry.entry;
@@ -144,30 +135,22 @@ impl Safety {
         settled
     }
 
-    /// Applies or parks each transfer that an entry certifies. Its record has, or would have, this `index`.
+    /// Applies or parks each `open` transfer that an entry certifies. Its record is, or would be, the log's next.
     pub(crate) fn apply_entry(
         &mut self,
         certified: CertifiedEntry,
-        index: LogIndex,
-        known: Known,
-        origin: Origin,
+        open: Option<&Leaves>,
+        is_replay: bool,
+        hints: &mut dyn Hints,
     ) -> Settled {
         let entry = IndexedEntry {
             entry: certified.entry,
             id: certified.id,
-            index,
+            index: self.wal.end(),
         };
         let transfers = entry.entry.transfers();
-        let leaves = certified.runs.into_iter().flatten();
-        let leaves = leaves.filter(|&leaf| known.open.is_none_or(|open| open.contains(leaf)));
-        let rows = match (known.rows, &*entry.entry) {
-            (Some(rows), _) => Cow::Borrowed(rows),
-            (None, Entry::Batch(batch, _)) => Cow::Owned(self.take_rows(batch)),
-            (None, Entry::Receipt(_)) => Cow::Owned(self.ledger.locator().rows(transfers)),
-        };
-
         let mut settling = Settling {
-            origin,
+            is_replay,
             to_wake: Vec::new(),
             settled: Settled {
                 entry: entry.clone(),
@@ -176,20 +159,19 @@ impl Safety {
                 repeated: Vec::new(),
                 has_parked: false,
                 woken: Vec::new(),
-                resolved: Vec::new(),
+                permits: Vec::with_capacity(transfers.len()),
+                unparked: Vec::new(),
                 beaten: 0,
             },
         };
-        let mut prefetcher = Prefetcher::for_settling(transfers, &rows);
-        for leaf in leaves {
-            prefetcher.advance(self, leaf);
-            match self.apply(&transfers[leaf], rows[leaf], index, &mut settling) {
+
+        let leaves = certified.runs.into_iter().flatten();
+        for leaf in leaves.filter(|&leaf| open.is_none_or(|open| open.contains(leaf))) {
+            let rows = hints.rows(self, transfers, leaf);
+            match self.apply(&transfers[leaf], rows, &mut settling) {
                 Applied::Now => settling.settled.applied.push(leaf as u16),
                 Applied::Before => settling.settled.repeated.push(leaf as u16),
-                Applied::NotYet => {
-                    let is_new = self.parked.insert(&entry, leaf, known.fetched_from);
-                    settling.settled.has_parked |= is_new;
-                }
+                Applied::NotYet => settling.settled.has_parked |= self.parked.insert(&entry, leaf),
             }
         }
 
@@ -198,32 +180,20 @@ impl Safety {
     }
 
     /// Applies one certified transfer if the ledger allows it, and then drops what its slot no longer needs.
-    fn apply(
-        &mut self,
-        transfer: &Transfer,
-        rows: Rows,
-        record: LogIndex,
-        settling: &mut Settling,
-    ) -> Applied {
+    fn apply(&mut self, transfer: &Transfer, rows: Rows, settling: &mut Settling) -> Applied {
         let applied = self.ledger.apply(transfer, rows);
         if applied != Applied::Now {
             return applied;
         }
 
-        // The slot's lock goes, and its history takes over. We vote for one transfer in a slot at most, so we may
+        // The slot's lock goes, and a permit takes over. We vote for one transfer in a slot at most, so we may
         // vote for the winner again only if we never voted for another. In a replay we cannot tell, since the record
         // of a lock that lost may have been pruned.
         let is_beaten = self.locks.release(transfer);
-        let is_votable = !is_beaten && settling.origin == Origin::Network;
-        self.history.push(transfer, record, is_votable);
+        let is_votable = !is_beaten && !settling.is_replay;
+        let permit = is_votable.then(|| self.permit_for(transfer));
+        settling.settled.permits.push(permit);
         settling.settled.beaten += usize::from(is_beaten);
-
-        if let Some(proof) = self.equivocations.resolve(transfer) {
-            settling.settled.resolved.push(proof);
-        }
-        if self.forgotten.has(&transfer.sender) {
-            self.bound_forgotten(transfer.sender);
-        }
 
         // The sender's next transfer may have waited for this one, and the recipient's for this credit.
         for account in [transfer.sender, transfer.recipient] {
@@ -243,13 +213,14 @@ impl Safety {
             let entry = entry.clone();
 
             let transfer = &entry.entry.transfers()[leaf];
-            match self.apply(transfer, Rows::UNKNOWN, entry.index, settling) {
+            match self.apply(transfer, [Row::UNKNOWN; 2], settling) {
                 Applied::NotYet => continue,
                 // Another entry brought the same transfer once it could be applied. Look at the next.
                 Applied::Before => settling.to_wake.push(sender),
                 Applied::Now => settling.settled.woken.push((entry, leaf)),
             }
-            self.parked.remove_first(&sender);
+            let unparked = self.parked.remove_first(&sender);
+            settling.settled.unparked.extend(unparked);
         }
     }
 }

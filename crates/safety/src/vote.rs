@@ -13,12 +13,9 @@
 //! included. So it bounds both the locks that an account can leave here, and the length of a receipt, which holds its
 //! run from the start.
 
-use crate::{
-    Instant, LogIndex, Now, Pending, Record, Rows, Safety, Spendable, WallTime,
-    state::{locator::Row, locks::Locking, prefetch::Prefetcher},
-};
+use crate::{Hints, Instant, LogIndex, Now, Pending, Record, Row, Safety, Spendable, WallTime};
 use lantern_protocol::{
-    BASE_DEPTH, Equivocation, Shortfall, SignedBatch, Transfer, Vote,
+    BASE_DEPTH, Batch, Shortfall, SignedBatch, Transfer, Vote,
     wire::{RequestError, VoteRefusal},
 };
 use std::ops::Range;
@@ -30,24 +27,16 @@ pub struct Accepted {
     pub shortfalls: Vec<Shortfall>,
     /// The reason for each shortfall.
     pub refusals: Vec<VoteRefusal>,
-    /// The equivocations that this batch was the first to show.
-    pub equivocations: Vec<Equivocation>,
     /// For each run that locked a free slot: its accepted leaves, from the first such slot on.
     pub newly_locked: Vec<Range<usize>>,
     /// How many runs began with an accepted transfer that had settled already.
     pub revoted: usize,
     /// The record that holds the whole batch, if one was appended.
     pub record: Option<LogIndex>,
-    /// Where each leaf's accounts are in the ledger, so that settling need not search again.
-    pub rows: Vec<Rows>,
 }
 
-/// The accepted part of one run.
-struct Prefix {
-    leaves: Range<usize>,
-    /// The sender's first sequence number that has not settled.
-    next_sequence: u64,
-}
+/// The accepted leaves of one run, and its sender's first sequence number that has not settled.
+pub(crate) type Prefix = (Range<usize>, u64);
 
 impl Safety {
     /// Votes on a batch, and locks every transfer that the vote covers.
@@ -55,12 +44,13 @@ impl Safety {
         &mut self,
         now: Now,
         signed: &SignedBatch,
+        hints: &mut dyn Hints,
     ) -> Result<(Pending<Vote>, Accepted), RequestError> {
         let header = signed.batch.header();
 
         // Check: may we vote on a batch of this age at all, and how much of each run is valid?
         self.check_may_vote(now.wall, WallTime(header.issued))?;
-        let (prefixes, mut accepted) = self.check_runs(signed);
+        let (prefixes, mut accepted) = self.check_runs(&signed.batch, hints);
 
         // Lock the accepted slots.
         let changed = self.lock_prefixes(now.steady, signed, prefixes, &mut accepted);
@@ -79,99 +69,81 @@ impl Safety {
         &mut self,
         now: Now,
         signed: &SignedBatch,
+        hints: &mut dyn Hints,
     ) -> Result<Accepted, RequestError> {
         self.check_may_vote(now.wall, WallTime(signed.batch.header().issued))?;
-        let (prefixes, mut accepted) = self.check_runs(signed);
+        let (prefixes, mut accepted) = self.check_runs(&signed.batch, hints);
         let changed = self.lock_prefixes(now.steady, signed, prefixes, &mut accepted);
         accepted.record = self.log_locks(signed, &accepted.shortfalls, &changed);
         Ok(accepted)
     }
 
     /// Finds the longest valid prefix of each run. A batch has one run for each sender, so runs cannot affect each other.
-    fn check_runs(&mut self, signed: &SignedBatch) -> (Vec<Prefix>, Accepted) {
-        let transfers = signed.batch.transfers();
-        let rows = self.take_rows(&signed.batch);
-        let reserve = self.network.parameters().reserve;
-        let mut prefetcher = Prefetcher::for_voting(transfers, &rows, reserve);
-
+    fn check_runs(&self, batch: &Batch, hints: &mut dyn Hints) -> (Vec<Prefix>, Accepted) {
+        let transfers = batch.transfers();
         let mut prefixes = Vec::with_capacity(transfers.len());
         let mut accepted = Accepted::default();
-        for (number, run) in signed.batch.runs().enumerate() {
-            run.clone().for_each(|leaf| prefetcher.advance(self, leaf));
 
+        for (number, mut run) in batch.runs().enumerate() {
             let first = &transfers[run.start];
-            let account = self.ledger.get_at(&first.sender, rows[run.start].sender);
-            let spendable = self.spendable_of(account);
-            let checked = self.check_run(&transfers[run.clone()], &rows[run.clone()], spendable);
+            let [row, _] = hints.rows(self, transfers, run.start);
+            let spendable = self.spendable_at(&first.sender, row);
 
-            let mut leaves = run.clone();
-            if let Err((length, refusal)) = checked {
-                leaves.end = leaves.start + length;
-                if let VoteRefusal::Conflict(locked) = &refusal {
-                    let proof = Equivocation {
-                        first: **locked,
-                        second: signed.get(leaves.end),
-                    };
-                    if self.learn_equivocation(proof) {
-                        accepted.equivocations.push(proof);
-                    }
-                }
+            if let Err((leaf, refusal)) = self.check_run(transfers, run.clone(), spendable, hints) {
+                run.end = leaf;
                 accepted.shortfalls.push(Shortfall {
                     run: number as u16,
-                    accepted: length as u16,
+                    accepted: run.len() as u16,
                 });
                 accepted.refusals.push(refusal);
             }
 
-            if !leaves.is_empty() && first.sequence < spendable.next_sequence {
+            if !run.is_empty() && first.sequence < spendable.next_sequence {
                 accepted.revoted += 1;
             }
-            prefixes.push(Prefix {
-                leaves,
-                next_sequence: spendable.next_sequence,
-            });
+            prefixes.push((run, spendable.next_sequence));
         }
-
-        accepted.rows = rows;
         (prefixes, accepted)
     }
 
-    /// Accepts all of `run`, or says how many of its transfers are valid, and why the next is not.
+    /// Accepts all of `run`, or says which is its first leaf that is not valid, and why.
     fn check_run(
-        &mut self,
-        run: &[Transfer],
-        rows: &[Rows],
+        &self,
+        transfers: &[Transfer],
+        run: Range<usize>,
         spendable: Spendable,
+        hints: &mut dyn Hints,
     ) -> Result<(), (usize, VoteRefusal)> {
-        let sender = &run[0].sender;
+        let sender = &transfers[run.start].sender;
         let next = spendable.next_sequence;
         let mut available = spendable.amount;
 
         // Rule 1. The transfers of a run are consecutive, so only the first can leave a gap.
-        if run[0].sequence > next {
-            return Err((0, VoteRefusal::Gap { next }));
+        if transfers[run.start].sequence > next {
+            return Err((run.start, VoteRefusal::Gap { next }));
         }
 
         // Nearly every run is short enough to need no stake, and so no second lookup.
         let depth = if run.len() <= BASE_DEPTH.into() {
             BASE_DEPTH
         } else {
-            let stake_address = self.stake_addresses.of(sender);
-            self.depth_bought_by(&stake_address)
+            self.depth_bought_by(&hints.stake_address(sender))
         };
         let locked = self.locks.of(sender);
 
-        for (offset, transfer) in run.iter().enumerate() {
+        for (offset, leaf) in run.enumerate() {
+            let transfer = &transfers[leaf];
+
             // Rule 2.
             if offset >= depth.into() {
-                return Err((offset, VoteRefusal::TooDeep { depth }));
+                return Err((leaf, VoteRefusal::TooDeep { depth }));
             }
 
             // A settled slot has no lock any more. But a vote certifies the whole prefix, so to accept a different
             // transfer here would help to certify a second one for the slot.
             if transfer.sequence < next {
-                if !self.history.is_votable(transfer) {
-                    return Err((offset, VoteRefusal::Settled));
+                if hints.permit(transfer.slot()) != Some(self.permit_for(transfer)) {
+                    return Err((leaf, VoteRefusal::Settled));
                 }
                 continue;
             }
@@ -180,18 +152,19 @@ impl Safety {
             if let Some(lock) = locked.and_then(|locked| locked.get(transfer.sequence))
                 && let Some(other) = lock.against(transfer)
             {
-                return Err((offset, VoteRefusal::Conflict(Box::new(*other))));
+                return Err((leaf, VoteRefusal::Conflict(Box::new(*other))));
             }
 
             // Rule 4.
-            self.spend(&mut available, transfer, rows[offset].recipient)
-                .map_err(|refusal| (offset, refusal))?;
+            let [_, recipient] = hints.rows(self, transfers, leaf);
+            self.spend(&mut available, transfer, recipient)
+                .map_err(|refusal| (leaf, refusal))?;
         }
         Ok(())
     }
 
     /// Takes the amount of `transfer` from `available`, if that covers it and its recipient can be paid.
-    pub(crate) fn spend(
+    pub fn spend(
         &self,
         available: &mut u64,
         transfer: &Transfer,
@@ -201,7 +174,9 @@ impl Safety {
             let available = *available;
             return Err(VoteRefusal::Unfunded { available });
         }
-        if !self.can_open_account(transfer)
+
+        // Every account takes memory for ever, so it costs the reserve to open one.
+        if transfer.amount < self.network.parameters().reserve
             && self.ledger.get_at(&transfer.recipient, recipient).is_none()
         {
             return Err(VoteRefusal::Unopened);
@@ -211,24 +186,26 @@ impl Safety {
         Ok(())
     }
 
-    /// Every account takes memory for ever, so it costs the reserve to open one.
-    fn can_open_account(&self, transfer: &Transfer) -> bool {
-        transfer.amount >= self.network.parameters().reserve
-    }
-
-    /// Locks the slots of `prefixes`. Returns those prefixes whose locks changed, and so must be logged.
-    fn lock_prefixes(
+    /// Locks the unsettled slots of `prefixes`. Returns those prefixes whose locks changed, and so must be logged.
+    pub(crate) fn lock_prefixes(
         &mut self,
         now: Instant,
         signed: &SignedBatch,
         prefixes: Vec<Prefix>,
         accepted: &mut Accepted,
     ) -> Vec<Range<usize>> {
+        let transfers = signed.batch.transfers();
+        let pin = self.locks.pin(signed, now);
         let mut changed = Vec::with_capacity(prefixes.len());
         accepted.newly_locked.reserve(prefixes.len());
-        for prefix in prefixes {
-            let leaves = prefix.leaves;
-            let locking = self.lock_run(now, signed, leaves.clone(), prefix.next_sequence);
+
+        for (leaves, next_sequence) in prefixes {
+            let is_open = |leaf: &usize| transfers[*leaf].sequence >= next_sequence;
+            let Some(first_open) = leaves.clone().find(is_open) else {
+                continue;
+            };
+
+            let locking = self.locks.lock(&pin, first_open..leaves.end);
             if let Some(first) = locking.first_new {
                 accepted.newly_locked.push(first..leaves.end);
             }
@@ -237,22 +214,6 @@ impl Safety {
             }
         }
         changed
-    }
-
-    /// Locks the slots of one accepted `prefix`, except those before `next_sequence`, which have settled.
-    pub(crate) fn lock_run(
-        &mut self,
-        now: Instant,
-        signed: &SignedBatch,
-        prefix: Range<usize>,
-        next_sequence: u64,
-    ) -> Locking {
-        let transfers = signed.batch.transfers();
-        let is_open = |leaf: &usize| transfers[*leaf].sequence >= next_sequence;
-        match prefix.clone().find(is_open) {
-            Some(first_open) => self.locks.lock(signed, first_open..prefix.end, now),
-            None => Locking::default(),
-        }
     }
 
     /// Appends a record of the `changed` prefixes. Returns its index if it holds the whole batch.

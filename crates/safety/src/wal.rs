@@ -69,7 +69,6 @@ impl<T> fmt::Debug for Pending<T> {
 pub struct Wal {
     end: LogIndex,
     synced: LogIndex,
-    weight: u64,
     /// The newest records, which the driver has yet to take.
     untaken: VecDeque<Record>,
 }
@@ -80,7 +79,6 @@ impl Wal {
         Self {
             end,
             synced: end,
-            weight: 0,
             untaken: VecDeque::new(),
         }
     }
@@ -100,30 +98,16 @@ impl Wal {
         self.synced
     }
 
-    /// Roughly how many bytes of records have been replayed or appended since this process started.
-    pub fn weight(&self) -> u64 {
-        self.weight
+    /// The records from [`Self::taken`] on.
+    pub fn untaken(&self) -> impl Iterator<Item = &Record> {
+        self.untaken.iter()
     }
 
     /// Appends `record`, and returns its index.
     pub(crate) fn append(&mut self, record: Record) -> LogIndex {
-        let index = self.count(&record);
         self.untaken.push_back(record);
-        index
-    }
-
-    /// Takes note of a record that was read back from the disk, and returns its index.
-    pub(crate) fn replayed(&mut self, record: &Record) -> LogIndex {
-        let index = self.count(record);
-        self.synced = self.end;
-        index
-    }
-
-    fn count(&mut self, record: &Record) -> LogIndex {
-        let index = self.end;
         self.end.0 += 1;
-        self.weight += record.weight();
-        index
+        LogIndex(self.end.0 - 1)
     }
 
     /// Holds `value` back until every record appended so far is durable.
@@ -155,6 +139,13 @@ impl Wal {
 }
 
 impl Safety {
+    /// Appends a record of the caller's own, which must be of a kind that replay passes over. Returns its index.
+    pub fn log_note(&mut self, note: Record) -> LogIndex {
+        use Record::{Cursors, Jump, Proofs};
+        assert!(matches!(note, Cursors(_) | Jump(_) | Proofs(_)));
+        self.wal.append(note)
+    }
+
     /// The oldest record that the driver has yet to write.
     pub fn take_record(&mut self) -> Option<Record> {
         self.wal.untaken.pop_front()

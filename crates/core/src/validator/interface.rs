@@ -11,12 +11,13 @@ use super::{
     disk::DiskPressure,
     event::Event,
     jobs::{Done, Job},
+    replica::Located,
 };
 use lantern_protocol::{
     Millis, ValidatorId, Verified,
     wire::{ReplyFrame, RequestFrame},
 };
-use lantern_safety::{Located, Record};
+use lantern_safety::Record;
 
 /// How often a driver sends [`Input::Tick`]. Slower only delays things.
 pub const TICK: Millis = 10;
@@ -37,7 +38,7 @@ pub enum Input {
     /// How long gateways' messages now wait between arriving and being handled. A driver with no queue need
     /// never send this.
     Queue(Millis),
-    /// Where the accounts are of the batch in the next input, as a clone of [`locator`](super::Validator::locator)
+    /// Where the accounts are of the batch in the next input, as a copy of [`locator`](super::Validator::locator)
     /// found them. It only saves time, so a driver with one thread need never send this.
     Located(Located),
     /// A job ended.

@@ -13,7 +13,7 @@
 //! | `interface` | The inputs and effects: what a process or a simulator must do to run a validator. |
 //! | `jobs` | Work for other threads. |
 //! | `replica` | Holds the safety core, and the indexes that must stay in step with it. |
-//! | `caller`, `disk`, `event`, `tuning` | Plain types, and every timeout and cap. |
+//! | `caller`, `disk`, `event`, `tuning`, `weight` | Plain types, estimates of their size, and every timeout and cap. |
 
 mod caller;
 mod checkpoint;
@@ -30,15 +30,18 @@ mod replica;
 mod restore;
 mod serve;
 mod tuning;
+mod weight;
 
 pub use caller::{Caller, Connection, Source};
 pub use disk::{Disk, DiskPressure, Snapshot};
 pub use event::Event;
 pub use interface::{Audience, Effect, Input, TICK};
 pub use jobs::{Done, Job};
-pub use lantern_safety::{Located, Locator, Lock, LogIndex, Record, RecoveryState};
+pub use lantern_safety::{Locator, Lock, LogIndex, Record, RecoveryState};
+pub use replica::Located;
 pub use restore::{Damaged, Identity, Restore};
 pub use tuning::{follow::poll_interval, replica::PARKED_BYTES};
+pub use weight::record_weight;
 
 use crate::Time;
 use caller::Return;
@@ -447,9 +450,9 @@ impl Validator {
             settled: safety.ledger().transfers(),
             accounts: safety.ledger().accounts(),
             locked: safety.locks().accounts() as u64,
-            lock_bytes: safety.relog_bytes(),
+            lock_bytes: self.replica.relog_bytes(),
             parked: safety.parked().transfers(),
-            contested: safety.contested_accounts() as u64,
+            contested: self.replica.contested_accounts() as u64,
             checkpoint: self.replica.snapshot_state().transfers,
             fetching: self.checkpoints.download_progress(),
             peers: reached.count() as u16,

@@ -1,14 +1,14 @@
 //! Starting: a checkpoint's accounts, then the log on top.
 //!
-//! [`Replay`] rebuilds all that safety depends on. This rebuilds the feed and the cursors beside it, and finds the
+//! [`Replay`] rebuilds all that safety depends on. This rebuilds the feed, the indexes and the cursors beside it, and finds the
 //! batches that certificates refer to. A restored validator never votes at once: it rejoins first.
 
 use super::{
     Validator,
     disk::{Disk, Snapshot, read_batch},
     event::Event,
-    replica::{Feed, Parts, Replica},
-    tuning::{SAFETY_CACHES, restore::CACHED_BATCHES},
+    replica::{Feed, Indexes, Listed, Parts, Replica},
+    tuning::{replica::PINNED_TRANSFERS, restore::CACHED_BATCHES},
 };
 use crate::Time;
 use lantern_protocol::{
@@ -51,6 +51,7 @@ pub struct Restore {
     snapshot: Option<Snapshot>,
 
     replay: Replay,
+    indexes: Indexes,
     feed: Feed,
     cursors: Cursors,
     batches: CachedBatches,
@@ -68,7 +69,7 @@ impl Restore {
             network: identity.network.clone(),
             me: identity.me,
             key: identity.key,
-            caches: SAFETY_CACHES,
+            max_pinned: PINNED_TRANSFERS,
             hasher: hasher.clone(),
             secret: *secret(b"history")
                 .first_chunk()
@@ -79,6 +80,7 @@ impl Restore {
         let from = Snapshot::index_of(snapshot.as_ref());
         Self {
             replay: Replay::new(setup, state.accounts, from),
+            indexes: Indexes::new(hasher.clone()),
             feed: Feed::new(hasher.clone(), from, state.transfers),
             cursors: Cursors::new(),
             batches: CachedBatches::default(),
@@ -152,10 +154,11 @@ impl Restore {
         match record {
             Record::Certified(batch_record, certificate) => {
                 if let Some(batch) = self.batches.get(batch_record, disk) {
-                    self.replay.recall(index, &Entry::Batch(batch, certificate));
+                    self.indexes
+                        .recall(&self.network, index, &Entry::Batch(batch, certificate));
                 }
             }
-            Record::Learnt(entry) => self.replay.recall(index, &entry),
+            Record::Learnt(entry) => self.indexes.recall(&self.network, index, &entry),
             _ => {}
         }
     }
@@ -164,7 +167,9 @@ impl Restore {
     pub fn record(&mut self, record: Record, disk: &dyn Disk) -> Result<(), Damaged> {
         let index = self.replay.next_index();
         self.batches.keep_from(index, &record);
+        let mut batch_record = None;
         match &record {
+            Record::Certified(earlier, _) => batch_record = Some(*earlier),
             Record::Cursors(cursors) => self.cursors.clone_from(cursors),
             Record::Jump(transfers) => {
                 self.jump = (*transfers == self.state().transfers).then_some(index)
@@ -172,11 +177,14 @@ impl Restore {
             _ => {}
         }
 
-        match self
-            .replay
-            .record(record, |index| self.batches.get(index, disk))
-        {
-            Ok(Some(listed)) => self.feed.push(listed),
+        let batch_at = |index| self.batches.get(index, disk);
+        match self.indexes.replay(&mut self.replay, record, batch_at) {
+            Ok(Some(settled)) => self.feed.push(Listed {
+                index,
+                id: settled.entry.id,
+                listing: settled.listing,
+                batch_record,
+            }),
             Ok(None) => {}
             Err(MissingBatch) => {
                 return Err(Damaged("a certificate's batch is missing from the log"));
@@ -199,7 +207,7 @@ impl Restore {
             let installed = &mut snapshot.installed;
             installed.index = self
                 .jump
-                .unwrap_or_else(|| safety.log_jump(installed.transfers));
+                .unwrap_or_else(|| safety.log_note(Record::Jump(installed.transfers)));
         }
 
         let parts = Parts {
@@ -207,6 +215,7 @@ impl Restore {
             me: self.me,
             hasher: self.hasher,
             safety,
+            indexes: self.indexes,
             feed: self.feed,
             snapshot: self.snapshot,
             parked_limit: self.parked_bytes,

@@ -26,7 +26,7 @@ pub(super) fn account_info(replica: &Replica, address: &Address) -> AccountInfo 
             .flat_map(|locked| locked.iter())
             .map(|lock| lock.signed)
             .collect(),
-        proof: safety.equivocation_by(address).copied(),
+        proof: replica.equivocation_by(address).copied(),
     }
 }
 
@@ -61,7 +61,7 @@ pub(super) fn on_receipt(
         return Err(RequestError::Unsettled);
     }
 
-    let record = safety
+    let record = replica
         .record_that_settled(slot)
         .ok_or(RequestError::NotKept)?;
     net.start_job(replica, Job::lookup(to, Lookup::Receipt(slot, record)));

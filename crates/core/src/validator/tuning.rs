@@ -3,7 +3,7 @@
 //! None of them bears on safety: a bad value costs time or memory, and never a right answer. The few times that
 //! validators must agree on are parameters of the genesis instead. "The full load" is 150,000 transfers a second.
 
-use lantern_safety::{CacheSizes, Duration};
+use lantern_safety::Duration;
 
 /// Records that no message waits for are synced this long after the last sync, since peers can follow only those.
 pub const SYNC_INTERVAL: Duration = Duration(25);
@@ -11,16 +11,6 @@ pub const SYNC_INTERVAL: Duration = Duration(25);
 /// Timeouts stretch by the time that gateways' messages wait for us, since what we lack may be among them. But only by
 /// this much, or a flood could stop us catching up.
 pub const MAX_QUEUE_DELAY: Duration = Duration(3_000);
-
-/// The caches inside the safety core.
-pub const SAFETY_CACHES: CacheSizes = CacheSizes {
-    // Eleven million slots: over a minute of the full load, in which a wallet that missed its receipt can ask again.
-    history_generations: 16,
-    // 42 MB, and well over a second of the full load, by when nearly every lock has settled.
-    pinned_transfers: 1 << 18,
-    // Only senders with runs of over 16 need one, and at the full load fewer than this can be busy at once.
-    stake_addresses: 1 << 14,
-};
 
 /// Starting from the disk.
 pub mod restore {
@@ -32,6 +22,18 @@ pub mod restore {
 pub mod replica {
     use super::Duration;
     use lantern_protocol::Transfer;
+
+    /// How many generations of settled slots are remembered, of up to 700,000 each. That is over a minute of the full
+    /// load, in which a wallet that missed its receipt can ask again.
+    pub const HISTORY_GENERATIONS: usize = 16;
+
+    /// Locks refer into the batches of this many of the latest transfers, and older locks are copied out. It is at most
+    /// 42 MB, and well over a second of the full load, by when nearly every lock has settled.
+    pub const PINNED_TRANSFERS: usize = 1 << 18;
+
+    /// How many senders' stake addresses are cached. Only senders with runs of over 16 need one, and at the full load
+    /// fewer than this can be busy at once.
+    pub const STAKE_ADDRESSES: usize = 1 << 14;
 
     /// The default room for entries that wait for a predecessor or a credit: about eight seconds of the full load.
     pub const PARKED_BYTES: usize = 128 << 20;

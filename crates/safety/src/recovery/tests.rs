@@ -3,7 +3,9 @@ use lantern_protocol::wire::MAX_REPORT;
 
 fn may_vote(node: &mut Node, issued: WallTime) -> Result<(), RequestError> {
     let signed = batch(issued, &[bob(0, 1)]);
-    node.safety.vote(node.now, &signed).map(drop)
+    node.safety
+        .vote(node.now, &signed, &mut node.hints)
+        .map(drop)
 }
 
 fn fence(node: &mut Node, at: WallTime, after: Option<Slot>) -> Result<Report, RequestError> {
@@ -130,7 +132,10 @@ fn a_report_holds_every_lock_that_had_a_vote_by_the_fence() {
 
     // Alice's lock was taken after the fence's time, but then it gets a vote in an older batch too.
     let older = batch(at, &[alice(0, 1)]);
-    node.safety.vote(node.now, &older).map(drop).unwrap();
+    node.safety
+        .vote(node.now, &older, &mut node.hints)
+        .map(drop)
+        .unwrap();
     node.sync();
 
     let mut node = node.crash().joined();
@@ -190,11 +195,9 @@ fn a_long_report_comes_in_pages_that_leave_nothing_out() {
 fn an_adopted_lock_binds_outlives_a_crash_and_is_passed_on() {
     let mut node = Node::wiped();
     let adopted = node.adopt(1, &report([alice(0, 1)])).unwrap();
-    assert_eq!((adopted.senders, adopted.plain), (vec![ALICE], 1));
-    assert_eq!(
-        node.adopt(2, &report([alice(0, 1)])),
-        Ok(Adopted::default())
-    );
+    assert_eq!(adopted.changed, [ReportedLock::from(alice(0, 1)).into()]);
+    let again = node.adopt(2, &report([alice(0, 1)])).unwrap();
+    assert_eq!(again.changed, []);
     node.sync();
 
     let mut node = node.crash().joined();
@@ -211,8 +214,10 @@ fn where_peers_disagree_no_transfer_gets_a_vote() {
     let mut node = Node::wiped();
     node.adopt(1, &report([alice(0, 1)])).unwrap();
     let adopted = node.adopt(2, &report([alice(0, 2)])).unwrap();
-    assert_eq!((adopted.conflicting, adopted.equivocations), (1, 1));
-    assert_eq!(node.safety.largest_forgotten_amount(), 0);
+    let [first, second] = [alice(0, 1), alice(0, 2)];
+    let proof = adopted.changed[0].equivocation();
+    assert_eq!(proof, Some(Equivocation { first, second }));
+    assert!(!adopted.changed[0].has_more);
     node.sync();
 
     let mut node = node.crash().joined();
@@ -225,26 +230,34 @@ fn where_peers_disagree_no_transfer_gets_a_vote() {
 }
 
 #[test]
-fn a_third_transfer_in_a_slot_is_dropped_but_its_size_is_bounded() {
+fn a_third_transfer_in_a_slot_is_dropped_but_that_is_remembered() {
     let third = report([alice(0, 3)]);
     let second_hand = report([ReportedLock {
         has_more: true,
         ..alice(0, 1).into()
     }]);
+    let has_more = |node: &Node| {
+        node.safety
+            .locks()
+            .of(&ALICE)
+            .unwrap()
+            .get(0)
+            .unwrap()
+            .has_more
+    };
     for last in [third, second_hand] {
         let mut node = Node::wiped();
         node.adopt(1, &report([alice(0, 1)])).unwrap();
         node.adopt(2, &report([alice(0, 2)])).unwrap();
         node.adopt(3, &last).unwrap();
         assert_eq!(node.locked(ALICE).len(), 2);
-        assert_eq!(node.safety.largest_forgotten_amount(), FUNDS);
+        assert!(has_more(&node));
         node.sync();
 
         let mut node = node.crash();
-        assert_eq!(node.safety.largest_forgotten_amount(), FUNDS);
+        assert!(has_more(&node));
         node.settle(&[alice(0, 3)]);
-        assert_eq!(node.safety.largest_forgotten_amount(), 0);
-        assert_eq!(node.safety.relog_bytes(), 0);
+        assert_eq!(node.safety.locks().bytes(), 0);
     }
 }
 
@@ -263,12 +276,15 @@ fn a_report_with_a_lock_that_no_honest_peer_can_hold_is_refused_whole() {
 
     for impossible in [alice(17, 1), bob(32, 1), pay(CAROL, 0, BOB, 1)] {
         assert_eq!(
-            node.adopt(1, &report([alice(1, 1), impossible])),
-            Err(ImpossibleLock)
+            node.adopt(1, &report([alice(1, 1), impossible])).err(),
+            Some(ImpossibleLock)
         );
     }
     let in_an_earlier_account = report([alice(17, 1), bob(0, 1)]);
-    assert_eq!(node.adopt(1, &in_an_earlier_account), Err(ImpossibleLock));
+    assert_eq!(
+        node.adopt(1, &in_an_earlier_account).err(),
+        Some(ImpossibleLock)
+    );
     assert_eq!(
         (node.safety.locks().accounts(), node.safety.peers_reported()),
         (0, 0)
@@ -297,15 +313,15 @@ fn an_ordinary_restart_adopts_no_locks() {
 fn a_position_that_we_signed_beyond_our_log_shows_an_old_disk() {
     let mut node = Node::voting();
     let backup = node.disk.clone();
-    let at_backup = node.safety.signed_end().unwrap();
+    let at_backup = node.safety.sign_end().unwrap();
     node.vote(&[alice(0, 1)]);
     assert_eq!(
-        node.safety.signed_end().unwrap(),
+        node.safety.sign_end().unwrap(),
         at_backup,
         "it signs only what is durable"
     );
     node.sync();
-    let later = node.safety.signed_end().unwrap();
+    let later = node.safety.sign_end().unwrap();
     assert!(!node.safety.check_for_old_disk(node.now.wall, &later));
 
     // The restart's own records take the log past that position, and a second crash must not hide it.
@@ -333,13 +349,13 @@ fn a_position_that_we_signed_beyond_our_log_shows_an_old_disk() {
 fn no_position_is_signed_until_joining_is_durable() {
     let mut node = Node::voting().crash();
     node.sync();
-    assert_eq!(node.safety.signed_end(), None);
+    assert_eq!(node.safety.sign_end(), None);
 
     node.safety.resume(node.now.steady);
-    assert_eq!(node.safety.signed_end(), None);
+    assert_eq!(node.safety.sign_end(), None);
     node.sync();
     assert_eq!(
-        node.safety.signed_end().unwrap().statement.index,
+        node.safety.sign_end().unwrap().statement.index,
         node.disk.len() as u64
     );
 }

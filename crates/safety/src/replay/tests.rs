@@ -1,16 +1,18 @@
 use crate::fixture::*;
 
 fn accounts(node: &Node) -> Vec<Account> {
-    let (accounts, end) = node.safety.ledger().copy(0, u32::MAX);
-    assert_eq!(end, SHARDS);
-    accounts
+    let pages = (0..SHARDS).flat_map(|shard| node.safety.ledger().shard(shard));
+    pages.flatten().copied().collect()
 }
 
-/// A validator with one of everything that must last: a balance, a lock, a parked transfer, a proof and a fence.
+/// A validator with one of everything that must last: a balance, a lock, a parked transfer and a fence.
 fn busy_node() -> Node {
     let mut node = Node::wiped().joined();
     let signed = batch(node.now.wall, &[alice(0, 5), alice(1, 1), alice(2, FUNDS)]);
-    let (_, accepted) = node.safety.vote(node.now, &signed).unwrap();
+    let (_, accepted) = node
+        .safety
+        .vote(node.now, &signed, &mut node.hints)
+        .unwrap();
     let known = Known {
         batch_record: accepted.record,
         ..Known::default()
@@ -26,8 +28,6 @@ fn busy_node() -> Node {
         known,
     );
     node.settle(&[bob(1, 7)]);
-    node.safety.learn_equivocation(alice_equivocates(1));
-    node.safety.log_new_equivocations();
     node.sync();
     node
 }
@@ -38,7 +38,6 @@ fn assert_nothing_was_lost(before: &Node, mut after: Node) {
     assert_eq!(after.safety.ledger().transfers(), 1);
     assert_eq!(after.locked(ALICE), [alice(1, 1)]);
     assert_eq!(after.safety.fence(), before.safety.fence());
-    assert!(after.safety.is_frozen(&ALICE));
     assert_eq!(after.settle(&[bob(0, 1)]).woken.len(), 1);
 }
 
@@ -60,7 +59,7 @@ fn pruning_loses_nothing_that_was_logged_again() {
         .sync()
         .into_iter()
         .map(|record| encode(&record).len() as u64);
-    assert!(node.safety.relog_bytes().abs_diff(lengths.sum()) < 16);
+    assert!((node.safety.locks().bytes() as u64).abs_diff(lengths.sum()) < 16);
 
     let pruned = Node::start_on(&accounts(&node), covered, node.disk.clone());
     assert_nothing_was_lost(&node, pruned);
@@ -78,18 +77,12 @@ fn records_that_the_checkpoint_already_holds_do_nothing() {
     let mut node = Node::voting();
     node.vote(&[alice(0, 5)]);
     node.safety.relog_locks();
-    let record = node.settle(&[alice(0, 5)]).entry.index;
+    node.settle(&[alice(0, 5)]);
     node.sync();
 
     let again = Node::start_on(&accounts(&node), LogIndex(0), node.disk.clone());
     assert_eq!(accounts(&again), accounts(&node));
     assert_eq!(again.locked(ALICE), []);
-    assert_eq!(
-        again
-            .safety
-            .record_that_settled(alice(0, 5).transfer.slot()),
-        Some(record)
-    );
 }
 
 /// The record of a lock that this transfer beat may have been pruned.
@@ -105,44 +98,22 @@ fn a_transfer_that_settled_before_a_restart_gets_no_new_vote() {
 }
 
 #[test]
-fn a_recalled_entry_has_its_receipts_found_and_moves_no_money() {
-    let mut replay = replay(&opening_accounts(), LogIndex(9));
-    replay.recall(
-        LogIndex(4),
-        &entry(&batch(WallTime(1), &[alice(0, 5)]), &[]),
-    );
-    assert_eq!(replay.next_index(), LogIndex(9));
-
-    let safety = replay.finish(WallTime(1));
-    assert_eq!(
-        safety.record_that_settled(alice(0, 5).transfer.slot()),
-        Some(LogIndex(4))
-    );
-    assert_eq!(safety.ledger().transfers(), 0);
-}
-
-#[test]
 fn a_certificate_without_its_batch_is_damage() {
     let Entry::Batch(_, certificate) = entry(&batch(WallTime(1), &[alice(0, 5)]), &[]) else {
         unreachable!()
     };
     let mut replay = replay(&opening_accounts(), LogIndex(0));
     assert!(!replay.is_trusted());
-    replay.record(Record::Founded, |_| None).unwrap();
+    replay
+        .record(Record::Founded, |_| None, &mut Permits::default())
+        .unwrap();
     assert!(replay.is_trusted());
+    assert_eq!(replay.next_index(), LogIndex(1));
 
-    let replayed = replay.record(Record::Certified(LogIndex(0), certificate), |_| None);
+    let replayed = replay.record(
+        Record::Certified(LogIndex(0), certificate),
+        |_| None,
+        &mut Permits::default(),
+    );
     assert_eq!(replayed.unwrap_err(), MissingBatch);
-}
-
-#[test]
-fn the_callers_records_are_logged_in_order() {
-    let mut node = Node::voting();
-    node.safety.log_cursors(Vec::new());
-    let jump = node.safety.log_jump(5);
-    assert!(matches!(
-        node.sync()[..],
-        [Record::Cursors(_), Record::Jump(5)]
-    ));
-    assert_eq!(jump.0 + 1, node.disk.len() as u64);
 }

@@ -66,37 +66,6 @@ fn the_ledger_depends_on_the_set_of_transfers_and_not_on_their_order() {
 }
 
 #[test]
-fn a_parked_transfer_is_logged_once_and_counted_against_its_source() {
-    let mut node = Node::voting();
-    let later = entry(&batch(node.now.wall, &alices_run(1..3)), &[]);
-    let weight = entry_weight(&later);
-    let fetched = Known {
-        fetched_from: Some(2),
-        ..Known::default()
-    };
-    assert!(node.settle_entry(later.clone(), fetched).has_parked);
-    assert!(!node.settle_entry(later, fetched).is_news());
-    let unasked = entry_weight(&node.settle(&[bob(1, 1)]).entry.entry);
-
-    let bytes = |parked: &Parked| {
-        let from = |peer| parked.bytes_fetched_from(peer);
-        [
-            parked.unasked_bytes(),
-            parked.fetched_bytes(),
-            from(1),
-            from(2),
-        ]
-    };
-    let parked = node.safety.parked();
-    assert_eq!(bytes(parked), [unasked, weight, 0, weight]);
-    assert_eq!((parked.transfers(), parked.senders().count()), (3, 2));
-
-    node.settle(&[alice(0, 1), bob(0, 1)]);
-    assert_eq!(bytes(node.safety.parked()), [0; 4]);
-    assert_eq!(node.safety.parked().entries().count(), 0);
-}
-
-#[test]
 fn a_parked_transfer_that_settles_by_another_entry_does_not_block_the_next() {
     let mut node = Node::voting();
     node.settle(&alices_run(1..4));
@@ -118,7 +87,10 @@ fn settling_releases_only_its_own_slots_lock() {
 fn a_certificate_is_logged_without_a_batch_that_the_log_holds() {
     let mut node = Node::voting();
     let signed = batch(node.now.wall, &[alice(0, 1), bob(0, 1)]);
-    let (_, accepted) = node.safety.vote(node.now, &signed).unwrap();
+    let (_, accepted) = node
+        .safety
+        .vote(node.now, &signed, &mut node.hints)
+        .unwrap();
 
     let mut certified = CertifiedEntry::new(&network(), entry(&signed, &[]).into());
     assert_eq!(certified.id(), entry(&signed, &[]).id(&network()));
@@ -127,12 +99,15 @@ fn a_certificate_is_logged_without_a_batch_that_the_log_holds() {
     assert!(Arc::ptr_eq(certified.batch().unwrap(), &shared));
 
     let known = Known {
-        rows: Some(&accepted.rows),
         open: Some(&Leaves(vec![0b10])),
         batch_record: accepted.record,
-        fetched_from: None,
     };
-    assert_eq!(node.safety.settle(certified, known).applied, [1]);
+    assert_eq!(
+        node.safety
+            .settle(certified, known, &mut node.hints)
+            .applied,
+        [1]
+    );
     assert!(
         matches!(node.sync()[1], Record::Certified(index, _) if Some(index) == accepted.record)
     );
@@ -143,4 +118,18 @@ fn a_certificate_is_logged_without_a_batch_that_the_log_holds() {
 fn a_certificate_cannot_be_moved_to_another_batch() {
     let [certified, other] = [1, 2].map(|amount| batch(WallTime(1), &[alice(0, amount)]));
     CertifiedEntry::new(&network(), entry(&certified, &[]).into()).share_batch(other.batch);
+}
+
+#[test]
+fn a_parked_transfer_is_logged_once_and_its_entry_kept_until_the_last_wakes() {
+    let mut node = Node::voting();
+    let later = [alice(1, 1), alice(2, 1), bob(1, 1)];
+    let parked = node.settle(&later);
+    assert!(parked.has_parked && !node.settle(&later).is_news());
+    let all = node.safety.parked();
+    assert_eq!((all.transfers(), all.senders().count()), (3, 2));
+
+    assert_eq!(node.settle(&[alice(0, 1)]).unparked, []);
+    assert_eq!(node.settle(&[bob(0, 1)]).unparked, [parked.entry.index]);
+    assert_eq!(node.safety.parked().entries().count(), 0);
 }

@@ -3,7 +3,7 @@
 //! A general hash table keeps its tags apart from its values, which is two cache misses for a lookup. Here
 //! they share a cell of four bytes: the place takes the low bits that it needs, and the tag the rest.
 
-use super::prefetch::prefetch;
+use prefetch_index::prefetch_index;
 use std::sync::{
     Arc,
     atomic::{AtomicU32, Ordering::Relaxed},
@@ -11,9 +11,9 @@ use std::sync::{
 
 /// The first cell is tried at the hash's low bits, then each that follows. Zero is an empty cell.
 ///
-/// A clone shares the cells, so that another thread can search them. Only the original is ever pushed to.
-#[derive(Clone, Debug)]
-pub(super) struct Index {
+/// A [`Locator`](super::Locator) shares the ledger's cells with other threads, which only search them.
+#[derive(Debug)]
+pub struct Index {
     cells: Arc<[AtomicU32]>,
     len: usize,
 }
@@ -29,7 +29,14 @@ impl Index {
         }
     }
 
-    pub fn len(&self) -> usize {
+    /// An index with the same cells. It must never be pushed to, so it may leave this crate only behind a `&`.
+    pub(super) fn share(&self) -> Self {
+        let cells = self.cells.clone();
+        Self { cells, ..*self }
+    }
+
+    /// How many items it has been told of.
+    pub fn count(&self) -> usize {
         self.len
     }
 
@@ -62,8 +69,9 @@ impl Index {
     }
 
     /// Starts to load the first cell that a search for `hash` reads, and does not wait for it.
+    #[inline]
     pub fn prefetch(&self, hash: u64) {
-        prefetch(&self.cells[hash as usize & self.mask()]);
+        prefetch_index(&self.cells, hash as usize & self.mask());
     }
 
     fn search(&self, hash: u64) -> impl Iterator<Item = usize> + use<> {
@@ -80,24 +88,5 @@ impl Index {
     }
 }
 
-#[test]
-fn every_item_is_found_whatever_the_hashes() {
-    let hashes: [fn(u64) -> u64; 4] = [
-        |_| 0,
-        |_| u64::MAX,
-        |n| n << 48,
-        |n| n.wrapping_mul(0x9e37_79b9_7f4a_7c15),
-    ];
-    for (room, hash) in (0..300).flat_map(|room| hashes.map(|hash| (room, hash))) {
-        let mut index = Index::new(room);
-        while !index.is_full() {
-            index.push(hash(index.len() as u64));
-        }
-        assert!(index.len() >= room);
-        assert!(
-            (0..index.len())
-                .all(|place| index.places(hash(place as u64)).any(|found| found == place))
-        );
-        assert!(index.places(hash(1_000)).all(|place| place < index.len()));
-    }
-}
+#[cfg(test)]
+mod tests;

@@ -4,13 +4,8 @@
 //! Accounts are split into shards by their first bits. Growing an index then never stalls a vote, and a
 //! checkpoint can walk the accounts in order of address, a shard at a time.
 
-use super::{
-    Hasher,
-    index::Index,
-    locator::{Locator, Row, Rows},
-    pages::Pages,
-    prefetch::prefetch,
-};
+use super::{Hasher, index::Index, pages::Pages};
+use crate::{Row, Rows};
 use lantern_protocol::{Account, Address, Transfer};
 
 /// How many shards there are.
@@ -29,6 +24,30 @@ pub struct Ledger {
     locator: Locator,
     accounts: u64,
     transfers: u64,
+}
+
+/// The index of each shard.
+#[derive(Debug)]
+pub struct Locator {
+    hasher: Hasher,
+    shards: Vec<Index>,
+}
+
+impl Locator {
+    /// A locator for another thread. It goes on seeing new accounts, until their shard outgrows its index.
+    pub fn share(&self) -> Self {
+        Self {
+            hasher: self.hasher.clone(),
+            shards: self.shards.iter().map(Index::share).collect(),
+        }
+    }
+
+    /// The index to search for `address`, and the hash to search it for.
+    #[inline]
+    pub fn search(&self, address: &Address) -> (&Index, u64) {
+        let hash = self.hasher.hash_one(address);
+        (&self.shards[shard_of(address)], hash)
+    }
 }
 
 /// What became of a certified transfer.
@@ -58,7 +77,8 @@ impl Ledger {
 
     /// Applies a certified transfer, if it is next in its account and the balance covers it.
     pub(crate) fn apply(&mut self, transfer: &Transfer, rows: Rows) -> Applied {
-        let Some(sender) = self.get_mut(&transfer.sender, rows.sender) else {
+        let [senders_row, recipients_row] = rows;
+        let Some(sender) = self.get_mut(&transfer.sender, senders_row) else {
             return Applied::NotYet;
         };
         if transfer.sequence < sender.next {
@@ -73,7 +93,7 @@ impl Ledger {
         sender.debited += u128::from(transfer.amount);
         self.transfers += 1;
 
-        match self.get_mut(&transfer.recipient, rows.recipient) {
+        match self.get_mut(&transfer.recipient, recipients_row) {
             // No balance exceeds the supply, which fits.
             Some(recipient) => recipient.balance += transfer.amount,
             None => self.insert(Account {
@@ -101,26 +121,13 @@ impl Ledger {
         self.shards[shard].iter()
     }
 
-    /// A copy of the shards from `start` on, until it has `accounts` or all. Also returns where it stopped.
-    pub fn copy(&self, start: usize, accounts: u32) -> (Vec<Account>, usize) {
-        let mut copy = Vec::new();
-        let mut end = start;
-        while end < SHARDS && copy.len() < accounts as usize {
-            copy.reserve(self.locator.shards[end].len());
-            self.shard(end)
-                .for_each(|page| copy.extend_from_slice(page));
-            end += 1;
-        }
-        (copy, end)
-    }
-
     /// The account, if it exists.
     pub fn get(&self, address: &Address) -> Option<&Account> {
         self.get_at(address, Row::UNKNOWN)
     }
 
     /// The same as [`Self::get`], and quicker if `row` is right.
-    pub(crate) fn get_at(&self, address: &Address, row: Row) -> Option<&Account> {
+    pub fn get_at(&self, address: &Address, row: Row) -> Option<&Account> {
         self.shards[shard_of(address)].get(self.find(address, row)?)
     }
 
@@ -129,50 +136,15 @@ impl Ledger {
         self.get(address).map_or(0, |account| account.next)
     }
 
-    /// What finds accounts' rows. A clone of it may be used on any thread.
+    /// What finds accounts' rows.
     pub fn locator(&self) -> &Locator {
         &self.locator
     }
 
-    /// Whether every one of up to a few hundred `transfers` has its slot settled.
-    pub(crate) fn has_passed(&self, transfers: &[&Transfer]) -> bool {
-        let senders = transfers.iter().map(|transfer| &transfer.sender);
-        let rows = self.locator.find_each(senders.clone());
-        let wanted: Vec<_> = senders.zip(rows).collect();
-        self.prefetch(&wanted);
-
-        transfers
-            .iter()
-            .zip(wanted)
-            .all(|(transfer, (sender, row))| {
-                self.get_at(sender, row)
-                    .is_some_and(|account| transfer.sequence < account.next)
-            })
-    }
-
-    /// Starts to load the account at each row. Where there is none, it starts on the search for the address instead.
-    pub(super) fn prefetch(&self, wanted: &[(&Address, Row)]) {
-        for (address, _) in wanted {
-            self.shards[shard_of(address)].prefetch();
-        }
-
-        let mut accounts = Vec::with_capacity(wanted.len());
-        let mut searches = Vec::new();
-        for &(address, Row(at)) in wanted {
-            match self.shards[shard_of(address)].get(at as usize) {
-                Some(account) => accounts.push(account),
-                None => searches.push(self.locator.search(address)),
-            }
-        }
-
-        for (index, hash) in searches {
-            index.prefetch(hash);
-        }
-        for account in accounts {
-            // An account may lie across two cache lines.
-            prefetch(&account.debited);
-            prefetch(&account.address.0[31]);
-        }
+    /// Whichever account is at `row` in the shard of `address`. This does not read it, so that it can be prefetched.
+    #[inline]
+    pub fn peek(&self, address: &Address, Row(at): Row) -> Option<&Account> {
+        self.shards[shard_of(address)].get(at as usize)
     }
 
     /// Adds an account that does not exist yet.
@@ -183,7 +155,7 @@ impl Ledger {
         let hasher = &self.locator.hasher;
 
         if index.is_full() {
-            *index = Index::new(index.len() + 1);
+            *index = Index::new(index.count() + 1);
             for earlier in accounts.iter().flatten() {
                 index.push(hasher.hash_one(earlier.address));
             }
@@ -215,83 +187,5 @@ impl Ledger {
     }
 }
 
-#[test]
-fn a_wrong_row_changes_no_outcome() {
-    // These share a shard, so each row but the last two holds someone's account.
-    let address = |number: u8| Address(std::array::from_fn(|at| if at == 31 { number } else { 7 }));
-    let rows = [Row(0), Row(1), Row(2), Row(3), Row::UNKNOWN];
-
-    for (sender, recipient) in rows
-        .into_iter()
-        .flat_map(|sender| rows.map(|recipient| (sender, recipient)))
-    {
-        let mut ledger = Ledger::new(Hasher::with_seeds(1, 2, 3, 4), 0);
-        for number in 0..3 {
-            ledger.insert(Account {
-                address: address(number),
-                balance: 10,
-                ..Account::default()
-            });
-        }
-
-        for (sequence, to) in [(0, 1), (1, 3)] {
-            let reference = lantern_protocol::Reference::default();
-            let transfer = Transfer {
-                sender: address(0),
-                sequence,
-                recipient: address(to),
-                amount: 4,
-                reference,
-            };
-            assert_eq!(
-                ledger.apply(&transfer, Rows { sender, recipient }),
-                Applied::Now
-            );
-        }
-
-        let balance = |number| {
-            ledger
-                .get_at(&address(number), sender)
-                .map(|account| account.balance)
-        };
-        assert_eq!(
-            [0, 1, 2, 3, 4].map(balance),
-            [Some(2), Some(14), Some(10), Some(4), None]
-        );
-    }
-}
-
-#[test]
-fn a_clone_of_the_locator_finds_later_accounts_until_their_shard_outgrows_its_index() {
-    let account = |number: u8| Account {
-        address: Address(std::array::from_fn(|at| if at == 31 { number } else { 7 })),
-        ..Account::default()
-    };
-    let mut ledger = Ledger::new(Hasher::with_seeds(1, 2, 3, 4), 10 * SHARDS as u64);
-    let early = ledger.locator().clone();
-    (0..100).for_each(|number| ledger.insert(account(number)));
-
-    let row =
-        |locator: &Locator, number| locator.find_each([&account(number).address].into_iter())[0].0;
-    assert_eq!(
-        [5, 99].map(|number| row(&early, number)),
-        [5, Row::UNKNOWN.0]
-    );
-    assert_eq!([5, 99].map(|number| row(ledger.locator(), number)), [5, 99]);
-}
-
-#[test]
-fn a_copy_walks_the_shards_in_order_of_address() {
-    let account = |byte: u8| Account {
-        address: Address([byte; 32]),
-        ..Account::default()
-    };
-    let mut ledger = Ledger::new(Hasher::with_seeds(1, 2, 3, 4), 0);
-    for byte in [200, 3, 90] {
-        ledger.insert(account(byte));
-    }
-
-    let (first, end) = ledger.copy(0, 2);
-    assert_eq!(first, [account(3), account(90)]);
-    assert_eq!(ledger.copy(end, 2), (vec![account(200)], SHARDS));
-}
+#[cfg(test)]
+mod tests;

@@ -4,134 +4,32 @@
 //! locked: this vote, with others that we have not seen, may be in a certificate that a merchant already holds.
 //!
 //! Recovery also takes locks, on what peers report, since a forgotten vote may have been for any of that. If they report
-//! a second transfer for a slot, it is added as the lock's *rival*, and then neither gets a vote. So a lock can come to
-//! refuse more, but never less.
+//! a second transfer for a slot, it is added as the lock's *rival*, and then neither gets a vote.
 //!
 //! Since locks can last for ever, their number needs a bound. An account's locks lie within its depth (see `vote.rs`) of
 //! its next sequence, and each holds at most two transfers. Opening an account, or raising its depth, costs money in
 //! units of the genesis's *reserve*. That comes to at most 32 transfers for each reserve that was given up.
-//!
-//! Usually an account's only locks are those of one vote. They are then kept as a reference into the batch, and copied
-//! out only if they change or last. Nothing outside this module can tell which.
 
-mod account;
-mod pinned;
+mod lock;
+mod locked;
 mod table;
 
-pub use account::Locked;
+pub use lock::Lock;
+pub use locked::Locked;
 
 use crate::{Hasher, Instant, Safety, WallTime};
-use account::{Account, Copies, Form};
-use borsh::{BorshDeserialize, BorshSerialize};
-use lantern_protocol::{
-    Address, Equivocation, SignedBatch, SignedTransfer, Slot, Transfer, wire::ReportedLock,
+use lantern_protocol::{Address, SignedBatch, Slot, Transfer, wire::ReportedLock};
+use lock::PLAIN_LOCK_BYTES;
+use locked::{Copies, Form, Pin};
+use std::{
+    collections::VecDeque,
+    ops::Range,
+    sync::{Arc, Weak},
 };
-use pinned::{Number, Pinned};
-use std::{collections::VecDeque, ops::Range};
 use table::{Place, Table};
 
-/// What a signed transfer takes in the log, and what a lock takes beside its transfers.
-const SIGNED_BYTES: usize = Transfer::SIZE + 64;
-const LOCK_BYTES: usize = 10;
-/// What a lock with no rival takes.
-const PLAIN_LOCK_BYTES: usize = LOCK_BYTES + SIGNED_BYTES;
-
-/// What binds this validator's votes in one slot.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct Lock {
-    /// The locked transfer.
-    pub signed: SignedTransfer,
-    /// A second transfer that a forgotten vote may have been for. Then no transfer gets a vote here, so a third could
-    /// bind us no further.
-    pub(crate) conflicting: Option<Box<SignedTransfer>>,
-    /// Whether a third was reported and dropped. It may be the certified one, and reads must allow for that (P8).
-    pub(crate) has_more: bool,
-    /// No later than the issue of any batch in which it got a vote. A recovering peer needs to hear only of locks from
-    /// before its fence.
-    pub(crate) issued: WallTime,
-}
-
-impl Lock {
-    /// The lock that a vote takes on one leaf of a batch.
-    fn voted(signed: &SignedBatch, leaf: usize) -> Self {
-        Self {
-            signed: signed.get(leaf),
-            conflicting: None,
-            has_more: false,
-            issued: WallTime(signed.batch.header().issued),
-        }
-    }
-
-    pub(crate) fn sequence(&self) -> u64 {
-        self.signed.transfer.sequence
-    }
-
-    /// The locked transfer, and its rival.
-    pub(crate) fn candidates(&self) -> impl Iterator<Item = &SignedTransfer> {
-        std::iter::once(&self.signed).chain(self.conflicting.as_deref())
-    }
-
-    /// What stops `transfer` from getting a vote.
-    pub fn against(&self, transfer: &Transfer) -> Option<&SignedTransfer> {
-        self.candidates()
-            .find(|candidate| candidate.transfer != *transfer)
-    }
-
-    /// The proof that its sender equivocated, if it has a rival.
-    pub fn equivocation(&self) -> Option<Equivocation> {
-        Some(Equivocation {
-            first: self.signed,
-            second: **self.conflicting.as_ref()?,
-        })
-    }
-
-    /// How many bytes it takes in the log.
-    pub(crate) fn bytes(&self) -> usize {
-        LOCK_BYTES + SIGNED_BYTES * self.candidates().count()
-    }
-
-    /// What a report says of it.
-    pub(crate) fn held(&self) -> ReportedLock {
-        ReportedLock {
-            signed: self.signed,
-            conflicting: self.conflicting.as_deref().copied(),
-            has_more: self.has_more,
-        }
-    }
-
-    /// Takes in what a peer holds in the same slot. Returns whether that changed anything.
-    fn merge(&mut self, held: &ReportedLock) -> bool {
-        let before = (self.conflicting.is_some(), self.has_more, self.issued);
-        for candidate in held.candidates() {
-            if self
-                .candidates()
-                .any(|kept| kept.transfer == candidate.transfer)
-            {
-                continue;
-            }
-            match self.conflicting {
-                None => self.conflicting = Some(Box::new(*candidate)),
-                Some(_) => self.has_more = true,
-            }
-        }
-        self.has_more |= held.has_more;
-
-        // Nothing says when the forgotten vote was cast, so every later recovery must be told of it.
-        self.issued = WallTime::ZERO;
-        before != (self.conflicting.is_some(), self.has_more, self.issued)
-    }
-}
-
-impl From<ReportedLock> for Lock {
-    fn from(held: ReportedLock) -> Self {
-        Self {
-            signed: held.signed,
-            conflicting: held.conflicting.map(Box::new),
-            has_more: held.has_more,
-            issued: WallTime::ZERO,
-        }
-    }
-}
+/// What a pinned batch costs beyond its transfers, counted in transfers.
+const PIN_OVERHEAD: usize = 8;
 
 /// What locking one run did.
 #[derive(Debug, Default, PartialEq, Eq)]
@@ -142,39 +40,27 @@ pub(crate) struct Locking {
     pub first_new: Option<usize>,
 }
 
-/// Sums over all the locks.
-#[derive(Debug, Default)]
-struct Totals {
-    bytes: usize,
-}
-
-impl Totals {
-    fn add(&mut self, lock: &Lock) {
-        self.bytes += lock.bytes();
-    }
-
-    fn remove(&mut self, lock: &Lock) {
-        self.bytes -= lock.bytes();
-    }
-}
-
 /// Every account that has an open lock.
 #[derive(Debug)]
 pub struct Locks {
     hasher: Hasher,
-    accounts: Table,
-    pinned: Pinned,
-    totals: Totals,
+    accounts: Table<Locked>,
+    bytes: usize,
+    /// The batches that locks may refer into, oldest first, each with its cost in transfers.
+    pins: VecDeque<(Weak<Pin>, usize)>,
+    pinned: usize,
+    max_pinned: usize,
 }
 
 impl Locks {
     pub(crate) fn new(hasher: Hasher, max_pinned: usize) -> Self {
-        let pinned = Pinned::new(max_pinned);
         Self {
             hasher,
             accounts: Table::new(),
-            pinned,
-            totals: Totals::default(),
+            bytes: 0,
+            pins: VecDeque::new(),
+            pinned: 0,
+            max_pinned,
         }
     }
 
@@ -184,43 +70,30 @@ impl Locks {
     }
 
     /// How many bytes it takes to write them all to the log.
-    pub(crate) fn bytes(&self) -> usize {
-        self.totals.bytes
+    pub fn bytes(&self) -> usize {
+        self.bytes
     }
 
-    /// Each account that has an open lock, in no particular order.
-    pub fn iter(&self) -> impl Iterator<Item = (&Address, Locked<'_>)> {
-        self.accounts
-            .iter()
-            .map(|account| (account.sender(&self.pinned), account.locked(&self.pinned)))
+    /// Each account's open locks, in no particular order.
+    pub fn iter(&self) -> impl Iterator<Item = &Locked> {
+        self.accounts.iter()
     }
 
     /// The open locks of `sender`, if it has any.
-    pub fn of(&self, sender: &Address) -> Option<Locked<'_>> {
-        let account = self.accounts.get(self.find(sender)?);
-        Some(account.locked(&self.pinned))
+    pub fn of(&self, sender: &Address) -> Option<&Locked> {
+        Some(self.accounts.get(self.find(sender)?))
+    }
+
+    /// Whether `slot` is locked.
+    pub fn has(&self, slot: Slot) -> bool {
+        let locked = self.of(&slot.sender);
+        locked.is_some_and(|locked| locked.position(slot.sequence).is_some())
     }
 
     #[inline]
     fn find(&self, sender: &Address) -> Option<Place> {
-        let is_senders = |account: &Account| account.sender(&self.pinned) == sender;
-        self.accounts.find(self.hasher.hash_one(sender), is_senders)
-    }
-
-    pub(crate) fn set_tried_at(&mut self, sender: &Address, at: Instant) {
-        if let Some(place) = self.find(sender) {
-            self.accounts
-                .get_mut(place)
-                .copies(&mut self.pinned)
-                .tried_at = at;
-        }
-    }
-
-    /// Whether `slot` is locked. Of one that ever was, this says whether it has yet to settle, and unlike the
-    /// ledger it is seldom a cache miss.
-    pub fn has(&self, slot: Slot) -> bool {
-        self.of(&slot.sender)
-            .is_some_and(|locked| locked.has(slot.sequence))
+        let hash = self.hasher.hash_one(sender);
+        self.accounts.find(hash, |locked| locked.sender() == sender)
     }
 
     /// At most `limit` locks, in order, of the slots `after` one. It leaves out only accounts whose locks were all
@@ -233,25 +106,25 @@ impl Locks {
     ) -> Vec<ReportedLock> {
         let first_sender = after.map(|slot| slot.sender);
         let mut accounts: Vec<_> = (self.iter())
-            .filter(|(sender, _)| Some(**sender) >= first_sender)
-            .filter(|(_, locked)| locked.iter().any(|lock| lock.issued <= time))
+            .filter(|locked| Some(*locked.sender()) >= first_sender)
+            .filter(|locked| locked.iter().any(|lock| lock.issued <= time))
             .collect();
 
         // Each account has a lock, so this many fill the page, even if the first was wholly on the last page.
         let enough = limit + 1;
         if accounts.len() > enough {
-            accounts.select_nth_unstable_by_key(enough, |(sender, _)| **sender);
+            accounts.select_nth_unstable_by_key(enough, |locked| *locked.sender());
             accounts.truncate(enough);
         }
-        accounts.sort_unstable_by_key(|(sender, _)| **sender);
+        accounts.sort_unstable_by_key(|locked| *locked.sender());
 
-        let locks = accounts.into_iter().flat_map(|(_, locked)| locked.iter());
+        let locks = accounts.into_iter().flat_map(|locked| locked.iter());
         let later = locks.filter(|lock| Some(lock.signed.transfer.slot()) > after);
         later.take(limit).map(|lock| lock.held()).collect()
     }
 
     /// Starts to load the places in the table where the senders of `transfers` are, or would be.
-    pub(super) fn prefetch(&self, transfers: &[Transfer]) {
+    pub fn prefetch(&self, transfers: &[Transfer]) {
         let hash = |transfer: &Transfer| self.hasher.hash_one(transfer.sender);
         let hashes: Vec<_> = transfers.iter().map(hash).collect();
         for hash in hashes {
@@ -259,48 +132,61 @@ impl Locks {
         }
     }
 
-    /// The locks of `sender`, for adding at least one, and the totals that must count it.
-    fn open(&mut self, sender: Address) -> (&mut Copies, &mut Totals) {
+    /// Prepares to [lock](Self::lock) some of `signed`. One lock that lasts would keep its whole batch in memory, so this
+    /// also copies out the locks that still refer into the oldest batches.
+    pub(crate) fn pin(&mut self, signed: &SignedBatch, voted_at: Instant) -> Arc<Pin> {
+        let cost = signed.signatures.len() + PIN_OVERHEAD;
+        self.pinned += cost;
+        while self.pinned > self.max_pinned
+            && let Some((oldest, oldest_cost)) = self.pins.pop_front()
+        {
+            self.pinned -= oldest_cost;
+            if let Some(oldest) = oldest.upgrade() {
+                self.copy_out_of(&oldest);
+            }
+        }
+
+        let signed = signed.clone();
+        let pin = Arc::new(Pin { signed, voted_at });
+        self.pins.push_back((Arc::downgrade(&pin), cost));
+        pin
+    }
+
+    fn copy_out_of(&mut self, old: &Arc<Pin>) {
+        let is_in_old =
+            |locked: &Locked| matches!(&locked.0, Form::InBatch(pin, _) if Arc::ptr_eq(pin, old));
+        for transfer in old.signed.batch.transfers() {
+            let hash = self.hasher.hash_one(transfer.sender);
+            if let Some(place) = self.accounts.find(hash, is_in_old) {
+                self.accounts.get_mut(place).copies();
+            }
+        }
+    }
+
+    /// The locks of `sender`, for adding at least one, and the count of bytes that must include it.
+    fn open(&mut self, sender: Address) -> (&mut Copies, &mut usize) {
         let place = self.find(&sender).unwrap_or_else(|| {
             let copies = Copies {
                 sender,
-                locks: VecDeque::new(),
-                tried_at: Instant::ZERO,
+                ..Copies::default()
             };
-            self.accounts.insert(Account {
-                hash: self.hasher.hash_one(sender),
-                form: Form::Copied(Box::new(copies)),
-            })
+            let locked = Locked(Form::Copied(Box::new(copies)));
+            self.accounts.insert(self.hasher.hash_one(sender), locked)
         });
-
-        let copies = self.accounts.get_mut(place).copies(&mut self.pinned);
-        (copies, &mut self.totals)
+        (self.accounts.get_mut(place).copies(), &mut self.bytes)
     }
 
-    /// Locks the `leaves` of `signed`, which are one or more of one run.
-    pub(crate) fn lock(
-        &mut self,
-        signed: &SignedBatch,
-        leaves: Range<usize>,
-        now: Instant,
-    ) -> Locking {
-        let sender = &signed.batch.transfers()[leaves.start].sender;
+    /// Locks the `leaves` of a batch, which are one or more of one run.
+    pub(crate) fn lock(&mut self, pin: &Arc<Pin>, leaves: Range<usize>) -> Locking {
+        let sender = &pin.signed.batch.transfers()[leaves.start].sender;
         if self.find(sender).is_some() {
-            return self.lock_beside_others(signed, leaves, now);
+            return self.lock_beside_others(pin, leaves);
         }
 
-        let hash = self.hasher.hash_one(sender);
-        let number = self.pinned.pin(signed, now);
-        let form = Form::InBatch {
-            number,
-            leaves: leaves.start as u16..leaves.end as u16,
-        };
-        self.accounts.insert(Account { hash, form });
-        self.totals.bytes += leaves.len() * PLAIN_LOCK_BYTES;
-
-        while let Some(oldest) = self.pinned.excess() {
-            self.copy_out_of(oldest);
-        }
+        let form = Form::InBatch(pin.clone(), leaves.start as u16..leaves.end as u16);
+        self.accounts
+            .insert(self.hasher.hash_one(sender), Locked(form));
+        self.bytes += leaves.len() * PLAIN_LOCK_BYTES;
         Locking {
             is_changed: true,
             first_new: Some(leaves.start),
@@ -308,15 +194,11 @@ impl Locks {
     }
 
     /// As [`Self::lock`], for an account that has locks already.
-    fn lock_beside_others(
-        &mut self,
-        signed: &SignedBatch,
-        leaves: Range<usize>,
-        now: Instant,
-    ) -> Locking {
+    fn lock_beside_others(&mut self, pin: &Pin, leaves: Range<usize>) -> Locking {
+        let signed = &pin.signed;
         let transfers = signed.batch.transfers();
-        let (copies, totals) = self.open(transfers[leaves.start].sender);
-        copies.tried_at = now;
+        let (copies, bytes) = self.open(transfers[leaves.start].sender);
+        copies.tried_at = pin.voted_at;
 
         let mut locking = Locking::default();
         for leaf in leaves {
@@ -326,7 +208,7 @@ impl Locks {
                 "a vote is only ever for the locked transfer"
             );
             if is_new {
-                totals.add(lock);
+                *bytes += PLAIN_LOCK_BYTES;
                 locking.first_new.get_or_insert(leaf);
                 locking.is_changed = true;
             } else if WallTime(signed.batch.header().issued) < lock.issued {
@@ -339,39 +221,25 @@ impl Locks {
         locking
     }
 
-    /// Copies the locks that refer into one batch, which unpins it.
-    fn copy_out_of(&mut self, batch_number: Number) {
-        let batch = self.pinned.get(batch_number).signed.batch.clone();
-        for run in batch.runs() {
-            let hash = self.hasher.hash_one(batch.transfers()[run.start].sender);
-            let is_in_batch = |account: &Account| matches!(account.form, Form::InBatch { number, .. } if number == batch_number);
-            if let Some(place) = self.accounts.find(hash, is_in_batch) {
-                self.accounts.get_mut(place).copies(&mut self.pinned);
-            }
-        }
-    }
-
     /// Takes on what a peer holds in an unsettled slot. Returns the slot's lock, if that changed.
-    pub(crate) fn adopt(&mut self, held: &ReportedLock) -> Option<&Lock> {
-        let (locked, totals) = self.open(held.slot().sender);
-        let (lock, is_new) = locked.get_or_insert(held.clone().into());
-        if !is_new {
-            totals.remove(lock);
-        }
+    pub(crate) fn adopt(&mut self, held: &ReportedLock) -> Option<Lock> {
+        let (copies, bytes) = self.open(held.slot().sender);
+        let (lock, is_new) = copies.get_or_insert(held.clone().into());
+        let old_bytes = if is_new { 0 } else { lock.bytes() };
 
         let is_changed = is_new || lock.merge(held);
-        totals.add(lock);
-        is_changed.then_some(lock)
+        *bytes += lock.bytes() - old_bytes;
+        is_changed.then(|| lock.clone())
     }
 
     /// Puts back a lock from the log, in place of any that an earlier record left in its slot. That can only be an older
     /// copy of the same lock, so invariant 2 holds.
     pub(crate) fn restore(&mut self, restored: Lock) {
-        let (locked, totals) = self.open(restored.signed.transfer.sender);
-        totals.add(&restored);
-        let (lock, is_new) = locked.get_or_insert(restored.clone());
+        let (copies, bytes) = self.open(restored.signed.transfer.sender);
+        *bytes += restored.bytes();
+        let (lock, is_new) = copies.get_or_insert(restored.clone());
         if !is_new {
-            totals.remove(&std::mem::replace(lock, restored));
+            *bytes -= std::mem::replace(lock, restored).bytes();
         }
     }
 
@@ -381,45 +249,40 @@ impl Locks {
             return false;
         };
 
-        match &mut self.accounts.get_mut(place).form {
-            Form::InBatch { number, leaves } => {
-                let locked =
-                    &self.pinned.get(*number).signed.batch.transfers()[usize::from(leaves.start)];
-                if locked.sequence != settled.sequence {
+        // Slots settle in order, so only the first lock can be on this one.
+        let locked = self.accounts.get_mut(place);
+        let (is_beaten, bytes) = match &mut locked.0 {
+            Form::InBatch(pin, leaves) => {
+                let first = &pin.signed.batch.transfers()[usize::from(leaves.start)];
+                if first.sequence != settled.sequence {
                     return false;
                 }
-                let is_beaten = locked != settled;
-
-                self.totals.bytes -= PLAIN_LOCK_BYTES;
                 leaves.start += 1;
-                if leaves.start == leaves.end {
-                    self.pinned.unpin(*number);
-                    self.accounts.remove(place);
-                }
-                is_beaten
+                (first != settled, PLAIN_LOCK_BYTES)
             }
             Form::Copied(copies) => {
-                let Some(lock) = copies
-                    .locks
-                    .pop_front_if(|lock| lock.sequence() == settled.sequence)
-                else {
+                let is_on_slot = |lock: &mut Lock| lock.sequence() == settled.sequence;
+                let Some(first) = copies.locks.pop_front_if(is_on_slot) else {
                     return false;
                 };
-
-                self.totals.remove(&lock);
-                if copies.locks.is_empty() {
-                    self.accounts.remove(place);
-                }
-                lock.against(settled).is_some()
+                (first.against(settled).is_some(), first.bytes())
             }
+        };
+
+        self.bytes -= bytes;
+        if locked.count() == 0 {
+            self.accounts.remove(place);
         }
+        is_beaten
     }
 }
 
 impl Safety {
     /// Sets the [`Locked::tried_at`] of `sender`'s locks. No rule here reads it.
     pub fn set_tried_at(&mut self, sender: &Address, at: Instant) {
-        self.locks.set_tried_at(sender, at);
+        if let Some(place) = self.locks.find(sender) {
+            self.locks.accounts.get_mut(place).copies().tried_at = at;
+        }
     }
 }
 

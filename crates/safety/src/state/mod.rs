@@ -1,18 +1,19 @@
 //! The data structures under the rules. Outside this crate they can be read, and not changed.
 //!
-//! `ledger`, `locks`, `history`, `parked` and `forgotten` each keep a rule. The others are only there for speed, and know
-//! nothing of money: `index`, `pages`, `locator`, `prefetch`, `stakes`, and the files under `locks/`.
+//! `ledger`, `locks` and `parked` each keep a rule. `index`, `pages` and `locks/table` are plain containers. They
+//! know nothing of money, but one that lost an item would lose an account or a lock, so they belong to the audit.
 
-pub mod forgotten;
-pub mod history;
 mod index;
-pub mod ledger;
-pub mod locator;
-pub mod locks;
+mod ledger;
+mod locks;
 mod pages;
-pub mod parked;
-pub mod prefetch;
-pub mod stakes;
+mod parked;
+
+pub use index::Index;
+pub(crate) use ledger::Applied;
+pub use ledger::{Ledger, Locator, SHARDS, shard_of};
+pub use locks::{Lock, Locked, Locks};
+pub use parked::Parked;
 
 /// It gets a secret key at each start, so that nobody can choose keys that collide, and a simulation still repeats.
 pub type Hasher = ahash::RandomState;

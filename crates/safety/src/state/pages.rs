@@ -1,6 +1,5 @@
 //! The list that holds one shard's accounts.
 
-use super::prefetch::prefetch;
 use lantern_protocol::Account;
 
 /// A list that grows without moving. Shards fill at the same pace, so if each moved to a larger block, none
@@ -32,6 +31,7 @@ impl Pages {
             .map(Vec::as_slice)
     }
 
+    #[inline]
     pub fn get(&self, at: usize) -> Option<&Account> {
         match at.checked_sub(self.first.len()) {
             None => Some(&self.first[at]),
@@ -47,11 +47,6 @@ impl Pages {
                 .get_mut(at / Self::SIZE)?
                 .get_mut(at % Self::SIZE),
         }
-    }
-
-    /// Starts to load the part of `self` that [`Self::get`] reads first.
-    pub fn prefetch(&self) {
-        prefetch(&self.first);
     }
 
     pub fn push(&mut self, account: Account) {
@@ -72,29 +67,5 @@ impl Pages {
     }
 }
 
-#[test]
-fn pages_keep_their_order_however_many_accounts_were_expected() {
-    const COUNT: usize = 3 * Pages::SIZE;
-    for expected in [0, 1, Pages::SIZE + 1, COUNT, COUNT + 1] {
-        let mut pages = Pages::new(expected);
-        (0..COUNT as u64).for_each(|next| {
-            pages.push(Account {
-                next,
-                ..Account::default()
-            })
-        });
-
-        assert!(
-            pages
-                .iter()
-                .flatten()
-                .map(|account| account.next)
-                .eq(0..COUNT as u64)
-        );
-        for at in 0..=COUNT {
-            let next = (at < COUNT).then_some(at as u64);
-            assert_eq!(pages.get(at).map(|account| account.next), next);
-            assert_eq!(pages.get_mut(at).map(|account| account.next), next);
-        }
-    }
-}
+#[cfg(test)]
+mod tests;

@@ -4,7 +4,10 @@ use crate::fixture::*;
 fn a_vote_locks_logs_and_signs_exactly_what_it_accepts() {
     let mut node = Node::voting();
     let signed = batch(node.now.wall, &[alice(0, 1), alice(1, 2), bob(1, 3)]);
-    let (vote, accepted) = node.safety.vote(node.now, &signed).unwrap();
+    let (vote, accepted) = node
+        .safety
+        .vote(node.now, &signed, &mut node.hints)
+        .unwrap();
 
     assert_eq!(node.locked(ALICE), [alice(0, 1), alice(1, 2)]);
     assert_eq!(node.locked(BOB), []);
@@ -39,7 +42,6 @@ fn a_locked_slot_refuses_every_other_transfer_and_all_behind_it() {
         }]
     );
     assert_eq!(accepted.refusals, [conflict(alice(1, 1))]);
-    assert_eq!(accepted.equivocations, [alice_equivocates(1)]);
     assert_eq!(node.locked(ALICE), [alice(0, 1), alice(1, 1)]);
 
     // The equivocation releases nothing.
@@ -158,11 +160,15 @@ fn a_batch_that_is_half_new_is_logged_whole() {
 fn locking_without_voting_binds_as_a_vote_does() {
     let mut node = Node::voting();
     let signed = batch(node.now.wall, &[alice(0, 1)]);
-    node.safety.lock_without_voting(node.now, &signed).unwrap();
+    node.safety
+        .lock_without_voting(node.now, &signed, &mut node.hints)
+        .unwrap();
     node.sync();
 
     let mut node = node.crash();
-    let early = node.safety.lock_without_voting(node.now, &signed);
+    let early = node
+        .safety
+        .lock_without_voting(node.now, &signed, &mut node.hints);
     assert_eq!(early.unwrap_err(), RequestError::NotReady);
     assert_eq!(
         node.joined().refusal(&[alice(0, 2)]),
@@ -171,20 +177,38 @@ fn locking_without_voting_binds_as_a_vote_does() {
 }
 
 #[test]
-fn rows_that_were_found_for_another_batch_are_not_used() {
-    let mut node = Node::voting();
-    let other = batch(node.now.wall, &[bob(0, 1)]);
-    let located = node.safety.ledger().locator().locate(&other.batch);
-    node.safety.expect(located);
-
-    let accepted = node.vote(&alices_run(0..3));
-    assert_eq!((accepted.rows.len(), accepted.refusals.len()), (3, 0));
-}
-
-#[test]
 fn the_caller_may_correct_when_a_lock_was_last_tried() {
     let mut node = Node::voting();
     node.vote(&[alice(0, 1)]);
     node.safety.set_tried_at(&ALICE, Instant(3));
-    assert_eq!(node.safety.locks().of(&ALICE).unwrap().tried_at, Instant(3));
+    assert_eq!(
+        node.safety.locks().of(&ALICE).unwrap().tried_at(),
+        Instant(3)
+    );
+}
+
+#[test]
+fn a_permit_serves_only_the_transfer_that_it_was_issued_for() {
+    let mut node = Node::voting();
+    node.vote(&[alice(0, 1)]);
+    node.settle(&[alice(0, 2), bob(0, 2)]);
+
+    let bobs = node.hints.0[&bob(0, 2).transfer.slot()];
+    node.hints.0.insert(alice(0, 2).transfer.slot(), bobs);
+    assert_eq!(
+        node.refusal(&[alice(0, 2)]),
+        Some((0, VoteRefusal::Settled))
+    );
+
+    assert_eq!(node.refusal(&[bob(0, 2)]), None);
+    node.hints.0.clear();
+    assert_eq!(node.refusal(&[bob(0, 2)]), Some((0, VoteRefusal::Settled)));
+}
+
+#[test]
+fn a_transfer_that_was_parked_gets_a_permit_when_it_wakes() {
+    let mut node = Node::voting();
+    node.settle(&[alice(1, 1)]);
+    node.settle(&[alice(0, 1)]);
+    assert_eq!(node.refusal(&alices_run(0..2)), None);
 }

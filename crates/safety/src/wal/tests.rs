@@ -4,7 +4,10 @@ use crate::fixture::*;
 fn a_vote_cannot_be_opened_until_its_record_is_durable() {
     let mut node = Node::voting();
     let signed = batch(node.now.wall, &[alice(0, 1)]);
-    let (vote, accepted) = node.safety.vote(node.now, &signed).unwrap();
+    let (vote, accepted) = node
+        .safety
+        .vote(node.now, &signed, &mut node.hints)
+        .unwrap();
     let vote = node.safety.wal().release(vote).unwrap_err();
 
     // Neither writing the record is enough, nor a sync that stops just short of it.
@@ -22,7 +25,7 @@ fn a_repeated_vote_waits_for_the_first_ones_record() {
     node.vote(&[alice(0, 1)]);
 
     let again = batch(node.now.wall, &[alice(0, 1)]);
-    let (vote, accepted) = node.safety.vote(node.now, &again).unwrap();
+    let (vote, accepted) = node.safety.vote(node.now, &again, &mut node.hints).unwrap();
     assert_eq!(accepted.record, None);
     assert!(!node.safety.wal().is_durable(&vote));
 }
@@ -67,10 +70,20 @@ fn a_record_that_the_driver_never_took_cannot_be_durable() {
 }
 
 #[test]
-fn the_weight_counts_replayed_and_new_records() {
+fn the_callers_notes_are_logged_in_order() {
     let mut node = Node::voting();
-    node.vote(&[alice(0, 1)]);
-    node.sync();
-    let weight: u64 = node.disk.iter().map(Record::weight).sum();
-    assert_eq!(node.safety.wal().weight(), weight);
+    node.safety.log_note(Record::Cursors(Vec::new()));
+    let jump = node.safety.log_note(Record::Jump(5));
+    assert_eq!(node.safety.wal().untaken().count(), 2);
+    assert!(matches!(
+        node.sync()[..],
+        [Record::Cursors(_), Record::Jump(5)]
+    ));
+    assert_eq!(jump.0 + 1, node.disk.len() as u64);
+}
+
+#[test]
+#[should_panic(expected = "matches!(note")]
+fn the_caller_cannot_log_a_record_that_replay_acts_on() {
+    Node::wiped().safety.log_note(Record::Founded);
 }

@@ -280,9 +280,6 @@ fn best_checkpoint<'a>(
 /// A job for the `reconciler`'s next step, with a copy of the next shards of the ledger.
 fn reconcile_job(replica: &Replica, reconciler: Box<Reconciler>) -> Job {
     let chunk_accounts = replica.network().parameters().chunk_accounts;
-    let (ours, end) = replica
-        .safety()
-        .ledger()
-        .copy(reconciler.next_shard(), chunk_accounts);
+    let (ours, end) = replica.copy_shards(reconciler.next_shard(), chunk_accounts);
     Job::reconcile(reconciler, ours, end)
 }

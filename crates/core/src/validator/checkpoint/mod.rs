@@ -109,7 +109,7 @@ impl Checkpoints {
 
     /// How much the log has grown since the snapshot's cut.
     fn growth(&self, replica: &Replica) -> u64 {
-        replica.safety().wal().weight() - self.weight_at_snapshot
+        replica.log_weight() - self.weight_at_snapshot
     }
 
     fn readiness(&self, replica: &Replica) -> Readiness {
@@ -344,10 +344,7 @@ fn next_slice(replica: &mut Replica, net: &mut Net, attempt: &Attempt, builder: 
     let can_wait = replica.now().steady < attempt.began() + allowed;
 
     let chunk_accounts = replica.network().parameters().chunk_accounts;
-    let (accounts, end) = replica
-        .safety()
-        .ledger()
-        .copy(builder.next_shard(), chunk_accounts);
+    let (accounts, end) = replica.copy_shards(builder.next_shard(), chunk_accounts);
     let slice = Slice {
         time: attempt.cut_time(),
         steps: replica.take_new_steps(),

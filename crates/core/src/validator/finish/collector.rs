@@ -56,7 +56,7 @@ impl Collector {
     ) {
         // The holder may have missed these proofs when they were found.
         let known: Vec<_> = senders_of(signed)
-            .filter_map(|sender| replica.safety().equivocation_by(&sender).copied())
+            .filter_map(|sender| replica.equivocation_by(&sender).copied())
             .collect();
         if !known.is_empty() {
             net.tell(replica, Audience::One(holder), Request::Proofs(known));
@@ -85,7 +85,7 @@ impl Collector {
                 new.extend(run.map(|leaf| signed.get(leaf)));
                 tried_at.push((
                     sender,
-                    locked.map_or(Instant::ZERO, |locked| locked.tried_at),
+                    locked.map_or(Instant::ZERO, |locked| locked.tried_at()),
                 ));
             }
         }
@@ -180,7 +180,7 @@ impl Collector {
         let mut uncontested = Vec::new();
         let mut frozen = Vec::new();
         for sender in in_turn.filter(|sender| pacing.is_worth_trying(replica, sender)) {
-            if replica.safety().is_frozen(sender) {
+            if replica.is_frozen(sender) {
                 frozen.push(sender);
             } else {
                 uncontested.push(sender);

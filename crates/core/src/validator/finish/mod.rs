@@ -123,7 +123,7 @@ impl Finisher {
             // Only one proof is kept for an account. So an adopted lock on two transfers may have come to the front
             // since its proof was turned down.
             let locked = replica.safety().locks().of(&last.sender);
-            if let Some(proof) = locked.and_then(|locked| locked.first().equivocation()) {
+            if let Some(proof) = locked.and_then(|locked| locked.iter().next()?.equivocation()) {
                 replica.learn_equivocation(proof);
             }
 

@@ -62,12 +62,12 @@ impl Pacing {
 
         let backoff = self.retry_after(replica.overdue().tries(sender), MAX_RETRY);
         let has_waited =
-            replica.now().steady >= locked.tried_at + self.settling_time.max(backoff / 2);
+            replica.now().steady >= locked.tried_at() + self.settling_time.max(backoff / 2);
         let is_overdue = replica.overdue().through(sender).is_some_and(|sequence| {
             let sender = *sender;
             safety.locks().has(Slot { sender, sequence })
         });
-        has_waited || (is_overdue && !safety.is_frozen(sender))
+        has_waited || (is_overdue && !replica.is_frozen(sender))
     }
 }
 
@@ -87,10 +87,10 @@ pub(super) fn finishable_locks(
     replica: &Replica,
     sender: &Address,
 ) -> impl Iterator<Item = SignedTransfer> {
-    let most = if replica.safety().is_frozen(sender) {
+    let most = if replica.is_frozen(sender) {
         1
     } else {
         usize::MAX
     };
-    replica.safety().live_locks(sender).take(most)
+    replica.live_locks(sender).take(most)
 }

@@ -24,11 +24,12 @@ use super::{
     },
 };
 use crate::limits::RateLimit;
+use crate::validator::weight::entry_weight;
 use lantern_protocol::{
     CertifiedSet, Checkpoint, Digest, Entry, EntryId, Position, Signed, ValidatorId,
     wire::{Page, Request},
 };
-use lantern_safety::{Cursors, Duration, Instant, entry_weight};
+use lantern_safety::{Cursors, Duration, Instant};
 use peer::Peer;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -290,7 +291,7 @@ impl Follower {
                 break;
             }
             delivered += 1;
-            if is_in_debt && replica.safety().has_settled(&entry) {
+            if is_in_debt && replica.has_settled(&entry) {
                 feed.lacking.retain(|lacking| lacking.id != id);
                 continue;
             }

@@ -4,6 +4,7 @@
 //! would, and each request reads a bounded stretch of it. The last few seconds are still in memory, so a
 //! gateway that keeps up costs one table lookup for each transfer.
 
+use crate::validator::weight::entry_weight;
 use crate::validator::{
     disk::{Disk, read_entry},
     tuning::jobs::{MEMORY_SPEEDUP, REPLY_BYTES, SCAN_BYTES},
@@ -12,7 +13,7 @@ use lantern_protocol::{
     Address, Bundle, Digest, Entry, InclusionBuilder, Network, Position, Slot, Transfer,
     wire::{Export, MAX_NOTICES, MAX_PAGE, Notice, Notices, Payments, Reply, RequestError},
 };
-use lantern_safety::{Hasher, LogIndex, entry_weight};
+use lantern_safety::{Hasher, LogIndex};
 use std::{collections::BTreeSet, sync::Arc};
 
 #[derive(Debug)]

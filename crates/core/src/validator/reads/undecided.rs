@@ -9,7 +9,7 @@
 //! The honest voter may also have lost its disk, and kept only two of a slot's many transfers. Until that slot settles
 //! it cannot tell whom the certified one pays. So it tells every reader how large a transfer its list may lack.
 
-use crate::validator::replica::{Contest, Replica};
+use crate::validator::replica::{Contest, Replica, candidates};
 use lantern_protocol::{
     Address, Equivocation, Query, SignedTransfer, Slot, Undecided, UndecidedPage,
 };
@@ -36,8 +36,7 @@ pub(super) fn page(
                         && Some(transfer.slot()) > after
                         && transfer.sequence <= through
                 };
-                locked
-                    .candidates()
+                candidates(locked)
                     .filter(is_listed)
                     .map(move |transfer| Undecided { transfer, proof })
             })
@@ -65,7 +64,7 @@ pub(super) fn page(
         after,
         transfers,
         more: first_left_out.is_some(),
-        unlisted: replica.safety().largest_forgotten_amount(),
+        unlisted: replica.largest_forgotten_amount(),
     }
 }
 
@@ -75,8 +74,8 @@ fn contest_since(
     sender: &Address,
     since: Instant,
 ) -> Option<(Equivocation, u64)> {
-    if replica.safety().is_frozen(sender) {
-        return Some((*replica.safety().equivocation_by(sender)?, u64::MAX));
+    if replica.is_frozen(sender) {
+        return Some((*replica.equivocation_by(sender)?, u64::MAX));
     }
     let thaw = replica
         .overdue()

@@ -13,7 +13,7 @@ use crate::validator::{
     tuning::reads::{LOCKS_PER_MILLI, MAX_PASS_INTERVAL},
 };
 use lantern_protocol::{Address, Slot};
-use lantern_safety::{Duration, Instant, Locks, Map, Safety};
+use lantern_safety::{Duration, Instant, Locks, Map};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// A pass's number.
@@ -116,7 +116,7 @@ impl Waits {
                 // A frozen sender must be indexed as such by the time that the reader asks what was skipped.
                 if replica.index_if_frozen(slot.sender) {
                     wait.has_skipped = true;
-                } else if may_be_certified(replica.safety(), &slot.sender) {
+                } else if may_be_certified(replica, &slot.sender) {
                     return None;
                 }
             }
@@ -164,7 +164,7 @@ fn own_and_overdue_locks(replica: &Replica, account: Address) -> Wait {
     };
 
     // A transfer that recovery dropped may pay any account.
-    let may_have_forgotten = replica.safety().largest_forgotten_amount() > 0;
+    let may_have_forgotten = replica.largest_forgotten_amount() > 0;
     Wait {
         slots: senders.filter_map(last_lock).collect(),
         has_skipped: paying(Contest::Frozen).next().is_some() || may_have_forgotten,
@@ -177,9 +177,10 @@ fn own_and_overdue_locks(replica: &Replica, account: Address) -> Wait {
 /// because a read relies on us only for the certified transfers that we voted for, and none of those is dormant here.
 /// When we voted, our balance paid for it and for the unsettled transfers before it in its run. Those are certified with
 /// it, so no others can take their slots, and nothing else lowers that balance.
-fn may_be_certified(safety: &Safety, sender: &Address) -> bool {
+fn may_be_certified(replica: &Replica, sender: &Address) -> bool {
+    let safety = replica.safety();
     let locked = safety.locks().of(sender);
     let first = locked.and_then(|locked| locked.get(safety.ledger().next(sender)));
     first.is_some_and(|lock| lock.equivocation().is_some())
-        || safety.live_locks(sender).next().is_some()
+        || replica.live_locks(sender).next().is_some()
 }

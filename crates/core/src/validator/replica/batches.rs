@@ -61,12 +61,19 @@ impl Batches {
 
     /// Takes note of a vote. It lists only the locks that the vote was the first to take. If a lock could be listed
     /// twice, anyone could make one transfer look like a backlog.
-    pub fn insert(&mut self, now: Instant, batch: &Arc<Batch>, accepted: Accepted, from: Source) {
+    pub fn insert(
+        &mut self,
+        now: Instant,
+        batch: &Arc<Batch>,
+        accepted: Accepted,
+        rows: Vec<Rows>,
+        from: Source,
+    ) {
         let header = batch.header();
         let weight = header.leaves as usize + BATCH_OVERHEAD;
         let seen = self.by_header.get_or_insert_with(header, weight, || Seen {
             batch: batch.clone(),
-            rows: accepted.rows,
+            rows,
             record: None,
             at: now,
             recent: Vec::new(),

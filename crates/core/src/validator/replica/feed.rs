@@ -7,8 +7,21 @@ use crate::validator::tuning::replica::{
     LISTED_CHECKPOINTS, MAX_CERTIFIED_SET_BYTES, MAX_PASSED_OVER,
 };
 use lantern_protocol::{CertifiedSet, EntryId, Listing, wire::PAGE_SET_BYTES};
-use lantern_safety::{Hasher, Listed, LogIndex, Map};
+use lantern_safety::{Hasher, LogIndex, Map};
 use std::collections::VecDeque;
+
+/// An entry that is in the log, as the feed needs to know it.
+#[derive(Debug)]
+pub(in crate::validator) struct Listed {
+    /// The index of its record.
+    pub index: LogIndex,
+    /// Its id.
+    pub id: EntryId,
+    /// How a feed names it.
+    pub listing: Listing,
+    /// The earlier record that holds its batch, if its own does not.
+    pub batch_record: Option<LogIndex>,
+}
 
 /// A checkpoint with this many `transfers` holds all that was listed before `index`.
 #[derive(Clone, Copy, Debug)]

@@ -4,23 +4,38 @@
 //! feed, the cached batches, the index of open locks and the undo log from what `Safety` returns. It sends nothing, and
 //! knows of no peer.
 //!
+//! What only saves the core time is in `hints`, with `history`, `locator` and `prefetch`. What only reads need is in
+//! `contests` and `forgotten`.
+//!
 //! **Every open lock is indexed**, so that a read can find all that pay an account (P8). A lock is *recent*, and listed
 //! with the batch that took it, until it settles or becomes *overdue*. Then it is listed by recipient. Locks that were
 //! replayed or adopted have no batch, and are overdue at once.
 
 mod batches;
 mod certified_sets;
+mod contests;
 mod delay;
 mod feed;
+mod forgotten;
+mod hints;
+mod history;
+mod indexes;
+mod locator;
 mod overdue;
+mod parking;
+mod prefetch;
 mod pruning;
+mod query;
 mod settling;
 mod undo;
 
 pub(super) use certified_sets::Unfetched;
-pub(super) use feed::Feed;
+pub(super) use feed::{Feed, Listed};
+pub(super) use indexes::Indexes;
+pub use locator::Located;
 pub(super) use overdue::{Contest, Line, Overdue};
 pub(super) use pruning::PrunePoint;
+pub(super) use query::candidates;
 pub(super) use undo::Step;
 
 use super::{
@@ -31,6 +46,7 @@ use super::{
         MAX_QUEUE_DELAY,
         replica::{MAX_BATCH_AGE, MAX_LOCKED_WHILE_BEHIND},
     },
+    weight::record_weight,
 };
 use batches::Batches;
 use certified_sets::CertifiedSets;
@@ -41,8 +57,8 @@ use lantern_protocol::{
     wire::{Phase, Report, RequestError, VoteRefusal},
 };
 use lantern_safety::{
-    Accepted, Cursors, Duration, Hasher, ImpossibleLock, Instant, Located, LogIndex, Now, Pending,
-    Record, Safety, WallTime,
+    Accepted, Cursors, Duration, Hasher, ImpossibleLock, Instant, LogIndex, Now, Pending, Record,
+    Rows, Safety, WallTime,
 };
 use std::{collections::VecDeque, iter::repeat_n, sync::Arc};
 use undo::UndoLog;
@@ -53,6 +69,7 @@ pub(super) struct Parts {
     pub me: ValidatorId,
     pub hasher: Hasher,
     pub safety: Safety,
+    pub indexes: Indexes,
     pub feed: Feed,
     pub snapshot: Option<Snapshot>,
     pub parked_limit: usize,
@@ -72,6 +89,9 @@ pub(super) struct Replica {
     parked_limit: usize,
 
     safety: Safety,
+    /// The latest position that it signed.
+    signed_end: Option<Signed<Position>>,
+    indexes: Indexes,
     feed: Feed,
     batches: Batches,
     certified_sets: CertifiedSets,
@@ -96,6 +116,8 @@ impl Replica {
             disk_pressure: DiskPressure::Normal,
             parked_limit: parts.parked_limit,
             safety: parts.safety,
+            signed_end: None,
+            indexes: parts.indexes,
             feed: parts.feed,
             overdue: Overdue::default(),
             undo: UndoLog::default(),
@@ -104,8 +126,9 @@ impl Replica {
             events: VecDeque::new(),
         };
 
-        let locked = replica.safety.locks().iter().map(|(sender, _)| *sender);
+        let locked = replica.safety.locks().iter().map(|locked| *locked.sender());
         for sender in locked.collect::<Vec<_>>() {
+            replica.indexes.forgotten.bound(&replica.safety, sender);
             replica.make_overdue(sender);
         }
         replica
@@ -183,7 +206,7 @@ impl Replica {
     }
 
     pub fn expect(&mut self, located: Located) {
-        self.safety.expect(located);
+        self.indexes.caches.expected = Some(located);
     }
 
     pub fn count(&mut self, event: Event) {
@@ -199,7 +222,9 @@ impl Replica {
     }
 
     pub fn take_record(&mut self) -> Option<Record> {
-        self.safety.take_record()
+        let record = self.safety.take_record()?;
+        self.indexes.log_weight += record_weight(&record);
+        Some(record)
     }
 
     pub fn on_synced(&mut self, index: LogIndex) {
@@ -234,10 +259,14 @@ impl Replica {
             return Err(RequestError::Fenced);
         }
         self.check_capacity(signed)?;
-        let (vote, mut accepted) = self.safety.vote(self.now, signed)?;
+        let reserve = self.network.parameters().reserve;
+        let mut hints = self.indexes.caches.for_voting(Some(&signed.batch), reserve);
+        let (vote, mut accepted) = self.safety.vote(self.now, signed, &mut hints)?;
+        let rows = hints.into_rows();
 
+        self.learn_of_conflicts(signed, &accepted);
         let refusals = std::mem::take(&mut accepted.refusals);
-        self.index_batch(signed, accepted, from);
+        self.index_batch(signed, accepted, rows, from);
         self.count(Event::Voted);
         Ok((vote, refusals))
     }
@@ -248,10 +277,15 @@ impl Replica {
         signed: &SignedBatch,
     ) -> Result<Vec<Equivocation>, RequestError> {
         self.check_capacity(signed)?;
-        let accepted = self.safety.lock_without_voting(self.now, signed)?;
+        let reserve = self.network.parameters().reserve;
+        let mut hints = self.indexes.caches.for_voting(Some(&signed.batch), reserve);
+        let accepted = self
+            .safety
+            .lock_without_voting(self.now, signed, &mut hints)?;
+        let rows = hints.into_rows();
 
-        let equivocations = accepted.equivocations.clone();
-        self.index_batch(signed, accepted, Source::Validator(self.me()));
+        let equivocations = self.learn_of_conflicts(signed, &accepted);
+        self.index_batch(signed, accepted, rows, Source::Validator(self.me()));
         Ok(equivocations)
     }
 
@@ -280,30 +314,18 @@ impl Replica {
         }
     }
 
-    fn index_batch(&mut self, signed: &SignedBatch, accepted: Accepted, from: Source) {
+    fn index_batch(
+        &mut self,
+        signed: &SignedBatch,
+        accepted: Accepted,
+        rows: Vec<Rows>,
+        from: Source,
+    ) {
         self.count_times(Event::Revoted, accepted.revoted);
-        self.count_times(Event::Contested, accepted.equivocations.len());
 
         self.certified_sets.keep(self.now.steady, &signed.batch);
         self.batches
-            .insert(self.now.steady, &signed.batch, accepted, from);
-    }
-
-    /// Takes in a verified proof. Returns whether it was news.
-    pub fn learn_equivocation(&mut self, proof: Equivocation) -> bool {
-        let is_news = self.safety.learn_equivocation(proof);
-        if is_news {
-            self.count(Event::Contested);
-        }
-        is_news
-    }
-
-    pub fn log_new_equivocations(&mut self) {
-        if self.disk_pressure < DiskPressure::Full {
-            self.safety.log_new_equivocations();
-        } else {
-            self.safety.skip_logging_new_equivocations();
-        }
+            .insert(self.now.steady, &signed.batch, accepted, rows, from);
     }
 }
 
@@ -343,7 +365,7 @@ impl Replica {
     /// Indexes all of an account's present locks as overdue.
     pub fn make_overdue(&mut self, sender: Address) {
         if let Some(locked) = self.safety.locks().of(&sender) {
-            let is_frozen = self.safety.is_frozen(&sender);
+            let is_frozen = self.is_frozen(&sender);
             self.overdue
                 .insert(sender, locked, is_frozen, self.now.steady);
         }
@@ -351,7 +373,7 @@ impl Replica {
 
     /// If the account is frozen, sees that its locks are indexed as such. Returns whether it is.
     pub fn index_if_frozen(&mut self, sender: Address) -> bool {
-        let is_frozen = self.safety.is_frozen(&sender);
+        let is_frozen = self.is_frozen(&sender);
         let is_indexed = |locked| self.overdue.has_as_frozen(&sender, locked);
         if is_frozen && !self.safety.locks().of(&sender).is_some_and(is_indexed) {
             self.make_overdue(sender);
@@ -365,7 +387,7 @@ impl Replica {
     }
 }
 
-/// Recovery. Each of these is the method of [`Safety`] that has the same name.
+/// Recovery. Most of these call the method of [`Safety`] that has the same name.
 impl Replica {
     pub fn report_locks(
         &mut self,
@@ -393,11 +415,28 @@ impl Replica {
         let adopted = self.safety.adopt_report(peer, report, cursor);
         let adopted = adopted.inspect_err(|_| self.count(Event::ReportRefused))?;
 
-        self.count_times(Event::Adopted, adopted.plain);
-        self.count_times(Event::Silenced, adopted.conflicting);
-        self.count_times(Event::Contested, adopted.equivocations);
-        for sender in adopted.senders {
-            self.make_overdue(sender);
+        for locks in
+            (adopted.changed).chunk_by(|a, b| a.signed.transfer.sender == b.signed.transfer.sender)
+        {
+            for lock in locks {
+                match lock.equivocation() {
+                    None => self.count(Event::Adopted),
+                    Some(proof) => {
+                        self.count(Event::Silenced);
+                        self.learn_equivocation(proof);
+                    }
+                }
+            }
+            self.make_overdue(locks[0].signed.transfer.sender);
+        }
+
+        // Even if no lock changed, this peer's feed may have brought the credit that funds what it reported.
+        if self.safety.phase() == Phase::Recovering {
+            for held in (report.held).chunk_by(|a, b| a.slot().sender == b.slot().sender) {
+                self.indexes
+                    .forgotten
+                    .bound(&self.safety, held[0].slot().sender);
+            }
         }
         Ok(adopted.next_page)
     }
@@ -423,11 +462,19 @@ impl Replica {
         is_old
     }
 
+    /// As [`Safety::sign_end`], but it signs each position only once.
     pub fn signed_end(&mut self) -> Option<Signed<Position>> {
-        self.safety.signed_end()
+        let end = self.safety.synced_position();
+        if (self.signed_end.as_ref()).is_none_or(|signed| signed.statement != end) {
+            self.signed_end = self.safety.sign_end();
+        }
+        self.signed_end.clone()
     }
 
     pub fn log_cursors(&mut self, cursors: Cursors) {
-        self.safety.log_cursors(cursors);
+        self.safety.log_note(Record::Cursors(cursors));
     }
 }
+
+#[cfg(test)]
+mod tests;

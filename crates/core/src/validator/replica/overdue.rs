@@ -7,6 +7,7 @@
 //! all others here. A row may outlive its lock, which costs a reader one lookup. Rows are grouped by [`Contest`], so
 //! that any number of frozen senders costs a reader nothing.
 
+use super::candidates;
 use lantern_protocol::{Address, Equivocation, Slot};
 use lantern_safety::{Duration, Instant, Locked};
 use std::collections::{BTreeMap, BTreeSet};
@@ -68,7 +69,7 @@ impl Overdue {
     pub(super) fn insert(
         &mut self,
         sender: Address,
-        locked: Locked,
+        locked: &Locked,
         is_frozen: bool,
         now: Instant,
     ) {
@@ -86,8 +87,7 @@ impl Overdue {
 
         account.through = locked.last();
         account.locks = locked.count();
-        account.recipients = locked
-            .candidates()
+        account.recipients = candidates(locked)
             .map(|signed| signed.transfer.recipient)
             .collect();
         if is_frozen {
@@ -99,7 +99,7 @@ impl Overdue {
 
     /// Whether the account is indexed as frozen, with all of `locked`. A frozen account loses no lock, so it has the
     /// same locks if it has as many.
-    pub(super) fn has_as_frozen(&self, sender: &Address, locked: Locked) -> bool {
+    pub(super) fn has_as_frozen(&self, sender: &Address, locked: &Locked) -> bool {
         let account = self.accounts.get(sender);
         account.is_some_and(|account| {
             account.contest == Contest::Frozen && account.locks == locked.count()

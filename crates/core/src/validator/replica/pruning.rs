@@ -1,6 +1,6 @@
 //! What the replica does for checkpoints: it lends its undo log, signs a state, and moves its snapshot.
 
-use super::{Replica, Step, Unfetched, undo::UndoLog};
+use super::{Listed, Replica, Step, Unfetched, undo::UndoLog};
 use crate::validator::{disk::Snapshot, event::Event};
 use lantern_protocol::{Signed, State, StateClaim};
 use lantern_safety::{Attempt, Cursors, LogIndex, Pending};
@@ -87,8 +87,13 @@ impl Replica {
     /// Logs again all that must outlive the records before `covered`, except the locks.
     pub fn relog_state(&mut self, covered: LogIndex, cursors: Cursors) -> PrunePoint {
         let covered = covered.max(self.snapshot_index());
-        for listed in self.safety.relog_state(covered, cursors) {
-            self.feed.push(listed);
+        for parked in self.safety.relog_state(covered, cursors) {
+            self.feed.push(Listed {
+                index: parked.index,
+                id: parked.id,
+                listing: parked.entry.listing(&self.network),
+                batch_record: None,
+            });
         }
 
         // From now on, a late certificate for a batch in those records is logged with its batch.
@@ -98,15 +103,18 @@ impl Replica {
         PrunePoint {
             covered,
             keep_from: self.feed.oldest_record_needed(covered),
-            weight: self.safety.wal().weight(),
+            weight: self.log_weight(),
         }
     }
 
-    /// Logs the locks again. That does not count towards the next checkpoint, or enough locks would make one due for ever.
+    /// Logs the locks and the proofs of equivocation again.
+    ///
+    /// That does not count towards the next checkpoint, or enough locks would make one due for ever.
     pub fn relog_locks(&mut self, mut point: PrunePoint) -> PrunePoint {
-        let before = self.safety.wal().weight();
+        let before = self.log_weight();
         self.safety.relog_locks();
-        point.weight += self.safety.wal().weight() - before;
+        self.relog_equivocations();
+        point.weight += self.log_weight() - before;
         point
     }
 }

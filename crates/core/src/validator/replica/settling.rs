@@ -5,13 +5,13 @@
 //! a validator that drops its gateways' certificates soon stops voting. So what anyone may deliver can take only half of
 //! their room, and what is fetched from peers has room of its own.
 
-use super::{Feed, Replica, delay::CertificateDelay};
+use super::{Feed, Listed, Replica, delay::CertificateDelay, indexes::newly_settled};
 use crate::validator::{caller::Source, disk::DiskPressure, event::Event};
 use lantern_protocol::{
     Certificate, CertifiedSet, Entry, EntryId, ValidatorId,
     wire::{Delivery, RequestError},
 };
-use lantern_safety::{CertifiedEntry, Known, Listed, Settled};
+use lantern_safety::{CertifiedEntry, Known, Settled};
 use std::sync::Arc;
 
 impl Replica {
@@ -37,19 +37,19 @@ impl Replica {
     pub fn deliver(&mut self, from: Source, entry: Entry) -> Result<Delivery, RequestError> {
         // Anyone can send any number of entries with no news, so those must leave no trace: they would push out the ones
         // that a cut may name. If a cut does name this one, it is in the proposer's feed, and we will fetch it from there.
-        if self.safety.has_settled(&entry) {
+        if self.has_settled(&entry) {
             return Ok(Delivery::Settled);
         }
 
         // A gateway passes on anyone's receipts, but the batches that it delivers are its own.
         let is_gateways_own = matches!((from, &entry), (Source::Gateway(_), Entry::Batch(..)));
-        let is_half_full = self.safety.parked().unasked_bytes() > self.parked_limit / 2;
+        let is_half_full = self.indexes.parked_bytes.unasked() > self.parked_limit / 2;
         if self.has_no_room() || (is_half_full && !is_gateways_own) {
             return Err(RequestError::Busy);
         }
 
         self.learn(entry.clone(), None);
-        if self.safety.has_settled(&entry) {
+        if self.has_settled(&entry) {
             Ok(Delivery::Settled)
         } else {
             Ok(Delivery::Parked)
@@ -62,14 +62,14 @@ impl Replica {
     }
 
     pub(super) fn is_parking_full(&self) -> bool {
-        self.safety.parked().unasked_bytes() > self.parked_limit
+        self.indexes.parked_bytes.unasked() > self.parked_limit
     }
 
     /// Whether the room for parking fetched entries is full, and `peer` brought more than its share of them.
     pub fn is_crowded_by(&self, peer: ValidatorId) -> bool {
-        let parked = self.safety.parked();
-        parked.fetched_bytes() > 2 * self.parked_limit
-            && parked.bytes_fetched_from(peer) >= parked.fetched_bytes() / self.network.size()
+        let parked = &self.indexes.parked_bytes;
+        parked.fetched() > 2 * self.parked_limit
+            && parked.fetched_from(peer) >= parked.fetched() / self.network.size()
     }
 
     /// Takes in a verified entry, from a peer's feed or from elsewhere. Returns whether it held news.
@@ -95,21 +95,21 @@ impl Replica {
 
         // In a backlog a batch has several certificates. They share one copy of it, in memory and in the log, and only
         // the first costs a pass over its accounts.
-        let mut known = Known {
-            fetched_from,
-            ..Known::default()
-        };
+        let mut known = Known::default();
+        let mut rows = None;
         if let Some(batch) = certified.batch() {
             let seen = self.batches.get(&batch.header());
             let kept = self.certified_sets.keep(self.now.steady, batch);
-            known.rows = seen.map(|seen| &*seen.rows);
+            rows = seen.map(|seen| &*seen.rows);
             known.open = Some(&kept.open);
             known.batch_record = seen.and_then(|seen| seen.record).or(kept.record);
             certified.share_batch(kept.batch.clone());
         }
         let batch_record = known.batch_record;
-        let settled = self.safety.settle(certified, known);
-        self.index_settled(&settled);
+        let batch = certified.batch().map(Arc::as_ref);
+        let mut hints = self.indexes.caches.for_settling(batch, rows);
+        let settled = self.safety.settle(certified, known, &mut hints);
+        self.index_settled(&settled, fetched_from);
 
         if !settled.is_news() {
             self.feed.pass_over(settled.entry.id);
@@ -127,7 +127,7 @@ impl Replica {
         true
     }
 
-    fn index_settled(&mut self, settled: &Settled) {
+    fn index_settled(&mut self, settled: &Settled, fetched_from: Option<ValidatorId>) {
         let now = self.now.steady;
         self.count_times(Event::Parked, settled.has_parked.into());
         self.count_times(Event::Woke, settled.woken.len());
@@ -137,8 +137,13 @@ impl Replica {
         for (entry, leaf) in &settled.woken {
             self.undo.push(now, entry, &[*leaf as u16]);
         }
-        for proof in &settled.resolved {
-            self.overdue.thaw(*proof, now);
+        for proof in self.indexes.on_settled(settled, fetched_from) {
+            self.overdue.thaw(proof, now);
+        }
+        for (_, transfer) in newly_settled(settled) {
+            if self.indexes.forgotten.has(&transfer.sender) {
+                self.indexes.forgotten.bound(&self.safety, transfer.sender);
+            }
         }
 
         if let Entry::Batch(batch, _) = &*settled.entry.entry {

@@ -8,8 +8,9 @@
 //! pins its whole batch, however little of that settled, and is counted so: a lost cut is better than a full memory.
 
 use crate::validator::tuning::replica::MAX_UNDO_BYTES;
+use crate::validator::weight::entry_weight;
 use lantern_protocol::{Entry, EntryId, Transfer, wire::MAX_PAGE};
-use lantern_safety::{IndexedEntry, Instant, LogIndex, entry_weight};
+use lantern_safety::{IndexedEntry, Instant, LogIndex};
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,

@@ -1,5 +1,5 @@
 use super::*;
-use lantern_protocol::{Reference, Signature};
+use lantern_protocol::{Reference, Signature, SignedTransfer};
 use std::collections::BTreeMap;
 
 const SENDERS: u64 = 12;
@@ -37,6 +37,7 @@ fn vote(locks: &mut Locks, model: &mut Model, now: Instant, random: &mut impl Fn
     let issued = 1 + random(4);
     let signed = SignedBatch::new(issued, transfers).unwrap();
 
+    let pin = locks.pin(&signed, now);
     for run in signed.batch.runs() {
         let prefix = run.start..run.end - random(run.len() as u64) as usize;
         let mut expected = Locking::default();
@@ -56,7 +57,7 @@ fn vote(locks: &mut Locks, model: &mut Model, now: Instant, random: &mut impl Fn
                 Some(_) => {}
             }
         }
-        assert_eq!(locks.lock(&signed, prefix, now), expected);
+        assert_eq!(locks.lock(&pin, prefix), expected);
     }
 }
 
@@ -77,8 +78,8 @@ fn settle(locks: &mut Locks, model: &mut Model, sender: u64, amount: u64) {
 
 fn compare(locks: &Locks, model: &Model) {
     let mut found = BTreeMap::new();
-    for (sender, locked) in locks.iter() {
-        assert_eq!(locked.tried_at, model.tried_at[sender]);
+    for locked in locks.iter() {
+        assert_eq!(locked.tried_at(), model.tried_at[locked.sender()]);
         assert_eq!(
             Some(locked.last()),
             locked.iter().map(|lock| lock.sequence()).max()
@@ -90,10 +91,7 @@ fn compare(locks: &Locks, model: &Model) {
         );
     }
     assert_eq!(found, model.locks);
-    assert_eq!(
-        locks.bytes(),
-        model.locks.len() * (LOCK_BYTES + SIGNED_BYTES)
-    );
+    assert_eq!(locks.bytes(), model.locks.len() * PLAIN_LOCK_BYTES);
 
     for (sender, next) in (0..).zip(model.next) {
         for sequence in next.saturating_sub(1)..next + 5 {
@@ -124,19 +122,22 @@ fn locks_are_the_same_however_few_batches_stay_pinned() {
                 0 => vote(&mut locks, &mut model, now, &mut random),
                 1 => {
                     let sender = transfer(random(SENDERS), 0).transfer.sender;
-                    locks.set_tried_at(&sender, now);
+                    if let Some(place) = locks.find(&sender) {
+                        locks.accounts.get_mut(place).copies().tried_at = now;
+                    }
                     model.tried_at.insert(sender, now);
                 }
                 _ => settle(&mut locks, &mut model, random(SENDERS), 1 + random(2)),
             }
             compare(&locks, &model);
-            assert!(locks.pinned.transfers() <= max_pinned);
+            assert!(locks.pinned <= max_pinned || locks.pins.len() == 1);
         }
 
         for sender in (0..SENDERS).flat_map(|sender| [sender; 4]) {
             settle(&mut locks, &mut model, sender, 1);
         }
-        assert_eq!((locks.accounts(), locks.pinned.transfers()), (0, 0));
+        assert_eq!(locks.accounts(), 0);
+        assert!(locks.pins.iter().all(|(pin, _)| pin.strong_count() == 0));
     }
 }
 
@@ -145,13 +146,14 @@ fn batches_that_get_their_votes_in_one_millisecond_are_kept_apart() {
     let mut locks = Locks::new(Hasher::with_seeds(1, 2, 3, 4), 100);
     for sender in [0, 1] {
         let signed = SignedBatch::new(1, vec![transfer(sender, 0), transfer(sender, 1)]).unwrap();
-        locks.lock(&signed, 0..2, Instant(5));
+        let pin = locks.pin(&signed, Instant(5));
+        locks.lock(&pin, 0..2);
     }
 
     for sender in [0, 1] {
         let locked = locks.of(&transfer(sender, 0).transfer.sender).unwrap();
         assert_eq!(
-            (locked.count(), locked.first().signed),
+            (locked.count(), locked.get(0).unwrap().signed),
             (2, transfer(sender, 0))
         );
     }
@@ -163,12 +165,15 @@ fn a_pinned_batch_is_counted_once_and_let_go_when_there_is_no_room() {
     let [older, newer] = [0, 2].map(|first| {
         SignedBatch::new(1, vec![transfer(first, 0), transfer(first + 1, 0)]).unwrap()
     });
+    let pin = locks.pin(&older, Instant(5));
     for leaves in [0..1, 1..2] {
-        locks.lock(&older, leaves, Instant(5));
+        locks.lock(&pin, leaves);
     }
-    assert_eq!(locks.pinned.transfers(), 10);
+    drop(pin);
+    assert_eq!((locks.pinned, Arc::strong_count(&older.batch)), (10, 2));
 
-    locks.lock(&newer, 0..1, Instant(6));
+    let pin = locks.pin(&newer, Instant(6));
+    locks.lock(&pin, 0..1);
     assert_eq!(std::sync::Arc::strong_count(&older.batch), 1);
     assert_eq!(locks.accounts(), 3);
 }

@@ -1,7 +1,7 @@
 //! How large a payment this validator may have forgotten.
 //!
 //! This is about transfers that peers reported and recovery did not keep. It matters only to reads. The votes that a lost
-//! disk forgets, which matter to double spends, are in `recovery.rs`.
+//! disk forgets, which matter to double spends, are in the safety core's `recovery.rs`.
 //!
 //! Recovery keeps at most two conflicting transfers for a slot, and a third that it dropped may be the certified one.
 //! Nothing then says whom that pays, so every reader is warned (P8). Anyone can bring this about with one account, and
@@ -11,13 +11,13 @@
 //! So it is no larger than what its sender could spend here when that report was adopted, less what the sender has
 //! spent since. To cast doubt on a sum, an attacker must keep that much in a contested account.
 
-use crate::Safety;
 use lantern_protocol::Address;
+use lantern_safety::Safety;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Each account with an open slot that had more candidates than were kept, and the most that those can be for.
 #[derive(Debug, Default)]
-pub(crate) struct Forgotten {
+pub(super) struct Forgotten {
     by_sender: BTreeMap<Address, u64>,
     by_amount: BTreeSet<(u64, Address)>,
 }
@@ -31,20 +31,18 @@ impl Forgotten {
     pub fn largest(&self) -> u64 {
         self.by_amount.last().map_or(0, |(amount, _)| *amount)
     }
-}
 
-impl Safety {
     /// Works out the bound for `sender` afresh. It is due whenever a report names the sender, or one of its slots settles.
-    pub(crate) fn bound_forgotten(&mut self, sender: Address) {
-        if let Some(amount) = self.forgotten.by_sender.remove(&sender) {
-            self.forgotten.by_amount.remove(&(amount, sender));
+    pub fn bound(&mut self, safety: &Safety, sender: Address) {
+        if let Some(amount) = self.by_sender.remove(&sender) {
+            self.by_amount.remove(&(amount, sender));
         }
 
-        let locked = self.locks.of(&sender);
+        let locked = safety.locks().of(&sender);
         if locked.is_some_and(|locked| locked.iter().any(|lock| lock.has_more)) {
-            let amount = self.spendable(&sender).amount;
-            self.forgotten.by_sender.insert(sender, amount);
-            self.forgotten.by_amount.insert((amount, sender));
+            let amount = safety.spendable(&sender).amount;
+            self.by_sender.insert(sender, amount);
+            self.by_amount.insert((amount, sender));
         }
     }
 }

@@ -1,7 +1,7 @@
 //! Two clocks and a length of time, as three types, so that none can be mistaken for another. All count milliseconds.
 
+use crate::Millis;
 use borsh::{BorshDeserialize, BorshSerialize};
-use lantern_protocol::Millis;
 use std::ops::{Add, Div, Mul, Sub};
 
 /// A length of time.

@@ -1,0 +1,119 @@
+//! The latest few million settled slots: where each one's entry is in the log, and the permit to vote in it again.
+//!
+//! It lets a resent transfer get a new vote, or its old receipt. Forgetting is always safe: the validator
+//! then only says that the slot is settled.
+
+use lantern_protocol::Slot;
+use lantern_safety::{Hasher, Index, LogIndex, Permit};
+use std::collections::VecDeque;
+
+/// Each generation is twice the size of the last, up to the largest, so that a small network's history is small.
+const FIRST_GENERATION: usize = 170;
+/// Two thirds of an index of 2^20 cells. Most searches fail in most generations, and a fuller index makes those long.
+const LARGEST_GENERATION: usize = FIRST_GENERATION << 12;
+/// How many slots enter the index together, so that their cache misses overlap.
+const INDEXED_TOGETHER: usize = 128;
+
+#[derive(Clone, Copy, Debug)]
+struct Settled {
+    slot: u64,
+    record: LogIndex,
+    permit: Option<Permit>,
+}
+
+/// Slots that settled one after another, and that are forgotten together.
+#[derive(Debug)]
+struct Generation {
+    slots: Vec<Settled>,
+    /// It covers all of `slots` but the last few.
+    index: Index,
+    size: usize,
+}
+
+impl Generation {
+    fn new(size: usize) -> Self {
+        Self {
+            slots: Vec::with_capacity(size),
+            index: Index::new(size),
+            size,
+        }
+    }
+
+    fn is_full(&self) -> bool {
+        self.slots.len() == self.size
+    }
+
+    fn push(&mut self, settled: Settled) {
+        self.slots.push(settled);
+
+        let unindexed = &self.slots[self.index.count()..];
+        if unindexed.len() == INDEXED_TOGETHER || self.is_full() {
+            for settled in unindexed {
+                self.index.prefetch(settled.slot);
+            }
+            for settled in unindexed {
+                self.index.push(settled.slot);
+            }
+        }
+    }
+
+    fn find(&self, slot: u64) -> Option<&Settled> {
+        let unindexed = &self.slots[self.index.count()..];
+        let indexed = self.index.places(slot).map(|at| &self.slots[at]);
+        indexed
+            .chain(unindexed)
+            .find(|settled| settled.slot == slot)
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct History {
+    hasher: Hasher,
+    /// Newest first. Only the newest has room.
+    generations: VecDeque<Generation>,
+    max_generations: usize,
+}
+
+impl History {
+    pub fn new(hasher: Hasher, max_generations: usize) -> Self {
+        Self {
+            hasher,
+            generations: [Generation::new(FIRST_GENERATION)].into(),
+            max_generations,
+        }
+    }
+
+    /// Notes that `slot` settled from the entry at `record`.
+    pub fn push(&mut self, slot: Slot, record: LogIndex, permit: Option<Permit>) {
+        self.generations[0].push(Settled {
+            slot: self.hasher.hash_one(slot),
+            record,
+            permit,
+        });
+
+        if self.generations[0].is_full() {
+            let size = LARGEST_GENERATION.min(2 * self.generations[0].size);
+            self.generations.truncate(self.max_generations - 1);
+            self.generations.push_front(Generation::new(size));
+        }
+    }
+
+    pub fn permit(&self, slot: Slot) -> Option<Permit> {
+        self.find(slot)?.permit
+    }
+
+    /// The index of the record that settled `slot`.
+    pub fn record(&self, slot: Slot) -> Option<LogIndex> {
+        self.find(slot).map(|settled| settled.record)
+    }
+
+    fn find(&self, slot: Slot) -> Option<&Settled> {
+        let slot = self.hasher.hash_one(slot);
+        self.generations
+            .iter()
+            .find_map(|generation| generation.find(slot))
+    }
+}
+
+#[cfg(test)]
+mod tests;

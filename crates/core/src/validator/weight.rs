@@ -1,0 +1,37 @@
+//! Estimates of the size of records and entries. Checkpoints fall due by these, and memory is limited by them.
+
+use lantern_protocol::{Certificate, Entry};
+use lantern_safety::{Lock, Record};
+
+/// Roughly how many bytes a record takes.
+pub fn record_weight(record: &Record) -> u64 {
+    let bytes = match record {
+        Record::Voted(signed, _) => signed.signatures.len() * 160,
+        Record::Certified(_, certificate) => certificate_weight(certificate),
+        Record::Learnt(entry) => entry_weight(entry),
+        Record::Locks(locks) => locks.iter().map(Lock::bytes).sum(),
+        Record::Proofs(proofs) => size_of_val(proofs.as_slice()),
+        Record::Cursors(cursors) => cursors.len() * 100,
+        Record::Recovery(_) | Record::Founded | Record::Suspect | Record::Jump(_) => 0,
+    };
+    bytes as u64 + 64
+}
+
+fn certificate_weight(certificate: &Certificate) -> usize {
+    let votes = certificate.votes.iter();
+    votes.map(|vote| 70 + 4 * vote.shortfalls.len()).sum()
+}
+
+/// Roughly how many bytes an entry takes, on disk or in memory.
+pub fn entry_weight(entry: &Entry) -> usize {
+    let proof = match entry {
+        Entry::Batch(_, certificate) => certificate_weight(certificate),
+        Entry::Receipt(run) => {
+            let receipt = run.receipt();
+            let inclusion = &receipt.inclusion;
+            let run = size_of_val(&*inclusion.earlier) + size_of_val(&*inclusion.first_path);
+            certificate_weight(&receipt.certificate) + run + 600
+        }
+    };
+    size_of_val(entry.transfers()) + proof
+}

@@ -1,0 +1,24 @@
+//! Voting again in a slot that has settled (the second half of invariant 1).
+//!
+//! A sender who missed its receipt sends the same transfer again, and needs new votes for it. But settling has dropped the
+//! slot's lock, and the ledger does not say which transfer won. So settling issues a *permit* to vote for the winner,
+//! and a settled slot gets no vote without one. The caller stores the permits, since to lose one or mix them up can only
+//! cause a refusal.
+
+use crate::Safety;
+use lantern_protocol::Transfer;
+use std::num::NonZeroU64;
+
+/// Says that a transfer has settled, and that this validator voted for no other in its slot.
+///
+/// It is a hash of the transfer, keyed with a secret. So 64 bits are enough: a sender cannot search for a second transfer
+/// that matches, but only guess, one request at a time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Permit(NonZeroU64);
+
+impl Safety {
+    /// Only settling may let the result out of this crate.
+    pub(crate) fn permit_for(&self, transfer: &Transfer) -> Permit {
+        Permit(NonZeroU64::MIN | self.permit_key.hash(&transfer.to_bytes()))
+    }
+}

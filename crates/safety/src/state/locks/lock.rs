@@ -1,0 +1,107 @@
+//! The lock on one slot. Once taken, it can come to refuse more, but never less.
+
+use crate::WallTime;
+use borsh::{BorshDeserialize, BorshSerialize};
+use lantern_protocol::{Equivocation, SignedBatch, SignedTransfer, Transfer, wire::ReportedLock};
+
+/// What a signed transfer takes in the log, and what a lock with no rival takes.
+const SIGNED_BYTES: usize = Transfer::SIZE + 64;
+pub(super) const PLAIN_LOCK_BYTES: usize = SIGNED_BYTES + 10;
+
+/// What binds this validator's votes in one slot.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Lock {
+    /// The locked transfer.
+    pub signed: SignedTransfer,
+    /// A second transfer that a forgotten vote may have been for. Then no transfer gets a vote here, so a third could
+    /// bind us no further.
+    pub conflicting: Option<Box<SignedTransfer>>,
+    /// Whether a third was reported and dropped. It may be the certified one, and reads must allow for that (P8).
+    pub has_more: bool,
+    /// No later than the issue of any batch in which it got a vote. A recovering peer needs to hear only of locks from
+    /// before its fence.
+    pub(crate) issued: WallTime,
+}
+
+impl Lock {
+    /// The lock that a vote takes on one leaf of a batch.
+    pub(super) fn voted(signed: &SignedBatch, leaf: usize) -> Self {
+        Self {
+            signed: signed.get(leaf),
+            conflicting: None,
+            has_more: false,
+            issued: WallTime(signed.batch.header().issued),
+        }
+    }
+
+    /// The sequence number of its slot.
+    pub fn sequence(&self) -> u64 {
+        self.signed.transfer.sequence
+    }
+
+    /// The locked transfer, and its rival.
+    pub fn candidates(&self) -> impl Iterator<Item = &SignedTransfer> {
+        std::iter::once(&self.signed).chain(self.conflicting.as_deref())
+    }
+
+    /// What stops `transfer` from getting a vote.
+    pub fn against(&self, transfer: &Transfer) -> Option<&SignedTransfer> {
+        self.candidates()
+            .find(|candidate| candidate.transfer != *transfer)
+    }
+
+    /// The proof that its sender equivocated, if it has a rival.
+    pub fn equivocation(&self) -> Option<Equivocation> {
+        Some(Equivocation {
+            first: self.signed,
+            second: **self.conflicting.as_ref()?,
+        })
+    }
+
+    /// How many bytes it takes in the log.
+    pub fn bytes(&self) -> usize {
+        PLAIN_LOCK_BYTES + self.conflicting.as_ref().map_or(0, |_| SIGNED_BYTES)
+    }
+
+    /// What a report says of it.
+    pub(crate) fn held(&self) -> ReportedLock {
+        ReportedLock {
+            signed: self.signed,
+            conflicting: self.conflicting.as_deref().copied(),
+            has_more: self.has_more,
+        }
+    }
+
+    /// Takes in what a peer holds in the same slot. Returns whether that changed anything.
+    pub(super) fn merge(&mut self, held: &ReportedLock) -> bool {
+        let before = (self.conflicting.is_some(), self.has_more, self.issued);
+        for candidate in held.candidates() {
+            if self
+                .candidates()
+                .any(|kept| kept.transfer == candidate.transfer)
+            {
+                continue;
+            }
+            match self.conflicting {
+                None => self.conflicting = Some(Box::new(*candidate)),
+                Some(_) => self.has_more = true,
+            }
+        }
+        self.has_more |= held.has_more;
+
+        // Nothing says when the forgotten vote was cast, so every later recovery must be told of it.
+        self.issued = WallTime::ZERO;
+        before != (self.conflicting.is_some(), self.has_more, self.issued)
+    }
+}
+
+impl From<ReportedLock> for Lock {
+    fn from(held: ReportedLock) -> Self {
+        Self {
+            signed: held.signed,
+            conflicting: held.conflicting.map(Box::new),
+            has_more: held.has_more,
+            issued: WallTime::ZERO,
+        }
+    }
+}
