@@ -38,7 +38,7 @@ pub struct Access {
 pub struct Token {
     /// The SHA-256 of the token's text.
     pub hash: Digest,
-    /// How many addresses it counts for.
+    /// How many strangers' shares of memory it gets.
     pub weight: u32,
 }
 
@@ -48,7 +48,7 @@ pub(crate) struct Class {
     pub sockets: ClassBudget,
     /// For requests that wait for room in the budget.
     pub waiting: Places,
-    /// For answers without end.
+    /// For streamed answers, such as feeds.
     pub streams: Places,
     /// For WebSockets that get frequent pings.
     pub heartbeats: Places,
@@ -83,8 +83,9 @@ impl ClassBudget {
         }
     }
 
-    /// Whether answers, which cannot wait for room, have taken `identity` or the class well past its limit.
-    /// Requests alone never do, so a client who fills a share cannot bring this on others who have its address.
+    /// Whether `identity` or its class is well past its limit. Only answers can cause that, since
+    /// they exist already and are charged without waiting. So a client that merely fills a share
+    /// with requests cannot get others at its address treated as overdrawn.
     pub fn is_overdrawn(&self, identity: Identity) -> bool {
         self.budget.held_by(identity) > self.share + self.share / 2
             || self.budget.held() > self.total + self.total / 4
@@ -109,7 +110,8 @@ pub(crate) struct Directory {
     strangers: Arc<Class>,
     tokens: HashMap<Digest, Payer>,
     proxies: Vec<IpAddr>,
-    /// Keyed, so that nobody can choose an address that is taken for another's.
+    /// Hashes an address to its client number. It has a secret key, so that nobody can choose an
+    /// address whose number is another client's.
     numbers: RandomState,
 }
 
@@ -167,7 +169,8 @@ impl Directory {
         let address = self.origin(peer, headers);
         let identity = Identity::address(address);
 
-        // Many clients are behind these, and we cannot tell them apart. Memory is still charged to the address.
+        // Many clients share a loopback or a proxy's address, so each connection counts as a client
+        // of its own. Memory is still charged to the address.
         let is_shared = address.to_canonical().is_loopback() || self.is_proxy(address);
         let client = if is_shared {
             connection

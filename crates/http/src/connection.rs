@@ -35,7 +35,7 @@ pub(crate) struct Tables {
 
 impl Tables {
     pub fn new(strangers: usize, known: usize) -> Self {
-        // A small server is not made smaller still.
+        // A server with few connections can afford for all of them to be costly.
         let costly = (strangers / 4).max(256);
         Self {
             strangers: Places::new(strangers),
@@ -45,8 +45,9 @@ impl Tables {
     }
 }
 
+/// The places that one connection holds. Losing either closes it.
 #[derive(Clone)]
-struct Seat {
+struct HeldPlaces {
     place: Arc<Place>,
     costly: Option<Arc<Place>>,
     is_known: bool,
@@ -65,7 +66,7 @@ pub(crate) struct Connection {
     pub unsent: AtomicUsize,
     /// How many of its requests wait for room.
     pub waiting: AtomicUsize,
-    seat: watch::Sender<Seat>,
+    places: watch::Sender<HeldPlaces>,
     activity: Mutex<Activity>,
     hung_up: CancellationToken,
 }
@@ -83,7 +84,7 @@ impl Connection {
         } else {
             &tables.strangers
         };
-        let seat = Seat {
+        let places = HeldPlaces {
             place: Arc::new(table.admit(identity)),
             costly: (!is_proxy).then(|| Arc::new(tables.costly.admit(identity))),
             is_known: is_proxy,
@@ -93,7 +94,7 @@ impl Connection {
             number: rand::random(),
             unsent: AtomicUsize::new(0),
             waiting: AtomicUsize::new(0),
-            seat: watch::Sender::new(seat),
+            places: watch::Sender::new(places),
             activity: Mutex::new(Activity {
                 requests: 0,
                 deadline: Instant::now() + FIRST_REQUEST_WITHIN,
@@ -102,18 +103,18 @@ impl Connection {
         })
     }
 
-    /// It has turned out to speak HTTP/1.
+    /// Notes that it speaks HTTP/1, which needs no large buffers, and so gives up its costly place.
     pub fn mark_cheap(&self) {
-        self.seat
-            .send_if_modified(|seat| seat.costly.take().is_some());
+        self.places
+            .send_if_modified(|places| places.costly.take().is_some());
     }
 
-    /// It has carried a request with the token of `identity`.
+    /// Notes that it has carried the token of `identity`, and moves it to where strangers cannot evict it.
     pub fn mark_known(&self, tables: &Tables, identity: Identity) {
-        self.seat.send_if_modified(|seat| {
-            let is_news = !seat.is_known;
+        self.places.send_if_modified(|places| {
+            let is_news = !places.is_known;
             if is_news {
-                *seat = Seat {
+                *places = HeldPlaces {
                     place: Arc::new(tables.known.admit(identity)),
                     costly: None,
                     is_known: true,
@@ -124,9 +125,9 @@ impl Connection {
     }
 
     pub fn touch(&self) {
-        let seat = self.seat.borrow();
-        seat.place.touch();
-        seat.costly.iter().for_each(|place| place.touch());
+        let places = self.places.borrow();
+        places.place.touch();
+        places.costly.iter().for_each(|place| place.touch());
     }
 
     pub fn hang_up(&self) {
@@ -139,19 +140,19 @@ impl Connection {
 
     /// Ends when whoever has the socket must drop it.
     pub async fn closed(&self) {
-        let mut seats = self.seat.subscribe();
+        let mut changes = self.places.subscribe();
         loop {
-            let Seat { place, costly, .. } = seats.borrow_and_update().clone();
-            let Some(look_again) = self.idle_until() else {
+            let HeldPlaces { place, costly, .. } = changes.borrow_and_update().clone();
+            let Some(check_again) = self.idle_until() else {
                 return;
             };
             tokio::select! {
                 biased;
                 () = self.hung_up.cancelled() => return,
-                _ = seats.changed() => {}
+                _ = changes.changed() => {}
                 () = place.evicted() => return,
                 () = costly.as_ref().unwrap_or(&place).evicted() => return,
-                () = sleep_until(look_again) => {}
+                () = sleep_until(check_again) => {}
             }
         }
     }

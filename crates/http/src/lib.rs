@@ -8,9 +8,10 @@
 //! | A connection | a place | The idlest of whoever holds most is closed. |
 //! | A request, or a WebSocket message | bytes, taken before its body is read | It waits, and evicts what is stalled, or is slow and from a much heavier client. |
 //! | An answer, until it has been written | bytes | A client that does not read is hung up on. |
-//! | An answer without end, such as a feed | a place, and bytes for each part | The idlest of whoever holds most is ended. |
+//! | A streamed answer, such as a feed | a place, and bytes for each part | The idlest of whoever holds most is ended. |
 //!
 //! Nothing is first come, first served, so a newcomer gets in even if it shares the attacker's address.
+//! A *stranger* is an unauthenticated client: one that shows no token.
 //!
 //! A handler finds its body already in memory, and its [`Caller`] among the request's extensions.
 
@@ -31,13 +32,15 @@ pub use server::Server;
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
     /// Open connections. Each takes up to 35 KB, with `head_bytes` at its least. One that is new or speaks HTTP/2 can
-    /// take twice that, so only a quarter may be of those kinds. Half as many may carry an answer without end.
+    /// take twice that, so only a quarter may be of those kinds. Half as many may carry a streamed answer.
     pub connections: usize,
     /// The bytes of all strangers' requests and answers. One address may hold a quarter of them. A client with a
     /// token has a budget of its own beside this one: such a quarter, times its weight.
     ///
-    /// WebSockets have half as much again, apart. Requests that wait for the server cannot be evicted by their own address, and would
-    /// otherwise let a client stop the sockets of others who have its address.
+    /// WebSockets have a separate budget, of half this size. A request that waits for the server is
+    /// never evicted for another from its own address. With one budget, a client could therefore
+    /// fill its address's share with slow requests, and stall the sockets of others behind the same
+    /// address.
     pub bytes: usize,
     /// The longest request line and headers. At least 8 KiB.
     pub head_bytes: usize,

@@ -1,4 +1,4 @@
-//! One request: take room for it, read its body, run the router, and charge for the answer.
+//! One request: take memory for it, read its body, run the router, and charge for the answer.
 
 use crate::{
     Caller,
@@ -23,7 +23,7 @@ use std::{
 };
 use tokio::time::sleep;
 
-/// How long a request waits for room before it is refused.
+/// How long a request waits for memory before it is refused.
 const WAIT_FOR_ROOM: Duration = Duration::from_secs(2);
 
 /// How many requests of one connection may push others out of a full line.
@@ -65,7 +65,7 @@ impl IntoResponse for Refusal {
 }
 
 /// What a request holds from the moment that its headers have been read.
-enum Room {
+enum Memory {
     Granted(Grant),
     /// It wants this many bytes.
     InLine(usize, Waiting),
@@ -75,9 +75,9 @@ enum Room {
 pub(crate) struct Admitted {
     site: Arc<Site>,
     caller: Caller,
-    room: Room,
+    memory: Memory,
     parts: Parts,
-    /// With the most that it may hold.
+    /// The unread body, and the most bytes that it may have.
     body: Result<(Incoming, usize), Refusal>,
 }
 
@@ -119,14 +119,14 @@ pub(crate) fn admit(
     });
 
     let bytes = head_bytes(&parts) + body.as_ref().map_or(0, |(_, length)| BODY_COPIES * length);
-    let room = match payer.class.requests.budget.try_take(payer.identity, bytes) {
-        Some(grant) => Room::Granted(grant),
-        None => Room::InLine(bytes, Waiting::join(&payer, &connection)?),
+    let memory = match payer.class.requests.budget.try_take(payer.identity, bytes) {
+        Some(grant) => Memory::Granted(grant),
+        None => Memory::InLine(bytes, Waiting::join(&payer, &connection)?),
     };
     Some(Admitted {
         site,
         caller: Caller::new(payer, connection),
-        room,
+        memory,
         parts,
         body,
     })
@@ -137,14 +137,14 @@ pub(crate) async fn answer(admitted: Option<Admitted>) -> io::Result<Response> {
     let Admitted {
         site,
         caller,
-        room,
+        memory,
         parts,
         body,
     } = admitted.ok_or(io::ErrorKind::ConnectionAborted)?;
-    let grant = match room {
-        Room::Granted(grant) => Ok(grant),
+    let grant = match memory {
+        Memory::Granted(grant) => Ok(grant),
         // Boxed, so that the many requests which never wait do not carry its state.
-        Room::InLine(bytes, waiting) => Box::pin(waiting.take_room(&caller.payer, bytes)).await?,
+        Memory::InLine(bytes, waiting) => Box::pin(waiting.take_room(&caller.payer, bytes)).await?,
     };
 
     let handled = match (grant, body) {
@@ -164,7 +164,7 @@ pub(crate) async fn answer(admitted: Option<Admitted>) -> io::Result<Response> {
                 .ok_or(io::ErrorKind::ConnectionAborted)?
                 .into()
         }
-        None => endless(caller, body),
+        None => streamed(caller, body),
     };
     Ok(Response::from_parts(parts, body))
 }
@@ -204,8 +204,9 @@ fn head_bytes(parts: &Parts) -> usize {
     REQUEST_OVERHEAD + target + headers.sum::<usize>()
 }
 
-/// A place in the line for room. A request in it holds memory that no budget covers, so whoever overflows the line
-/// is not refused, which would take more, but hung up on.
+/// A request's place in the queue for memory. Its headers take memory that no budget covers, so the
+/// queue is bounded. A request that overflows it has its connection closed, since even to send a
+/// refusal would take more.
 struct Waiting {
     place: Place,
     connection: Arc<Connection>,
@@ -245,7 +246,8 @@ impl Drop for Waiting {
     }
 }
 
-/// Copies each piece out at once. A client could otherwise send one byte at a time, and have each pin a buffer.
+/// Reads a body, copying each piece out of its network buffer at once. A client could otherwise
+/// send one byte at a time, and have each byte keep a whole buffer alive.
 async fn read(body: Incoming, limit: usize) -> Result<Bytes, Refusal> {
     let mut bytes = Vec::with_capacity(body.size_hint().lower() as usize);
     let mut pieces = Body::new(body).into_data_stream();
@@ -261,7 +263,7 @@ async fn read(body: Incoming, limit: usize) -> Result<Bytes, Refusal> {
 
 /// An answer of unknown length holds a place for as long as it goes on, and breaks off if that is evicted. It must
 /// not end cleanly then, or the client would take part of a download for the whole.
-fn endless(caller: Caller, body: Body) -> Body {
+fn streamed(caller: Caller, body: Body) -> Body {
     let place = caller.payer.class.streams.admit(caller.payer.identity);
     let parts = stream::unfold(
         (body.into_data_stream(), caller, place),

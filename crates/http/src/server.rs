@@ -87,7 +87,7 @@ impl Server {
         Self { tls, ..self }
     }
 
-    /// Words its refusals with `refuse`, and not as plain text.
+    /// Renders its refusals with `refuse`, and not as plain text.
     pub fn with_refusals(self, refuse: fn(Refusal) -> Response) -> Self {
         Self { refuse, ..self }
     }
@@ -114,7 +114,8 @@ impl Server {
                 () = &mut stop => break,
             };
             let Ok((socket, peer)) = accepted else {
-                // Out of files, most likely. Those that were evicted are about to close.
+                // The process has most likely run out of file descriptors. Evicted connections are
+                // about to close, and will free some.
                 sleep(Duration::from_millis(10)).await;
                 continue;
             };
@@ -136,8 +137,8 @@ impl Server {
     }
 }
 
-/// Raises the limit on open files. If that is still too low, there are fewer places, since a server that cannot
-/// accept a connection cannot evict for it either.
+/// Raises the limit on open files, and sizes the tables to fit within it. A newcomer can evict an
+/// old connection only once it has been accepted, so accepting must never run out of files.
 fn tables(connections: usize, access: &Access) -> Tables {
     let classes = if access.tokens.is_empty() && access.proxies.is_empty() {
         1

@@ -125,6 +125,7 @@ pub fn accept<F: Future<Output = Close> + Send>(
     if !has(UPGRADE, "websocket") || !has(SEC_WEBSOCKET_VERSION, "13") {
         return Err(NotAWebSocket);
     }
+
     let key = derive_accept_key(
         headers
             .get(SEC_WEBSOCKET_KEY)
@@ -173,7 +174,7 @@ async fn run<F: Future<Output = Close>>(
     session: impl FnOnce(Receiver, Sender) -> F,
 ) {
     let (reader, writer) = tokio::io::split(TokioIo::new(socket));
-    // Each frame in it is charged to the caller, which bounds it.
+    // The channel needs no bound of its own, since each frame in it is charged to the caller.
     let (queue, frames) = mpsc::unbounded_channel();
     let sender = Sender { caller, queue };
     let reader = BufReader::with_capacity(READ_BUFFER, reader);
@@ -364,6 +365,7 @@ impl Receiver {
             }
             OpCode::Control(control) => control,
         };
+
         let mut payload = Vec::new();
         self.read_payload(length, mask, &mut payload).await?;
         match control {

@@ -55,6 +55,7 @@ async fn start(access: Access) -> SocketAddr {
         };
         websocket::accept(request, MAX_MESSAGE, session).unwrap()
     };
+
     let count = async |request: Request| {
         let session = async |mut receiver: websocket::Receiver, _| loop {
             match receiver.recv().await {
@@ -64,6 +65,7 @@ async fn start(access: Access) -> SocketAddr {
         };
         websocket::accept(request, MAX_MESSAGE, session).unwrap()
     };
+
     let endless = async || {
         let first = stream::iter([Ok::<_, std::io::Error>("hello")]);
         Body::from_stream(first.chain(stream::pending()))
@@ -178,6 +180,7 @@ async fn a_token_has_room_that_strangers_at_its_address_cannot_take() {
         ..Access::default()
     })
     .await;
+
     let who = async |token| {
         reqwest::Client::new()
             .get(format!("http://{address}/who"))
@@ -319,6 +322,7 @@ async fn connections_that_overflow_the_line_for_room_are_hung_up_on() {
             );
         }
     }
+
     let _ = timeout(PATIENCE, connections.join_next())
         .await
         .expect("one is closed");

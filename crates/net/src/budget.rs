@@ -10,13 +10,15 @@
 //! An attacker may have many addresses, or share one with honest clients, so shares are not enough. Three more
 //! rules keep a full budget useful:
 //!
-//! - **Room goes to whoever would then hold least.** That is the lightest identity, and its smallest request.
-//! - **Room that waits on a client can be taken back.** A client can
-//!   leave a message half sent, or an answer unread. Such waits go through [`Grant::wait_for_client`], and
-//!   while others need the room, the heaviest identity's longest wait is evicted.
-//! - **So can room that waits on the server, but only for a much lighter identity.** A client can choose requests
-//!   that take seconds, and a few addresses could fill the budget with those. Such waits go through
-//!   [`Grant::wait_for_server`]. The newest is evicted, so that a backlog keeps its order.
+//! - **Memory goes to whoever would then hold least.** That is the identity that holds least, and
+//!   its smallest request.
+//! - **A grant that waits on a client can be revoked.** A client can leave a message half sent, or
+//!   an answer unread. Such waits go through [`Grant::wait_for_client`]. While others need the
+//!   memory, the longest wait of the identity that holds most is evicted.
+//! - **So can a grant that waits on the server, but only for an identity that holds much less.** A
+//!   client can choose requests that take seconds, and a few addresses could fill the budget with
+//!   those. Such waits go through [`Grant::wait_for_server`]. The newest is evicted, so that a
+//!   backlog keeps its order.
 
 use crate::Identity;
 use parking_lot::Mutex;
@@ -37,7 +39,7 @@ const RECLAIM_EVERY: Duration = Duration::from_millis(50);
 
 /// A bound on the bytes that one class of callers can make a server hold. Clones share it.
 #[derive(Clone)]
-pub struct Budget(Arc<Mutex<Books>>);
+pub struct Budget(Arc<Mutex<State>>);
 
 /// Bytes of a [`Budget`], charged to one identity until this is dropped.
 pub struct Grant {
@@ -57,12 +59,12 @@ impl Budget {
 
     /// A budget of `total` bytes, of which one identity may hold `share`.
     pub fn new(total: usize, share: usize) -> Self {
-        let books = Books {
+        let state = State {
             total,
             share: share.min(total),
-            ..Books::default()
+            ..State::default()
         };
-        Self(Arc::new(Mutex::new(books)))
+        Self(Arc::new(Mutex::new(state)))
     }
 
     /// Waits for room for `bytes`. More than a share is granted once the identity holds nothing else, so the
@@ -74,18 +76,18 @@ impl Budget {
 
         let cost = bytes + Self::OVERHEAD;
         let (sender, mut granted) = oneshot::channel();
-        let ticket = self.0.lock().join_line(identity, cost, sender);
+        let arrival = self.0.lock().join_line(identity, cost, sender);
         let mut request = InLine {
             budget: self,
             identity,
             cost,
-            ticket: Some(ticket),
+            arrival: Some(arrival),
         };
 
         while timeout(RECLAIM_EVERY, &mut granted).await.is_err() {
             self.0.lock().reclaim(identity, cost);
         }
-        request.ticket = None;
+        request.arrival = None;
         Grant {
             budget: self.clone(),
             identity,
@@ -96,12 +98,12 @@ impl Budget {
     /// Takes room for `bytes` if [`Self::take`] would not have to wait. It evicts nobody.
     pub fn try_take(&self, identity: Identity, bytes: usize) -> Option<Grant> {
         let cost = bytes + Self::OVERHEAD;
-        let mut books = self.0.lock();
-        if !books.is_next(identity, cost) {
+        let mut state = self.0.lock();
+        if !state.is_next(identity, cost) {
             return None;
         }
 
-        books.change(identity, |account| account.held += cost);
+        state.change(identity, |holder| holder.held += cost);
         Some(Grant {
             budget: self.clone(),
             identity,
@@ -120,12 +122,12 @@ impl Budget {
         }
     }
 
-    /// As [`Self::charge`], unless the identity or the whole budget holds twice its limit already. Waiting requests
-    /// can fill a share but not pass it, so this is room that they leave for answers.
+    /// As [`Self::charge`], unless the identity or the whole budget holds twice its limit already.
+    /// Requests can fill a share but never pass it, so the second half is always left for answers.
     pub fn try_overdraw(&self, identity: Identity, bytes: usize) -> Option<Grant> {
-        let books = self.0.lock();
-        let has_credit = books.held_by(identity) / 2 < books.share && books.held / 2 < books.total;
-        drop(books);
+        let state = self.0.lock();
+        let has_credit = state.held_by(identity) / 2 < state.share && state.held / 2 < state.total;
+        drop(state);
         has_credit.then(|| self.charge(identity, bytes))
     }
 
@@ -149,7 +151,7 @@ impl Budget {
         let evicted = async {
             tokio::time::sleep(GRACE).await;
             let (sender, evicted) = oneshot::channel();
-            let ticket = self
+            let arrival = self
                 .0
                 .lock()
                 .stall(awaited, identity, bytes + Self::OVERHEAD, sender);
@@ -157,7 +159,7 @@ impl Budget {
                 budget: self,
                 awaited,
                 identity,
-                ticket,
+                arrival,
             };
             evicted.await.ok();
         };
@@ -191,12 +193,12 @@ impl Grant {
     #[must_use]
     pub fn try_resize(&mut self, bytes: usize) -> bool {
         let cost = bytes + Budget::OVERHEAD;
-        let mut books = self.budget.0.lock();
-        if cost > self.cost && !books.is_next(self.identity, cost - self.cost) {
+        let mut state = self.budget.0.lock();
+        if cost > self.cost && !state.is_next(self.identity, cost - self.cost) {
             return false;
         }
 
-        books.replace(self.identity, self.cost, cost);
+        state.replace(self.identity, self.cost, cost);
         self.cost = cost;
         true
     }
@@ -248,18 +250,18 @@ struct InLine<'a> {
     budget: &'a Budget,
     identity: Identity,
     cost: usize,
-    ticket: Option<Ticket>,
+    arrival: Option<Arrival>,
 }
 
 impl Drop for InLine<'_> {
     fn drop(&mut self) {
-        let Some(ticket) = self.ticket else { return };
-        let mut books = self.budget.0.lock();
-        let request = books.change(self.identity, |account| {
-            account.waiting.remove(&(self.cost, ticket))
+        let Some(arrival) = self.arrival else { return };
+        let mut state = self.budget.0.lock();
+        let request = state.change(self.identity, |holder| {
+            holder.waiting.remove(&(self.cost, arrival))
         });
         let granted = if request.is_some() { 0 } else { self.cost };
-        books.replace(self.identity, granted, 0);
+        state.replace(self.identity, granted, 0);
     }
 }
 
@@ -275,51 +277,51 @@ struct Stalled<'a> {
     budget: &'a Budget,
     awaited: Awaited,
     identity: Identity,
-    ticket: Ticket,
+    arrival: Arrival,
 }
 
 impl Drop for Stalled<'_> {
     fn drop(&mut self) {
-        let mut books = self.budget.0.lock();
-        books.change(self.identity, |account| {
-            account.waits(self.awaited).remove(&self.ticket)
+        let mut state = self.budget.0.lock();
+        state.change(self.identity, |holder| {
+            holder.waits(self.awaited).remove(&self.arrival)
         });
     }
 }
 
 /// Orders requests, and waits on clients, by when they began.
-type Ticket = u64;
+type Arrival = u64;
 
 #[derive(Default)]
-struct Books {
+struct State {
     total: usize,
     share: usize,
     held: usize,
     /// Only identities that hold or want something, so strangers who have left take no memory.
-    accounts: HashMap<Identity, Account>,
+    holders: HashMap<Identity, Holder>,
     /// Each waiting identity's smallest request, by what the identity would hold with it.
-    line: BTreeSet<(usize, Ticket, Identity)>,
+    line: BTreeSet<(usize, Arrival, Identity)>,
     /// The identities that have something to evict, by what they hold.
     evictable: BTreeSet<(usize, Identity)>,
     /// Likewise, those that have something which waits on the server.
     interruptible: BTreeSet<(usize, Identity)>,
-    next_ticket: Ticket,
+    next_arrival: Arrival,
 }
 
 #[derive(Default)]
-struct Account {
+struct Holder {
     held: usize,
     /// Requests for room, by their cost.
-    waiting: BTreeMap<(usize, Ticket), oneshot::Sender<()>>,
+    waiting: BTreeMap<(usize, Arrival), oneshot::Sender<()>>,
     /// The cost of each grant that has waited on its client for longer than the grace.
     stalled: Waits,
     /// Likewise, on the server.
     in_service: Waits,
 }
 
-type Waits = BTreeMap<Ticket, (usize, oneshot::Sender<()>)>;
+type Waits = BTreeMap<Arrival, (usize, oneshot::Sender<()>)>;
 
-impl Account {
+impl Holder {
     fn waits(&mut self, awaited: Awaited) -> &mut Waits {
         match awaited {
             Awaited::Client => &mut self.stalled,
@@ -327,17 +329,15 @@ impl Account {
         }
     }
 
-    fn place_in_line(&self, identity: Identity) -> Option<(usize, Ticket, Identity)> {
-        let (&(cost, ticket), _) = self.waiting.first_key_value()?;
-        Some((self.held + cost, ticket, identity))
+    fn place_in_line(&self, identity: Identity) -> Option<(usize, Arrival, Identity)> {
+        let (&(cost, arrival), _) = self.waiting.first_key_value()?;
+        Some((self.held + cost, arrival, identity))
     }
 }
 
-impl Books {
+impl State {
     fn held_by(&self, identity: Identity) -> usize {
-        self.accounts
-            .get(&identity)
-            .map_or(0, |account| account.held)
+        self.holders.get(&identity).map_or(0, |holder| holder.held)
     }
 
     fn fits_share(&self, identity: Identity, cost: usize) -> bool {
@@ -359,16 +359,16 @@ impl Books {
     }
 
     /// The first request that its own share does not hold back.
-    fn first_in_line(&self) -> Option<(usize, Ticket, Identity)> {
+    fn first_in_line(&self) -> Option<(usize, Arrival, Identity)> {
         let may_go = |&(would_hold, _, identity): &_| {
             would_hold <= self.share || self.held_by(identity) == 0
         };
         self.line.iter().copied().find(may_go)
     }
 
-    fn ticket(&mut self) -> Ticket {
-        self.next_ticket += 1;
-        self.next_ticket
+    fn arrival(&mut self) -> Arrival {
+        self.next_arrival += 1;
+        self.next_arrival
     }
 
     fn join_line(
@@ -376,13 +376,13 @@ impl Books {
         identity: Identity,
         cost: usize,
         granted: oneshot::Sender<()>,
-    ) -> Ticket {
-        let ticket = self.ticket();
-        self.change(identity, |account| {
-            account.waiting.insert((cost, ticket), granted)
+    ) -> Arrival {
+        let arrival = self.arrival();
+        self.change(identity, |holder| {
+            holder.waiting.insert((cost, arrival), granted)
         });
         self.serve_line();
-        ticket
+        arrival
     }
 
     fn stall(
@@ -391,18 +391,18 @@ impl Books {
         identity: Identity,
         cost: usize,
         evict: oneshot::Sender<()>,
-    ) -> Ticket {
-        let ticket = self.ticket();
-        self.change(identity, |account| {
-            account.waits(awaited).insert(ticket, (cost, evict))
+    ) -> Arrival {
+        let arrival = self.arrival();
+        self.change(identity, |holder| {
+            holder.waits(awaited).insert(arrival, (cost, evict))
         });
-        ticket
+        arrival
     }
 
     /// Changes what one grant costs, and hands out any room that this frees.
     fn replace(&mut self, identity: Identity, old_cost: usize, new_cost: usize) {
-        self.change(identity, |account| {
-            account.held = account.held - old_cost + new_cost
+        self.change(identity, |holder| {
+            holder.held = holder.held - old_cost + new_cost
         });
         self.serve_line();
     }
@@ -414,12 +414,12 @@ impl Books {
                 return;
             }
 
-            self.change(identity, |account| {
-                let (_, granted) = account
+            self.change(identity, |holder| {
+                let (_, granted) = holder
                     .waiting
                     .pop_first()
                     .expect("an identity in the line is waiting");
-                account.held += cost;
+                holder.held += cost;
                 // If the request was cancelled just now, its `InLine` gives the room back.
                 granted.send(()).ok();
             });
@@ -439,7 +439,7 @@ impl Books {
                 }
                 _ => identity,
             };
-            let stalled = self.change(victim, |account| account.stalled.pop_first());
+            let stalled = self.change(victim, |holder| holder.stalled.pop_first());
             let Some((_, (cost, evict))) = stalled.or_else(|| self.interrupt_for(identity, cost))
             else {
                 return;
@@ -449,45 +449,45 @@ impl Books {
         }
     }
 
-    /// Picks the heaviest identity's newest wait on the server. It must hold half as much again as `identity` would, or
-    /// equals would interrupt each other in turn.
+    /// Picks the newest wait on the server of the identity that holds most. That must hold half as
+    /// much again as `identity` would, or two equal identities would evict each other in turn.
     fn interrupt_for(
         &mut self,
         identity: Identity,
         cost: usize,
-    ) -> Option<(Ticket, (usize, oneshot::Sender<()>))> {
+    ) -> Option<(Arrival, (usize, oneshot::Sender<()>))> {
         let &(held, heaviest) = self.interruptible.last()?;
         let would_hold = self.held_by(identity) + cost;
         if !self.fits_share(identity, cost) || held <= would_hold + would_hold / 2 {
             return None;
         }
-        self.change(heaviest, |account| account.in_service.pop_last())
+        self.change(heaviest, |holder| holder.in_service.pop_last())
     }
 
-    /// Changes one account, and keeps the sum and the indexes true.
-    fn change<T>(&mut self, identity: Identity, change: impl FnOnce(&mut Account) -> T) -> T {
-        let account = self.accounts.entry(identity).or_default();
-        self.held -= account.held;
-        self.evictable.remove(&(account.held, identity));
-        self.interruptible.remove(&(account.held, identity));
-        if let Some(place) = account.place_in_line(identity) {
+    /// Changes what one identity holds or waits for, and updates the total and the indexes.
+    fn change<T>(&mut self, identity: Identity, change: impl FnOnce(&mut Holder) -> T) -> T {
+        let holder = self.holders.entry(identity).or_default();
+        self.held -= holder.held;
+        self.evictable.remove(&(holder.held, identity));
+        self.interruptible.remove(&(holder.held, identity));
+        if let Some(place) = holder.place_in_line(identity) {
             self.line.remove(&place);
         }
 
-        let outcome = change(account);
+        let outcome = change(holder);
 
-        self.held += account.held;
-        self.line.extend(account.place_in_line(identity));
-        if !account.stalled.is_empty() {
-            self.evictable.insert((account.held, identity));
+        self.held += holder.held;
+        self.line.extend(holder.place_in_line(identity));
+        if !holder.stalled.is_empty() {
+            self.evictable.insert((holder.held, identity));
         }
-        if !account.in_service.is_empty() {
-            self.interruptible.insert((account.held, identity));
+        if !holder.in_service.is_empty() {
+            self.interruptible.insert((holder.held, identity));
         }
 
-        // A wait on the server always has a grant, so an account that holds nothing has none.
-        if account.held == 0 && account.waiting.is_empty() && account.stalled.is_empty() {
-            self.accounts.remove(&identity);
+        // A wait on the server always has a grant, so an identity that holds nothing has none.
+        if holder.held == 0 && holder.waiting.is_empty() && holder.stalled.is_empty() {
+            self.holders.remove(&identity);
         }
         outcome
     }

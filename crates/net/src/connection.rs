@@ -12,6 +12,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 /// Long enough for one lost SYN. Starting again is quicker than waiting for the kernel's third.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// A handshake takes one round trip, so this allows for several retransmissions.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// How much rustls may encrypt before it writes: a usual batch is then one system call.
@@ -75,9 +76,10 @@ pub(crate) async fn within<T>(
 pub struct Connection {
     /// The key that the other side proved.
     pub key: Address,
-    /// What it says.
+    /// The receiving half.
     pub reader: Reader,
-    /// What is said to it. Unless [`Writer::drain`] runs, the other side soon takes this one for dead.
+    /// The sending half. Unless [`Writer::drain`] runs, no heartbeats are sent, and the other side
+    /// soon hangs up.
     pub writer: Writer,
 }
 
@@ -96,6 +98,7 @@ impl Connection {
             TlsStream::Client(stream) => stream.get_mut().1.set_buffer_limit(Some(WRITE_BUFFER)),
             TlsStream::Server(stream) => stream.get_mut().1.set_buffer_limit(Some(WRITE_BUFFER)),
         }
+
         let is_dialler = matches!(stream, TlsStream::Client(_));
         let (read, write) = tokio::io::split(stream);
         Ok(Self {

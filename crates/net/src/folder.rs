@@ -85,15 +85,18 @@ impl NetworkFolder {
         let network = Self::load_genesis(path)?;
         let path = path.join(PEERS);
         let peers: Peers = read_toml(&path)?;
-        let (listed, size) = (peers.validators.len(), network.size());
+        let listed = peers.validators.len();
+        let size = network.size();
         if listed != size {
             return Err(FileError::new(
                 &path,
                 format!("lists {listed} validators; the genesis has {size}"),
             ));
         }
-        let has_port = |it: &str| {
-            it.rsplit_once(':')
+
+        let has_port = |endpoint: &str| {
+            endpoint
+                .rsplit_once(':')
                 .is_some_and(|(_, port)| port.parse::<u16>().is_ok())
         };
         if let Some(endpoint) = peers.validators.iter().find(|endpoint| !has_port(endpoint)) {

@@ -3,8 +3,9 @@
 //! An empty frame is a heartbeat. Each side sends one when it has had nothing to say for a second, so
 //! silence means that the connection is dead, and nobody waits for TCP to find that out.
 //!
-//! A length with its top bit set is of a *packed* message: a second length follows, and then an LZ4 block of that
-//! many bytes. A gateway's limit is what it can send, since every batch goes to every validator.
+//! A length with its top bit set is of a *packed*, that is compressed, message: a second length
+//! follows, and then an LZ4 block of that many bytes. Every batch goes to every validator, so a
+//! gateway's throughput is limited by the bytes that it can send.
 //!
 //! A length with its next bit set is of a *piece* of a long message, and the bit after that marks the last piece.
 //! Whole frames may come between the pieces, which is how a vote overtakes a long answer. Only a server sends pieces.
@@ -21,11 +22,13 @@ use tokio::io::{AsyncReadExt as _, ReadHalf};
 
 /// A side that has sent nothing for this long sends a heartbeat.
 pub const HEARTBEAT_AFTER: Duration = Duration::from_secs(1);
+/// Silence for this long ends a connection. It allows for three heartbeats that are late.
 const DEAD_AFTER: Duration = Duration::from_secs(4);
 
 /// The most memory that a length alone can claim. Beyond this, it grows with the bytes that arrive.
 const FIRST_ALLOCATION: usize = 128 << 10;
 
+/// The flags in a frame's length.
 const PACKED: u32 = 1 << 31;
 const PIECE: u32 = 1 << 30;
 const LAST_PIECE: u32 = 1 << 29;
@@ -62,7 +65,8 @@ impl Frame {
     /// The same, but packed if that is allowed. Only for a validator: a client need not know how to unpack.
     pub fn packed(message: &impl BorshSerialize) -> Self {
         let plain = Self::new(message);
-        let (length, block) = (plain.size() - 4, lz4_flex::block::compress(&plain.0[4..]));
+        let length = plain.size() - 4;
+        let block = lz4_flex::block::compress(&plain.0[4..]);
         if length > MAX_FRAME || !may_pack(length, block.len()) {
             return plain;
         }
@@ -210,7 +214,8 @@ impl Reader {
     }
 }
 
-/// A message that arrived. Its link reads on only while the shares that are held leave room.
+/// A message that arrived. It holds part of its link's budget, and a link whose budget is spent
+/// stops reading, which is back-pressure on the server.
 #[derive(Debug)]
 pub struct Received {
     /// The message, not yet decoded.

@@ -83,6 +83,7 @@ impl KeyFile {
                 "other users can read this key; run `chmod 600` on it",
             ));
         }
+
         let malformed = || FileError::new(path, "this is not a key file");
         let text = Zeroizing::new(fs::read_to_string(path).map_err(failed)?);
         let text: Text = toml::from_str(&text).map_err(|_| malformed())?;

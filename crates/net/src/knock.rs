@@ -1,12 +1,14 @@
 //! The knock: a caller that has a key proves it in its first bytes, before the TLS handshake.
 //!
-//! TLS names the caller only at its end, a round trip after the connection was accepted. Until then a committee
-//! member would look like any stranger, and strangers who keep dialling could evict it every time. A port of its
-//! own would not help, since strangers can dial that too. So the caller first sends a signature over the server's
-//! key and the time, and the server gives it one of that key's own places for the handshake.
+//! A server learns who is calling only at the end of the TLS handshake, a round trip after it
+//! accepted the connection. Until then a committee member would look like any stranger, and
+//! strangers who keep dialling could evict it every time. A port of its own would not help, since
+//! strangers can dial that too. So, as in port knocking, the caller first sends a signature over
+//! the server's key and the time. The server then runs the handshake in one of the
+//! [`Places`](crate::Places) that it keeps for that key.
 //!
-//! A knock opens nothing: the handshake must still prove the same key. It is optional, and a server honours only
-//! a later one than it has seen from that key, so a copy is worthless.
+//! A knock grants no access: the handshake must still prove the same key. It is optional. A server
+//! honours only a later knock than it has seen from that key, so a replay is worthless.
 
 use lantern_protocol::{Address, Backend, Claim, SecretKey, Signature, decode, encode};
 use std::{io, time::SystemTime};

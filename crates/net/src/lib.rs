@@ -7,7 +7,9 @@
 //! Nothing here promises delivery. Every request is safe to repeat, so a frame may be dropped, and in
 //! return no peer, however slow, can make a sender wait or grow its memory.
 //!
-//! Every server bounds what its callers can make it hold with a [`Budget`] of bytes, and with [`Places`].
+//! Every server bounds what its callers can make it hold: memory with a [`Budget`] of bytes, and
+//! connections with [`Places`]. A *stranger* is an unauthenticated caller: one with no key or token
+//! that the server knows.
 
 mod budget;
 mod connection;

@@ -1,4 +1,4 @@
-//! A link: a connection to one validator that mends itself.
+//! A link: a connection to one validator that reconnects by itself.
 //!
 //! What was in flight when a connection broke is lost. [`LinkEvent::Up`] is the cue to ask again.
 
@@ -9,6 +9,8 @@ use std::{
 };
 use tokio::task::JoinHandle;
 
+/// The backoff between attempts to connect. Its limit is short, since with a third of the committee
+/// down, payments wait for every validator that comes back.
 const FIRST_PAUSE: Duration = Duration::from_millis(25);
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 
@@ -51,7 +53,7 @@ pub enum LinkEvent {
 
 /// A connection to one validator that is dialled again whenever it breaks. Dropping it hangs up.
 pub struct Link {
-    outbox: SendQueue,
+    queue: SendQueue,
     task: JoinHandle<()>,
 }
 
@@ -63,25 +65,25 @@ impl Link {
         limits: LinkLimits,
         on_event: impl FnMut(LinkEvent) + Send + 'static,
     ) -> Self {
-        let outbox = SendQueue::new(limits.send_bytes);
+        let queue = SendQueue::new(limits.send_bytes);
         let budget = Budget::new(limits.receive_bytes, limits.receive_bytes);
-        let task = tokio::spawn(keep_up(dialer, outbox.clone(), budget, on_event));
-        Self { outbox, task }
+        let task = tokio::spawn(keep_up(dialer, queue.clone(), budget, on_event));
+        Self { queue, task }
     }
 
     /// Queues `frame`, from any thread, without waiting. While the link is down, it keeps for a second.
     pub fn send(&self, frame: Frame) {
-        self.outbox.send(frame);
+        self.queue.send(frame);
     }
 
     /// As [`Self::send`], for a frame that must not delay or displace the others. See [`SendQueue::send_last`].
     pub fn send_last(&self, frame: Frame) {
-        self.outbox.send_last(frame);
+        self.queue.send_last(frame);
     }
 
     /// The frames that wait.
     pub fn outbox(&self) -> &SendQueue {
-        &self.outbox
+        &self.queue
     }
 }
 
@@ -93,13 +95,13 @@ impl Drop for Link {
 
 async fn keep_up(
     dialer: Dialer,
-    outbox: SendQueue,
+    queue: SendQueue,
     budget: Budget,
     mut on_event: impl FnMut(LinkEvent),
 ) {
     let mut pause = FIRST_PAUSE;
     loop {
-        outbox.drop_older_than(STALE_AFTER);
+        queue.drop_older_than(STALE_AFTER);
         let error = match dialer.connect().await {
             Ok(Connection {
                 key,
@@ -109,7 +111,7 @@ async fn keep_up(
                 let opened = Instant::now();
                 on_event(LinkEvent::Up);
                 let Err(error) = tokio::select! {
-                    ended = writer.drain(&outbox) => ended,
+                    ended = writer.drain(&queue) => ended,
                     ended = receive(reader, &budget, Identity::key(key), &mut on_event) => ended,
                 };
                 // A server that accepts and hangs up at once must not be dialled in a tight loop.
@@ -120,6 +122,7 @@ async fn keep_up(
             }
             Err(error) => error,
         };
+
         on_event(LinkEvent::Down(error));
         tokio::time::sleep(pause.mul_f64(rand::random_range(0.5..1.0))).await;
         pause = LONGEST_PAUSE.min(2 * pause);

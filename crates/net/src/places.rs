@@ -1,4 +1,5 @@
-//! Places: connections, handshakes, subscriptions, or anything else that a client holds for as long as it likes.
+//! A bounded table of things that a client may hold for as long as it likes, such as connections,
+//! handshakes or subscriptions. Each holds one *place* in the table.
 //!
 //! If places were first come, first served, whoever came first could keep everyone else out. So a newcomer
 //! always gets one, and when they run out, the identity that holds most loses one. A flood then evicts itself.
@@ -23,29 +24,29 @@ pub struct Places(Arc<Mutex<Table>>);
 pub struct Place {
     places: Places,
     identity: Identity,
-    standing: Mutex<Standing>,
+    priority: Mutex<Priority>,
     /// Its sender is dropped on eviction.
     evicted: watch::Receiver<()>,
 }
 
 /// The lowest is evicted first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Standing {
+struct Priority {
     rank: u8,
     /// The table's clock at its last use. No two places have the same.
     used: u64,
 }
 
-type Held = BTreeMap<Standing, watch::Sender<()>>;
+type PlacesOfOne = BTreeMap<Priority, watch::Sender<()>>;
 
 #[derive(Default)]
 struct Table {
     limit: usize,
     count: usize,
     clock: u64,
-    held: HashMap<Identity, Held>,
+    held: HashMap<Identity, PlacesOfOne>,
     /// Each identity, with how many places it holds and the lowest of them. The first is the next to lose one.
-    order: BTreeSet<(Reverse<usize>, Standing, Identity)>,
+    order: BTreeSet<(Reverse<usize>, Priority, Identity)>,
 }
 
 impl Places {
@@ -64,13 +65,13 @@ impl Places {
             table.evict_for(identity);
         }
 
-        let standing = table.standing(0);
+        let priority = table.priority(0);
         let (sender, evicted) = watch::channel(());
-        table.change(identity, |held| held.insert(standing, sender));
+        table.change(identity, |held| held.insert(priority, sender));
         Place {
             places: self.clone(),
             identity,
-            standing: Mutex::new(standing),
+            priority: Mutex::new(priority),
             evicted,
         }
     }
@@ -88,7 +89,7 @@ impl Place {
     }
 
     /// As [`Self::touch`], and from now on places of a lower rank go first. Raise it only for something that
-    /// costs the client, or an attacker will raise all of its own and every newcomer will be the next to go.
+    /// is costly for the client to do, or an attacker will raise all of its own and every newcomer will be the next to go.
     pub fn set_rank(&self, rank: u8) {
         self.move_to(Some(rank));
     }
@@ -104,16 +105,16 @@ impl Place {
     }
 
     fn move_to(&self, rank: Option<u8>) {
-        let mut standing = self.standing.lock();
+        let mut priority = self.priority.lock();
         let mut table = self.places.0.lock();
-        let moved = table.standing(rank.unwrap_or(standing.rank));
+        let moved = table.priority(rank.unwrap_or(priority.rank));
 
         table.change(self.identity, |held| {
-            if let Some(sender) = held.remove(&standing) {
+            if let Some(sender) = held.remove(&priority) {
                 held.insert(moved, sender);
             }
         });
-        *standing = moved;
+        *priority = moved;
     }
 }
 
@@ -122,14 +123,14 @@ impl Drop for Place {
         self.places
             .0
             .lock()
-            .change(self.identity, |held| held.remove(self.standing.get_mut()));
+            .change(self.identity, |held| held.remove(self.priority.get_mut()));
     }
 }
 
 impl Table {
-    fn standing(&mut self, rank: u8) -> Standing {
+    fn priority(&mut self, rank: u8) -> Priority {
         self.clock += 1;
-        Standing {
+        Priority {
             rank,
             used: self.clock,
         }
@@ -141,14 +142,15 @@ impl Table {
         };
 
         // With its new place, the newcomer may be the one that holds most.
-        let own = self.held.get(&newcomer).map_or(0, Held::len);
+        let own = self.held.get(&newcomer).map_or(0, PlacesOfOne::len);
         let victim = if own >= most { newcomer } else { heaviest };
-        self.change(victim, Held::pop_first);
+        self.change(victim, PlacesOfOne::pop_first);
     }
 
     /// Changes one identity's places, and keeps the count and the order true.
-    fn change<T>(&mut self, identity: Identity, change: impl FnOnce(&mut Held) -> T) -> T {
-        let entry = |held: &Held| Some((Reverse(held.len()), *held.keys().next()?, identity));
+    fn change<T>(&mut self, identity: Identity, change: impl FnOnce(&mut PlacesOfOne) -> T) -> T {
+        let entry =
+            |held: &PlacesOfOne| Some((Reverse(held.len()), *held.keys().next()?, identity));
         let held = self.held.entry(identity).or_default();
         self.count -= held.len();
         if let Some(entry) = entry(held) {

@@ -9,10 +9,8 @@ use tokio::{
 
 /// Catches SIGTERM and Ctrl-C from now on. The future ends at the first of them.
 pub fn stop_signal() -> io::Result<impl Future<Output = ()>> {
-    let (mut terminate, mut interrupt) = (
-        signal(SignalKind::terminate())?,
-        signal(SignalKind::interrupt())?,
-    );
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut interrupt = signal(SignalKind::interrupt())?;
     Ok(async move {
         tokio::select! {
             _ = terminate.recv() => {}
@@ -63,8 +61,9 @@ pub fn narrow(socket: &tokio::net::TcpStream) -> io::Result<()> {
     socket2::SockRef::from(socket).set_recv_buffer_size(BYTES)
 }
 
-/// Has the kernel take little more from us than it can send at once, so that what waits does so in our own queue,
-/// where an urgent frame can overtake it. Where the kernel has no such option, nothing changes.
+/// Sets `TCP_NOTSENT_LOWAT`, so that the kernel buffers little that it cannot send at once. A
+/// backlog then waits in our own queue, where an urgent frame can overtake it. Where the kernel has
+/// no such option, nothing changes.
 pub fn keep_send_queue_short(socket: &tokio::net::TcpStream) {
     #[cfg(target_os = "linux")]
     socket2::SockRef::from(socket)

@@ -1,7 +1,8 @@
-//! Sending. A full queue drops its oldest frames: the sender never waits, and a peer that comes back
-//! hears what is fresh.
+//! The sending side of a connection. A full queue drops its oldest frames, so the sender never
+//! waits, and a peer that comes back gets the newest.
 //!
-//! What is sent on someone else's behalf has a second queue, so that it cannot push out or delay the sender's own.
+//! Relayed messages have a second queue, of lower priority, so that they cannot displace or delay
+//! the sender's own.
 
 use crate::{Error, Frame, connection::Stream, frame::HEARTBEAT_AFTER};
 use parking_lot::Mutex;
@@ -31,7 +32,7 @@ pub struct SendQueue(Arc<Shared>);
 struct Shared {
     limit: usize,
     queue: Mutex<Queue>,
-    /// The frames that go last.
+    /// The frames of lower priority.
     last: Mutex<Queue>,
     filled: Notify,
 }
@@ -111,6 +112,7 @@ impl SendQueue {
         while self.queued() == 0 && self.0.last.lock().bytes == 0 {
             self.0.filled.notified().await;
         }
+
         let mut queue = if self.queued() > 0 {
             self.0.queue.lock()
         } else {
@@ -136,10 +138,10 @@ impl Writer {
         Self(half)
     }
 
-    /// Sends all that enters `outbox`, and heartbeats between, until the connection fails.
-    pub async fn drain(mut self, outbox: &SendQueue) -> Result<Infallible, Error> {
+    /// Sends all that enters `queue`, and heartbeats between, until the connection fails.
+    pub async fn drain(mut self, queue: &SendQueue) -> Result<Infallible, Error> {
         loop {
-            let frames = timeout(HEARTBEAT_AFTER, outbox.gather()).await;
+            let frames = timeout(HEARTBEAT_AFTER, queue.gather()).await;
             self.write(&frames.unwrap_or_else(|_| vec![Frame::HEARTBEAT]))
                 .await?;
         }

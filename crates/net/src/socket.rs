@@ -125,6 +125,7 @@ async fn a_write_restarts_bbr_when_that_is_due_and_loses_no_bytes() {
     socket2::SockRef::from(&stream)
         .set_tcp_congestion(b"reno")
         .unwrap();
+
     let mut socket = Socket {
         stream,
         next_restart: Some(Instant::now()),

@@ -33,7 +33,7 @@ pub(crate) fn client(identity: &SecretKey, server: Address) -> ClientConfig {
         .with_protocol_versions(&[&TLS13])
         .expect("the provider has TLS 1.3")
         .dangerous()
-        .with_custom_certificate_verifier(Arc::new(Expect(Some(server))))
+        .with_custom_certificate_verifier(Arc::new(KeyVerifier(Some(server))))
         .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(certified(
             identity,
         ))));
@@ -48,7 +48,7 @@ pub(crate) fn server(identity: &SecretKey) -> ServerConfig {
     let mut config = ServerConfig::builder_with_provider(provider())
         .with_protocol_versions(&[&TLS13])
         .expect("the provider has TLS 1.3")
-        .with_client_cert_verifier(Arc::new(Expect(None)))
+        .with_client_cert_verifier(Arc::new(KeyVerifier(None)))
         .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(certified(
             identity,
         ))));
@@ -88,7 +88,7 @@ fn certified(identity: &SecretKey) -> Arc<CertifiedKey> {
     let public = [KEY_PREFIX, &identity.address().0].concat();
     Arc::new(CertifiedKey::new(
         vec![public.into()],
-        Arc::new(Identity(identity.clone())),
+        Arc::new(HandshakeKey(identity.clone())),
     ))
 }
 
@@ -100,9 +100,9 @@ fn after_domain(message: &[u8]) -> Result<&[u8], Error> {
 }
 
 #[derive(Clone, Debug)]
-struct Identity(SecretKey);
+struct HandshakeKey(SecretKey);
 
-impl SigningKey for Identity {
+impl SigningKey for HandshakeKey {
     fn choose_scheme(&self, offered: &[SignatureScheme]) -> Option<Box<dyn Signer>> {
         offered
             .contains(&SignatureScheme::ED25519)
@@ -114,7 +114,7 @@ impl SigningKey for Identity {
     }
 }
 
-impl Signer for Identity {
+impl Signer for HandshakeKey {
     fn sign(&self, message: &[u8]) -> Result<Vec<u8>, Error> {
         Ok(self
             .0
@@ -128,11 +128,11 @@ impl Signer for Identity {
     }
 }
 
-/// Accepts one key, or any key that only its holder can sign for.
+/// Accepts the given key or, if none is given, any key that is not weak.
 #[derive(Debug)]
-struct Expect(Option<Address>);
+struct KeyVerifier(Option<Address>);
 
-impl Expect {
+impl KeyVerifier {
     fn check(&self, presented: &CertificateDer<'_>) -> Result<(), Error> {
         let key = key_of(presented)?;
         if key.is_weak() || self.0.is_some_and(|expected| expected != key) {
@@ -164,7 +164,8 @@ macro_rules! verify_raw_ed25519 {
                 .signature()
                 .try_into()
                 .map_err(|_| CertificateError::BadSignature)?;
-            let (signer, signature) = (&key_of(presented)?, &Signature(signature));
+            let signer = &key_of(presented)?;
+            let signature = &Signature(signature);
             let claim = Claim {
                 signer,
                 message: after_domain(message)?,
@@ -186,7 +187,7 @@ macro_rules! verify_raw_ed25519 {
     };
 }
 
-impl ServerCertVerifier for Expect {
+impl ServerCertVerifier for KeyVerifier {
     fn verify_server_cert(
         &self,
         presented: &CertificateDer<'_>,
@@ -202,7 +203,7 @@ impl ServerCertVerifier for Expect {
     verify_raw_ed25519!();
 }
 
-impl ClientCertVerifier for Expect {
+impl ClientCertVerifier for KeyVerifier {
     fn verify_client_cert(
         &self,
         presented: &CertificateDer<'_>,

@@ -30,11 +30,13 @@ async fn accept(listener: &TcpListener) -> Result<Connection, Error> {
 async fn both_sides_learn_the_others_key_and_frames_of_any_size_arrive_whole() {
     let (listener, dialer) = pair(1).await;
     let (server, client) = tokio::join!(accept(&listener), dialer.connect());
-    let (mut server, mut client) = (server.unwrap(), client.unwrap());
+    let mut server = server.unwrap();
+    let mut client = client.unwrap();
     assert_eq!(
         (client.key, server.key),
         (key(1).address(), key(2).address())
     );
+
     let messages = [0, 1, 16_380, 200_000, MAX_FRAME - 4].map(|size| vec![size as u8; size]);
     let frames = messages.each_ref().map(Frame::new);
     let receive = async {
@@ -68,7 +70,9 @@ async fn an_oversized_frame_is_refused_by_its_length_alone() {
 async fn received(frame: Frame) -> Result<Vec<u8>, Error> {
     let (listener, dialer) = pair(1).await;
     let (server, client) = tokio::join!(accept(&listener), dialer.connect());
-    let (mut server, mut client, frames) = (server.unwrap(), client.unwrap(), [frame]);
+    let mut server = server.unwrap();
+    let mut client = client.unwrap();
+    let frames = [frame];
     tokio::join!(client.writer.write(&frames), server.reader.next()).1
 }
 
@@ -91,6 +95,7 @@ async fn a_packed_frame_must_unpack_to_its_length_and_be_worth_its_memory() {
         Frame::raw([lengths.as_flattened(), block].concat())
     };
     assert_eq!(received(frame(30, &block)).await.unwrap(), [7; 30]);
+
     let bomb = lz4_flex::block::compress(&[7; 3_000]);
     for frame in [
         frame(29, &block),
@@ -115,6 +120,7 @@ async fn a_link_gives_up_on_a_silent_connection_and_dials_again() {
         events.recv().await,
         Some(LinkEvent::Down(Error::Silent))
     ));
+
     let mut second = accept(&listener).await.unwrap();
     assert!(matches!(events.recv().await, Some(LinkEvent::Up)));
     link.send(Frame::new(&7u8));
@@ -136,7 +142,8 @@ async fn a_full_outbox_keeps_the_newest_frames() {
 async fn a_frame_between_the_pieces_of_a_long_answer_arrives_first() {
     let (listener, dialer) = pair(1).await;
     let (server, client) = tokio::join!(accept(&listener), dialer.connect());
-    let (mut server, mut client) = (server.unwrap(), client.unwrap());
+    let mut server = server.unwrap();
+    let mut client = client.unwrap();
 
     for size in [2 * Frame::PIECE - 4, Frame::PIECE + 7] {
         let message: Vec<u8> = (0..size).map(|_| rand::random()).collect();

@@ -74,8 +74,10 @@ fn time<T>(mut work: impl FnMut() -> T) -> u128 {
 
 fn main() {
     let keys: Vec<_> = (0..100).map(key).collect();
-    let (network, batch) = (network(&keys), batch());
+    let network = network(&keys);
+    let batch = batch();
     let header = batch.header();
+
     // The receipt is for the first run, which nobody refuses.
     let patterns: [(&str, Refused); 5] = [
         ("whole", |_| 0..0),
@@ -92,6 +94,7 @@ fn main() {
             if voter < 33 { 1 + voter..LEAVES } else { 0..0 }
         }),
     ];
+
     println!("pattern sign_us gateway_us validator_us receipt_us receipt_bytes");
     for (name, refused) in patterns {
         let vote = |voter: u16| {
@@ -120,13 +123,15 @@ fn main() {
             inclusion: InclusionBuilder::new(&batch).inclusion(0),
             certificate: gather(),
         };
-        let (certificate, receipt) = (encode(&receipt.certificate), encode(&receipt));
+        let certificate = encode(&receipt.certificate);
+        let receipt = encode(&receipt);
         let validator = time(|| {
             decode::<Certificate>(&certificate)
                 .unwrap()
                 .verify(&network)
                 .unwrap()
         });
+
         let lone = time(|| {
             decode::<Receipt>(&receipt)
                 .unwrap()

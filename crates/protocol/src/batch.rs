@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use std::{io, sync::Arc};
 use utoipa::ToSchema;
 
-/// The most transfers in a batch.
+/// The most transfers in a batch. With their signatures they take 1.3 MB, well within a frame.
 pub const MAX_BATCH: usize = 8192;
 
 /// The most transfers in a run. A vote covers fewer, unless the account has staked for the greatest depth.
@@ -52,7 +52,8 @@ pub struct Header {
     pub signatures_hash: Digest,
 }
 
-/// Well-formed runs that match their header. Decoding checks both, so no other kind exists.
+/// Well-formed runs that match their header. Decoding checks both, so a malformed batch cannot be
+/// constructed.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
 pub struct Batch {
     header: Header,
@@ -188,7 +189,8 @@ pub(crate) fn tree(transfers: &[Transfer]) -> (Vec<Leaf>, Tree) {
     (leaves, tree)
 }
 
-/// A batch with each sender's signature. Only voting needs those: a certificate speaks for them later.
+/// A batch with each sender's signature. Only voting needs those. A certificate shows that an
+/// honest validator checked them, so they are not stored or passed on with it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SignedBatch {
     /// The batch.

@@ -28,7 +28,8 @@ pub struct Account {
 impl Account {
     /// All that it ever received, its opening balance included.
     pub fn credited(&self) -> u128 {
-        // A real account is far from the limit, but a liar's `AccountInfo` can hold anything.
+        // A real account is far from overflowing, but a Byzantine validator can put any numbers in
+        // an `AccountInfo`.
         self.debited.saturating_add(self.balance.into())
     }
 }
@@ -131,7 +132,8 @@ pub fn decode_chunk(mut bytes: &[u8]) -> Result<Vec<Account>, Invalid> {
     while !bytes.is_empty() {
         let address;
         (address, bytes) = bytes.split_first_chunk().ok_or(Invalid::Encoding)?;
-        let (next, balance) = (read_varint(&mut bytes)?, read_varint(&mut bytes)?);
+        let next = read_varint(&mut bytes)?;
+        let balance = read_varint(&mut bytes)?;
         accounts.push(Account {
             address: Address(*address),
             next,
@@ -164,7 +166,8 @@ fn read_varint<T: TryFrom<u128>>(bytes: &mut &[u8]) -> Result<T, Invalid> {
     Err(Invalid::Encoding)
 }
 
-/// A proposer's description of all that it has settled, by the edge of that set alone.
+/// A proposer's description of the set of transfers that it has settled. Validators settle in
+/// different orders, but agree on all except the most recent. So it lists only those.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Cut {
     /// When it was proposed, which is within the proposer's turn.

@@ -1,8 +1,9 @@
 //! Checking the signatures of several messages in one equation.
 //!
-//! A batch check has a large fixed cost, and it decodes each key only once. So a certificate's 67 votes cost over
-//! a third less beside a batch's signatures than alone. Verifying a message therefore has two steps: check its form
-//! and list the signatures that it relies on, and then check that list, alone or joined with others.
+//! Ed25519 batch verification has a large fixed cost, and decodes each key only once. So a
+//! certificate's 67 votes cost over a third less when they are checked with a batch's signatures
+//! than alone. Verifying a message therefore has two steps: check its form and list the signatures
+//! that it relies on, and then check that list, alone or joined with others.
 
 use crate::{
     Address, Claim, Invalid, Network, Signature, Verified, Verify,
@@ -69,7 +70,7 @@ impl Claims {
 /// A request that is valid if the signatures listed with it are. It cannot be read until they have been checked.
 #[derive(Debug)]
 pub struct WellFormed {
-    pub(crate) ask: RequestFrame,
+    pub(crate) frame: RequestFrame,
     pub(crate) claims: Claims,
 }
 
@@ -84,7 +85,10 @@ impl RequestFrame {
                 Claims::default()
             }
         };
-        Ok(WellFormed { ask: self, claims })
+        Ok(WellFormed {
+            frame: self,
+            claims,
+        })
     }
 }
 
@@ -97,30 +101,30 @@ impl WellFormed {
     /// Checks its signatures.
     pub fn verified(self, network: &Network) -> Result<Verified<RequestFrame>, Invalid> {
         self.claims.check(network)?;
-        Ok(Verified(self.ask))
+        Ok(Verified(self.frame))
     }
 
-    /// Gives each of `asks` the verdict of [`Self::verified`]. That is quicker if all are valid. If one is not, the
+    /// Gives each of `frames` the verdict of [`Self::verified`]. That is quicker if all are valid. If one is not, the
     /// joint check cannot say which, so each is then checked alone.
     pub fn verify_all(
         network: &Network,
-        asks: Vec<Self>,
+        frames: Vec<Self>,
     ) -> Vec<Result<Verified<RequestFrame>, Invalid>> {
-        let all_hold = asks.len() > 1 && {
-            let mut claims = Vec::with_capacity(asks.iter().map(Self::signatures).sum());
-            for ask in &asks {
-                claims.extend(ask.claims.iter());
+        let all_hold = frames.len() > 1 && {
+            let mut claims = Vec::with_capacity(frames.iter().map(Self::signatures).sum());
+            for frame in &frames {
+                claims.extend(frame.claims.iter());
             }
             network.holds(&claims)
         };
 
         let verdict = |well_formed: Self| {
             if all_hold {
-                Ok(Verified(well_formed.ask))
+                Ok(Verified(well_formed.frame))
             } else {
                 well_formed.verified(network)
             }
         };
-        asks.into_iter().map(verdict).collect()
+        frames.into_iter().map(verdict).collect()
     }
 }

@@ -1,10 +1,11 @@
 //! SHA-256, and Ed25519 under the rules of ZIP-215.
 //!
-//! ZIP-215 makes single and batch checks agree on every input, so no signature can split the
-//! committee. Every signature is plain Ed25519 over `length(domain) || domain || message`, so nothing
-//! signed for one purpose is valid for another.
+//! ZIP-215 makes single and batch checks agree on every input, so no crafted signature can be valid
+//! to some honest validators and invalid to others. Every signature is plain Ed25519 over
+//! `length(domain) || domain || message`, so nothing signed for one purpose is valid for another.
 //!
-//! A key that guards anything is only ever given to `ed25519-zebra`, whichever [`Backend`] checks signatures.
+//! Real secret keys are only ever given to `ed25519-zebra`, whichever [`Backend`] checks
+//! signatures.
 
 #[cfg(feature = "fast")]
 mod fast;
@@ -52,7 +53,8 @@ impl Digest {
 /// `parts`, joined, without allocating. They come to exactly `N` bytes.
 #[inline]
 pub(crate) fn join<const N: usize>(parts: &[&[u8]]) -> [u8; N] {
-    let (mut joined, mut end) = ([0; N], 0);
+    let mut joined = [0; N];
+    let mut end = 0;
     for part in parts {
         joined[end..end + part.len()].copy_from_slice(part);
         end += part.len();
@@ -113,7 +115,8 @@ impl Address {
     }
 }
 
-/// The order of the bytes. Validators compare and hash addresses so often that both are done on numbers.
+/// The lexical order of the bytes. Validators compare and hash addresses so often that both are
+/// done on two 128-bit numbers, which is quicker.
 impl Ord for Address {
     #[inline]
     fn cmp(&self, other: &Self) -> Ordering {

@@ -1,7 +1,7 @@
 //! The proof that a validator signed two transfers for one slot.
 //!
-//! An honest validator does that only after losing its disk, and then only where its forgotten vote can
-//! never join a certificate. Otherwise the proof shows that it lied.
+//! An honest validator does that only after losing its disk, and then only where its forgotten vote
+//! can never join a certificate. Otherwise the proof shows that it is Byzantine.
 
 use crate::{
     Header, Inclusion, Invalid, Network, Receipt, ValidatorId, Verify, Vote, verify::require,

@@ -76,7 +76,8 @@ impl BorshDeserialize for ProvedRun {
     }
 }
 
-/// Names what an entry proves, not how: two certificates that cover the same transfers share an id.
+/// Identifies what an entry proves, and not the proof. Two certificates of different votes that
+/// cover the same transfers share an id, so a follower fetches only one of them.
 pub type EntryId = Digest;
 
 /// Some of a batch's leaves: a bit for each, from the lowest bit of the first word.
@@ -106,13 +107,14 @@ impl Leaves {
     }
 }
 
-/// What a certificate proves of a batch, without the proof.
+/// Which transfers of a batch a certificate covers, without the votes that prove it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct CertifiedSet {
     /// The batch.
     pub header: Header,
-    /// The leaves that are not certified. Zeros at the end are dropped. Unlike shortfalls, this has one form,
-    /// and no vote can make it longer than a kilobyte.
+    /// The leaves that are not certified, with trailing zero words dropped. The votes' shortfalls
+    /// say the same, but they can say it in many ways and at great length. This form is canonical,
+    /// so it can be hashed, and is at most a kilobyte.
     pub left_out: Leaves,
 }
 
@@ -130,7 +132,7 @@ impl CertifiedSet {
 
     /// The id of every entry that has this certified set.
     pub fn id(&self) -> EntryId {
-        // A validator works out thousands of these a second, and `encode` takes a kilobyte for each.
+        // A validator computes thousands of ids a second, so the buffer is sized once, by estimate.
         let mut bytes = Vec::with_capacity(self.weight());
         borsh::to_writer(&mut bytes, &(0u8, self)).expect("writing to a vector cannot fail");
         Digest::of(&[tag::ENTRY, &bytes])
@@ -159,7 +161,8 @@ impl CertifiedSet {
 pub enum Listing {
     /// By its id alone.
     Id(EntryId),
-    /// By its certified set, from which a reader may see that it has no need of it.
+    /// By its certified set. A follower that has already settled those transfers, under another
+    /// certificate, can then see that it need not fetch the entry.
     CertifiedSet(CertifiedSet),
 }
 
@@ -182,7 +185,7 @@ impl Listing {
     }
 }
 
-/// One thing that a validator has learnt.
+/// A proof that some transfers are certified, with those transfers.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Entry {
     /// The transfers of a batch that a certificate covers are final.

@@ -1,7 +1,8 @@
 //! The genesis: the committee, the opening balances and the parameters. Its hash is the network's id.
 //!
-//! With `n` validators, `f = (n - 1) / 3` may lie and a quorum is `n - f`. Any two quorums then share
-//! at least `f + 1` validators, so at least one honest one. Every promise rests on that.
+//! With `n` validators, `f = (n - 1) / 3` may be Byzantine, and a quorum is `n - f`. Any two
+//! quorums then share at least `f + 1` validators, so at least one honest one. Every promise rests
+//! on that.
 
 use crate::{
     Address, Backend, Claim, Digest, Invalid, Millis, State, crypto::tag, decimal, encode,
@@ -72,7 +73,8 @@ impl Parameters {
         self.cut_lag().min(self.delay_ms)
     }
 
-    /// How far it may be behind.
+    /// How far a validator's ledger may be behind a proposer's, in time, and still agree on its
+    /// cut.
     pub fn cut_lag(&self) -> Millis {
         self.checkpoint_turn_ms / 3
     }
@@ -147,6 +149,7 @@ impl Network {
         let keys: BTreeSet<_> = genesis.validators.iter().map(|member| member.key).collect();
         require(keys.len() == genesis.validators.len(), Invalid::Order)?;
         require(!keys.iter().any(Address::is_weak), Invalid::WeakKey)?;
+
         let Parameters {
             skew_ms,
             delay_ms,
@@ -163,11 +166,13 @@ impl Network {
             (1..=65_536).contains(&chunk_accounts) && genesis.decimals <= 18,
             Invalid::Parameter,
         )?;
+
         let asset = genesis.asset.as_bytes();
         require(
             asset.len() <= MAX_ASSET && asset.iter().all(u8::is_ascii_alphanumeric),
             Invalid::Parameter,
         )?;
+
         // With no reserve, accounts and locks are free, and anyone could fill every validator's disk.
         require(
             genesis.test || genesis.parameters.reserve > 0,
@@ -222,12 +227,12 @@ impl Network {
         self.genesis.validators.len()
     }
 
-    /// `f`, how many validators may lie.
+    /// `f`, how many validators may be Byzantine.
     pub fn faults(&self) -> usize {
         (self.size() - 1) / 3
     }
 
-    /// `n - f`, how many signatures are final.
+    /// `n - f`, how many validators it takes to certify anything.
     pub fn quorum(&self) -> usize {
         self.size() - self.faults()
     }
@@ -237,17 +242,19 @@ impl Network {
         0..self.size() as ValidatorId
     }
 
-    /// A validator that everyone agrees on, in an order in which no choice of ids can line liars up.
+    /// A pseudo-random validator, the same for everyone who gives the same arguments. A plain
+    /// rotation would let Byzantine validators with adjacent ids hold many turns in a row.
     pub fn draw(&self, purpose: &str, turn: u64, draw: u8) -> ValidatorId {
         let Digest([a, b, c, d, ..]) =
             Digest::of(&[b"draw", &encode(&(self.id(), purpose, turn, draw))]);
         (u32::from_le_bytes([a, b, c, d]) as usize % self.size()) as ValidatorId
     }
 
-    /// Whose turn this is. Each round of `n` turns is a new shuffle of the committee, so no more than `2f` in a
-    /// row can be liars'.
-    fn deal(&self, turn: u64) -> ValidatorId {
-        let (size, mut order) = (self.size() as u64, Vec::from_iter(self.validators()));
+    /// The first proposer of `turn`. Each round of `n` turns is a new shuffle of the committee, so
+    /// no more than `2f` turns in a row can fall to Byzantine validators.
+    fn first_proposer(&self, turn: u64) -> ValidatorId {
+        let size = self.size() as u64;
+        let mut order = Vec::from_iter(self.validators());
         let round = (turn / size).to_le_bytes();
         order
             .sort_by_cached_key(|id| Digest::of(&[b"deal", &self.id.0, &round, &id.to_le_bytes()]));
@@ -263,7 +270,7 @@ impl Network {
         let rank = time % length / moment;
         let from = time - time % length + rank * moment;
         match rank {
-            0 => Some((self.deal(time / length), from)),
+            0 => Some((self.first_proposer(time / length), from)),
             1..PROPOSERS => Some((self.draw("checkpoint", time / length, rank as u8), from)),
             _ => None,
         }

@@ -67,7 +67,8 @@ pub fn climb(leaf: Digest, mut index: u32, mut leaves: u32, path: &[Digest]) -> 
         } else if index + 1 < leaves {
             hash = node(&hash, siblings.next()?);
         }
-        (index, leaves) = (index / 2, leaves.div_ceil(2));
+        index /= 2;
+        leaves = leaves.div_ceil(2);
     }
     siblings.next().is_none().then_some(hash)
 }
@@ -109,6 +110,7 @@ impl Span {
                 nodes.splice(..0, left);
                 start -= 1;
             }
+
             if last.is_multiple_of(2) {
                 nodes.extend(right);
             }

@@ -1,9 +1,11 @@
 //! The messages of a quorum read, and how a reader checks the result.
 //!
-//! In round one, each validator waits for the transfers that it has voted for, from or to the accounts, to settle. It
-//! then signs a [`ReadBarrier`]: the end of its feed. In round two, each catches up with the barriers of a quorum, and signs a
-//! [`ReadResult`]. Every honest read result then counts all that was certified before the read began: `validator/reads` in
-//! `lantern-core` shows why. At most `f` of a quorum's `2f + 1` or more are lies, so their median lies between two honest ones.
+//! In round one, each validator waits for the transfers that it has voted for, from or to the
+//! accounts, to settle. It then signs a [`ReadBarrier`]: the end of its feed. In round two, each
+//! catches up with the barriers of a quorum, and signs a [`ReadResult`]. Every honest result then
+//! counts all that was certified before the read began: `validator/reads` in `lantern-core` shows
+//! why. The reader takes the median of a quorum's results. At most `f` of those `2f + 1` or more
+//! are false, so the median lies between two honest ones.
 
 use crate::{
     Address, Digest, Equivocation, Invalid, Network, Position, Signature, SignedTransfer, Slot,
@@ -125,8 +127,8 @@ pub struct Counters {
 }
 
 impl Counters {
-    /// Checks that `next` is exact as a JSON number. Otherwise one liar in a quorum could make the whole
-    /// proof unverifiable in JavaScript.
+    /// Checks that `next` is exact as a JSON number. Otherwise one Byzantine validator in a quorum
+    /// could make the whole proof unverifiable in JavaScript.
     pub(crate) fn check_fields(&self) -> Result<(), Invalid> {
         require(self.next <= Slot::MAX_SEQUENCE, Invalid::Sequence)
     }
@@ -191,6 +193,7 @@ impl ReadProof {
             (network.quorum()..=network.size()).contains(&self.witnesses.len()),
             Invalid::Quorum,
         )?;
+
         let mut read_results = Vec::new();
         for witness in &self.witnesses {
             witness.counters.check_fields()?;
@@ -209,7 +212,9 @@ impl ReadProof {
         verify_distinct(network, read_results.into_iter())?;
 
         let debited = self.median(|counters| counters.debited);
-        // Medians can come from different moments. Whatever was spent must have been received.
+        // The two medians may come from validators that answered at different moments, so the
+        // debits may exceed the credits. Whatever was spent must have been received, so raising the
+        // credits is safe.
         let credited = self.median(|counters| counters.credited).max(debited);
         let next = self.median(|counters| counters.next);
         let undecided = self
@@ -260,7 +265,8 @@ pub struct Undecided {
 
 impl Verify for Undecided {
     fn verify(&self, network: &Network) -> Result<(), Invalid> {
-        let (slot, contested) = (self.transfer.transfer.slot(), self.proof.slot());
+        let slot = self.transfer.transfer.slot();
+        let contested = self.proof.slot();
         require(
             slot.sender == contested.sender && slot >= contested,
             Invalid::NoConflict,

@@ -1,11 +1,13 @@
 //! Receipts: what a merchant hands goods over on. One verifies offline, against the committee alone.
 //!
-//! A receipt holds its run from the start, and proves every transfer in it. A transfer settles only after those before
-//! it, and validators that lose their disks may forget which those were. So there is no shorter form: one that named its
-//! predecessors only by a hash could be valid, and yet never settle.
+//! A receipt holds its run from the start, and proves every transfer in it. That is needed because
+//! a transfer settles only after those before it, and validators that lose their disks may forget
+//! which those were. A shorter receipt, which named its predecessors only by a hash, could be valid
+//! and yet never settle.
 //!
-//! It also has the Merkle paths of both ends of that stretch, from which the path of every transfer between follows. So
-//! whoever is paid by a receipt can be given one of their own, though the batch itself may be lost.
+//! It also has the Merkle paths of its first and last transfers, from which the path of every
+//! transfer between them can be computed. So each earlier recipient in the run can be given a
+//! receipt of their own, even if the batch itself is lost.
 
 mod abridged;
 mod earlier;
@@ -137,8 +139,9 @@ impl Inclusion {
 
 /// Checks that `certificate` covers each of `inclusions`. Neighbours from one run hash its transfers once between them.
 ///
-/// The certificate must have been verified. Otherwise a forger could choose the root, and with it inclusions that all
-/// pass here while none can reuse its neighbour's hash.
+/// The certificate must have been verified, since that bounds the work. A forger who could choose
+/// the root could supply thousands of long runs that all pass here, none sharing its neighbour's
+/// hash.
 fn check_all(
     network: &Network,
     inclusions: &[Inclusion],
@@ -275,7 +278,7 @@ impl Verify for Bundle {
     }
 }
 
-/// A batch's tree, built once to place any number of its transfers.
+/// A batch's Merkle tree, built once to make the [`Inclusion`] of any number of its transfers.
 #[derive(Debug)]
 pub struct InclusionBuilder<'a> {
     batch: &'a Batch,
@@ -301,7 +304,7 @@ impl<'a> InclusionBuilder<'a> {
         }
     }
 
-    /// Places the transfer at `leaf`.
+    /// The inclusion of the transfer at `leaf`.
     pub fn inclusion(&self, leaf: usize) -> Inclusion {
         let Leaf { run, offset, .. } = self.leaves[leaf];
         let transfers = self.batch.transfers();

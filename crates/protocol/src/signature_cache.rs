@@ -1,8 +1,8 @@
 //! The signatures that were lately found good, so that a repeat is not checked again.
 //!
-//! Under load a transfer comes several times: in a hot sender's overlapping runs, through a second gateway,
-//! and from each validator that thinks it stuck. All three grow with the delay, so paying in full for them
-//! turns a slow moment into a collapse.
+//! Under load a transfer arrives several times: in a busy sender's overlapping runs, through a
+//! second gateway, and from each validator that thinks it stuck. All three happen more as latency
+//! grows, so to verify every copy would turn a slow moment into a congestion collapse.
 //!
 //! A fingerprint covers the domain, the signer, the message and the signature, and is keyed with a secret.
 //! So a forger can only guess at one, and is right once in 2^64 requests.
@@ -16,16 +16,16 @@ use std::{
 
 pub(crate) struct SignatureCache {
     secret: SipHasher13,
-    /// A newer fingerprint simply takes an older one's place. Zero is an empty place.
-    places: Box<[AtomicU64]>,
+    /// A direct-mapped table: a newer fingerprint overwrites an older one. Zero is an empty cell.
+    cells: Box<[AtomicU64]>,
 }
 
 impl SignatureCache {
-    pub fn new(places: usize) -> Self {
-        let places = (0..places).map(|_| AtomicU64::new(0)).collect();
+    pub fn new(cells: usize) -> Self {
+        let cells = (0..cells).map(|_| AtomicU64::new(0)).collect();
         Self {
             secret: SipHasher13::new_with_key(&rand::random()),
-            places,
+            cells,
         }
     }
 
@@ -35,10 +35,11 @@ impl SignatureCache {
             .iter()
             .map(|(domain, claim)| self.fingerprint(domain, claim))
             .collect();
-        // In a loop that does nothing else, the cache misses overlap.
+        // Each load is likely to miss the processor's cache. In a loop that does nothing else,
+        // those misses overlap.
         let is_known: Vec<_> = fingerprints
             .iter()
-            .map(|(place, fingerprint)| place.load(Relaxed) == *fingerprint)
+            .map(|(cell, fingerprint)| cell.load(Relaxed) == *fingerprint)
             .collect();
 
         let mut new = Vec::with_capacity(claims.len());
@@ -50,8 +51,8 @@ impl SignatureCache {
 
         let holds = backend.verify_mixed(&new);
         if holds {
-            for (place, fingerprint) in fingerprints {
-                place.store(fingerprint, Relaxed);
+            for (cell, fingerprint) in fingerprints {
+                cell.store(fingerprint, Relaxed);
             }
         }
         holds
@@ -64,9 +65,9 @@ impl SignatureCache {
         hasher.write_usize(domain.len());
         hasher.write(domain.as_bytes());
         hasher.write(claim.message);
-        let (place, fingerprint) = hasher.finish128().as_u64();
+        let (cell, fingerprint) = hasher.finish128().as_u64();
         (
-            &self.places[place as usize % self.places.len()],
+            &self.cells[cell as usize % self.cells.len()],
             fingerprint.max(1),
         )
     }

@@ -1,8 +1,10 @@
 //! Depth, and the stake that buys it.
 //!
-//! A sender can leave locks at a minority of validators for ever, unseen by the quorum that moves its money on. So
-//! only a price in the ledger can bound them. An account's *depth* is the longest run that a vote will cover, and so
-//! the most slots that it can have locked at once. It buys more by paying whole reserves to its *stake address*.
+//! A lock never times out, and a sender can leave locks at a minority of validators, where the
+//! quorum that moves its money never sees them. Only a price that is paid in the ledger can bound
+//! such locks. An account's *depth* is the longest run that a vote will cover, and so the most
+//! slots that it can have locked at once. It buys more by paying whole reserves to its *stake
+//! address*.
 //!
 //! That address is not a point of the curve, so no signature is ever valid for it. Its balance can only grow, and
 //! depth never falls: a validator that lags behind merely accepts less.

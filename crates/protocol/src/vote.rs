@@ -1,9 +1,10 @@
 //! Votes and certificates.
 //!
-//! A vote accepts a *prefix* of each run, and lists only the runs that it accepted in part or not at
-//! all. A transfer is certified once a quorum of votes on one batch covers it. The votes need not match,
-//! so no pattern of refusals can force a second round. A prefix, unlike a bit for each transfer, cannot
-//! certify a transfer without those before it.
+//! A vote accepts a *prefix* of each run, and lists only the runs that it accepted in part or not
+//! at all. A transfer is certified once a quorum of votes on one batch covers it. The votes need
+//! not be identical, so validators that refuse different transfers never force a second round.
+//! Prefixes are used, and not a bit for each transfer, so that no transfer can be certified without
+//! those before it.
 
 use crate::{
     Batch, Header, Invalid, Network, SecretKey, Signature, Statement, ValidatorId, Verify,
@@ -44,13 +45,14 @@ pub struct Vote {
     #[schema(value_type = u16)]
     pub voter: ValidatorId,
     /// What it did not accept, in rising order of run.
-    // Shared, since a sender can make it long, and every receipt from the batch holds it.
+    // In an `Arc`, since a sender can make it long, and every receipt from the batch holds it.
     #[schema(value_type = Vec<Shortfall>)]
     pub shortfalls: Arc<[Shortfall]>,
     /// Its signature over the network, the epoch, the header and the shortfalls.
     pub signature: Signature,
 }
 
+/// What a vote signs.
 #[derive(BorshSerialize)]
 struct VoteStatement<'a> {
     epoch: u64,
@@ -117,6 +119,7 @@ impl Vote {
                 Invalid::Size,
             )?;
         }
+
         let epoch = network.genesis().epoch;
         let statements = votes.iter().map(|vote| {
             (
@@ -170,7 +173,8 @@ impl Certificate {
             .copied()
             .collect();
         all.sort_unstable_by_key(|shortfall| (shortfall.run, shortfall.accepted));
-        // A quorum remains after the `spare` stingiest votes are set aside, and no more can be.
+        // A quorum remains if the `spare` votes that accept least of a run are set aside. The
+        // shortest prefix among the rest is what that quorum covers.
         all.chunk_by(|a, b| a.run == b.run)
             .filter_map(|run| run.get(spare).copied())
             .collect()

@@ -1,9 +1,10 @@
 //! Vouching: how a validator that has fallen behind is spared the senders' signatures.
 //!
-//! An honest validator votes on a batch only if every signature in it is good, whatever it then accepts.
-//! Its vote signs the header, and the header's seal names those signatures. Among `f + 1` voters one is
-//! honest, so their votes prove the signatures good, at a thirtieth of the cost of checking them. The
-//! first honest voter had no such proof, and checked for itself.
+//! An honest validator votes on a batch only if every sender's signature in it is good, even on the
+//! transfers that it refuses. Its vote signs the header, which holds a hash of those signatures.
+//! Among `f + 1` voters one is honest, so their votes prove the signatures good, at a thirtieth of
+//! the cost of checking them. The argument is not circular: the first honest voter had no such
+//! proof, and checked for itself.
 
 use crate::{
     Invalid, Network, Verified, Vote, WellFormed,
@@ -13,7 +14,7 @@ use crate::{
 
 impl RequestFrame {
     /// Checks a request for a vote by the votes of others, in rising order of voter. Whatever passes would
-    /// also pass [`Verify::verify`](crate::Verify::verify), unless more than `f` validators lie.
+    /// also pass [`Verify::verify`](crate::Verify::verify), unless more than `f` validators are Byzantine.
     pub fn vouched(self, network: &Network, vouch: &[Vote]) -> Result<Verified<Self>, Invalid> {
         self.well_formed_with_vouch(network, vouch)?
             .verified(network)
@@ -31,6 +32,9 @@ impl RequestFrame {
         require(vouch.len() > network.faults(), Invalid::Quorum)?;
         signed.check_signatures_hash()?;
         let claims = Vote::claims(network, &signed.batch.header(), vouch)?;
-        Ok(WellFormed { ask: self, claims })
+        Ok(WellFormed {
+            frame: self,
+            claims,
+        })
     }
 }

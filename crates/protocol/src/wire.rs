@@ -1,8 +1,8 @@
-//! What is said to a validator, and what it says back.
+//! The requests that a validator takes, and its replies.
 //!
-//! Whoever dials a validator, be it a gateway, a wallet or another validator, sends [`RequestFrame`]s and gets
-//! [`ReplyFrame`]s. Each travels as a frame: a little-endian `u32` length, then its bytes. Every request is
-//! safe to repeat, and any may go unanswered.
+//! Whoever dials a validator, be it a gateway, a wallet or another validator, sends
+//! [`RequestFrame`]s and gets [`ReplyFrame`]s. Each travels as a little-endian `u32` length, then
+//! its bytes. Every request is idempotent, so it may be sent again, and any may go unanswered.
 
 mod check;
 mod parts;
@@ -25,13 +25,14 @@ pub const VERSIONS: Versions = Versions {
     reads: 3,
 };
 
-/// The longest frame, in bytes.
+/// The longest frame, in bytes. It bounds what one message can make its receiver hold.
 pub const MAX_FRAME: usize = 8 << 20;
 
 /// The most entries in a [`Page`], a [`Request::Fetch`] or an [`Export`].
 pub const MAX_PAGE: usize = 1024;
 
-/// A [`Page`] ends with the entry that takes its certified sets past this many bytes.
+/// A [`Page`] ends with the entry that takes its certified sets past this many bytes. A sender can
+/// make each set a kilobyte long, and every validator polls every other for pages.
 pub const PAGE_SET_BYTES: usize = 256 << 10;
 
 /// The most slots in a [`Report`].
@@ -46,10 +47,10 @@ pub const MAX_NOTICED: usize = 65_536;
 /// The most notices in a page of [`Notices`].
 pub const MAX_NOTICES: usize = 32_768;
 
-/// A request, with a number of the asker's choice.
+/// A request, with an id that its sender chose.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct RequestFrame {
-    /// Comes back on each answer.
+    /// Comes back on each reply, so that replies may arrive in any order.
     pub id: u64,
     /// The request.
     pub request: Request,
@@ -69,18 +70,22 @@ pub struct ReplyFrame {
 pub enum Request {
     /// Vote on a batch. Gets [`Reply::Vote`].
     Vote(SignedBatch),
-    /// Settle a batch that was lately sent for a vote. Gets no reply. Under the id of that [`Request::Vote`], it says
-    /// that no more votes are wanted, and a validator may take the two together as a [`Request::Deliver`].
+    /// Settle a batch that was lately sent for a vote. Gets no reply.
+    ///
+    /// If it has the same id as that [`Request::Vote`], it also says that no more votes are wanted.
+    /// A validator that has not yet begun the batch may then skip voting, and treat the two
+    /// together as a [`Request::Deliver`].
     Certify(Certificate),
     /// Take a receipt or a certified batch. Gets [`Reply::Delivered`].
     Deliver(Entry),
     /// Find the receipt for a slot. Gets [`Reply::Receipt`].
     Receipt(Slot),
-    /// Show an account, on this validator's word alone. Gets [`Reply::AccountInfo`].
+    /// Show an account as this validator has it, with no proof. Gets [`Reply::AccountInfo`].
     AccountInfo(Address),
     /// Begin a quorum read. Gets [`Reply::ReadBarrier`] and, after enough [`Request::AwaitBarriers`], [`Reply::ReadResult`].
     Read(Read),
-    /// Pass on barriers, in rising order of signer, for a read begun on this connection. Gets no reply.
+    /// Round two of a read that was begun on this connection: catch up to these validators'
+    /// barriers, which are in rising order of signer. It has no reply of its own.
     AwaitBarriers(Vec<Signed<ReadBarrier>>),
     /// List undecided transfers, after a slot. Gets [`Reply::Undecided`].
     Undecided(Query, Option<Slot>),
@@ -88,21 +93,23 @@ pub enum Request {
     Payments {
         /// At most [`MAX_WATCHED`] recipients.
         accounts: Vec<Address>,
-        /// Where to resume. A position of another incarnation starts from the oldest that is kept.
+        /// Where to resume. If the validator has recovered since it gave this position, the
+        /// position means nothing, and the list starts from the oldest payment that is kept.
         from: Position,
     },
     /// List whole entries, from a position as above. Gets [`Reply::Export`].
     Export(Position),
-    /// Say how things stand. Gets [`Reply::Status`].
+    /// Report the validator's own state. Gets [`Reply::Status`].
     Status,
     /// Show the newest checkpoint held. Gets [`Reply::Checkpoint`].
     Checkpoint,
     /// Send a manifest or a chunk. Gets [`Reply::Blob`].
     Blob(Digest),
-    /// Offers, for a few seconds, to carry relayed messages to these validators, which are in rising order. Gets any number
-    /// of [`Reply::Relayed`].
+    /// The caller offers, for a few seconds, to relay messages to these validators, which are in
+    /// rising order. Gets any number of [`Reply::Relayed`].
     OfferToRelay(Vec<ValidatorId>),
-    /// A relayed message from another validator. One that asks gets a [`Reply::Relayed`] to carry back.
+    /// A message from another validator, which the caller relays. If it holds a request, it gets a
+    /// [`Reply::Relayed`] for the caller to take back.
     Relayed(Signed<RelayedMessage>),
     /// List the feed, for a validator or an indexer. Gets [`Reply::Page`].
     Follow {
@@ -113,7 +120,8 @@ pub enum Request {
     },
     /// Send these entries, or as many as fit. Gets [`Reply::Entries`].
     Fetch(Vec<EntryId>),
-    /// Validators only: report what binds your votes. Gets [`Reply::Report`].
+    /// Validators only: the caller is joining, and must learn the end of this validator's feed and,
+    /// if it has lost its disk, this validator's locks. Gets [`Reply::Report`].
     Report {
         /// Only locks from batches issued up to this time matter.
         through: Millis,
@@ -122,7 +130,8 @@ pub enum Request {
         /// Resume after this slot.
         after: Option<Slot>,
     },
-    /// Validators only: it is your turn to finish these overdue transfers. Gets no reply.
+    /// Validators only: these transfers have stayed locked too long, and it is the receiver's turn
+    /// to collect votes for them. Gets no reply.
     Finish(SignedBatch),
     /// Validators only: a cut for the next checkpoint. Gets no reply.
     Propose(Signed<Cut>),
@@ -130,10 +139,12 @@ pub enum Request {
     Endorse(Signed<StateClaim>),
     /// Bytes to be ignored, which open a new link's TCP window before any batch needs it. Gets no reply.
     Padding(Vec<u8>),
-    /// Others' votes on the batch that was sent under the same id, in case it still waits to be checked. See
+    /// `f + 1` other validators' votes on the batch that was sent under the same id. If that batch
+    /// still waits to be verified, they spare its senders' signatures: see
     /// [`RequestFrame::vouched`]. Gets no reply.
     Vouch(Vec<Vote>),
-    /// Validators only: these slots are contested. At most as many as a batch has transfers. Gets no reply.
+    /// Validators only: proofs that senders equivocated, at most as many as a batch has transfers.
+    /// Gets no reply.
     Proofs(Vec<Equivocation>),
     /// Name the payments that [`Request::Payments`] would list, without their receipts. Gets [`Reply::Notices`].
     Notices {
@@ -144,7 +155,8 @@ pub enum Request {
     },
 }
 
-/// What a validator says. It says nothing that its disk does not yet hold.
+/// What a validator replies. Whatever a reply says of its log is on its disk before the reply
+/// leaves, so a crash cannot make it untrue.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Reply {
     /// A vote.
@@ -153,7 +165,9 @@ pub enum Reply {
         header: Header,
         /// The vote.
         vote: Vote,
-        /// The reason for each of its shortfalls. These are hints: only a conflict proves itself.
+        /// The reason for each of its shortfalls. The vote's signature does not cover these, and a
+        /// Byzantine validator may invent them. Only a conflict is proof, since it holds a transfer
+        /// that the sender signed.
         refusals: Vec<VoteRefusal>,
     },
     /// What became of a delivery.
@@ -172,7 +186,7 @@ pub enum Reply {
     Payments(Payments),
     /// Whole entries.
     Export(Export),
-    /// How things stand.
+    /// The validator's own state.
     Status(Status),
     /// The newest checkpoint held, unless that is the genesis.
     Checkpoint(Option<Checkpoint>),
@@ -186,9 +200,9 @@ pub enum Reply {
     Entries(Vec<Entry>),
     /// A page of a report.
     Report(Box<Report>),
-    /// The whole request was turned down, and changed nothing.
+    /// The whole request failed, and changed nothing.
     Rejected(RequestError),
-    /// The names of payments.
+    /// Payments, each named by a hash and with no receipt.
     Notices(Notices),
     /// Listed gateways only: where the batch spent its time. It comes just ahead of the vote, with the same id.
     Timing(Timing),
@@ -202,7 +216,7 @@ impl Reply {
 }
 
 impl ReplyFrame {
-    /// The id of an encoded answer and the first byte of its reply, without the cost of decoding the rest.
+    /// The id of an encoded frame and the first byte of its reply, without the cost of decoding the rest.
     pub fn peek(bytes: &[u8]) -> Option<(u64, u8)> {
         let (id, reply) = bytes.split_first_chunk()?;
         Some((u64::from_le_bytes(*id), *reply.first()?))

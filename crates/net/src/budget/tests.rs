@@ -48,7 +48,7 @@ fn nobody_passes_its_share_or_the_total_and_all_returns_on_drop() {
 
     drop((first, second));
     assert_eq!(budget.held(), 0);
-    assert!(budget.0.lock().accounts.is_empty());
+    assert!(budget.0.lock().holders.is_empty());
 }
 
 #[test]
@@ -111,7 +111,7 @@ async fn a_cancelled_request_leaves_nothing_behind_even_if_its_turn_had_come() {
         held.take_if(|_| has_its_turn);
         settle().await;
         drop(held);
-        assert!(budget.0.lock().accounts.is_empty());
+        assert!(budget.0.lock().holders.is_empty());
     }
 }
 

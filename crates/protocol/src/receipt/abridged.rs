@@ -38,7 +38,8 @@ fn abridge(inclusions: &[Inclusion]) -> Vec<Abridged<'_>> {
             first_path,
         } in same_run
         {
-            // Only in an invalid bundle is a later leaf's list not the longer.
+            // In a valid bundle a later leaf has more predecessors. An invalid one may not, and
+            // must not make us panic.
             let between = earlier.get(written..).unwrap_or_default();
             let first_path = if written == 0 { &first_path[..] } else { &[] };
             abridged.push(Abridged {
@@ -74,7 +75,7 @@ fn restore(mut inclusions: Vec<Inclusion>) -> Result<Vec<Inclusion>, Invalid> {
             run.push(Predecessor::from(&inclusion.transfer));
         }
 
-        // The last transfer comes before none.
+        // The run's last transfer is nobody's predecessor.
         run.pop();
         let shared = Earlier::try_from(run)?;
         for (inclusion, offset) in same_run.iter_mut().zip(offsets) {

@@ -46,7 +46,8 @@ impl Verify for RequestFrame {
             }
             Request::Propose(cut) => cut.verify(network),
             Request::Endorse(claim) => claim.verify(network),
-            // A vouch is checked with its batch, or not used.
+            // These carry no signature, except a vouch. That is checked when it is joined to its
+            // batch, and is otherwise never used.
             Request::Vouch(_)
             | Request::Receipt(_)
             | Request::AccountInfo(_)
@@ -75,10 +76,10 @@ impl Verify for ReplyFrame {
                 SignedTransfer::verify_all(network, refusals.iter().filter_map(conflict))
             }
             Reply::Receipt(receipt) => receipt.verify(network),
-            Reply::AccountInfo(look) => {
-                require(look.locks.len() <= MAX_RUN, Invalid::Size)?;
-                SignedTransfer::verify_all(network, &look.locks)?;
-                look.proof
+            Reply::AccountInfo(info) => {
+                require(info.locks.len() <= MAX_RUN, Invalid::Size)?;
+                SignedTransfer::verify_all(network, &info.locks)?;
+                info.proof
                     .iter()
                     .try_for_each(|proof| proof.verify(network))
             }
@@ -118,9 +119,9 @@ impl Verify for ReplyFrame {
                 require(entries.len() <= MAX_PAGE, Invalid::Size)?;
                 entries.iter().try_for_each(|entry| entry.verify(network))
             }
-            Reply::Checkpoint(checkpoint) => {
-                checkpoint.iter().try_for_each(|it| it.verify(network))
-            }
+            Reply::Checkpoint(checkpoint) => checkpoint
+                .iter()
+                .try_for_each(|checkpoint| checkpoint.verify(network)),
             Reply::Relayed(relayed) => relayed.verify(network),
             // A page's `end` is only ever shown back to its signer, which checks it then.
             Reply::Page(page) => {
@@ -157,8 +158,9 @@ fn verify_relayed(relayed: &Signed<RelayedMessage>, network: &Network) -> Result
     }
 }
 
-/// Whether validators ask this of each other. A client's request in a relayed message would take the places, such as open
-/// reads, of the gateway that carried it.
+/// Whether `request` may be relayed: only those that validators make of each other may. A client's
+/// request, such as a read, holds state that is charged to its connection, so a Byzantine validator
+/// could use up the share of the gateway that relayed it.
 fn may_be_relayed(request: &Request) -> bool {
     use Request as R;
     match request {

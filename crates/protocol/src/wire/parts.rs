@@ -35,7 +35,7 @@ pub enum VoteRefusal {
     },
 }
 
-/// Why a whole request was turned down.
+/// Why a whole request failed. A [`VoteRefusal`] concerns only one run of a batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
 #[expect(missing_docs, reason = "each variant's message says it")]
 pub enum RequestError {
@@ -80,7 +80,7 @@ pub enum Delivery {
     Parked,
 }
 
-/// One validator's unsigned word on an account.
+/// An account as one validator has it. It is unsigned, and may be stale or false.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct AccountInfo {
     /// The account, if it exists.
@@ -106,7 +106,7 @@ pub struct Payments {
     pub gap: bool,
 }
 
-/// One validator's unproved word that a payment is in its feed.
+/// One validator's claim, without proof, that a payment is in its feed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Notice {
     /// The recipient's [`Notices::prefix`].
@@ -224,13 +224,17 @@ pub struct Status {
 pub struct Page {
     /// The entries after the asker's cursor, each with its index.
     pub entries: Vec<(u64, Listing)>,
-    /// Whoever holds those, and a checkpoint of `needs` transfers, has followed this position.
+    /// The follower may move its cursor here once it holds those entries, and a checkpoint of at
+    /// least `needs` transfers.
     pub until: Position,
-    /// How many transfers the asker's checkpoint must hold to make up for what the feed does not list.
+    /// The feed may no longer list entries that a checkpoint covers. This is how many transfers the
+    /// follower's own checkpoint must hold for it to have missed none of those.
     pub needs: u64,
     /// The validator's checkpoint, if it is newer than the asker's.
     pub checkpoint: Option<Checkpoint>,
-    /// Where the feed ends, to be shown to the validator if it comes back with an older disk.
+    /// Where the feed ends, signed. The follower keeps this, and shows it to the validator when
+    /// that restarts. If its log then ends earlier, the validator knows that it was restored from a
+    /// backup.
     pub end: Option<Signed<Position>>,
 }
 
@@ -240,19 +244,20 @@ impl Page {
         self.entries
             .iter()
             .filter_map(|(_, listing)| listing.certified_set())
-            .map(|it| it.weight())
+            .map(|set| set.weight())
             .sum()
     }
 }
 
-/// What binds a validator's votes in one slot.
+/// A validator's lock on one slot, as it reports that to a peer that is recovering.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ReportedLock {
     /// The transfer that it is locked to.
     pub signed: SignedTransfer,
-    /// A second, if it has lost its disk and cannot tell which it voted for. It then votes for none.
+    /// A second transfer in the same slot. A validator has one if it lost its disk and its peers
+    /// reported both. It cannot tell which it voted for, so it votes for neither.
     pub conflicting: Option<SignedTransfer>,
-    /// Whether there were still more, which it did not keep.
+    /// Whether its peers reported still more transfers in this slot, which it did not keep.
     pub has_more: bool,
 }
 
@@ -262,7 +267,7 @@ impl ReportedLock {
         self.signed.transfer.slot()
     }
 
-    /// The transfer, and its rival.
+    /// The transfer, and the conflicting one if there is one.
     pub fn candidates(&self) -> impl Iterator<Item = &SignedTransfer> {
         std::iter::once(&self.signed).chain(&self.conflicting)
     }
@@ -278,7 +283,7 @@ impl From<SignedTransfer> for ReportedLock {
     }
 }
 
-/// One page of what binds a validator's votes.
+/// One page of what a validator tells a peer that is joining.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Report {
     /// Where its feed ends. Locks that have since settled are found there.
@@ -287,7 +292,7 @@ pub struct Report {
     pub held: Vec<ReportedLock>,
     /// Whether more may follow.
     pub more: bool,
-    /// The latest position that it has seen the asker sign.
+    /// The latest [`Page::end`] that it has had from the joining peer.
     pub yours: Option<Signed<Position>>,
 }
 
@@ -314,7 +319,8 @@ pub struct Timing {
 pub struct RelayedMessage {
     /// The addressee.
     pub to: ValidatorId,
-    /// The bytes of a [`RelayPayload`]. A relay need not read them, and decoding cannot be made to recurse.
+    /// An encoded [`RelayPayload`]. It is kept as bytes so that a relay need not decode it, and so
+    /// that nesting one message in another cannot overflow the decoder's stack.
     pub payload: Vec<u8>,
 }
 

@@ -27,13 +27,12 @@ fn is_bech32m(text: &str) -> bool {
 }
 
 pub fn bad() -> Vec<(&'static str, String)> {
-    let (key, good, prefix) = (
-        address(ALICE).0,
-        address(ALICE).to_string(),
-        Hrp::parse("lp").unwrap(),
-    );
+    let key = address(ALICE).0;
+    let good = address(ALICE).to_string();
+    let prefix = Hrp::parse("lp").unwrap();
     let mut groups: Vec<Fe32> = key.iter().copied().bytes_to_fes().collect();
     groups[51] += Fe32::P;
+
     vec![
         ("empty", String::new()),
         ("one character is missing", good[..good.len() - 1].into()),
@@ -103,6 +102,7 @@ fn every_slip_of_one_key_is_caught() {
         slips.push(spoilt(&good, |text| _ = text.remove(at)));
         slips.push(spoilt(&good, |text| text.swap(at, at.saturating_sub(1))));
     }
+
     for slip in slips
         .iter()
         .filter(|&slip| *slip != good)

@@ -96,6 +96,7 @@ fn malformed_runs_make_no_batch() {
             Sequence,
         ),
     ];
+
     for (name, transfers, reason) in cases {
         assert_eq!(Batch::new(ISSUED, transfers, SEAL), Err(reason), "{name}");
     }

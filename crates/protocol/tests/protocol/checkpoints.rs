@@ -41,6 +41,7 @@ fn a_state_reads_back_from_its_blobs() {
                 .iter()
                 .all(|(name, bytes)| *name == Digest::of(&[bytes]))
         );
+
         let manifest: Manifest = decode(&blobs[&state.manifest]).unwrap();
         let chunks: Vec<_> = manifest
             .iter()
@@ -76,6 +77,7 @@ fn a_malformed_chunk_is_refused() {
             "cut at {length}"
         );
     }
+
     assert_eq!(
         decode_chunk(&chunk(&[&[0], &[0x80; 9], &[2], &[0]])),
         Err(Encoding),

@@ -59,6 +59,7 @@ pub fn genesis(size: ValidatorId) -> Genesis {
         name: format!("v{id}"),
         key: validator(id).address(),
     };
+
     // Spelt out, so that a change of the defaults leaves the vectors alone.
     let parameters = Parameters {
         skew_ms: 2_000,

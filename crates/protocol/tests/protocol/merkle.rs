@@ -83,6 +83,7 @@ fn a_path_proves_only_its_own_leaf_at_its_own_index() {
             {
                 assert_ne!(climb(leaf, other, count, &path), Some(tree.root()));
             }
+
             assert_ne!(
                 climb(Digest::default(), index, count, &path),
                 Some(tree.root())

@@ -47,6 +47,7 @@ fn proof(network: &Network, said: &[Counters]) -> ReadProof {
             signature: signed.signature,
         }
     };
+
     ReadProof {
         leaf: 1,
         leaves: 3,
@@ -55,10 +56,8 @@ fn proof(network: &Network, said: &[Counters]) -> ReadProof {
 }
 
 pub fn good() -> Vec<(&'static str, ReadProof, Counters)> {
-    let (honest, liar) = (
-        counters(2, 1000, 300),
-        counters((1 << 53) - 1, u128::MAX, 0),
-    );
+    let honest = counters(2, 1000, 300);
+    let liar = counters((1 << 53) - 1, u128::MAX, 0);
     let flagged = Counters {
         undecided: true,
         ..honest
@@ -86,6 +85,7 @@ pub fn good() -> Vec<(&'static str, ReadProof, Counters)> {
             flagged,
         ),
     ];
+
     cases
         .map(|(name, said, expected)| (name, proof(&network(), &said), expected))
         .into()

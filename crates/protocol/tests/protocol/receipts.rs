@@ -13,7 +13,8 @@ fn receipt(leaf: usize, certificate: Certificate) -> Receipt {
 
 /// Four votes that differ. They cover one transfer of the first run, and two of the second.
 pub fn uneven() -> Certificate {
-    let (network, header) = (network(), batch().batch.header());
+    let network = network();
+    let header = batch().batch.header();
     let shortfalls: [&[_]; 4] = [&[], &[(0, 1), (1, 0)], &[(0, 1), (1, 2)], &[]];
     let votes = network
         .validators()
@@ -37,7 +38,8 @@ pub fn good() -> Vec<Receipt> {
 
 #[expect(clippy::too_many_lines, reason = "it is a table of cases")]
 pub fn bad() -> Vec<Bad<Receipt>> {
-    let (network, good) = (network(), good().swap_remove(3));
+    let network = network();
+    let good = good().swap_remove(3);
     let header = good.certificate.header;
     let last_vote = |vote| spoilt(&good, |it| it.certificate.votes[2] = vote);
     let outsider = |voter| Vote::new(&network, voter, &key(CAROL), &header, vec![]);
@@ -48,6 +50,7 @@ pub fn bad() -> Vec<Bad<Receipt>> {
             receipt.inclusion.earlier = list.try_into().unwrap()
         })
     };
+
     let erased = spoilt(&uneven(), |it| it.votes[1].shortfalls = [].into());
     let reissued = Header {
         issued: ISSUED + 1,
@@ -194,6 +197,7 @@ fn bad_receipts_are_refused_in_every_wrapping() {
             .map(|(name, it, why)| (name, Entry::from(it), why))
             .collect(),
     );
+
     let bundle = |it: Receipt| Bundle {
         inclusions: vec![it.inclusion],
         certificate: it.certificate,
@@ -208,7 +212,8 @@ fn bad_receipts_are_refused_in_every_wrapping() {
 
 #[test]
 fn no_byte_of_a_receipt_can_be_changed() {
-    let (network, bytes) = (network(), encode(&receipt(3, uneven())));
+    let network = network();
+    let bytes = encode(&receipt(3, uneven()));
     for at in 0..bytes.len() {
         let forged = decode::<Receipt>(&spoilt(&bytes, |it| it[at] ^= 1));
         assert!(
@@ -242,7 +247,9 @@ fn coverage_matches_a_count_of_the_votes() {
     let transfers = (1..=5)
         .flat_map(|sender| (0..sender).map(move |sequence| signed(sender as u8, sequence, 1)));
     let batch = SignedBatch::new(ISSUED, transfers.collect()).unwrap().batch;
-    let (header, builder, mut verdicts) = (batch.header(), InclusionBuilder::new(&batch), [0; 2]);
+    let header = batch.header();
+    let builder = InclusionBuilder::new(&batch);
+    let mut verdicts = [0; 2];
     for size in (4..=13).cycle().take(400) {
         let network = Network::new(genesis(size)).unwrap();
         let voters = rng.random_range(network.quorum()..=network.size());
@@ -276,6 +283,7 @@ fn coverage_matches_a_count_of_the_votes() {
             }
         }
     }
+
     assert!(
         verdicts.iter().all(|&count| count > 1000),
         "both verdicts are well tried: {verdicts:?}"

@@ -78,7 +78,8 @@ fn response(key: Point, r: Point, secret: Scalar, nonce: Scalar) -> Scalar {
 
 /// `s` plus the order of the group: the same scalar, in an encoding that ZIP-215 refuses.
 fn unreduced(s: Scalar) -> [u8; 32] {
-    let (order_less_one, mut carry) = ((-Scalar::ONE).to_bytes(), 1);
+    let order_less_one = (-Scalar::ONE).to_bytes();
+    let mut carry = 1;
     std::array::from_fn(|at| {
         let sum = u16::from(s.as_bytes()[at]) + u16::from(order_less_one[at]) + carry;
         carry = sum >> 8;
@@ -87,12 +88,14 @@ fn unreduced(s: Scalar) -> [u8; 32] {
 }
 
 pub fn cases() -> Vec<Case> {
-    let (secret, nonce) = (Scalar::from(0x5ec2e7_u64), Scalar::from(0x20ce_u64));
+    let secret = Scalar::from(0x5ec2e7_u64);
+    let nonce = Scalar::from(0x20ce_u64);
     let point = |scalar, torsion: usize| {
         (EdwardsPoint::mul_base(&scalar) + EIGHT_TORSION[torsion])
             .compress()
             .0
     };
+
     let signed = |name, key, r, nonce| {
         Case::new(
             name,
@@ -102,7 +105,9 @@ pub fn cases() -> Vec<Case> {
             true,
         )
     };
-    let (key, r, small) = (point(secret, 0), point(nonce, 0), small_order());
+    let key = point(secret, 0);
+    let r = point(nonce, 0);
+    let small = small_order();
     let s = response(key, r, secret, nonce);
 
     let mut cases = vec![signed("ordinary", key, r, nonce)];
@@ -129,6 +134,7 @@ pub fn cases() -> Vec<Case> {
             false,
         ));
     }
+
     // A check without the cofactor refuses most of these.
     for torsion in 1..8 {
         cases.push(signed("mixed A", point(secret, torsion), r, nonce));
@@ -140,6 +146,7 @@ pub fn cases() -> Vec<Case> {
             nonce,
         ));
     }
+
     // Taking a bad encoding for the identity would make these pass.
     let identity = point(Scalar::ZERO, 0);
     for odd in borderline_encodings()
@@ -161,6 +168,7 @@ pub fn cases() -> Vec<Case> {
             false,
         ));
     }
+
     cases.extend([
         Case::new("s is not reduced", key, r, unreduced(s), false),
         Case::new(
@@ -198,6 +206,7 @@ fn each_case_alone_gets_its_verdict() {
             .count(),
         196
     );
+
     for backend in BACKENDS {
         for case in &cases {
             assert_eq!(
@@ -270,7 +279,8 @@ fn signing_is_rfc_8032_over_the_domain_and_the_message() {
 
 #[test]
 fn a_signature_holds_under_its_own_domain_alone() {
-    let (signer, signature) = (&address(ALICE), &key(ALICE).sign("ab", b"c"));
+    let signer = &address(ALICE);
+    let signature = &key(ALICE).sign("ab", b"c");
     for backend in BACKENDS {
         assert!(backend.verify(
             "ab",

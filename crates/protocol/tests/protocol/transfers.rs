@@ -8,7 +8,8 @@ pub fn bad() -> Vec<Bad<SignedTransfer>> {
     let good = signed(ALICE, 0, 1250);
     let sign = |transfer: Transfer| transfer.sign(&network(), &key(ALICE));
     // The zero key has small order, so under ZIP-215 the zero signature is its own on any message.
-    let (weak, signature) = (Address::default(), Default::default());
+    let weak = Address::default();
+    let signature = Default::default();
     vec![
         (
             "signed by another key",
@@ -91,7 +92,8 @@ fn bad_transfers_are_refused_alone_and_among_good_ones() {
 
 #[test]
 fn no_bit_can_be_changed_added_or_dropped() {
-    let (network, bytes) = (network(), encode(&signed(ALICE, 0, 1250)));
+    let network = network();
+    let bytes = encode(&signed(ALICE, 0, 1250));
     for bit in 0..8 * bytes.len() {
         let forged: SignedTransfer =
             decode(&spoilt(&bytes, |it| it[bit / 8] ^= 1 << (bit % 8))).unwrap();
@@ -178,6 +180,7 @@ fn a_bad_genesis_makes_no_network() {
             Parameter,
         ),
     ];
+
     for (genesis, reason) in cases {
         assert_eq!(Network::new(genesis).err(), Some(reason));
     }

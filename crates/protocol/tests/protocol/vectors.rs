@@ -140,10 +140,8 @@ fn the_committed_vectors_are_what_this_code_makes() {
 
 #[test]
 fn the_worked_example_is_taken_from_the_vectors() {
-    let (made, page) = (
-        render(vectors()),
-        include_str!("../../../../docs/protocol.md"),
-    );
+    let made = render(vectors());
+    let page = include_str!("../../../../docs/protocol.md");
     let hashes: Vec<_> = page
         .split(|c: char| !c.is_ascii_hexdigit())
         .filter(|it| it.len() >= 64)

@@ -71,6 +71,7 @@ fn the_liars_cannot_vouch_for_a_forgery() {
             Invalid::Root,
         ),
     ];
+
     for (name, signed, vouch, reason) in cases {
         assert_eq!(
             ask(signed).vouched(&network(), &vouch),

@@ -47,6 +47,7 @@ fn oversized_and_forged_requests_are_refused() {
             queries: vec![reads::query(); count],
         }))
     };
+
     let forged = ask(Request::Deliver(
         spoilt(&receipts::good()[0], |it| it.inclusion.leaf = 1).into(),
     ));
@@ -106,6 +107,7 @@ fn a_validators_lies_are_refused() {
             root: header.root,
         },
     );
+
     let inexact = vec![Counters {
         next: u64::MAX,
         ..Counters::default()
@@ -162,6 +164,7 @@ fn mangled_messages_never_panic_and_have_one_encoding() {
         RelayPayload::Reply(vote_answer),
         RelayPayload::Reply(answer(Reply::Undecided(reads::pages().remove(1)))),
     ];
+
     let verify = |payload: &RelayPayload| match payload {
         RelayPayload::Request(ask) => ask.verify(&network),
         RelayPayload::Reply(answer) => answer.verify(&network),
