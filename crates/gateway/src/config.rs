@@ -143,6 +143,7 @@ impl Config {
                 "no time under [tuning] may exceed 50000 ms",
             ));
         }
+
         if [tuning.max_queue, config.max_connections]
             .iter()
             .any(|count| !(1..=1 << 22).contains(count))

@@ -25,10 +25,12 @@ pub fn keep(
             .map_err(|error| FileError::new(&path, error))?;
         engine.remember(proof);
     }
+
     let mut caught = engine.caught();
     Ok(async move {
         while caught.changed().await.is_ok() {
-            let (proofs, folder) = (caught.borrow_and_update().clone(), folder.clone());
+            let proofs = caught.borrow_and_update().clone();
+            let folder = folder.clone();
             let saved = tokio::task::spawn_blocking(move || {
                 proofs.iter().try_for_each(|it| save(&folder, it))
             });

@@ -60,6 +60,7 @@ fn add_counters(registry: &mut Registry, snapshot: &Snapshot) {
         let labels = [("code", json_name(code))];
         unconfirmed.get_or_create(&labels).inc_by(*count);
     }
+
     registry.register(
         "unconfirmed",
         "Transfers let go without a receipt",

@@ -59,8 +59,11 @@ pub fn problem(code: Code, detail: impl Display) -> Problem {
             "Wait, or use another gateway.",
         ),
     };
+
     let retry_after_ms = retry_after_ms(code);
-    let (title, detail, next) = (title.into(), detail.to_string(), next.into());
+    let title = title.into();
+    let detail = detail.to_string();
+    let next = next.into();
     Problem {
         code,
         status,

@@ -70,6 +70,7 @@ impl Server {
             &config.siblings,
             settings,
         )?;
+
         let mut background = JoinSet::new();
         if let Some(folder) = &config.evidence {
             background.spawn(evidence::keep(folder.clone(), &engine)?);

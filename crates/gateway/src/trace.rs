@@ -16,7 +16,7 @@ use lantern_protocol::{Millis, ValidatorId, api::Stage};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
-/// The story of the payments that one quorum of votes confirmed. A batch usually has one.
+/// The timing of the payments that one quorum of votes confirmed. A batch usually has one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Trace {
     /// Counts from 1 since the gateway started.

@@ -76,15 +76,18 @@ async fn metrics(State(hub): Shared) -> impl IntoResponse {
     )
 }
 
-/// Every account once, in Borsh, end to end. Votes go on between shards, so the balances add up only if
-/// nothing settles meanwhile.
+/// Streams every account once, in Borsh. The ledger is copied one shard at a time, and the
+/// validator keeps settling in between. So the balances add up to the supply only if nothing
+/// settles meanwhile.
 async fn accounts(State(hub): Shared) -> Result<Body, Unavailable> {
     hub.status().ok_or(LOADING)?;
     Ok(Body::from_stream(stream::try_unfold(
         (hub, 0),
         |(hub, shard)| async move {
             let (sender, copy) = oneshot::channel();
-            let question = Work::Inspect(Box::new(move |it| drop(sender.send(it.shard(shard)))));
+            let question = Work::Inspect(Box::new(move |validator| {
+                drop(sender.send(validator.shard(shard)))
+            }));
             hub.verified.push(Lane::OWN, Duration::ZERO, question);
             let Some(accounts) = copy.await.map_err(io::Error::other)? else {
                 return io::Result::Ok(None);

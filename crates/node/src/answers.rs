@@ -39,10 +39,10 @@ impl Priority {
     }
 }
 
-/// What an answer holds until it is sent.
+/// What is reserved for an answer, and is given back once it has been sent.
 pub(crate) struct Room {
     pub grant: Grant,
-    /// If it was looked up: one of its connection's turns to do so.
+    /// If it was read from the disk: one of its connection's permits to have a lookup under way.
     pub _turn: Option<OwnedSemaphorePermit>,
 }
 
@@ -81,7 +81,8 @@ impl Write {
 }
 
 impl Answers {
-    /// It cuts bulk answers into pieces only if it `may_cut`: a wallet need not know how to join them.
+    /// Bulk answers are cut into pieces only if `may_cut` is set. It is set for listed gateways
+    /// alone, so that a wallet need not know how to join pieces.
     pub fn new(may_cut: bool) -> Self {
         Self {
             may_cut,

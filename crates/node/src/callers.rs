@@ -18,8 +18,9 @@ use parking_lot::Mutex;
 use std::{collections::HashMap, sync::Arc};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
-/// Marks the lane of a connection's relayed messages, where those are not charged to their authors.
-const LETTERS: u64 = 1 << 63;
+/// Set in a connection's number to make a second lane, for the messages that it relays at its own
+/// cost.
+const RELAYED_LANE: u64 = 1 << 63;
 
 /// One incoming connection whose handshake has ended.
 pub(crate) struct Connected {
@@ -29,7 +30,8 @@ pub(crate) struct Connected {
     pub answers: Answers,
     /// Only a listed gateway's batches are timed.
     pub timings: Option<Timings>,
-    /// To the connection's task, so that waiting lookups end with it. Each holds room, which bounds this.
+    /// Lookups wait in the connection's own task, so that they are dropped when it closes. The
+    /// channel needs no bound, since each lookup in it is charged to a budget.
     pub lookups: UnboundedSender<Lookup>,
 }
 
@@ -65,11 +67,13 @@ impl Connected {
         self.lookups.is_closed()
     }
 
-    /// Whose time and whose room a relayed message by `author` takes, when this connection carries it.
+    /// Who is charged, in processor time and in memory, when this connection relays a message by
+    /// `author`.
     ///
-    /// A listed gateway's relayed messages are charged to their authors, or one Byzantine validator could have every
-    /// gateway's batches wait. Anyone else could be repeating an honest validator's relayed messages to use up its share.
-    /// So those stay on the relay's bill, in a lane beside its other requests.
+    /// If the relay is a listed gateway, the author is. Otherwise one Byzantine validator could
+    /// send a flood through every gateway, and their batches would wait behind it. Any other relay
+    /// is charged itself, in a lane beside its own requests, since it could be replaying an honest
+    /// validator's messages to use up that validator's share.
     pub fn bill_for_letter(&self, hub: &Hub, author: ValidatorId) -> (Lane, Payer) {
         match hub.budgets.author(&hub.network, author) {
             Some(payer) if self.lane.class == Class::Gateway => (
@@ -82,7 +86,7 @@ impl Connected {
             ),
             _ => (
                 Lane {
-                    connection: self.lane.connection | LETTERS,
+                    connection: self.lane.connection | RELAYED_LANE,
                     ..self.lane
                 },
                 self.payer.clone(),
@@ -92,8 +96,9 @@ impl Connected {
 
     /// Queues `answer`, in the `room` that was set aside for it if it was looked up.
     ///
-    /// Otherwise it is charged now, when its memory exists already. An urgent answer is short, and always goes. A
-    /// bulk one can be a thousand times its request, so it is dropped if its payer is deep in debt.
+    /// With no such reservation it is charged now, and cannot wait, since its memory exists
+    /// already. An urgent answer is short, and is always queued. A bulk one can be a thousand times
+    /// as long as its request, so it is dropped if its payer is far over its share.
     pub fn answer(&self, hub: &Hub, answer: &ReplyFrame, room: Option<Room>) {
         let report = self
             .timings
@@ -165,7 +170,8 @@ impl Callers {
 
 impl Drop for Registered<'_> {
     fn drop(&mut self) {
-        // Its queued messages keep it alive until their turn, and its unsent answers should not wait for that.
+        // Requests that are still queued keep the `Connected` alive. Its unsent answers can never
+        // be sent now, so their memory is freed at once.
         let connected = self.0.0.lock().remove(&self.1);
         if let Some(connected) = connected {
             connected.answers.clear();

@@ -7,7 +7,8 @@ use lantern_protocol::{Digest, encode};
 use lantern_store::{Error, LogReader, Store};
 use std::sync::Arc;
 
-/// The disk under one load of the ledger. A reload opens it afresh, under the next number.
+/// The disk, as opened for one load of the ledger. Installing a checkpoint reloads the ledger, and
+/// makes a new one of these with the next `load` number.
 pub(crate) struct Storage {
     pub hub: Arc<Hub>,
     pub load: u64,
@@ -26,7 +27,8 @@ impl Disk for Storage {
 
     fn record(&self, index: u64) -> Option<Vec<u8>> {
         match self.log.read(index..index + 1) {
-            // The locks are in memory, so voting is still safe. A start that needs this record recovers.
+            // Only this lookup fails. The locks are in memory, so voting is still safe. If a later
+            // start needs this record, it finds the damage and recovers from the peers.
             Err(error @ Error::Damaged { .. }) => {
                 if (self.hub.metrics.damaged.inc() + 1).is_power_of_two() {
                     tracing::error!(index, %error, "a record cannot be served; check the disk");

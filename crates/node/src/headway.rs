@@ -1,15 +1,17 @@
 //! How far verifying may run ahead of the rules.
 //!
-//! A batch that is verified and then waits was verified too soon: a vouch may have come meanwhile, and the
-//! time was taken from the rules, which needed it more. So when the rules are behind, listed gateways'
-//! messages are held back unverified.
+//! Back-pressure from the rules to the verifying threads. When the rules are behind, listed
+//! gateways' messages are held back unverified. To verify a batch that must then wait would take
+//! processor time from the rules, which are the bottleneck. It may also be wasted, since a vouch
+//! that arrives meanwhile makes verifying far cheaper.
 //!
 //! A message counts only once it is in the rules' queue, which always drains. Before that it may be waiting for an earlier
 //! one that is still unverified, and to hold that one back would be a deadlock.
 //!
-//! Only a gateway that has its share of the headway is held. One that lies can make its own messages wait for
-//! the rules as long as it likes, and must hold up nobody else by that. For the same reason, the length of the
-//! rules' *queue* is the wait of the median gateway.
+//! Only a gateway that is over its equal share of the limit is held back. A Byzantine gateway can
+//! make its own messages wait for the rules as long as it likes, and that must delay nobody else.
+//! For the same reason, the delay that this validator reports is the median gateway's, and not the
+//! mean.
 
 use crate::{
     fair::{Class, FairQueue},
@@ -73,7 +75,7 @@ impl Headway {
         let gateways = self.gateways.lock();
         let lately = gateways
             .iter()
-            .filter_map(|it| it.handled)
+            .filter_map(|gateway| gateway.handled)
             .filter(|(at, _)| now < *at + GONE_AFTER);
         let mut waits: Vec<_> = lately.map(|(_, wait)| wait).collect();
         waits.sort_unstable();
@@ -86,7 +88,7 @@ impl Headway {
     fn change(&self, gateway: usize, change: impl FnOnce(&mut Gateway)) {
         let mut gateways = self.gateways.lock();
         change(&mut gateways[gateway]);
-        let is_spent = gateways.iter().map(|it| it.bytes).sum::<usize>() > MOST_BYTES;
+        let is_spent = gateways.iter().map(|gateway| gateway.bytes).sum::<usize>() > MOST_BYTES;
         let share = MOST_BYTES / gateways.len();
         for (Gateway { bytes, is_held, .. }, source) in gateways.iter_mut().zip(0..) {
             if *is_held != (is_spent && *bytes > share) {
@@ -114,20 +116,19 @@ impl Drop for Ahead {
         }
 
         let now = Instant::now();
-        self.headway.change(self.gateway, |it| {
-            it.bytes -= self.bytes;
-            it.handled = Some((now, now - self.arrived));
+        self.headway.change(self.gateway, |gateway| {
+            gateway.bytes -= self.bytes;
+            gateway.handled = Some((now, now - self.arrived));
         });
     }
 }
 
 #[test]
 fn a_minority_of_gateways_cannot_make_the_rules_seem_behind() {
-    let (headway, hour) = (
-        Headway::new(Arc::new(FairQueue::new()), 5),
-        Duration::from_secs(3600),
-    );
-    let (now, wait) = (Instant::now(), Duration::from_secs(1));
+    let headway = Headway::new(Arc::new(FairQueue::new()), 5);
+    let hour = Duration::from_secs(3600);
+    let now = Instant::now();
+    let wait = Duration::from_secs(1);
     let waited =
         |gateway: usize, wait| headway.gateways.lock()[gateway].handled = Some((now, wait));
     assert_eq!(headway.queue(now), Duration::ZERO);

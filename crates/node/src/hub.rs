@@ -33,9 +33,11 @@ const BUSY_FOR: Duration = Duration::from_secs(1);
 
 /// Something for the thread that runs the rules.
 pub(crate) enum Work {
-    /// A request or an answer. A listed gateway's has its part in the headway, and the rows of its batch if it has one.
+    /// A request or a reply. One from a listed gateway also counts towards the limit on verifying
+    /// ahead and, if it is a batch, says where its accounts are in the ledger.
     Message(Lane, Input, Grant, Option<Ahead>, Option<Located>),
-    /// News from the disk, for the load with this number. After a reload it is no longer true.
+    /// An event from the disk, with the number of the ledger's load. It is ignored if the ledger
+    /// has been reloaded since.
     Disk(u64, Input),
     /// A lookup ended, for the load with this number. Its answer has room.
     Found(u64, Lane, Done, Room),
@@ -119,7 +121,8 @@ impl Hub {
     }
 }
 
-/// Ends the process at once. Nothing was said that the disk does not hold, so this is safe at any moment.
+/// Ends the process at once. That is safe at any moment, since no message leaves until what it says
+/// is on the disk.
 pub(crate) fn halt(reason: impl Display) -> ! {
     tracing::error!("stopping: {reason}");
     std::process::exit(1)

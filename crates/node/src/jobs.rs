@@ -1,8 +1,9 @@
 //! The threads that run jobs.
 //!
-//! Lookups are for a caller, and run side by side. Each waits in its connection's task until there is room for
-//! its answer, so it ends with the connection, and a caller that reads nothing has nothing more read for it.
-//! The other jobs make and fetch checkpoints, and run in order on one thread.
+//! A *lookup* reads something from the disk for a caller, and several run at once. Each waits in
+//! its connection's task until memory has been reserved for its answer. So it is dropped when the
+//! connection closes, and a caller that does not read its answers causes no more disk reads. The
+//! other jobs make and fetch checkpoints, and run in order on one thread.
 
 use crate::{
     answers::Room,
@@ -31,9 +32,11 @@ const ANSWER_BYTES: usize = 2 << 20;
 
 /// How many of one connection's lookups may be between the disk and its socket. A stranger has so few that one
 /// connection cannot fill its address's share, and evict itself for reading slowly.
-const TURNS: usize = 8;
-const GATEWAYS_TURNS: usize = 64;
+const LOOKUPS_AT_ONCE: usize = 8;
+const GATEWAY_LOOKUPS_AT_ONCE: usize = 64;
 
+/// What the fair queue charges for a lookup in advance. The rest is charged once it has been
+/// measured.
 const LOOKUP_ESTIMATE: Duration = Duration::from_micros(100);
 
 /// Strangers' lookups get a quarter of one thread while listed gateways have work.
@@ -71,16 +74,23 @@ impl Jobs {
         let disk = storage.clone();
         let mut threads = vec![spawn("checkpoint", move || {
             for job in jobs {
-                let (can_wait, storage) = (job.can_wait(), disk.clone());
+                let can_wait = job.can_wait();
+                let storage = disk.clone();
                 let run = move || job.run(&storage.hub.network, &*storage);
-                let done = Input::Done(if can_wait { yielding(run) } else { run() });
+                let done = Input::Done(if can_wait {
+                    at_low_priority(run)
+                } else {
+                    run()
+                });
                 disk.hub
                     .verified
                     .push(Lane::OWN, Duration::ZERO, Work::Disk(disk.load, done));
             }
         })];
+
         threads.extend((0..storage.hub.config.threads().lookup).map(|_| {
-            let (lookups, storage) = (lookups.clone(), storage.clone());
+            let lookups = lookups.clone();
+            let storage = storage.clone();
             spawn("lookup", move || look_up(&lookups, &storage))
         }));
         Self {
@@ -126,7 +136,7 @@ impl Jobs {
         self.lookups.hold(Class::Peer, peer, false);
     }
 
-    /// Drops the lookups that wait, and sees the other jobs through.
+    /// Drops the lookups that wait, and waits for the other jobs to end.
     pub fn finish(self) {
         self.lookups.close();
         drop(self.in_order);
@@ -136,9 +146,10 @@ impl Jobs {
     }
 }
 
-/// Every validator computes a state at the same moment, and votes should not wait for a core. A thread may
-/// lower its priority but never raise it again, so this takes a new one.
-fn yielding(run: impl FnOnce() -> Done + Send + 'static) -> Done {
+/// Runs a job at low priority. Every validator computes a checkpoint's state at the same moment, so
+/// if that delayed votes it would delay every quorum. A thread may lower its priority but never
+/// raise it again, so the job gets a new thread.
+fn at_low_priority(run: impl FnOnce() -> Done + Send + 'static) -> Done {
     let thread = spawn("checkpoint", || {
         give_way(10);
         run()
@@ -151,26 +162,27 @@ pub(crate) async fn start_lookups(
     connected: &Arc<Connected>,
     mut lookups: UnboundedReceiver<Lookup>,
 ) {
-    // A relayed message is charged to its author, and takes none of its relay's turns. It needs turns all the same, since
-    // each lookup that waits for room keeps waking to look for some.
-    let mut turns = HashMap::new();
+    // Permits are counted for each payer, so that a relayed request uses its author's and not its
+    // relay's. It needs one all the same, since every lookup that waits for memory polls the
+    // budget.
+    let mut permits = HashMap::new();
     let mut waiting = JoinSet::new();
     while let Some(lookup) = lookups.recv().await {
         let count = if lookup.lane.class == Class::Gateway {
-            GATEWAYS_TURNS
+            GATEWAY_LOOKUPS_AT_ONCE
         } else {
-            TURNS
+            LOOKUPS_AT_ONCE
         };
-        let turns = turns
+        let permits = permits
             .entry(lookup.payer.identity)
             .or_insert_with(|| Arc::new(Semaphore::new(count)));
-        waiting.spawn(start_lookup(lookup, connected.clone(), turns.clone()));
+        waiting.spawn(start_lookup(lookup, connected.clone(), permits.clone()));
         while waiting.try_join_next().is_some() {}
     }
 }
 
-async fn start_lookup(lookup: Lookup, connected: Arc<Connected>, turns: Arc<Semaphore>) {
-    let turn = turns.acquire_owned().await.ok();
+async fn start_lookup(lookup: Lookup, connected: Arc<Connected>, permits: Arc<Semaphore>) {
+    let turn = permits.acquire_owned().await.ok();
     let grant = lookup
         .payer
         .lookups
@@ -204,7 +216,8 @@ fn look_up(lookups: &FairQueue<Ready>, storage: &Storage) {
             continue;
         }
 
-        let (started, lane) = (Instant::now(), lookup.lane);
+        let started = Instant::now();
+        let lane = lookup.lane;
         let stopwatch = Stopwatch::start(lane);
         let done = lookup.job.run(&hub.network, storage);
         room.grant.resize(done.answer_bytes());

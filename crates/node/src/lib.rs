@@ -7,8 +7,12 @@
 //!    └─────────────────────┘       pruner    keeps to the disk budget
 //! ```
 //!
-//! `listen` decides who gets a connection. The first two arrows are fair queues, and whatever is in a queue holds
-//! room in the `budgets` of whoever caused it. So memory is bounded, and whoever floods waits behind their own flood.
+//! `listen` decides who gets a connection. The first two arrows are fair queues, and the memory of
+//! whatever is in a queue is charged to whoever caused it, in `budgets`. So memory is bounded, and
+//! a caller that floods delays only itself.
+//!
+//! Callers are of three classes: other validators, *listed* gateways, whose keys are in this
+//! validator's settings, and *strangers*, who are unauthenticated.
 
 mod admin;
 mod answers;

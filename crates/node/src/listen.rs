@@ -35,6 +35,7 @@ use tokio::{
     time::{Instant, sleep, sleep_until, timeout},
 };
 
+/// The kernel's queue of connections to accept. It is Linux's usual maximum.
 const BACKLOG: u32 = 4096;
 
 /// How many sockets may have said nothing yet, and how many strangers may be in a handshake. To evict an honest
@@ -45,7 +46,8 @@ const FIRST_BYTES_WITHIN: Duration = Duration::from_secs(5);
 
 /// How many connections one known key may hold: enough for a new one to overlap with a dead one.
 const CONNECTIONS_PER_KEY: usize = 4;
-/// A known key's handshakes run beside everyone's votes, and the key may be a Byzantine validator's.
+/// The least time between one known key's handshakes. They run on the threads that carry votes, and
+/// the key may be a Byzantine validator's.
 const HANDSHAKE_EVERY: Duration = Duration::from_millis(50);
 
 /// The same as the verifying threads': below the rules, the log and the known keys' sockets.
@@ -142,11 +144,12 @@ impl Listener {
                     let listener = self.clone();
                     tokio::spawn(async move {
                         listener
-                            .holding(&place, listener.sort(socket, connection, identity))
+                            .holding(&place, listener.dispatch(socket, connection, identity))
                             .await
                             .ok();
                     });
-                    // Otherwise a flood could evict sockets whose first bytes are here, before we had looked.
+                    // Let the new socket's task run. Otherwise a flood of later sockets could evict
+                    // it before we had read the bytes that it has already sent.
                     tokio::task::yield_now().await;
                 }
                 Err(error) => {
@@ -158,7 +161,7 @@ impl Listener {
     }
 
     /// Waits for a caller's first bytes, and hands it to the threads that will serve it.
-    async fn sort(
+    async fn dispatch(
         self: &Arc<Self>,
         mut socket: TcpStream,
         connection: Connection,
@@ -228,10 +231,12 @@ impl Listener {
         } else {
             narrow(&socket)?;
         }
+
         let opened = self.acceptor.accept(socket).await?;
         if opened.key != key {
             return Err(Error::WrongKey);
         }
+
         serve(
             &self.hub,
             opened,
@@ -270,6 +275,7 @@ impl Listener {
             ),
         };
         let place = places.admit(identity);
+
         // Whoever that evicted runs on this thread too, and should be gone before the newcomer is served.
         tokio::task::yield_now().await;
         self.holding(

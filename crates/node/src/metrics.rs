@@ -68,6 +68,7 @@ impl Metrics {
             "The version and commit that run",
             Info::new(Build::running().labels()),
         );
+
         let it = &mut registry;
         it.register(
             "committee",
@@ -79,6 +80,7 @@ impl Metrics {
             "Validators in a quorum",
             ConstGauge::new(network.quorum() as i64),
         );
+
         Self {
             received: add(it, "received_bytes", "Bytes of messages received"),
             invalid: add(
@@ -192,6 +194,7 @@ impl Metrics {
             // A counter must be seen at zero, or its first rise is missed.
             self.invalid.get_or_create_owned(&[("class", class.name())]);
         }
+
         for event in Event::ALL {
             self.events.get_or_create_owned(&[("event", event.name())]);
         }
@@ -217,6 +220,7 @@ fn describe(status: Option<&Status>) -> Registry {
     let Some(status) = status else {
         return registry;
     };
+
     let (fetched, chunks) = status.fetching.unwrap_or_default();
     gauge("accounts", "Accounts that exist", status.accounts);
     gauge(
@@ -254,6 +258,7 @@ fn describe(status: Option<&Status>) -> Registry {
         "Peers that have answered lately",
         status.peers.into(),
     );
+
     registry.register(
         "clock_seconds",
         "Its clock",

@@ -23,6 +23,7 @@ use tokio::{
 /// How many good signatures are remembered: several seconds of the fullest load.
 const SIGNATURE_CACHE: usize = 1 << 20;
 
+/// The log is pruned a segment at a time. This is about a second of the fullest load.
 const LARGEST_SEGMENT: u64 = 32 << 20;
 
 /// Why a validator could not start.
@@ -71,9 +72,10 @@ impl Files {
             // Pruning frees whole segments, so a small budget needs small ones.
             segment_bytes: config
                 .budget()
-                .map_or(LARGEST_SEGMENT, |it| LARGEST_SEGMENT.min(it / 64))
+                .map_or(LARGEST_SEGMENT, |bytes| LARGEST_SEGMENT.min(bytes / 64))
                 as u32,
         };
+
         let identity = Identity {
             network,
             me,
@@ -106,7 +108,8 @@ pub fn recover(config: &Config) -> Result<ValidatorId, Error> {
     } = Files::load(config)?;
     let store = Store::lock(setup)?;
     match record(&store, &Record::Suspect) {
-        // It could be mended by hand, and would then pass for a sound one.
+        // We cannot append the record. An operator might later repair the store by hand, and it
+        // would then be trusted although it is old. So wipe it, which also leads to recovery.
         Err(lantern_store::Error::Damaged { .. }) => restore::wipe(config, &store)?,
         outcome => outcome?,
     }
@@ -126,8 +129,8 @@ pub async fn run(config: Config) -> Result<(), Error> {
     run_wrapped(config, |validator, _| Box::new(validator)).await
 }
 
-/// As [`run`], but drives what `wrap` makes of the validator each time that it is loaded. Tests use this
-/// to run liars as real processes.
+/// As [`run`], but drives what `wrap` makes of the validator each time that it is loaded. Tests use
+/// this to run Byzantine validators as real processes.
 pub async fn run_wrapped(
     config: Config,
     wrap: impl FnMut(Validator, &Identity) -> Box<dyn Machine> + Send + 'static,
@@ -136,11 +139,13 @@ pub async fn run_wrapped(
     raise_file_limit();
     let files = Files::load(&config)?;
     let store = Store::lock(files.setup.clone())?;
+
     // It does not listen yet: while the ledger loads, callers are better refused than kept.
     let socket = bind(config.listen).map_err(|error| Error::Listen(config.listen, error))?;
     if !widen(&socket)? {
         tracing::info!("far gateways may be slow to start: raise net.core.rmem_max to 4194304");
     }
+
     let admin = TcpListener::bind(config.admin)
         .await
         .map_err(|error| Error::Listen(config.admin, error))?;
@@ -154,6 +159,7 @@ pub async fn run_wrapped(
         let hub = hub.clone();
         spawn("verify", move || verify::run(&hub));
     }
+
     let ((sender, mut ended), theirs) = (oneshot::channel(), hub.clone());
     spawn("rules", move || {
         sender.send(live(&theirs, &files, store.into(), socket, wrap))
@@ -164,6 +170,7 @@ pub async fn run_wrapped(
     }
     hub.unverified.close();
     hub.verified.close();
+
     // A ledger that is still loading has nothing to save.
     if hub.status().is_some() {
         ended.await.expect("a panic ends the process")?;

@@ -1,8 +1,9 @@
 //! The disk budget.
 //!
-//! Old log serves receipts and lagging peers, so as much is kept as fits beside two states: the snapshot's and
-//! the next. Nothing is pruned that the rules still need. If that alone nears the budget, the validator stops
-//! voting, and nearer still it stops settling, and so waits for a checkpoint without writing more.
+//! Old records of the log serve receipts and lagging peers, so as many are kept as fit beside two
+//! states: the snapshot's and the next checkpoint's. Nothing is pruned that the rules still need.
+//! If what they need nears the budget, the validator stops voting. Nearer still, it stops settling
+//! too, and waits for a checkpoint without writing more.
 //!
 //! But the next checkpoint may need this validator's signature, which it cannot give until it has caught up. So if none
 //! comes, it settles again, beyond its budget, for as long as the file system has room. That excess is bounded, since the
@@ -24,13 +25,15 @@ use std::{
     time::{Duration, Instant},
 };
 
-/// The longest time between two looks. It is a millisecond for each MiB of a small budget, whose margins fill sooner.
+/// The longest time between two checks of the disk. A small budget fills sooner, so it is checked
+/// once a millisecond for each of its MiB.
 const PERIOD_MS: u64 = 100;
 const WARN_EVERY: Duration = Duration::from_secs(30);
 
-/// For how many checkpoint turns a validator stops settling, before it takes itself to be needed. If it is not, that is
-/// time for the others to make a checkpoint, despite a wasted turn, and for it to fetch that.
-const PATIENT_TURNS: u64 = 4;
+/// For how many checkpoint turns a full validator waits, before it concludes that the next
+/// checkpoint needs its signature. That is long enough for the others to make one without it, even
+/// if a turn is wasted, and for it to download that.
+const TURNS_BEFORE_OVERDRAFT: u64 = 4;
 
 /// What an account takes in a state, once its counters have grown.
 const ACCOUNT_BYTES: u64 = 44;
@@ -52,8 +55,9 @@ struct Watch {
     spent_since: Option<Instant>,
 }
 
-/// How much room is left of `limit`. The margins are for what is written between two looks, and by a checkpoint.
-fn room_within(limit: u64, needed: u64) -> DiskPressure {
+/// The pressure when `needed` of `limit` bytes are taken. The margins are for what is written
+/// between two checks, and by a checkpoint.
+fn pressure_within(limit: u64, needed: u64) -> DiskPressure {
     match limit.saturating_sub(needed) {
         left if left < limit / 32 => DiskPressure::Full,
         left if left < limit / 16 => DiskPressure::High,
@@ -64,22 +68,22 @@ fn room_within(limit: u64, needed: u64) -> DiskPressure {
 impl Watch {
     /// Tells the rules and the operator how much room `needed` leaves, if that has changed. `available` is all that the
     /// file system could give the store.
-    fn note_room(&mut self, storage: &Storage, needed: u64, budget: u64, available: u64) {
-        let mut in_budget = room_within(budget, needed);
+    fn note_pressure(&mut self, storage: &Storage, needed: u64, budget: u64, available: u64) {
+        let mut in_budget = pressure_within(budget, needed);
         self.spent_since = (in_budget == DiskPressure::Full)
             .then(|| self.spent_since.unwrap_or_else(Instant::now));
 
-        let patience = Duration::from_millis(
-            PATIENT_TURNS * storage.hub.network.parameters().checkpoint_turn_ms,
+        let longest_wait = Duration::from_millis(
+            TURNS_BEFORE_OVERDRAFT * storage.hub.network.parameters().checkpoint_turn_ms,
         );
         let is_overdrawing = self
             .spent_since
-            .is_some_and(|since| since.elapsed() > patience);
+            .is_some_and(|since| since.elapsed() > longest_wait);
         if is_overdrawing {
             in_budget = DiskPressure::High;
         }
 
-        let room = in_budget.max(room_within(available, needed));
+        let room = in_budget.max(pressure_within(available, needed));
         let news = match room {
             DiskPressure::Full => {
                 "no more votes, and no settling, until a checkpoint frees the disk"
@@ -93,12 +97,16 @@ impl Watch {
         if std::mem::replace(&mut self.room, room) == room {
             return;
         }
+
         storage.hub.verified.push(
             Lane::OWN,
             Duration::ZERO,
             Work::Disk(storage.load, Input::DiskPressure(room)),
         );
-        let (needed_mib, budget_mib, available_mib) = (needed >> 20, budget >> 20, available >> 20);
+
+        let needed_mib = needed >> 20;
+        let budget_mib = budget >> 20;
+        let available_mib = available >> 20;
         match room {
             DiskPressure::Normal => tracing::info!(needed_mib, budget_mib, "{news}"),
             DiskPressure::High | DiskPressure::Full => {
@@ -147,8 +155,10 @@ fn keep_to_budget(storage: &Storage, keep_from: u64, watch: &mut Watch) {
     let Storage {
         hub, store, log, ..
     } = storage;
-    let (blobs, free) = (store.blobs().bytes(), or_halt(store.free_bytes()));
+    let blobs = store.blobs().bytes();
+    let free = or_halt(store.free_bytes());
     let states = blobs.max(2 * ACCOUNT_BYTES * hub.status().map_or(0, |status| status.accounts));
+
     // The next checkpoint writes the locks again before their old records can go, so they need their room twice.
     let reserved = states + hub.status().map_or(0, |status| status.lock_bytes);
     let used = blobs + log.bytes_from(0);
@@ -161,7 +171,7 @@ fn keep_to_budget(storage: &Storage, keep_from: u64, watch: &mut Watch) {
     };
     hub.metrics.disk_budget.set(budget as i64);
 
-    // The margins are for what is written between two looks.
+    // The margins are for what is written between two checks.
     let room = (budget - budget / 8).min((used + free).saturating_sub(SPARE_BYTES));
     while reserved + log.bytes_from(0) > room
         && let Some(start) = log.next_start().filter(|start| *start <= keep_from)
@@ -173,8 +183,10 @@ fn keep_to_budget(storage: &Storage, keep_from: u64, watch: &mut Watch) {
             Work::Disk(storage.load, Input::Pruned(start)),
         );
     }
-    let (budget_mib, needed_mib) = (budget >> 20, needed >> 20);
-    watch.note_room(storage, needed, budget, used + free);
+
+    let budget_mib = budget >> 20;
+    let needed_mib = needed >> 20;
+    watch.note_pressure(storage, needed, budget, used + free);
     if needed > budget / 5 * 4 && watch.warned_at.is_none_or(|at| at.elapsed() > WARN_EVERY) {
         watch.warned_at = Some(Instant::now());
         tracing::warn!(

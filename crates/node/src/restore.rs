@@ -1,7 +1,8 @@
 //! Loading the ledger. Reading, hashing and decoding run on other threads, ahead of the rules.
 //!
-//! A store that turns out to be missing or damaged is replaced by an empty one, and the rules take an
-//! empty log to mean recovery. So no accident leads to a fresh start.
+//! A store that turns out to be missing or damaged is replaced by an empty one, and the rules take
+//! an empty log to mean recovery. So no accident can make a validator vote as if it had never voted
+//! before.
 
 use crate::{Config, Error, disk::Storage, hub::Hub};
 use lantern_core::validator::{Identity, Record, Restore, Snapshot, Validator};
@@ -17,8 +18,8 @@ use std::{
 const MAX_READERS: usize = 6;
 const RECORDS_AT_ONCE: u64 = 32;
 
-/// If there is less to replay, a start reads this much of the log all the same, for its receipts.
-/// That is 20 s of the fullest load.
+/// A start reads at least this much of the log, even if it need replay less, so that it can serve
+/// recent receipts. That is 20 s of the fullest load.
 const RECALL_BYTES: u64 = 512 << 20;
 
 /// About what locks, batches and history come to take at full load, for each account.
@@ -62,7 +63,8 @@ fn restore(
 ) -> Result<Loaded, Error> {
     let started = Instant::now();
     let damaged = |problem| Error::Store(StoreError::damaged(&hub.config.store, problem));
-    let (log, snapshot) = (store.open_log()?, store.snapshot()?);
+    let log = store.open_log()?;
+    let snapshot = store.snapshot()?;
     let snapshot: Option<Snapshot> = match snapshot.is_empty() {
         true => None,
         false => Some(decode(&snapshot).map_err(|_| damaged("its base is malformed"))?),
@@ -73,6 +75,7 @@ fn restore(
         store: store.clone(),
         log: log.reader().clone(),
     });
+
     // The genesis is no part of the store. Without it, wiping the store would mend nothing.
     let is_genesis = snapshot.is_none();
     let lost = || match is_genesis {
@@ -89,24 +92,29 @@ fn restore(
         },
         snapshot,
     );
-    let (state, from, end) = (restore.state(), restore.replay_from(), log.end());
+    let state = restore.state();
+    let from = restore.replay_from();
+    let end = log.end();
     if !(storage.log.held().start..=end).contains(&from) {
         return Err(damaged("its log does not begin where its checkpoint ends"));
     }
+
     tracing::info!(accounts = state.accounts, records = end - from, "loading");
     let manifest: Manifest = decode(&blob(&state.manifest)?).map_err(|_| lost())?;
     let read_chunk =
         |number: u64| decode_chunk(&blob(&manifest[number as usize])?).map_err(|_| lost());
-    ahead(readers, manifest.len() as u64, read_chunk, |accounts| {
+    read_ahead(readers, manifest.len() as u64, read_chunk, |accounts| {
         restore.accounts(&accounts);
         Ok(())
     })?;
     let state_ms = started.elapsed().as_millis() as u64;
 
-    // Votes wait for a reload, so only a start recalls anything.
+    // Index the older receipts only at a start. A reload interrupts a validator that was voting,
+    // and must be quick.
     if load == 0 {
         recall(&mut restore, &storage, readers)?;
     }
+
     let read_records = |number| -> Result<Vec<Record>, _> {
         let first = from + number * RECORDS_AT_ONCE;
         let records = storage.log.read(first..first + RECORDS_AT_ONCE)?;
@@ -115,21 +123,23 @@ fn restore(
             .map(|bytes| decode(bytes).map_err(|_| damaged("a record is malformed")))
             .collect()
     };
-    ahead(
+    read_ahead(
         readers,
         (end - from).div_ceil(RECORDS_AT_ONCE),
         read_records,
         |records| {
             records
                 .into_iter()
-                .try_for_each(|it| restore.record(it, &*storage))
-                .map_err(|it| damaged(it.0))
+                .try_for_each(|record| restore.record(record, &*storage))
+                .map_err(|problem| damaged(problem.0))
         },
     )?;
+
     assert_eq!(restore.replay_from(), end, "every record was replayed");
     if load == 0 {
         touch_memory(state.accounts * WORKING_BYTES);
     }
+
     tracing::info!(
         state_ms,
         log_ms = started.elapsed().as_millis() as u64 - state_ms,
@@ -144,7 +154,8 @@ fn restore(
 
 /// Reads the log before the replay, for its receipts. Nothing else needs those records, so damage is passed over.
 fn recall(restore: &mut Restore, storage: &Storage, readers: usize) -> Result<(), Error> {
-    let (log, end) = (&storage.log, restore.replay_from());
+    let log = &storage.log;
+    let end = restore.replay_from();
     let recent = (log.held().start..end)
         .rev()
         .take_while(|&index| log.bytes_from(index) <= RECALL_BYTES);
@@ -159,7 +170,7 @@ fn recall(restore: &mut Restore, storage: &Storage, readers: usize) -> Result<()
             .filter_map(|(index, bytes)| Some((index, decode(&bytes).ok()?)))
             .collect::<Vec<_>>())
     };
-    ahead(
+    read_ahead(
         readers,
         (end - start).div_ceil(RECORDS_AT_ONCE),
         read,
@@ -180,7 +191,7 @@ fn touch_memory(bytes: u64) {
 }
 
 /// Gives `take` what `read` makes of each number below `count`, in order, while `threads` read ahead.
-fn ahead<T: Send>(
+fn read_ahead<T: Send>(
     threads: usize,
     count: u64,
     read: impl Fn(u64) -> Result<T, Error> + Sync,

@@ -1,6 +1,7 @@
 //! Blobs: files named by their own hash, and checked against it whenever they are read.
 //!
-//! Each is synced as it is written. A state written whole and synced once held up the log for 226 ms.
+//! Each is synced as it is written. When a whole state was written and then synced once, the log's
+//! own syncs waited 226 ms behind it.
 
 use crate::{Error, error::At as _, file};
 use lantern_protocol::Digest;
@@ -21,7 +22,8 @@ pub struct Blobs {
 }
 
 impl Blobs {
-    /// Opens `folder`, and clears out drafts. What it lacks is looked for in `genesis`, which is only read.
+    /// Opens `folder`, and removes the temporary files of unfinished writes. A blob that is not
+    /// there is looked for in `genesis`, which is only read.
     pub(crate) fn open(folder: PathBuf, genesis: &Path) -> Result<Self, Error> {
         fs::create_dir_all(&folder).at(&folder)?;
         let mut sizes = HashMap::new();

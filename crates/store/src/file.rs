@@ -7,7 +7,8 @@ use std::{
     path::Path,
 };
 
-/// `bytes`, followed by their checksum. Zeros never pass for this.
+/// `bytes`, followed by their checksum. A file of zeros, as a crash can leave, never has a valid
+/// one.
 pub(crate) fn checked(bytes: &[u8]) -> Vec<u8> {
     [bytes, &(!crc32fast::hash(bytes)).to_le_bytes()].concat()
 }
@@ -71,7 +72,8 @@ pub(crate) fn gone(outcome: io::Result<()>) -> io::Result<()> {
     })
 }
 
-/// Lets the kernel reuse a synced file's pages at once, rather than hunt for memory in the middle of a vote.
+/// Drops a synced file from the page cache. Otherwise the log fills the cache, and the kernel must
+/// reclaim pages just when a vote needs memory.
 pub(crate) fn uncache(file: &File) {
     #[cfg(target_os = "linux")]
     rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed).ok();

@@ -2,14 +2,14 @@
 //!
 //! ```text
 //! label    the version, and whose store this is
-//! snapshot     where a restart begins: small, and replaced whole
+//! base     the snapshot, where a restart begins: small, and replaced whole
 //! log/     every record since, and older ones as far as the disk allows
 //! blobs/   the states that the snapshot names
 //! ```
 //!
-//! The store knows nothing of what the bytes mean. It keeps one promise: what was synced is either read
-//! back exactly, or reported as [`Error::Damaged`]. A validator that forgot a vote in silence would be
-//! one liar too many.
+//! The store knows nothing of what the bytes mean. It keeps one promise: what was synced is either
+//! read back exactly, or reported as [`Error::Damaged`]. A validator that forgot a vote without
+//! knowing could vote twice, and would count as one more Byzantine validator.
 
 mod blobs;
 mod error;
@@ -37,7 +37,7 @@ pub const VERSIONS: Versions = Versions {
 const FIRST_VERSION: u8 = 2;
 
 const LABEL: &str = "label";
-const BASE: &str = "base";
+const SNAPSHOT: &str = "base";
 const LOG: &str = "log";
 const BLOBS: &str = "blobs";
 
@@ -85,8 +85,10 @@ impl Store {
             Err(TryLockError::WouldBlock) => return Err(Error::Locked(setup.folder)),
             Err(TryLockError::Error(error)) => return Err(error).at(folder),
         }
+
         let blobs = Blobs::open(folder.join(BLOBS), &setup.genesis_state)?;
-        // A process that was killed may have left names that only the page cache knows.
+        // A process that was killed may have created files without syncing their folders. We are
+        // about to rely on those files, so make their names durable first.
         folder.ancestors().take(2).try_for_each(file::sync_folder)?;
         blobs.sync()?;
         Ok(Self {
@@ -128,8 +130,9 @@ impl Store {
     /// proves itself. The old log is removed, or renamed to `keep_as`.
     pub fn wipe(&self, keep_as: Option<&str>) -> Result<(), Error> {
         let folder = &self.setup.folder;
-        // Without a snapshot the store is damaged, so a crash from here on leads back here.
-        file::gone(fs::remove_file(folder.join(BASE))).at(folder)?;
+        // Remove the snapshot first. A store without one counts as damaged, so if we crash during
+        // the wipe, the next start wipes it again.
+        file::gone(fs::remove_file(folder.join(SNAPSHOT))).at(folder)?;
         self.write_label(VERSIONS.writes)?;
         let log = folder.join(LOG);
         let moved = keep_as.map_or_else(
@@ -150,13 +153,13 @@ impl Store {
 
     /// The snapshot. It is empty until it is first set.
     pub fn snapshot(&self) -> Result<Vec<u8>, Error> {
-        file::read_checked(&self.setup.folder.join(BASE))
+        file::read_checked(&self.setup.folder.join(SNAPSHOT))
     }
 
     /// Durably replaces the snapshot, once the blobs that it may name are durable too.
     pub fn set_snapshot(&self, snapshot: &[u8]) -> Result<(), Error> {
         self.blobs.sync()?;
-        file::replace(&self.setup.folder.join(BASE), snapshot)
+        file::replace(&self.setup.folder.join(SNAPSHOT), snapshot)
     }
 
     /// The blobs.

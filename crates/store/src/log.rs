@@ -1,4 +1,4 @@
-//! The log: records with consecutive indexes, in segments.
+//! The write-ahead log: records with consecutive indexes, in segments.
 //!
 //! A record that was being written at a crash may be torn, and is dropped. One that was synced must
 //! never be dropped in silence, since a vote may rest on it. The bytes cannot tell the two apart, so
@@ -88,7 +88,8 @@ impl Log {
             folder,
             layout: layout.into(),
         });
-        let (buffer, ends) = (Vec::new(), Vec::new());
+        let buffer = Vec::new();
+        let ends = Vec::new();
         let mut log = Self {
             reader,
             segment_bytes,
@@ -125,6 +126,7 @@ impl Log {
         if self.reader.layout.read().open_bytes() >= self.segment_bytes {
             self.start_segment()?;
         }
+
         let start = self.reader.layout.read().open_bytes();
         self.segment
             .write_all_at(&self.buffer, start)
@@ -133,6 +135,7 @@ impl Log {
         self.watermark
             .write_all_at(&file::checked(&self.end.to_le_bytes()), 0)
             .at(&self.reader.folder)?;
+
         let offset = |end| u32::try_from(start + end as u64).expect("no segment nears 4 GiB");
         self.reader
             .layout
@@ -149,11 +152,15 @@ impl Log {
     }
 
     fn start_segment(&mut self) -> Result<(), Error> {
-        let (folder, layout) = (&self.reader.folder, self.reader.layout.read());
-        let (table, start) = (segment::table(&layout.offsets), layout.open_bytes());
-        let (first, next) = (layout.open, layout.held().end);
+        let folder = &self.reader.folder;
+        let layout = self.reader.layout.read();
+        let table = segment::table(&layout.offsets);
+        let start = layout.open_bytes();
+        let first = layout.open;
+        let next = layout.held().end;
         let cold = layout.full.keys().nth_back(CACHED_SEGMENTS).copied();
         drop(layout);
+
         // The table is durable before the next segment exists, so only the last segment can be torn.
         self.segment
             .write_all_at(&table, start)
@@ -165,9 +172,11 @@ impl Log {
         if let Some(Ok(cold)) = cold.map(|cold| File::open(segment::path(folder, cold))) {
             file::uncache(&cold);
         }
+
         let mut layout = self.reader.layout.write();
         layout.full.insert(first, start + table.len() as u64);
-        (layout.open, layout.offsets) = (next, vec![0]);
+        layout.open = next;
+        layout.offsets = vec![0];
         Ok(())
     }
 }
@@ -182,9 +191,12 @@ fn mend_tail(path: &Path, first: u64, synced: u64) -> Result<(File, Vec<u32>), E
     let Some(&start) = offsets.get(synced.saturating_sub(first) as usize) else {
         return Err(Error::damaged(path, "records that were synced are gone"));
     };
+
     let end = offsets[offsets.len() - 1];
     let segment = File::options().write(true).open(path).at(path)?;
-    // After a failed sync, what lies above the watermark may be in the page cache alone, and marked clean.
+    // If the last process's sync failed, the kernel may have marked its pages clean without writing
+    // them, and they would still read back. So write what lies above the watermark again before
+    // trusting it.
     segment
         .write_all_at(&bytes[start..end], start as u64)
         .at(path)?;

@@ -43,7 +43,8 @@ impl Disk {
     }
 
     fn setup(&self) -> Setup {
-        let (folder, genesis_state) = (self.path("store"), self.path("state"));
+        let folder = self.path("store");
+        let genesis_state = self.path("state");
         Setup {
             folder,
             genesis_state,
@@ -75,6 +76,7 @@ impl Disk {
         files
             .iter()
             .for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+
         let store = self.store();
         match store.snapshot().and(store.open_log()).and_then(|log| {
             // Reading one by one uses every word of the tables.
@@ -150,6 +152,7 @@ fn a_crash_at_any_byte_of_any_commit_loses_only_that_commit() {
         let before = disk.files();
         commit(&mut disk.store().open_log().unwrap(), 2);
         let mut files = before.clone();
+
         // The segments are written in order of name, and the watermark last.
         for (path, bytes) in disk
             .files()
@@ -231,6 +234,7 @@ fn a_store_is_refused_when_in_use_or_anothers_or_of_another_version() {
         .unwrap()
         .open_log();
         assert!(matches!(foreign, Err(Error::Foreign(_))));
+
         // The snapshot was just given the bytes of a label of that version.
         fs::copy(disk.path("store/base"), disk.path("store/label")).unwrap();
         assert!(
@@ -243,7 +247,8 @@ fn a_store_is_refused_when_in_use_or_anothers_or_of_another_version() {
 fn blobs_are_checked_by_hash_and_fall_back_to_the_genesis() {
     let disk = Disk::new(0);
     let store = disk.store();
-    let (blobs, name) = (store.blobs(), Digest::of(&[b"chunk"]));
+    let blobs = store.blobs();
+    let name = Digest::of(&[b"chunk"]);
     blobs.put(&name, b"chunk").unwrap();
     assert_eq!(
         (blobs.get(&name).unwrap().unwrap(), blobs.bytes()),

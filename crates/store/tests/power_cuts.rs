@@ -129,6 +129,7 @@ fn a_power_cut_loses_no_synced_record() {
             trial.survives(|promise| promise.records.start = keep_from);
         }
     }
+
     assert!(
         log.reader().held().start > 0,
         "segments were filled, and pruned"

@@ -3,10 +3,11 @@
 //! A signature is five times cheaper to check in a group of a thousand than alone, and its transfer must wait for the
 //! next batch anyway. So a check starts only for a full group, or just in time for that batch.
 //!
-//! Clients take turns to fill a group, so one that sends more than the gateway's cores can check delays only itself. When a
-//! group fails, halving it finds the submissions at fault, and their clients become *suspects*. For a while
-//! all that a suspect sends is checked alone, in a lane that gets a tenth of one core. So a forger spoils
-//! one group, and after that delays only itself and other forgers.
+//! Clients take turns to fill a group, so one that sends more than the gateway's cores can check
+//! delays only itself. One bad signature fails its whole group. Bisection then finds the
+//! submissions at fault, and their clients become *suspects*. For a while, all that a suspect sends
+//! is checked alone, in a lane that gets a tenth of one core. So a forger spoils one group, and
+//! after that delays only itself and other forgers.
 
 use super::driver::Message;
 use lantern_core::gateway::{Checking, Client, Ticket};
@@ -18,10 +19,11 @@ use std::{
 };
 use tokio::runtime::Handle;
 
-/// Beyond this a group is no cheaper for each signature, and only later.
+/// The most transfers in a group. A larger one is no cheaper for each signature, and takes longer.
 const GROUP: usize = 1_024;
 
-/// Another checker starts only for this many, or groups would stay small.
+/// While one thread is checking, another starts only if this many transfers wait. Otherwise idle
+/// threads would take every few transfers, and groups would stay small and costly.
 const WORTH_A_THREAD: usize = 256;
 
 /// A check starts early by this many times the time that it should take, since one that is late misses its batch.
@@ -31,9 +33,11 @@ const HEAD_START: u32 = 2;
 const TURN: usize = 256;
 
 /// The most transfers that one suspect may have waiting, and that are checked alone at a time.
-const LIGHT: usize = 64;
+const SUSPECT_TRANSFERS: usize = 64;
 
+/// How long a client stays a suspect, and so how often it can spoil a group.
 const SUSPECT_FOR: Duration = Duration::from_secs(10);
+/// Bounds the memory that forgers from many addresses can take.
 const MAX_SUSPECTS: usize = 1 << 16;
 
 pub struct Submission {
@@ -153,7 +157,7 @@ impl Intake {
         if !self.is_suspect(now, client) {
             return usize::MAX;
         }
-        LIGHT
+        SUSPECT_TRANSFERS
             .saturating_sub(self.checking(client).own)
             .min(MAX_BATCH.saturating_sub(self.in_lane))
     }
@@ -237,9 +241,9 @@ impl Intake {
             && let Some(mut submission) = self.lane.pop_front()
         {
             // A long one goes to the back after each piece, so that it cannot hold up the other suspects.
-            if submission.transfers.len() > LIGHT {
+            if submission.transfers.len() > SUSPECT_TRANSFERS {
                 self.lane.push_back(Submission {
-                    transfers: submission.transfers.split_off(LIGHT),
+                    transfers: submission.transfers.split_off(SUSPECT_TRANSFERS),
                     ..submission
                 });
             }
@@ -332,7 +336,8 @@ impl Intake {
     }
 
     fn spawn(&self, check: impl FnOnce(&Network, &mut Findings) + Send + 'static) {
-        let (network, inbox) = (self.network.clone(), self.inbox.clone());
+        let network = self.network.clone();
+        let inbox = self.inbox.clone();
         self.runtime.spawn_blocking(move || {
             let began = Instant::now();
             let mut findings = Findings::default();

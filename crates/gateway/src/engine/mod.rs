@@ -1,7 +1,8 @@
 //! The engine: the gateway's rules on a thread of their own, with links to every validator.
 //!
-//! That thread never checks a signature and never waits. Senders' signatures are checked by the `intake`,
-//! and validators' by each of the `links`. Whatever waits in its inbox holds a share of some bound.
+//! That thread never checks a signature and never waits. Senders' signatures are checked by the
+//! `intake`, and validators' by each of the `links`. Its inbox is an unbounded channel, but whoever
+//! sends to it first takes a permit or part of a budget, which bounds it.
 
 mod driver;
 mod intake;
@@ -42,8 +43,10 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch::Receive
 /// The most transfers and calls in the inbox.
 const INBOX: usize = 8 * MAX_BATCH;
 
-/// How many outcomes or events may wait unread. A reader that falls further behind is cut off.
-const UNREAD: (usize, usize) = (1 << 16, 256);
+/// How many outcomes of a stream may wait unread. A reader that falls further behind is cut off.
+const UNREAD_OUTCOMES: usize = 1 << 16;
+/// The same for a feed's events, each of which may hold many receipts.
+const UNREAD_EVENTS: usize = 256;
 
 /// A handle on an engine. The engine stops when the last is dropped.
 #[derive(Clone)]
@@ -85,6 +88,7 @@ impl Engine {
                 "each validator needs one address",
             ));
         }
+
         let (inbox, messages) = std::sync::mpsc::channel();
         let tracer = Tracer::new(network.size());
         let links = links::dial(&network, validators, key, &inbox, &tracer);
@@ -105,7 +109,9 @@ impl Engine {
         std::thread::Builder::new()
             .name("gateway".into())
             .spawn(move || driver.run(&messages))?;
-        let (room, checking) = (Arc::new(Semaphore::new(INBOX)), Arc::new(Semaphore::new(1)));
+
+        let room = Arc::new(Semaphore::new(INBOX));
+        let checking = Arc::new(Semaphore::new(1));
         let shared = Shared {
             network,
             inbox,
@@ -150,7 +156,9 @@ impl Engine {
         signed.transfer.check_fields().map_err(invalid)?;
         let came = Instant::now();
         let (sink, result) = oneshot::channel();
-        let (client, ticket, room) = (self.client, self.ticket(), self.room(1).await);
+        let client = self.client;
+        let ticket = self.ticket();
+        let room = self.room(1).await;
         self.send(Message::Submit {
             client,
             ticket,
@@ -176,7 +184,8 @@ impl Engine {
 
     /// Opens a stream of payments. Those in one batch share a bundle.
     pub fn stream(&self) -> (Submitter, Outcomes) {
-        let ((sink, outcomes), ticket) = (mpsc::channel(UNREAD.0), self.ticket());
+        let (sink, outcomes) = mpsc::channel(UNREAD_OUTCOMES);
+        let ticket = self.ticket();
         self.send(Message::Open(ticket, Sink::Stream(sink)));
         (
             Submitter {
@@ -208,7 +217,7 @@ impl Engine {
         }
     }
 
-    /// Takes a few validators' word on an account.
+    /// Asks a few validators for an account. Nothing proves their answers.
     pub async fn look(&self, address: Address) -> Result<AccountView, Problem> {
         match self.call(Call::AccountInfo(address)).await? {
             Response::AccountInfo(view) => Ok(*view),
@@ -250,8 +259,11 @@ impl Engine {
         let cursor = cursor.map(|text| text.parse()).transpose();
         let cursor = cursor
             .map_err(|_| problem(Code::Invalid, "that is not a cursor that a gateway gave"))?;
-        let ((sink, events), (admitted, verdict)) = (mpsc::channel(UNREAD.1), oneshot::channel());
-        let (client, ticket, room) = (self.client, self.ticket(), self.room(1).await);
+        let (sink, events) = mpsc::channel(UNREAD_EVENTS);
+        let (admitted, verdict) = oneshot::channel();
+        let client = self.client;
+        let ticket = self.ticket();
+        let room = self.room(1).await;
         self.send(Message::Subscribe {
             client,
             ticket,
@@ -261,6 +273,7 @@ impl Engine {
             admitted,
             room,
         });
+
         let subscription = Subscription {
             engine: self.clone(),
             ticket,
@@ -286,10 +299,8 @@ impl Engine {
         &self,
         parse: impl FnOnce() -> Result<Receipt, Problem> + Send + 'static,
     ) -> Result<Verified<Receipt>, Problem> {
-        let (network, turn) = (
-            self.shared.network.clone(),
-            self.shared.checking.clone().acquire_owned().await,
-        );
+        let network = self.shared.network.clone();
+        let turn = self.shared.checking.clone().acquire_owned().await;
         let checked = tokio::task::spawn_blocking(move || {
             // The turn lasts as long as the work, even if the caller hangs up.
             let _turn = turn;
@@ -317,7 +328,9 @@ impl Engine {
 
     async fn call(&self, call: Call) -> Result<Response, Problem> {
         let (sink, result) = oneshot::channel();
-        let (client, ticket, room) = (self.client, self.ticket(), self.room(1).await);
+        let client = self.client;
+        let ticket = self.ticket();
+        let room = self.room(1).await;
         self.send(Message::Call {
             client,
             ticket,
@@ -428,6 +441,7 @@ impl Submitter {
                 room,
             });
         }
+
         if !withdrawn.is_empty() {
             let room = engine.room(withdrawn.len().min(INBOX)).await;
             engine.send(Message::Withdraw(ticket, withdrawn, Some(room)));

@@ -1,6 +1,8 @@
-//! Padding: TCP learns what a new link can carry only by using it, and would otherwise learn from the first burst.
+//! Padding: bytes that warm up a new link. TCP's slow start learns what a link can carry only by
+//! using it. Without padding, the first burst of real batches would pay for that in round trips.
 //!
-//! Links take turns. Padded all at once they would share the gateway's own line, and each would learn only its part.
+//! Links are padded one at a time. All at once they would share the gateway's uplink, and each
+//! would learn only a fraction of its bandwidth.
 
 use lantern_net::{Frame, Link};
 use lantern_protocol::{

@@ -77,11 +77,10 @@ impl Watch {
     }
 
     pub fn snapshot(&self, now: Instant, gateway: &Gateway) -> Snapshot {
-        let (validators, meter) = (gateway.validators(), gateway.meter().clone());
-        let (quorum, voting) = (
-            self.network.quorum() as u16,
-            validators.iter().filter(|view| view.voting).count() as u16,
-        );
+        let validators = gateway.validators();
+        let meter = gateway.meter().clone();
+        let quorum = self.network.quorum() as u16;
+        let voting = validators.iter().filter(|view| view.voting).count() as u16;
         let status = NetworkStatus {
             network: self.network.id(),
             name: self.network.genesis().name.clone(),
@@ -96,6 +95,7 @@ impl Watch {
             validators,
             double_votes: self.caught.borrow().clone(),
         };
+
         Snapshot {
             status,
             meter,
@@ -109,7 +109,8 @@ impl Watch {
             .samples
             .iter()
             .filter_map(|sample| Some((sample.at, sample.settled?)));
-        let (newest, oldest) = (known.next()?, known.next_back()?);
+        let newest = known.next()?;
+        let oldest = known.next_back()?;
         Some(per_second(
             newest.1.saturating_sub(oldest.1),
             newest.0 - oldest.0,
@@ -142,10 +143,8 @@ fn per_second(count: u64, span: Duration) -> u64 {
 
 /// The upper bound of the bucket that holds the percentile, so it errs on the slow side.
 fn percentile(waits: &[u64], percent: u64) -> Option<Millis> {
-    let (rank, mut seen) = (
-        (waits.iter().sum::<u64>() * percent).div_ceil(100).max(1),
-        0,
-    );
+    let rank = (waits.iter().sum::<u64>() * percent).div_ceil(100).max(1);
+    let mut seen = 0;
     let at = waits.iter().position(|count| {
         seen += count;
         seen >= rank

@@ -54,6 +54,7 @@ pub fn server(
             }
         },
     };
+
     let tokens = config.clients.iter().map(|client| Token {
         hash: client.token_sha256,
         weight: client.weight,
@@ -69,7 +70,8 @@ pub fn server(
         .with_refusals(refuse))
 }
 
-/// These never reach the router, so they say for themselves that any page may read them.
+/// Renders one of the server's own refusals. Those never reach the router's CORS layer, so this
+/// adds the header that lets any page read them.
 fn refuse(refusal: Refusal) -> Response {
     let problem = match refusal {
         Refusal::TooLarge(_) => problem(Code::TooLarge, refusal),

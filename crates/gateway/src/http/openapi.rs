@@ -41,6 +41,7 @@ fn responses(codes: &[Code]) -> BTreeMap<String, RefOr<Response>> {
             .or_default()
             .push(format!("`{}`: {title}.", serde_json::json!(code)));
     }
+
     let response = |lines: Vec<String>| {
         let content = Content::new(Some(Ref::from_schema_name("Problem")));
         ResponseBuilder::new()

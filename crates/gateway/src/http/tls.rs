@@ -16,7 +16,8 @@ pub fn acceptor(Tls { certificate, key }: &Tls) -> Result<TlsAcceptor, FileError
     let secret = PrivateKeyDer::from_pem_file(key)
         .map_err(|_| FileError::new(key, "cannot read a PEM key"))?;
 
-    // Its handshake hashes with SHA-384, for which processors have no instructions. Every client has AES-128 too.
+    // Leave out AES-256. Its handshake hashes with SHA-384, which processors do not accelerate, and
+    // every client has AES-128 too.
     let mut provider = aws_lc_rs::default_provider();
     provider
         .cipher_suites
@@ -32,7 +33,8 @@ pub fn acceptor(Tls { certificate, key }: &Tls) -> Result<TlsAcceptor, FileError
         .map_err(|error| FileError::new(certificate, error))?;
     config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
 
-    // Wallets keep their own sessions. A cache here would have forgotten each of them within a second.
+    // Resume sessions by tickets, which the clients store. With millions of wallets, a session
+    // cache here would evict each within a second.
     config.ticketer = aws_lc_rs::Ticketer::new().map_err(|error| FileError::new(key, error))?;
     config.send_tls13_tickets = 1;
     Ok(Arc::new(config).into())

@@ -38,15 +38,15 @@ const REFRESH_EVERY: Duration = Duration::from_secs(1);
 pub struct Tracer {
     /// The zero of our clock.
     started: Instant,
-    flights: Mutex<Flights>,
+    open: Mutex<OpenBatches>,
     history: Mutex<History>,
     /// The breakdown of recent payments, and when it was worked out.
     recent: Mutex<Option<(Instant, Option<Breakdown>)>>,
 }
 
 /// The batches that are out for votes.
-struct Flights {
-    /// By the ids of their asks, which rise with time.
+struct OpenBatches {
+    /// By request id, which rises with time.
     batches: BTreeMap<u64, Batch>,
     links: Vec<Link>,
 }
@@ -92,13 +92,13 @@ struct History {
 
 impl Tracer {
     pub fn new(validators: usize) -> Arc<Self> {
-        let flights = Flights {
+        let open = OpenBatches {
             batches: BTreeMap::new(),
             links: (0..validators).map(|_| Link::default()).collect(),
         };
         Arc::new(Self {
             started: Instant::now(),
-            flights: Mutex::new(flights),
+            open: Mutex::new(open),
             history: Mutex::default(),
             recent: Mutex::default(),
         })
@@ -112,7 +112,7 @@ impl Tracer {
     }
 
     fn sent_batch(&self, now: Instant, id: u64) {
-        let batches = &mut self.flights.lock().batches;
+        let batches = &mut self.open.lock().batches;
         while let Some((_, oldest)) = batches.first_key_value()
             && (now > oldest.sent + BATCH_LIFETIME || batches.len() >= MAX_BATCHES)
         {
@@ -128,8 +128,9 @@ impl Tracer {
     /// also for the rules, as all are but a report.
     pub fn observe(&self, validator: ValidatorId, event: &LinkEvent) -> bool {
         let LinkEvent::Received(received) = event else {
-            // Each connection is shown a clock of its own.
-            self.flights.lock().links[usize::from(validator)] = Link::default();
+            // A validator's reports count time from the start of the connection, so what we learnt
+            // of the last one is void.
+            self.open.lock().links[usize::from(validator)] = Link::default();
             return true;
         };
 
@@ -147,13 +148,14 @@ impl Tracer {
     }
 
     fn reported(&self, validator: ValidatorId, id: u64, timing: Timing) {
-        self.flights.lock().links[usize::from(validator)].report = Some((id, timing));
+        self.open.lock().links[usize::from(validator)].report = Some((id, timing));
     }
 
-    /// The vote has not been checked yet. So a later one replaces it, or a Byzantine validator could send a false
-    /// one early, and have its delay charged to the gateway.
+    /// Notes that a vote arrived. Its signature has not been checked yet, so a later vote replaces
+    /// it. Otherwise a Byzantine validator could send an invalid vote early, and have its delay
+    /// charged to the gateway.
     fn voted(&self, now: Instant, validator: ValidatorId, id: u64) {
-        let Flights { batches, links } = &mut *self.flights.lock();
+        let OpenBatches { batches, links } = &mut *self.open.lock();
         let Some(batch) = batches.get_mut(&id) else {
             return;
         };
@@ -198,8 +200,8 @@ impl Tracer {
 
     /// When the batch was sent, and which of the votes in the receipts came last.
     fn last_vote(&self, quorum: &Quorum) -> Option<(Instant, ValidatorId, Arrival)> {
-        let flights = self.flights.lock();
-        let batch = flights.batches.get(&quorum.batch)?;
+        let open = self.open.lock();
+        let batch = open.batches.get(&quorum.batch)?;
         let arrivals = quorum
             .voters
             .iter()

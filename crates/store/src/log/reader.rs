@@ -115,7 +115,8 @@ impl LogReader {
                 .expect("there is a full segment");
             let path = segment::path(&self.folder, first);
             fs::remove_file(&path).at(&path)?;
-            // One at a time, so that a crash cannot leave a hole.
+            // Make each removal durable before the next, so that a crash cannot leave a gap in the
+            // log.
             file::sync_folder(&self.folder)?;
         }
         Ok(())

@@ -118,6 +118,7 @@ impl Segment {
         self.file
             .read_exact_at(&mut bytes, place.start)
             .at(&self.path)?;
+
         let found: Vec<_> = decode(&bytes, records.start)
             .map(|(record, _)| record.to_vec())
             .collect();

@@ -106,7 +106,7 @@ fn it_keeps_a_bounded_past() {
 
     assert_eq!(bench.0.traces(0).len(), MAX_TRACES);
     assert_eq!(bench.0.traces(batches - 2).len(), 2);
-    assert!(bench.0.flights.lock().batches.len() < 20);
+    assert!(bench.0.open.lock().batches.len() < 20);
     assert_eq!(bench.0.by_voter()[&1].payments, 3.0 * batches as f64);
     assert_eq!(bench.0.breakdown(bench.at(1_000 * batches + 60_000)), None);
 }
