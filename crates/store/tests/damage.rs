@@ -261,3 +261,109 @@ fn blobs_are_checked_by_hash_and_fall_back_to_the_genesis() {
     blobs.retain(|_| false).unwrap();
     assert_eq!(blobs.get(&name).unwrap().unwrap(), b"chunk");
 }
+
+/// The log's segments, oldest first, each with the index of its first record.
+fn segments(disk: &Disk) -> Vec<(u64, PathBuf)> {
+    let numbered = |path: PathBuf| Some((path.file_stem()?.to_str()?.parse().ok()?, path));
+    disk.files().into_keys().filter_map(numbered).collect()
+}
+
+/// A reader that got no record would take it for pruned, and go on without it.
+#[test]
+fn a_damaged_record_is_an_error_and_never_looks_pruned() {
+    let disk = Disk::new(10);
+    let log = disk.store().open_log().unwrap();
+    for (first, path) in segments(&disk) {
+        fs::write(path, [0; 200]).unwrap();
+        let read = log.reader().read(first..first + 1);
+        assert!(matches!(read, Err(Error::Damaged { .. })), "{read:?}");
+    }
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_record_that_is_pruned_while_it_is_being_read_is_not_damage() {
+    use rustix::fs::{CWD, Mode, mkfifoat};
+
+    // The oldest segment becomes a named pipe, so that a reader waits in the middle of opening it.
+    let disk = Disk::new(10);
+    let log = disk.store().open_log().unwrap();
+    let (_, oldest) = &segments(&disk)[0];
+    fs::remove_file(oldest).unwrap();
+    mkfifoat(CWD, oldest, Mode::RWXU).unwrap();
+    fs::hard_link(oldest, disk.path("pipe")).unwrap();
+
+    // A reader that is slower than this pause finds the record pruned already, and gives the same answer.
+    let reader = log.reader().clone();
+    let reading = std::thread::spawn(move || reader.read(0..1));
+    std::thread::sleep(std::time::Duration::from_millis(100));
+    log.reader().prune(log.end()).unwrap();
+
+    let _other_end = fs::File::options()
+        .read(true)
+        .write(true)
+        .open(disk.path("pipe"))
+        .unwrap();
+    assert!(reading.join().unwrap().unwrap().is_empty());
+}
+
+/// A validator prunes by these figures, to stay within its disk budget.
+#[test]
+fn the_log_knows_how_much_disk_it_would_take_once_pruned() {
+    let disk = Disk::new(10);
+    let store = disk.store();
+    let mut log = store.open_log().unwrap();
+    (0..10).for_each(|_| commit(&mut log, 2));
+
+    for index in 0..=log.end() {
+        let expected = log.reader().bytes_from(index);
+        log.reader().prune(index).unwrap();
+        let sizes = segments(&disk)
+            .into_iter()
+            .map(|(_, path)| path.metadata().unwrap().len());
+        assert_eq!(sizes.sum::<u64>(), expected);
+    }
+    assert!(store.free_bytes().unwrap() > 4096);
+}
+
+#[test]
+fn putting_a_blob_again_mends_it_and_only_unwanted_blobs_are_removed() {
+    let disk = Disk::new(0);
+    let store = disk.store();
+    let blobs = store.blobs();
+    let [kept, unwanted] = [b"kept", b"gone"].map(|bytes| Digest::of(&[bytes]));
+    blobs.put(&kept, b"kept").unwrap();
+    blobs.put(&unwanted, b"gone").unwrap();
+
+    fs::write(disk.path(&format!("store/blobs/{kept}")), b"torn").unwrap();
+    blobs.put(&kept, b"kept").unwrap();
+    blobs.retain(|name| *name == kept).unwrap();
+
+    assert_eq!(blobs.get(&kept).unwrap().unwrap(), b"kept");
+    assert_eq!((blobs.get(&unwanted).unwrap(), blobs.bytes()), (None, 4));
+}
+
+/// Damage is mended by wiping the store, which must not happen because a disk is failing or full.
+#[test]
+fn a_failing_or_full_disk_is_not_taken_for_damage() {
+    let disk = Disk::new(0);
+    let store = disk.store();
+    let name = Digest::of(&[b"chunk"]);
+    store.blobs().put(&name, b"chunk").unwrap();
+
+    // A folder can be neither read nor removed as a file.
+    let path = disk.path(&format!("store/blobs/{name}"));
+    fs::remove_file(&path).unwrap();
+    fs::create_dir(&path).unwrap();
+    assert!(matches!(store.blobs().get(&name), Err(Error::Io { .. })));
+    assert!(matches!(
+        store.blobs().retain(|_| false),
+        Err(Error::Io { .. })
+    ));
+
+    #[cfg(target_os = "linux")]
+    {
+        std::os::unix::fs::symlink("/dev/full", disk.path("store/base.draft")).unwrap();
+        assert!(matches!(store.set_snapshot(b"new"), Err(Error::Full(_))));
+    }
+}

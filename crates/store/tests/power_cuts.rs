@@ -4,7 +4,7 @@
 
 use lantern_power_cut::{Disk, Image};
 use lantern_protocol::Digest;
-use lantern_store::{Log, Setup, Store};
+use lantern_store::{Error, Log, Setup, Store};
 use std::{ops::Range, path::Path};
 
 /// What the store has promised to keep.
@@ -151,5 +151,20 @@ fn a_power_cut_leaves_a_whole_snapshot_with_the_blobs_that_it_names() {
 
         store.blobs().retain(|kept| *kept == name).unwrap();
         trial.survives(|_| {});
+    }
+}
+
+#[test]
+fn a_synced_watermark_shows_records_that_were_lost_after_a_power_cut() {
+    let (trial, store) = create();
+    let mut log = store.open_log().unwrap();
+    commit(&mut log);
+    log.sync_watermark().unwrap();
+
+    for image in trial.disk.cuts().after {
+        let folder = image.restore();
+        std::fs::write(folder.path().join(format!("store/log/{:020}.log", 0)), []).unwrap();
+        let log = Store::lock(setup(folder.path())).unwrap().open_log();
+        assert!(matches!(log, Err(Error::Damaged { .. })));
     }
 }
