@@ -12,7 +12,10 @@ use crate::{
 };
 use lantern_core::validator::{Audience, Effect, Event, Input, Machine, TICK};
 use lantern_net::{Frame, Link};
-use lantern_protocol::{ValidatorId, wire::Request};
+use lantern_protocol::{
+    ValidatorId,
+    wire::{Reply, Request},
+};
 use lantern_store::Log;
 use std::{
     collections::BTreeMap,
@@ -182,8 +185,14 @@ impl Driver<'_> {
         match effect {
             Effect::Append(record) => self.writer.append(record),
             Effect::Sync => self.writer.sync(),
-            Effect::Reply(connection, answer) => {
+            Effect::Reply(connection, mut answer) => {
                 if let Some(connected) = self.hub.callers.get(connection) {
+                    if let (Reply::Status(status), Class::Gateway) =
+                        (&mut answer.reply, connected.lane.class)
+                    {
+                        let wait = self.hub.headway.wait_of(connected.lane.source as usize);
+                        status.queue_ms = wait.as_millis() as u64;
+                    }
                     connected.answer(self.hub, &answer, self.answers_room.take());
                 }
             }

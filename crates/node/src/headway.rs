@@ -85,6 +85,16 @@ impl Headway {
             .unwrap_or_default()
     }
 
+    /// How long this gateway's latest message waited.
+    ///
+    /// A gateway takes whatever its votes take beyond this for the network's delay, and widens its window by that. Gateways
+    /// are served in turn, so one with a wider window has a longer wait. If it were told the median, it would take the
+    /// difference for delay, and widen its window without end.
+    pub fn wait_of(&self, gateway: usize) -> Duration {
+        let handled = self.gateways.lock()[gateway].handled;
+        handled.map_or(Duration::ZERO, |(_, wait)| wait)
+    }
+
     fn change(&self, gateway: usize, change: impl FnOnce(&mut Gateway)) {
         let mut gateways = self.gateways.lock();
         change(&mut gateways[gateway]);

@@ -212,7 +212,7 @@ pub struct Status {
     pub fetching: Option<(u32, u32)>,
     /// How many peers have answered lately.
     pub peers: u16,
-    /// How many milliseconds the median gateway's messages wait for it, up to 3,000.
+    /// How many milliseconds messages wait for it: a listed gateway's own, and for anyone else the median gateway's.
     #[schema(value_type = u64)]
     pub queue_ms: Millis,
     /// The version and commit that it runs.
