@@ -64,6 +64,9 @@ pub struct Pool {
     /// The turns that senders keep, and until when.
     kept_turns: HashMap<Address, (Instant, Instant), ahash::RandomState>,
     next_sweep: Instant,
+    /// No sender has been without a receipt since before this. To visit every sender of a backlog takes a tenth of a
+    /// second, in which validators would run out of work, so that is done only if one may have expired.
+    oldest_progress: Instant,
     /// The senders that were in the wrong place when that was last checked, each with its turn.
     misplaced: BinaryHeap<Reverse<(Instant, Address)>>,
     is_rerouting_due: bool,
@@ -76,6 +79,7 @@ impl Pool {
             schedule: Schedule::new(context.hasher()),
             kept_turns: HashMap::with_hasher(context.hasher()),
             next_sweep: Instant::ZERO,
+            oldest_progress: Instant::ZERO,
             misplaced: BinaryHeap::new(),
             is_rerouting_due: false,
         }
@@ -312,22 +316,38 @@ impl Pool {
         }
     }
 
-    /// Drops the senders that have waited too long, and forgets what else has expired.
-    fn sweep(&mut self, context: &mut Context) {
+    /// Drops the senders that have waited too long.
+    fn drop_expired(&mut self, context: &mut Context) {
         let now = context.now;
+        let hold = Duration(context.settings.max_hold_ms);
+        if now < self.oldest_progress + hold {
+            return;
+        }
+
+        let mut expired = Vec::new();
+        self.oldest_progress = now;
+        for sender in self.senders.values() {
+            if now >= sender.progressed + hold {
+                expired.push(sender.address);
+            } else {
+                self.oldest_progress = self.oldest_progress.min(sender.progressed);
+            }
+        }
+
         let code = if context.peers.has_quorum() {
             Code::Pending
         } else {
             Code::Unavailable
         };
-        let hold = Duration(context.settings.max_hold_ms);
-        let expired = self
-            .senders
-            .values()
-            .filter(|sender| now >= sender.progressed + hold);
-        for address in expired.map(|sender| sender.address).collect::<Vec<_>>() {
+        for address in expired {
             self.drop_sender(context, address, &code.into());
         }
+    }
+
+    /// Drops or forgets all that has expired.
+    fn sweep(&mut self, context: &mut Context) {
+        let now = context.now;
+        self.drop_expired(context);
 
         debug_assert!(
             !self.is_empty() || self.queue().is_idle(),

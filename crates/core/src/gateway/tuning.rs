@@ -91,7 +91,7 @@ pub mod pool {
     use crate::limits::Backoff;
     use lantern_protocol::MAX_RUN;
 
-    /// How often senders are checked for having waited too long. That visits them all, and holds last for seconds.
+    /// How often expired senders are dropped, and clients' counts are aged. Holds last for seconds, so this is precise enough.
     pub const SWEEP_INTERVAL: Duration = Duration(1_000);
 
     /// A wallet with much to send waits for one lot's receipts before it sends the next. If each lot joined the back
