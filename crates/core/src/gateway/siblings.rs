@@ -69,7 +69,8 @@ struct Sibling {
     /// How much more silence it is allowed before it stops being a home.
     grace: Duration,
     status: SiblingStatus,
-    quorum_since: Option<Instant>,
+    /// Since when it has had a quorum while we have had none.
+    better_off_since: Option<Instant>,
     to_pass: Vec<Passed>,
     to_withdraw: Vec<Slot>,
 }
@@ -80,11 +81,6 @@ impl Sibling {
             && self
                 .heard
                 .is_some_and(|heard| now < heard + tuning::SILENT_AFTER)
-    }
-
-    fn has_long_had_quorum(&self, now: Instant) -> bool {
-        self.quorum_since
-            .is_some_and(|since| now >= since + tuning::CUT_OFF_AFTER)
     }
 }
 
@@ -195,9 +191,6 @@ impl Siblings {
         let sibling = &mut self.all[from];
         sibling.heard = Some(now);
         sibling.status = status;
-        sibling.quorum_since = status
-            .has_quorum
-            .then(|| sibling.quorum_since.unwrap_or(now));
         if status.has_backlog {
             self.backlog_at = Some(now);
         }
@@ -213,9 +206,14 @@ impl Siblings {
         }
 
         let has_quorum = peers.has_quorum();
-        let can_serve =
-            |sibling: &Sibling| sibling.is_live(now) && sibling.has_long_had_quorum(now);
-        let is_cut_off = !has_quorum && self.all.iter().any(can_serve);
+        let mut is_cut_off = false;
+        for sibling in &mut self.all {
+            let is_better_off = !has_quorum && sibling.status.has_quorum && sibling.is_live(now);
+            let since = sibling.better_off_since.unwrap_or(now);
+            sibling.better_off_since = is_better_off.then_some(since);
+            is_cut_off |= is_better_off && now >= since + tuning::CUT_OFF_AFTER;
+        }
+
         self.count_silence(if is_cut_off {
             now
         } else {

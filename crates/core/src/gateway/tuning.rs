@@ -281,8 +281,9 @@ pub mod siblings {
     /// A backlog counts for this long after it was last seen, so that routes do not flap as a queue empties.
     pub const BACKLOG_LINGERS: Duration = Duration(1_000);
 
-    /// After an outage, links return up to half a second apart. The first gateway to regain a quorum must not be handed
-    /// everyone's backlog, so we are cut off only once a sibling has had a quorum for this long.
+    /// Links close and reopen at different times, so in any outage some gateway is the last to lose its quorum, and some
+    /// is the first to regain it. Neither must be handed everyone's backlog. So we are cut off only once a sibling has
+    /// had a quorum for this long while we have had none.
     pub const CUT_OFF_AFTER: Duration = Duration(1_500);
 }
 

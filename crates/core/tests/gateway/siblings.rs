@@ -3,7 +3,7 @@
 use crate::{
     backlog::{batched, set_links},
     load::pay,
-    scripted::OPENING_BALANCE,
+    scripted::{OPENING_BALANCE, Role},
     world::World,
 };
 use lantern_core::gateway::{Input, Settings};
@@ -232,4 +232,21 @@ fn in_a_backlog_a_copy_that_just_missed_its_receipt_is_not_voted_on_again() {
         (30_000 + copied.len(), vec![])
     );
     assert_eq!(batched(&world), 30_000);
+}
+
+/// Links time out at different moments. What is passed to a home stays there, so that one would drain it all alone.
+#[test]
+fn the_last_gateway_to_notice_an_outage_is_not_handed_the_whole_backlog() {
+    let mut world = siblings();
+    world.run(3_000);
+    world.cast(0..2, Role::Dark);
+
+    set_links(&mut world, 0..1, 0..2, false);
+    world.submit(0, 1, pay(&world, 0..1_000, 1));
+    world.run(500);
+    set_links(&mut world, 1..2, 0..2, false);
+    world.run(2_000);
+
+    let passed = world.gateways[1].load().0;
+    assert!((400..600).contains(&passed), "{passed} of 1,000");
 }
