@@ -32,6 +32,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         out.print(&json!({ "address": recipient }), recipient);
         return Ok(());
     };
+
     let network = args.folder.genesis()?;
     let amount = Some(parse_amount(&amount, network.genesis().decimals)?);
     let reference = Some(Reference(rand::random()));

@@ -1,7 +1,8 @@
 //! `lantern audit`: shows, as an outsider, that no money was made or lost.
 //!
-//! A quorum signed the checkpoint, which names its manifest by hash, which names each chunk by hash. So
-//! it does not matter which validator sends what. Liars can at worst hide a newer checkpoint.
+//! A quorum signed the checkpoint, which names its manifest by hash, which names each chunk by
+//! hash. So it does not matter which validator sends what. Byzantine validators can at worst hide a
+//! newer checkpoint.
 
 use crate::{
     options::FolderOptions,
@@ -25,7 +26,7 @@ use tokio::{
 };
 
 /// How many chunks are fetched at once.
-const WIDTH: usize = 16;
+const CHUNKS_AT_ONCE: usize = 16;
 
 /// How long the others may take, once a quorum has shown its checkpoints.
 const GRACE: Duration = Duration::from_millis(300);
@@ -50,7 +51,8 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
     let network = &folder.network;
     let mut audited = audit(&folder, out).await;
     if audited.as_ref().is_err_and(|error| error.is::<Missing>()) {
-        // Validators keep one checkpoint, and the next may have replaced it half way through.
+        // Validators keep only their newest checkpoint, so its chunks may have gone while we were
+        // fetching them. Start again, with the one that replaced it.
         audited = audit(&folder, out).await;
     }
     let (checkpoint, state) = audited?;
@@ -71,6 +73,7 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
         &json!({ "valid": true, "complete": checkpoint.is_some(), "supply": supply.to_string(), "state": state, "checkpoint": checkpoint }),
         format!("{source}\nIts {} balances add up to {total}: exactly the genesis supply.", state.accounts),
     );
+
     let reason =
         "no validator showed a checkpoint, so only the genesis was audited, and no payment since";
     ensure!(checkpoint.is_some(), Incomplete(reason.into()));
@@ -85,20 +88,19 @@ async fn audit(folder: &NetworkFolder, out: Output) -> Result<(Option<Checkpoint
             checkpoint.claim.state
         });
     let manifest: Manifest = decode(&fetch(&sources, 0, state.manifest).await?)?;
-    let (bar, mut sums) = (
-        out.progress("adding up", manifest.len() as u64),
-        Sums::default(),
-    );
+    let bar = out.progress("adding up", manifest.len() as u64);
+    let mut sums = Sums::default();
     let chunks = manifest
         .into_iter()
         .enumerate()
         .map(|(index, name)| fetch(&sources, index, name));
-    let mut chunks = pin!(stream::iter(chunks).buffered(WIDTH));
+    let mut chunks = pin!(stream::iter(chunks).buffered(CHUNKS_AT_ONCE));
     while let Some(chunk) = chunks.next().await {
         sums.add(&decode_chunk(&chunk?)?)
             .context("the audit FAILED")?;
         bar.inc(1);
     }
+
     sums.check(&folder.network, &state)
         .context("the audit FAILED")?;
     Ok((checkpoint, state))
@@ -114,17 +116,20 @@ async fn newest(folder: &NetworkFolder) -> Result<(Option<Checkpoint>, Vec<Sourc
         }
     };
     let mut asking: stream::FuturesUnordered<_> = folder.network.validators().map(ask).collect();
-    let (mut answers, mut deadline) = (Vec::new(), Instant::now() + Duration::from_secs(60));
+    let mut answers = Vec::new();
+    let mut deadline = Instant::now() + Duration::from_secs(60);
     while let Ok(Some(answer)) = timeout_at(deadline, asking.next()).await {
         answers.extend(answer.ok());
         if answers.len() >= folder.network.quorum() {
             deadline = deadline.min(Instant::now() + GRACE);
         }
     }
+
     ensure!(
         !answers.is_empty(),
         "no validator answered; check the connection, and peers.toml"
     );
+
     let checkpoints = answers
         .iter()
         .filter_map(|(checkpoint, _)| checkpoint.clone());

@@ -27,10 +27,11 @@ pub struct Args {
 }
 
 pub async fn run(args: Args, out: Output) -> Result<()> {
-    let (address, client) = (args.wallet.account(args.address)?, args.client.connect()?);
+    let address = args.wallet.account(args.address)?;
+    let client = args.client.connect()?;
     let network = client.network();
     if args.unverified {
-        let view = client.look(address).await?;
+        let view = client.account_info(address).await?;
         let balance = prose::amount(network, view.balance);
         out.print(
             &view,
@@ -43,7 +44,8 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
     let mut list = UndecidedList::default();
     if balance.counters.undecided {
         list = list_undecided(&client, address).await?;
-        // A transfer that settled between the read and the list would be in neither.
+        // Read again. A transfer that settled between the first read and the list would be in
+        // neither.
         balance = client.read(address).await?;
     }
     let UndecidedList {
@@ -60,19 +62,19 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
     if !undecided.is_empty() {
         text += "\n\nThese transfers are undecided, and not counted. Their sender signed two transfers for one slot.";
     }
+
     for Undecided {
         transfer: signed, ..
     } in &undecided
     {
-        let (amount, transfer) = (
-            prose::amount(network, signed.transfer.amount),
-            signed.transfer,
-        );
+        let amount = prose::amount(network, signed.transfer.amount);
+        let transfer = signed.transfer;
         text += &format!(
             "\n  {amount} from {} to {}",
             transfer.sender, transfer.recipient
         );
     }
+
     if more {
         text += "\n  and more";
     }
@@ -83,6 +85,7 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
             prose::amount(network, unlisted)
         );
     }
+
     if let Some(own) = undecided
         .iter()
         .find(|undecided| undecided.proof.slot().sender == address)
@@ -92,6 +95,7 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
             prose::equivocation(&own.proof)
         );
     }
+
     let value = json!({
         "verified": true,
         "address": address,

@@ -31,6 +31,7 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
         out.print(&*receipt, prose);
         return Ok(());
     }
+
     let wallet = args.wallet.open(client)?;
     let finished = wallet.finish().await?;
     let beaten = wallet

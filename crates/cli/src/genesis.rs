@@ -1,4 +1,4 @@
-//! `lantern genesis`: the ceremony by which strangers found a network.
+//! `lantern genesis`: the ceremony by which operators found a network, without trusting each other.
 //!
 //! Each operator makes its own key, and publishes a signed descriptor. Anyone assembles the descriptors
 //! and the opening balances. Nobody need trust the assembler: the result depends on the inputs alone, and
@@ -35,7 +35,8 @@ pub fn run(args: Args, out: Output) -> anyhow::Result<()> {
 
 /// Shows all that an operator agrees to.
 fn show(network: &Network, closing: &str, out: Output) {
-    let (genesis, parameters) = (network.genesis(), network.parameters());
+    let genesis = network.genesis();
+    let parameters = network.parameters();
     let amount = |units| crate::prose::amount(network, units);
     let mut prose = format!(
         "Network {:?}{}",
@@ -45,6 +46,7 @@ fn show(network: &Network, closing: &str, out: Output) {
     for (id, member) in genesis.validators.iter().enumerate() {
         prose += &format!("\n  validator {id:<4}{} {:?}", member.key, member.name);
     }
+
     let most_opened = genesis.supply.checked_div(parameters.reserve);
     let bound = most_opened.map_or(
         "NOTHING bounds the accounts that dust can open".into(),
@@ -65,6 +67,7 @@ fn show(network: &Network, closing: &str, out: Output) {
         parameters.checkpoint_turn_ms,
         network.id(),
     );
+
     out.print(
         &serde_json::json!({ "id": network.id(), "genesis": genesis, "most_opened": most_opened }),
         prose,

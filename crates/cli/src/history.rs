@@ -59,6 +59,7 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
     {
         opening = history.opening(wallet.address()).await.ok();
     }
+
     let comparison =
         collect_and_compare(&wallet, opening, Duration::from_secs(args.collect.into())).await;
     print_rows(&wallet, limit, out).await?;
@@ -78,7 +79,8 @@ async fn collect_and_compare(
     time: Duration,
 ) -> Result<Comparison, Error> {
     if wallet.client().history().is_some() {
-        // The goal is fixed now, or the history of an account that is paid all the time would never end.
+        // Fetch only up to this one read. An account that is paid all the time would stay ahead of
+        // any later one, and we would never finish.
         let goal = wallet.client().read(wallet.address()).await?.counters;
         let has_reached = async || {
             let listed = wallet.listed().await?;
@@ -125,6 +127,7 @@ impl Comparison {
                 prose::amount(network, self.unlisted_out)
             ));
         }
+
         if self.unlisted_in > 0 {
             differences.push(format!(
                 "What was received differs by {}: receipts are late, withheld or no longer kept{}.",
@@ -147,6 +150,7 @@ impl Comparison {
                 prose::amount(network, opening)
             );
         }
+
         if differences.is_empty() {
             text += " The wallet's rows add up to it.";
         }
@@ -211,6 +215,7 @@ async fn print_rows(wallet: &Wallet, limit: usize, out: Output) -> Result<()> {
             text,
         ));
     }
+
     for Sent {
         signed,
         key,
@@ -225,10 +230,8 @@ async fn print_rows(wallet: &Wallet, limit: usize, out: Output) -> Result<()> {
             Fate::Settled => ", settled, but its receipt is no longer kept",
             Fate::Beaten => ", NOT PAID: another transfer took its slot",
         };
-        let (amount, purpose) = (
-            format!("-{}", prose::amount(network, transfer.amount)),
-            prose::purpose(&transfer),
-        );
+        let amount = format!("-{}", prose::amount(network, transfer.amount));
+        let purpose = prose::purpose(&transfer);
         let text = format!(
             "{amount:>18}  to   {}{purpose} (sequence {}{note})",
             transfer.recipient, transfer.sequence
@@ -253,6 +256,7 @@ async fn print_rows(wallet: &Wallet, limit: usize, out: Output) -> Result<()> {
             lines.push((time, value, text));
         }
     }
+
     lines.sort_by_key(|(time, ..)| *time);
     if lines.len() > limit && !out.json {
         out.print(

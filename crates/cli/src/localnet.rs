@@ -113,6 +113,7 @@ async fn serve(
         paid = first_payment(folder, network, processes.pids(), out) => paid?,
         exit = processes.next_exit() => anyhow::bail!(exit),
     }
+
     // People stop validators to see what happens, so the rest keep running.
     let report_exits = async {
         loop {
@@ -135,10 +136,9 @@ async fn first_payment(
     let NetworkFolder { network, peers } = network;
     let client =
         Client::new(network.clone(), &peers.gateways)?.with_timeout(Duration::from_secs(120));
-    let (alice, bob) = (
-        folder.wallet("alice"),
-        KeyFile::load(&folder.wallet("bob"))?.address(),
-    );
+    let alice = folder.wallet("alice");
+    let bob = KeyFile::load(&folder.wallet("bob"))?.address();
+
     // With its key, this is paid on the first start alone. Later starts show the same receipt.
     let payment = Payment {
         recipient: bob,
@@ -151,10 +151,8 @@ async fn first_payment(
     let saved = folder.path().join("first-receipt.json");
     write_json(&saved, &*receipt)?;
 
-    let (lantern, gateway) = (
-        std::env::args().next().unwrap_or_default(),
-        &peers.gateways[0],
-    );
+    let lantern = std::env::args().next().unwrap_or_default();
+    let gateway = &peers.gateways[0];
     let explorer = peers
         .indexers
         .first()
@@ -173,6 +171,7 @@ async fn first_payment(
         saved.display(),
         pids[0],
     );
+
     let value =
         json!({ "network": network.id(), "peers": peers, "pids": pids, "receipt": *receipt });
     out.print(&value, prose);

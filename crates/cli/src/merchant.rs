@@ -100,6 +100,7 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
     if config.indexers.is_empty() {
         config.indexers = peers.indexers;
     }
+
     let client = with_tokens(
         Client::new(network, &peers.gateways)?,
         &config.gateway_tokens,
@@ -122,6 +123,7 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
         )?)?),
         wallet => wallet,
     };
+
     let listener = TcpListener::bind(config.listen).await;
     let listener =
         listener.with_context(|| format!("cannot listen on {}; change `listen`", config.listen))?;
@@ -215,6 +217,7 @@ impl Init {
         config.wallet = self.wallet.map(absolute).transpose()?;
         config.webhook = self.webhook.map(Endpoint::new);
         config.database = self.database.unwrap_or(config.database);
+
         let text = toml::to_string(&config)?;
         let file = File::options()
             .write(true)

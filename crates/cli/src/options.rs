@@ -89,7 +89,7 @@ impl ClientOptions {
 
         if let Some(path) = self.gateway_tokens.as_deref().filter(|_| !self.direct) {
             let text = Zeroizing::new(fs::read_to_string(path).with_context(|| cannot_read(path))?);
-            // The whole error would quote a line, which is a secret.
+            // The parser's full error quotes the line at fault, which holds a token.
             let tokens: BTreeMap<String, String> = toml::from_str(&text)
                 .map_err(|error| anyhow!("{}: {}", cannot_read(path), error.message()))?;
             client = with_tokens(client, &tokens)?;
@@ -261,7 +261,8 @@ pub fn create_json(path: &Path, value: &impl Serialize) -> Result<()> {
     created.map(drop).with_context(|| cannot_write(path))
 }
 
-/// Writes `value` to a new file, or over an older value of its own kind. A mistyped path costs no key.
+/// Writes `value` to a new file, or over an older value of its own type. Any other file is left
+/// alone, so that a mistyped path cannot destroy a key.
 pub fn write_json<T: Serialize + DeserializeOwned>(path: &Path, value: &T) -> Result<()> {
     if !path.exists() {
         return create_json(path, value);
@@ -303,6 +304,7 @@ pub fn create_folder<T>(path: &Path, fill: impl FnOnce(&Path) -> Result<T>) -> R
         "{} is not empty; choose another folder",
         path.display()
     );
+
     let parent = std::path::absolute(path)?.with_file_name("");
     let draft = fs::create_dir_all(&parent)
         .and_then(|()| {

@@ -81,16 +81,15 @@ impl Output {
     /// Reports why a command failed. A pending payment and a partial answer have exit codes of their own.
     pub fn fail(self, error: &anyhow::Error) -> ExitCode {
         let cause = error.downcast_ref::<Error>();
-        let (mut text, mut proof) = (format!("{error:#}"), None);
+        let mut text = format!("{error:#}");
+        let mut proof = None;
         match cause {
             Some(Error::Pending(_)) => {
                 text += "\nRun `lantern finish` once the network can be reached."
             }
             Some(Error::Contested(both)) => {
-                (text, proof) = (
-                    format!("{text}.\n{}", prose::equivocation(both)),
-                    Some(both),
-                );
+                text = format!("{text}.\n{}", prose::equivocation(both));
+                proof = Some(both);
             }
             _ => {}
         }

@@ -1,4 +1,5 @@
-//! Asking a validator one thing at a time, as a stranger. Each answer's signatures are checked.
+//! Asking a validator one thing at a time, without authenticating. Each answer's signatures are
+//! checked.
 
 use anyhow::{Context as _, Result, bail};
 use lantern_net::{Frame, NetworkFolder, Reader, SendQueue};
@@ -25,7 +26,8 @@ pub struct Outsider<'a> {
 impl<'a> Outsider<'a> {
     pub async fn connect(folder: &'a NetworkFolder, validator: ValidatorId) -> Result<Self> {
         let connection = folder.dialer(validator, None).connect().await?;
-        let (outbox, mut writer) = (SendQueue::new(1 << 16), JoinSet::new());
+        let outbox = SendQueue::new(1 << 16);
+        let mut writer = JoinSet::new();
         let queue = outbox.clone();
         writer.spawn(async move { _ = connection.writer.drain(&queue).await });
         Ok(Self {

@@ -84,6 +84,7 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
         Some(shop) => format!("Paid {shop}, which signed the link."),
         None => "Paid.".into(),
     };
+
     out.print(
         &*receipt,
         format!(
@@ -169,6 +170,7 @@ impl Args {
         let amount =
             agree("amount", link.amount, amount)?.context("say how much to pay, such as 12.50")?;
         let reference = agree("reference", link.reference, self.reference)?.unwrap_or_default();
+
         // A link's reference names one order, which nobody means to pay twice. The rest of an order that
         // was paid in part has another amount. A link with no amount, such as a deposit link, is paid many times.
         let order = link
@@ -184,12 +186,14 @@ impl Args {
         })
     }
 
-    /// The shop that signed `link`, if one did. Nobody is there to read a warning before the money moves, so a
-    /// claim that cannot be checked is refused.
+    /// The shop that signed `link`, if one did. This command does not stop to ask, so a warning
+    /// would be read only after the money had moved. A claim that cannot be checked is therefore
+    /// refused.
     async fn shop<'a>(&self, link: &'a PaymentLink, network: &Network) -> Result<Option<&'a str>> {
         if self.unchecked {
             return Ok(None);
         }
+
         let shop = link
             .check_shop(network)
             .await
@@ -224,6 +228,7 @@ async fn is_repeat(wallet: &Wallet, payment: &Payment) -> Result<bool> {
     if let Some(key) = &payment.key {
         return Ok(wallet.find(key).await?.is_some());
     }
+
     let same = |&Transfer {
                     recipient,
                     amount,
@@ -238,6 +243,7 @@ async fn is_repeat(wallet: &Wallet, payment: &Payment) -> Result<bool> {
                 key: None,
             }
     };
+
     ensure!(
         !wallet
             .pending(MAX_RUN)

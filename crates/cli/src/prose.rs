@@ -26,7 +26,8 @@ pub fn purpose(transfer: &Transfer) -> String {
 
 /// What a verified receipt proves.
 pub fn receipt(network: &Network, receipt: &Receipt) -> String {
-    let (transfer, inclusion) = (receipt.transfer(), &receipt.inclusion);
+    let transfer = receipt.transfer();
+    let inclusion = &receipt.inclusion;
     let votes = receipt
         .certificate
         .votes

@@ -24,6 +24,7 @@ impl Seen {
             Some((&start, &end)) if end == slot.sequence => start,
             _ => slot,
         };
+
         let next = slot.sequence + 1;
         let end = self
             .0

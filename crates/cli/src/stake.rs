@@ -121,6 +121,7 @@ impl StakeOptions {
         if let Some(ceiling) = ceiling {
             budget = budget.min(ceiling.saturating_sub(stake.amount));
         }
+
         let affordable = parameters.depth(
             parameters
                 .stake_for(stake.depth.into())

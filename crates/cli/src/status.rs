@@ -44,6 +44,7 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
             }
         }
     }
+
     let (viewer, status) = match asked {
         Some((url, status)) => (url.as_str(), status),
         None => ("this machine", watch(&folder).await?),
@@ -62,7 +63,9 @@ async fn ask(network: &Network, url: &str) -> Result<NetworkStatus> {
         .json()
         .await?;
     ensure!(status.network == network.id(), "it serves another network");
-    // The rest is the gateway's word. An accusation must be more than that.
+
+    // The rest of the status is shown on the gateway's word. But a double vote accuses a validator,
+    // so its proof is verified here.
     status
         .double_votes
         .iter()
@@ -105,6 +108,7 @@ fn prose(network: &Network, viewer: &str, status: &NetworkStatus) -> String {
         0 => "Payments stop if one more fails.".to_owned(),
         _ => format!("The network can lose {spare} more."),
     };
+
     let mut lines = vec![
         format!("{}, as {viewer} sees it", network.genesis().name),
         format!(
@@ -123,6 +127,7 @@ fn prose(network: &Network, viewer: &str, status: &NetworkStatus) -> String {
             gateway.confirmed_per_s
         ));
     }
+
     for proof in &status.double_votes {
         let slot = proof.first.inclusion.transfer.slot();
         lines.push(format!(
@@ -130,6 +135,7 @@ fn prose(network: &Network, viewer: &str, status: &NetworkStatus) -> String {
             proof.voter, slot.sequence, slot.sender
         ));
     }
+
     lines.push(String::new());
     lines.extend(status.breakdown.as_ref().map(ToString::to_string));
     lines.push(row([
@@ -167,6 +173,7 @@ fn cells(network: &Network, view: &ValidatorView) -> [String; 9] {
             .filter(|_| view.reachable)
             .map_or("-".into(), |value| value.to_string())
     }
+
     let state = match view
         .status
         .as_ref()
@@ -179,6 +186,7 @@ fn cells(network: &Network, view: &ValidatorView) -> [String; 9] {
         Some(Phase::Voting) if view.voting => "voting",
         Some(Phase::Voting) => "wrong clock",
     };
+
     let member = network.genesis().validators.get(usize::from(view.id));
     [
         view.id.to_string(),

@@ -30,7 +30,8 @@ impl Sums {
 
     /// Checks that the chunks were all of `state`, and that they hold exactly the supply.
     pub fn check(&self, network: &Network, state: &State) -> Result<()> {
-        let (found, supply) = (self.supply, network.genesis().supply);
+        let found = self.supply;
+        let supply = network.genesis().supply;
         ensure!(
             found == supply.into(),
             "the balances add up to {found} units, but the supply is {supply}"

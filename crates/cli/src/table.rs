@@ -32,7 +32,8 @@ pub fn read<T: Send>(
         .has_headers(false)
         .flexible(true)
         .from_reader(file);
-    let (mut block, mut rows) = (vec![StringRecord::new(); BLOCK], Vec::new());
+    let mut block = vec![StringRecord::new(); BLOCK];
+    let mut rows = Vec::new();
     while !reader.is_done() {
         let mut filled = 0;
         while filled < BLOCK
@@ -44,6 +45,7 @@ pub fn read<T: Send>(
                 rows.len() + filled == 0 && block[0][0].trim().eq_ignore_ascii_case("address");
             filled += usize::from(!heading);
         }
+
         let parse = |record: &StringRecord| {
             let line = || {
                 format!(
@@ -70,6 +72,7 @@ fn row(record: &StringRecord, decimals: u8) -> Result<Row<'_>> {
     );
     let address: Address = record[0].trim().parse()?;
     ensure!(!address.is_weak(), Invalid::WeakKey);
+
     let extra = record
         .get(2)
         .map(str::trim)

@@ -29,7 +29,8 @@ enum Command {
 
 pub fn init(args: Args, out: Output) -> anyhow::Result<()> {
     let config = Config::load(&args.config)?;
-    let (validator, store) = (lantern_node::init(&config)?, config.store.display());
+    let validator = lantern_node::init(&config)?;
+    let store = config.store.display();
     out.print(
         &json!({ "validator": validator, "store": config.store }),
         format_args!(

@@ -95,7 +95,8 @@ impl Setup {
 }
 
 fn show(file: &KeyFile, phrase: &Phrase, out: Output) {
-    let (address, words) = (file.address(), phrase.reveal());
+    let address = file.address();
+    let words = phrase.reveal();
     out.print(
         &json!({ "address": address, "phrase": *words }),
         format_args!(

@@ -27,15 +27,18 @@ pub struct Args {
 }
 
 pub async fn run(args: Args, out: Output) -> Result<()> {
-    let (address, client) = (args.wallet.account(args.address)?, args.client.connect()?);
+    let address = args.wallet.account(args.address)?;
+    let client = args.client.connect()?;
     let mut payments = client.payments(address, args.cursor.clone());
-    let (mut seen, mut left, mut cursor) =
-        (Seen::default(), args.count.unwrap_or(u64::MAX), args.cursor);
+    let mut seen = Seen::default();
+    let mut left = args.count.unwrap_or(u64::MAX);
+    let mut cursor = args.cursor;
     while left > 0 {
         let paid = payments.next().await;
         if paid.gap {
             tracing::warn!("older receipts are no longer kept; the balance still counts them");
         }
+
         let receipts = paid.bundles.iter().flat_map(|bundle| bundle.receipts());
         for receipt in receipts
             .filter(|receipt| seen.insert(receipt.transfer().slot()))

@@ -21,6 +21,7 @@ pub fn parse_amount(text: &str, decimals: u8) -> Result<u64, AmountError> {
     if !digits(whole) || !digits(fraction) {
         return Err(AmountError::Malformed);
     }
+
     let fraction = fraction.trim_end_matches('0');
     let padding = usize::from(decimals)
         .checked_sub(fraction.len())

@@ -1,8 +1,9 @@
 //! The client: believe what is proved, and ask someone else otherwise.
 //!
-//! A gateway can only delay. A receipt counts once it verifies and holds the very transfer that was sent.
-//! A refusal counts only if it proves itself. Anything else is a reason to ask the next gateway, which is
-//! always safe, since every request can be repeated.
+//! Gateways are untrusted, and the worst that one can do is to delay. A receipt counts once it
+//! verifies and holds the very transfer that was sent. A refusal counts only if it comes with a
+//! proof. Anything else is a reason to ask the next gateway, which is always safe, since every
+//! request is idempotent.
 
 mod gateway;
 mod history;
@@ -127,7 +128,8 @@ impl Client {
         let attempt = |gateway: Gateway| async move {
             let receipt = match gateway.pay(signed).await {
                 Err(miss) if miss.hint.code == Some(Code::Conflict) => {
-                    // One of the two may have won already, and then its receipt says which.
+                    // The slot is contested, but one of the two transfers may be certified all the
+                    // same. If so, the slot's receipt says which.
                     match (
                         self.receipt_at(&gateway, signed.transfer.slot()).await,
                         &miss.proof,
@@ -147,6 +149,7 @@ impl Client {
                 }
                 answer => self.check_receipt(&gateway, answer?, signed.transfer.slot())?,
             };
+
             let ours = *receipt.transfer() == signed.transfer;
             Ok(if ours {
                 Ok(receipt)
@@ -154,6 +157,7 @@ impl Client {
                 Err(Error::Beaten(Box::new(receipt.into_inner())))
             })
         };
+
         self.send_with_retries(signed.transfer.sender, || None, attempt)
             .await
             .map_err(Error::Pending)?

@@ -70,16 +70,19 @@ impl PaymentLink {
         let (address, query) = rest.split_once('?').unwrap_or((rest, ""));
         let mut parameters = BTreeMap::new();
         for (name, value) in form_urlencoded::parse(query.as_bytes()).into_owned() {
-            // Two readers of one link must never see two amounts.
+            // A repeated parameter is refused. Otherwise two wallets might take different copies,
+            // and read different amounts from one link.
             if parameters.insert(name.clone(), value).is_some() {
                 return Err(LinkError::Parameter(name));
             }
         }
+
         if let Some(other) =
             parameter::<Digest>(&parameters, "network")?.filter(|id| *id != network.id())
         {
             return Err(LinkError::Network(other));
         }
+
         let amount = parameters
             .get("amount")
             .map(|text| parse_amount(text, network.genesis().decimals));
@@ -129,6 +132,7 @@ impl PaymentLink {
             ("return", shop.and_then(|shop| shop.return_path.clone())),
             ("signature", shop.map(|shop| shop.signature.to_string())),
         ];
+
         let query: Vec<_> = parameters
             .into_iter()
             .filter_map(|(name, value)| {

@@ -21,7 +21,7 @@ pub use review::Review;
 
 use crate::{Client, Error};
 use lantern_protocol::{Address, Network, Receipt, Reference, SecretKey, SignedTransfer};
-use outbox::{Books, Outbox};
+use outbox::{Outbox, Transaction};
 use serde::Serialize;
 use std::{
     path::Path,
@@ -216,7 +216,7 @@ impl Wallet {
     /// Runs a transaction where waiting for the disk, or for another process, holds up no other task.
     async fn transact<T: Send + 'static>(
         &self,
-        work: impl FnOnce(Books<'_>) -> Result<T, Error> + Send + 'static,
+        work: impl FnOnce(Transaction<'_>) -> Result<T, Error> + Send + 'static,
     ) -> Result<T, Error> {
         let outbox = self.outbox.clone();
         let task = tokio::task::spawn_blocking(move || {

@@ -39,6 +39,7 @@ async fn check(image: &Image, client: &Client, signed: &[SignedTransfer]) {
             "the outbox forgot a transfer"
         );
     }
+
     let next = wallet.sign(&[payment(99)]).await.unwrap()[0];
     assert!(
         next.transfer.sequence >= signed.len() as u64,

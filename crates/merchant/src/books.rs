@@ -48,8 +48,9 @@ pub const PAGE: usize = 1000;
 const SQLITE_SETTINGS: &str = "PRAGMA busy_timeout = 10000; PRAGMA journal_mode = WAL; \
     PRAGMA synchronous = FULL; PRAGMA cache_size = -65536; PRAGMA wal_autocheckpoint = 8192";
 
-/// A plan made while a table was small would go on scanning all of it. Forbidding scans inflates the
-/// estimated cost of those that remain, which must not then be compiled.
+/// PostgreSQL caches a prepared statement's plan, and one that was made while a table was small
+/// would go on scanning all of it. So sequential scans are forbidden. That inflates the estimated
+/// cost of any that remain, which would set off JIT compilation, so that is turned off too.
 const POSTGRES_SETTINGS: &str = "SET enable_seqscan = off; SET jit = off; \
     SELECT set_config('synchronous_commit', 'on', false) WHERE current_setting('synchronous_commit') = 'off'";
 
@@ -79,9 +80,9 @@ pub struct Books {
     seen_at: AtomicU64,
     /// Told of each invoice that changed, after the commit.
     pub watchers: Watchers,
-    /// Rung when an event has become due.
+    /// Notified when an event has become due.
     pub new_events: Notify,
-    /// Rung when a payout is ready to be signed.
+    /// Notified when a payout is ready to be signed.
     pub new_payouts: Notify,
 }
 
@@ -113,7 +114,8 @@ impl Books {
         };
         setup.close().await;
 
-        // The overlap was measured against the old setting. The next quorum read measures it again.
+        // How much of the opening balance was counted twice depends on that setting. So forget it
+        // when the setting changes, and let the next quorum read measure it again.
         let mut write = books.write().await?;
         if write.totals.opening_balance != config.opening_balance {
             write.totals.opening_balance = config.opening_balance;
@@ -135,7 +137,7 @@ impl Books {
 
     /// The record with `id`.
     pub async fn get<R: Record>(&self, id: &str) -> Result<R, Error> {
-        // PostgreSQL would call a NUL an error of its own.
+        // PostgreSQL refuses a NUL in text, which would turn "not found" into a database error.
         let id = id.replace('\0', " ");
         self.select("WHERE id = $1", &[id.into()])
             .await?
@@ -157,7 +159,8 @@ impl Books {
     pub async fn update_events(&self, events: &[Event]) -> Result<(), Error> {
         let mut write = self.write().await?;
 
-        // A database that has gone back in time no longer has some, and will give their numbers to others.
+        // A database that was restored from a backup may have lost some of these events, and will
+        // give their numbers to new ones. So update only those that it still has.
         let ids: Vec<_> = events.iter().map(|event| &event.id).collect();
         let known = sql::find::<Event>(&mut write.db, "id", &ids).await?;
         let known: HashSet<_> = known.into_iter().map(|event| event.id).collect();
@@ -315,7 +318,8 @@ impl Write<'_> {
             data,
         };
         self.events.push(Event {
-            // The time keeps the index in order. Chance keeps ids new after a backup is restored.
+            // The id starts with the time, so that inserts go to the end of its index. The rest is
+            // random, since a counter would repeat ids after a backup is restored.
             id: format!("evt_{:012x}{:016x}", self.now, rand::random::<u64>()),
             number: self.totals.events,
             body: serde_json::to_string(&webhook).expect("a record is plain JSON"),

@@ -139,7 +139,7 @@ impl Config {
         let setup = |error: &str| Error::Setup(format!("Cannot use {}: {error}.", path.display()));
         let text = std::fs::read_to_string(path)
             .map_err(|error| setup(&format!("{error}. `lantern merchant init` writes one")))?;
-        // The whole error would quote a line, which may be a secret.
+        // The parser's full error quotes the line at fault, which may hold a secret.
         let mut config: Self = toml::from_str(&text).map_err(|error| setup(error.message()))?;
         let folder = path.parent().unwrap_or(path);
         config.network = folder.join(config.network);

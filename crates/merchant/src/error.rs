@@ -167,7 +167,8 @@ impl From<Error> for Problem {
         let detail = if !matches!(error, Error::Database(_)) {
             error.to_string()
         } else {
-            // The public reaches some routes, and a database's words are not for them.
+            // Anyone can reach some routes, so a database's error goes to the log and not into the
+            // answer.
             tracing::error!("{error}");
             "The service cannot use its database.".into()
         };

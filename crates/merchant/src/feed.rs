@@ -12,7 +12,8 @@ use tokio_util::task::AbortOnDropHandle;
 
 /// How many events may be verified ahead of the books, and so how many share one write.
 const MAX_EVENTS: usize = 64;
-/// A cursor alone is worth a sync only now and then. An old one merely repeats payments.
+/// How often a cursor that came with no payments is stored. Each write costs a sync, and resuming
+/// from an old cursor only repeats payments.
 const CURSOR_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Follows the feed from the stored cursor, at whichever gateway is preferred.
@@ -42,7 +43,8 @@ async fn write(merchant: &Merchant, mut receiver: mpsc::Receiver<Paid>) -> Resul
             tracing::info!(
                 "the feed has dropped old entries; reconciling will show if any were payments"
             );
-            // Before the cursor moves past the gap, so that no crash can make us forget it.
+            // Record the gap before the cursor moves past it, so that no crash can make us forget
+            // it.
             merchant.books.doubt().await?;
         }
         let cursor = events.last().map(|paid| paid.cursor.clone());

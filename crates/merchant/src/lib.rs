@@ -5,7 +5,7 @@
 //! `docs/exchanges.md` are the guides, and `treasury.rs` says why it never signs twice for a slot.
 //!
 //! ```text
-//! shop ──order──▶ desk ──▶ ┌───────┐ ──▶ webhooks ──▶ shop
+//! shop ──order─▶ queue ──▶ ┌───────┐ ──▶ webhooks ──▶ shop
 //! gateway ──────▶ feed ──▶ │ books │ ──▶ checkout ──▶ payer
 //! indexer ───▶ history ──▶ │       │ ◀─▶ dashboard
 //! quorum ──▶ reconcile ──▶ └───────┘ ◀─▶ treasury ──▶ send log ──▶ gateway

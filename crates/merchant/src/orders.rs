@@ -64,7 +64,8 @@ impl Merchant {
         if payout.recipient == self.config.account {
             return Err(invalid(&"the recipient is this service's own account"));
         }
-        // That is how a transfer that was made by hand is told from one of ours.
+        // Every transfer that this service signs must have a reference, since one without is taken
+        // to have been made by hand.
         if payout.reference == Reference::default() {
             return Err(invalid(
                 &"a `reference` cannot be all zeros, so leave it out",

@@ -50,8 +50,8 @@ const IDLE_READ: Duration = Duration::from_secs(1);
 
 const HEARTBEAT: Duration = Duration::from_secs(1);
 
-/// Long enough for a look to be tried at several gateways.
-const LOOK_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long the heartbeat waits to see that a gateway answers. It is long enough to try several.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// How long the leader may miss its heartbeats before the next instance takes over.
 const TAKEOVER_MS: u64 = 4_000;
@@ -118,8 +118,8 @@ pub async fn heartbeat(merchant: Arc<Merchant>) -> Result<(), Error> {
     };
     loop {
         // An instance that is cut off from the gateways must let another take over.
-        let look = timeout(LOOK_TIMEOUT, client.look(signer.wallet.address())).await;
-        if look.is_ok_and(|view| view.is_ok()) {
+        let probe = timeout(PROBE_TIMEOUT, client.account_info(signer.wallet.address())).await;
+        if probe.is_ok_and(|view| view.is_ok()) {
             books.heartbeat(&signer.instance).await?;
         }
 
@@ -199,7 +199,7 @@ impl Treasurer<'_> {
 
         // What validators have locked is looked for first, since the read may finish it.
         let account = self.merchant.config.account;
-        let views = client.quorum_call(account).await?;
+        let views = client.account_info_from_all(account).await?;
         let certified_below = client.read(account).await?.counters.next;
 
         let log = log.lock().await;

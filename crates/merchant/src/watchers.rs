@@ -1,7 +1,7 @@
 //! Wakes whoever waits on an invoice: a checkout page, or a shop's long poll.
 //!
-//! It has no limit of its own, which strangers could fill. Each waiter is a request under way, and the
-//! server bounds those, and evicts among them.
+//! It needs no limit of its own, and one would only give an attacker something to fill. Each waiter
+//! is a request under way, and the HTTP server bounds those, and evicts among them fairly.
 
 use lantern_protocol::Reference;
 use std::{
@@ -15,7 +15,7 @@ use tokio::sync::watch;
 pub struct Watchers(Mutex<HashMap<Reference, watch::Sender<()>>>);
 
 impl Watchers {
-    /// Rings at each later change to the invoice. Call it before reading, so that none is missed.
+    /// Is notified of each later change to the invoice. Call it before reading, so that none is missed.
     pub fn watch(&self, id: Reference) -> watch::Receiver<()> {
         let mut watched = self.lock();
         // Sweeping only when the table is full, and then leaving it half empty, keeps the average cost constant.
@@ -27,7 +27,7 @@ impl Watchers {
         watched.entry(id).or_default().subscribe()
     }
 
-    /// Rings for each of `changed`.
+    /// Notifies the watchers of each of `changed`.
     pub fn tell(&self, changed: impl IntoIterator<Item = Reference>) {
         let watched = self.lock();
         for sender in changed.into_iter().filter_map(|id| watched.get(&id)) {

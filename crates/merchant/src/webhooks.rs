@@ -17,13 +17,19 @@ use tokio::{
     time::{Instant, sleep, timeout_at},
 };
 
+/// The most requests that the shop's endpoint has from us at once.
 const MAX_IN_FLIGHT: usize = 256;
+/// Delivery pauses when this many attempts have ended and are not yet in the books, since a crash
+/// repeats them all.
 const MAX_UNSTORED: usize = 4096;
+/// Outcomes are gathered for this long, so that many share one write.
 const STORE_INTERVAL: Duration = Duration::from_millis(100);
 const PAGE: usize = 1000;
 const DUE: &str =
     "WHERE due_at <= $1 AND (due_at, number) > ($2, $3) ORDER BY due_at, number LIMIT 1000";
+/// How often the query for due events starts again from the oldest.
 const REWIND: Duration = Duration::from_secs(1);
+/// How long the shop has to answer one attempt. Standard Webhooks recommends 15 to 30 s.
 const TIMEOUT: Duration = Duration::from_secs(15);
 /// The pause after each failure: about three days in all.
 const RETRY_SECONDS: [u64; 13] = [

@@ -1,9 +1,12 @@
-//! A queue of orders for the books. All that arrive during one write share the next, and its sync.
+//! Group commit for the books: all the orders that arrive during one write share the next, and its
+//! sync.
 
 use crate::Error;
 use tokio::sync::{Mutex, mpsc, oneshot};
 
+/// Beyond this many, an order is refused as overloaded.
 const MAX_WAITING: usize = 8192;
+/// The most orders in one transaction, so that payments do not wait long behind it.
 const MAX_WRITE: usize = 512;
 
 type Waiting<Order, Record> = (Order, oneshot::Sender<Result<Record, Error>>);

@@ -73,6 +73,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         args.test || parameters.reserve > 0,
         "a real network needs a --reserve above 0, or anyone could fill every validator's disk for nothing"
     );
+
     let network = create_folder(&args.out, |path| {
         let balances = Balances::read(&args.balances, args.decimals, out)?;
         let network = Network::new(Genesis {
@@ -88,6 +89,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
             parameters,
         })?;
         create_json(&path.join(DESCRIPTORS), &descriptors)?;
+
         let validators = descriptors
             .into_iter()
             .map(|descriptor| descriptor.endpoint)
@@ -103,6 +105,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         folder.save(path)?;
         Ok(folder.network)
     })?;
+
     let closing = format!(
         "Publish {}. Each operator now runs `lantern genesis verify`.",
         args.out.display()
@@ -127,6 +130,7 @@ impl Args {
                 );
             }
         }
+
         ensure!(
             (4..=1024).contains(&by_key.len()),
             "a network needs from 4 to 1024 validators"

@@ -46,10 +46,8 @@ impl Balances {
         out: Output,
         mut put: impl FnMut(Digest, &[u8]),
     ) -> State {
-        let (bar, mut writer) = (
-            out.progress("hashing", self.rows.len() as u64),
-            ChunkWriter::new(chunk_accounts),
-        );
+        let bar = out.progress("hashing", self.rows.len() as u64);
+        let mut writer = ChunkWriter::new(chunk_accounts);
         for rows in self.rows.chunks(1 << 16) {
             for &(address, balance) in rows {
                 writer.push(

@@ -54,6 +54,7 @@ impl Descriptor {
             self.test || !test,
             "it has a real key, and the network is a test"
         );
+
         let port = self
             .endpoint
             .rsplit_once(':')
@@ -103,6 +104,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     if !args.key.exists() {
         KeyFile::generate(args.test).create(&args.key)?;
     }
+
     let file = KeyFile::load(&args.key)?;
     let mut descriptor = Descriptor {
         network: args.network_name,
@@ -113,10 +115,12 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         signature: Signature::default(),
     };
     descriptor.signature = file.key().sign(DOMAIN, &descriptor.message());
+
     let checked = descriptor.check(&descriptor.network, args.test);
     checked.map_err(|error| error.context("cannot make this descriptor"))?;
     write_json(&args.out, &descriptor)?;
-    let (published, secret) = (args.out.display(), args.key.display());
+    let published = args.out.display();
+    let secret = args.key.display();
     let prose = format!(
         "Your validator is {}\nPublish {published}. Show {secret} to nobody.",
         descriptor.key

@@ -58,6 +58,7 @@ fn check(args: &Args, out: Output) -> Result<Network> {
             .check(&genesis.name, genesis.test)
             .with_context(|| format!("descriptor {id}"))?;
     }
+
     if let Some(path) = &args.key {
         let key = KeyFile::load_for(path, &network)?.address();
         ensure!(
@@ -90,12 +91,11 @@ fn check_state(network: &Network, folder: &Path, out: Output) -> Result<()> {
         );
         Ok(bytes)
     };
+
     let state = &network.genesis().state;
     let manifest: Manifest = decode(&blob(state.manifest)?)?;
-    let (bar, mut sums) = (
-        out.progress("adding up", manifest.len() as u64),
-        Sums::default(),
-    );
+    let bar = out.progress("adding up", manifest.len() as u64);
+    let mut sums = Sums::default();
     for name in manifest {
         let accounts = decode_chunk(&blob(name)?)?;
         let new = accounts

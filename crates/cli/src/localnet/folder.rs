@@ -50,6 +50,7 @@ impl Folder {
                 .found(validators, parameters, out)
             })?;
         }
+
         let lock = File::open(path.join(LOCK))?;
         ensure!(
             lock.try_lock().is_ok(),
@@ -91,6 +92,7 @@ impl Folder {
                 lantern_client::KeyFile::create(&self.wallet(name), &Phrase::generate(), 0, None)?;
             rows.push((file.address(), opening_balance(name)));
         }
+
         let balances = Balances::new(rows)?;
         let network = Network::new(Genesis {
             version: Genesis::VERSION,
@@ -110,13 +112,16 @@ impl Folder {
             )?,
             parameters,
         })?;
+
         let peers = Peers {
             indexers: Vec::new(),
             validators: vec!["127.0.0.1:0".into(); network.size()],
             gateways: Vec::new(),
         };
         NetworkFolder { network, peers }.save(&self.network())?;
-        // Only here is a store ever created. One that goes missing later must recover, like any other.
+
+        // Stores are created only when the network is founded. A validator whose store goes missing
+        // later has forgotten its votes, and must recover.
         for id in 0..validators {
             let init = Command::new(std::env::current_exe()?)
                 .args(["init", "--config"])
@@ -132,7 +137,8 @@ impl Folder {
     }
 
     fn enrol(&self, id: ValidatorId) -> Result<Member> {
-        let (path, key) = (self.validator(id), KeyFile::generate(true));
+        let path = self.validator(id);
+        let key = KeyFile::generate(true);
         let threads = NonZeroU16::new(2);
         let config = lantern_node::Config {
             network: "../../network".into(),
@@ -160,10 +166,8 @@ impl Folder {
         let mut folder = NetworkFolder::load(&self.network())?;
         folder.peers = Peers::default();
         for index in 0..gateways.into() {
-            let (path, local) = (
-                self.gateway(index),
-                take_port(if index == 0 { preferred } else { 0 })?,
-            );
+            let path = self.gateway(index);
+            let local = take_port(if index == 0 { preferred } else { 0 })?;
             let listen = reach.listen(local);
             fs::create_dir_all(path.with_file_name(""))?;
             let mut config = lantern_gateway::Config::new("../../network", listen);
@@ -176,6 +180,7 @@ impl Folder {
             config.save(&path)?;
             folder.peers.gateways.push(format!("http://{local}"));
         }
+
         if has_indexer {
             let local = take_port(if preferred == 0 { 0 } else { INDEXER_PORT })?;
             folder.peers.indexers.push(format!("http://{local}"));

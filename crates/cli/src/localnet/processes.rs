@@ -77,10 +77,12 @@ impl Processes {
             .stdin(Stdio::piped())
             .stdout(log.try_clone()?)
             .stderr(log)
-            // Ctrl-C then reaches the parent alone, which does not take its children's exits for crashes.
+            // In a group of its own, the child does not get the terminal's Ctrl-C. Otherwise it
+            // would exit first, and the parent would report a crash.
             .process_group(0)
             .kill_on_drop(true)
             .spawn()?;
+
         self.tethers
             .push((child.id().unwrap_or_default(), child.stdin.take()));
         self.exits.spawn(async move {

@@ -45,12 +45,15 @@ pub async fn serve(
     if !args.shop {
         return std::future::pending().await;
     }
+
     let client = Client::new(network.network.clone(), &network.peers.gateways)?;
     let wallet = |name| Wallet::open(&folder.wallet(name), client.clone());
-    let (shop, faucet) = (wallet("shop")?, wallet("faucet")?);
+    let shop = wallet("shop")?;
+    let faucet = wallet("faucet")?;
     let local = take_port(args.shop_port)?;
     let listen = reach.listen(local);
     let listener = TcpListener::bind(listen).await?;
+
     let config = Config {
         opening_balance: opening_balance("shop").into(),
         indexers: network.peers.indexers.clone(),

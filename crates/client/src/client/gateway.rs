@@ -34,14 +34,15 @@ pub struct Miss {
 }
 
 impl Miss {
-    /// [`Self::retry`], within bounds: a liar could name any delay.
+    /// [`Self::retry`], within bounds, since a Byzantine gateway could name any delay.
     pub fn pause(&self) -> Option<Duration> {
         self.retry.map(|asked| asked.clamp(PAUSE, 10 * PAUSE))
     }
 }
 
-/// Keeps the hint that is more worth reporting. Callers look into a conflict or an expired receipt, so a liar's
-/// other excuses must not drown those out. And any reason says more than silence.
+/// Keeps the hint that is more worth reporting. A conflict or an expired receipt comes first,
+/// because callers act on those, and a Byzantine gateway must not be able to hide one behind
+/// another excuse. Any reason comes before a failure to answer.
 pub fn keep_weightier(kept: &mut Hint, new: Hint) {
     let weight = |hint: &Hint| match hint.code {
         Some(Code::Conflict) => 3,
@@ -74,6 +75,7 @@ impl Gateway {
         if let Some(url) = urls.iter().find(|url| !valid(url)) {
             return Err(Error::Url(url.to_string()));
         }
+
         let mut http = reqwest::Client::builder()
             .redirect(Policy::none())
             .read_timeout(LONGEST_HOLD)
@@ -83,9 +85,11 @@ impl Gateway {
             http = http.tls_certs_only([]);
         }
         if urls.iter().all(|url| url.starts_with("http://127.0.0.1:")) {
-            // A proxy named in the environment would look for this machine's gateway on its own.
+            // A proxy that the environment names would take a loopback address to mean its own
+            // machine.
             http = http.no_proxy();
         }
+
         let http = http
             .build()
             .map_err(|error| Error::Url(format!("{first} ({error})")))?;
@@ -162,6 +166,7 @@ impl Gateway {
         if response.status() == expected {
             return Ok(response);
         }
+
         let status = response.status();
         let problem: Problem = self
             .body(response)
@@ -195,7 +200,7 @@ impl Gateway {
         Ok(body)
     }
 
-    /// A miss that may pass.
+    /// A failure that may be temporary.
     pub fn miss(&self, detail: impl Display) -> Miss {
         let hint = Hint {
             gateway: self.url.to_string(),
@@ -216,7 +221,7 @@ impl Gateway {
             .map_or_else(|| self.miss(error), |cause| self.broke(cause))
     }
 
-    /// Its answer does not verify, so it is not asked this again, unless this is a transfer.
+    /// Its answer does not verify. It is not sent this request again, unless that is a transfer.
     pub fn lied(&self, why: impl Display) -> Miss {
         Miss {
             retry: None,
@@ -226,7 +231,7 @@ impl Gateway {
 
     /// It gave a reason, without proof.
     pub fn refused(&self, code: Code, detail: &str, retry_after_ms: Option<u32>) -> Miss {
-        // A liar's words end up on someone's terminal.
+        // This text is untrusted, and will be printed on someone's terminal.
         let detail: String = detail
             .chars()
             .filter(|relayed| !relayed.is_control())

@@ -71,8 +71,8 @@ impl History {
     }
 
     /// Sets how long a request is tried before it is reported as unanswered. The default is 30 s.
-    pub fn with_timeout(self, patience: Duration) -> Self {
-        Self(self.0.with_timeout(patience))
+    pub fn with_timeout(self, timeout: Duration) -> Self {
+        Self(self.0.with_timeout(timeout))
     }
 
     /// One client for each indexer. An indexer that leaves a transfer out still answers, so when a history does not
@@ -214,6 +214,7 @@ fn check_page(network: &Network, search: &Search, page: Page) -> Result<HistoryP
                 .map_err(|invalid| invalid.to_string())?,
         );
     }
+
     if !unproved.is_empty() {
         return Err("a transfer has no receipt".into());
     }

@@ -96,7 +96,9 @@ impl Payments {
                 Ok(paid) => return Ok(paid),
                 Err(miss) => miss,
             };
-            (self.events, self.gateway, chances) = (None, (self.gateway + 1) % count, chances - 1);
+            self.events = None;
+            self.gateway = (self.gateway + 1) % count;
+            chances -= 1;
             if chances == 0 {
                 return Err(hint);
             }
@@ -104,7 +106,8 @@ impl Payments {
     }
 
     async fn receive(&mut self) -> Result<Paid, Miss> {
-        let (gateway, network) = (&self.client.gateways[self.gateway], &self.client.network);
+        let gateway = &self.client.gateways[self.gateway];
+        let network = &self.client.network;
         let events = match &mut self.events {
             Some(events) => events,
             none => {
@@ -158,7 +161,8 @@ impl Events {
             )
         };
         let response = match open(cursor.unwrap_or(OLDEST)).await {
-            // A liar may have handed out a cursor that nobody accepts. Starting over only repeats payments.
+            // A Byzantine gateway may have given us a cursor that no other accepts. Start again
+            // from the oldest payment, which can only repeat some.
             Err(miss) if miss.retry.is_none() => open(OLDEST).await?,
             response => response?,
         };
@@ -184,6 +188,7 @@ impl Events {
                         .map_err(|_| gateway.lied("it is malformed"));
                 }
             }
+
             self.searched = self.buffer.len();
             if self.searched > MAX_ANSWER {
                 return Err(gateway.lied("it is too long"));

@@ -1,7 +1,8 @@
 //! Hedging, for requests that no gateway queues, such as reads. Transfers follow `retry.rs` instead.
 //!
-//! One gateway is asked first. Another joins whenever one misses, or when the hedge passes with no answer. None
-//! is cancelled until one wins, so a slow gateway costs the hedge and no more.
+//! One gateway is asked first. Another is asked as well whenever one fails, or when the hedging
+//! delay passes with no answer. None is cancelled until one succeeds, so a slow gateway costs that
+//! delay and no more.
 
 use super::{
     Client,
@@ -13,14 +14,15 @@ use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 use tokio::time::{sleep, timeout};
 
 impl Client {
-    /// The first success of `attempt` at any gateway. Fails once the patience is spent, or once no gateway
+    /// The first success of `attempt` at any gateway. Fails once the timeout has passed, or once no gateway
     /// is worth asking again.
     pub(super) async fn race<T, F: Future<Output = Result<T, Miss>>>(
         &self,
         hedge: Duration,
         attempt: impl Fn(Gateway) -> F,
     ) -> Result<T, Hint> {
-        let (count, first) = (self.gateways.len(), self.favourite.load(Relaxed));
+        let count = self.gateways.len();
+        let first = self.favourite.load(Relaxed);
         let attempt = &attempt;
         let start = |index: usize, pause: Duration| async move {
             if !pause.is_zero() {
@@ -28,6 +30,7 @@ impl Client {
             }
             (index, attempt(self.gateways[index].clone()).await)
         };
+
         let mut waiting = (0..count).map(|turn| (first + turn) % count);
         let mut running = FuturesUnordered::new();
         let mut hint = self.gateways[first].miss("it did not answer in time").hint;

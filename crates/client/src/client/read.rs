@@ -1,4 +1,4 @@
-//! Reading an account: a quorum read, which is proved, or a look, which is not.
+//! Reading an account: a quorum read, which is proved, or account information, which is not.
 //!
 //! Each read has a nonce of the client's own, so no gateway can replay an old answer.
 
@@ -32,7 +32,9 @@ impl Client {
     /// A quorum read. It reflects every transfer from or to `account` that was certified before the call,
     /// except those that are [undecided](Self::undecided).
     pub async fn read(&self, account: Address) -> Result<Balance, Error> {
-        // One nonce for all attempts, or none would get the proof of a slow read that an earlier one began.
+        // Every attempt uses the same nonce. A gateway goes on with a slow read after its caller
+        // has timed out, and gives the proof to whoever asks again with that nonce. With a new
+        // nonce each time, a slow read would never end.
         let query = Query {
             nonce: Nonce(rand::random()),
             account,
@@ -96,6 +98,7 @@ impl Client {
         {
             return None;
         }
+
         let mut union = BTreeMap::new();
         let mut ends = Vec::new();
         for Signed {
@@ -108,7 +111,8 @@ impl Client {
                 let key = (transfer.slot(), transfer.id());
                 let belongs = [transfer.sender, transfer.recipient].contains(&asked.query.account)
                     && Some(transfer.slot()) > asked.after;
-                // A lying validator's additions are dropped, and spoil nothing else.
+                // A Byzantine validator may list transfers that are forged or irrelevant. Those are
+                // dropped, and the rest of its page still counts.
                 if belongs && (union.contains_key(&key) || item.verify(&self.network).is_ok()) {
                     union.entry(key).or_insert(*item);
                     last = Some(transfer.slot());
@@ -116,6 +120,7 @@ impl Client {
             }
             ends.extend(last.filter(|_| page.more));
         }
+
         let after = ends.into_iter().min();
         let reached = union
             .into_iter()
@@ -128,22 +133,24 @@ impl Client {
         })
     }
 
-    /// A cheap look at `account`, on one validator's word. **Its balance and sequence are unverified.**
-    /// Its pending transfers and its proof are signed by the account, and have been checked.
-    pub async fn look(&self, account: Address) -> Result<AccountView, Error> {
-        let attempt = |gateway| async move { self.look_at(&gateway, account).await };
+    /// What a gateway says of `account`, which is quicker than a read. **Its balance and sequence
+    /// are unverified.** Its pending transfers and its proof are signed by the account, and have
+    /// been checked.
+    pub async fn account_info(&self, account: Address) -> Result<AccountView, Error> {
+        let attempt = |gateway| async move { self.account_info_at(&gateway, account).await };
         self.race(self.hedge, attempt)
             .await
             .map_err(Error::Unanswered)
     }
 
-    /// Looks through every gateway, since any one may hide what the account has signed.
-    pub async fn quorum_call(&self, account: Address) -> Result<Vec<AccountView>, Error> {
+    /// Asks every gateway about `account`, since any one of them may hide a transfer that it has
+    /// signed.
+    pub async fn account_info_from_all(&self, account: Address) -> Result<Vec<AccountView>, Error> {
         let others = self
             .gateways
             .iter()
-            .map(|gateway| timeout(5 * self.hedge, self.look_at(gateway, account)));
-        let (first, others) = tokio::join!(self.look(account), join_all(others));
+            .map(|gateway| timeout(5 * self.hedge, self.account_info_at(gateway, account)));
+        let (first, others) = tokio::join!(self.account_info(account), join_all(others));
         Ok(others
             .into_iter()
             .flatten()
@@ -152,7 +159,11 @@ impl Client {
             .collect())
     }
 
-    async fn look_at(&self, gateway: &Gateway, account: Address) -> Result<AccountView, Miss> {
+    async fn account_info_at(
+        &self,
+        gateway: &Gateway,
+        account: Address,
+    ) -> Result<AccountView, Miss> {
         let view: AccountView = gateway.get(&format!("/v1/accounts/{account}")).await?;
         let signed = || {
             view.pending
@@ -162,6 +173,7 @@ impl Client {
         if view.address != account || signed().any(|signed| signed.transfer.sender != account) {
             return Err(gateway.lied("it is about another account"));
         }
+
         SignedTransfer::verify_all(&self.network, &view.pending)
             .and_then(|()| {
                 view.proof

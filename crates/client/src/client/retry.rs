@@ -32,11 +32,14 @@ const MAX_COPY_FACTOR: u32 = 4;
 const FIRST_BACKOFF: Duration = Duration::from_millis(100);
 const MAX_BACKOFF: Duration = Duration::from_secs(5);
 
-/// The least time between two requests to a gateway that says to ask again, or a liar could make us spin.
+/// The least time between two requests to a gateway that says to ask again. Otherwise a Byzantine
+/// gateway could keep us in a busy loop.
 const MIN_INTERVAL: Duration = Duration::from_millis(100);
 
-/// Where `url` stands in `sender`'s order of gateways: the lowest comes first. Every device with the sender's key
-/// gets the same order, so rival transfers meet at one gateway, which lets one through before both hold locks.
+/// Where `url` stands in `sender`'s order of gateways: the lowest comes first. Every device with
+/// the sender's key gets the same order. So if two of them sign conflicting transfers, both go to
+/// one gateway, which passes on only one. Through two gateways they could split the validators'
+/// locks, and freeze the account.
 pub fn gateway_rank(sender: Address, url: &str) -> Digest {
     let normal = Url::parse(url).map_or_else(|_| url.to_owned(), String::from);
     Digest::of(&[
@@ -67,8 +70,9 @@ enum Next {
 }
 
 impl Client {
-    /// The first success of `attempt` at one of `sender`'s gateways. The other attempts are then dropped, which
-    /// withdraws their copies. Fails once the patience is spent, or once every gateway has refused for good.
+    /// The first success of `attempt` at one of `sender`'s gateways. The other attempts are then
+    /// dropped, which withdraws their copies. Fails once the timeout has passed, or once every
+    /// gateway has refused for good.
     ///
     /// A long run is confirmed a part at a time, so every wait is counted from `last_progress`.
     pub(super) async fn send_with_retries<T, F: Future<Output = Result<T, Miss>>>(
@@ -137,7 +141,7 @@ async fn lane<T, F: Future<Output = Result<T, Miss>>>(
 ) -> Option<T> {
     let mut candidate = lock(line).waiting.pop_front()?;
     loop {
-        // Even a timer that has passed would cost a payment up to a millisecond.
+        // Tokio's timers round up to a millisecond, so sleep only if there is time to wait.
         if candidate.not_before > Instant::now() {
             sleep_until(candidate.not_before).await;
         }

@@ -68,6 +68,7 @@ impl Client {
             if open.len() < transfers.len() {
                 return Err(Invalid::Order.into());
             }
+
             let run = Mutex::new(Run {
                 open,
                 bundles: Vec::new(),
@@ -95,7 +96,9 @@ impl Client {
                 Err(hint) if hint.code == Some(Code::Conflict) => hint,
                 Err(hint) => return Err(Error::Pending(hint)),
             };
-            // The stream carries no proofs. Sent alone, the first open transfer gets a receipt or a proof.
+
+            // A refusal on the stream comes with no proof. So send the first unconfirmed transfer
+            // alone, which gets either its receipt or a proof of the conflict.
             let first = lock(run)
                 .open
                 .values()
@@ -135,6 +138,7 @@ impl Client {
                 copy.withdraw_confirmed(run).await;
                 continue;
             };
+
             let awaited = &mut copy.awaited;
             match decode(&bytes).map_err(|invalid| gateway.lied(invalid))? {
                 Outcome::Confirmed(mut bundle) => {
@@ -172,6 +176,7 @@ impl Client {
                 }
             }
         }
+
         match refusal {
             _ if lock(run).open.is_empty() => Ok(()),
             Some((_, miss)) => Err(miss),
@@ -191,8 +196,9 @@ impl Run {
             self.bundles.push(bundle);
         }
 
-        // An honest gateway confirms at least the base depth in each round trip. If one receipt counted as
-        // progress, a liar could keep the whole run by confirming one transfer every few seconds.
+        // Progress is counted in units of the base depth, which an honest gateway confirms in each
+        // round trip. If one receipt counted as progress, a Byzantine gateway could hold on to the
+        // whole run by confirming one transfer every few seconds.
         let round_trips = |open: usize| open.div_ceil(BASE_DEPTH.into());
         if round_trips(self.open.len()) < round_trips(before) {
             self.last_progress = Some(Instant::now());

@@ -66,6 +66,7 @@ impl KeyFile {
                 }
             }
         };
+
         let file = Self {
             version: VERSION,
             address: phrase.key(account).address(),
@@ -158,10 +159,8 @@ fn cipher(passphrase: &str, salt: &[u8; 16]) -> XChaCha20Poly1305 {
     // Keyboards differ in how they spell an accent.
     let mut passphrase = passphrase.into();
     bip39::Mnemonic::normalize_utf8_cow(&mut passphrase);
-    let (passphrase, mut key) = (
-        Zeroizing::new(passphrase.into_owned()),
-        Zeroizing::new([0; 32]),
-    );
+    let passphrase = Zeroizing::new(passphrase.into_owned());
+    let mut key = Zeroizing::new([0; 32]);
     Argon2::new(Algorithm::Argon2id, Version::V0x13, costs)
         .hash_password_into(passphrase.as_bytes(), salt, &mut *key)
         .expect("these lengths are in range");

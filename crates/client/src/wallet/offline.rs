@@ -31,7 +31,7 @@ pub struct Draft {
 impl Client {
     /// Drafts `payment` for the next slot of `sender`. It needs no key.
     pub async fn draft(&self, sender: Address, payment: &Payment) -> Result<Draft, Error> {
-        let views = self.quorum_call(sender).await?;
+        let views = self.account_info_from_all(sender).await?;
         let nonce = Nonce(rand::random());
         let query = Query {
             nonce,
@@ -40,7 +40,9 @@ impl Client {
         let (balance, proof) = self.prove(query).await?;
         let next = balance.counters.next;
 
-        // The offline wallet knows of such a transfer only if it signed it, and was not restored since.
+        // A transfer that is locked in this slot would conflict with the draft. The offline wallet
+        // cannot be relied on to notice: it knows of one only if it signed it, and was not restored
+        // since.
         let mut locked = views.into_iter().flat_map(|view| view.pending);
         if let Some(signed) = locked.find(|signed| signed.transfer.sequence == next) {
             return Err(Error::SlotTaken(Box::new(signed)));
@@ -137,7 +139,9 @@ impl OfflineWallet {
                     "the draft is for a slot that this wallet has passed",
                 ));
             }
-            // A proof that was made while our last transfer settled may count its slot and not its amount.
+
+            // A read's counters are medians, each taken apart. So a proof that was made while our
+            // last transfer settled may count its slot and not its amount.
             let before = Tally {
                 next: transfer.sequence,
                 debited: counters.debited.max(ours.debited),

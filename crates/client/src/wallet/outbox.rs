@@ -53,7 +53,7 @@ pub struct Tally {
 pub struct Outbox(Connection);
 
 /// The outbox, inside a transaction.
-pub struct Books<'a>(&'a Connection);
+pub struct Transaction<'a>(&'a Connection);
 
 impl Outbox {
     pub fn open(path: &Path) -> Result<Self, Error> {
@@ -61,8 +61,9 @@ impl Outbox {
         connection.busy_timeout(Duration::from_secs(60))?;
         // EXTRA also syncs the folder once the journal is gone, or a power cut could undo a commit.
         connection.execute_batch("PRAGMA synchronous = EXTRA; PRAGMA fullfsync = ON;")?;
+
         let mut outbox = Self(connection);
-        outbox.transact(|Books(db)| {
+        outbox.transact(|Transaction(db)| {
             match db.pragma_query_value(None, "user_version", |row| row.get(0))? {
                 0 => Ok(db.execute_batch(&format!(
                     "{SCHEMA} {PLACES} PRAGMA user_version = {VERSION};"
@@ -77,7 +78,7 @@ impl Outbox {
 
     /// Drops the receipts of confirmed transfers that are at least `age` old, and gives the room back to the disk.
     pub fn prune(&mut self, age: Duration) -> Result<usize, Error> {
-        let dropped = self.transact(|Books(db)| {
+        let dropped = self.transact(|Transaction(db)| {
             let forget = "UPDATE sent SET bundle = NULL, position = NULL
                           WHERE fate = 'confirmed' AND bundle NOTNULL AND time <= unixepoch() - ?";
             let dropped = db.execute(forget, [age.as_secs()])?;
@@ -99,18 +100,18 @@ impl Outbox {
     /// Runs `work` alone. Either all that it wrote is on disk when this returns, or none of it is.
     pub fn transact<T>(
         &mut self,
-        work: impl FnOnce(Books<'_>) -> Result<T, Error>,
+        work: impl FnOnce(Transaction<'_>) -> Result<T, Error>,
     ) -> Result<T, Error> {
         let transaction = self
             .0
             .transaction_with_behavior(TransactionBehavior::Immediate)?;
-        let result = work(Books(&transaction))?;
+        let result = work(Transaction(&transaction))?;
         transaction.commit()?;
         Ok(result)
     }
 }
 
-impl Books<'_> {
+impl Transaction<'_> {
     /// There is none until the wallet has asked the network what its key signed before.
     pub fn tally(&self) -> Result<Option<Tally>> {
         self.0
@@ -194,6 +195,7 @@ impl Books<'_> {
             insert.execute(params![transfer.sequence, encode(&signed), time])?;
             is_new |= is_open.query_row([transfer.sequence], |row| row.get::<_, bool>(0))?;
         }
+
         if is_new {
             self.decide(bundle)?;
         }

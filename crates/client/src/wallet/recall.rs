@@ -18,11 +18,11 @@ const FIRST_TURN: Duration = Duration::from_secs(1);
 
 impl Wallet {
     /// Copies the account's transfers in `directions` from its client's indexers, until `is_whole` says that none
-    /// is missing, or until `patience` passes with nothing new. Returns the last verdict.
+    /// is missing, or until `longest_wait` passes with nothing new. Returns the last verdict.
     pub async fn recall(
         &self,
         directions: &[Direction],
-        patience: Duration,
+        longest_wait: Duration,
         is_whole: impl AsyncFn() -> Result<bool, Error>,
     ) -> Result<bool, Error> {
         let history = self.client.history().ok_or(Error::NoIndexer)?;
@@ -41,16 +41,17 @@ impl Wallet {
             }
 
             let is_done = is_whole().await?;
-            if is_done || progressed.elapsed() >= patience {
+            if is_done || progressed.elapsed() >= longest_wait {
                 return Ok(is_done);
             }
-            turn = (2 * turn).min(patience);
+            turn = (2 * turn).min(longest_wait);
             sleep(LAG_PAUSE).await;
         }
     }
 
-    /// Reads on from where this indexer was left, and says whether anything was new. A liar could send pages for
-    /// ever, so it is left once `turn` passes with nothing new.
+    /// Reads on from this indexer's stored cursor, and says whether anything was new. A Byzantine
+    /// indexer could send empty pages for ever, so it is given up once `turn` passes with nothing
+    /// new.
     async fn copy(
         &self,
         indexer: &History,
@@ -95,6 +96,7 @@ impl Wallet {
                 has_learnt = true;
                 progressed = Instant::now();
             }
+
             if !more {
                 return Ok(has_learnt);
             }

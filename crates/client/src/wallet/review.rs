@@ -7,7 +7,7 @@
 
 use super::{
     Payment, Wallet,
-    outbox::Books,
+    outbox::Transaction,
     sign::{available, lookup},
 };
 use crate::Error;
@@ -93,6 +93,7 @@ impl Wallet {
                     .alike
                     .extend(alike.map(|transfer| (index, transfer.sequence)));
             }
+
             if review.unsigned == 0 {
                 return Ok(Review::default());
             }
@@ -129,7 +130,7 @@ impl Wallet {
 
 /// The first slot that could hold one of the unsigned `payments`, if there are any. A list is signed in order, so
 /// whatever follows its signed beginning lies in later slots.
-fn first_suspect(books: &Books<'_>, payments: &[Payment]) -> Result<Option<u64>, Error> {
+fn first_suspect(books: &Transaction<'_>, payments: &[Payment]) -> Result<Option<u64>, Error> {
     let mut first = 0;
     for payment in payments {
         match lookup(books, payment)? {

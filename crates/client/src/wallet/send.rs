@@ -53,6 +53,7 @@ impl Wallet {
                 .collect();
             self.send_through(sequences.iter().copied().max().unwrap_or(0))
                 .await?;
+
             let sent = self.transact(move |books| {
                 sequences
                     .into_iter()
@@ -89,6 +90,7 @@ impl Wallet {
             {
                 return Ok(count);
             }
+
             let _turn = turn.map_err(|_| Error::Pending(behind()))?;
             let sent = self.send(&pending).await;
             let left = self
@@ -98,7 +100,8 @@ impl Wallet {
                 .map(|sent| sent.signed.transfer.sequence);
             count += pending
                 .partition_point(|signed| left.is_none_or(|left| signed.transfer.sequence < left));
-            // What went wrong with a later transfer is for its own caller to hear.
+            // An error is ours only if one of our own transfers is still pending. A later
+            // transfer's is reported to whoever is waiting for that one.
             if left.is_some_and(|left| left <= sequence) {
                 sent?;
             }
@@ -127,6 +130,7 @@ impl Wallet {
             }
             outcome => outcome,
         };
+
         self.transact(move |books| {
             Ok(bundles.iter().try_for_each(|bundle| books.decide(bundle))?)
         })

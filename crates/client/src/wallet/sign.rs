@@ -5,7 +5,7 @@
 
 use super::{
     Payment, Wallet,
-    outbox::{Books, Tally},
+    outbox::{Tally, Transaction},
 };
 use crate::{Error, format_money};
 use lantern_protocol::{Address, Network, SignedTransfer, Transfer};
@@ -36,17 +36,17 @@ impl Wallet {
         let new = self
             .transact(move |books| unsigned(&books, &shared))
             .await?;
+
         // A repeat needs neither the network nor the key.
         let credited = if new.is_empty() {
             0
         } else {
             self.check(&new).await?
         };
-        let (network, sender, key) = (
-            self.client.network().clone(),
-            self.address(),
-            self.key.clone(),
-        );
+
+        let network = self.client.network().clone();
+        let sender = self.address();
+        let key = self.key.clone();
         self.transact(move |books| {
             // Decided again under the lock, since another task or process may have signed some by now.
             let needed = unsigned(&books, &payments)?
@@ -55,6 +55,7 @@ impl Wallet {
                 .sum();
             let mut tally = books.tally()?.unwrap_or_default();
             afford(&network, credited, tally, needed)?;
+
             let mut sign = |payment: &Payment| {
                 let signed = payment
                     .transfer(sender, tally.next)
@@ -85,6 +86,7 @@ impl Wallet {
             .try_for_each(|payment| payment.transfer(self.address(), 0).check_fields())?;
         new.iter()
             .try_for_each(|payment| self.check_recipient(payment.recipient))?;
+
         let reserve = network.parameters().reserve;
         let small: BTreeSet<_> = new
             .iter()
@@ -122,7 +124,7 @@ impl Payment {
     }
 }
 
-fn unsigned(books: &Books<'_>, payments: &[Payment]) -> Result<Vec<Payment>, Error> {
+fn unsigned(books: &Transaction<'_>, payments: &[Payment]) -> Result<Vec<Payment>, Error> {
     let mut new = Vec::new();
     for payment in payments {
         if lookup(books, payment)?.is_none() {
@@ -134,7 +136,7 @@ fn unsigned(books: &Books<'_>, payments: &[Payment]) -> Result<Vec<Payment>, Err
 
 /// The transfer that was signed for this payment's key, if one was.
 pub(super) fn lookup(
-    books: &Books<'_>,
+    books: &Transaction<'_>,
     payment: &Payment,
 ) -> Result<Option<SignedTransfer>, Error> {
     let Some(key) = &payment.key else {

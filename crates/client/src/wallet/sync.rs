@@ -1,8 +1,9 @@
 //! Learning what the key has signed elsewhere: before this folder was restored, or in a copy of it.
 //!
-//! A quorum read finishes every lock of the account that the quorum holds. A look through every gateway
-//! finds others. **The limit:** a transfer that was signed elsewhere, and that no validator locked,
-//! cannot be found. Validators keep nothing of one that they refuse, as for lack of funds, yet it stays valid.
+//! A quorum read finishes every lock of the account that the quorum holds. Asking every gateway for
+//! the account's pending transfers finds locks that only a few validators hold. **The limit:** a
+//! transfer that was signed elsewhere, and that no validator locked, cannot be found. Validators
+//! keep nothing of one that they refuse, as for lack of funds, yet it stays valid.
 
 use super::{Wallet, outbox::Tally};
 use crate::Error;
@@ -23,7 +24,8 @@ impl Wallet {
     pub(super) async fn sync(&self) -> Result<Synced, Error> {
         let counters = self.counters().await?;
         if counters.undecided {
-            // Starting at our own slot skips the frozen accounts that pay us, which anyone can multiply.
+            // The undecided list is in order of slot, and also holds frozen accounts' payments to
+            // us, of which an attacker can make any number. So start it at our own slot.
             let next = Slot {
                 sender: self.address(),
                 sequence: counters.next,
@@ -36,6 +38,7 @@ impl Wallet {
                 return Err(Error::Contested(Box::new(proof)));
             }
         }
+
         match self.transact(|books| Ok(books.tally()?)).await? {
             Some(tally) if tally.next > counters.next || tally == tally_of(&counters) => {
                 Ok(Synced {
@@ -60,7 +63,7 @@ impl Wallet {
     async fn catch_up(&self) -> Result<Synced, Error> {
         let shown = self
             .client
-            .quorum_call(self.address())
+            .account_info_from_all(self.address())
             .await?
             .into_iter()
             .flat_map(|view| view.pending);
@@ -68,6 +71,7 @@ impl Wallet {
             .map(|signed| (signed.transfer.sequence, signed))
             .collect();
         let mut counters = self.counters().await?;
+
         // What the read has just finished is adopted too, so that the history shows it.
         let settled = shown.range(..counters.next).map(|(_, signed)| *signed);
         let open = (counters.next..).map_while(|sequence| shown.get(&sequence).copied());
@@ -81,10 +85,12 @@ impl Wallet {
             adopted = self.send_through(last).await?;
         }
 
-        // A read's medians can come from different moments. Two reads that agree name one moment.
+        // A read's counters are medians, which may come from different moments if a transfer was
+        // settling. If two reads in a row agree, none was.
         while tally_of(&std::mem::replace(&mut counters, self.counters().await?))
             != tally_of(&counters)
         {}
+
         self.transact(move |books| {
             let ours = books.tally()?.filter(|ours| ours.next > counters.next);
             let tally = ours.unwrap_or(tally_of(&counters));

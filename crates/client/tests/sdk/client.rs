@@ -12,7 +12,8 @@ const LIARS: [Manner; 5] = [
 ];
 
 fn signed(fake: &Fake, sequence: u64, amount: u64) -> SignedTransfer {
-    let (sender, recipient) = (key(7).address(), key(8).address());
+    let sender = key(7).address();
+    let recipient = key(8).address();
     Transfer {
         sender,
         sequence,
@@ -87,14 +88,21 @@ async fn a_read_needs_a_quorum_over_the_clients_own_nonce() {
 async fn a_look_is_unverified_whatever_the_gateway_says() {
     let fake = Fake::new();
     let client = fake.client(&[Honest]).await;
-    assert!(!client.look(key(7).address()).await.unwrap().verified);
+    assert!(
+        !client
+            .account_info(key(7).address())
+            .await
+            .unwrap()
+            .verified
+    );
+
     let forged = SignedTransfer {
         signature: signed(&fake, 0, 1).signature,
         ..signed(&fake, 0, 999)
     };
     fake.ledger().locks.push(forged);
     assert!(matches!(
-        client.look(key(7).address()).await,
+        client.account_info(key(7).address()).await,
         Err(Error::Unanswered(_))
     ));
 }
@@ -102,7 +110,8 @@ async fn a_look_is_unverified_whatever_the_gateway_says() {
 #[tokio::test]
 async fn only_the_winners_receipt_proves_a_transfer_beaten() {
     let fake = Fake::new();
-    let (client, winner) = (fake.client(&[Honest]).await, signed(&fake, 0, 10));
+    let client = fake.client(&[Honest]).await;
+    let winner = signed(&fake, 0, 10);
     client.pay(&winner).await.unwrap();
     let beaten = client.pay(&signed(&fake, 0, 11)).await;
     assert!(

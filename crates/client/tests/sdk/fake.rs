@@ -136,6 +136,7 @@ impl Fake {
             };
             tokio::spawn(axum::serve(listener, router).into_future());
         }
+
         let hedge = Duration::from_millis(50);
         Client::new(self.network.clone(), &urls)
             .unwrap()
@@ -149,8 +150,10 @@ impl Fake {
 
     fn bundle(&self, mut transfer: Transfer) -> Bundle {
         if self.manner == Manner::Replays {
-            (transfer.sender, transfer.recipient) = (key(0xdd).address(), key(0xdd).address());
+            transfer.sender = key(0xdd).address();
+            transfer.recipient = key(0xdd).address();
         }
+
         let batch = Batch::new(1, vec![transfer], <_>::default()).unwrap();
         let vote = |voter| {
             Vote::new(
@@ -210,7 +213,7 @@ fn router() -> Router<Fake> {
         .route("/v1/transfers", post(pay))
         .route("/v1/stream", get(stream))
         .route("/v1/reads", post(read))
-        .route("/v1/accounts/{address}", get(look))
+        .route("/v1/accounts/{address}", get(account_info))
         .route("/v1/accounts/{address}/receipts/{sequence}", get(receipt))
         .route("/v1/accounts/{address}/payments", get(payments))
 }
@@ -263,6 +266,7 @@ async fn stream(State(fake): State<Fake>, upgrade: WebSocketUpgrade) -> Response
         if let Manner::Holds { heartbeats } = fake.manner {
             return hold(&fake, socket, heartbeats).await;
         }
+
         for SignedTransfer { transfer, .. } in StreamRequest::decode(&message.into_data())
             .unwrap()
             .transfers
@@ -306,6 +310,7 @@ async fn read(State(fake): State<Fake>, Json(mut query): Json<Query>) -> Json<Re
     if fake.manner == Manner::Replays {
         query.nonce = Nonce::default();
     }
+
     let counters = fake.counters(query.account);
     let read_result = ReadResult {
         leaves: 1,
@@ -332,7 +337,7 @@ async fn read(State(fake): State<Fake>, Json(mut query): Json<Query>) -> Json<Re
     })
 }
 
-async fn look(State(fake): State<Fake>, Path(address): Path<Address>) -> Json<AccountView> {
+async fn account_info(State(fake): State<Fake>, Path(address): Path<Address>) -> Json<AccountView> {
     let pending = if fake.manner == Manner::Honest {
         fake.ledger().locks.clone()
     } else {

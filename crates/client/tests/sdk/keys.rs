@@ -65,7 +65,8 @@ fn a_phrase_gives_the_address_that_the_typescript_sdk_derives() {
 
 #[test]
 fn a_key_at_rest_opens_with_its_passphrase_alone_and_is_never_replaced() {
-    let (folder, phrase) = (tempfile::tempdir().unwrap(), Phrase::generate());
+    let folder = tempfile::tempdir().unwrap();
+    let phrase = Phrase::generate();
     KeyFile::create(folder.path(), &phrase, 0, Some("caf\u{e9}")).unwrap();
     let again = KeyFile::create(folder.path(), &Phrase::generate(), 0, None);
     assert!(matches!(again, Err(Error::WalletExists(_))));
@@ -93,6 +94,7 @@ fn test_keys_stay_off_real_networks() {
         Err(Error::TestKey)
     ));
     KeyFile::create(folder.path(), &Phrase::generate(), 0, None).unwrap();
+
     let parameters = Parameters {
         reserve: 1,
         ..Parameters::default()

@@ -34,6 +34,7 @@ fn a_link_survives_the_round_trip_on_its_own_network_alone() {
         PaymentLink::parse(&uri, &other),
         Err(LinkError::Network(network.id()))
     );
+
     let twice = PaymentLink::parse(&format!("{uri}&amount=99"), &network);
     assert_eq!(twice, Err(LinkError::Parameter("amount".into())));
     assert!(matches!(
@@ -66,6 +67,7 @@ fn the_committed_link_vectors_are_what_this_code_makes_and_judges() {
         ..genesis()
     })
     .unwrap();
+
     let keys = ShopKeys {
         link_keys: vec![key(0x50).address(), key(0x51).address()],
     };
@@ -99,6 +101,7 @@ fn the_committed_link_vectors_are_what_this_code_makes_and_judges() {
         good.replace("tea.example", "tee.example"),
         good.replace("orders%2F42", "orders%2F43"),
     ];
+
     let malformed = [
         good.replace("=https", "=http"),
         good.replace("tea.example", "tea.example@evil.example"),

@@ -13,7 +13,8 @@ struct Scene {
 
 impl Scene {
     fn new() -> Self {
-        let (phrase, folder) = (Phrase::generate(), tempfile::tempdir().unwrap());
+        let phrase = Phrase::generate();
+        let folder = tempfile::tempdir().unwrap();
         KeyFile::create(folder.path(), &phrase, 0, None).unwrap();
         let mut fake = Fake::new();
         fake.sender = phrase.key(0).address();
@@ -31,7 +32,8 @@ impl Scene {
 
     /// A transfer that the same key signs somewhere else.
     fn elsewhere(&self, sequence: u64, amount: u64) -> SignedTransfer {
-        let (own, recipient) = (self.phrase.key(0), key(9).address());
+        let own = self.phrase.key(0);
+        let recipient = key(9).address();
         let transfer = Transfer {
             sender: own.address(),
             sequence,
@@ -43,7 +45,8 @@ impl Scene {
     }
 
     fn assert_never_signed_twice(&self) {
-        let (ledger, mut slots) = (self.fake.ledger(), BTreeMap::new());
+        let ledger = self.fake.ledger();
+        let mut slots = BTreeMap::new();
         for transfer in ledger
             .seen
             .iter()
@@ -119,6 +122,7 @@ async fn racing_wallets_neither_share_a_slot_nor_overdraw_nor_pay_a_key_twice() 
             Err(error) => assert!(matches!(error, Error::InsufficientFunds { .. }), "{error}"),
         }
     }
+
     assert_eq!(
         scene.fake.ledger().settled.len() as u64,
         (FUNDS - RESERVE) / 100
@@ -141,6 +145,7 @@ async fn nothing_is_signed_that_could_not_settle() {
     ));
     let one_too_many = wallet.pay(payment(FUNDS - RESERVE + 1, "a")).await;
     assert!(matches!(one_too_many, Err(Error::InsufficientFunds { .. })));
+
     let together = wallet
         .pay_all(&[payment(500, "a"), payment(500, "b")], |_| {})
         .await;
@@ -152,6 +157,7 @@ async fn nothing_is_signed_that_could_not_settle() {
         })
         .await;
     assert!(matches!(dust, Err(Error::RecipientUnopened { .. })));
+
     let anothers_stake = key(8).address().stake_address();
     let burnt = wallet
         .pay_all(
@@ -230,6 +236,7 @@ async fn an_expired_receipt_is_believed_only_with_a_read_that_shows_the_slot_set
         wallet.pay(payment(100, "a")).await,
         Err(Error::Pending(_))
     ));
+
     let transfer = wallet.find("a").await.unwrap().unwrap().signed.transfer;
     scene
         .fake
@@ -260,6 +267,7 @@ async fn a_liar_cannot_keep_a_wallet_waiting_for_a_receipt_that_has_expired() {
             .settled
             .insert(transfer.slot(), transfer);
         scene.fake.ledger().pruned = true;
+
         // The liar speaks last.
         let client = scene
             .fake

@@ -218,7 +218,7 @@ impl Engine {
     }
 
     /// Asks a few validators for an account. Nothing proves their answers.
-    pub async fn look(&self, address: Address) -> Result<AccountView, Problem> {
+    pub async fn account_info(&self, address: Address) -> Result<AccountView, Problem> {
         match self.call(Call::AccountInfo(address)).await? {
             Response::AccountInfo(view) => Ok(*view),
             other => unreachable!("a look ended in {other:?}"),

@@ -103,7 +103,7 @@ pub async fn look(
     Charged(engine): Charged,
     Valid(Path(address)): Valid<Path<Address>>,
 ) -> Reply<AccountView> {
-    Ok(Json(engine.look(address).await?))
+    Ok(Json(engine.account_info(address).await?))
 }
 
 /// Fetch a receipt

@@ -21,7 +21,9 @@ use std::collections::{HashMap, HashSet};
 
 const MAX_CURSOR: usize = 4096;
 
-/// A gateway or an indexer chose `cursor`, and one that the database refused would stop its payments for good.
+/// Whether the database will take `cursor`. It comes from an untrusted gateway or indexer, and is
+/// written in the same transaction as the payments. So one that the database refused would stop
+/// those from being recorded.
 fn can_be_stored(cursor: &str) -> bool {
     cursor.len() <= MAX_CURSOR && !cursor.contains('\0')
 }
@@ -91,7 +93,8 @@ impl Books {
         let (mut payments, mut stored) = (Vec::new(), Vec::new());
         for mut bundle in bundles {
             let id = write.totals.payments + 1;
-            // The batch's time of issue, so that our own outage makes nobody late.
+            // A payment is dated by its batch, and not by when we learnt of it. Otherwise an outage
+            // of this service would make punctual payers late.
             let made_at = bundle.certificate.header.issued.min(write.now);
             bundle.inclusions.retain(|inclusion| {
                 let Counted { payment, is_dust } =

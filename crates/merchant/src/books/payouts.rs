@@ -170,7 +170,8 @@ impl Books {
         let mut treasury: Treasury = sql::only(&mut inner.db).await?;
         let stored = treasury.clone();
 
-        // It never goes back, so an instance whose clock is behind cannot start a day twice.
+        // The day only moves forward. Otherwise an instance whose clock is behind could reset the
+        // daily limit a second time.
         if treasury.day < inner.now / DAY_MS {
             treasury.day = inner.now / DAY_MS;
             treasury.spent_today = 0;
@@ -383,7 +384,8 @@ impl PayoutWrite<'_> {
         let changes: Vec<_> = self.changes.into_values().collect();
         count_refunds(&mut self.inner, &changes).await?;
 
-        // A payout that has lost its slot must let go of it before the winner's row takes it.
+        // Two rows cannot have one sequence number. So a payout that has lost its slot is written
+        // before the one that won it.
         let mut payouts: Vec<_> = changes.into_iter().map(|change| change.latest).collect();
         payouts.sort_by_key(|payout| payout.sequence);
         sql::put(&mut self.inner.db, &payouts).await?;

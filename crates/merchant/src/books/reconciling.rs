@@ -3,10 +3,11 @@
 //! A read gives only a sum: all that the account was ever credited. Payments keep arriving while it is
 //! under way, so it bounds what the books lack from two sides.
 //!
-//! - What they still cannot explain some time *after* the read is certainly missing. New payments make
-//!   this look smaller, so in a busy shop it can be zero although a payment is lost.
-//! - They lacked at most what they could not explain *before* the read. Payments in flight make this look
-//!   larger. When it is zero, the books are proved whole.
+//! - Whatever of that sum the books still cannot explain some time *after* the read is certainly
+//!   missing. New payments hide this shortfall, so in a busy shop it can be zero although a payment
+//!   is lost.
+//! - The books lacked at most what they could not explain *before* the read. Payments in flight
+//!   inflate this bound. When it is zero, the books are proved complete.
 //!
 //! The books are *in doubt* from when money goes missing, or the feed admits a gap, until they are proved
 //! whole. Meanwhile an invoice is held open if what they lack could have paid it. So neither an outage nor

@@ -113,7 +113,7 @@ struct Conditions {
 impl Conditions {
     /// The placeholder for `value`.
     fn bind(&mut self, value: impl Into<Value>) -> String {
-        // PostgreSQL would call a NUL an error of its own.
+        // PostgreSQL refuses a NUL in text, which would turn "nothing found" into a database error.
         self.values.push(match value.into() {
             Value::String(text) => text.replace('\0', "\u{fffd}").into(),
             number => number,

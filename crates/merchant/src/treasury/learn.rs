@@ -15,7 +15,8 @@ use lantern_protocol::{
 use std::{future::pending, ops::Range, time::Duration};
 use tokio::time::sleep;
 
-/// An honest indexer's pages hold at least this many transfers on average. A liar could otherwise page for ever.
+/// An honest indexer's pages hold at least this many transfers on average. That bounds how many are
+/// asked for, since a Byzantine one could send empty pages for ever.
 const LEAST_IN_A_PAGE: u64 = 10;
 
 /// How long indexers are asked before gateways are too. An indexer gives every payout its own receipt, where a

@@ -55,7 +55,8 @@ async fn requests(
 ) -> (bool, Vec<Request>) {
     let began = Instant::now();
     let log = RefCell::new(Vec::new());
-    let (log_ref, answer) = (&log, &answer);
+    let log_ref = &log;
+    let answer = &answer;
     let attempt = |gateway: Gateway| async move {
         let place = vector()
             .iter()

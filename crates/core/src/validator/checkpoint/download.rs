@@ -78,7 +78,7 @@ impl Download {
             .fetchers
             .iter()
             .filter(|fetcher| fetcher.is_prompt(now));
-        let disk_pressure = fetches_at_once(replica, MAX_DOWNLOADS)
+        let free_fetches = fetches_at_once(replica, MAX_DOWNLOADS)
             .saturating_sub(prompt.count() + self.storing.len());
         let claimed: BTreeSet<_> = self.fetchers.iter().flat_map(Fetcher::claimed).collect();
         let is_unclaimed = |name: &&Digest| !claimed.contains(name) && !self.storing.contains(name);
@@ -86,7 +86,7 @@ impl Download {
             .missing
             .iter()
             .filter(is_unclaimed)
-            .take(disk_pressure)
+            .take(free_fetches)
             .copied()
             .collect();
 

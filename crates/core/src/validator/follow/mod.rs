@@ -202,8 +202,8 @@ impl Follower {
             .iter()
             .filter(|peer| peer.fetcher.is_prompt(now))
             .count();
-        let mut disk_pressure = fetches_at_once(replica, MAX_FETCHES).saturating_sub(under_way);
-        if disk_pressure == 0 || !self.peers.iter().any(is_due) {
+        let mut free_fetches = fetches_at_once(replica, MAX_FETCHES).saturating_sub(under_way);
+        if free_fetches == 0 || !self.peers.iter().any(is_due) {
             return;
         }
 
@@ -226,8 +226,8 @@ impl Follower {
             if is_due(self.peer(peer)) && self.fetch_from(replica, net, peer, binding) {
                 claimed.extend(self.peer(peer).claimed());
                 claimed_promptly.extend(self.peer(peer).claimed());
-                disk_pressure -= 1;
-                if disk_pressure == 0 {
+                free_fetches -= 1;
+                if free_fetches == 0 {
                     break;
                 }
             }
