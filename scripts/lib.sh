@@ -15,10 +15,18 @@ apt_install() {
   "${as_root[@]}" env DEBIAN_FRONTEND=noninteractive apt-get install -y -qq "$@" >/dev/null
 }
 
-# Prints a port that nothing listens on, below those that the kernel hands out by itself.
+# Prints a port that nothing listens on. It lies outside the range from which the kernel gives ports to outgoing
+# connections, if that leaves room.
 free_port() {
-  local port
-  while port=$((20000 + RANDOM % 10000)) && (: <"/dev/tcp/127.0.0.1/$port") 2>/dev/null; do :; done
+  local port low=32768 high=60999 first=20000 count=10000
+  [ ! -r /proc/sys/net/ipv4/ip_local_port_range ] || read -r low high <<<"$(</proc/sys/net/ipv4/ip_local_port_range)"
+  if ((low >= 14000)); then
+    first=10000 count=$((low - 10000))
+  elif ((high <= 61535)); then
+    first=$((high + 1)) count=$((65535 - high))
+  fi
+
+  while port=$((first + RANDOM % count)) && (: <"/dev/tcp/127.0.0.1/$port") 2>/dev/null; do :; done
   echo "$port"
 }
 

@@ -1,10 +1,10 @@
-// Runs the README's examples on the built package, and does what they ask of the reader.
+// Runs the README's examples on the package as a user installs it, and does what they ask of the reader.
 
 import assert from "node:assert/strict";
-import { spawn } from "node:child_process";
+import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdirSync, readFileSync, symlinkSync, writeFileSync } from "node:fs";
-import { join } from "node:path";
+import { cpSync, existsSync, readFileSync, writeFileSync } from "node:fs";
+import { basename, join } from "node:path";
 import { createInterface } from "node:readline";
 import { test } from "node:test";
 import { fileURLToPath } from "node:url";
@@ -12,13 +12,31 @@ import { localnet } from "../support/localnet.ts";
 
 const PACKAGE = fileURLToPath(new URL("../..", import.meta.url));
 
+/** Packs a copy of the sources in which nothing was ever installed or built, and installs that in `project`. */
+function installFreshPack(project: string) {
+  const clone = join(project, "clone");
+  const sources = join(clone, "sdk/typescript");
+  const isSource = (path: string) => !["node_modules", "dist", "LICENSE"].includes(basename(path));
+  cpSync(PACKAGE, sources, { recursive: true, filter: isSource });
+  cpSync(join(PACKAGE, "../../LICENSE"), join(clone, "LICENSE"));
+
+  const npm = (cwd: string, ...words: string[]) =>
+    execFileSync("npm", [...words, "--loglevel=error", "--prefer-offline"], { cwd, encoding: "utf8" });
+  const tarball = npm(sources, "pack").trim().split("\n").at(-1)!;
+  writeFileSync(join(project, "package.json"), "{}");
+  npm(project, "install", "--no-audit", "--no-fund", join(sources, tarball));
+
+  for (const file of ["LICENSE", "README.md", "dist/index.d.ts", "dist/browser.js"]) {
+    assert.ok(existsSync(join(project, "node_modules/lantern-pay", file)), `the package lacks ${file}`);
+  }
+}
+
 test("the README's examples print what it says", async (t) => {
   const { cwd, gateways, indexers, lantern } = await localnet(t, "--reserve", "0.01", "--indexer");
   const blocks = readFileSync(join(PACKAGE, "README.md"), "utf8").matchAll(/^```js\n(.*?)^```/gms);
   const program = [...blocks].map(([, code]) => code).join("\n");
   writeFileSync(join(cwd, "example.mjs"), program);
-  mkdirSync(join(cwd, "node_modules"));
-  symlinkSync(PACKAGE, join(cwd, "node_modules/lantern-pay"));
+  installFreshPack(cwd);
 
   const env = { ...process.env, GATEWAY: gateways[0], INDEXER: indexers![0] };
   const example = spawn(process.execPath, ["example.mjs"], {

@@ -1,0 +1,12 @@
+# Debian with the package installed. `scripts/package` builds it, in a folder that holds the package.
+# The base must be no older than the system that built the package, whose C library the binary needs.
+ARG BASE=debian:bookworm
+FROM $BASE
+
+COPY lantern-pay_*.deb /tmp/
+RUN apt-get update && apt-get install -y --no-install-recommends /tmp/lantern-pay_*.deb && rm -r /tmp/lantern-pay_*.deb /var/lib/apt/lists/*
+
+USER lantern
+WORKDIR /var/lib/lantern
+ENTRYPOINT ["lantern"]
+CMD ["--help"]
