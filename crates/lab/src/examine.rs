@@ -6,13 +6,14 @@
 mod forger;
 mod payer;
 mod pocket;
+mod services;
 mod subscriber;
 mod voter;
 
 use crate::{
     line::{Line, lock},
     measure::{Clock, Micros, SECOND, Timeline, unix_ms},
-    summary::{LoadSummary, Summary},
+    summary::{LoadSummary, ServicesSummary, Summary},
     testnet::{Conduct, Files, Spec},
     traffic::{Mix, Shard},
     wallets::{self, Wallet},
@@ -28,6 +29,7 @@ use lantern_protocol::{
 };
 use serde::Serialize;
 use serde_json::Value;
+use services::Services;
 use std::{
     collections::{BTreeMap, BTreeSet},
     path::PathBuf,
@@ -65,6 +67,12 @@ pub struct Args {
     /// How long the load lasts. What was withheld is delivered after that.
     #[arg(long)]
     seconds: u64,
+    /// Also run an indexer and a merchant service, and write their summary here.
+    #[arg(long, value_name = "FILE")]
+    services: Option<PathBuf>,
+    /// The `lantern` binary that those come back as, after they are killed.
+    #[arg(long, value_name = "BINARY", requires = "services")]
+    upgrade_to: Option<PathBuf>,
     /// The summary to write, for `merge`.
     #[arg(long)]
     out: PathBuf,
@@ -120,7 +128,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     let files = Files::open(&args.dir)?;
     let examiner = Examiner {
         folder: files.client_folder(args.shard as u16)?,
-        spec: files.spec,
+        spec: files.spec.clone(),
         shard: Shard {
             index: args.shard,
             count: args.shards,
@@ -128,7 +136,14 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         clock: Clock::starting_at_second(args.start_at)?,
         span: args.seconds * SECOND,
     };
-    let (summary, checks) = examiner.examine().await?;
+    let services = args.services.is_some().then_some(Services {
+        files,
+        upgrade_to: args.upgrade_to,
+    });
+    let (summary, checks, served) = examiner.examine(services).await?;
+    if let Some((served, path)) = served.zip(args.services) {
+        Summary::Services(served).save(&path)?;
+    }
     println!("{checks}");
     Summary::Load(Box::new(summary)).save(&args.out)?;
     Ok(ExitCode::SUCCESS)
@@ -138,21 +153,36 @@ impl Examiner {
     /// Examines on a thread of its own, beside a load in the same process.
     pub fn spawn(self) -> impl Future<Output = Result<(LoadSummary, Value)>> {
         let runtime = tokio::runtime::Handle::current();
-        let examining = tokio::task::spawn_blocking(move || runtime.block_on(self.examine()));
-        async { examining.await? }
+        let examining = tokio::task::spawn_blocking(move || runtime.block_on(self.examine(None)));
+        async {
+            let (summary, checks, _) = examining.await??;
+            Ok((summary, checks))
+        }
     }
 
-    /// Returns the shard's summary, and how each check fared.
-    async fn examine(self) -> Result<(LoadSummary, Value)> {
+    /// Returns the shard's summary, how each check fared, and what became of the `services`.
+    async fn examine(
+        self,
+        services: Option<Services>,
+    ) -> Result<(LoadSummary, Value, Option<ServicesSummary>)> {
         let folder = self.folder.clone();
         let exam = Arc::new(Exam::new(self)?);
-        exam.clock.reach(0).await;
-        let has_ended = tokio::select! {
-            () = exam.run_clients(&folder) => true,
-            () = exam.clock.reach(exam.span + LAST_PATIENCE) => false,
+        let clients = async {
+            exam.clock.reach(0).await;
+            let has_ended = tokio::select! {
+                () = exam.run_clients(&folder) => true,
+                () = exam.clock.reach(exam.span + LAST_PATIENCE) => false,
+            };
+            let name = "the clients end within 3 minutes of the load";
+            exam.check(name, has_ended, || "some were stopped".into());
         };
-        let name = "the clients end within 3 minutes of the load";
-        exam.check(name, has_ended, || "some were stopped".into());
+        let served = if let Some(services) = services {
+            Some(services.examine(&exam, clients).await?)
+        } else {
+            clients.await;
+            None
+        };
+
         // The tasks of clients that were stopped let go of it a moment later.
         while Arc::strong_count(&exam) > 1 {
             tokio::task::yield_now().await;
@@ -187,7 +217,7 @@ impl Examiner {
             checked: checker.into_inner()?.finish(),
             violations: checks.into_iter().flat_map(told).collect(),
         };
-        Ok((summary, fared))
+        Ok((summary, fared, served))
     }
 }
 

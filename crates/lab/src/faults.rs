@@ -58,6 +58,8 @@ pub enum Fault {
     Starve,
     /// It reaches only the nodes that are partitioned at the same time. What it sends to the rest arrives afterwards.
     Partition,
+    /// It is killed, and started again as another build.
+    Upgrade,
     /// Its machine loses power, and with it every write that was not synced.
     PowerCut,
     /// Its machine's disk does only so many operations a second.
@@ -291,7 +293,7 @@ impl Fault {
 
     /// Whether the node is killed first, and started again in the end.
     pub fn kills(self) -> bool {
-        matches!(self, Self::Kill | Self::Backup) || self.loses_data()
+        matches!(self, Self::Kill | Self::Backup | Self::Upgrade) || self.loses_data()
     }
 
     /// Whether a validator loses something that it had synced, and so must recover.

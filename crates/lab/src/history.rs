@@ -71,6 +71,8 @@ pub async fn run(Args { bench, clickhouse }: Args, json: bool) -> Result<ExitCod
 pub struct Indexer {
     process: Option<Process>,
     command: Vec<OsString>,
+    /// The binary that it comes back as after the kill, if another.
+    upgrade_to: Option<PathBuf>,
     log: PathBuf,
     url: String,
     http: reqwest::Client,
@@ -118,6 +120,7 @@ impl Indexer {
         let mut indexer = Self {
             process: None,
             command,
+            upgrade_to: None,
             log: logs.join("indexer.log"),
             url: format!("http://{address}"),
             http: reqwest::Client::builder().no_proxy().build()?,
@@ -129,6 +132,12 @@ impl Indexer {
             .wait_for("start", |status| status.settled.is_some())
             .await?;
         Ok(indexer)
+    }
+
+    /// Has it come back from the kill as `binary`, if one is given.
+    pub fn upgrading_to(mut self, binary: Option<&Path>) -> Self {
+        self.upgrade_to = binary.map(Path::to_owned);
+        self
     }
 
     fn revive(&mut self) -> Result<()> {
@@ -203,6 +212,9 @@ impl Indexer {
         eprintln!("{:8}killing the indexer", "");
         self.kill();
         sleep(DOWN).await;
+        if let Some(binary) = self.upgrade_to.take() {
+            self.command[0] = binary.into();
+        }
         self.revive()?;
 
         self.wait_for("answer again", |status| status.transfers > 0)
@@ -264,6 +276,11 @@ impl Trial {
 
     /// Judges the indexer, once the network has settled. The validators must still be running.
     pub async fn end(self) -> Result<Findings> {
+        self.end_with(|_| {}).await
+    }
+
+    /// The same, and shows each row of the database to `visit`.
+    pub async fn end_with(self, mut visit: impl FnMut(&Transfer)) -> Result<Findings> {
         let Kill {
             mut indexer,
             at,
@@ -293,6 +310,7 @@ impl Trial {
             .map(|account| (account, 0))
             .collect();
         let read = indexer.database.each_transfer(|transfer| {
+            visit(transfer);
             stored.push(self.probes.hash(transfer));
             let other = Some(transfer.recipient).filter(|&recipient| recipient != transfer.sender);
             for account in other.into_iter().chain([transfer.sender]) {

@@ -73,6 +73,8 @@ pub struct Clients {
     pub loads: u16,
     /// The gateway beside which one more shard examines, and sends none of its share of the rate.
     pub examiner: Option<u16>,
+    /// Whether the examiner runs an indexer and a merchant service too. Only on many machines.
+    pub services: bool,
     /// The gateway beside which an outsider audits the supply. Only on many machines.
     pub auditor: Option<u16>,
     /// How many gateways, numbered in a row, make a region. A load's wallets then prefer all of their own region's.
@@ -213,6 +215,7 @@ impl Default for Clients {
         Self {
             loads: 1,
             examiner: None,
+            services: false,
             auditor: None,
             region: None,
             away: Vec::new(),

@@ -52,6 +52,15 @@ pub struct StateSummary {
     pub ledgers: Vec<(ValidatorId, Ledger)>,
 }
 
+/// What became of the indexer and the merchant service that ran beside the examiner.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct ServicesSummary {
+    /// The keys that they add to the result, as JSON.
+    pub figures: String,
+    /// What the indexer's rows add to the opening ledger.
+    pub indexed: Ledger,
+}
+
 /// One file of a run's results.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub enum Summary {
@@ -63,6 +72,8 @@ pub enum Summary {
     Floor(FloorSummary),
     /// From `lantern-lab audit`.
     Audits(Vec<Audit>),
+    /// From `lantern-lab examine --services`.
+    Services(ServicesSummary),
 }
 
 impl LoadSummary {

@@ -133,3 +133,32 @@ fn the_examining_clients_find_nothing_wrong_across_a_lost_disk() {
         "it tested none"
     );
 }
+
+#[test]
+fn the_examiner_holds_an_indexer_and_a_merchant_to_the_ledger() {
+    let (_alone, folder) = (alone(), tempfile::tempdir().unwrap());
+    let folder = folder.path();
+    let host = HOSTS[0];
+    let port = lantern_net::reserve_ports(16).unwrap();
+    let network = format!("--validators 4 --wallets 5000 --seed 1 --port {port}");
+    let hosts = format!("--validator-hosts {host} --gateway-hosts {host} --host {host}");
+    succeed(
+        folder,
+        &format!("prepare {network} {hosts} --dir net --cache cache"),
+    );
+    let _up = Running(lab(folder, "up --dir net").spawn().unwrap());
+    succeed(folder, "ready --dir net");
+
+    let start = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 5;
+    let run = format!("--dir net --start-at {start} --seconds 4 --shard 0 --shards 1");
+    succeed(
+        folder,
+        &format!("examine {run} --services services --out load"),
+    );
+    succeed(folder, "state --dir net --out state");
+
+    let result = succeed(folder, "merge --cache cache --out out load state services");
+    assert_clean(&result, 0);
+    assert_eq!(result["merchant"]["paid"], 400);
+    assert!(result["indexer"]["indexed"].as_u64() > Some(400));
+}

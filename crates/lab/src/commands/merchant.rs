@@ -7,18 +7,20 @@
 mod audit;
 mod shop;
 
+pub use audit::Report;
+pub use shop::{Customers, Shop};
+
 use crate::{
     grants::Grants,
     measure::{Clock, Micros, SECOND},
     testnet::{Files, HOST, Process, Scratch, Shape, Spec, Usage, lantern},
     traffic::{Act, Row},
-    wallets,
+    wallets::{self, Wallet},
 };
 use anyhow::{Context, Result};
-use audit::Report;
 use lantern_client::Client;
 use lantern_merchant::{Config, Endpoint};
-use shop::Shop;
+use lantern_protocol::Address;
 use std::{
     fs,
     net::Ipv4Addr,
@@ -27,7 +29,7 @@ use std::{
     sync::Arc,
     time::Duration,
 };
-use tokio::{net::TcpListener, task::JoinSet, time::timeout};
+use tokio::{net::TcpListener, task::JoinSet};
 
 /// How long a customer looks at an invoice before paying it.
 const LEAD: Micros = 2 * SECOND;
@@ -67,10 +69,13 @@ impl Args {
         let folder = host.files.folder()?;
         let client = Client::new(folder.network, &folder.peers.gateways)?.with_timeout(PATIENCE);
 
-        let (config, hooks) = self.configure(&host.files).await?;
+        let wallets = self.shape.funds.wallets;
+        // The first wallet that starts empty.
+        let account = wallets::key(wallets).address();
+        let (config, hooks) = configure(&host.files, account, self.postgres.clone()).await?;
         let mut service = Some(self.start(&host.files.root)?);
         let shop = Arc::new(
-            Shop::open(client, config, self.shape.funds.wallets)
+            Shop::open(client, config, Box::new(InTurn { wallets }))
                 .await
                 .context("see merchant.log")?,
         );
@@ -79,7 +84,7 @@ impl Args {
         listeners.spawn(shop.clone().subscribe());
 
         let (_, cpu_ms) = tokio::join!(
-            self.sell(&shop),
+            shop.sell_for(self.rate, self.seconds),
             self.kill(shop.clock, &mut service, &host.files.root)
         );
         let cpu_ms = cpu_ms?;
@@ -125,45 +130,8 @@ impl Args {
             .granting(grants))
     }
 
-    /// Writes `merchant.toml`, and returns it with the socket that its webhooks go to.
-    async fn configure(&self, files: &Files) -> Result<(Config, TcpListener)> {
-        let hooks = TcpListener::bind((HOST, 0)).await?;
-        // The first wallet that starts empty.
-        let account = wallets::key(self.shape.funds.wallets).address();
-        let usual = Config::new(
-            "lab".into(),
-            "network".into(),
-            account,
-            (Ipv4Addr::LOCALHOST, lantern_net::reserve_ports(1)?).into(),
-        );
-        let config = Config {
-            webhook: Some(Endpoint::new(format!("http://{}", hooks.local_addr()?))),
-            database: self.postgres.clone().unwrap_or(usual.database.clone()),
-            ..usual
-        };
-        fs::write(files.root.join("merchant.toml"), toml::to_string(&config)?)?;
-        Ok((config, hooks))
-    }
-
     fn start(&self, root: &Path) -> Result<Process> {
-        let command = [
-            lantern()?.into(),
-            "merchant".into(),
-            "--config".into(),
-            root.join("merchant.toml").into(),
-        ];
-        Process::start(&command, &self.out.join("logs/merchant.log"))
-    }
-
-    /// Places every order on time, whatever became of those before, and waits until all are paid.
-    async fn sell(&self, shop: &Arc<Shop>) {
-        let (orders, mut sales) = (self.rate * self.seconds, JoinSet::new());
-        for order in 0..orders {
-            let opens = order * SECOND / self.rate;
-            shop.clock.reach(opens).await;
-            sales.spawn(shop.clone().sell(order, opens + LEAD));
-        }
-        timeout(PATIENCE, shop.heard_of(orders)).await.ok();
+        start(lantern()?, root, &self.out.join("logs"))
     }
 
     /// Kills and restarts the service. Returns the processor time of the lives that it ended.
@@ -180,6 +148,50 @@ impl Args {
         }
         Ok(cpu_ms)
     }
+}
+
+/// Customers who pay in turn, from the first of so many wallets.
+struct InTurn {
+    wallets: u64,
+}
+
+impl Customers for InTurn {
+    fn payer(&self, order: u64) -> (Wallet, u64) {
+        (order % self.wallets, order / self.wallets)
+    }
+}
+
+/// Writes `merchant.toml` for the shop with `account`, and returns it with the socket that its webhooks go to.
+pub async fn configure(
+    files: &Files,
+    account: Address,
+    postgres: Option<String>,
+) -> Result<(Config, TcpListener)> {
+    let hooks = TcpListener::bind((HOST, 0)).await?;
+    let usual = Config::new(
+        "lab".into(),
+        "network".into(),
+        account,
+        (Ipv4Addr::LOCALHOST, lantern_net::reserve_ports(1)?).into(),
+    );
+    let config = Config {
+        webhook: Some(Endpoint::new(format!("http://{}", hooks.local_addr()?))),
+        database: postgres.unwrap_or(usual.database.clone()),
+        ..usual
+    };
+    fs::write(files.root.join("merchant.toml"), toml::to_string(&config)?)?;
+    Ok((config, hooks))
+}
+
+/// Has the binary `lantern` run the service that is configured in `root`.
+pub fn start(lantern: PathBuf, root: &Path, logs: &Path) -> Result<Process> {
+    let command = [
+        lantern.into(),
+        "merchant".into(),
+        "--config".into(),
+        root.join("merchant.toml").into(),
+    ];
+    Process::start(&command, &logs.join("merchant.log"))
 }
 
 fn used_ms(service: &Option<Process>) -> u64 {

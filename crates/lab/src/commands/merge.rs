@@ -6,11 +6,14 @@ use crate::{
     floor,
     report::Report,
     scenario::{Changes, Scenario},
-    summary::{StateSummary, Summary},
-    testnet::{Node, Note, Scratch},
+    summary::{ServicesSummary, StateSummary, Summary},
+    testnet::{Node, Note, Scratch, opening_ledger},
+    wallets::Opening,
 };
 use anyhow::{Context, Result};
 use clap::ValueEnum;
+use lantern_checker::Comparison;
+use serde_json::Value;
 use std::{path::PathBuf, process::ExitCode};
 
 /// The arguments of `merge`.
@@ -41,12 +44,14 @@ pub fn run(args: Args, json: bool) -> Result<ExitCode> {
     let mut states = Vec::new();
     let mut floors = Vec::new();
     let mut audits = Vec::new();
+    let mut services = None;
     for path in &args.summaries {
         match Summary::load(path)? {
             Summary::Load(load) => loads.push(*load),
             Summary::State(state) => states.push(state),
             Summary::Floor(floor) => floors.push(floor),
             Summary::Audits(more) => audits.extend(more),
+            Summary::Services(summary) => services = Some(summary),
         }
     }
     let first = loads.first().context("there is no summary of a load")?;
@@ -83,7 +88,10 @@ pub fn run(args: Args, json: bool) -> Result<ExitCode> {
     });
     let scratch = Scratch::create(&args.out)?;
     let opening = first.spec.opening(&args.cache, scratch.path())?;
-    let mut report = Report::new(loads, states, &opening)?;
+    let services = services
+        .map(|services| judge_services(&services, &opening, first.comparison, &mut states))
+        .transpose()?;
+    let mut report = Report::new(loads, states, &opening)?.with(services.unwrap_or_default());
     if !floors.is_empty() {
         report = report.above(floor::Figures::new(&floors)?);
     }
@@ -94,6 +102,26 @@ pub fn run(args: Args, json: bool) -> Result<ExitCode> {
         report = report.judged(&scenario.limits, args.changes.capacity)?;
     }
     report.publish(&args.out, json)
+}
+
+/// Notes a failure in the last of `states`, unless the indexer's rows explain a validator's ledger. Returns the services' figures.
+fn judge_services(
+    services: &ServicesSummary,
+    opening: &Opening,
+    comparison: Comparison,
+    states: &mut [StateSummary],
+) -> Result<Value> {
+    let mut replayed = opening_ledger(opening, comparison)?;
+    replayed.absorb(&services.indexed);
+
+    // Whether the validators agree with each other is for the checker to say.
+    let mut ledgers = states.iter().flat_map(|state| &state.ledgers);
+    if !ledgers.any(|(_, ledger)| *ledger == replayed) {
+        let failure = "the indexer's transfers add up to no honest validator's ledger";
+        let state = states.last_mut().expect("`run` has added one");
+        state.notes.push(Note::Failure(failure.into()));
+    }
+    Ok(serde_json::from_str(&services.figures)?)
 }
 
 /// The beginning and end of `episode`, timed from the start of the run.

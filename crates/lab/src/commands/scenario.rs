@@ -4,6 +4,7 @@ mod steps;
 
 use super::bench;
 use crate::{
+    faults::Fault,
     measure::SECOND,
     report::round,
     scenario::{Changes, Overload, Scenario},
@@ -73,10 +74,12 @@ pub async fn run(args: Args, json: bool) -> Result<ExitCode> {
         return Ok(ExitCode::SUCCESS);
     };
 
-    let strikes_machines = plan.iter().any(|episode| episode.fault.strikes_machine());
+    let needs_machines = plan
+        .iter()
+        .any(|episode| episode.fault.strikes_machine() || episode.fault == Fault::Upgrade);
     ensure!(
-        !strikes_machines && scenario.clients.auditor.is_none(),
-        "faults of whole machines, and an auditor, need many machines: see --steps"
+        !needs_machines && scenario.clients.auditor.is_none() && !scenario.clients.services,
+        "faults of whole machines, upgrades, an auditor and services need many machines: see --steps"
     );
 
     let capacity = match (changes.capacity, scenario.capacity) {

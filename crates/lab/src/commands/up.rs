@@ -27,6 +27,9 @@ pub struct Args {
     /// The load has started, and this machine lost power since. Leaves out the faults that were due before now.
     #[arg(long, requires = "start_at")]
     resume: bool,
+    /// The `lantern` binary that a scenario's `upgrade` starts, in place of the one beside the lab.
+    #[arg(long, value_name = "BINARY", requires = "scenario")]
+    upgrade_to: Option<PathBuf>,
     #[command(flatten)]
     faults: faults::Options,
     /// Take the faults, the delays and the validators' settings from this scenario.
@@ -90,6 +93,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     files.route_clients(scenario.is_some().then_some(&mut links))?;
 
     let mut host = Host::start(files, &args.logs.unwrap_or(args.dir.join("logs")))?;
+    host.next_build = args.upgrade_to;
     if let Some(clock) = clock {
         inject(&mut host, &mut links, &plan, clock, None)
             .await

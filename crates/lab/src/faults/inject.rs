@@ -116,6 +116,7 @@ impl Injector<'_> {
                 self.host.out_of_space.insert(node);
                 Ok(())
             }
+            Fault::Upgrade => self.host.upgrade(node),
             Fault::Pause => self.host.pause(node, true),
             Fault::Starve => self.host.starve(node, episode.busy_loops),
             Fault::Backup => self.host.disks.begin_copy(node),

@@ -6,7 +6,7 @@ use super::{
     disks::Disks,
     process::{self, Process, Usage},
 };
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use lantern_protocol::wire::Phase;
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -25,6 +25,10 @@ pub struct Host {
     pub disks: Disks,
     /// The nodes whose disks have been filled on purpose. They may stop, if they give that as the reason.
     pub out_of_space: BTreeSet<Node>,
+    /// The `lantern` binary that nodes can be upgraded to.
+    pub next_build: Option<PathBuf>,
+    /// The nodes that have been, with that binary.
+    upgraded: BTreeMap<Node, PathBuf>,
     /// The cores of the nodes that may not use all of the lab's.
     cores: BTreeMap<Node, Cores>,
     starving: BTreeMap<Node, BusyLoops>,
@@ -42,6 +46,8 @@ impl Host {
             files,
             monitor,
             out_of_space: BTreeSet::new(),
+            next_build: None,
+            upgraded: BTreeMap::new(),
             cores: BTreeMap::new(),
             starving: BTreeMap::new(),
             logs: logs.to_owned(),
@@ -106,6 +112,18 @@ impl Host {
         self.processes.remove(&node);
     }
 
+    /// Has `node` run the next build, whenever it starts from now on.
+    pub fn upgrade(&mut self, node: Node) -> Result<()> {
+        let binary = self.next_build.clone().context("give --upgrade-to")?;
+        ensure!(
+            process::version(&binary)? != process::version(&process::lantern()?)?,
+            "{} is the build that already runs",
+            binary.display()
+        );
+        self.upgraded.insert(node, binary);
+        Ok(())
+    }
+
     /// Freezes `node`, or lets it go on.
     pub fn pause(&self, node: Node, paused: bool) -> Result<()> {
         self.processes
@@ -168,10 +186,12 @@ impl Host {
     }
 
     fn command(&self, node: Node) -> Result<Vec<OsString>> {
+        let upgraded = self.upgraded.get(&node).cloned();
+        let lantern = upgraded.map_or_else(process::lantern, Ok)?;
         let mut command = match node {
-            Node::Gateway(_) => vec![process::lantern()?.into(), "gateway".into()],
+            Node::Gateway(_) => vec![lantern.into(), "gateway".into()],
             Node::Validator(id) => match self.files.spec.liar(id) {
-                None => vec![process::lantern()?.into(), "validator".into()],
+                None => vec![lantern.into(), "validator".into()],
                 Some(kind) => {
                     vec![
                         std::env::current_exe()?.into(),

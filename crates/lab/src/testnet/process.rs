@@ -37,6 +37,14 @@ pub fn lantern() -> Result<PathBuf> {
     Ok(path)
 }
 
+/// What `binary` says of its version and commit.
+pub fn version(binary: &Path) -> Result<Vec<u8>> {
+    let output = Command::new(binary).arg("--version").output();
+    Ok(output
+        .with_context(|| format!("running {}", binary.display()))?
+        .stdout)
+}
+
 /// Lets the lab and its children open as many sockets as the system allows them.
 pub fn raise_file_limit() {
     let maximum = getrlimit(Resource::Nofile).maximum;

@@ -1,8 +1,9 @@
 //! The shop and its customers, who use only what a real one has: the API, webhooks and a gateway.
 
+use super::{LEAD, PATIENCE};
 use crate::{
-    measure::{Clock, Micros, unix_ms},
-    wallets,
+    measure::{Clock, Micros, SECOND, unix_ms},
+    wallets::{self, Wallet},
 };
 use anyhow::{Result, ensure};
 use axum::{Json, Router, extract::State, http::HeaderMap, routing::post};
@@ -11,14 +12,19 @@ use lantern_merchant::{
     Config, Invoice,
     records::{Kind, Webhook},
 };
-use lantern_protocol::{Reference, Transfer};
+use lantern_protocol::{Receipt, Reference, Transfer};
 use serde_json::{Value, json};
 use std::{
     collections::{BTreeSet, HashMap},
     sync::{Arc, Mutex, MutexGuard},
     time::{Duration, Instant},
 };
-use tokio::{net::TcpListener, sync::Semaphore, time::sleep};
+use tokio::{
+    net::TcpListener,
+    sync::Semaphore,
+    task::JoinSet,
+    time::{sleep, timeout},
+};
 
 /// What every order costs.
 pub const PRICE: u64 = 1_250;
@@ -55,11 +61,23 @@ pub struct Sales {
     pub surprises: Vec<Kind>,
 }
 
+/// Who pays the invoices, and who is told of it.
+pub trait Customers: Send + Sync {
+    /// The wallet that pays `order`, and the sequence that it uses.
+    fn payer(&self, order: u64) -> (Wallet, u64);
+
+    /// `transfer` is about to be sent.
+    fn sent(&self, _transfer: &Transfer) {}
+
+    /// A payment that was `due` then has its receipt.
+    fn confirmed(&self, _receipt: &Receipt, _due: Micros) {}
+}
+
 pub struct Shop {
     pub clock: Clock,
     client: Client,
     config: Config,
-    wallets: u64,
+    customers: Box<dyn Customers>,
     http: reqwest::Client,
     api_connections: Semaphore,
     gateway_connections: Semaphore,
@@ -68,7 +86,11 @@ pub struct Shop {
 
 impl Shop {
     /// Waits for the service to be healthy, and starts the clock.
-    pub async fn open(client: Client, config: Config, wallets: u64) -> Result<Self> {
+    pub async fn open(
+        client: Client,
+        config: Config,
+        customers: Box<dyn Customers>,
+    ) -> Result<Self> {
         let http = reqwest::Client::builder()
             .no_proxy()
             .timeout(Duration::from_secs(60))
@@ -92,7 +114,7 @@ impl Shop {
             clock,
             client,
             config,
-            wallets,
+            customers,
             http,
             api_connections,
             gateway_connections,
@@ -100,12 +122,29 @@ impl Shop {
         })
     }
 
+    /// The same shop, in a run that has its own clock.
+    pub fn keeping_time_by(self, clock: Clock) -> Self {
+        Self { clock, ..self }
+    }
+
+    /// Places every order on time, whatever became of those before, and waits until all are paid.
+    pub async fn sell_for(self: &Arc<Self>, rate: u64, seconds: u64) {
+        let orders = rate * seconds;
+        let mut sales = JoinSet::new();
+        for order in 0..orders {
+            let opens = order * SECOND / rate;
+            self.clock.reach(opens).await;
+            sales.spawn(self.clone().sell(order, opens + LEAD));
+        }
+        timeout(PATIENCE, self.heard_of(orders)).await.ok();
+    }
+
     pub fn sales(&self) -> MutexGuard<'_, Sales> {
         self.sales.lock().expect("no holder panics")
     }
 
     /// Opens an invoice now, and has a wallet pay it when it is `due`.
-    pub async fn sell(self: Arc<Self>, order: u64, due: Micros) {
+    async fn sell(self: Arc<Self>, order: u64, due: Micros) {
         let reference = self.open_invoice(order).await.id;
         self.sales().by_invoice.insert(
             reference,
@@ -116,7 +155,8 @@ impl Shop {
             },
         );
         self.clock.reach(due).await;
-        let (key, sequence) = (wallets::key(order % self.wallets), order / self.wallets);
+        let (wallet, sequence) = self.customers.payer(order);
+        let key = wallets::key(wallet);
         let recipient = self.config.account;
         let transfer = Transfer {
             sender: key.address(),
@@ -126,12 +166,10 @@ impl Shop {
             reference,
         };
         let _connection = self.gateway_connections.acquire().await;
-        if self
-            .client
-            .pay(&transfer.sign(self.client.network(), &key))
-            .await
-            .is_ok()
-        {
+        let signed = transfer.sign(self.client.network(), &key);
+        self.customers.sent(&transfer);
+        if let Ok(receipt) = self.client.pay(&signed).await {
+            self.customers.confirmed(&receipt.into_inner(), due);
             self.sales()
                 .by_invoice
                 .entry(reference)
@@ -185,7 +223,7 @@ impl Shop {
     }
 
     /// Waits until `orders` invoices are confirmed, seen and paid.
-    pub async fn heard_of(&self, orders: u64) {
+    async fn heard_of(&self, orders: u64) {
         let is_done = |sale: &&Sale| sale.confirmed.and(sale.seen).and(sale.paid).is_some();
         while self.sales().by_invoice.values().filter(is_done).count() < orders as usize {
             sleep(10 * RETRY).await;

@@ -1,7 +1,7 @@
 //! A scenario as the commands that play it on many machines. Nothing runs them for the lab.
 
 use crate::{
-    faults::Episode,
+    faults::{Episode, Fault},
     measure::SECOND,
     scenario::{Changes, Scenario},
     testnet::Node,
@@ -75,6 +75,7 @@ impl Options {
         let shards = scenario.clients.shards();
         let (validator_hosts, gateway_hosts) = (self.validator_hosts.join(","), hosts.join(","));
         let loads = loads(scenario, plan, &hosts, seconds);
+        let upgrade = upgrade(plan);
         let machine_faults = self.machine_faults(plan, &hosts);
         Ok(format!(
             "# $ME is the machine's own name. $START is when the load begins, in seconds since 1970: the same\n\
@@ -83,7 +84,7 @@ impl Options {
              lantern-lab prepare {network} {traffic} --shards={shards} --seed={seed} \
                 --validator-hosts={validator_hosts} --gateway-hosts={gateway_hosts} --host=$ME --dir=net --cache=cache\n\
              # 2. On every machine, until step 5 has ended everywhere:\n\
-             lantern-lab up --dir=net {source} --start-at=$START --seconds={seconds} &\n\
+             lantern-lab up --dir=net {source} --start-at=$START --seconds={seconds}{upgrade} &\n\
              # 3. On every machine:\n\
              lantern-lab ready --dir=net\n\
              # 4. All at once, each on the machine that is named after it:\n\
@@ -147,6 +148,15 @@ fn source(file: &Path, changes: &Changes) -> String {
     words.join(" ")
 }
 
+/// The option that names the next build, if `plan` needs one.
+fn upgrade(plan: &[Episode]) -> &'static str {
+    if plan.iter().any(|episode| episode.fault == Fault::Upgrade) {
+        " --upgrade-to=$NEXT_BUILD"
+    } else {
+        ""
+    }
+}
+
 /// A line for each shard, and one for the auditor.
 fn loads(scenario: &Scenario, plan: &[Episode], gateway_hosts: &[String], seconds: i64) -> String {
     let clients = &scenario.clients;
@@ -167,13 +177,14 @@ fn loads(scenario: &Scenario, plan: &[Episode], gateway_hosts: &[String], second
         options.extend(near.map(|gateway| format!("--near={gateway}")));
         line("load", shard, &options.join(" "), shard)
     });
+    let services = if clients.services {
+        format!(" --services=results/services.summary{}", upgrade(plan))
+    } else {
+        String::new()
+    };
     let examiner = clients.examiner.map(|beside| {
-        line(
-            "examine",
-            clients.loads,
-            &format!("--seconds={seconds}"),
-            beside,
-        )
+        let options = format!("--seconds={seconds}{services}");
+        line("examine", clients.loads, &options, beside)
     });
     let auditor = clients.auditor.map(|beside| {
         format!(
