@@ -65,6 +65,10 @@ pub struct Round {
     vote_times: BTreeMap<ValidatorId, Duration>,
     /// How long its receipts would have taken if validators had no queues.
     pub network_delay: Duration,
+    /// When it was last sent to anyone, before a quorum had replied. Stragglers' time counts from here. After an outage,
+    /// Byzantine validators' replies complete a quorum just ahead of the last honest votes. If time counted from the
+    /// issue, it would have run out, and the whole window would be batched again.
+    asked_at: Instant,
     /// When a quorum had replied.
     quorum_at: Option<Instant>,
     /// When it last gave receipts.
@@ -108,6 +112,7 @@ impl Round {
             awaited: context.network.validators().map(awaited).collect(),
             vote_times: BTreeMap::new(),
             network_delay: Duration::ZERO,
+            asked_at: now,
             quorum_at: None,
             receipts_at: None,
             has_new_replies: false,
@@ -230,7 +235,7 @@ impl Round {
     /// Whether the runs that still wait have waited long enough.
     pub fn is_overdue(&self, context: &Context, stragglers_are_few: bool) -> bool {
         let delay_bound = Duration(context.network.parameters().delay_ms);
-        let timeout = match self.quorum_at.map(|time| time - self.issued) {
+        let timeout = match self.quorum_at.map(|time| time - self.asked_at) {
             // Honest validators have yet to reply, and would come to this batch before any other.
             None => tuning::LIFETIME,
             Some(took) if stragglers_are_few => {
@@ -238,9 +243,9 @@ impl Round {
             }
             Some(_) => delay_bound,
         };
-        self.waiting > 0
-            && !self.has_new_replies
-            && context.now >= self.issued + timeout.min(tuning::LIFETIME)
+
+        let deadline = (self.asked_at + timeout).min(self.issued + tuning::LIFETIME);
+        self.waiting > 0 && !self.has_new_replies && context.now >= deadline
     }
 
     /// Sends back the waiting runs that can no longer be covered, or `all` of them.
@@ -333,6 +338,9 @@ impl Round {
         }
 
         if !lacking.is_empty() {
+            if self.quorum_at.is_none() {
+                self.asked_at = now;
+            }
             context.ask_again(self.id, lacking.clone(), Request::Vote(self.batch.clone()));
             self.vouch(context, lacking);
         }

@@ -223,3 +223,23 @@ fn a_client_in_debt_cannot_have_another_clients_transfers_refused() {
     world.run(500);
     assert_eq!(waits_of(&world, 2).len(), 110);
 }
+
+/// The liar's useless reply and the nearer validator's vote make a quorum of replies, 100 ms before the last vote comes.
+#[test]
+fn what_was_out_for_votes_during_an_outage_is_not_batched_again_beside_a_liar() {
+    let mut world = World::new(4, 100);
+    world.round_trips[2] = 200;
+    world.cast(0..1, Role::WrongBatch);
+    world.run(1_000);
+
+    world.cast(1..3, Role::Dark);
+    world.submit(0, 1, pay(&world, 0..1_000, 1));
+    world.run(4_000);
+    set_links(&mut world, 0..1, 1..3, false);
+    world.run(4_000);
+
+    world.cast(1..3, Role::Honest);
+    set_links(&mut world, 0..1, 1..3, true);
+    world.run(1_000);
+    assert_eq!((world.confirmed.len(), batched(&world)), (1_000, 1_000));
+}
