@@ -133,7 +133,7 @@ impl Call {
     pub(super) fn cost(&self) -> u64 {
         match self {
             Self::Read(_) => cost::READ,
-            Self::AccountInfo(_) => cost::LOOK,
+            Self::AccountInfo(_) => cost::ACCOUNT_INFO,
             Self::Receipt(_) => cost::RECEIPT,
             Self::Undecided(_) => cost::UNDECIDED,
             Self::Deliver(receipt) => {

@@ -1,56 +1,57 @@
 //! Finding the receipt for a slot.
 //!
-//! A receipt proves itself, so one validator that has it is enough, and a few are asked first. That there
-//! is none is believed only from a quorum, and that it is no longer kept only from `f + 1`.
+//! A receipt proves itself, so one validator that has it is enough, and a few are asked first. A
+//! denial proves nothing. So "not settled" is believed only from a quorum, and "no longer kept"
+//! only if `f + 1` of that quorum say so.
 //!
-//! A receipt costs a validator a whole batch's hashes. So on the word of `f` or fewer that a pooled transfer is
-//! settled, as a rule only a few are asked. Otherwise one liar could set everyone to work, just when a backlog has
-//! left them no time. Only a quorum can say that a receipt has expired, so all are asked once a few others say so too.
+//! The pool also asks for a receipt when a vote says that a transfer's slot has settled. To make
+//! one, a validator hashes a whole batch, so one Byzantine voter must not be able to set the whole
+//! committee to work. While `f` or fewer have made that claim, only a few validators are asked. The
+//! rest are asked only if some of those few, other than the claimants, say that they have pruned
+//! the receipt.
 
 use super::{
     Client, Effect, Failure, Response, Ticket,
     calls::Calls,
     context::{Context, RequestId},
+    tuning::lookups as tuning,
 };
 use lantern_protocol::{
-    Bundle, Millis, Receipt, SignedTransfer, Slot, ValidatorId,
+    Bundle, Receipt, SignedTransfer, Slot, ValidatorId,
     api::Code,
     wire::{Reply, Request, RequestError},
 };
+use lantern_safety::{Duration, Instant};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-
-const FEW: usize = 2;
-const MAX_OPEN: usize = 128;
-const MAX_WAITING: usize = 8_192;
-const MAX_ASKERS: usize = 64;
-const GIVE_UP_AFTER: Millis = 5_000;
 
 /// Who wants a receipt.
 #[derive(PartialEq, Eq)]
 pub enum Asker {
-    /// A pooled transfer, whose slot is said to be settled.
+    /// A pooled transfer, whose slot a vote said is settled. The pool `insists` if more than `f`
+    /// votes did, and then every validator may be asked.
     Pool {
         insists: bool,
     },
     Caller(Ticket),
-    /// A transfer that could not be pooled, and what to tell its submitter unless the slot turns out to be its.
+    /// A transfer that could not be pooled. Its submitter gets the receipt if the slot turns out to
+    /// hold that very transfer, and otherwise this failure.
     Unpooled(Ticket, Box<SignedTransfer>, Failure),
 }
 
 #[derive(Default)]
 struct Wanted {
     askers: Vec<Asker>,
-    /// Who is said to have it.
+    /// The validators that said the slot is settled, and so should have its receipt.
     hints: Vec<ValidatorId>,
 }
 
 struct Lookup {
     slot: Slot,
-    started: Millis,
-    /// All who have been asked. Nobody else is heard.
+    started: Instant,
+    /// All who have been asked. A reply from anyone else is ignored.
     asked: BTreeSet<ValidatorId>,
     /// When more were last asked.
-    widened: Option<Millis>,
+    widened: Option<Instant>,
     receipt: Option<Box<Receipt>>,
     unsettled: BTreeSet<ValidatorId>,
     not_kept: BTreeSet<ValidatorId>,
@@ -76,7 +77,7 @@ pub struct Lookups {
 impl Default for Lookups {
     fn default() -> Self {
         Self {
-            calls: Calls::new(MAX_WAITING),
+            calls: Calls::new(tuning::MAX_WAITING),
             callers: 0,
             wanted: BTreeMap::new(),
             waiting: VecDeque::new(),
@@ -98,7 +99,7 @@ impl Lookups {
     }
 
     fn take_calls(&mut self, context: &mut Context) {
-        while self.callers < MAX_OPEN
+        while self.callers < tuning::MAX_OPEN
             && let Some((ticket, slot)) = self.calls.pop()
         {
             let asker = Asker::Caller(ticket);
@@ -114,13 +115,12 @@ impl Lookups {
     }
 
     pub fn ask(&mut self, slot: Slot, asker: Asker, hints: &[ValidatorId]) -> Result<(), Failure> {
-        let askers = self.wanted.get(&slot).map(|wanted| wanted.askers.len());
-        if askers.map_or(self.waiting.len() >= MAX_WAITING, |askers| {
-            askers >= MAX_ASKERS
-        }) {
-            return Err(Code::Overloaded.into());
+        match self.wanted.get(&slot) {
+            Some(wanted) if wanted.askers.len() < tuning::MAX_ASKERS => {}
+            None if self.waiting.len() < tuning::MAX_WAITING => self.waiting.push_back(slot),
+            _ => return Err(Code::Overloaded.into()),
         }
-        self.waiting.extend(askers.is_none().then_some(slot));
+
         let wanted = self.wanted.entry(slot).or_default();
         wanted.hints = hints.to_vec();
         if !wanted.askers.contains(&asker) {
@@ -133,10 +133,11 @@ impl Lookups {
         let Some(lookup) = self
             .open
             .get_mut(&id)
-            .filter(|it| it.asked.contains(&from) && !it.has_answered(from))
+            .filter(|lookup| lookup.asked.contains(&from) && !lookup.has_answered(from))
         else {
             return;
         };
+
         match reply {
             Reply::Receipt(receipt) if receipt.transfer().slot() == lookup.slot => {
                 lookup.receipt = Some(receipt)
@@ -152,10 +153,10 @@ impl Lookups {
     pub fn tick(
         &mut self,
         context: &mut Context,
-        round_trip: Millis,
+        round_trip: Duration,
         needs: impl Fn(Slot) -> bool,
     ) -> Vec<Found> {
-        let is_moot = |slot, wanted: &Wanted| {
+        let is_needless = |slot, wanted: &Wanted| {
             wanted
                 .askers
                 .iter()
@@ -165,16 +166,16 @@ impl Lookups {
 
         let mut found = Vec::new();
         self.open.retain(|&id, lookup| {
-            if lookup.receipt.is_none() && is_moot(lookup.slot, &self.wanted[&lookup.slot]) {
+            if lookup.receipt.is_none() && is_needless(lookup.slot, &self.wanted[&lookup.slot]) {
                 self.wanted.remove(&lookup.slot);
                 return false;
             }
 
-            let patience = (100 + 2 * round_trip).min(GIVE_UP_AFTER / 4);
-            let Some(result) = lookup.advance(context, id, &self.wanted[&lookup.slot], patience)
-            else {
+            let wait = (tuning::DISK_TIME + round_trip * 2).min(tuning::TIMEOUT / 4);
+            let Some(result) = lookup.advance(context, id, &self.wanted[&lookup.slot], wait) else {
                 return true;
             };
+
             let askers = self.wanted.remove(&lookup.slot).unwrap_or_default().askers;
             self.callers -= askers
                 .iter()
@@ -189,41 +190,44 @@ impl Lookups {
         });
 
         self.take_calls(context);
-        while self.open.len() < MAX_OPEN
+        while self.open.len() < tuning::MAX_OPEN
             && let Some(slot) = self.waiting.pop_front()
         {
-            if is_moot(slot, &self.wanted[&slot]) {
+            if is_needless(slot, &self.wanted[&slot]) {
                 self.wanted.remove(&slot);
                 continue;
             }
 
-            let hints = self.wanted[&slot].hints.clone();
-            let likely = if hints.is_empty() {
-                context.peers.prompt(context.now)
-            } else {
-                hints
-            };
-            let asked = draw(context, likely, FEW);
-            let id = context.ask(asked.clone(), Request::Receipt(slot));
-            let (unsettled, not_kept) = Default::default();
-            let (started, asked) = (context.now.0, asked.into_iter().collect());
-            self.open.insert(
-                id,
-                Lookup {
-                    slot,
-                    started,
-                    asked,
-                    widened: None,
-                    receipt: None,
-                    unsettled,
-                    not_kept,
-                },
-            );
+            self.start(context, slot);
         }
         found
     }
+
+    /// Asks a few of the validators that said the slot is settled, or else a few that are prompt.
+    fn start(&mut self, context: &mut Context, slot: Slot) {
+        let hints = self.wanted[&slot].hints.clone();
+        let likely = if hints.is_empty() {
+            context.peers.prompt(context.now)
+        } else {
+            hints
+        };
+        let asked = draw(context, likely, tuning::FIRST_FANOUT);
+        let id = context.ask(asked.clone(), Request::Receipt(slot));
+
+        let lookup = Lookup {
+            slot,
+            started: context.now,
+            asked: asked.into_iter().collect(),
+            widened: None,
+            receipt: None,
+            unsettled: BTreeSet::new(),
+            not_kept: BTreeSet::new(),
+        };
+        self.open.insert(id, lookup);
+    }
 }
 
+/// Up to `count` of `validators`, at random.
 fn draw(context: &mut Context, mut validators: Vec<ValidatorId>, count: usize) -> Vec<ValidatorId> {
     (0..count)
         .filter_map(|_| context.pick(&mut validators))
@@ -235,23 +239,27 @@ impl Lookup {
         self.unsettled.contains(&validator) || self.not_kept.contains(&validator)
     }
 
+    /// Returns the result, if the lookup has ended. Otherwise asks more validators, once those
+    /// asked have all denied it or have had the time to `wait`.
     fn advance(
         &mut self,
         context: &mut Context,
         id: RequestId,
         wanted: &Wanted,
-        patience: Millis,
+        wait: Duration,
     ) -> Option<Result<Box<Receipt>, Code>> {
         if let Some(receipt) = self.receipt.take() {
             return Some(Ok(receipt));
         }
+
+        // A quorum of denials ends it, once the others have had their chance to show a receipt.
         let all_answered = self
             .asked
             .iter()
             .all(|&validator| self.has_answered(validator));
-        let impatient = context.now.0 >= self.widened.unwrap_or(self.started) + patience;
-        let quorum = self.unsettled.len() + self.not_kept.len() >= context.network.quorum();
-        if quorum && (all_answered || impatient) {
+        let has_waited = context.now >= self.widened.unwrap_or(self.started) + wait;
+        let has_quorum = self.unsettled.len() + self.not_kept.len() >= context.network.quorum();
+        if has_quorum && (all_answered || has_waited) {
             let expired = self.not_kept.len() > context.network.faults();
             return Some(Err(if expired {
                 Code::ReceiptExpired
@@ -259,31 +267,35 @@ impl Lookup {
                 Code::NotFound
             }));
         }
-        if context.now.0 >= self.started + GIVE_UP_AFTER {
+
+        if context.now >= self.started + tuning::TIMEOUT {
             return Some(Err(Code::Unavailable));
         }
-        let is_borne_out = self
+
+        // A claim that may come from Byzantine validators alone widens the search only once.
+        let is_corroborated = self
             .not_kept
             .iter()
-            .filter(|it| !wanted.hints.contains(it))
+            .filter(|peer| !wanted.hints.contains(peer))
             .count()
-            >= FEW;
-        let is_hearsay = wanted.askers == [Asker::Pool { insists: false }] && !is_borne_out;
-        if is_hearsay && self.widened.is_some() && (impatient || all_answered) {
+            >= tuning::FIRST_FANOUT;
+        let is_unconfirmed = wanted.askers == [Asker::Pool { insists: false }] && !is_corroborated;
+        if is_unconfirmed && self.widened.is_some() && (has_waited || all_answered) {
             return Some(Err(Code::Unavailable));
         }
-        if impatient || (all_answered && self.widened.is_none()) {
+
+        if has_waited || (all_answered && self.widened.is_none()) {
             let silent = context
                 .peers
                 .up()
                 .filter(|&validator| !self.has_answered(validator))
                 .collect();
-            let more = if is_hearsay {
-                draw(context, silent, 2 * FEW - self.asked.len())
+            let more = if is_unconfirmed {
+                draw(context, silent, 2 * tuning::FIRST_FANOUT - self.asked.len())
             } else {
                 silent
             };
-            self.widened = Some(context.now.0);
+            self.widened = Some(context.now);
             self.asked.extend(&more);
             context.ask_again(id, more, Request::Receipt(self.slot));
         }

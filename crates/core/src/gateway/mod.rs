@@ -169,7 +169,7 @@ impl Gateway {
             busy.then_some(now + tuning::TICK),
             self.submit.next_batch(&self.context),
             siblings.deadline(),
-            self.feed.deadline().map(Instant),
+            self.feed.deadline(),
         ];
 
         let first = due
@@ -266,7 +266,9 @@ impl Gateway {
                     .deliver(context, client, ticket, receipt.into_inner())
             }
             Call::Receipt(slot) => self.submit.lookups.call(context, client, ticket, slot),
-            Call::AccountInfo(address) => self.quorum_calls.look(context, client, ticket, address),
+            Call::AccountInfo(address) => self
+                .quorum_calls
+                .account_info(context, client, ticket, address),
             Call::Read(query) => self.reads.call(context, client, query, ticket),
             Call::Undecided(query) => self.quorum_calls.undecided(context, client, ticket, query),
         }
@@ -289,8 +291,8 @@ impl Gateway {
             }
             reply if self.feed.awaits(from, id) => self.feed.hear(context, from, id, reply),
             reply if self.reads.awaits(id) => {
-                for subscriber in self.reads.hear(context, from, id, reply) {
-                    self.feed.met(context, subscriber, from);
+                for audit in self.reads.hear(context, from, id, reply) {
+                    self.feed.audit_answered(context, audit, from);
                 }
             }
             reply => self.submit.hear(context, from, id, reply),

@@ -1,48 +1,34 @@
-//! Questions that take one round: deliveries, looks, and pages of undecided transfers.
+//! Quorum calls: requests that go to many validators, and end once enough have replied. They are
+//! deliveries of receipts, requests for account information, and pages of undecided transfers.
 //!
-//! Each keeps one fitting reply from each validator, asks the silent ones again, and ends with enough.
-//! A request or a reply can be hundreds of kilobytes long, so both are charged to the client who asked.
+//! A call keeps one matching reply from each validator, and asks the silent ones again. A request
+//! or a reply can be hundreds of kilobytes long, so both are charged to the client who asked.
 //!
-//! A list of undecided transfers is as slow as a read, and in a backlog that is longer than a caller can be kept
-//! waiting. One that began again each time would never end. So it goes on without its caller, and answers whoever asks
-//! again with the same nonce.
+//! A list of undecided transfers is as slow as a read, and in a backlog that is longer than a
+//! caller can be kept waiting. One that began again at each retry would never end. So it goes on
+//! after its caller has timed out, and answers whoever asks again with the same nonce.
 
 use super::{
     Client, Response, Ticket,
     context::{Context, RequestId},
     deliveries::Deliveries,
+    tuning::quorum_calls as tuning,
 };
 use lantern_protocol::{
-    Address, BASE_DEPTH, MAX_DEPTH, Millis, Receipt, ValidatorId,
+    Address, BASE_DEPTH, MAX_DEPTH, Receipt, ValidatorId,
     api::{AccountView, Code, Delivered, UndecidedQuery},
     wire::{AccountInfo, Delivery, Reply, Request},
 };
+use lantern_safety::Instant;
 use std::{cmp::Reverse, collections::BTreeMap};
-
-/// What all quorum calls may hold. Each counts for `QUORUM_CALL_BYTES` beyond its messages, so 4,096 are open at most.
-const MAX_BYTES: usize = 64 << 20;
-const QUORUM_CALL_BYTES: usize = 16 << 10;
-
-const ASK_AGAIN_AFTER: Millis = 500;
-/// The wait doubles this often. It must stay well under the ten seconds for which a validator keeps a list going.
-const MAX_DOUBLINGS: u32 = 3;
-/// How long a caller is kept waiting.
-const GIVE_UP_AFTER: Millis = 5_000;
-/// How long a list goes on, with or without a caller.
-const LIST_LIFETIME: Millis = 30_000;
-/// The most lists that go on without a caller. Each may hold a page from every validator.
-const MAX_UNATTENDED: usize = 64;
-
-/// How many validators a look asks at first, and how many it waits for.
-const LOOK: (usize, usize) = (7, 5);
 
 struct QuorumCall {
     client: Client,
     /// Who waits for the answer, and since when.
-    caller: Option<(Ticket, Millis)>,
+    caller: Option<(Ticket, Instant)>,
     request: Request,
-    started: Millis,
-    asked_at: Millis,
+    started: Instant,
+    asked_at: Instant,
     /// Whether it is a delivery that waits for its turn to be sent.
     is_queued: bool,
     /// How often it has been asked again.
@@ -82,12 +68,12 @@ impl QuorumCalls {
             Vec::new(),
             Request::Deliver(receipt.into()),
         );
-        if let Some(quorum_call) = self.open.get_mut(&id) {
-            quorum_call.queue(id, &mut self.deliveries);
+        if let Some(call) = self.open.get_mut(&id) {
+            call.queue(id, &mut self.deliveries);
         }
     }
 
-    pub fn look(
+    pub fn account_info(
         &mut self,
         context: &mut Context,
         client: Client,
@@ -95,10 +81,10 @@ impl QuorumCalls {
         address: Address,
     ) {
         let mut nearest = context.peers.prompt(context.now);
-        if nearest.len() < LOOK.1 {
+        if nearest.len() < tuning::ACCOUNT_INFO_REPLIES_NEEDED {
             nearest = context.peers.up().collect();
         }
-        nearest.truncate(LOOK.0);
+        nearest.truncate(tuning::ACCOUNT_INFO_FANOUT);
         self.start(
             context,
             client,
@@ -119,10 +105,8 @@ impl QuorumCalls {
         let mut unattended = self
             .open
             .iter_mut()
-            .filter(|(_, quorum_call)| quorum_call.caller.is_none());
-        let Some((&id, quorum_call)) =
-            unattended.find(|(_, quorum_call)| quorum_call.request == request)
-        else {
+            .filter(|(_, call)| call.caller.is_none());
+        let Some((&id, call)) = unattended.find(|(_, call)| call.request == request) else {
             self.start(
                 context,
                 client,
@@ -132,8 +116,9 @@ impl QuorumCalls {
             );
             return;
         };
-        quorum_call.caller = Some((ticket, context.now.0));
-        if quorum_call.answer_if_ready(context) {
+
+        call.caller = Some((ticket, context.now));
+        if call.answer_if_ready(context) {
             self.close(id);
         }
     }
@@ -147,124 +132,116 @@ impl QuorumCalls {
         request: Request,
     ) -> RequestId {
         let id = context.ask(to, request.clone());
-        let quorum_call = QuorumCall {
+        let call = QuorumCall {
             client,
-            caller: Some((ticket, context.now.0)),
-            bytes: QUORUM_CALL_BYTES + size(&request),
+            caller: Some((ticket, context.now)),
+            bytes: tuning::OVERHEAD_BYTES + size(&request),
             request,
-            started: context.now.0,
-            asked_at: context.now.0,
+            started: context.now,
+            asked_at: context.now,
             is_queued: false,
             repeats: 0,
             replies: BTreeMap::new(),
         };
-        self.bytes += quorum_call.bytes;
-        self.open.insert(id, quorum_call);
+        self.bytes += call.bytes;
+        self.open.insert(id, call);
         self.make_room(context);
         id
     }
 
     pub fn hear(&mut self, context: &mut Context, from: ValidatorId, id: RequestId, reply: Reply) {
-        let Some(quorum_call) = self
+        let Some(call) = self
             .open
             .get_mut(&id)
-            .filter(|quorum_call| quorum_call.fits(from, &reply))
+            .filter(|call| call.fits(from, &reply))
         else {
             return;
         };
         let added = size(&reply);
-        let replaced = quorum_call
+        let replaced = call
             .replies
             .insert(from, reply)
             .map_or(0, |replaced| size(&replaced));
-        quorum_call.bytes = quorum_call.bytes + added - replaced;
+        call.bytes = call.bytes + added - replaced;
         self.bytes = self.bytes + added - replaced;
 
-        if quorum_call.answer_if_ready(context) {
+        if call.answer_if_ready(context) {
             self.close(id);
         }
         self.make_room(context);
     }
 
     pub fn tick(&mut self, context: &mut Context) {
-        let now = context.now.0;
+        let now = context.now;
         let mut unattended = self
             .open
             .values()
-            .filter(|quorum_call| quorum_call.caller.is_none())
+            .filter(|call| call.caller.is_none())
             .count();
-        self.open.retain(|&id, quorum_call| {
-            let patience =
-                ASK_AGAIN_AFTER << quorum_call.repeats.saturating_sub(1).min(MAX_DOUBLINGS);
-            if !quorum_call.is_queued && now >= quorum_call.asked_at + patience {
-                quorum_call.repeats += 1;
-                if quorum_call.answer_if_ready(context) {
+        self.open.retain(|&id, call| {
+            let wait = tuning::RETRY_BACKOFF.after(call.repeats.saturating_sub(1));
+            if !call.is_queued && now >= call.asked_at + wait {
+                call.repeats += 1;
+                if call.answer_if_ready(context) {
                     return false;
                 }
-                match quorum_call.request {
-                    Request::Deliver(_) => quorum_call.queue(id, &mut self.deliveries),
-                    _ => quorum_call.ask_the_silent(context, id),
+                match call.request {
+                    Request::Deliver(_) => call.queue(id, &mut self.deliveries),
+                    _ => call.ask_the_silent(context, id),
                 }
             }
 
-            if let Some((ticket, _)) = quorum_call
+            if let Some((ticket, _)) = call
                 .caller
-                .take_if(|(_, since)| now >= *since + GIVE_UP_AFTER)
+                .take_if(|(_, since)| now >= *since + tuning::CALLER_TIMEOUT)
             {
                 context.answer(ticket, Err(Code::Unavailable.into()));
-                if !matches!(quorum_call.request, Request::Undecided(..))
-                    || unattended == MAX_UNATTENDED
+                if !matches!(call.request, Request::Undecided(..))
+                    || unattended == tuning::MAX_UNATTENDED
                 {
                     return false;
                 }
                 unattended += 1;
             }
-            quorum_call.caller.is_some() || now < quorum_call.started + LIST_LIFETIME
+            call.caller.is_some() || now < call.started + tuning::LIST_LIFETIME
         });
-        self.bytes = self
-            .open
-            .values()
-            .map(|quorum_call| quorum_call.bytes)
-            .sum();
+        self.bytes = self.open.values().map(|call| call.bytes).sum();
 
         self.deliveries.retain(|id| self.open.contains_key(&id));
         while let Some(id) = self.deliveries.pop(context.now, context.network.size()) {
-            let quorum_call = self
+            let call = self
                 .open
                 .get_mut(&id)
-                .expect("only open surveys were retained");
-            quorum_call.is_queued = false;
-            quorum_call.ask_the_silent(context, id);
+                .expect("only open calls were retained");
+            call.is_queued = false;
+            call.ask_the_silent(context, id);
         }
     }
 
     fn close(&mut self, id: RequestId) -> QuorumCall {
-        let quorum_call = self
-            .open
-            .remove(&id)
-            .expect("only an open survey is closed");
-        self.bytes -= quorum_call.bytes;
-        quorum_call
+        let call = self.open.remove(&id).expect("only an open call is closed");
+        self.bytes -= call.bytes;
+        call
     }
 
     /// Once too much is held, ends the quorum calls of the clients that hold most, the oldest first. It frees an eighth
     /// at a time, so that a flood does not cause a sort for each call.
     fn make_room(&mut self, context: &mut Context) {
-        if self.bytes <= MAX_BYTES {
+        if self.bytes <= tuning::MAX_BYTES {
             return;
         }
 
         // Each quorum call is ranked by what its client would hold if it had only this one and its newer ones.
         let mut held: BTreeMap<Client, usize> = BTreeMap::new();
         let mut ranked = Vec::new();
-        for (&id, quorum_call) in self.open.iter().rev() {
-            let held = held.entry(quorum_call.client).or_default();
-            *held += quorum_call.bytes;
+        for (&id, call) in self.open.iter().rev() {
+            let held = held.entry(call.client).or_default();
+            *held += call.bytes;
             ranked.push((*held, Reverse(id)));
         }
         ranked.sort_unstable();
 
-        while self.bytes > MAX_BYTES - MAX_BYTES / 8
+        while self.bytes > tuning::MAX_BYTES - tuning::MAX_BYTES / 8
             && let Some((_, Reverse(id))) = ranked.pop()
         {
             if let Some((ticket, _)) = self.close(id).caller {
@@ -285,7 +262,7 @@ impl QuorumCall {
     }
 
     fn ask_the_silent(&mut self, context: &mut Context, id: RequestId) {
-        self.asked_at = context.now.0;
+        self.asked_at = context.now;
         let silent = context
             .peers
             .up()
@@ -306,17 +283,19 @@ impl QuorumCall {
         true
     }
 
+    /// Whether `reply` answers this request. Its signatures are good, but a Byzantine validator
+    /// could send a true answer to some other question.
     fn fits(&self, from: ValidatorId, reply: &Reply) -> bool {
         match (&self.request, reply) {
             (Request::Deliver(_), Reply::Delivered(_)) => true,
-            (Request::AccountInfo(address), Reply::AccountInfo(look)) => {
-                look.account
+            (Request::AccountInfo(address), Reply::AccountInfo(info)) => {
+                info.account
                     .is_none_or(|account| account.address == *address)
-                    && look
+                    && info
                         .locks
                         .iter()
                         .all(|lock| lock.transfer.sender == *address)
-                    && look
+                    && info
                         .proof
                         .is_none_or(|proof| proof.slot().sender == *address)
             }
@@ -329,22 +308,26 @@ impl QuorumCall {
         }
     }
 
-    /// The answer, if there are replies enough. Once it has had to ask again, it makes do with less.
+    /// The answer, if there are enough replies. After a retry it stops waiting for a better one:
+    /// account information makes do with one reply, and a delivery with a quorum that has parked
+    /// it.
     fn conclude(&self, context: &Context) -> Option<Response> {
-        let (quorum, late) = (context.network.quorum(), self.repeats > 0);
+        let quorum = context.network.quorum();
+        let has_retried = self.repeats > 0;
         let replies = self.replies.values();
         match &self.request {
             Request::AccountInfo(address) => {
-                let looks = replies.filter_map(|it| {
-                    if let Reply::AccountInfo(look) = it {
-                        Some(&**look)
-                    } else {
-                        None
-                    }
+                let infos = replies.filter_map(|reply| match reply {
+                    Reply::AccountInfo(info) => Some(&**info),
+                    _ => None,
                 });
-                let enough = if late { 1 } else { LOOK.1.min(quorum) };
+                let enough = if has_retried {
+                    1
+                } else {
+                    tuning::ACCOUNT_INFO_REPLIES_NEEDED.min(quorum)
+                };
                 (self.replies.len() >= enough)
-                    .then(|| Response::AccountInfo(Box::new(merge(*address, looks.collect()))))
+                    .then(|| Response::AccountInfo(Box::new(merge(*address, infos.collect()))))
             }
             _ if self.replies.len() < quorum => None,
             Request::Deliver(_) => {
@@ -354,23 +337,22 @@ impl QuorumCall {
                 let silent = context
                     .peers
                     .up()
-                    .filter(|it| !self.replies.contains_key(it))
+                    .filter(|peer| !self.replies.contains_key(peer))
                     .count();
                 let state = if settled >= quorum {
                     Delivery::Settled
                 } else {
                     Delivery::Parked
                 };
-                (late || settled >= quorum || settled + silent < quorum)
+
+                // Wait while the silent validators could still make a quorum that has settled it.
+                (has_retried || settled >= quorum || settled + silent < quorum)
                     .then_some(Response::Deliver(Delivered { state }))
             }
             _ => {
-                let pages = replies.filter_map(|it| {
-                    if let Reply::Undecided(page) = it {
-                        Some(page)
-                    } else {
-                        None
-                    }
+                let pages = replies.filter_map(|reply| match reply {
+                    Reply::Undecided(page) => Some(page),
+                    _ => None,
                 });
                 Some(Response::Undecided(pages.cloned().collect()))
             }
@@ -378,24 +360,27 @@ impl QuorumCall {
     }
 }
 
-/// The median account, with the locks and the proof that anyone showed: those carry their own signatures.
-fn merge(address: Address, mut looks: Vec<&AccountInfo>) -> AccountView {
-    looks.sort_by_key(|look| look.depth);
-    let depth = looks[looks.len() / 2].depth.clamp(BASE_DEPTH, MAX_DEPTH);
+/// Merges validators' account information. Their numbers are unproved, so it takes the medians.
+/// Locks and proofs carry the account's own signatures, so one validator's word is enough for
+/// those.
+fn merge(address: Address, mut infos: Vec<&AccountInfo>) -> AccountView {
+    infos.sort_by_key(|info| info.depth);
+    let depth = infos[infos.len() / 2].depth.clamp(BASE_DEPTH, MAX_DEPTH);
 
-    looks.sort_by_key(|look| {
-        look.account
+    infos.sort_by_key(|info| {
+        info.account
             .map(|account| (account.next, account.credited()))
     });
-    let account = looks[looks.len() / 2].account;
+    let account = infos[infos.len() / 2].account;
     let next = account.map_or(0, |account| account.next);
-    let mut pending: Vec<_> = looks.iter().flat_map(|look| &look.locks).copied().collect();
+    let mut pending: Vec<_> = infos.iter().flat_map(|info| &info.locks).copied().collect();
     pending.retain(|lock| lock.transfer.sequence >= next);
     pending.sort_by_key(|lock| lock.transfer.sequence);
     pending.dedup_by_key(|lock| lock.transfer.sequence);
-    let proofs = looks
+
+    let proofs = infos
         .iter()
-        .filter_map(|look| look.proof)
+        .filter_map(|info| info.proof)
         .filter(|proof| proof.slot().sequence >= next);
     AccountView {
         verified: false,

@@ -1,17 +1,21 @@
-//! Quorum reads, batched as transfers are.
+//! Quorum reads, batched as transfers are. `validator/reads` says why a read is fresh.
 //!
-//! The gateway sends a read to everyone, passes on the barriers once it has a quorum of them, and cuts a
-//! quorum of read results into a proof for each query. A liar's barrier may never be reached, so later barriers are
-//! passed on too. They go in a few messages at growing intervals, and only to validators that have not
-//! answered, because each message costs signature checks.
+//! The gateway sends a read to every validator, and each replies with a barrier. Once the gateway
+//! has a quorum of barriers it forwards them. Each validator that has caught up with a quorum of
+//! them replies with a result, and a quorum of results makes a proof for each query.
 //!
-//! A validator that may have forgotten a transfer in a recovery cannot say whom that pays, so its barrier casts doubt on
-//! every query, perhaps for ever. Any quorum of barriers makes a read fresh, and a quorum without such a barrier makes it
-//! certain too. So while few barriers are of that kind, they are held back unless the read turns out to need them.
+//! A Byzantine validator can sign a barrier that nobody will ever reach, so the first quorum may not
+//! be enough, and later barriers are forwarded too. Each such message costs signature checks, so
+//! they go at growing intervals, and only to validators that have not answered.
 //!
-//! In a backlog a read takes longer than a caller can be kept waiting, and one that began again each time
-//! would never end. So a round goes on without its callers, and answers them when they ask again. Its proofs
-//! are as fresh as any, since each is signed over its reader's nonce.
+//! A validator that may have forgotten a transfer in a recovery cannot say whom that pays, so its
+//! barrier casts doubt on every query, perhaps for ever. Any quorum of barriers makes a read fresh,
+//! and a quorum without such a barrier makes it certain too. So while few barriers are of that kind,
+//! they are held back unless the read turns out to need them.
+//!
+//! In a backlog a read takes longer than a caller can be kept waiting, and one that began again at
+//! each retry would never end. So a read goes on after its callers have timed out, and answers them
+//! when they ask again. Its proofs are as fresh as any, since each signs its reader's nonce.
 
 use super::{
     Client, Response, Ticket,
@@ -19,169 +23,132 @@ use super::{
     context::{Context, RequestId},
     pace::Pace,
     relay,
+    tuning::reads as tuning,
 };
 use lantern_protocol::{
-    Counters, Digest, MAX_QUERIES, Millis, Query, Read, ReadBarrier, ReadProof, Signature, Signed,
-    ValidatorId, Witness,
+    Counters, Digest, MAX_QUERIES, Query, Read, ReadBarrier, ReadProof, ReadResult, Signature,
+    Signed, ValidatorId, Witness,
     api::Code,
     merkle::Tree,
     wire::{Reply, Request},
 };
-use lantern_safety::Duration;
+use lantern_safety::{Duration, Instant};
 use std::{
     collections::{BTreeMap, BTreeSet},
     iter,
 };
 
-/// The queries a second at which reads are furthest apart. A read costs more than a batch, so it is low.
-const FULL_RATE: u64 = 100;
-
-const MAX_WAITING: usize = 8 * MAX_QUERIES;
-const MAX_OPEN: usize = 64;
-const MEET_AGAIN_AFTER: Millis = 40;
-/// How long a quorum of barriers waits for others to replace the doubtful ones: about the spread of a wide area's round trips.
-const WAIT_FOR_CERTAIN_BARRIERS: Millis = 200;
-const ASK_AGAIN_AFTER: Millis = 1_500;
-/// A round that nobody waits for is asked only often enough for validators to keep it.
-const RENEW_AFTER: Millis = 4_500;
-
-/// When a round's callers are told to try again, and when the round itself ends.
-const LET_GO_AFTER: Millis = 6_000;
-const LIFETIME: Millis = 30_000;
-
 /// Who wants a query answered.
 #[derive(Clone, Copy)]
 pub enum Reader {
     Caller(Ticket),
-    /// A subscriber to the feed, and when its audit started. It only needs to know who has answered.
-    Subscriber(Ticket, Millis),
+    /// The feed needs no proof. It only needs to know which validators have answered.
+    Audit(AuditId),
 }
 
-struct Answer {
+/// One audit of one subscriber to the payment feed.
+#[derive(Clone, Copy)]
+pub struct AuditId {
+    pub subscriber: Ticket,
+    pub started: Instant,
+}
+
+/// One validator's result, whose counters match the root that it signed.
+struct CheckedResult {
     counters: Vec<Counters>,
     tree: Tree,
     signature: Signature,
 }
 
-struct Round {
+/// A read that has been sent to the validators.
+struct OpenRead {
     read: Read,
     digest: Digest,
-    /// One for each query, until they are let go.
+    /// One for each query, until they time out.
     readers: Vec<Reader>,
-    started: Millis,
-    asked: Millis,
+    started: Instant,
+    asked_at: Instant,
     barriers: BTreeMap<ValidatorId, Signed<ReadBarrier>>,
     /// When it was first seen to have a quorum of barriers.
-    quorum_at: Option<Millis>,
-    /// Whose barriers have not been passed on.
-    unmet: Vec<ValidatorId>,
-    /// When barriers were last passed on, and how often they have been.
-    met: (Millis, u32),
-    answers: BTreeMap<ValidatorId, Answer>,
+    quorum_at: Option<Instant>,
+    /// Whose barriers have not been forwarded.
+    unforwarded: Vec<ValidatorId>,
+    /// When barriers were last forwarded, and how many times they have been.
+    forwarded_at: Instant,
+    forwardings: u32,
+    results: BTreeMap<ValidatorId, CheckedResult>,
 }
 
 pub struct Reads {
     waiting: Calls<(Query, Reader)>,
-    rounds: BTreeMap<RequestId, Round>,
-    /// Who is owed an answer. The first round to prove the query gives it.
+    open: BTreeMap<RequestId, OpenRead>,
+    /// Who is owed an answer. The first read to prove the query gives it.
     callers: BTreeSet<(Query, Ticket)>,
-    /// The queries that were proved after their callers were let go, each with its round and leaf.
+    /// The queries that were proved after their callers timed out, each with its read and its leaf.
     late: BTreeMap<Query, (RequestId, usize)>,
     pace: Pace,
 }
 
 impl Reads {
     pub fn new(context: &Context) -> Self {
-        let pace = Pace::new(context.batch_interval().max(Duration(25)), FULL_RATE);
-        let (rounds, callers, late) = Default::default();
+        let interval = context.batch_interval().max(tuning::LEAST_INTERVAL);
         Self {
-            waiting: Calls::new(MAX_WAITING),
-            rounds,
-            callers,
-            late,
-            pace,
+            waiting: Calls::new(tuning::MAX_WAITING),
+            open: BTreeMap::new(),
+            callers: BTreeSet::new(),
+            late: BTreeMap::new(),
+            pace: Pace::new(interval, tuning::FULL_RATE),
         }
     }
 
     pub fn is_busy(&self) -> bool {
-        !self.waiting.is_empty() || !self.rounds.is_empty()
+        !self.waiting.is_empty() || !self.open.is_empty()
     }
 
     pub fn awaits(&self, id: RequestId) -> bool {
-        self.rounds.contains_key(&id)
+        self.open.contains_key(&id)
     }
 
-    /// A caller's query, which it may have asked before.
+    /// Takes a caller's query, which it may have asked before.
     pub fn call(&mut self, context: &mut Context, client: Client, query: Query, ticket: Ticket) {
         if let Some(&(id, leaf)) = self.late.get(&query) {
-            context.answer(ticket, Ok(Response::Read(self.rounds[&id].proof(leaf))));
+            context.answer(ticket, Ok(Response::Read(self.open[&id].proof(leaf))));
         } else {
             self.callers.insert((query, ticket));
             self.ask(context, client, query, Reader::Caller(ticket));
         }
     }
 
-    /// A subscriber whose query is pushed out is not told. It asks again in time.
+    /// Queues a query for the next read. If that evicts a caller's, the caller is told. An audit is
+    /// not, since the feed repeats it in time.
     pub fn ask(&mut self, context: &mut Context, client: Client, query: Query, reader: Reader) {
-        if let Some((query, Reader::Caller(ticket))) = self.waiting.push(client, (query, reader))
-            && self.callers.remove(&(query, ticket))
-        {
-            context.answer(ticket, Err(Code::Overloaded.into()));
+        if let Some((query, reader)) = self.waiting.push(client, (query, reader)) {
+            self.fail(context, query, reader, Code::Overloaded);
         }
     }
 
-    /// Returns the subscribers whose read `from` has now answered.
+    /// Takes a validator's reply. If it is a new result, returns the audits that it answers.
     pub fn hear(
         &mut self,
         context: &mut Context,
         from: ValidatorId,
         id: RequestId,
         reply: Reply,
-    ) -> Vec<(Ticket, Millis)> {
-        let Some(round) = self.rounds.get_mut(&id).filter(|it| !it.is_late(context)) else {
+    ) -> Vec<AuditId> {
+        let Some(open) = self.open.get_mut(&id).filter(|open| !open.is_late(context)) else {
             return Vec::new();
         };
+
         match reply {
-            Reply::ReadBarrier(barrier)
-                if barrier.signer == from && barrier.statement.read == round.digest =>
-            {
-                // A repeated barrier is further on, and whoever stays behind would never reach the newest.
-                let life = |it: &Signed<ReadBarrier>| it.statement.position.incarnation;
-                if round
-                    .barriers
-                    .get(&from)
-                    .is_none_or(|first| life(first) != life(&barrier))
-                {
-                    round.unmet.extend(
-                        round
-                            .barriers
-                            .insert(from, barrier)
-                            .is_none()
-                            .then_some(from),
-                    );
-                }
-            }
-            Reply::ReadResult(counters, read_result)
-                if read_result.signer == from
-                    && counters.len() == round.read.queries.len()
-                    && read_result.statement.leaves as usize == counters.len()
-                    && !round.answers.contains_key(&from) =>
-            {
-                let tree = round.read.tree(&counters);
-                if tree.root() == read_result.statement.root {
-                    round.answers.insert(
-                        from,
-                        Answer {
-                            counters,
-                            tree,
-                            signature: read_result.signature,
-                        },
-                    );
-                    let subscribers = round.subscribers().collect();
-                    if round.answers.len() == context.network.quorum() {
+            Reply::ReadBarrier(barrier) if barrier.signer == from => open.add_barrier(barrier),
+            Reply::ReadResult(counters, result) if result.signer == from => {
+                let is_new = open.add_result(counters, &result);
+                if is_new {
+                    let audits = open.audits().collect();
+                    if open.results.len() == context.network.quorum() {
                         self.answer(context, id);
                     }
-                    return subscribers;
+                    return audits;
                 }
             }
             _ => {}
@@ -189,201 +156,256 @@ impl Reads {
         Vec::new()
     }
 
-    /// A round has its quorum.
+    /// Answers the callers of a read that has just got its quorum of results.
     fn answer(&mut self, context: &mut Context, id: RequestId) {
-        let round = &self.rounds[&id];
-        for (leaf, &query) in round.read.queries.iter().enumerate() {
-            for (_, ticket) in self
-                .callers
-                .extract_if((query, 0)..=(query, Ticket::MAX), |_| true)
-            {
-                context.answer(ticket, Ok(Response::Read(round.proof(leaf))));
+        let open = &self.open[&id];
+        for (leaf, &query) in open.read.queries.iter().enumerate() {
+            let same_query = (query, Ticket::MIN)..=(query, Ticket::MAX);
+            for (_, ticket) in self.callers.extract_if(same_query, |_| true) {
+                context.answer(ticket, Ok(Response::Read(open.proof(leaf))));
             }
-            self.late
-                .extend(round.is_late(context).then_some((query, (id, leaf))));
+            if open.is_late(context) {
+                self.late.insert(query, (id, leaf));
+            }
+        }
+    }
+
+    fn fail(&mut self, context: &mut Context, query: Query, reader: Reader, code: Code) {
+        if let Reader::Caller(ticket) = reader
+            && self.callers.remove(&(query, ticket))
+        {
+            context.answer(ticket, Err(code.into()));
         }
     }
 
     pub fn tick(&mut self, context: &mut Context) {
-        let (mut let_go, mut over) = (Vec::new(), Vec::new());
-        for (&id, round) in &mut self.rounds {
-            if context.now.0 >= round.started + LET_GO_AFTER {
-                let_go.extend(
-                    round
-                        .read
-                        .queries
-                        .iter()
-                        .copied()
-                        .zip(round.readers.drain(..)),
-                );
+        let mut timed_out = Vec::new();
+        let mut ended = Vec::new();
+        for (&id, open) in &mut self.open {
+            if context.now >= open.started + tuning::CALLER_TIMEOUT {
+                let queries = open.read.queries.iter().copied();
+                timed_out.extend(queries.zip(open.readers.drain(..)));
             }
-            over.extend((!round.advance(context, id)).then_some(id));
+            if open.has_ended(context) {
+                ended.push(id);
+            } else if !open.is_late(context) {
+                open.advance(context, id);
+            }
         }
-        over.into_iter().for_each(|id| self.close(id));
+        ended.into_iter().for_each(|id| self.close(id));
+
         if context.peers.is_outage(context.now) {
-            let_go.extend(iter::from_fn(|| self.waiting.pop()));
+            timed_out.extend(iter::from_fn(|| self.waiting.pop()));
         }
-        for (query, reader) in let_go {
-            if let Reader::Caller(ticket) = reader
-                && self.callers.remove(&(query, ticket))
-            {
-                context.answer(ticket, Err(Code::Unavailable.into()));
-            }
+        for (query, reader) in timed_out {
+            self.fail(context, query, reader, Code::Unavailable);
         }
-        let due = context.now.0 >= self.due(context) && context.peers.has_quorum();
-        if due && !self.waiting.is_empty() && self.make_room() {
-            let (queries, readers): (Vec<_>, _) = iter::from_fn(|| self.waiting.pop())
-                .take(MAX_QUERIES)
-                .unzip();
-            self.pace.sent(context.now, queries.len());
-            let read = Read { queries };
-            let id = context.ask_all(Request::Read(read.clone()));
-            let (barriers, unmet, met, answers) = Default::default();
-            let (digest, started) = (read.id(), context.now.0);
-            self.rounds.insert(
-                id,
-                Round {
-                    read,
-                    digest,
-                    readers,
-                    started,
-                    asked: started,
-                    barriers,
-                    quorum_at: None,
-                    unmet,
-                    met,
-                    answers,
-                },
-            );
+
+        let is_due = context.now >= self.due(context) && context.peers.has_quorum();
+        if is_due && !self.waiting.is_empty() && self.make_room() {
+            self.start(context);
         }
     }
 
-    /// Whether another round may open. One that nobody waits for gives way to it.
+    /// Sends a read of the queries that wait.
+    fn start(&mut self, context: &mut Context) {
+        let (queries, readers): (Vec<_>, _) = iter::from_fn(|| self.waiting.pop())
+            .take(MAX_QUERIES)
+            .unzip();
+        self.pace.sent(context.now, queries.len());
+
+        let read = Read { queries };
+        let id = context.ask_all(Request::Read(read.clone()));
+        let open = OpenRead {
+            digest: read.id(),
+            read,
+            readers,
+            started: context.now,
+            asked_at: context.now,
+            barriers: BTreeMap::new(),
+            quorum_at: None,
+            unforwarded: Vec::new(),
+            forwarded_at: Instant::ZERO,
+            forwardings: 0,
+            results: BTreeMap::new(),
+        };
+        self.open.insert(id, open);
+    }
+
+    /// Whether another read may start. One that nobody waits for is closed to allow that.
     fn make_room(&mut self) -> bool {
-        if self.rounds.len() == MAX_OPEN
-            && let Some((&id, _)) = self
-                .rounds
-                .iter()
-                .find(|(_, round)| round.readers.is_empty())
+        if self.open.len() == tuning::MAX_OPEN
+            && let Some((&id, _)) = self.open.iter().find(|(_, open)| open.readers.is_empty())
         {
             self.close(id);
         }
-        self.rounds.len() < MAX_OPEN
+        self.open.len() < tuning::MAX_OPEN
     }
 
     fn close(&mut self, id: RequestId) {
-        let round = self
-            .rounds
-            .remove(&id)
-            .expect("only an open round is closed");
-        for query in &round.read.queries {
+        let open = self.open.remove(&id).expect("only an open read is closed");
+        for query in &open.read.queries {
             if self.late.get(query).is_some_and(|(by, _)| *by == id) {
                 self.late.remove(query);
             }
         }
     }
 
-    /// A read costs every validator a quorum of signature checks however few its queries, and a backlog holds all
-    /// reads up alike. So the more are unanswered, the further apart they go. Over a wide area a few always are, so
-    /// those that are late count most.
-    fn due(&self, context: &Context) -> Millis {
-        let unanswered = self
-            .rounds
+    /// When the next read may start.
+    ///
+    /// A read costs every validator a quorum of signature checks, however few its queries. So when
+    /// validators are behind, reads should be fewer and fuller: each unanswered one adds to the
+    /// interval. Over a wide area a few are always unanswered, so those that are slow add most.
+    fn due(&self, context: &Context) -> Instant {
+        let quorum = context.network.quorum();
+        let mut interval = Duration::ZERO;
+        for open in self
+            .open
             .values()
-            .filter(|round| round.answers.len() < context.network.quorum());
-        let spacing = |round: &Round| {
-            let is_late = context.now.0 >= round.started + ASK_AGAIN_AFTER;
-            context.batch_interval().0 / if is_late { 2 } else { 6 }
-        };
-        self.pace
-            .due_after(Duration(unanswered.map(spacing).sum()))
-            .0
+            .filter(|open| open.results.len() < quorum)
+        {
+            let divisor = if open.is_slow(context.now) { 2 } else { 6 };
+            interval = interval + context.batch_interval() / divisor;
+        }
+        self.pace.due_after(interval)
     }
 }
 
-impl Round {
-    fn subscribers(&self) -> impl Iterator<Item = (Ticket, Millis)> {
-        self.readers.iter().filter_map(|it| {
-            if let Reader::Subscriber(ticket, at) = *it {
-                Some((ticket, at))
-            } else {
-                None
-            }
+impl OpenRead {
+    fn audits(&self) -> impl Iterator<Item = AuditId> {
+        self.readers.iter().filter_map(|reader| match reader {
+            Reader::Audit(audit) => Some(*audit),
+            Reader::Caller(_) => None,
         })
     }
 
-    /// Whether it got its quorum after its callers were let go. It is then kept only for its proofs.
-    fn is_late(&self, context: &Context) -> bool {
-        self.readers.is_empty() && self.answers.len() >= context.network.quorum()
+    /// Keeps each validator's first barrier. A read that is sent again gets a later one, and a
+    /// validator that stays behind would never reach a barrier that kept moving. The exception is a
+    /// signer that has recovered since, because the feed that its first barrier names is gone.
+    fn add_barrier(&mut self, barrier: Signed<ReadBarrier>) {
+        if barrier.statement.read != self.digest {
+            return;
+        }
+
+        let incarnation = barrier.statement.position.incarnation;
+        match self.barriers.get(&barrier.signer) {
+            Some(first) if first.statement.position.incarnation == incarnation => return,
+            Some(_) => {}
+            None => self.unforwarded.push(barrier.signer),
+        }
+        self.barriers.insert(barrier.signer, barrier);
     }
 
-    /// Returns whether it goes on.
-    fn advance(&mut self, context: &mut Context, id: RequestId) -> bool {
-        let (now, quorum) = (context.now.0, context.network.quorum());
-        let silent = || {
-            context
-                .peers
-                .up()
-                .filter(|it| !self.answers.contains_key(it))
-                .collect::<Vec<_>>()
-        };
-        if now >= self.started + LIFETIME {
-            return false;
-        }
-        if self.is_late(context) {
-            return true;
-        }
-        // Those who can vouch for a subscriber need not be among the first to answer.
-        if self.answers.len() >= quorum
-            && (self.subscribers().next().is_none()
-                || now >= self.started + ASK_AGAIN_AFTER
-                || silent().is_empty())
+    /// Keeps a validator's first result whose `counters` are what it signed. Says whether it did.
+    fn add_result(&mut self, counters: Vec<Counters>, result: &Signed<ReadResult>) -> bool {
+        if self.results.contains_key(&result.signer)
+            || counters.len() != self.read.queries.len()
+            || counters.len() != result.statement.leaves as usize
         {
             return false;
         }
-        let ask_again = now
-            >= self.asked
-                + if self.readers.is_empty() {
-                    RENEW_AFTER
-                } else {
-                    ASK_AGAIN_AFTER
-                };
-        let (met_at, meetings) = self.met;
-        let meet_due = meetings == 0 || now >= met_at + (MEET_AGAIN_AFTER << (meetings - 1).min(2));
+
+        let tree = self.read.tree(&counters);
+        if tree.root() != result.statement.root {
+            return false;
+        }
+
+        let checked = CheckedResult {
+            counters,
+            tree,
+            signature: result.signature,
+        };
+        self.results.insert(result.signer, checked);
+        true
+    }
+
+    fn is_slow(&self, now: Instant) -> bool {
+        now >= self.started + tuning::ASK_AGAIN_AFTER
+    }
+
+    /// Whether it got its quorum after its callers timed out. It is then kept only for its proofs.
+    fn is_late(&self, context: &Context) -> bool {
+        self.readers.is_empty() && self.results.len() >= context.network.quorum()
+    }
+
+    /// The validators that can be reached, and that have given no result.
+    fn silent(&self, context: &Context) -> Vec<ValidatorId> {
+        let up = context.peers.up();
+        up.filter(|peer| !self.results.contains_key(peer)).collect()
+    }
+
+    fn has_ended(&self, context: &Context) -> bool {
+        if context.now >= self.started + tuning::LIFETIME {
+            return true;
+        }
+        if self.is_late(context) || self.results.len() < context.network.quorum() {
+            return false;
+        }
+
+        // The callers have their proofs. But an audit needs results from validators whose feeds the
+        // subscriber has in full, and those may not have been among the first quorum.
+        self.audits().next().is_none()
+            || self.is_slow(context.now)
+            || self.silent(context).is_empty()
+    }
+
+    /// Sends the read again, and forwards barriers, if either is due.
+    fn advance(&mut self, context: &mut Context, id: RequestId) {
+        let now = context.now;
+        let quorum = context.network.quorum();
         if self.barriers.len() >= quorum {
             self.quorum_at.get_or_insert(now);
         }
-        let held_back = self.barriers_to_hold_back(context);
-        let has_news = self.unmet.iter().any(|signer| !held_back.contains(signer));
-        let meet = self.barriers.len() - held_back.len() >= quorum
-            && (ask_again || (meet_due && has_news));
-        let silent = if ask_again || meet {
-            silent()
+
+        let interval = if self.readers.is_empty() {
+            tuning::RENEW_AFTER
         } else {
-            return true;
+            tuning::ASK_AGAIN_AFTER
         };
-        if ask_again {
-            // Something was lost, or some validators cannot reach those whose barriers they must follow.
-            let owes = |it: &ValidatorId| silent.contains(it) || !self.barriers.contains_key(it);
-            context.ask_again(
-                id,
-                context.peers.up().filter(owes).collect(),
-                Request::Read(self.read.clone()),
-            );
-            relay::offer(context, silent.clone());
-            (self.asked, self.unmet) = (now, self.barriers.keys().copied().collect());
+        let asks_again = now >= self.asked_at + interval;
+        if asks_again {
+            self.ask_again(context, id);
         }
-        if meet {
-            self.unmet.sort_unstable();
-            let barriers = self
-                .unmet
-                .extract_if(.., |signer| !held_back.contains(signer))
-                .map(|signer| self.barriers[&signer].clone())
-                .collect();
-            context.ask_again(id, silent, Request::AwaitBarriers(barriers));
-            self.met = (now, meetings + 1);
+
+        let held_back = self.barriers_to_hold_back(context);
+        let has_news = (self.unforwarded.iter()).any(|signer| !held_back.contains(signer));
+        let is_due = self.forwardings == 0
+            || now >= self.forwarded_at + tuning::FORWARD_BACKOFF.after(self.forwardings - 1);
+        if self.barriers.len() - held_back.len() >= quorum && (asks_again || (is_due && has_news)) {
+            self.forward_barriers(context, id, &held_back);
         }
-        true
+    }
+
+    /// A message may have been lost, so everything is sent again. Or some validators cannot reach
+    /// the peers whose barriers they must catch up with, so they are also offered a relay.
+    fn ask_again(&mut self, context: &mut Context, id: RequestId) {
+        let owes_a_reply = |peer: &ValidatorId| {
+            !self.results.contains_key(peer) || !self.barriers.contains_key(peer)
+        };
+        let to = context.peers.up().filter(owes_a_reply).collect();
+        context.ask_again(id, to, Request::Read(self.read.clone()));
+        relay::offer(context, self.silent(context));
+
+        self.asked_at = context.now;
+        self.unforwarded = self.barriers.keys().copied().collect();
+    }
+
+    fn forward_barriers(
+        &mut self,
+        context: &mut Context,
+        id: RequestId,
+        held_back: &[ValidatorId],
+    ) {
+        self.unforwarded.sort_unstable();
+        let barriers = self
+            .unforwarded
+            .extract_if(.., |signer| !held_back.contains(signer))
+            .map(|signer| self.barriers[&signer].clone())
+            .collect();
+        context.ask_again(id, self.silent(context), Request::AwaitBarriers(barriers));
+
+        self.forwarded_at = context.now;
+        self.forwardings += 1;
     }
 
     /// The signers whose barriers cast doubt on every query, for as long as the read may yet do without them.
@@ -398,10 +420,9 @@ impl Round {
         let may_get_replacements = doubtful.len() <= context.network.faults()
             && self
                 .quorum_at
-                .is_none_or(|at| context.now.0 < at + WAIT_FOR_CERTAIN_BARRIERS);
-        let is_slow = context.now.0 >= self.started + ASK_AGAIN_AFTER;
+                .is_none_or(|at| context.now < at + tuning::WAIT_FOR_CERTAIN_BARRIERS);
 
-        if (has_replacements || may_get_replacements) && !is_slow {
+        if (has_replacements || may_get_replacements) && !self.is_slow(context.now) {
             doubtful
         } else {
             Vec::new()
@@ -409,11 +430,11 @@ impl Round {
     }
 
     fn proof(&self, leaf: usize) -> ReadProof {
-        let witnesses = self.answers.iter().map(|(&signer, answer)| Witness {
+        let witnesses = self.results.iter().map(|(&signer, result)| Witness {
             signer,
-            counters: answer.counters[leaf],
-            path: answer.tree.path(leaf),
-            signature: answer.signature,
+            counters: result.counters[leaf],
+            path: result.tree.path(leaf),
+            signature: result.signature,
         });
         ReadProof {
             leaf: leaf as u32,

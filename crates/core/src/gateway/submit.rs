@@ -247,7 +247,7 @@ impl Submit {
         self.recent.tick(context);
         for found in self
             .lookups
-            .tick(context, self.window.round_trip().0, |slot| {
+            .tick(context, self.window.round_trip(), |slot| {
                 self.pool.holds_any_through(slot)
             })
         {

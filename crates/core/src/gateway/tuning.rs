@@ -167,13 +167,16 @@ pub mod cost {
     pub const READ: u64 = 1;
 
     /// Account information is unsigned, and only a few validators are asked.
-    pub const LOOK: u64 = 2;
+    pub const ACCOUNT_INFO: u64 = 2;
 
     /// To make a receipt, a validator hashes a whole batch.
     pub const RECEIPT: u64 = 5;
 
     /// Every validator signs a list of undecided transfers.
     pub const UNDECIDED: u64 = 20;
+
+    /// A subscriber may bring an old cursor, for which every validator reads its disk.
+    pub const SUBSCRIBE: u64 = 20;
 
     /// Every validator checks a delivered receipt's certificate.
     pub const SHORT_DELIVERY: u64 = 20;
@@ -319,4 +322,169 @@ pub mod deliveries {
 pub mod evidence {
     /// For how many contested slots the votes are kept. Each takes a certificate's memory, and anyone can contest slots.
     pub const MAX_SLOTS: usize = 256;
+}
+
+/// Quorum reads.
+pub mod reads {
+    use super::Duration;
+    use crate::limits::Backoff;
+    use lantern_protocol::MAX_QUERIES;
+
+    /// The queries a second at which reads are furthest apart. It is far below the rate for
+    /// batches, because a read costs validators more than a batch does.
+    pub const FULL_RATE: u64 = 100;
+
+    /// Reads are at least this far apart at that rate, even if a small committee's batches are not.
+    pub const LEAST_INTERVAL: Duration = Duration(25);
+
+    /// The most queries that wait for a read: eight full ones.
+    pub const MAX_WAITING: usize = 8 * MAX_QUERIES;
+
+    /// The most reads under way. Each holds a Merkle tree for every validator that has answered.
+    pub const MAX_OPEN: usize = 64;
+
+    /// The time between messages that pass on later barriers. Each costs signature checks.
+    pub const FORWARD_BACKOFF: Backoff = Backoff {
+        first: Duration(40),
+        longest: Duration(160),
+    };
+
+    /// How long a quorum of barriers waits for others to replace the doubtful ones: about the
+    /// spread of a wide area's round trips.
+    pub const WAIT_FOR_CERTAIN_BARRIERS: Duration = Duration(200);
+
+    /// A read takes two round trips. After this long it counts as slow, and is sent again.
+    pub const ASK_AGAIN_AFTER: Duration = Duration(1_500);
+
+    /// A read that nobody waits for is sent again only often enough for validators to keep it.
+    pub const RENEW_AFTER: Duration = Duration(4_500);
+
+    /// When a read's callers are told to try again, so that they can try another gateway too.
+    pub const CALLER_TIMEOUT: Duration = Duration(6_000);
+
+    /// When the read itself ends. Validators keep one no longer.
+    pub const LIFETIME: Duration = Duration(30_000);
+}
+
+/// Deliveries, account information, and lists of undecided transfers.
+pub mod quorum_calls {
+    use super::Duration;
+    use crate::limits::Backoff;
+
+    /// What all calls together may hold, in requests and replies.
+    pub const MAX_BYTES: usize = 64 << 20;
+
+    /// What each is charged beyond its messages, so that at most 4,096 are open.
+    pub const OVERHEAD_BYTES: usize = 16 << 10;
+
+    /// The wait before silent validators are asked again. It must stay well under the ten seconds
+    /// for which a validator keeps working on a list that nobody asks for.
+    pub const RETRY_BACKOFF: Backoff = Backoff {
+        first: Duration(500),
+        longest: Duration(4_000),
+    };
+
+    /// When a caller is told to try again, so that it can try another gateway too.
+    pub const CALLER_TIMEOUT: Duration = Duration(5_000);
+
+    /// How long a list goes on without a caller. It is as slow as a read, so it lasts as long.
+    pub const LIST_LIFETIME: Duration = super::reads::LIFETIME;
+
+    /// The most lists that go on without a caller. Each may hold a page from every validator.
+    pub const MAX_UNATTENDED: usize = 64;
+
+    /// How many replies make account information. The median of five withstands two false ones.
+    pub const ACCOUNT_INFO_REPLIES_NEEDED: usize = 5;
+
+    /// How many validators are asked for it at first, so that two slow ones delay nothing.
+    pub const ACCOUNT_INFO_FANOUT: usize = 7;
+}
+
+/// Finding receipts.
+pub mod lookups {
+    use super::Duration;
+
+    /// How many validators are asked at first. One receipt is enough, and the second validator is
+    /// in case the first is slow or lacks it.
+    pub const FIRST_FANOUT: usize = 2;
+
+    /// The most lookups under way, since each costs the validators that it asks a batch's hashes.
+    pub const MAX_OPEN: usize = 128;
+
+    /// The most slots that wait to be looked up, and the most clients' calls: one longest batch.
+    pub const MAX_WAITING: usize = 8_192;
+
+    /// The most requests that can wait for one slot. Each gets its own copy of the receipt.
+    pub const MAX_ASKERS: usize = 64;
+
+    /// Validators get two round trips to answer, and this to read the batch from their disks.
+    pub const DISK_TIME: Duration = Duration(100);
+
+    /// When a lookup fails, so that its caller can try another gateway.
+    pub const TIMEOUT: Duration = Duration(5_000);
+}
+
+/// The payment feed.
+pub mod feed {
+    use super::Duration;
+    use lantern_protocol::wire::MAX_NOTICES;
+
+    /// How often the feed looks for work. That goes over the whole committee.
+    pub const STEP: Duration = Duration(20);
+
+    /// How often a subscriber is sent its cursor although no payment came. That also shows it that
+    /// the connection is alive.
+    pub const HEARTBEAT_INTERVAL: Duration = Duration(2_000);
+
+    /// The most of those in one step. A cursor names every validator, so with thousands of
+    /// subscribers each is sent one less often.
+    pub const HEARTBEATS_PER_STEP: usize = 40;
+
+    /// After a short absence a subscriber's holes are read within this time, and it needs no audit.
+    pub const FIRST_AUDIT_AFTER: Duration = Duration(3_000);
+
+    /// How often a subscriber is audited while it lacks something at more than `f` validators.
+    pub const AUDIT_INTERVAL: Duration = Duration(10_000);
+
+    /// The same while it lacks something at `f` or fewer. Byzantine validators alone can bring that
+    /// about for every subscriber, and each audit costs a quorum read.
+    pub const RARE_AUDIT_INTERVAL: Duration = Duration(60_000);
+
+    /// How often a fast source is asked what is new. It adds half of this to a payment's delay.
+    pub const FAST_POLL_INTERVAL: Duration = Duration(100);
+
+    /// The same for the other sources, which matter only if every fast one hides a payment.
+    pub const SLOW_POLL_INTERVAL: Duration = Duration(2_000);
+
+    /// A poll that is unanswered for this long is taken as lost, and is made again.
+    pub const POLL_TIMEOUT: Duration = Duration(3_000);
+
+    /// A slow source's notices are set aside for this long, so that the fast ones can deliver those
+    /// receipts first. Otherwise every validator would be asked for a busy account's receipts.
+    pub const SLOW_NOTICE_DELAY: Duration = Duration(500);
+
+    /// How many bytes of a fast source's receipts may be copied for subscribers in a millisecond.
+    /// The source may be Byzantine, and copying takes the thread that also handles votes.
+    pub const FAST_BYTES_PER_MILLI: usize = 32_000;
+
+    /// The same for a slow source. There are many more of those.
+    pub const SLOW_BYTES_PER_MILLI: usize = 4_000;
+
+    /// The least time between two polls of a slow source's holes, which it reads from its disk. It
+    /// is also the wait after any source refuses a poll.
+    pub const SLOW_PAUSE: Duration = Duration(250);
+
+    /// The most payments that are remembered as seen, for all subscribers together. One that is
+    /// forgotten may be delivered again, which subscribers must expect anyway.
+    pub const MAX_SEEN: usize = 1 << 20;
+
+    /// Once this many bytes of one page have been copied, no further subscriber is served from it.
+    pub const COPIED_PER_PAGE: usize = 4 << 20;
+
+    /// What it is charged, in those bytes, to find that a subscriber has seen a payment already.
+    pub const SEEN_COST: usize = 32;
+
+    /// How many notices of one page are compared with what subscribers have seen. Any further
+    /// subscribers are taken to lack theirs, which costs only a needless request for receipts.
+    pub const LOOKUPS_PER_PAGE: usize = 4 * MAX_NOTICES;
 }

@@ -3,19 +3,17 @@
 //! One poll reads on from one position, and serves every hole that begins at or after it. So however many holes
 //! there are, a validator has one poll at a time for them.
 
-use crate::gateway::{Ticket, context::RequestId};
-use lantern_protocol::{Millis, Position, wire::MAX_WATCHED};
+use crate::gateway::{Ticket, context::RequestId, tuning::feed as tuning};
+use lantern_protocol::{Position, wire::MAX_WATCHED};
+use lantern_safety::Instant;
 use std::collections::BTreeMap;
-
-/// A poll that is unanswered for this long is made again.
-pub const LOST_AFTER: Millis = 3_000;
 
 #[derive(Clone, Copy)]
 pub struct Hole {
     pub from: Position,
     pub until: Position,
     /// When it last grew. An audit that began later covers all of it.
-    pub since: Millis,
+    pub since: Instant,
     /// Whether it is known to hold a payment that the subscriber has not seen. If not, its notices may be enough.
     pub has_news: bool,
 }
@@ -23,7 +21,8 @@ pub struct Hole {
 pub struct Poll {
     pub id: RequestId,
     pub from: Position,
-    pub riders: Vec<Ticket>,
+    /// The subscribers whose accounts it asked about.
+    pub tickets: Vec<Ticket>,
 }
 
 #[derive(Default)]
@@ -31,9 +30,9 @@ pub struct Holes {
     pub open: BTreeMap<Ticket, Hole>,
     poll: Option<Poll>,
     /// When the latest poll was made.
-    asked_at: Millis,
+    asked_at: Instant,
     /// No poll is made before this.
-    rest_until: Millis,
+    paused_until: Instant,
 }
 
 impl Holes {
@@ -46,41 +45,43 @@ impl Holes {
         hole.has_news |= new.has_news;
     }
 
-    pub fn is_ready(&self, now: Millis) -> bool {
-        !self.open.is_empty() && now >= self.rest_until
+    pub fn is_ready(&self, now: Instant) -> bool {
+        !self.open.is_empty() && now >= self.paused_until
     }
 
     pub fn awaits(&self, id: RequestId) -> bool {
         self.poll.as_ref().is_some_and(|poll| poll.id == id)
     }
 
-    /// Whom a poll from `from` serves first, of those whose holes are `wanted`.
-    pub fn riders(&self, from: Position, wanted: impl Fn(&Hole) -> bool) -> Vec<Ticket> {
-        let served = self
+    /// The subscribers that a poll from `from` serves, earliest hole first, of those whose holes
+    /// are `wanted`.
+    pub fn served_from(&self, from: Position, wanted: impl Fn(&Hole) -> bool) -> Vec<Ticket> {
+        let within = self
             .open
             .iter()
             .filter(|(_, hole)| begins_within(hole, from) && wanted(hole));
-        let mut riders: Vec<_> = served.map(|(&ticket, hole)| (hole.from, ticket)).collect();
-        riders.sort_unstable();
-        riders
+        let mut tickets: Vec<_> = within.map(|(&ticket, hole)| (hole.from, ticket)).collect();
+        tickets.sort_unstable();
+        tickets
             .into_iter()
             .take(MAX_WATCHED)
             .map(|(_, ticket)| ticket)
             .collect()
     }
 
-    pub fn asked(&mut self, now: Millis, poll: Poll) {
+    pub fn asked(&mut self, now: Instant, poll: Poll) {
         self.poll = Some(poll);
         self.asked_at = now;
-        self.rest_until = now + LOST_AFTER;
+        self.paused_until = now + tuning::POLL_TIMEOUT;
     }
 
-    /// Ends the poll. Its riders are left as those whom a page that stops at `until` takes forward.
+    /// Ends the poll, whose page stopped at `until`. Returns it with only those subscribers whose
+    /// holes that page shortens.
     ///
     /// A page does not say where its `gap` lies, so it serves only those who asked for all of it.
     pub fn answered(&mut self, until: Position, has_ended: bool, gap: bool) -> Poll {
         let mut poll = self.poll.take().expect("only an awaited reply is heard");
-        poll.riders.retain(|ticket| {
+        poll.tickets.retain(|ticket| {
             self.open.get(ticket).is_some_and(|hole| {
                 let is_reached = begins_within(hole, poll.from) && (hole.from < until || has_ended);
                 if gap {
@@ -93,9 +94,9 @@ impl Holes {
         poll
     }
 
-    pub fn rest(&mut self, until: Millis) {
+    pub fn pause_until(&mut self, until: Instant) {
         self.poll = None;
-        self.rest_until = until;
+        self.paused_until = until;
     }
 
     /// The subscriber has been shown all that lies before `until`.
@@ -103,10 +104,11 @@ impl Holes {
         let hole = self
             .open
             .get_mut(&ticket)
-            .expect("only a rider is advanced");
+            .expect("only an open hole is advanced");
         hole.from = until;
-        // A hole can grow while its poll is under way. But if the feed ends before the hole does, and the hole
-        // has not grown, it is no longer the feed that we saw, and there is nothing more to ask.
+        // If the feed ends before the hole does, there are two explanations. The hole may have
+        // grown while its poll was under way, and then there is more to ask for. Otherwise the
+        // validator's feed is no longer the one that we saw, and nothing can fill the hole.
         if until >= hole.until || (has_ended && hole.since < self.asked_at) {
             self.open.remove(&ticket);
         }

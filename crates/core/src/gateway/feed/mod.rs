@@ -1,19 +1,25 @@
 //! The payment feed: following validators' feeds on behalf of every subscriber.
 //!
-//! A payment is in the feed of every honest validator, unless that validator got it inside a checkpoint or has
-//! pruned it, and then the validator says so. We cannot know who is honest, so we follow them all. That is cheap
-//! because they are asked only for *notices*, which name the payments to watched accounts in 24 bytes each. Receipts
-//! are fetched only for notices that a subscriber has not seen. A few *fast* sources are asked ten times a second,
-//! and deliver nearly everything. The rest are asked every two seconds, and deliver only what the fast ones hid.
+//! A payment is in the feed of every honest validator, unless that validator got it inside a
+//! checkpoint or has pruned it, and then the validator says so. We cannot know who is honest, so we
+//! follow them all: each is a *source*. That is cheap because they are asked only for *notices*,
+//! which name the payments to watched accounts in 24 bytes each. Receipts are fetched only for
+//! notices that a subscriber has not seen. A few *fast* sources are asked ten times a second, and
+//! deliver nearly everything. The rest are asked every two seconds, and deliver only what the fast
+//! ones hid.
 //!
-//! Subscribers share one position in each feed, so an idle one costs nothing but its place in the polls. What one
-//! still lacks behind that position is a [hole](holes). What a validator no longer keeps is *lost* there, and:
+//! Subscribers share one position in each feed, so an idle one costs nothing but its account in the
+//! polls. A stretch behind that position which one subscriber has yet to be shown is a
+//! [hole](holes). If the validator no longer keeps that stretch, it is a *loss*. Two rules end
+//! those:
 //!
-//! - A subscriber is told of a **gap** once a quorum has lost something that it lacks. A payment can be missed only
-//!   if every honest validator has, and the `f` liars can neither make a quorum nor prevent one.
-//! - Its holes and losses are **written off** once `f + 1` validators that have none have answered a quorum read of
-//!   its account, and have been followed to their ends since. One of them is honest, and whoever answers a read
-//!   holds every payment that was certified before the read began. No clock is trusted.
+//! - A subscriber is told of a **gap** once it has a loss at a quorum of sources. A payment is
+//!   missed only if every honest validator has lost it. The honest validators make a quorum by
+//!   themselves, and the `f` Byzantine ones do not, so those can neither hide a gap nor invent one.
+//! - An **audit** shows that it has missed nothing, and then its holes and losses are dropped. That
+//!   is a quorum read of its account, answered by `f + 1` validators at which it has neither, and
+//!   whose feeds we have since followed to their ends. One of them is honest, and whoever answers a
+//!   read holds every payment that was certified before the read began. No clock is trusted.
 
 mod holes;
 mod source;
@@ -22,36 +28,18 @@ mod subscriber;
 use super::{
     Client, Cursor, Effect, Ticket,
     context::{Context, RequestId},
-    reads::{Reader, Reads},
+    reads::{AuditId, Reader, Reads},
+    tuning::{cost, feed as tuning},
 };
 use lantern_protocol::{
-    Address, Bundle, Millis, Nonce, Position, Query, ValidatorId,
+    Address, Bundle, Nonce, Position, Query, ValidatorId,
     api::{Code, PaymentEvent},
     wire::{MAX_NOTICED, Reply},
 };
+use lantern_safety::Instant;
 use source::Source;
 use std::collections::{BTreeMap, BTreeSet};
 use subscriber::{Audit, Subscribers};
-
-/// How often the feed looks for work.
-const STEP: Millis = 20;
-
-/// What subscribing is charged, as a [`Call`](super::Call) is.
-const SUBSCRIBE_COST: u64 = 20;
-
-/// How often a subscriber is sent its cursor although no payment came.
-const VISIT_EVERY: Millis = 2_000;
-
-/// A cursor is as long as the committee, so with many subscribers each is sent one more rarely.
-const VISITS_PER_STEP: usize = 40;
-
-/// How often a subscriber is audited while it lacks something at more than `f` validators, and while at fewer.
-/// Liars can bring about the second for every subscriber, and each audit costs a read.
-const AUDIT_MANY_EVERY: Millis = 10_000;
-const AUDIT_FEW_EVERY: Millis = 60_000;
-
-/// After a short absence a subscriber's holes are read within this time, and it needs no audit.
-const FIRST_AUDIT_AFTER: Millis = 3_000;
 
 #[derive(Default)]
 pub struct Feed {
@@ -62,14 +50,14 @@ pub struct Feed {
     sources: Vec<Source>,
     fast: Vec<ValidatorId>,
     /// When each subscriber is next sent its cursor.
-    visits: BTreeSet<(Millis, Ticket)>,
+    heartbeats: BTreeSet<(Instant, Ticket)>,
     /// The slow source whose backlog was read last.
     last_backlog: usize,
-    next_step: Millis,
+    next_step: Instant,
 }
 
 impl Feed {
-    pub fn deadline(&self) -> Option<Millis> {
+    pub fn deadline(&self) -> Option<Instant> {
         (!self.sources.is_empty()).then_some(self.next_step)
     }
 
@@ -94,7 +82,7 @@ impl Feed {
             // A server evicts subscribers long before this.
             Err(Code::Overloaded.into())
         } else {
-            context.clients.charge(context.now, client, SUBSCRIBE_COST)
+            context.clients.charge(context.now, client, cost::SUBSCRIBE)
         };
         if let Err(failure) = admitted {
             return context.answer(ticket, Err(failure));
@@ -103,8 +91,8 @@ impl Feed {
         if self.sources.is_empty() {
             self.sources = context.network.validators().map(Source::new).collect();
         }
-        self.place_sources(context);
-        if cursor.is_none() && !self.knows_now(context) {
+        self.learn_positions(context);
+        if cursor.is_none() && !self.has_enough_positions(context) {
             self.waiting.insert(ticket, (client, account));
         } else {
             self.start(context, client, ticket, account, cursor);
@@ -114,7 +102,7 @@ impl Feed {
     pub fn unsubscribe(&mut self, ticket: Ticket) {
         self.waiting.remove(&ticket);
         if let Some(subscriber) = self.subscribers.remove(ticket) {
-            self.visits.remove(&(subscriber.next_visit, ticket));
+            self.heartbeats.remove(&(subscriber.next_heartbeat, ticket));
             self.sources
                 .iter_mut()
                 .for_each(|source| source.forget(ticket));
@@ -124,26 +112,22 @@ impl Feed {
         }
     }
 
-    /// `validator` has answered the read of the audit that `started` then.
-    pub fn met(
-        &mut self,
-        context: &Context,
-        (ticket, started): (Ticket, Millis),
-        validator: ValidatorId,
-    ) {
+    /// Notes that `validator` has answered an audit's read, unless a later audit has replaced that
+    /// one.
+    pub fn audit_answered(&mut self, context: &Context, id: AuditId, validator: ValidatorId) {
         let audit = self
             .subscribers
-            .get_mut(ticket)
+            .get_mut(id.subscriber)
             .and_then(|subscriber| subscriber.audit.as_mut());
-        if let Some(audit) = audit.filter(|audit| audit.started == started) {
-            audit.answered.entry(validator).or_insert(context.now.0);
+        if let Some(audit) = audit.filter(|audit| audit.started == id.started) {
+            audit.answered.entry(validator).or_insert(context.now);
         }
     }
 
     pub fn hear(&mut self, context: &mut Context, from: ValidatorId, id: RequestId, reply: Reply) {
         let is_fast = self.fast.contains(&from);
         let source = &mut self.sources[usize::from(from)];
-        let news = source.hear(context.now.0, is_fast, &mut self.subscribers, id, reply);
+        let news = source.hear(context.now, is_fast, &mut self.subscribers, id, reply);
         source.fetch_due(context, &self.subscribers);
 
         for (ticket, bundles) in news {
@@ -152,13 +136,13 @@ impl Feed {
     }
 
     pub fn tick(&mut self, context: &mut Context, reads: &mut Reads) {
-        if self.sources.is_empty() || context.now.0 < self.next_step {
+        if self.sources.is_empty() || context.now < self.next_step {
             return;
         }
-        self.next_step = context.now.0 + STEP;
+        self.next_step = context.now + tuning::STEP;
 
-        self.place_sources(context);
-        if !self.waiting.is_empty() && self.knows_now(context) {
+        self.learn_positions(context);
+        if !self.waiting.is_empty() && self.has_enough_positions(context) {
             for (ticket, (client, account)) in std::mem::take(&mut self.waiting) {
                 self.start(context, client, ticket, account, None);
             }
@@ -167,40 +151,45 @@ impl Feed {
         self.choose_fast(context);
         self.poll(context);
 
-        let losers: BTreeSet<_> = self
+        let with_new_losses: BTreeSet<_> = self
             .sources
             .iter_mut()
             .flat_map(Source::take_new_losses)
             .collect();
-        for ticket in losers {
+        for ticket in with_new_losses {
             if self.has_gap(context, ticket) {
                 self.emit(context, ticket, Vec::new());
             }
         }
 
-        for _ in 0..VISITS_PER_STEP {
-            let Some(&(_, ticket)) = self.visits.first().filter(|(due, _)| *due <= context.now.0)
+        for _ in 0..tuning::HEARTBEATS_PER_STEP {
+            let Some(&(_, ticket)) = self
+                .heartbeats
+                .first()
+                .filter(|(due, _)| *due <= context.now)
             else {
                 break;
             };
-            self.visits.pop_first();
+            self.heartbeats.pop_first();
             self.audit(context, reads, ticket);
-            self.visit(context, ticket);
+            self.heartbeat(context, ticket);
         }
     }
 
-    fn place_sources(&mut self, context: &Context) {
+    fn learn_positions(&mut self, context: &Context) {
         for (validator, source) in context.network.validators().zip(&mut self.sources) {
             if let Some(end) = context.peers.position(validator) {
-                source.place(end);
+                source.start_at(end);
             }
         }
     }
 
-    fn knows_now(&self, context: &Context) -> bool {
+    /// Whether a quorum has said where their feeds end. With fewer, a subscriber that starts now
+    /// would have losses at over `f` sources from the outset.
+    fn has_enough_positions(&self, context: &Context) -> bool {
         self.sources
             .iter()
-            .filter(|source| source.is_placed())
+            .filter(|source| source.has_position())
             .count()
             >= context.network.quorum()
     }
@@ -215,13 +204,13 @@ impl Feed {
     ) {
         for (validator, source) in context.network.validators().zip(&mut self.sources) {
             source.join(
-                context.now.0,
+                context.now,
                 ticket,
                 cursor.as_ref().map(|cursor| cursor.position(validator)),
             );
         }
         self.subscribers.insert(context, client, ticket, account);
-        self.visit(context, ticket);
+        self.heartbeat(context, ticket);
     }
 
     fn poll(&mut self, context: &mut Context) {
@@ -248,13 +237,14 @@ impl Feed {
         }
     }
 
-    /// Keeps the fast sources that still answer. One is the nearest. The rest are drawn at random, since liars
-    /// can choose to be near, and would then delay every payment.
+    /// Keeps the fast sources that still answer, and replaces the others. One is the nearest
+    /// validator. The rest are drawn at random, since Byzantine validators could arrange to be the
+    /// nearest, and would then delay every payment until a slow source showed it.
     fn choose_fast(&mut self, context: &mut Context) {
         let mut prompt = context.peers.prompt(context.now);
         self.fast.retain(|validator| prompt.contains(validator));
         if prompt.len() <= context.network.faults() {
-            // All of these could be liars.
+            // All of these could be Byzantine, so wait for more to choose from.
             return;
         }
 
@@ -273,19 +263,20 @@ impl Feed {
         }
     }
 
-    /// Writes off a subscriber's holes and losses if its audit allows that, or begins a new audit if one is due.
+    /// Drops a subscriber's holes and losses if its audit has passed. Begins a new audit if one is
+    /// due.
     fn audit(&mut self, context: &mut Context, reads: &mut Reads, ticket: Ticket) {
         let subscriber = self
             .subscribers
             .get_mut(ticket)
-            .expect("only a subscriber is visited");
+            .expect("only a subscriber has a heartbeat");
         let faults = context.network.faults();
 
         if let Some(audit) = &subscriber.audit {
-            let is_whole = |&(&validator, &answered): &(&ValidatorId, &Millis)| {
-                self.sources[usize::from(validator)].is_whole_since(ticket, answered)
+            let is_complete = |&(&validator, &answered): &(&ValidatorId, &Instant)| {
+                self.sources[usize::from(validator)].is_complete_since(ticket, answered)
             };
-            if audit.answered.iter().filter(is_whole).count() > faults {
+            if audit.answered.iter().filter(is_complete).count() > faults {
                 self.sources
                     .iter_mut()
                     .for_each(|source| source.write_off(ticket, audit.started));
@@ -296,14 +287,14 @@ impl Feed {
         let lacking = self
             .sources
             .iter()
-            .filter(|source| source.is_placed() && source.lacks(ticket))
+            .filter(|source| source.has_position() && source.lacks(ticket))
             .count();
         let due = match subscriber.audited {
-            None => subscriber.started + FIRST_AUDIT_AFTER,
-            Some(last) if lacking > faults => last + AUDIT_MANY_EVERY,
-            Some(last) => last + AUDIT_FEW_EVERY,
+            None => subscriber.started + tuning::FIRST_AUDIT_AFTER,
+            Some(last) if lacking > faults => last + tuning::AUDIT_INTERVAL,
+            Some(last) => last + tuning::RARE_AUDIT_INTERVAL,
         };
-        if lacking == 0 || context.now.0 < due {
+        if lacking == 0 || context.now < due {
             return;
         }
 
@@ -318,27 +309,27 @@ impl Feed {
             nonce,
             account: subscriber.account,
         };
-        reads.ask(
-            context,
-            subscriber.client,
-            query,
-            Reader::Subscriber(ticket, context.now.0),
-        );
+        let id = AuditId {
+            subscriber: ticket,
+            started: context.now,
+        };
+        reads.ask(context, subscriber.client, query, Reader::Audit(id));
+
         subscriber.audit = Some(Audit {
-            started: context.now.0,
+            started: context.now,
             answered: BTreeMap::new(),
         });
-        subscriber.audited = Some(context.now.0);
+        subscriber.audited = Some(context.now);
     }
 
-    /// Sends a subscriber its cursor, and plans the next visit.
-    fn visit(&mut self, context: &mut Context, ticket: Ticket) {
+    /// Sends a subscriber its cursor, and plans the next heartbeat.
+    fn heartbeat(&mut self, context: &mut Context, ticket: Ticket) {
         let subscriber = self
             .subscribers
             .get_mut(ticket)
-            .expect("only a subscriber is visited");
-        subscriber.next_visit = context.now.0 + VISIT_EVERY;
-        self.visits.insert((subscriber.next_visit, ticket));
+            .expect("only a subscriber has a heartbeat");
+        subscriber.next_heartbeat = context.now + tuning::HEARTBEAT_INTERVAL;
+        self.heartbeats.insert((subscriber.next_heartbeat, ticket));
         self.emit(context, ticket, Vec::new());
     }
 

@@ -1,56 +1,43 @@
 //! Following one validator's feed.
 //!
-//! Every subscriber has been shown all its payments before `position`, apart from its holes and its loss. The
-//! validator may be a liar, so nothing that it says touches another source, and it is made to wait in proportion
-//! to the work that its last page gave us.
+//! The invariant: every subscriber has been shown all its payments before `position`, apart from
+//! its holes and its loss. The validator may be Byzantine. So nothing that it says changes another
+//! source, and its next poll is delayed in proportion to the work that its last page gave us.
 
 use super::{
-    holes::{Hole, Holes, LOST_AFTER, Poll},
+    holes::{Hole, Holes, Poll},
     subscriber::Subscribers,
 };
 use crate::gateway::{
     Ticket,
     context::{Context, RequestId},
+    tuning::feed as tuning,
 };
 use lantern_protocol::{
-    Bundle, Millis, Position, ValidatorId,
+    Bundle, Position, ValidatorId,
     wire::{Notices, Payments, Reply, Request},
 };
+use lantern_safety::{Duration, Instant};
 use std::collections::BTreeMap;
-
-/// How often a source is asked what is new.
-const FAST_POLL_EVERY: Millis = 100;
-const SLOW_POLL_EVERY: Millis = 2_000;
-
-/// A slow source's notices are set aside for this long, so that the fast ones can deliver those receipts first.
-/// Otherwise every validator would be asked for a busy account's receipts.
-const GRACE: Millis = 500;
-
-/// How many bytes of receipts a source may have copied for subscribers in each millisecond.
-const FAST_BYTES_PER_MS: usize = 32_000;
-const SLOW_BYTES_PER_MS: usize = 4_000;
-
-/// The least time between two polls of a slow source's holes, and the wait after any source refuses a poll.
-const SLOW_REST: Millis = 250;
 
 /// The poll that asks what is new.
 enum Watch {
-    RestingUntil(Millis),
+    PausedUntil(Instant),
     Asked {
         id: RequestId,
-        at: Millis,
+        at: Instant,
     },
     Answered {
         page: Notices,
-        asked: Millis,
-        until: Millis,
+        asked: Instant,
+        until: Instant,
     },
 }
 
 /// Some of the feed from here on is not kept, and the subscriber has not been shown it.
 struct Loss {
     from: Position,
-    since: Millis,
+    since: Instant,
 }
 
 pub struct Source {
@@ -61,7 +48,7 @@ pub struct Source {
     /// Who subscribed after the watch was asked, and so is not served by its answer.
     latecomers: Vec<Ticket>,
     /// When the latest watch that reached the feed's end was asked.
-    ended: Option<Millis>,
+    ended: Option<Instant>,
     /// Holes that new notices opened. They have a poll of their own, so that no backlog delays them.
     due: Holes,
     /// Holes that came with a cursor, and any others that can wait.
@@ -79,7 +66,7 @@ impl Source {
         Self {
             validator,
             position: None,
-            watch: Watch::RestingUntil(0),
+            watch: Watch::PausedUntil(Instant::ZERO),
             latecomers: Vec::new(),
             ended: None,
             due: Holes::default(),
@@ -91,12 +78,12 @@ impl Source {
         }
     }
 
-    pub fn is_placed(&self) -> bool {
+    pub fn has_position(&self) -> bool {
         self.position.is_some()
     }
 
     /// Starts following from `end`, unless it follows already.
-    pub fn place(&mut self, end: Position) {
+    pub fn start_at(&mut self, end: Position) {
         if self.position.is_none() {
             self.position = Some(end);
             self.backlog.open.retain(|_, hole| hole.from < end);
@@ -108,7 +95,7 @@ impl Source {
     }
 
     /// Takes a subscriber who has all that lies before `from`, or who wants only what is new.
-    pub fn join(&mut self, now: Millis, ticket: Ticket, from: Option<Position>) {
+    pub fn join(&mut self, now: Instant, ticket: Ticket, from: Option<Position>) {
         match (from, self.position) {
             (Some(from), Some(until)) if from < until => {
                 let hole = Hole {
@@ -130,11 +117,13 @@ impl Source {
                     },
                 );
             }
-            // We will never know where this feed stood at this moment.
+            // The subscriber wants what comes after this moment, but we will never know where this
+            // feed stands now. Count all of it as lost, until an audit shows that nothing was.
             (None, None) => self.lose(now, ticket, Position::default()),
             (_, Some(_)) => {}
         }
-        if !matches!(self.watch, Watch::RestingUntil(_)) {
+
+        if !matches!(self.watch, Watch::PausedUntil(_)) {
             self.latecomers.push(ticket);
         }
     }
@@ -173,16 +162,18 @@ impl Source {
     }
 
     /// Whether the subscriber has been shown all that the validator held at `time`.
-    pub fn is_whole_since(&self, ticket: Ticket, time: Millis) -> bool {
+    pub fn is_complete_since(&self, ticket: Ticket, time: Instant) -> bool {
         self.ended > Some(time) && !self.lacks(ticket) && !self.due.open.contains_key(&ticket)
     }
 
     /// The subscriber has every payment that was certified before `time`.
-    pub fn write_off(&mut self, ticket: Ticket, time: Millis) {
-        if !self.is_placed() {
-            // What it lacks here has no end yet.
+    pub fn write_off(&mut self, ticket: Ticket, time: Instant) {
+        if !self.has_position() {
+            // We are not following this feed yet, so what the subscriber lacks here is still
+            // growing, and may include payments from after `time`.
             return;
         }
+
         if self
             .backlog
             .open
@@ -191,6 +182,7 @@ impl Source {
         {
             self.backlog.open.remove(&ticket);
         }
+
         if self
             .losses
             .get(&ticket)
@@ -202,7 +194,7 @@ impl Source {
 
     /// The subscriber has been told of a gap.
     pub fn accept_loss(&mut self, ticket: Ticket) {
-        if self.is_placed() {
+        if self.has_position() {
             self.losses.remove(&ticket);
         }
     }
@@ -214,17 +206,18 @@ impl Source {
 
     /// Asks what is new, if it is time to.
     pub fn watch(&mut self, context: &mut Context, is_fast: bool, subscribers: &Subscribers) {
-        let now = context.now.0;
-        self.judge(now, is_fast, subscribers);
+        let now = context.now;
+        self.process_notices(now, is_fast, subscribers);
 
         let is_due = match self.watch {
-            Watch::RestingUntil(time) => now >= time,
-            Watch::Asked { at, .. } => now >= at + LOST_AFTER,
+            Watch::PausedUntil(time) => now >= time,
+            Watch::Asked { at, .. } => now >= at + tuning::POLL_TIMEOUT,
             Watch::Answered { .. } => false,
         };
         let Some(from) = self.position.filter(|_| is_due) else {
             return;
         };
+
         self.latecomers.clear();
         self.watch = if context.peers.is_up(self.validator) {
             let request = Request::Notices {
@@ -236,15 +229,16 @@ impl Source {
                 at: now,
             }
         } else {
-            Watch::RestingUntil(now)
+            Watch::PausedUntil(now)
         };
     }
 
     /// Asks for the receipts of new notices.
     pub fn fetch_due(&mut self, context: &mut Context, subscribers: &Subscribers) {
-        if !self.due.is_ready(context.now.0) || !context.peers.is_up(self.validator) {
+        if !self.due.is_ready(context.now) || !context.peers.is_up(self.validator) {
             return;
         }
+
         let from = self
             .due
             .open
@@ -252,13 +246,13 @@ impl Source {
             .map(|hole| hole.from)
             .min()
             .expect("there is a hole");
-        let riders = self.due.riders(from, |_| true);
+        let tickets = self.due.served_from(from, |_| true);
         let request = Request::Payments {
-            accounts: subscribers.accounts(&riders),
+            accounts: subscribers.accounts(&tickets),
             from,
         };
         let id = context.ask(vec![self.validator], request);
-        self.due.asked(context.now.0, Poll { id, from, riders });
+        self.due.asked(context.now, Poll { id, from, tickets });
     }
 
     /// Asks for a page of the backlog, and returns whether it did. Unless it may ask for `receipts` in any case,
@@ -272,8 +266,8 @@ impl Source {
         receipts: bool,
         subscribers: &Subscribers,
     ) -> bool {
-        if !self.backlog.is_ready(context.now.0)
-            || !self.is_placed()
+        if !self.backlog.is_ready(context.now)
+            || !self.has_position()
             || !context.peers.is_up(self.validator)
         {
             return false;
@@ -281,17 +275,17 @@ impl Source {
 
         self.is_sweeping = !self.is_sweeping;
         let holes = self.backlog.open.values();
-        let leader = if self.is_sweeping {
+        let first = if self.is_sweeping {
             holes.min_by_key(|hole| (hole.from < self.sweep, hole.from))
         } else {
             holes.max_by_key(|hole| hole.from)
         };
-        let Hole { from, has_news, .. } = *leader.expect("there is a hole");
+        let Hole { from, has_news, .. } = *first.expect("there is a hole");
 
-        let riders = self
+        let tickets = self
             .backlog
-            .riders(from, |hole| receipts || hole.has_news == has_news);
-        let accounts = subscribers.accounts(&riders);
+            .served_from(from, |hole| receipts || hole.has_news == has_news);
+        let accounts = subscribers.accounts(&tickets);
         let request = if receipts || has_news {
             Request::Payments { accounts, from }
         } else {
@@ -301,14 +295,14 @@ impl Source {
             }
         };
         let id = context.ask(vec![self.validator], request);
-        self.backlog.asked(context.now.0, Poll { id, from, riders });
+        self.backlog.asked(context.now, Poll { id, from, tickets });
         true
     }
 
     /// Takes an awaited reply. Returns the subscribers who have new receipts, each with those.
     pub fn hear(
         &mut self,
-        now: Millis,
+        now: Instant,
         is_fast: bool,
         subscribers: &mut Subscribers,
         id: RequestId,
@@ -331,38 +325,41 @@ impl Source {
             (Reply::Notices(page), _) if is_backlog => {
                 self.take_old_notices(now, subscribers, &page)
             }
-            _ if is_due => self.due.rest(now + SLOW_REST),
-            _ if is_backlog => self.backlog.rest(now + SLOW_REST),
+            _ if is_due => self.due.pause_until(now + tuning::SLOW_PAUSE),
+            _ if is_backlog => self.backlog.pause_until(now + tuning::SLOW_PAUSE),
             (Reply::Notices(page), &Watch::Asked { at, .. }) => {
                 let grace = if is_fast || page.notices.is_empty() {
-                    0
+                    Duration::ZERO
                 } else {
-                    GRACE
+                    tuning::SLOW_NOTICE_DELAY
                 };
                 self.watch = Watch::Answered {
                     page,
                     asked: at,
                     until: now + grace,
                 };
-                self.judge(now, is_fast, subscribers);
+                self.process_notices(now, is_fast, subscribers);
             }
-            _ => self.watch = Watch::RestingUntil(now + SLOW_REST),
+            _ => self.watch = Watch::PausedUntil(now + tuning::SLOW_PAUSE),
         }
         Vec::new()
     }
 
-    /// Moves past the watch's notices once their grace is over, and opens a hole for each subscriber who lacks one.
-    fn judge(&mut self, now: Millis, is_fast: bool, subscribers: &Subscribers) {
+    /// Once the watch's notices have waited their delay, moves the position past them. Opens a hole
+    /// for each subscriber that has not seen one of them, or that subscribed too late to be asked
+    /// about.
+    fn process_notices(&mut self, now: Instant, is_fast: bool, subscribers: &Subscribers) {
         let Watch::Answered { page, asked, until } = &self.watch else {
             return;
         };
         if now < *until {
             return;
         }
+
         let from = self
             .position
             .replace(page.until)
-            .expect("only a placed source is watched");
+            .expect("only a source with a position is watched");
         let hole = Hole {
             from,
             until: page.until,
@@ -373,6 +370,7 @@ impl Source {
         for ticket in subscribers.lacking(&page.notices, |_| true) {
             self.due.add(ticket, hole);
         }
+
         for ticket in self
             .latecomers
             .drain(..)
@@ -398,14 +396,15 @@ impl Source {
         let mut next = now;
         if page.until >= page.end {
             self.ended = Some(*asked);
-            next = asked
+            next = *asked
                 + if is_fast {
-                    FAST_POLL_EVERY
+                    tuning::FAST_POLL_INTERVAL
                 } else {
-                    SLOW_POLL_EVERY
+                    tuning::SLOW_POLL_INTERVAL
                 };
         }
-        self.watch = Watch::RestingUntil(next);
+
+        self.watch = Watch::PausedUntil(next);
         if gap {
             subscribers
                 .tickets()
@@ -415,7 +414,7 @@ impl Source {
 
     fn take_receipts(
         &mut self,
-        now: Millis,
+        now: Instant,
         is_fast: bool,
         subscribers: &mut Subscribers,
         is_due: bool,
@@ -428,7 +427,7 @@ impl Source {
             &mut self.backlog
         };
         let poll = holes.answered(page.until, has_ended, page.gap);
-        let shared = subscribers.share(&page.bundles, &poll.riders);
+        let shared = subscribers.share(&page.bundles, &poll.tickets);
 
         for (ticket, _) in &shared.served {
             holes.advance(*ticket, page.until, has_ended);
@@ -436,14 +435,21 @@ impl Source {
                 hole.has_news = false;
             }
         }
-        holes.rest(match is_fast {
-            true => now + (shared.bytes / FAST_BYTES_PER_MS) as Millis,
-            false => now + (shared.bytes / SLOW_BYTES_PER_MS) as Millis + SLOW_REST,
-        });
+        let pause = if is_fast {
+            Duration((shared.bytes / tuning::FAST_BYTES_PER_MILLI) as u64)
+        } else {
+            Duration((shared.bytes / tuning::SLOW_BYTES_PER_MILLI) as u64) + tuning::SLOW_PAUSE
+        };
+        holes.pause_until(now + pause);
 
-        // The next poll of what is due must not start from here again for their sake.
+        // Those whom this page's limit left out move to the backlog. Otherwise the next urgent poll
+        // would start from here again, and they would delay everyone else's new payments.
         for ticket in shared.left_out.into_iter().filter(|_| is_due) {
-            let hole = self.due.open.remove(&ticket).expect("a rider has a hole");
+            let hole = self
+                .due
+                .open
+                .remove(&ticket)
+                .expect("a poll serves only open holes");
             self.backlog.add(ticket, hole);
         }
 
@@ -460,20 +466,20 @@ impl Source {
             .collect()
     }
 
-    fn take_old_notices(&mut self, now: Millis, subscribers: &Subscribers, page: &Notices) {
+    fn take_old_notices(&mut self, now: Instant, subscribers: &Subscribers, page: &Notices) {
         let has_ended = page.until >= page.end;
         let mut poll = self.backlog.answered(page.until, has_ended, page.gap);
-        poll.riders.sort_unstable();
+        poll.tickets.sort_unstable();
         let lacking = subscribers.lacking(&page.notices, |ticket| {
-            poll.riders.binary_search(&ticket).is_ok()
+            poll.tickets.binary_search(&ticket).is_ok()
         });
 
-        for ticket in poll.riders {
+        for ticket in poll.tickets {
             if lacking.contains(&ticket) {
                 self.backlog
                     .open
                     .get_mut(&ticket)
-                    .expect("a rider has a hole")
+                    .expect("a poll serves only open holes")
                     .has_news = true;
                 continue;
             }
@@ -482,10 +488,10 @@ impl Source {
                 self.lose(now, ticket, poll.from);
             }
         }
-        self.backlog.rest(now + FAST_POLL_EVERY);
+        self.backlog.pause_until(now + tuning::FAST_POLL_INTERVAL);
     }
 
-    fn lose(&mut self, now: Millis, ticket: Ticket, from: Position) {
+    fn lose(&mut self, now: Instant, ticket: Ticket, from: Position) {
         if !self.has_lost(ticket) {
             self.new_losses.push(ticket);
         }
@@ -498,7 +504,9 @@ impl Source {
     }
 }
 
-/// A validator that has lost its disk since `from` is read from its start. Saying so lets all such readers share.
+/// Where to resume `from`, in a feed that now ends at `end`. If the validator has recovered since,
+/// its old positions mean nothing, and its feed is read from the start. Giving all such subscribers
+/// the same position lets one poll serve them.
 fn resumable(from: Position, end: Position) -> Position {
     if from.incarnation == end.incarnation {
         from

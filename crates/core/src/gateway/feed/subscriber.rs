@@ -4,42 +4,30 @@
 //! megabyte long. So the work that one page causes is bounded here. Whoever it leaves out keeps its hole, and is
 //! served by a later page.
 
-use crate::gateway::{Client, Ticket, context::Context};
+use crate::gateway::{Client, Ticket, context::Context, tuning::feed as tuning};
 use lantern_protocol::{
-    Address, Bundle, Inclusion, Millis, ValidatorId,
-    wire::{MAX_NOTICES, Notice, Notices},
+    Address, Bundle, Inclusion, ValidatorId,
+    wire::{Notice, Notices},
 };
+use lantern_safety::Instant;
 use std::collections::{BTreeMap, BTreeSet};
-
-/// The most payments that are remembered as seen, for all subscribers together. One that is forgotten may be
-/// delivered again.
-const MAX_SEEN: usize = 1 << 20;
-
-/// Once this many bytes of one page have been copied, no further subscriber is served from it.
-const COPIED_PER_PAGE: usize = 4 << 20;
-
-/// What it is charged, in those bytes, to find that a subscriber has seen a payment already.
-const SEEN_COST: usize = 32;
-
-/// How many notices of one page are looked up. Any further subscribers are taken to lack theirs, which is safe.
-const LOOKUPS_PER_PAGE: usize = 4 * MAX_NOTICES;
 
 type Names = hashbrown::HashSet<u128, ahash::RandomState>;
 
 /// A quorum read of a subscriber's account.
 pub struct Audit {
-    pub started: Millis,
+    pub started: Instant,
     /// Who has answered it, and when.
-    pub answered: BTreeMap<ValidatorId, Millis>,
+    pub answered: BTreeMap<ValidatorId, Instant>,
 }
 
 pub struct Subscriber {
     pub account: Address,
-    pub started: Millis,
-    pub next_visit: Millis,
+    pub started: Instant,
+    pub next_heartbeat: Instant,
     pub audit: Option<Audit>,
     /// When its latest audit began.
-    pub audited: Option<Millis>,
+    pub audited: Option<Instant>,
     pub client: Client,
     /// The names of the payments that it has been given, in two generations.
     seen: Names,
@@ -101,8 +89,8 @@ impl Subscribers {
     pub fn insert(&mut self, context: &Context, client: Client, ticket: Ticket, account: Address) {
         let subscriber = Subscriber {
             account,
-            started: context.now.0,
-            next_visit: context.now.0,
+            started: context.now,
+            next_heartbeat: context.now,
             audit: None,
             audited: None,
             client,
@@ -167,7 +155,7 @@ impl Subscribers {
             for &(_, ticket) in watchers.filter(|(_, ticket)| wanted(*ticket)) {
                 lookups += notices.len();
                 let subscriber = &self.all[&ticket];
-                if lookups > LOOKUPS_PER_PAGE
+                if lookups > tuning::LOOKUPS_PER_PAGE
                     || !notices
                         .iter()
                         .all(|notice| subscriber.has_seen(notice.name))
@@ -179,9 +167,9 @@ impl Subscribers {
         lacking
     }
 
-    /// Gives each of `riders` the receipts in `bundles` that pay it and that it has not seen, as far as one
+    /// Gives each of `tickets` the receipts in `bundles` that pay it and that it has not seen, as far as one
     /// page's bound allows. Those whose clients ask for least go first.
-    pub fn share(&mut self, bundles: &[Bundle], riders: &[Ticket]) -> Shared {
+    pub fn share(&mut self, bundles: &[Bundle], tickets: &[Ticket]) -> Shared {
         let mut by_recipient: BTreeMap<Address, Vec<Found<'_>>> = BTreeMap::new();
         for (index, bundle) in bundles.iter().enumerate() {
             for inclusion in &bundle.inclusions {
@@ -198,17 +186,20 @@ impl Subscribers {
         }
         let payments = |account: &Address| by_recipient.get(account).map_or(&[][..], Vec::as_slice);
 
-        let mut riders = riders.to_vec();
-        riders.sort_by_cached_key(|ticket| {
+        let mut tickets = tickets.to_vec();
+        tickets.sort_by_cached_key(|ticket| {
             let subscriber = &self.all[ticket];
             payments(&subscriber.account).len() * self.per_client[&subscriber.client]
         });
 
         let mut shared = Shared::default();
-        for ticket in riders {
-            let subscriber = self.all.get_mut(&ticket).expect("a rider subscribes");
+        for ticket in tickets {
+            let subscriber = self
+                .all
+                .get_mut(&ticket)
+                .expect("a poll serves only subscribers");
             let payments = payments(&subscriber.account);
-            if shared.bytes >= COPIED_PER_PAGE && !payments.is_empty() {
+            if shared.bytes >= tuning::COPIED_PER_PAGE && !payments.is_empty() {
                 shared.left_out.push(ticket);
                 continue;
             }
@@ -216,7 +207,7 @@ impl Subscribers {
             let before = subscriber.remembered();
             let unseen = take_unseen(subscriber, bundles, payments);
             self.remembered += subscriber.remembered() - before;
-            shared.bytes += payments.len() * SEEN_COST;
+            shared.bytes += payments.len() * tuning::SEEN_COST;
             shared.bytes += borsh::object_length(&unseen).expect("a page's length fits in memory");
             shared.served.push((ticket, unseen));
         }
@@ -225,9 +216,10 @@ impl Subscribers {
         shared
     }
 
-    /// Those who remember more than the average forget their older generation.
+    /// Keeps the seen payments within their bound. Subscribers that hold more than the average drop
+    /// their older generation, so a busy account cannot make a quiet one forget.
     fn forget_if_full(&mut self) {
-        while self.remembered > MAX_SEEN {
+        while self.remembered > tuning::MAX_SEEN {
             let average = self.remembered / self.all.len();
             for subscriber in self
                 .all
