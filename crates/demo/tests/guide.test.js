@@ -16,7 +16,7 @@ test("the exchange's guide does what it says", { timeout: 600_000 }, (t) => foll
 async function follow(t, path) {
   const { folder } = await startDemo(t);
   let guide = await readFile(join(root, path), "utf8");
-  for (const port of ["7370", "3000"]) guide = guide.replaceAll(new RegExp(`\\b${port}\\b`, "g"), await freePort());
+  for (const port of ["7370", "7371", "3000"]) guide = guide.replaceAll(new RegExp(`\\b${port}\\b`, "g"), await freePort());
   const blocks = (kind) => [...guide.matchAll(new RegExp(`^\`\`\`${kind}\n(.*?)^\`\`\``, "gms"))].map((it) => it[1]);
   await writeFile(join(folder, "shop.mjs"), blocks("js").join("\n"));
   await symlink(join(root, "crates/demo/tests/node_modules"), join(folder, "node_modules"));
