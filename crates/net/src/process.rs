@@ -38,27 +38,55 @@ pub fn bind(address: SocketAddr) -> io::Result<TcpSocket> {
     Ok(socket)
 }
 
-/// Gives the connections that `socket` will accept a receive window wide enough for the longest link.
-///
-/// The kernel's own tuning starts small, and can stay so for seconds. With a third of the committee away,
-/// one such link holds up every batch of its gateway. But asking for a size ends that tuning, so a kernel
-/// that would grant less is not asked. Returns whether it was.
-pub fn widen(socket: &TcpSocket) -> io::Result<bool> {
-    const BYTES: u32 = 4 << 20;
+/// A receive window that is wide enough for the longest link.
+const WIDE_WINDOW: usize = 4 << 20;
+/// One that holds a collector's largest batch.
+const NARROW_WINDOW: usize = 128 << 10;
+
+/// Whether the kernel lets [`widen`] have its way.
+pub fn may_widen() -> io::Result<bool> {
     let trial = TcpSocket::new_v4()?;
-    let is_granted =
-        trial.set_recv_buffer_size(BYTES).is_ok() && trial.recv_buffer_size()? >= BYTES;
-    if is_granted {
-        socket.set_recv_buffer_size(BYTES)?;
-    }
-    Ok(is_granted)
+    let trial = socket2::SockRef::from(&trial);
+    Ok(trial.set_recv_buffer_size(WIDE_WINDOW).is_ok() && trial.recv_buffer_size()? >= WIDE_WINDOW)
 }
 
-/// Undoes [`widen`] for one connection, whose caller sends little unless it is Byzantine. A wide window would let it put
-/// megabytes through the network and the kernel after we had stopped reading.
+/// Gives an accepted connection a wide receive window.
+///
+/// The kernel's own tuning starts small, and can stay so for seconds. With a third of the committee away, one such link
+/// holds up every batch of its gateway. But asking for a size ends that tuning, so a kernel that would grant less is not asked.
+///
+/// A window that has been offered cannot be taken back. So this is not done to the listening socket, where it would let
+/// any caller put megabytes through our network before we knew who it was.
+pub fn widen(socket: &tokio::net::TcpStream) -> io::Result<()> {
+    if !may_widen()? {
+        return Ok(());
+    }
+    socket2::SockRef::from(socket).set_recv_buffer_size(WIDE_WINDOW)?;
+
+    // Older kernels keep the cap that they worked out from the buffer when the connection was made.
+    #[cfg(target_os = "linux")]
+    nix::sys::socket::setsockopt(socket, window_clamp::WindowClamp, &WIDE_WINDOW)?;
+    Ok(())
+}
+
+#[cfg(target_os = "linux")]
+mod window_clamp {
+    use nix::{libc, setsockopt_impl, sockopt_impl};
+
+    sockopt_impl!(
+        /// The widest receive window that a connection may offer.
+        WindowClamp,
+        SetOnly,
+        libc::IPPROTO_TCP,
+        libc::TCP_WINDOW_CLAMP,
+        usize
+    );
+}
+
+/// Keeps an accepted connection's receive window narrow, for a caller that sends little unless it is Byzantine. The
+/// kernel would otherwise widen it for whoever sends much.
 pub fn narrow(socket: &tokio::net::TcpStream) -> io::Result<()> {
-    const BYTES: usize = 256 << 10;
-    socket2::SockRef::from(socket).set_recv_buffer_size(BYTES)
+    socket2::SockRef::from(socket).set_recv_buffer_size(NARROW_WINDOW)
 }
 
 /// Sets `TCP_NOTSENT_LOWAT`, so that the kernel buffers little that it cannot send at once. A

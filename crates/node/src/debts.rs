@@ -7,15 +7,24 @@
 //! So each peer runs up a *debt* of processor time, and its requests wait while that is large. Time repays debts, the
 //! more slowly the longer that gateways' messages wait. Debts are each peer's own, so finishing and reads, which ask
 //! for little, never wait for a liar's. Answers are not counted, since they are how this validator catches up.
+//!
+//! A debt that grew only after the work would let a third of the committee each send one huge request, all at once. So a
+//! frame's likely cost is added before the frame is read, and a peer that cannot afford it waits in its own socket.
 
 use crate::fair::{Class, FairQueue, Lane};
 use lantern_net::thread_time;
 use lantern_protocol::Network;
 use parking_lot::Mutex;
 use std::time::{Duration, Instant};
+use tokio::sync::Notify;
 
-/// What a peer may owe without waiting: a few of a collector's batches. A third of the committee can spend it at once.
+/// What a peer may owe without waiting: a collector's largest batch, twice. A third of the committee can spend it at once.
 const CREDIT: Duration = Duration::from_millis(20);
+
+/// What a byte costs to receive, in the kernel and on the threads that read sockets, where no stopwatch runs.
+const RECEIVING_PER_BYTE: Duration = Duration::from_nanos(15);
+/// What a byte is likely to cost in all. Most of a long request is signatures to check.
+const LIKELY_COST_PER_BYTE: Duration = Duration::from_nanos(50);
 
 /// What any `f` peers together get in calm. A laggard spreads its fetches over all its peers, so that is ample.
 const CORES_IN_CALM: f64 = 0.125;
@@ -31,14 +40,37 @@ const HALF_LIFE: Duration = Duration::from_secs(1);
 pub(crate) struct Debts {
     faults: u32,
     books: Mutex<Books>,
+    /// By validator id. It wakes the connections that wait for that peer's debt to fall.
+    repaid: Vec<Notify>,
 }
 
 struct Books {
     /// By validator id.
-    debts: Vec<Duration>,
+    debts: Vec<Debt>,
     repaid_at: Instant,
     /// The longest recent wait.
     wait: Duration,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Debt {
+    time: Duration,
+    /// Whether something waits for it to fall within the credit.
+    is_held: bool,
+}
+
+/// A frame's likely cost, which is part of its peer's debt until this is dropped.
+struct Deposit<'a> {
+    debts: &'a Debts,
+    peer: usize,
+    time: Duration,
+}
+
+impl Drop for Deposit<'_> {
+    fn drop(&mut self) {
+        let debt = &mut self.debts.books.lock().debts[self.peer];
+        debt.time = debt.time.saturating_sub(self.time);
+    }
 }
 
 /// Times one piece of work, if it is a peer's request. It reads this thread's processor time, or an honest peer would
@@ -59,15 +91,43 @@ impl Stopwatch {
 
 impl Debts {
     pub fn new(network: &Network) -> Self {
+        Self::among(network.size(), network.faults(), Instant::now())
+    }
+
+    fn among(validators: usize, faults: usize, now: Instant) -> Self {
         let books = Books {
-            debts: vec![Duration::ZERO; network.size()],
-            repaid_at: Instant::now(),
-            wait: SHORTEST_WAIT,
+            debts: vec![Debt::default(); validators],
+            repaid_at: now,
+            wait: Duration::ZERO,
         };
         Self {
-            faults: network.faults().max(1) as u32,
+            faults: faults.max(1) as u32,
             books: Mutex::new(books),
+            repaid: (0..validators).map(|_| Notify::new()).collect(),
         }
+    }
+
+    /// Waits until `peer` can afford a frame of `length` bytes, and charges it for receiving that.
+    pub async fn afford(&self, peer: u64, length: usize) {
+        let peer = peer as usize;
+        let deposit = Deposit {
+            debts: self,
+            peer,
+            time: LIKELY_COST_PER_BYTE * length as u32,
+        };
+
+        let repaid = self.repaid[peer].notified();
+        if self.books.lock().debts[peer].add(deposit.time) {
+            repaid.await;
+        }
+
+        drop(deposit);
+        self.books.lock().debts[peer].time += RECEIVING_PER_BYTE * length as u32;
+    }
+
+    /// The longest that gateways' messages have lately had to wait.
+    pub fn recent_wait(&self) -> Duration {
+        self.books.lock().wait
     }
 
     /// Adds the work that `stopwatch` timed to its peer's debt. If that is too much, the peer is held in `queue`.
@@ -79,9 +139,7 @@ impl Debts {
 
     fn add<T>(&self, peer: u64, time: Duration, queue: &FairQueue<T>) {
         let mut books = self.books.lock();
-        let debt = &mut books.debts[peer as usize];
-        *debt += time;
-        if *debt > CREDIT {
+        if books.debts[peer as usize].add(time) {
             queue.hold(Class::Peer, peer, true);
         }
     }
@@ -89,38 +147,62 @@ impl Debts {
     /// Repays debts for the time up to `now`, in which gateways' messages had to `wait` so long. Calls `release` with
     /// each peer that may be served again.
     ///
-    /// Half of the repayment is in fixed parts, which liars cannot take from an honest peer. The other half is
-    /// shared by those that still owe, so that a lone peer that is catching up gets it all.
+    /// Half of the repayment is in fixed parts, which liars cannot take from an honest peer. The other half goes to the
+    /// smallest excess first. So a lone peer that is catching up gets it all, an honest one that overspent a little is
+    /// soon served again, and liars that ask for much are let in one at a time.
     pub fn repay(&self, now: Instant, wait: Duration, mut release: impl FnMut(u64)) {
         let mut books = self.books.lock();
         let elapsed = now.saturating_duration_since(std::mem::replace(&mut books.repaid_at, now));
         let faded = books
             .wait
             .mul_f64(0.5_f64.powf(elapsed.div_duration_f64(HALF_LIFE)));
-        books.wait = wait.max(faded).clamp(SHORTEST_WAIT, LONGEST_WAIT);
-        let cores = CORES_IN_CALM * SHORTEST_WAIT.div_duration_f64(books.wait);
+        books.wait = wait.max(faded).min(LONGEST_WAIT);
+        let cores = CORES_IN_CALM * SHORTEST_WAIT.div_duration_f64(books.wait.max(SHORTEST_WAIT));
         let half = elapsed.mul_f64(cores / 2.0);
 
-        let fixed_part = half / self.faults;
-        let debtors = books
+        for debt in &mut books.debts {
+            debt.time = debt.time.saturating_sub(half / self.faults);
+        }
+
+        let mut shared = half;
+        let mut debtors: Vec<_> = books
             .debts
-            .iter()
-            .filter(|debt| **debt > fixed_part)
-            .count();
-        let repayment = fixed_part + half / debtors.max(1) as u32;
-        for (debt, peer) in books.debts.iter_mut().zip(0..) {
-            let was_held = *debt > CREDIT;
-            *debt = debt.saturating_sub(repayment);
-            if was_held && *debt <= CREDIT {
-                release(peer);
+            .iter_mut()
+            .filter(|debt| debt.time > CREDIT)
+            .collect();
+        debtors.sort_by_key(|debt| debt.time);
+        for debt in debtors {
+            let repaid = shared.min(debt.time - CREDIT);
+            debt.time -= repaid;
+            shared -= repaid;
+        }
+
+        for (peer, debt) in books.debts.iter_mut().enumerate() {
+            if debt.is_held && debt.time <= CREDIT {
+                debt.is_held = false;
+                self.repaid[peer].notify_waiters();
+                release(peer as u64);
             }
         }
+    }
+}
+
+impl Debt {
+    /// Adds `time`. Returns whether the peer must now wait.
+    fn add(&mut self, time: Duration) -> bool {
+        self.time += time;
+        self.is_held |= self.time > CREDIT;
+        self.time > CREDIT
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use std::{
+        pin::Pin,
+        task::{Context, Waker},
+    };
 
     const STEP: Duration = Duration::from_millis(10);
     const LIARS: std::ops::Range<u64> = 0..33;
@@ -131,15 +213,7 @@ mod tests {
     /// one must never wait.
     fn share_of(greedy: std::ops::Range<u64>, wait: Duration) -> u64 {
         let began = Instant::now();
-        let books = Books {
-            debts: vec![Duration::ZERO; 100],
-            repaid_at: began,
-            wait: SHORTEST_WAIT,
-        };
-        let debts = Debts {
-            faults: 33,
-            books: Mutex::new(books),
-        };
+        let debts = Debts::among(100, 33, began);
         let queue = FairQueue::new();
         let ask = |peer| {
             queue.push(
@@ -197,5 +271,39 @@ mod tests {
     #[test]
     fn in_calm_a_lone_peer_gets_half_of_that() {
         assert!(share_of(0..1, Duration::from_millis(10)) >= 6);
+    }
+
+    /// Whether `future` is done, without waiting for it.
+    fn is_done(future: &mut Pin<Box<impl Future>>) -> bool {
+        let mut context = Context::from_waker(Waker::noop());
+        future.as_mut().poll(&mut context).is_ready()
+    }
+
+    #[test]
+    fn liars_that_each_send_a_huge_frame_are_read_one_at_a_time_and_delay_no_collector() {
+        let began = Instant::now();
+        let debts = Debts::among(100, 33, began);
+        let mut unread: Vec<_> = LIARS
+            .map(|liar| Box::pin(debts.afford(liar, 1 << 20)))
+            .collect();
+        assert!(!unread.iter_mut().any(is_done));
+        assert!(is_done(&mut Box::pin(debts.afford(HONEST, 160 << 10))));
+
+        // In the end the fixed parts let the rest in together, but each has waited for its whole excess by then.
+        for step in 1..=500 {
+            debts.repay(began + step * STEP, Duration::ZERO, |_| ());
+            assert!(unread.extract_if(.., is_done).count() <= 1);
+        }
+        assert!((15..33).contains(&unread.len()));
+
+        debts.repay(began + 2_000 * STEP, Duration::ZERO, |_| ());
+        assert!(unread.iter_mut().all(is_done));
+    }
+
+    #[test]
+    fn a_frame_that_is_never_read_leaves_no_debt() {
+        let debts = Debts::among(100, 33, Instant::now());
+        assert!(!is_done(&mut Box::pin(debts.afford(HONEST, 8 << 20))));
+        assert!(is_done(&mut Box::pin(debts.afford(HONEST, 160 << 10))));
     }
 }

@@ -15,7 +15,9 @@ use crate::{
     serve::serve,
 };
 use lantern_core::validator::{Caller, Connection, Source};
-use lantern_net::{Acceptor, Error, Identity, Knock, Place, Places, keep_send_queue_short, narrow};
+use lantern_net::{
+    Acceptor, Error, Identity, Knock, Place, Places, keep_send_queue_short, narrow, widen,
+};
 use lantern_protocol::{Address, SecretKey};
 use std::{
     collections::HashMap,
@@ -228,6 +230,7 @@ impl Listener {
         let socket = TcpStream::from_std(socket)?;
         if let Source::Gateway(_) = known.source {
             keep_send_queue_short(&socket);
+            widen(&socket)?;
         } else {
             narrow(&socket)?;
         }

@@ -9,7 +9,7 @@ use crate::{
     serve, verify, writer,
 };
 use lantern_core::validator::{Identity, Machine, PARKED_BYTES, Record, Validator};
-use lantern_net::{FileError, KeyFile, NetworkFolder, bind, stop_signal, widen};
+use lantern_net::{FileError, KeyFile, NetworkFolder, bind, may_widen, stop_signal};
 use lantern_protocol::{Address, Digest, ValidatorId};
 use lantern_store::{Setup, Store};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -142,7 +142,7 @@ pub async fn run_wrapped(
 
     // It does not listen yet: while the ledger loads, callers are better refused than kept.
     let socket = bind(config.listen).map_err(|error| Error::Listen(config.listen, error))?;
-    if !widen(&socket)? {
+    if !may_widen()? {
         tracing::info!("far gateways may be slow to start: raise net.core.rmem_max to 4194304");
     }
 

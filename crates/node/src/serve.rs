@@ -1,6 +1,6 @@
 //! Open connections: those that others dialled, and the links to peers.
 //!
-//! A connection is read only while its caller has room in its budget, and has paid its fines. Whoever sends too
+//! A connection is read only while its caller has room in its budget, and has paid its fines and debts. Whoever sends too
 //! much, or leaves its answers unread, fills its own TCP window and nothing of ours.
 
 use crate::{
@@ -55,6 +55,10 @@ async fn receive(
         let fine = inlet.take_fine();
         if !fine.is_zero() {
             sleep(fine).await;
+        }
+
+        if connected.lane.class == Class::Peer {
+            hub.debts.afford(connected.lane.source, length).await;
         }
 
         let grant = traffic.take(*identity, length).await;

@@ -37,7 +37,6 @@ pub fn listen(host: &str, port: u16) -> Result<TcpListener> {
     let loopback = host.parse().ok().filter(IpAddr::is_loopback);
     let address = SocketAddr::new(loopback.unwrap_or(Ipv4Addr::UNSPECIFIED.into()), port);
     let socket = bind(address).with_context(|| format!("listening on {address}"))?;
-    widen(&socket)?;
     Ok(socket.listen(1_024)?)
 }
 
@@ -64,6 +63,7 @@ async fn read(
     disk: mpsc::Sender<Received>,
 ) -> Result<Infallible, Error> {
     keep_send_queue_short(&socket);
+    widen(&socket)?;
     let Connection {
         mut reader, writer, ..
     } = acceptor.accept(socket).await?;
