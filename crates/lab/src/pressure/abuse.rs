@@ -15,6 +15,8 @@ mod idle;
 mod letters;
 mod reads;
 mod redial;
+mod scattered;
+mod slow_read;
 mod subscriptions;
 mod tiny_batches;
 mod unfunded;
@@ -41,6 +43,8 @@ const KINDS: &[Abuse] = &[
     letters::KIND,
     reads::KIND,
     redial::KIND,
+    scattered::KIND,
+    slow_read::KIND,
     subscriptions::KIND,
     tiny_batches::KIND,
     unfunded::KIND,
