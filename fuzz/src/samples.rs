@@ -342,6 +342,7 @@ pub fn answers() -> Vec<Vec<u8>> {
         Reply::Checkpoint(Some(checkpoint())),
         Reply::Blob(vec![1, 2, 3]),
         Reply::Timing(Default::default()),
+        Reply::ReadWaiting(vec![0, 2]),
         Reply::Relayed(signed(
             1,
             RelayedMessage {

@@ -178,7 +178,7 @@ fn replies_keep_their_bytes() {
 
     let name = names!(Reply: Vote Delivered Receipt AccountInfo = "Look" ReadBarrier = "Mark"
         ReadResult = "Readout" Undecided Payments Export Status Checkpoint Blob Relayed = "Letter"
-        Page Entries Report Rejected Notices Timing);
+        Page Entries Report Rejected Notices Timing ReadWaiting);
     pin_kinds(
         WIRE,
         "replies",

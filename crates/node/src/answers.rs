@@ -33,7 +33,7 @@ impl Priority {
             | Reply::Delivered(_)
             | Reply::ReadBarrier(_)
             | Reply::ReadResult(..) => Self::Urgent,
-            Reply::Status(_) | Reply::Rejected(_) => Self::Urgent,
+            Reply::Status(_) | Reply::Rejected(_) | Reply::ReadWaiting(_) => Self::Urgent,
             _ => Self::Bulk,
         }
     }

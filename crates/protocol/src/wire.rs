@@ -206,6 +206,8 @@ pub enum Reply {
     Notices(Notices),
     /// Listed gateways only: where the batch spent its time. It comes just ahead of the vote, with the same id.
     Timing(Timing),
+    /// A hint, for a read that is asked again before its barrier: the queries, by index, that still wait for a lock.
+    ReadWaiting(Vec<u16>),
 }
 
 impl Reply {

@@ -17,6 +17,7 @@ mod cursor;
 mod deliveries;
 mod evidence;
 mod feed;
+mod holdups;
 mod interface;
 mod lookups;
 mod meter;

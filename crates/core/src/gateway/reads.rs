@@ -21,6 +21,7 @@ use super::{
     Client, Response, Ticket,
     calls::Calls,
     context::{Context, RequestId},
+    holdups::Holdups,
     pace::Pace,
     relay,
     tuning::reads as tuning,
@@ -34,7 +35,7 @@ use lantern_protocol::{
 };
 use lantern_safety::{Duration, Instant};
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     iter,
 };
 
@@ -77,10 +78,13 @@ struct OpenRead {
     forwarded_at: Instant,
     forwardings: u32,
     results: BTreeMap<ValidatorId, CheckedResult>,
+    holdups: Holdups,
 }
 
 pub struct Reads {
     waiting: Calls<(Query, Reader)>,
+    /// The queries that slow reads have released (see `holdups`). They go in the next read, by themselves.
+    released: VecDeque<(Query, Reader)>,
     open: BTreeMap<RequestId, OpenRead>,
     /// Who is owed an answer. The first read to prove the query gives it.
     callers: BTreeSet<(Query, Ticket)>,
@@ -94,6 +98,7 @@ impl Reads {
         let interval = context.batch_interval().max(tuning::LEAST_INTERVAL);
         Self {
             waiting: Calls::new(tuning::MAX_WAITING),
+            released: VecDeque::new(),
             open: BTreeMap::new(),
             callers: BTreeSet::new(),
             late: BTreeMap::new(),
@@ -102,7 +107,7 @@ impl Reads {
     }
 
     pub fn is_busy(&self) -> bool {
-        !self.waiting.is_empty() || !self.open.is_empty()
+        !self.waiting.is_empty() || !self.released.is_empty() || !self.open.is_empty()
     }
 
     pub fn awaits(&self, id: RequestId) -> bool {
@@ -141,6 +146,11 @@ impl Reads {
 
         match reply {
             Reply::ReadBarrier(barrier) if barrier.signer == from => open.add_barrier(barrier),
+            Reply::ReadWaiting(waiting) => {
+                // One that does not fit is not lost, since it is still in its first read.
+                self.released.extend(open.release(context, from, &waiting));
+                self.released.truncate(MAX_QUERIES);
+            }
             Reply::ReadResult(counters, result) if result.signer == from => {
                 let is_new = open.add_result(counters, &result);
                 if is_new {
@@ -202,22 +212,27 @@ impl Reads {
         }
 
         let is_due = context.now >= self.due(context) && context.peers.has_quorum();
-        if is_due && !self.waiting.is_empty() && self.make_room() {
+        let has_queries = !self.waiting.is_empty() || !self.released.is_empty();
+        if is_due && has_queries && self.make_room() {
             self.start(context);
         }
     }
 
-    /// Sends a read of the queries that wait.
+    /// Sends a read of the queries that were released, or else of those that wait.
     fn start(&mut self, context: &mut Context) {
-        let (queries, readers): (Vec<_>, _) = iter::from_fn(|| self.waiting.pop())
-            .take(MAX_QUERIES)
-            .unzip();
+        let (queries, readers): (Vec<_>, _) = if self.released.is_empty() {
+            let waiting = iter::from_fn(|| self.waiting.pop());
+            waiting.take(MAX_QUERIES).unzip()
+        } else {
+            self.released.drain(..).unzip()
+        };
         self.pace.sent(context.now, queries.len());
 
         let read = Read { queries };
         let id = context.ask_all(Request::Read(read.clone()));
         let open = OpenRead {
             digest: read.id(),
+            holdups: Holdups::new(read.queries.len()),
             read,
             readers,
             started: context.now,
@@ -256,7 +271,12 @@ impl Reads {
     /// A read costs every validator a quorum of signature checks, however few its queries. So when
     /// validators are behind, reads should be fewer and fuller: each unanswered one adds to the
     /// interval. Over a wide area a few are always unanswered, so those that are slow add most.
+    /// Released queries have waited once already, and are known to be quick.
     fn due(&self, context: &Context) -> Instant {
+        if !self.released.is_empty() {
+            return self.pace.due_after(Duration::ZERO);
+        }
+
         let quorum = context.network.quorum();
         let mut interval = Duration::ZERO;
         for open in self
@@ -317,6 +337,24 @@ impl OpenRead {
         };
         self.results.insert(result.signer, checked);
         true
+    }
+
+    /// Takes a validator's hint of which queries it is `waiting` for. Returns those that should now go without them.
+    fn release(
+        &mut self,
+        context: &Context,
+        from: ValidatorId,
+        waiting: &[u16],
+    ) -> Vec<(Query, Reader)> {
+        let quorum = context.network.quorum();
+        if self.readers.is_empty() || self.barriers.len() >= quorum || !self.is_slow(context.now) {
+            return Vec::new();
+        }
+
+        let finished = self.barriers.keys().copied();
+        let released = self.holdups.add_hint(from, waiting, finished, quorum);
+        let with_reader = |leaf: usize| (self.read.queries[leaf], self.readers[leaf]);
+        released.into_iter().map(with_reader).collect()
     }
 
     fn is_slow(&self, now: Instant) -> bool {
@@ -387,6 +425,7 @@ impl OpenRead {
         relay::offer(context, self.silent(context));
 
         self.asked_at = context.now;
+        self.holdups.forget_hints();
         self.unforwarded = self.barriers.keys().copied().collect();
     }
 

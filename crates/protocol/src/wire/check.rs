@@ -136,6 +136,7 @@ impl Verify for ReplyFrame {
             }
             Reply::Report(report) => report.verify(network),
             Reply::Timing(_) => Ok(()),
+            Reply::ReadWaiting(queries) => require(queries.len() <= MAX_QUERIES, Invalid::Size),
             Reply::Delivered(_) | Reply::Status(_) | Reply::Blob(_) | Reply::Rejected(_) => Ok(()),
         }
     }

@@ -304,6 +304,7 @@ const REPLIES: &[Sample<Reply>] = &[
     },
     |_| Reply::Status(status()),
     |_| Reply::Timing(Default::default()),
+    |_| Reply::ReadWaiting(vec![1]),
     |forger| Reply::Checkpoint(Some(forger.checkpoint())),
     |_| Reply::Blob(vec![1]),
     |forger| {
@@ -387,7 +388,7 @@ fn signatures_in_reply(reply: &Reply) -> usize {
         Reply::AccountInfo(look) => look.locks.len() + 2 * look.proof.iter().count(),
         Reply::ReadBarrier(_) | Reply::ReadResult(..) => 1,
         Reply::Undecided(page) => 1 + 3 * page.statement.transfers.len(),
-        Reply::Notices(_) | Reply::Timing(_) => 0,
+        Reply::Notices(_) | Reply::Timing(_) | Reply::ReadWaiting(_) => 0,
         Reply::Payments(page) => page
             .bundles
             .iter()

@@ -6,7 +6,7 @@ use lantern_protocol::{
     Millis, Nonce, Query, Read,
     wire::{Reply, ReplyFrame, Request, RequestFrame},
 };
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, iter::repeat};
 
 /// Gives a real gateway the replies to the requests in `ids`, and sends its new ones. Returns its answer to a call, if any.
 fn drive(
@@ -91,6 +91,48 @@ fn one_validator_that_may_have_forgotten_a_payment_casts_doubt_only_while_a_read
 
     cluster.crash(3);
     assert!(is_undecided(&mut cluster, BOB));
+}
+
+#[test]
+fn an_account_with_a_pile_of_abandoned_payments_holds_up_no_read_beside_it() {
+    const SENDERS: std::ops::Range<usize> = 4..4 + 3 * 512;
+    let mut cluster = Cluster::new(Founding::new(4, &[100; SENDERS.end], Parameters::default()));
+    cluster.crash(LIAR);
+    for senders in Vec::from_iter(SENDERS).chunks(512) {
+        let slots = senders.iter().flat_map(|&sender| repeat(sender).zip(0..16));
+        let pay = |(sender, sequence)| cluster.founding.transfer(sender, sequence, RIVAL, 1);
+        let batch = cluster.batch(&slots.map(pay).collect::<Vec<_>>());
+        cluster.collect(&batch, HONEST, &[]);
+    }
+
+    let network = cluster.founding.network.clone();
+    let mut gateway = Gateway::new(network.clone(), Settings::default(), 1);
+    let queries = [RIVAL, BOB].map(|wallet| Query {
+        nonce: Nonce::default(),
+        account: cluster.founding.address(wallet),
+    });
+    for (query, client) in queries.into_iter().zip(0..) {
+        let call = Input::Call {
+            client,
+            ticket: client,
+            call: Call::Read(query),
+        };
+        gateway.handle(cluster.time(cluster.client()), call);
+    }
+
+    let mut ids = BTreeSet::new();
+    let answer = loop {
+        cluster.run(5);
+        if let Some(answer) = drive(&mut gateway, &mut cluster, &mut ids) {
+            break answer;
+        }
+    };
+    let Ok(Response::Read(proof)) = answer else {
+        panic!("{answer:?}")
+    };
+    assert_eq!(proof.verify(&network, &queries[1]).unwrap().amount, 100);
+    let still_locked = cluster.validator(0).status().locked;
+    assert!(still_locked > 0, "Bob's read waited for the whole pile");
 }
 
 /// How long a read through a real gateway takes, if it ends in 40 s. Payments go on, each reaches one validator

@@ -72,6 +72,8 @@ struct Reading {
     skipped: BTreeSet<Address>,
     barriers: BTreeMap<ValidatorId, ReadBarrier>,
     is_answered: bool,
+    /// Whether it has been asked again since the last tick.
+    is_repeated: bool,
 }
 
 #[derive(Debug, Default)]
@@ -116,6 +118,7 @@ impl Reads {
             barriers: BTreeMap::new(),
             // A list has no round two.
             is_answered: is_list,
+            is_repeated: false,
         });
         self.make_room(matches!(to.source, Source::Gateway(_)));
         Ok(())
@@ -180,6 +183,7 @@ impl Reads {
         self.begin_round_one(replica);
         for reading in &mut self.readings {
             reading.round_one(replica, net, &mut self.waits);
+            reading.say_what_waits(replica, net, &mut self.waits);
             reading.round_two(replica, net, follower);
         }
 
@@ -233,6 +237,24 @@ impl Reading {
             Wanted::ReadBarrier => self.send_barrier(replica, net),
             Wanted::List(after) => self.send_list(replica, net, after),
         }
+    }
+
+    /// One barrier serves all of a read's queries, so one account with many open locks holds up the rest. A reader that
+    /// tires of waiting is told which accounts those are, and can then ask for the others apart.
+    fn say_what_waits(&mut self, replica: &mut Replica, net: &mut Net, waits: &mut Waits) {
+        let is_repeated = std::mem::take(&mut self.is_repeated);
+        let Some(pass) = self
+            .pass()
+            .filter(|_| is_repeated && self.read.queries.len() > 1)
+        else {
+            return;
+        };
+
+        let waiting = (self.accounts().zip(0..))
+            .filter(|(account, _)| waits.wait(replica, pass, *account).is_none())
+            .map(|(_, index)| index)
+            .collect();
+        net.reply_at_once(replica, self.to, Reply::ReadWaiting(waiting));
     }
 
     fn send_barrier(&self, replica: &mut Replica, net: &mut Net) {
@@ -310,6 +332,7 @@ impl Reading {
     fn repeat(&mut self, now: Instant) {
         self.expires_at = (now + READ_TIMEOUT).min(self.arrived_at + READ_LIFETIME);
         self.is_answered = self.is_list();
+        self.is_repeated = true;
         if let RoundOne::Replied = self.round_one {
             self.round_one = RoundOne::Finished;
         }

@@ -1,0 +1,82 @@
+//! Which of a slow read's queries hold it up, and which only wait with them.
+//!
+//! One barrier serves all of a read's queries, and anyone can pile up locks that pay their own account,
+//! and then read it. Every read that shared a barrier with that one would wait for as long as the pile
+//! lasted. So when a read is asked again, each validator says which queries it still waits for. A query
+//! that a quorum does *not* wait for is *released*: it goes again, in a read without the others.
+//!
+//! These hints prove nothing, and need not. The honest validators are a quorum, so Byzantine ones
+//! cannot keep a query from being released. One that they have released too soon is only asked twice.
+
+use lantern_protocol::ValidatorId;
+use std::collections::BTreeSet;
+
+pub struct Holdups {
+    /// Who has given a hint since the read was last asked.
+    hinted: BTreeSet<ValidatorId>,
+    /// For each query that has not been released: how many of those do not wait for it.
+    ready: Vec<Option<usize>>,
+}
+
+impl Holdups {
+    pub fn new(queries: usize) -> Self {
+        Self {
+            hinted: BTreeSet::new(),
+            ready: vec![Some(0); queries],
+        }
+    }
+
+    /// The read is being asked again, which brings new hints.
+    pub fn forget_hints(&mut self) {
+        self.hinted.clear();
+        self.ready.iter_mut().flatten().for_each(|count| *count = 0);
+    }
+
+    /// Takes a validator's hint that it is `waiting` for some queries. Those that have `finished` wait for
+    /// none. Returns the queries that this releases.
+    pub fn add_hint(
+        &mut self,
+        from: ValidatorId,
+        waiting: &[u16],
+        finished: impl Iterator<Item = ValidatorId>,
+        quorum: usize,
+    ) -> Vec<usize> {
+        if !self.hinted.insert(from) {
+            return Vec::new();
+        }
+        let finished = finished.filter(|peer| !self.hinted.contains(peer)).count();
+        let waiting: BTreeSet<usize> = waiting.iter().map(|&query| query.into()).collect();
+
+        let mut released = Vec::new();
+        for (query, ready) in self.ready.iter_mut().enumerate() {
+            let Some(count) = ready else { continue };
+            *count += usize::from(!waiting.contains(&query));
+            if *count + finished >= quorum {
+                *ready = None;
+                released.push(query);
+            }
+        }
+        released
+    }
+}
+
+#[test]
+fn a_query_is_released_once_by_a_quorum_whatever_a_liar_says() {
+    const QUORUM: usize = 3;
+    let mut holdups = Holdups::new(2);
+    let mut hint = |from, waiting| holdups.add_hint(from, waiting, [0].into_iter(), QUORUM);
+
+    // Validator 0 has finished, 1 and 2 wait for the second query, and 3 lies.
+    assert_eq!(hint(3, &[0, 1, 9]), [0; 0]);
+    assert_eq!(hint(3, &[]), [0; 0]);
+    assert_eq!(hint(1, &[1]), [0; 0]);
+    assert_eq!(hint(2, &[1]), [0]);
+
+    holdups.forget_hints();
+    for from in 1..4 {
+        assert_eq!(
+            holdups.add_hint(from, &[1], [0].into_iter(), QUORUM),
+            [0; 0]
+        );
+    }
+}
