@@ -3,6 +3,7 @@
 
 use crate::{Error, Merchant};
 use lantern_client::{Paid, Payments};
+use lantern_protocol::time::Backoff;
 use std::{sync::Arc, time::Duration};
 use tokio::{
     sync::mpsc,
@@ -15,6 +16,14 @@ const MAX_EVENTS: usize = 64;
 /// How often a cursor that came with no payments is stored. Each write costs a sync, and resuming
 /// from an old cursor only repeats payments.
 const CURSOR_INTERVAL: Duration = Duration::from_secs(5);
+
+/// How long a search stays at one gateway. It starts short, so that a gateway that hides payments
+/// costs little, and grows to hours, so that even the longest feed is read to its end.
+const SEARCH_TIME: Backoff<Duration> = Backoff {
+    first: Duration::from_secs(3),
+    longest: Duration::from_secs(3 << 12),
+};
+const TURNS_FOR_EACH_DOUBLING: usize = 4;
 
 /// Follows the feed from the stored cursor, at whichever gateway is preferred.
 pub async fn follow(merchant: Arc<Merchant>) -> Result<(), Error> {
@@ -77,8 +86,8 @@ pub async fn search(merchant: Arc<Merchant>) {
                 }
             }
         };
-        let seconds = 3 << (turn / 4).min(12);
-        if let Ok(Err::<(), Error>(error)) = timeout(Duration::from_secs(seconds), replay).await {
+        let time = SEARCH_TIME.after((turn / TURNS_FOR_EACH_DOUBLING) as u32);
+        if let Ok(Err::<(), Error>(error)) = timeout(time, replay).await {
             tracing::warn!("the search for payments will try again: {error}");
         }
     }

@@ -3,6 +3,7 @@
 //! What was in flight when a connection broke is lost. [`LinkEvent::Up`] is the cue to ask again.
 
 use crate::{Budget, Connection, Dialer, Error, Frame, Identity, Reader, Received, SendQueue};
+use lantern_protocol::time::Backoff;
 use std::{
     convert::Infallible,
     time::{Duration, Instant},
@@ -11,8 +12,10 @@ use tokio::task::JoinHandle;
 
 /// The backoff between attempts to connect. Its limit is short, since with a third of the committee
 /// down, payments wait for every validator that comes back.
-const FIRST_PAUSE: Duration = Duration::from_millis(25);
-const LONGEST_PAUSE: Duration = Duration::from_millis(500);
+const RECONNECT: Backoff<Duration> = Backoff {
+    first: Duration::from_millis(25),
+    longest: Duration::from_millis(500),
+};
 
 /// A frame that has waited this long for a connection would only delay the fresh ones behind it.
 const STALE_AFTER: Duration = Duration::from_secs(1);
@@ -99,7 +102,7 @@ async fn keep_up(
     budget: Budget,
     mut on_event: impl FnMut(LinkEvent),
 ) {
-    let mut pause = FIRST_PAUSE;
+    let mut failures = 0;
     loop {
         queue.drop_older_than(STALE_AFTER);
         let error = match dialer.connect().await {
@@ -115,8 +118,8 @@ async fn keep_up(
                     ended = receive(reader, &budget, Identity::key(key), &mut on_event) => ended,
                 };
                 // A server that accepts and hangs up at once must not be dialled in a tight loop.
-                if opened.elapsed() > LONGEST_PAUSE {
-                    pause = FIRST_PAUSE;
+                if opened.elapsed() > RECONNECT.longest {
+                    failures = 0;
                 }
                 error
             }
@@ -124,8 +127,10 @@ async fn keep_up(
         };
 
         on_event(LinkEvent::Down(error));
+
+        let pause = RECONNECT.after(failures);
         tokio::time::sleep(pause.mul_f64(rand::random_range(0.5..1.0))).await;
-        pause = LONGEST_PAUSE.min(2 * pause);
+        failures = failures.saturating_add(1);
     }
 }
 

@@ -1,5 +1,9 @@
 //! Two clocks and a length of time, as three types, so that none can be mistaken for another. All count milliseconds.
 
+mod backoff;
+
+pub use backoff::Backoff;
+
 use crate::Millis;
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::ops::{Add, Div, Mul, Sub};

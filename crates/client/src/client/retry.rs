@@ -13,7 +13,7 @@ use super::{
 };
 use crate::Hint;
 use futures_util::{StreamExt as _, stream::FuturesUnordered};
-use lantern_protocol::{Address, Digest, api::Code};
+use lantern_protocol::{Address, Digest, api::Code, time::Backoff};
 use reqwest::Url;
 use std::{
     collections::VecDeque,
@@ -29,8 +29,10 @@ pub const COPY_AFTER: Duration = Duration::from_secs(5);
 const MAX_COPY_FACTOR: u32 = 4;
 
 /// A gateway that fails is left alone for this long, doubling each time.
-const FIRST_BACKOFF: Duration = Duration::from_millis(100);
-const MAX_BACKOFF: Duration = Duration::from_secs(5);
+const FAILURE_BACKOFF: Backoff<Duration> = Backoff {
+    first: Duration::from_millis(100),
+    longest: Duration::from_secs(5),
+};
 
 /// The least time between two requests to a gateway that says to ask again. Otherwise a Byzantine
 /// gateway could keep us in a busy loop.
@@ -52,7 +54,7 @@ pub fn gateway_rank(sender: Address, url: &str) -> Digest {
 /// A gateway that is still worth asking.
 struct Candidate {
     gateway: Gateway,
-    backoff: Duration,
+    failures: u32,
     not_before: Instant,
 }
 
@@ -86,8 +88,12 @@ impl Client {
         lanes.push(lane(&line, &attempt));
 
         let mut since = Instant::now();
-        let mut wait = self.copy_after;
-        let mut next_copy = since + wait;
+        let copy_backoff = Backoff {
+            first: self.copy_after,
+            longest: MAX_COPY_FACTOR * self.copy_after,
+        };
+        let mut copies = 0;
+        let mut next_copy = since + self.copy_after;
         loop {
             tokio::select! {
                 biased;
@@ -101,14 +107,14 @@ impl Client {
 
             if let Some(progress) = last_progress().filter(|&progress| progress > since) {
                 since = progress;
-                wait = self.copy_after;
-                next_copy = since + wait;
+                copies = 0;
+                next_copy = since + self.copy_after;
             } else if since.elapsed() >= self.timeout {
                 break;
             } else {
                 lanes.push(lane(&line, &attempt));
-                wait = (2 * wait).min(MAX_COPY_FACTOR * self.copy_after);
-                next_copy = Instant::now() + wait;
+                copies += 1;
+                next_copy = Instant::now() + copy_backoff.after(copies);
             }
         }
         Err(lock(&line).hint.clone())
@@ -124,7 +130,7 @@ impl Line {
         let not_before = Instant::now();
         let candidate = |gateway| Candidate {
             gateway,
-            backoff: FIRST_BACKOFF,
+            failures: 0,
             not_before,
         };
         Self {
@@ -176,8 +182,8 @@ impl Candidate {
         match (miss.hint.code, miss.retry) {
             // The connection failed, the answer was invalid, or the gateway cannot serve.
             (None | Some(Code::Unavailable), _) => {
-                let come_back = Some(now + with_jitter(self.backoff));
-                self.backoff = (2 * self.backoff).min(MAX_BACKOFF);
+                let come_back = Some(now + with_jitter(FAILURE_BACKOFF.after(self.failures)));
+                self.failures += 1;
                 Next::MoveOn { come_back }
             }
             (Some(Code::Overloaded), Some(wait)) => {

@@ -5,7 +5,10 @@
 
 use super::Wallet;
 use crate::{Error, History};
-use lantern_protocol::history::{Direction, MAX_LIMIT, Order, Search};
+use lantern_protocol::{
+    history::{Direction, MAX_LIMIT, Order, Search},
+    time::Backoff,
+};
 use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -27,7 +30,12 @@ impl Wallet {
     ) -> Result<bool, Error> {
         let history = self.client.history().ok_or(Error::NoIndexer)?;
         let mut progressed = Instant::now();
+        let backoff = Backoff {
+            first: FIRST_TURN,
+            longest: longest_wait,
+        };
         let mut turn = FIRST_TURN;
+        let mut rounds = 0;
         loop {
             for indexer in history.each() {
                 if is_whole().await? {
@@ -44,7 +52,8 @@ impl Wallet {
             if is_done || progressed.elapsed() >= longest_wait {
                 return Ok(is_done);
             }
-            turn = (2 * turn).min(longest_wait);
+            rounds += 1;
+            turn = backoff.after(rounds);
             sleep(LAG_PAUSE).await;
         }
     }
