@@ -7,6 +7,8 @@ pub mod gateway;
 mod limits;
 pub mod validator;
 
+pub use limits::RateLimit;
+
 use lantern_protocol::Millis;
 use lantern_safety::{Instant, Now, WallTime};
 

@@ -7,5 +7,5 @@ mod relay_limit;
 
 pub(crate) use bounded_map::BoundedMap;
 pub(crate) use lantern_protocol::time::Backoff;
-pub(crate) use rate_limit::RateLimit;
+pub use rate_limit::RateLimit;
 pub(crate) use relay_limit::RelayLimit;

@@ -4,7 +4,7 @@ use lantern_safety::{Duration, Instant};
 
 /// A debt that is repaid at `PER_MILLI` units a millisecond. Its owner decides how much debt is too much.
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct RateLimit<const PER_MILLI: u64> {
+pub struct RateLimit<const PER_MILLI: u64> {
     /// By a clock that ticks once for each unit, so that no small charge is rounded away.
     paid_at: u64,
 }

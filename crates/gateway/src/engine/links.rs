@@ -1,18 +1,20 @@
 //! The links to the validators, and the checking of their answers.
 //!
-//! Each link checks its own validator's answers, so one that is slow to check or that lies holds up no other. Votes
+//! Each link checks its own validator's answers, so one that is slow to check or is Byzantine holds up no other. Votes
 //! and short answers are checked apart from bulk ones, so no vote waits for a page of a feed.
 //!
-//! Any client can have looks and lists asked for, faster than they can be checked. So those have room of their own, and
-//! are dropped when it is full: to wait for it would leave the votes behind them unread. The rules ask again. An
-//! `reply_limit` keeps a Byzantine validator from making use of that.
+//! Any client can make us ask for account information, or for lists of undecided transfers, faster
+//! than the replies can be checked. So those replies have a budget of their own, and are dropped
+//! when it is full: to wait for it would leave the votes behind them unread. The rules ask again. A
+//! [`ReplyLimit`] keeps a Byzantine validator from exploiting that.
 //!
-//! An answer is checked before the rules can say whether it was wanted, so a Byzantine validator can send good
-//! signatures without end. Each link therefore has a small allowance of time. Links that have used theirs take
-//! turns on one thread, which bounds what all Byzantine validators together can cost. They can keep that thread for
-//! a long time, and an honest link may overspend for a moment. So a link waits for its turn only until its allowance is back.
+//! An answer is checked before the rules can say whether it was wanted, so a Byzantine validator
+//! can send good signatures without end. Each link therefore has a small share of processor time.
+//! Links that have used theirs take turns on one thread, which bounds what all Byzantine validators
+//! together can cost. They can keep that thread for a long time, and an honest link may overspend
+//! for a moment. So a link waits for its turn only until its share has refilled.
 
-use super::{driver::Message, reply_limit::ReplyLimit};
+use super::{driver::Message, reply_limit::ReplyLimit, throttle::Throttle};
 use crate::trace::Tracer;
 use lantern_net::{Budget, Dialer, Identity, Link, LinkEvent, LinkLimits, Received, thread_time};
 use lantern_protocol::{
@@ -33,31 +35,34 @@ const SMALL: usize = 2 << 10;
 
 /// The byte after an answer's id, by which these are known without the cost of decoding them.
 const VOTE: u8 = 0;
-const LOOK: u8 = 3;
-const LIST: u8 = 6;
+const ACCOUNT_INFO: u8 = 3;
+const UNDECIDED: u8 = 6;
 
-/// The room for one link's looks and lists: three of the longest, or 500 ordinary ones.
+/// The budget for one link's account information and lists: three of the longest, or 500 ordinary
+/// ones.
 const QUORUM_CALL_BYTES: usize = 2 << 20;
 
 /// No honest validator sends an invalid answer, so its link rests after each.
 const PENALTY: Duration = Duration::from_millis(200);
 
-/// A link's allowance is this part of one thread, or less in a committee so large that those would add up to over
-/// two threads. An honest validator's votes take under a hundredth.
-const ALLOWANCE_DIVISOR: u32 = 20;
-/// How much unused allowance a link may save up.
-const SAVED: Duration = Duration::from_millis(200);
+/// A link's share is one part in this many of a thread, or less in a committee so large that those
+/// would add up to over two threads. An honest validator's votes take under a hundredth.
+const SHARE_DIVISOR: u32 = 20;
+/// How much processor time a link may take ahead of its share.
+const BURST: Duration = Duration::from_millis(200);
+
+const NANOS_PER_MILLI: u64 = 1_000_000;
 
 /// Checks one kind of one link's answers, in order.
 struct Checker {
     network: Arc<Network>,
-    /// When its allowance will have paid for all the checking so far.
-    paid_at: Instant,
-    /// The one thread for links that have used their allowance.
+    /// Charged the processor time of each check in nanoseconds, times the share's divisor.
+    throttle: Throttle<NANOS_PER_MILLI>,
+    /// The one thread for links that have used their share.
     overtime: Arc<Semaphore>,
 }
 
-/// Returns each validator's link, and the allowance in which to note what it is asked.
+/// Returns each validator's link, and the limit in which to note what it is asked.
 pub fn dial(
     network: &Arc<Network>,
     endpoints: &[String],
@@ -71,7 +76,7 @@ pub fn dial(
         let (sink, events) = unbounded_channel();
         let checker = Checker {
             network: network.clone(),
-            paid_at: Instant::now(),
+            throttle: Throttle::new(Instant::now()),
             overtime: overtime.clone(),
         };
         tokio::spawn(listen(checker, validator, events, inbox.clone()));
@@ -120,7 +125,7 @@ impl Sorter {
         let mut checker = &self.urgent;
         if let LinkEvent::Received(Received { bytes, share }) = &mut event {
             match bytes.get(size_of::<u64>()) {
-                Some(&(LOOK | LIST)) => {
+                Some(&(ACCOUNT_INFO | UNDECIDED)) => {
                     if let Err(until) = self.reply_limit.lock().spend(Instant::now(), bytes.len()) {
                         share.resize(LinkLimits::default().receive_bytes);
                         tokio::spawn(async move {
@@ -189,16 +194,15 @@ impl Checker {
             .unwrap_or(Err(Invalid::Encoding))
     }
 
-    /// Runs `work` within the allowance, or else in its turn. There is no outcome if the process is stopping.
+    /// Runs `work` within the link's share, or else in its turn. There is no outcome if the process is stopping.
     async fn run<T: Send + 'static>(
         &mut self,
         is_small: bool,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Option<T> {
-        let divisor = ALLOWANCE_DIVISOR.max(self.network.size() as u32 / 2);
-        let overspent = self
-            .paid_at
-            .saturating_duration_since(Instant::now() + SAVED * divisor);
+        let divisor = SHARE_DIVISOR.max(self.network.size() as u32 / 2);
+        let owed = self.throttle.time_owed(Instant::now());
+        let overspent = owed.saturating_sub(BURST * divisor);
         if !overspent.is_zero()
             && let Ok(_turn) = tokio::time::timeout(overspent, self.overtime.acquire()).await
         {
@@ -215,14 +219,15 @@ impl Checker {
             tokio::task::spawn_blocking(timed).await.ok()?
         };
 
-        self.paid_at = self.paid_at.max(Instant::now()) + took * divisor;
+        let cost = (took * divisor).as_nanos() as u64;
+        self.throttle.charge(Instant::now(), cost);
         Some(outcome)
     }
 }
 
 #[cfg(test)]
 #[tokio::test]
-async fn a_link_that_has_used_its_allowance_waits_its_turn_and_holds_up_no_other() {
+async fn a_link_that_has_used_its_share_waits_its_turn_and_holds_up_no_other() {
     use lantern_protocol::{Digest, Genesis, Member, State};
     let member = |id: u8| Member {
         name: id.to_string(),
@@ -248,13 +253,13 @@ async fn a_link_that_has_used_its_allowance_waits_its_turn_and_holds_up_no_other
     let overtime = Arc::new(Semaphore::new(1));
     let checker = || Checker {
         network: network.clone(),
-        paid_at: Instant::now(),
+        throttle: Throttle::new(Instant::now()),
         overtime: overtime.clone(),
     };
     let [mut liar, mut honest] = [checker(), checker()];
 
     let spend_twice_the_savings = || {
-        let until = thread_time() + 2 * SAVED;
+        let until = thread_time() + 2 * BURST;
         while thread_time() < until {}
     };
     liar.run(false, spend_twice_the_savings).await;
@@ -263,7 +268,10 @@ async fn a_link_that_has_used_its_allowance_waits_its_turn_and_holds_up_no_other
     assert_eq!(honest.run(true, || ()).await, Some(()));
 
     // A link that has overspent by a moment goes on after that moment, however long the liars keep the thread.
-    honest.paid_at = Instant::now() + SAVED * ALLOWANCE_DIVISOR + Duration::from_millis(100);
+    let owed = BURST * SHARE_DIVISOR + Duration::from_millis(100);
+    honest
+        .throttle
+        .charge(Instant::now(), owed.as_nanos() as u64);
     let outcome = tokio::time::timeout(Duration::from_secs(60), honest.run(true, || ()));
     assert_eq!(outcome.await, Ok(Some(())));
 }
@@ -291,7 +299,7 @@ fn looks_and_lists_that_wait_to_be_checked_never_stop_a_link_being_read() {
         statement,
         signature: key.sign("test", &[]),
     });
-    let look = Reply::AccountInfo(Box::new(AccountInfo {
+    let info = Reply::AccountInfo(Box::new(AccountInfo {
         account: None,
         depth: 16,
         locks: Vec::new(),
@@ -310,7 +318,7 @@ fn looks_and_lists_that_wait_to_be_checked_never_stop_a_link_being_read() {
     };
     let limit = LinkLimits::default().receive_bytes;
     let link = Budget::new(limit, limit);
-    for reply in std::iter::repeat_n([look, list], 2_000).flatten() {
+    for reply in std::iter::repeat_n([info, list], 2_000).flatten() {
         sorter.reply_limit.lock().ask(Instant::now());
         let bytes = encode(&ReplyFrame { id: 0, reply });
         let share = link

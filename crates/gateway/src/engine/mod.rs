@@ -10,6 +10,7 @@ mod links;
 mod padding;
 mod reply_limit;
 mod siblings;
+mod throttle;
 mod watch;
 
 pub use padding::Padding;

@@ -1,37 +1,40 @@
-//! How many looks and lists a validator may send.
+//! How much account information, and how many lists of undecided transfers, a validator may send.
 //!
-//! Those are dropped when too many wait to be checked, so they fill no budget, and nothing else would slow a Byzantine
-//! validator that sends them without end. An honest one sends only what it was asked for, and rations its long answers.
-//! Whatever goes beyond that is not checked, and takes all of the link's budget for a while, so the link is not read.
+//! Other replies hold part of their link's budget until they are handled, so a validator that sends
+//! too many is no longer read. These two kinds are dropped when too many wait to be checked, so they
+//! get no such back-pressure, and a Byzantine validator could send them without end.
+//!
+//! An honest validator sends only what it was asked for, and limits the rate of its long replies.
+//! A reply beyond that is not checked, and its link is not read for a time in proportion to its size.
 
+use super::throttle::Throttle;
 use std::time::{Duration, Instant};
 
-/// Validators do not ration an answer within the base depth, and none of those is longer than this.
+/// Validators do not limit a reply within the base depth, and none of those is longer than this.
 const SHORT: usize = 4 << 10;
 
-/// Validators' ration for long answers comes to 0.7 MB a second. This is 1 MB a second.
-const TIME_PER_LONG_BYTE: Duration = Duration::from_micros(1);
-/// How far ahead of that a link may get: a validator's own credit, and what a stalled link holds back.
-const CREDIT: Duration = Duration::from_secs(10);
+/// The rate of long replies: 1 MB a second. Validators limit themselves to 0.7.
+const LONG_BYTES_PER_MILLI: u64 = 1_000;
+
+/// How far ahead of that a link may get: a validator's own burst, and what a stalled link holds back.
+const BURST: Duration = Duration::from_secs(10);
 
 /// A link that breaks these rules is read at 100 KB a second.
-const TIME_PER_EXCESS_BYTE: Duration = Duration::from_micros(10);
+const EXCESS_BYTES_PER_MILLI: u64 = 100;
 
 /// Some questions are never answered, and a validator must not save those up for ever. So each lapses after one or two
 /// of these spans. Their number has no cap, since clients choose it, and an honest validator answers all after a stall.
 const QUESTIONS_LAST: Duration = Duration::from_secs(30);
 
-/// One link's account.
+/// The limit of one link.
 pub struct ReplyLimit {
     /// Questions that it has been sent and has not answered.
     asked: usize,
     /// How many of those were sent before the present span, and when they lapse.
     lapsing: usize,
     lapse_at: Instant,
-    /// When its long answers so far will be paid for.
-    paid_at: Instant,
-    /// When its excess so far will be.
-    excess_paid_at: Instant,
+    long: Throttle<LONG_BYTES_PER_MILLI>,
+    excess: Throttle<EXCESS_BYTES_PER_MILLI>,
 }
 
 impl ReplyLimit {
@@ -40,12 +43,12 @@ impl ReplyLimit {
             asked: 0,
             lapsing: 0,
             lapse_at: now + QUESTIONS_LAST,
-            paid_at: now,
-            excess_paid_at: now,
+            long: Throttle::new(now),
+            excess: Throttle::new(now),
         }
     }
 
-    /// Notes that the validator is being asked for a look or a list.
+    /// Notes that the validator is being asked for account information or a list.
     pub fn ask(&mut self, now: Instant) {
         if now >= self.lapse_at {
             self.asked -= self.lapsing;
@@ -55,19 +58,19 @@ impl ReplyLimit {
         self.asked += 1;
     }
 
-    /// Takes an answer of so many `bytes`. If no honest validator would have sent it, says until when the link rests.
+    /// Counts a reply of so many `bytes`. If no honest validator would have sent it, returns the
+    /// time until which the link must not be read.
     pub fn spend(&mut self, now: Instant, bytes: usize) -> Result<(), Instant> {
         let is_long = bytes > SHORT;
-        if self.asked == 0 || (is_long && self.paid_at > now + CREDIT) {
-            self.excess_paid_at =
-                self.excess_paid_at.max(now) + TIME_PER_EXCESS_BYTE * bytes as u32;
-            return Err(self.excess_paid_at);
+        if self.asked == 0 || (is_long && self.long.time_owed(now) > BURST) {
+            self.excess.charge(now, bytes as u64);
+            return Err(now + self.excess.time_owed(now));
         }
 
         self.asked -= 1;
         self.lapsing = self.lapsing.saturating_sub(1);
         if is_long {
-            self.paid_at = self.paid_at.max(now) + TIME_PER_LONG_BYTE * bytes as u32;
+            self.long.charge(now, bytes as u64);
         }
         Ok(())
     }
@@ -77,7 +80,7 @@ impl ReplyLimit {
 mod tests {
     use super::*;
 
-    const LONGEST_LOOK: usize = 720_000;
+    const LONGEST_INFO: usize = 720_000;
 
     #[test]
     fn answers_to_nothing_rest_the_link_for_their_length() {
@@ -96,7 +99,7 @@ mod tests {
         for second in 0..600_u64 {
             // The first four come at once, on the validator's credit.
             let now = began + Duration::from_secs(second.saturating_sub(3));
-            for bytes in [SHORT; 5_000].into_iter().chain([LONGEST_LOOK]) {
+            for bytes in [SHORT; 5_000].into_iter().chain([LONGEST_INFO]) {
                 reply_limit.ask(now);
                 assert_eq!(reply_limit.spend(now, bytes), Ok(()));
             }
@@ -132,7 +135,7 @@ mod tests {
         let mut reply_limit = ReplyLimit::new(now);
         let taken = (0..1_000).filter(|_| {
             reply_limit.ask(now);
-            reply_limit.spend(now, LONGEST_LOOK).is_ok()
+            reply_limit.spend(now, LONGEST_INFO).is_ok()
         });
         assert_eq!(taken.count(), 14);
     }
