@@ -66,7 +66,7 @@ impl Caller {
         }
     }
 
-    pub(crate) fn allowance(&self) -> &ClassBudget {
+    pub(crate) fn class_budget(&self) -> &ClassBudget {
         if self.is_socket {
             &self.payer.class.sockets
         } else {
@@ -94,7 +94,7 @@ impl Caller {
 
         let overhead = if self.is_socket { 0 } else { ANSWER_OVERHEAD };
         let grant = self
-            .allowance()
+            .class_budget()
             .budget
             .charge(self.payer.identity, bytes.len() + overhead);
         connection
@@ -133,7 +133,7 @@ impl Caller {
     }
 
     fn is_overdrawn(&self) -> bool {
-        self.allowance().is_overdrawn(self.payer.identity)
+        self.class_budget().is_overdrawn(self.payer.identity)
     }
 
     pub(crate) fn connection(&self) -> &Connection {

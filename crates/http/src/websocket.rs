@@ -292,7 +292,7 @@ impl Receiver {
         };
         let caller = &self.sender.caller;
         let grant = caller
-            .allowance()
+            .class_budget()
             .budget
             .take(caller.payer.identity, MESSAGE_COPIES * length)
             .await;

@@ -1,0 +1,92 @@
+//! What a gateway reports while validators and other gateways die: feeds, status and metrics.
+
+use crate::harness::{Net, Server, eventually};
+use crate::{follow, reconfigure, settled, url};
+use lantern_protocol::api::NetworkStatus;
+use reqwest::Client;
+
+#[tokio::test]
+async fn a_feed_resumes_at_another_gateway_after_its_gateway_and_a_source_die() {
+    let (mut net, http) = (Net::start("--gateways 2"), Client::new());
+    let bob = net.address("bob");
+    let path = format!("/v1/accounts/{bob}/payments");
+    let cursor = follow(http.get(url(&net, 0, &path)), |_| true).await;
+    net.kill(Server::Gateway(0));
+    net.kill(Server::Validator(
+        cursor.split('.').next().unwrap().parse().unwrap(),
+    ));
+    for sequence in 0..5 {
+        net.client()
+            .pay(&net.sign("alice", sequence, bob, 1))
+            .await
+            .unwrap();
+    }
+    let mut missing: Vec<u64> = (0..5).collect();
+    follow(
+        http.get(url(&net, 1, &path))
+            .header("last-event-id", cursor),
+        |event| {
+            let paid = || event.bundles.iter().flat_map(|bundle| &bundle.inclusions);
+            missing.retain(|&sequence| paid().all(|it| it.transfer.sequence != sequence));
+            assert!(!event.gap);
+            missing.is_empty()
+        },
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn status_readiness_and_metrics_follow_the_validators() {
+    let mut net = Net::start("");
+    let admin = std::net::TcpListener::bind("127.0.0.1:0")
+        .unwrap()
+        .local_addr()
+        .unwrap();
+    reconfigure(&mut net, |config| config.admin = Some(admin));
+    let spare = |net: &Net| {
+        serde_json::from_value::<NetworkStatus>(net.run("status").ok())
+            .unwrap()
+            .spare
+    };
+    eventually("all vote", || spare(&net) == 1);
+    net.client()
+        .pay(&net.sign("alice", 0, net.address("bob"), 1))
+        .await
+        .unwrap();
+    assert_eq!(
+        settled(Client::new().get(url(&net, 0, "/ready")))
+            .await
+            .status(),
+        200
+    );
+    (0..2).for_each(|id| net.kill(Server::Validator(id)));
+    eventually("two are missed", || spare(&net) == -1);
+    assert_eq!(
+        reqwest::get(url(&net, 0, "/ready")).await.unwrap().status(),
+        503
+    );
+    let metrics = reqwest::get(format!("http://{admin}/metrics"))
+        .await
+        .unwrap()
+        .text()
+        .await
+        .unwrap();
+    assert!(
+        metrics.contains("lantern_gateway_validator_reachable{validator=\"0\"} 0\n"),
+        "{metrics}"
+    );
+    assert!(
+        metrics.contains("lantern_gateway_confirm_seconds_bucket{le=\"+Inf\"}"),
+        "{metrics}"
+    );
+    assert!(
+        metrics.contains("lantern_gateway_last_voter_transfers_total{validator="),
+        "{metrics}"
+    );
+    assert!(
+        !metrics.contains("lantern_gateway_confirm_seconds_count 0\n"),
+        "{metrics}"
+    );
+    net.kill(Server::Gateway(0));
+    eventually("the validators themselves say so", || spare(&net) == -1);
+}
