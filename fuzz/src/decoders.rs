@@ -49,10 +49,9 @@ fn use_bundle(bundle: &Bundle) {
             ..Setup::default()
         };
         let mut checker = Checker::new(setup).expect("the genesis is sound");
-        bundle
-            .inclusions
-            .iter()
-            .for_each(|it| checker.record(0, &Event::Sent(it.transfer.to_bytes(), Act::Stray)));
+        bundle.inclusions.iter().for_each(|signed| {
+            checker.record(0, &Event::Sent(signed.transfer.to_bytes(), Act::Stray))
+        });
         checker.record(0, &Event::Bundle(encode(bundle)));
         assert!(
             !checker

@@ -117,7 +117,7 @@ pub fn log(bytes: &[u8]) {
             Step::Tear(length, junk) => {
                 let last = files(&path)
                     .into_iter()
-                    .rfind(|it| it.extension().is_some())
+                    .rfind(|path| path.extension().is_some())
                     .unwrap();
                 fs::write(
                     &last,

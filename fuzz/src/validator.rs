@@ -326,7 +326,7 @@ pub fn validator(bytes: &[u8]) {
     let ledger = |validator: &Validator| {
         validator
             .accounts()
-            .map(|it| (it.address, *it))
+            .map(|account| (account.address, *account))
             .collect::<BTreeMap<_, _>>()
     };
     let accounts = ledger(&run.validator);

@@ -148,7 +148,8 @@ impl Books {
         let mut newly = Vec::new();
         for (_, open) in self.open.range_mut((transfer.sender, 0)..=transfer.slot()) {
             let alone = open.signed.len() == 1;
-            let implied = |it: &&mut Signed| !it.certified && (alone || it.transfer == *transfer);
+            let implied =
+                |signed: &&mut Signed| !signed.certified && (alone || signed.transfer == *transfer);
             for signed in open.signed.iter_mut().filter(implied) {
                 signed.certified = true;
                 newly.push((signed.transfer, signed.act));
@@ -200,7 +201,7 @@ impl Books {
 
     pub fn is_certified(&self, transfer: &Transfer) -> bool {
         self.closed.contains(&prefix(&transfer.id))
-            || self.find(transfer).is_some_and(|it| it.certified)
+            || self.find(transfer).is_some_and(|signed| signed.certified)
     }
 
     /// Whether some transfer is known to be certified for `slot`.
@@ -236,7 +237,7 @@ impl Books {
                 open.signed
                     .iter()
                     .filter(|signed| counts(signed))
-                    .map(|it| it.transfer.amount)
+                    .map(|signed| signed.transfer.amount)
                     .max()
             });
             amounts.fold(

@@ -80,14 +80,14 @@ impl Checker {
                         at,
                         placed
                             .into_iter()
-                            .filter(|it| share.has(&it.transfer.sender)),
+                            .filter(|placed| share.has(&placed.transfer.sender)),
                     );
                 }
             }
             Event::Vote(bytes) => {
-                if let Some((header, vote)) =
-                    parse(bytes, |it| Some((Header::read(it)?, Vote::read(it)?)))
-                {
+                if let Some((header, vote)) = parse(bytes, |reader| {
+                    Some((Header::read(reader)?, Vote::read(reader)?))
+                }) {
                     let votes = self.committee.genuine(&header, vec![vote]);
                     self.count(at, &header, &votes);
                 }
@@ -182,8 +182,12 @@ impl Checker {
         bytes: &'a [u8],
         inclusions: fn(&mut Reader<'a>) -> Option<Vec<Inclusion<'a>>>,
     ) {
-        let parsed = parse(bytes, |it| {
-            Some((inclusions(it)?, Header::read(it)?, it.list(Vote::read)?))
+        let parsed = parse(bytes, |reader| {
+            Some((
+                inclusions(reader)?,
+                Header::read(reader)?,
+                reader.list(Vote::read)?,
+            ))
         });
         let Some((inclusions, header, votes)) = parsed else {
             if self.share.is_first() {

@@ -50,7 +50,7 @@ pub fn resolve(doubts: &[Doubt], expected: &Ledger, actual: &Ledger) -> Option<V
         .collect();
     let sums = slots.iter().map(|slot| {
         slot.iter()
-            .map(|it| expected.terms(it)[1..].to_vec())
+            .map(|cell| expected.terms(cell)[1..].to_vec())
             .collect()
     });
     Some(

@@ -92,8 +92,8 @@ impl Summary {
         };
         let (has, least, most) = (
             actual.transfers,
-            plus(|it| it.owed),
-            plus(|it| it.slots.len()),
+            plus(|doubt| doubt.owed),
+            plus(|doubt| doubt.slots.len()),
         );
         let promise = match has {
             _ if has < least => Promise::Durable,
@@ -123,7 +123,7 @@ impl Summary {
         let miscounted: Vec<_> = differences
             .iter()
             .filter(|(_, by)| by[NEXT] != 0)
-            .map(|it| it.0)
+            .map(|pair| pair.0)
             .collect();
         let mut miscount = |whose: &str, has: u128, should: u128, blame: Option<Promise>| {
             let promise = if has > should {

@@ -97,7 +97,7 @@ impl Verdict {
                 finding
                     .examples
                     .iter()
-                    .map(move |it| format!("{promise}: {it}"))
+                    .map(move |example| format!("{promise}: {example}"))
             })
             .collect()
     }

@@ -69,10 +69,10 @@ impl Pool {
                 sent,
                 transfers: Vec::new(),
             });
-            let place = |it: &Placed| (it.run, it.offset);
+            let place = |other: &Placed| (other.run, other.offset);
             if let Err(at) = batch
                 .transfers
-                .binary_search_by_key(&place(&placed), |(it, _)| place(it))
+                .binary_search_by_key(&place(&placed), |(other, _)| place(other))
             {
                 batch.transfers.insert(at, (placed, Vec::new()));
             }

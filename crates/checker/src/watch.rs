@@ -97,8 +97,8 @@ impl Watch {
             let bounds = shards
                 .iter()
                 .map(|shard| shard.bounds(sample).unwrap_or((0, u128::MAX)));
-            let (least, most) = bounds.fold((0, 0u128), |sum, it| {
-                (sum.0 + it.0, sum.1.saturating_add(it.1))
+            let (least, most) = bounds.fold((0, 0u128), |sum, bound| {
+                (sum.0 + bound.0, sum.1.saturating_add(bound.1))
             });
             if !(least..=most).contains(&sample.credited) {
                 let (account, credited) = (name(&sample.account), sample.credited);

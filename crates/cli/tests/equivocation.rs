@@ -81,7 +81,7 @@ async fn killing_every_validator_in_between_gets_the_second_transfer_no_quorum()
         "beaten"
     );
     assert_eq!(
-        [net.address("bob"), net.address("shop")].map(|it| net.balance(it)),
+        [net.address("bob"), net.address("shop")].map(|account| net.balance(account)),
         [200_000, 100_000]
     );
 }

@@ -30,8 +30,8 @@ fn all_stopped(ready: &Value) -> bool {
         .iter()
         .flat_map(|kind| ready["peers"][kind].as_array().unwrap());
     servers
-        .map(|it| it.as_str().unwrap().trim_start_matches("http://"))
-        .all(|it| TcpStream::connect(it).is_err())
+        .map(|endpoint| endpoint.as_str().unwrap().trim_start_matches("http://"))
+        .all(|endpoint| TcpStream::connect(endpoint).is_err())
 }
 
 #[test]

@@ -31,7 +31,7 @@ pub async fn pay(network: &Path, wallet: &Path, shop: Address) -> Result<(), Box
         .next()
         .await
         .transfers()
-        .any(|it| (it.reference, it.amount) == (reference, amount))
+        .any(|transfer| (transfer.reference, transfer.amount) == (reference, amount))
     {}
     println!("the shop holds {} units", client.read(shop).await?.amount);
     Ok(())

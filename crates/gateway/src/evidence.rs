@@ -32,7 +32,7 @@ pub fn keep(
             let proofs = caught.borrow_and_update().clone();
             let folder = folder.clone();
             let saved = tokio::task::spawn_blocking(move || {
-                proofs.iter().try_for_each(|it| save(&folder, it))
+                proofs.iter().try_for_each(|proof| save(&folder, proof))
             });
             if let Ok(Err(error)) = saved.await {
                 tracing::error!(%error, "cannot store the proof of a double vote");

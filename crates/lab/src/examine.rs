@@ -203,7 +203,7 @@ impl Examiner {
             check
                 .examples
                 .into_iter()
-                .map(|it| format!("{name}: {it}"))
+                .map(|failure| format!("{name}: {failure}"))
                 .collect::<Vec<_>>()
         };
         let summary = LoadSummary {

@@ -320,9 +320,11 @@ impl Merged {
         let (total, seconds) = (self.timeline.total(), self.span as f64 / SECOND as f64);
         let (start, end) = (self.start_ms, self.start_ms + self.span.div_ceil(1_000));
         let (honest, gateways) = (self.honest(), self.histories.of(self.spec.gateways()));
-        let settled = |it: &&history::History| Some(it.settled(end)? - it.settled(start)?);
-        let cpu_us = |it: &&history::History| {
-            Some(1e3 * it.cpu_ms(start, end) / settled(it).filter(|&n| n > 0.0)?)
+        let settled = |validator: &&history::History| {
+            Some(validator.settled(end)? - validator.settled(start)?)
+        };
+        let cpu_us = |validator: &&history::History| {
+            Some(1e3 * validator.cpu_ms(start, end) / settled(validator).filter(|&n| n > 0.0)?)
         };
         let rules_cpu_us = |history: &&history::History| {
             Some(
@@ -378,10 +380,10 @@ impl Merged {
             drain_s: drain.map(|drain| drain.seconds),
             batched_per_confirmed: self.batched_per_confirmed(),
             load_lag_ms: total.lag.spread(),
-            checkpoints: median(honest.iter().map(|it| it.checkpoints())),
+            checkpoints: median(honest.iter().map(|validator| validator.checkpoints())),
             gateway_cpu_us: gateways
                 .iter()
-                .map(|it| it.cpu_ms(start, end))
+                .map(|validator| validator.cpu_ms(start, end))
                 .reduce(|a, b| a + b)
                 .map(per_transfer),
             gateway_rss_mib: history::peak_mib(&gateways, |sample| sample.peak_rss_kib),
@@ -449,7 +451,7 @@ impl Merged {
             median(
                 honest
                     .iter()
-                    .filter_map(|it| it.settled(self.start_ms + second * 1_000)),
+                    .filter_map(|validator| validator.settled(self.start_ms + second * 1_000)),
             )
         };
         (1..=self.timeline.seconds.len() as u64)
@@ -483,8 +485,13 @@ impl Merged {
     /// The time from `end` until its validator had settled as much as the median had a second before.
     fn seconds_until_current(&self, end: &Mark) -> Option<f64> {
         let honest = self.honest();
-        let others =
-            |at_ms: Millis| median(honest.iter().filter_map(|it| it.settled(at_ms - 1_000)));
+        let others = |at_ms: Millis| {
+            median(
+                honest
+                    .iter()
+                    .filter_map(|validator| validator.settled(at_ms - 1_000)),
+            )
+        };
         let history = self.histories.of([end.node]).pop()?;
         let mut since = history.counts().filter(|&(at_ms, _)| at_ms >= end.at_ms);
         let (at_ms, _) = since.find(|&(at_ms, settled)| Some(settled as f64) >= others(at_ms))?;

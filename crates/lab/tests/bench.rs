@@ -60,7 +60,7 @@ fn a_plain_run_confirms_everything_and_leaves_no_store() {
     );
     let mut left: Vec<_> = fs::read_dir(folder.path().join("out"))
         .unwrap()
-        .map(|it| it.unwrap().file_name())
+        .map(|entry| entry.unwrap().file_name())
         .collect();
     left.sort();
     assert_eq!(

@@ -115,7 +115,7 @@ fn write(mut log: Log, shared: &Shared, storage: &Storage) {
 impl Shared {
     /// Waits until a sync is wanted, and takes what it is to cover. Takes nothing if `deadline` comes first.
     fn take(&self, deadline: Option<Instant>) -> Waiting {
-        let (mut waiting, is_idle) = (self.waiting.lock(), |it: &mut Waiting| !it.is_wanted);
+        let (mut waiting, is_idle) = (self.waiting.lock(), |state: &mut Waiting| !state.is_wanted);
         match deadline {
             Some(deadline) => drop(
                 self.wanted

@@ -7,7 +7,7 @@ use std::process::ExitCode;
 fn main() -> ExitCode {
     let numbers: Vec<u64> = std::env::args()
         .skip(1)
-        .map(|it| it.parse().expect("a number"))
+        .map(|argument| argument.parse().expect("a number"))
         .collect();
     let [from, to, ref threads @ ..] = numbers[..] else {
         panic!("usage: sweep FROM TO [THREADS]")

@@ -57,7 +57,7 @@ fn joins_after(cluster: &mut Cluster, liars: u16) -> Millis {
     cluster.conditions.latency = 150;
     let start = cluster.now();
     cluster.start(LAGGARD);
-    assert!(cluster.run_until(200_000, |it| it.is_voting(LAGGARD)));
+    assert!(cluster.run_until(200_000, |cluster| cluster.is_voting(LAGGARD)));
     assert_eq!(
         cluster.validator(LAGGARD).status().settled,
         cluster.validator(15).status().settled

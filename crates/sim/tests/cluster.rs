@@ -18,9 +18,9 @@ fn cluster() -> Cluster {
 
 /// Waits until wallet 2 holds `balance` at every validator, and all of them vote.
 fn settles(cluster: &mut Cluster, balance: u64) {
-    let is_done = |it: &Cluster| {
+    let is_done = |cluster: &Cluster| {
         ALL.iter()
-            .all(|&id| it.is_voting(id) && it.account(id, 2).balance == balance)
+            .all(|&id| cluster.is_voting(id) && cluster.account(id, 2).balance == balance)
     };
     assert!(cluster.run_until(20_000, is_done));
     assert_eq!(cluster.violations(), [""; 0]);

@@ -79,7 +79,7 @@ fn far_behind(mut cluster: Cluster) -> Cluster {
     cluster.isolate(3);
     make_checkpoints(&mut cluster, &OTHERS, 6);
     cluster.heal();
-    assert!(cluster.run_until(60_000, |it| it.count(3, Event::Installing) > 0));
+    assert!(cluster.run_until(60_000, |cluster| cluster.count(3, Event::Installing) > 0));
     cluster
 }
 
@@ -87,7 +87,7 @@ fn far_behind(mut cluster: Cluster) -> Cluster {
 fn it_votes_as_soon_as_it_has_reloaded_and_replays_none_of_what_the_checkpoint_holds() {
     let mut cluster = far_behind(cluster(200));
     let end = cluster.disk(3).end();
-    assert!(cluster.run_until(60_000, |it| it.count(3, Event::Installed) > 0));
+    assert!(cluster.run_until(60_000, |cluster| cluster.count(3, Event::Installed) > 0));
     cluster.isolate(3);
     cluster.run(100);
     assert!(
@@ -100,11 +100,12 @@ fn it_votes_as_soon_as_it_has_reloaded_and_replays_none_of_what_the_checkpoint_h
 fn a_checkpoint_that_is_made_during_an_install_causes_no_second_one() {
     // With so many accounts, one checkpoint's worth of transfers is quicker to get from the feeds.
     let mut cluster = far_behind(cluster(1_000));
-    assert!(cluster.run_until(60_000, |it| it.count(3, Event::Installed) > 0));
+    assert!(cluster.run_until(60_000, |cluster| cluster.count(3, Event::Installed) > 0));
     cluster.isolate(3);
     make_checkpoints(&mut cluster, &OTHERS, 1);
     cluster.heal();
-    assert!(cluster.run_until(60_000, |it| it.account(3, 0) == it.account(0, 0)));
+    assert!(cluster.run_until(60_000, |cluster| cluster.account(3, 0)
+        == cluster.account(0, 0)));
     assert_eq!(cluster.count(3, Event::Installing), 1);
 }
 
@@ -119,7 +120,8 @@ fn with_a_full_disk_it_takes_in_nothing_until_it_has_installed_a_checkpoint() {
         assert!(cluster.now() < 60_000 && cluster.validator(3).status().settled == 3);
         pay(&mut cluster, &OTHERS);
     }
-    assert!(cluster.run_until(10_000, |it| it.account(3, 0) == it.account(0, 0)));
+    assert!(cluster.run_until(10_000, |cluster| cluster.account(3, 0)
+        == cluster.account(0, 0)));
     pay(&mut cluster, &[3, 0, 1]);
 }
 
@@ -133,7 +135,7 @@ fn one_peer_that_has_pruned_does_not_make_a_restart_fetch_a_checkpoint() {
     cluster.start(2);
     cluster.run(200);
     cluster.start(3);
-    assert!(cluster.run_until(5_000, |it| it.is_voting(3)));
+    assert!(cluster.run_until(5_000, |cluster| cluster.is_voting(3)));
     assert_eq!(cluster.count(3, Event::Installing), 0);
 }
 
@@ -143,11 +145,12 @@ fn after_a_long_fetch_it_signs_the_next_cut_and_does_not_fetch_again() {
     cluster.conditions.job = 150;
     let mut cluster = overgrown(cluster);
     // It has every chunk, and is slow to sift them.
-    let has_all = |it: &Cluster| {
-        it.validator(3)
+    let has_all = |cluster: &Cluster| {
+        cluster
+            .validator(3)
             .status()
             .fetching
-            .is_some_and(|it| it.0 == it.1 && it.0 > 0)
+            .is_some_and(|chunks| chunks.0 == chunks.1 && chunks.0 > 0)
     };
     assert!(cluster.run_until(1_000, has_all));
     cluster.stall_jobs(3, 20_000);

@@ -42,7 +42,7 @@ fn a_builder_that_takes_most_of_a_turn_misses_no_cut() {
     for turn in 1..=6 {
         approach_turn(&mut cluster, &ALL, 100);
         cluster.stall_jobs(3, 25_000);
-        assert!(cluster.run_until(4_000, |it| total(it, Event::Proposed) == turn));
+        assert!(cluster.run_until(4_000, |cluster| total(cluster, Event::Proposed) == turn));
     }
     cluster.run(26_000);
     assert_eq!(ALL.map(|id| cluster.count(id, Event::Endorsed)), [6; 4]);
@@ -84,9 +84,9 @@ fn miss_one_checkpoint(checkpoint_bytes: u64) {
 #[test]
 fn an_understudy_whose_clock_is_ahead_is_still_heard() {
     let mut cluster = cluster(1_000);
-    let cast = |it: &Cluster| {
-        let start = it.time(it.client()).wall.next_multiple_of(TURN);
-        [0, 1_000].map(|moment| it.founding.network.proposer(start + moment).unwrap().0)
+    let cast = |cluster: &Cluster| {
+        let start = cluster.time(cluster.client()).wall.next_multiple_of(TURN);
+        [0, 1_000].map(|moment| cluster.founding.network.proposer(start + moment).unwrap().0)
     };
     approach_turn(&mut cluster, &ALL, 2_000);
     while cast(&cluster)[0] == cast(&cluster)[1] {
@@ -130,11 +130,11 @@ fn more_than_f_restart_beside_many_locks_and_are_sent_none() {
     // A peer answers one request for a report each 100 ms, and both asked when the cluster began.
     cluster.run(200);
     [2, 3].into_iter().for_each(|id| cluster.start(id));
-    assert!(cluster.run_until(100, |it| it.is_voting(2) && it.is_voting(3)));
+    assert!(cluster.run_until(100, |cluster| cluster.is_voting(2) && cluster.is_voting(3)));
     assert_eq!(cluster.reported_locks(), 0);
-    let is_done = |it: &Cluster| {
+    let is_done = |cluster: &Cluster| {
         ALL.iter()
-            .all(|&id| it.validator(id).status().settled == SENDERS as u64)
+            .all(|&id| cluster.validator(id).status().settled == SENDERS as u64)
     };
     assert!(
         cluster.run_until(60_000, is_done),
@@ -149,7 +149,7 @@ fn a_state_that_is_ready_just_before_the_next_turn_still_becomes_a_checkpoint() 
     ALL.into_iter().for_each(|id| cluster.stall_jobs(id, TURN));
     cluster.run(TURN);
     cluster.conditions.latency = 900;
-    assert!(cluster.run_until(90, |it| total(it, Event::Endorsed) == 4));
+    assert!(cluster.run_until(90, |cluster| total(cluster, Event::Endorsed) == 4));
     ALL.into_iter().for_each(|id| cluster.stall_jobs(id, TURN));
     cluster.run(3_000);
     assert_eq!(ALL.map(|id| cluster.count(id, Event::Checkpointed)), [1; 4]);
@@ -172,7 +172,7 @@ fn so_does_one_that_was_begun_late_and_took_under_nine_tenths_of_a_turn() {
         (1, 0)
     );
     cluster.conditions.latency = 2_000;
-    assert!(cluster.run_until(400, |it| total(it, Event::Endorsed) == 4));
+    assert!(cluster.run_until(400, |cluster| total(cluster, Event::Endorsed) == 4));
     // The next cut overtakes the signatures.
     cluster.conditions.latency = 1;
     ALL.into_iter().for_each(|id| cluster.stall_jobs(id, TURN));
@@ -221,7 +221,7 @@ fn a_validator_that_is_far_behind_when_a_cut_comes_signs_the_same_state() {
     approach_turn(&mut cluster, &ALL, 9_000);
     let turn = cluster.time(cluster.client()).wall.next_multiple_of(TURN);
     let laggard = (cluster.founding.network.proposer(turn).unwrap().0 + 1) % 4;
-    let others: Vec<_> = ALL.into_iter().filter(|&it| it != laggard).collect();
+    let others: Vec<_> = ALL.into_iter().filter(|&id| id != laggard).collect();
     // It hears the cut, but its own asks are lost until five seconds later.
     others
         .iter()

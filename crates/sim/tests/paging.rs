@@ -19,7 +19,7 @@ fn a_validator_catches_up_over_several_pages_of_feed() {
         cluster.pay(cluster.founding.transfer(0, sequence, 1, 1), &[0, 1, 2]);
     }
     cluster.start(3);
-    assert!(cluster.run_until(10_000, |it| it.is_voting(3)));
+    assert!(cluster.run_until(10_000, |cluster| cluster.is_voting(3)));
     assert_eq!(cluster.account(3, 0).next, count);
 }
 
@@ -36,7 +36,7 @@ fn recovery_adopts_every_lock_of_a_report_of_several_pages() {
     }
     cluster.wipe(3);
     cluster.start(3);
-    assert!(cluster.run_until(20_000, |it| it.is_voting(3)));
+    assert!(cluster.run_until(20_000, |cluster| cluster.is_voting(3)));
     assert_eq!(cluster.validator(3).status().locked, SENDERS as u64);
 }
 
@@ -47,9 +47,10 @@ fn one_holder_finishes_the_longest_run() {
         .map(|sequence| cluster.founding.transfer(0, sequence, 1, 1))
         .collect();
     cluster.vote(2, &cluster.batch(&run)).unwrap();
-    let is_done = |it: &Cluster| {
-        it.validators()
-            .all(|id| it.validator(id).status().settled == MAX_RUN as u64)
+    let is_done = |cluster: &Cluster| {
+        cluster
+            .validators()
+            .all(|id| cluster.validator(id).status().settled == MAX_RUN as u64)
     };
     assert!(cluster.run_until(20_000, is_done));
 }

@@ -21,11 +21,11 @@ fn a_false_report_does_not_shut_out_its_sender_for_ever() {
         cluster.run(1_000);
         cluster.crash(0);
         cluster.start(0);
-        !cluster.run_until(1_500, |it| it.is_voting(0))
+        !cluster.run_until(1_500, |cluster| cluster.is_voting(0))
     };
     assert!((0..300).any(|_| is_misled(&mut cluster)));
     cluster.corrupt(3, None);
-    assert!(cluster.run_until(10_000, |it| it.is_voting(0)));
+    assert!(cluster.run_until(10_000, |cluster| cluster.is_voting(0)));
 }
 
 #[test]
@@ -102,7 +102,7 @@ fn behind_five_that_stall(parameters: Parameters, payments: u64) -> Cluster {
 #[test]
 fn liars_that_stall_in_turn_hold_up_no_entry() {
     let mut cluster = behind_five_that_stall(Parameters::default(), 1);
-    assert!(cluster.run_until(30_000, |it| it.account(0, 2).balance == 1));
+    assert!(cluster.run_until(30_000, |cluster| cluster.account(0, 2).balance == 1));
 }
 
 #[test]
@@ -113,7 +113,7 @@ fn liars_that_stall_in_turn_hold_up_no_checkpoint() {
         ..Parameters::default()
     };
     let mut cluster = behind_five_that_stall(parameters, 20);
-    assert!(cluster.run_until(30_000, |it| it.count(0, Event::Installed) > 0));
+    assert!(cluster.run_until(30_000, |cluster| cluster.count(0, Event::Installed) > 0));
 }
 
 #[test]
@@ -141,7 +141,7 @@ fn a_stalling_liar_whose_feed_seems_usable_does_not_put_off_an_install() {
     cluster.heal();
     [1, 2].into_iter().for_each(|peer| cluster.cut(3, peer));
     cluster.corrupt(3, Some(Kind::Stalls));
-    assert!(cluster.run_until(TURN, |it| it.account(0, 0).next == sequence));
+    assert!(cluster.run_until(TURN, |cluster| cluster.account(0, 0).next == sequence));
 }
 
 /// Validator 3 is cut off, and has missed several checkpoints. Wallet 2 is paid throughout.
@@ -168,9 +168,9 @@ fn a_subscriber_at_the_very_end_of_a_feed_is_told_of_an_install() {
         cluster.validator(3).status().position,
     );
     cluster.heal();
-    assert!(cluster.run_until(60_000, |it| it.count(3, Event::Installed) > 0));
+    assert!(cluster.run_until(60_000, |cluster| cluster.count(3, Event::Installed) > 0));
     cluster.run(100);
-    assert!(cluster.run_until(60_000, |it| it.is_voting(3)));
+    assert!(cluster.run_until(60_000, |cluster| cluster.is_voting(3)));
     let Some(Reply::Payments(page)) = cluster.ask(3, Request::Payments { accounts, from }) else {
         panic!()
     };
@@ -182,13 +182,13 @@ fn fetching_a_checkpoint() -> Cluster {
     let mut cluster = left_behind();
     cluster.run(5_000);
     cluster.heal();
-    assert!(cluster.run_until(60_000, |it| it.count(3, Event::Installing) > 0));
+    assert!(cluster.run_until(60_000, |cluster| cluster.count(3, Event::Installing) > 0));
     cluster
 }
 
 /// Whether validator 3 reports a gap after `from`, and where its page ends.
 fn export(cluster: &mut Cluster, from: Position) -> (bool, Position) {
-    assert!(cluster.run_until(60_000, |it| it.is_voting(3)));
+    assert!(cluster.run_until(60_000, |cluster| cluster.is_voting(3)));
     let Some(Reply::Export(page)) = cluster.ask(3, Request::Export(from)) else {
         panic!("no page")
     };
@@ -203,8 +203,8 @@ fn a_restart_soon_after_an_install_reports_no_second_gap() {
         cluster.conditions.pruning = None;
         // News that the checkpoint lacks, so that replay will still begin before the jump.
         cluster.pay(cluster.founding.transfer(1, 0, 2, 1), &[3, 0, 1]);
-        assert!(cluster.run_until(60_000, |it| it.count(3, Event::Installed) > 0));
-        assert!(cluster.run_until(1_000, |it| it.account(3, 2).balance > 1));
+        assert!(cluster.run_until(60_000, |cluster| cluster.count(3, Event::Installed) > 0));
+        assert!(cluster.run_until(1_000, |cluster| cluster.account(3, 2).balance > 1));
         cluster.stall_jobs(3, stall);
         let (gap, past) = export(&mut cluster, Position::default());
         assert!(gap);
@@ -221,14 +221,18 @@ fn a_restart_soon_after_an_install_reports_no_second_gap() {
 #[test]
 fn a_subscriber_that_reads_on_while_a_checkpoint_is_installed_is_told_of_it() {
     let mut cluster = fetching_a_checkpoint();
-    assert!(cluster.run_until(60_000, |it| {
-        it.validator(3).status().fetching.is_some_and(|it| it.0 > 0)
+    assert!(cluster.run_until(60_000, |cluster| {
+        cluster
+            .validator(3)
+            .status()
+            .fetching
+            .is_some_and(|chunks| chunks.0 > 0)
     }));
     // The last blob is stored, and the old ledger goes on serving while the snapshot waits to be written.
     cluster.stall_jobs(3, 300);
     cluster.pay(cluster.founding.transfer(1, 0, 2, 1), &[3, 0, 1]);
     let (gap, end) = export(&mut cluster, Position::default());
     assert!(!gap && cluster.count(3, Event::Installed) == 0);
-    assert!(cluster.run_until(60_000, |it| it.account(3, 2).balance > 1));
+    assert!(cluster.run_until(60_000, |cluster| cluster.account(3, 2).balance > 1));
     assert!(export(&mut cluster, end).0);
 }

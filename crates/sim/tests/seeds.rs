@@ -79,8 +79,9 @@ fn with_one_liar_too_many_the_double_spend_succeeds_and_is_reported() {
             ..Options::default()
         },
     );
-    let is_double_spend =
-        |it: &String| it.starts_with("P3") && it.contains("so is another transfer");
+    let is_double_spend = |violation: &String| {
+        violation.starts_with("P3") && violation.contains("so is another transfer")
+    };
     let reported = sweep
         .failures
         .iter()

@@ -29,7 +29,7 @@ fn cluster() -> Cluster {
 /// Plays turns, and marks each: `.` if it gave every honest validator a checkpoint, else `L` if it was a
 /// liar's, else `!`. A `trick` is played 3.6 s before the next.
 fn play(mut cluster: Cluster, trick: impl Fn(&mut Cluster, usize)) -> String {
-    let made = |it: &Cluster| HONEST.map(|id| it.count(id, Event::Checkpointed));
+    let made = |cluster: &Cluster| HONEST.map(|id| cluster.count(id, Event::Checkpointed));
     cluster.run(TURN - cluster.now() - LEAD);
     let turn = |turn| {
         let (before, begun) = (made(&cluster), cluster.now());
@@ -96,8 +96,8 @@ fn nor_when_a_signer_hears_a_lying_understudy_first() {
 fn nor_when_one_signer_is_handed_a_receipt_that_liars_list_and_never_send() {
     let hand_over = |cluster: &mut Cluster, turn: usize| {
         // The slot is contested, so that nobody can finish it, and only the feeds can spread it.
-        let [paid, rival] =
-            [1, 2].map(|it| cluster.batch(&[cluster.founding.transfer(1 + turn, 0, 0, it)]));
+        let [paid, rival] = [1, 2]
+            .map(|amount| cluster.batch(&[cluster.founding.transfer(1 + turn, 0, 0, amount)]));
         cluster.collect(&rival, &[&HONEST[3..], &LIARS].concat(), &[]);
         let receipt = Cluster::receipt(&paid, 0, &cluster.collect(&paid, &HONEST[..3], &LIARS));
         for holder in LIARS.into_iter().chain([HONEST[4]]) {

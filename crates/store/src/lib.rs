@@ -137,7 +137,7 @@ impl Store {
         let log = folder.join(LOG);
         let moved = keep_as.map_or_else(
             || fs::remove_dir_all(&log),
-            |it| fs::rename(&log, folder.join(it)),
+            |name| fs::rename(&log, folder.join(name)),
         );
         file::gone(moved).at(&log)?;
         Log::create(&log)?;

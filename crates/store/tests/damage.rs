@@ -129,7 +129,7 @@ fn every_zeroed_stretch_is_noticed() {
             bytes[offset..]
                 .iter_mut()
                 .take(length)
-                .for_each(|it| *it = 0)
+                .for_each(|byte| *byte = 0)
         });
     }
 }

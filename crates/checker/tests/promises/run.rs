@@ -72,9 +72,11 @@ pub fn accounts(settled: &[Transfer]) -> Vec<Account> {
         }));
     };
     (0..10).for_each(|number| change(wallet(number), &|account| account.balance = OPENING));
-    settled
-        .iter()
-        .for_each(|it| change(it.recipient, &|account| account.balance += it.amount));
+    settled.iter().for_each(|transfer| {
+        change(transfer.recipient, &|account| {
+            account.balance += transfer.amount
+        })
+    });
     for transfer in settled {
         change(transfer.sender, &|account| {
             account.next += 1;
@@ -252,9 +254,10 @@ impl Run {
                 .chunks(at_a_time)
                 .for_each(|events| team.record(events));
             let theirs = judge(&team.finish(), self.setup.comparison, &finals);
-            let counts = |it: &Verdict| {
-                it.findings()
-                    .map(|(_, it)| (it.evidence, it.violations))
+            let counts = |verdict: &Verdict| {
+                verdict
+                    .findings()
+                    .map(|(_, finding)| (finding.evidence, finding.violations))
                     .collect::<Vec<_>>()
             };
             assert_eq!(

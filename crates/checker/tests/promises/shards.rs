@@ -85,11 +85,11 @@ fn too_many_payments_in_doubt_fail_the_run_under_the_promise_that_left_them() {
         judge(
             &summary,
             FINGERPRINT,
-            &finals.iter().map(|it| accounts(it)).collect::<Vec<_>>(),
+            &finals.iter().map(|part| accounts(part)).collect::<Vec<_>>(),
         )
     };
     let [one, other] =
-        [&unconfirmed[..30_000], &unconfirmed[1..30_001]].map(|it| [&[paid], it].concat());
+        [&unconfirmed[..30_000], &unconfirmed[1..30_001]].map(|part| [&[paid], part].concat());
     assert_broken(&judged(&[&one, &one]), &[Live]);
     assert!(
         judged(&[&one]).to_string().contains("in doubt")

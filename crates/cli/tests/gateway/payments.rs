@@ -99,7 +99,7 @@ async fn on_a_stream_only_the_forged_transfer_is_refused() {
                     bundle
                         .inclusions
                         .iter()
-                        .map(|it| (it.transfer.slot(), None)),
+                        .map(|inclusion| (inclusion.transfer.slot(), None)),
                 );
             }
             Outcome::Unconfirmed {

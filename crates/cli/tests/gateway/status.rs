@@ -27,7 +27,9 @@ async fn a_feed_resumes_at_another_gateway_after_its_gateway_and_a_source_die() 
             .header("last-event-id", cursor),
         |event| {
             let paid = || event.bundles.iter().flat_map(|bundle| &bundle.inclusions);
-            missing.retain(|&sequence| paid().all(|it| it.transfer.sequence != sequence));
+            missing.retain(|&sequence| {
+                paid().all(|inclusion| inclusion.transfer.sequence != sequence)
+            });
             assert!(!event.gap);
             missing.is_empty()
         },

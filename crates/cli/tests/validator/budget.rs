@@ -25,7 +25,7 @@ fn disk_used(cluster: &Cluster, id: ValidatorId) -> u64 {
         .into_iter()
         .flatten()
         .filter_map(|file| file.ok()?.metadata().ok())
-        .map(|it| it.len())
+        .map(|metadata| metadata.len())
         .sum()
 }
 

@@ -64,7 +64,7 @@ fn reserve_port() -> TcpSocket {
 
 fn genesis(state: &Path, checkpoint_bytes: u64, reserve: u64) -> Genesis {
     let addresses: std::collections::BTreeSet<_> =
-        (0..WALLETS).map(|it| wallet(it).address()).collect();
+        (0..WALLETS).map(|index| wallet(index).address()).collect();
     fs::create_dir_all(state).unwrap();
     let put = &mut |name, bytes: &[u8]| fs::write(state.join(format!("{name}")), bytes).unwrap();
     let mut writer = ChunkWriter::new(8);
@@ -249,7 +249,10 @@ impl Cluster {
             .ok()?;
         let mut response = Vec::new();
         socket.read_to_end(&mut response).await.ok()?;
-        let body = response.windows(4).position(|it| it == b"\r\n\r\n")? + 4;
+        let body = response
+            .windows(4)
+            .position(|window| window == b"\r\n\r\n")?
+            + 4;
         response
             .starts_with(b"HTTP/1.0 200")
             .then(|| response.split_off(body))
@@ -287,10 +290,13 @@ impl Cluster {
                 .collect();
             ledger.sort_by_key(|account| account.address);
             assert_eq!(
-                ledger.iter().map(|it| it.balance).sum::<u64>(),
+                ledger.iter().map(|account| account.balance).sum::<u64>(),
                 BALANCE * u64::from(WALLETS)
             );
-            assert_eq!(ledger.iter().map(|it| it.next).sum::<u64>(), transfers);
+            assert_eq!(
+                ledger.iter().map(|account| account.next).sum::<u64>(),
+                transfers
+            );
             ledgers.push(ledger);
         }
         assert!(ledgers.iter().all(|ledger| *ledger == ledgers[0]));

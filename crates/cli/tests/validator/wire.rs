@@ -113,7 +113,7 @@ impl Cluster {
         eventually("a delivery", async || {
             deliver()
                 .await
-                .filter(|it| matches!(it, Reply::Delivered(_)))
+                .filter(|reply| matches!(reply, Reply::Delivered(_)))
         })
         .await;
     }

@@ -33,7 +33,7 @@ impl Wallet {
             let list = self.client.undecided(next.sender, before(next)).await?;
             let mut proofs = list.transfers.into_iter().map(|undecided| undecided.proof);
             if let Some(proof) =
-                proofs.find(|it| it.slot().sender == next.sender && it.slot() >= next)
+                proofs.find(|proof| proof.slot().sender == next.sender && proof.slot() >= next)
             {
                 return Err(Error::Contested(Box::new(proof)));
             }

@@ -314,9 +314,9 @@ fn the_longer_reads_take_the_further_apart_they_go() {
         world.run(20);
     }
     world.run(6_000);
-    let answered = |it: &&Effect| {
+    let answered = |effect: &&Effect| {
         matches!(
-            it,
+            effect,
             Effect::Answered {
                 result: Ok(Response::Read(_)),
                 ..
@@ -324,8 +324,8 @@ fn the_longer_reads_take_the_further_apart_they_go() {
         )
     };
     assert_eq!(world.effects.iter().filter(answered).count(), 500);
-    let reads = world.requests().filter_map(|(_, it)| {
-        if let Request::Read(read) = it {
+    let reads = world.requests().filter_map(|(_, request)| {
+        if let Request::Read(read) = request {
             Some(read.id())
         } else {
             None
@@ -343,7 +343,7 @@ fn a_read_that_nobody_waits_for_is_asked_again_less_often() {
     world
         .validators
         .iter_mut()
-        .for_each(|it| it.reads_out = false);
+        .for_each(|validator| validator.reads_out = false);
     let query = Query {
         nonce: Nonce([1; 16]),
         account: wallet(2).address(),

@@ -50,7 +50,7 @@ fn amounts(world: &World, ticket: Ticket) -> Vec<u64> {
     let verified = bundles.inspect(|bundle| bundle.verify(&world.network).unwrap());
     verified
         .flat_map(|bundle| &bundle.inclusions)
-        .map(|it| it.transfer.amount)
+        .map(|inclusion| inclusion.transfer.amount)
         .collect()
 }
 
@@ -58,7 +58,7 @@ fn assert_none_missed(world: &World, tickets: &[Ticket]) {
     let paid = world
         .confirmed
         .iter()
-        .filter(|(it, _)| it.recipient == wallet(SHOP).address());
+        .filter(|(transfer, _)| transfer.recipient == wallet(SHOP).address());
     let seen: BTreeSet<_> = tickets
         .iter()
         .flat_map(|&ticket| amounts(world, ticket))

@@ -41,7 +41,7 @@ fn none_is_turned_away(world: &mut World, spoiler: u64, count: u64, validators: 
         for validator in &mut world.validators[validators.clone()] {
             spoilt
                 .iter()
-                .for_each(|it| validator.account(it.transfer.sender).balance = 0);
+                .for_each(|signed| validator.account(signed.transfer.sender).balance = 0);
         }
         world.submit(0, spoiler, spoilt);
         world.run(10);

@@ -254,8 +254,9 @@ fn in_a_stall_no_validator_is_sent_a_transfer_twice() {
                 continue;
             };
             for transfer in batch.transfers() {
-                to.iter()
-                    .for_each(|&it| sent.entry(transfer.slot()).or_default()[usize::from(it)] += 1);
+                to.iter().for_each(|&validator| {
+                    sent.entry(transfer.slot()).or_default()[usize::from(validator)] += 1
+                });
             }
         }
         assert_eq!(sent.len(), world.confirmed.len());
@@ -340,7 +341,7 @@ fn the_window_is_not_shrunk(calm: Millis, spoils: impl Fn(&mut Scripted, SignedT
                 let senders = first + 500..first + 505;
                 pay(&world, senders.clone(), 2)
                     .into_iter()
-                    .for_each(|it| spoils(&mut world.validators[1], it));
+                    .for_each(|signed| spoils(&mut world.validators[1], signed));
                 world.submit(0, 2 + step / 20, pay(&world, senders, 1));
             }
             world.run(10);
@@ -358,8 +359,8 @@ fn nor_when_the_client_equivocates_so_that_its_runs_need_that_liar() {
 #[test]
 fn nor_when_it_keeps_its_credits_from_an_honest_validator() {
     for calm in [0, 4_000] {
-        the_window_is_not_shrunk(calm, |validator, it| {
-            validator.account(it.transfer.sender).balance = 0
+        the_window_is_not_shrunk(calm, |validator, signed| {
+            validator.account(signed.transfer.sender).balance = 0
         });
     }
 }
@@ -412,7 +413,7 @@ fn a_batch_that_was_shed_or_lost_goes_again_only_where_it_is_lacking() {
         world.run(2_200);
         let asked = world
             .requests()
-            .filter(|(_, it)| matches!(it, Request::Vote(_)));
+            .filter(|(_, request)| matches!(request, Request::Vote(_)));
         assert_eq!(
             asked.map(|(to, _)| to).collect::<Vec<_>>(),
             [&[0, 1, 2, 3][..], &[1]]

@@ -28,7 +28,7 @@ fn no_payment_takes_twenty_seconds(mut upset: impl FnMut(&mut World, Millis)) {
         world.run(10);
         for Slot { sender, .. } in refused
             .into_iter()
-            .chain(world.unconfirmed.drain(..).map(|it| it.0))
+            .chain(world.unconfirmed.drain(..).map(|outcome| outcome.0))
         {
             waiting
                 .entry(step + 25 + Millis::from(sender.0[0]) % 50)
@@ -191,7 +191,7 @@ fn a_validator_that_stays_busy_is_sent_a_batch_ever_more_rarely() {
     world.run(9_900);
     let sent = world
         .requests()
-        .filter(|(to, it)| matches!(it, Request::Vote(_)) && to.contains(&0))
+        .filter(|(to, request)| matches!(request, Request::Vote(_)) && to.contains(&0))
         .count();
     assert!((5..=8).contains(&sent), "{sent}");
 }
@@ -205,16 +205,16 @@ fn a_useless_reply_that_ends_a_long_silence_does_not_end_the_wait() {
     world.run(10_000);
     world.submit(0, 1, pay(&world, 0..20, 1));
     world.run(9_000);
-    let first = world.requests().find_map(|(_, it)| {
-        if let Request::Vote(it) = it {
-            Some(it.batch.header())
+    let first = world.requests().find_map(|(_, request)| {
+        if let Request::Vote(request) = request {
+            Some(request.batch.header())
         } else {
             None
         }
     });
     assert_eq!(world.confirmed.len(), 20);
     assert_eq!(
-        world.last.as_ref().map(|it| it.certificate.header),
+        world.last.as_ref().map(|bundle| bundle.certificate.header),
         first,
         "the votes on the first batch counted"
     );

@@ -48,9 +48,9 @@ fn fast_liars_cost_no_round_trip_and_are_left_out_of_the_certificate() {
         );
         assert!(world.slowest() <= 210, "{role:?}: {}", world.slowest());
         assert_eq!(world.gateways[0].meter().batches, 1, "{role:?}");
-        let last = world.requests().filter_map(|(_, it)| {
-            if let Request::Certify(it) = it {
-                Some(it)
+        let last = world.requests().filter_map(|(_, request)| {
+            if let Request::Certify(request) = request {
+                Some(request)
             } else {
                 None
             }
@@ -253,7 +253,11 @@ fn of_two_transfers_for_one_slot_one_is_confirmed_and_the_other_gets_the_proof()
     world.submit(0, 3, vec![first]);
     world.run(1_000);
     assert_eq!(
-        world.confirmed.iter().map(|it| it.0).collect::<Vec<_>>(),
+        world
+            .confirmed
+            .iter()
+            .map(|outcome| outcome.0)
+            .collect::<Vec<_>>(),
         [first.transfer; 2]
     );
     assert_eq!(world.codes(), [Code::Conflict]);
@@ -274,8 +278,8 @@ fn a_validator_that_signs_both_is_caught() {
         world.submit(0, 1, vec![world.transfer(1, 0, to, 1)]);
         world.run(500);
     }
-    let caught = world.effects.iter().filter_map(|it| {
-        if let Effect::Caught(proof) = it {
+    let caught = world.effects.iter().filter_map(|effect| {
+        if let Effect::Caught(proof) = effect {
             Some(proof)
         } else {
             None
@@ -358,7 +362,7 @@ fn letters_are_carried_only_for_a_validator_that_keeps_saying_not_yet() {
     let carried = |world: &World| {
         world
             .requests()
-            .filter(|(to, it)| *to == [3] && matches!(it, Request::Relayed(_)))
+            .filter(|(to, request)| *to == [3] && matches!(request, Request::Relayed(_)))
             .count()
     };
     (0..50).for_each(|_| world.input(0, Input::Reply(1, answer.clone())));
@@ -378,7 +382,7 @@ fn those_who_have_yet_to_vote_are_sent_one_vouch_that_holds() {
     world.run(500);
     let mut sent = world
         .requests()
-        .filter(|(_, it)| matches!(it, Request::Vote(_) | Request::Vouch(_)));
+        .filter(|(_, request)| matches!(request, Request::Vote(_) | Request::Vouch(_)));
     let (Some((_, batch)), Some((to, Request::Vouch(votes))), None) =
         (sent.next(), sent.next(), sent.next())
     else {
@@ -405,7 +409,7 @@ fn a_liar_that_says_busy_has_nobody_else_sent_a_second_vouch() {
     world.run(1_200);
     let vouches = world
         .requests()
-        .filter(|(_, it)| matches!(it, Request::Vouch(_)));
+        .filter(|(_, request)| matches!(request, Request::Vouch(_)));
     assert_eq!(
         vouches.map(|(to, _)| to).collect::<Vec<_>>(),
         [&[3, 4, 5, 6][..], &[6], &[6]]

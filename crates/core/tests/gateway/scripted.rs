@@ -120,7 +120,7 @@ impl Scripted {
                 let locks = self
                     .signed
                     .values()
-                    .filter(|it| it.transfer.sender == address)
+                    .filter(|lock| lock.transfer.sender == address)
                     .copied()
                     .collect();
                 Some(Reply::AccountInfo(Box::new(AccountInfo {
@@ -339,7 +339,7 @@ impl Scripted {
 
     fn receipt(&mut self, slot: Slot) -> Reply {
         let found = self
-            .bundles(0, |it| it.slot() == slot)
+            .bundles(0, |transfer| transfer.slot() == slot)
             .find_map(|bundle| bundle.receipts().next());
         match found {
             _ if self.role == Role::Refuser => Reply::Rejected(RequestError::NotKept),
@@ -362,11 +362,12 @@ impl Scripted {
         } else {
             end.index
         };
-        let shown = |it: &Transfer| self.role != Role::Censor && is_watched(&it.recipient);
+        let shown =
+            |transfer: &Transfer| self.role != Role::Censor && is_watched(&transfer.recipient);
         let bundles = self
             .bundles(from as usize, shown)
             .take(8)
-            .filter(|it| !it.inclusions.is_empty())
+            .filter(|bundle| !bundle.inclusions.is_empty())
             .collect();
         let until = Position {
             index: end.index.min(from + 8),

@@ -144,7 +144,7 @@ impl World {
     /// Loses what waits for a validator, as a dropped link does.
     pub fn forget_queue(&mut self, validator: ValidatorId) {
         self.packets
-            .retain(|_, it| !matches!(it, Packet::Request(_, to, _) if *to == validator));
+            .retain(|_, packet| !matches!(packet, Packet::Request(_, to, _) if *to == validator));
         self.busy_until_us[usize::from(validator)] = 0;
     }
 
@@ -222,7 +222,7 @@ impl World {
             self.run(100);
             if let Some(Effect::Answered { result, .. }) = self
                 .effects
-                .extract_if(.., |it| matches!(it, Effect::Answered { .. }))
+                .extract_if(.., |effect| matches!(effect, Effect::Answered { .. }))
                 .next()
             {
                 return result;
@@ -331,8 +331,11 @@ impl World {
                             .remove(&(gateway, ticket, inclusion.transfer.slot()));
                     }
                     bundle.verify(&self.network).unwrap();
-                    let timed = |it: &Inclusion| {
-                        (it.transfer, self.now - self.submitted[&it.transfer.slot()])
+                    let timed = |inclusion: &Inclusion| {
+                        (
+                            inclusion.transfer,
+                            self.now - self.submitted[&inclusion.transfer.slot()],
+                        )
                     };
                     self.confirmed.extend(bundle.inclusions.iter().map(timed));
                     let voting_time = EPOCH + self.now - bundle.certificate.header.issued;

@@ -338,7 +338,7 @@ impl Driver {
         } = submission;
         let slot = |signed: SignedTransfer| signed.transfer.slot();
         let malformed = transfers
-            .extract_if(.., |it| it.transfer.check_fields().is_err())
+            .extract_if(.., |signed| signed.transfer.check_fields().is_err())
             .map(slot)
             .collect();
         self.unconfirmed(ticket, malformed, Code::Invalid.into());

@@ -44,7 +44,7 @@ impl Padding {
 
     /// Notes that the link to `validator` has opened or broken.
     pub fn set_link(&mut self, validator: ValidatorId, up: bool) {
-        self.waiting.retain(|&it| it != validator);
+        self.waiting.retain(|&other| other != validator);
         self.waiting.extend(up.then_some(validator));
     }
 

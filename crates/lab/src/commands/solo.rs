@@ -275,7 +275,7 @@ impl Args {
         while host
             .monitor
             .status(NODE)
-            .is_none_or(|it| it.settled < stage.certified())
+            .is_none_or(|status| status.settled < stage.certified())
             && unix_ms() < give_up
         {
             host.check()?;
@@ -309,7 +309,7 @@ impl Args {
             "signatures": self.signatures.unwrap_or_default(),
             "bare_verify_us": round(bare_us),
             "batches": sum(|outcome| outcome.batches),
-            "held_back": round(sum(|it| it.turns.1) as f64 / sum(|it| it.turns.0).max(1) as f64),
+            "held_back": round(sum(|outcome| outcome.turns.1) as f64 / sum(|outcome| outcome.turns.0).max(1) as f64),
             "restart_s": since_kill(back(0).flatten().min()),
             "current_s": since_kill(back(1).collect::<Option<Vec<_>>>().and_then(|all| all.into_iter().max())),
             "missed": sum(|outcome| outcome.missed),

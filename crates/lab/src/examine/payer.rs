@@ -24,7 +24,7 @@ pub async fn pay(exam: &Exam, index: u64) {
             paid.is_ok(),
             || format!("{paid:?}"),
         );
-        let Ok(receipt) = paid.map(|it| it.into_inner()) else {
+        let Ok(receipt) = paid.map(|verified| verified.into_inner()) else {
             return;
         };
         exam.record(&Event::Receipt(encode(&receipt)));
@@ -53,7 +53,7 @@ async fn read(exam: &Exam, name: &'static str, last: &Transfer) {
     let count = last.sequence + 1;
     let paid = u128::from(count + exam.spec.funds.reserve());
     let (from, to) = tokio::join!(exam.read(last.sender), exam.read(last.recipient));
-    if let Some(from) = from.map(|it| it.counters) {
+    if let Some(from) = from.map(|read| read.counters) {
         let exact = (from.next, from.debited) == (count, paid);
         exam.check(name, exact, || {
             format!("{} sent {count}, and reads {from:?}", last.sender)

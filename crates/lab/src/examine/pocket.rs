@@ -63,7 +63,7 @@ pub async fn empty(exam: &Exam) {
         if exam
             .read(transfer.recipient)
             .await
-            .is_some_and(|it| it.amount == 0)
+            .is_some_and(|read| read.amount == 0)
         {
             exam.saw("receipts still unknown to the validators at the end");
         }
@@ -71,7 +71,7 @@ pub async fn empty(exam: &Exam) {
         if delivered.is_ok() {
             exam.record(&Event::Delivered(transfer.to_bytes()));
         }
-        let paid = exam.read(transfer.recipient).await.map(|it| it.amount);
+        let paid = exam.read(transfer.recipient).await.map(|read| read.amount);
         let how = || format!("{transfer:?} was {delivered:?}, and paid {paid:?}");
         exam.check(
             "P7 a withheld receipt pays when delivered",
@@ -151,11 +151,11 @@ async fn look_for(exam: &Exam, pocket: &Pocket) {
         let listed = list.map(|list| {
             list.transfers
                 .iter()
-                .any(|it| it.transfer.transfer == transfer)
+                .any(|undecided| undecided.transfer.transfer == transfer)
         });
         shown = matches!(listed, Ok(true));
         if !shown {
-            let again = exam.read(transfer.recipient).await.map(|it| it.amount);
+            let again = exam.read(transfer.recipient).await.map(|read| read.amount);
             shown = again.is_some_and(counts);
             then = format!(". Whether it was listed: {listed:?}. It then read as {again:?}");
         }

@@ -18,7 +18,7 @@ pub async fn follow(exam: &Exam, payer: u64) {
     let confirmed = || -> Vec<(Micros, Transfer)> {
         lock(&exam.confirmed)
             .iter()
-            .filter(|(_, it)| it.recipient == account)
+            .filter(|(_, payment)| payment.recipient == account)
             .copied()
             .collect()
     };
@@ -34,7 +34,9 @@ pub async fn follow(exam: &Exam, payer: u64) {
         if !exam.is_running() {
             let owed = confirmed();
             if exam.clock.now() > exam.span + PATIENCE
-                || owed.iter().all(|it| seen.contains(&it.1.sequence))
+                || owed
+                    .iter()
+                    .all(|payment| seen.contains(&payment.1.sequence))
             {
                 break owed;
             }

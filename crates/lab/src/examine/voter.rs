@@ -43,10 +43,11 @@ pub async fn press(exam: &Exam, id: ValidatorId) {
             exam.ask(id, Request::Read(read)),
             exam.ask(id, Request::AccountInfo(account)),
         );
-        if before.is_some_and(|it| it != Phase::Voting) && phase(exam, id).await == before {
+        if before.is_some_and(|earlier| earlier != Phase::Voting) && phase(exam, id).await == before
+        {
             let silent = [&vote, &barrier, &look]
                 .iter()
-                .all(|it| matches!(it, None | Some(Reply::Rejected(_))));
+                .all(|reply| matches!(reply, None | Some(Reply::Rejected(_))));
             exam.check(
                 "P10 it neither votes nor answers until it has caught up",
                 silent,
@@ -71,7 +72,7 @@ pub async fn press(exam: &Exam, id: ValidatorId) {
             }
             let locks = refusals
                 .iter()
-                .filter(|it| matches!(it, VoteRefusal::Conflict(_)));
+                .filter(|refusal| matches!(refusal, VoteRefusal::Conflict(_)));
             locks.for_each(|_| exam.saw("rivals refused on a lock alone"));
         }
         if let Some(Reply::ReadBarrier(barrier)) = barrier {
@@ -110,7 +111,9 @@ async fn remembers(exam: &Exam, id: ValidatorId, vanished: Micros) {
         if let Some(Reply::AccountInfo(look)) =
             exam.ask(id, Request::AccountInfo(transfer.sender)).await
         {
-            let held = look.account.is_some_and(|it| it.next > transfer.sequence);
+            let held = look
+                .account
+                .is_some_and(|account| account.next > transfer.sequence);
             let how = || format!("validator {id} lacks {transfer:?}");
             exam.check("P10 its first answers hold what it had lost", held, how);
         }
@@ -122,8 +125,8 @@ fn rivals(exam: &Exam, id: ValidatorId) -> Option<SignedBatch> {
     let pockets = lock(&exam.pockets);
     let all: Vec<_> = pockets
         .iter()
-        .filter(|it| it.voters.contains(&id))
-        .map(|it| it.rival)
+        .filter(|pocket| pocket.voters.contains(&id))
+        .map(|pocket| pocket.rival)
         .collect();
     let (old, new) = all.split_at(all.len().saturating_sub(RIVALS));
     (!new.is_empty()).then(|| {

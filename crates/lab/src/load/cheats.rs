@@ -161,8 +161,8 @@ pub async fn equivocate(run: Arc<Run>, due: Due) {
             join_all(
                 [one, other]
                     .iter()
-                    .filter_map(|it| it.receipt(&run))
-                    .map(|it| deliver(&run, it)),
+                    .filter_map(|attempt| attempt.receipt(&run))
+                    .map(|receipt| deliver(&run, receipt)),
             )
             .await;
             return;
@@ -288,8 +288,8 @@ impl Attempt {
         let mut votes: Vec<_> = self
             .votes
             .iter()
-            .map(|it| &it.0)
-            .filter(|it| it.covers(0, 0))
+            .map(|voted| &voted.0)
+            .filter(|vote| vote.covers(0, 0))
             .cloned()
             .collect();
         votes.sort_unstable_by_key(|vote| vote.voter);

@@ -63,7 +63,10 @@ async fn look(run: &Run, witness: ValidatorId, slot: Slot) -> (ValidatorId, Opti
     {
         Some(Reply::AccountInfo(look)) => (
             witness,
-            Some(look.account.is_some_and(|it| it.next > slot.sequence)),
+            Some(
+                look.account
+                    .is_some_and(|account| account.next > slot.sequence),
+            ),
         ),
         _ => (witness, None),
     }

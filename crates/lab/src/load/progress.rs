@@ -18,13 +18,16 @@ pub async fn show(run: &Run) -> Infallible {
         let (due, waiting, last, recent) = {
             let seconds = &lock(&run.timeline).seconds;
             let past = &seconds[..elapsed.min(seconds.len())];
-            let due: u64 = past.iter().map(|it| it.confirm.due + it.unstick.due).sum();
+            let due: u64 = past
+                .iter()
+                .map(|second| second.confirm.due + second.unstick.due)
+                .sum();
             let waiting: u64 = past
                 .iter()
-                .map(|it| it.confirm.due - it.confirm.finished)
+                .map(|second| second.confirm.due - second.confirm.finished)
                 .sum();
             // The newest second's payments are still in flight, so the latencies are of the one before.
-            let recent = Latencies::sum(past.iter().rev().nth(1).map(|it| &it.confirm));
+            let recent = Latencies::sum(past.iter().rev().nth(1).map(|second| &second.confirm));
             (
                 due,
                 waiting,

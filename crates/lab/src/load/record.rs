@@ -79,7 +79,11 @@ impl Record {
 
     /// Waits until each of `validators` has lost its disk, not counting the first `before` losses.
     pub async fn forgotten(&self, validators: &[ValidatorId], before: usize) {
-        let all_lost = |lost: &Vec<_>| validators.iter().all(|it| lost[before..].contains(it));
+        let all_lost = |lost: &Vec<_>| {
+            validators
+                .iter()
+                .all(|validator| lost[before..].contains(validator))
+        };
         self.amnesias
             .subscribe()
             .wait_for(all_lost)

@@ -220,7 +220,7 @@ impl Surging {
             News::Confirmed(transfers, bundle) => {
                 for Waiting { due, .. } in transfers
                     .iter()
-                    .filter_map(|it| self.waiting.remove(&it.sender))
+                    .filter_map(|signed| self.waiting.remove(&signed.sender))
                 {
                     note(scene, &due.signed);
                     tally.confirmed.due += 1;
@@ -295,7 +295,7 @@ fn recovery_s(honest: &Timeline, from: usize, until: usize) -> Option<usize> {
     let p99: Vec<_> = honest
         .seconds
         .iter()
-        .map(|it| it.confirm.spread().p99.unwrap_or(f64::INFINITY))
+        .map(|second| second.confirm.spread().p99.unwrap_or(f64::INFINITY))
         .collect();
     // What was due in the second before the surge may have been caught in it.
     let before = p99[..(from - 1).max(1)].iter().copied().fold(0.0, f64::max);

@@ -46,7 +46,7 @@ impl Report {
         let (honest, settled, backlog) = (run.honest(), run.settled(), run.backlog());
         let seconds = run.timeline.seconds.iter().enumerate().map(|(index, second)| {
             let from_ms = run.start_ms + index as u64 * 1_000;
-            let cores = median(honest.iter().map(|it| round(it.cpu_ms(from_ms, from_ms + 1_000) / 1e3)));
+            let cores = median(honest.iter().map(|validator| round(validator.cpu_ms(from_ms, from_ms + 1_000) / 1e3)));
             json!({
                 "second": index,
                 "offered": second.confirm.due,

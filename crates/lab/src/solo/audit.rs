@@ -52,7 +52,7 @@ impl Audit {
                         Step::Settle(batch) => batch
                             .transfers()
                             .iter()
-                            .for_each(|it| sums.all.apply(&it.to_bytes())),
+                            .for_each(|transfer| sums.all.apply(&transfer.to_bytes())),
                         Step::Cut(time) => _ = sums.at_cuts.insert(time, sums.all.clone()),
                     }
                 }

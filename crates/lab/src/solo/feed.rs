@@ -126,7 +126,7 @@ impl Feed {
         while let Some(listed) = self
             .listed
             .get_mut(self.kept)
-            .filter(|it| it.through <= transfers)
+            .filter(|listed| listed.through <= transfers)
         {
             listed.entry = None;
             self.kept += 1;

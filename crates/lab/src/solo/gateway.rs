@@ -227,8 +227,10 @@ impl Gateway {
             Reply::Vote { header, vote, .. } => self.on_vote(clock, id, header, vote),
             Reply::AccountInfo(look) => {
                 let next = look.account.map_or(0, |account| account.next);
-                if let Some(&Probe { due, .. }) =
-                    self.probes.get(&id).filter(|it| it.slot.sequence < next)
+                if let Some(&Probe { due, .. }) = self
+                    .probes
+                    .get(&id)
+                    .filter(|probe| probe.slot.sequence < next)
                 {
                     self.probes.remove(&id);
                     self.outcome

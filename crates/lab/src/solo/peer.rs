@@ -116,7 +116,7 @@ impl Peer {
                     && !page
                         .entries
                         .iter()
-                        .all(|(_, it)| lock(&reader.feed).knows(&it.id()))
+                        .all(|(_, listing)| lock(&reader.feed).knows(&listing.id()))
                 {
                     reader.violate(
                         "the validator's feed lists an entry that nobody certified".into(),

@@ -160,11 +160,17 @@ async fn rest(lines: &[Line], give_up: Instant) -> Vec<Option<u64>> {
         let statuses = join_all(lines.iter().map(Line::status)).await;
         let progress: Vec<_> = statuses
             .iter()
-            .map(|it| it.as_ref().map(|it| (it.settled, it.fetching)))
+            .map(|status| {
+                status
+                    .as_ref()
+                    .map(|status| (status.settled, status.fetching))
+            })
             .collect();
-        let voting = statuses
-            .iter()
-            .all(|it| it.as_ref().is_some_and(|it| it.phase == Phase::Voting));
+        let voting = statuses.iter().all(|status| {
+            status
+                .as_ref()
+                .is_some_and(|status| status.phase == Phase::Voting)
+        });
         let agreed = voting && progress.windows(2).all(|pair| pair[0] == pair[1]);
         let open = statuses
             .iter()
@@ -176,7 +182,7 @@ async fn rest(lines: &[Line], give_up: Instant) -> Vec<Option<u64>> {
         if since.elapsed() >= REST[if agreed { usize::from(open) } else { 2 }]
             || Instant::now() > give_up
         {
-            return last.into_iter().map(|it| Some(it?.0)).collect();
+            return last.into_iter().map(|status| Some(status?.0)).collect();
         }
         tokio::time::sleep(Duration::from_millis(100)).await;
     }

@@ -320,7 +320,7 @@ impl Shared {
             self.note(&Note::Sample(node, sample));
             if let Some(running) = lock(&self.running)
                 .get_mut(&node)
-                .filter(|it| it.0 == process)
+                .filter(|known| known.0 == process)
             {
                 running.1 = status;
             }

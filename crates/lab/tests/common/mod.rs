@@ -23,7 +23,7 @@ pub fn alone() -> MutexGuard<'static, ()> {
 /// would test whichever old one it found.
 fn build_lantern() {
     let sources = read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/..")).unwrap();
-    let sources = sources.map(|it| last_change(&it.unwrap().path().join("src")));
+    let sources = sources.map(|entry| last_change(&entry.unwrap().path().join("src")));
     if last_change(&Path::new(LAB).with_file_name("lantern")) < sources.max().flatten() {
         let mut build = Command::new(env!("CARGO"));
         build.args(["build", "--quiet", "--workspace", "--bin", "lantern"]);
@@ -35,7 +35,9 @@ fn build_lantern() {
 /// When the file at `path`, or any below it, was last written.
 fn last_change(path: &Path) -> Option<SystemTime> {
     match read_dir(path) {
-        Ok(entries) => entries.filter_map(|it| last_change(&it.ok()?.path())).max(),
+        Ok(entries) => entries
+            .filter_map(|entry| last_change(&entry.ok()?.path()))
+            .max(),
         Err(_) => path.metadata().ok()?.modified().ok(),
     }
 }

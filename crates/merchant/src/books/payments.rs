@@ -154,7 +154,9 @@ impl Write<'_> {
         let mut known: HashSet<_> = found.into_iter().map(|payment| payment.id).collect();
         let mut new: Vec<_> = bundles.iter().map(|bundle| Bundle::clone(bundle)).collect();
         for Bundle { inclusions, .. } in &mut new {
-            inclusions.retain(|it| it.transfer.recipient == self.totals.id && known.insert(id(it)));
+            inclusions.retain(|inclusion| {
+                inclusion.transfer.recipient == self.totals.id && known.insert(id(inclusion))
+            });
         }
         new.retain(|bundle| !bundle.inclusions.is_empty());
         Ok(new)

@@ -261,8 +261,8 @@ async fn a_refund_survives_a_crash_and_is_sent_once() {
     let ledger = shop.committee.ledger.borrow().clone();
     let returned = ledger
         .values()
-        .filter(|it| it.recipient == key(9).address())
-        .map(|it| it.amount);
+        .filter(|transfer| transfer.recipient == key(9).address())
+        .map(|transfer| transfer.amount);
     assert_eq!((ledger.len(), returned.sum()), (3, 700u64));
     let statement = shop.text("/v1/statement.csv").await;
     let rows: Vec<_> = csv::Reader::from_reader(statement.as_bytes())

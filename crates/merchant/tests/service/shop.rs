@@ -274,7 +274,7 @@ impl Shop {
             .as_array()
             .unwrap()
             .iter()
-            .map(|it| it["body"]["type"].clone())
+            .map(|webhook| webhook["body"]["type"].clone())
             .collect()
     }
 }

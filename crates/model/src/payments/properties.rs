@@ -62,9 +62,9 @@ fn solvent(scenario: &Scenario, world: &World) -> bool {
 /// The transfers whose sender has signed two for their slot, or for the one before.
 fn contestable(scenario: &Scenario) -> Set {
     let is_contested = |slot: Set| (scenario.signed() & slot).count_ones() > 1;
-    let transfers = TRANSFERS
-        .iter()
-        .filter(|it| is_contested(it.rivals()) || is_contested(it.predecessors()));
+    let transfers = TRANSFERS.iter().filter(|transfer| {
+        is_contested(transfer.rivals()) || is_contested(transfer.predecessors())
+    });
     transfers.fold(0, |set, transfer| set | transfer.bit())
 }
 
@@ -74,8 +74,8 @@ fn fresh(scenario: &Scenario, world: &World) -> bool {
         return true;
     };
     let due = Transfer::all_in(before)
-        .filter(|it| it.touches(account))
-        .fold(0, |set, it| set | it.bit());
+        .filter(|transfer| transfer.touches(account))
+        .fold(0, |set, transfer| set | transfer.bit());
     let mark = |signer: usize| match world.nodes[signer].round {
         Round::Marked { held, skipped } => Some((held, skipped)),
         _ => None,
@@ -130,9 +130,9 @@ fn finishable(scenario: &Scenario, world: &World) -> bool {
             let run = stores[holder].live_locks(sender);
             if !run.is_empty() {
                 // The liar is silent now, so a certificate takes every honest vote.
-                let certified = stores
-                    .iter_mut()
-                    .fold(!0, |all, it| all & it.accept(Time::MAX, &run, scenario));
+                let certified = stores.iter_mut().fold(!0, |all, voter| {
+                    all & voter.accept(Time::MAX, &run, scenario)
+                });
                 stores[holder].learn(certified, scenario);
             }
         }
@@ -142,6 +142,7 @@ fn finishable(scenario: &Scenario, world: &World) -> bool {
     }
     stores.iter().all(|store| {
         contains(store.settled, owed)
-            && !Transfer::all_in(store.locked()).any(|it| store.is_waited_for(it, scenario))
+            && !Transfer::all_in(store.locked())
+                .any(|transfer| store.is_waited_for(transfer, scenario))
     })
 }

@@ -31,8 +31,9 @@ pub struct Store {
 
 impl Store {
     pub fn balance(&self, account: Account) -> i8 {
-        let change = |it: Transfer| {
-            it.amount() * (i8::from(it.recipient() == account) - i8::from(it.sender() == account))
+        let change = |other: Transfer| {
+            other.amount()
+                * (i8::from(other.recipient() == account) - i8::from(other.sender() == account))
         };
         Transfer::all_in(self.settled).map(change).sum::<i8>()
             + if account == Account::Eve { 2 } else { 0 }
@@ -210,7 +211,7 @@ impl Store {
                     .flat_map(|lock| [lock.first, lock.candidates]);
                 reported
                     .flat_map(members)
-                    .for_each(|it| self.adopt(TRANSFERS[it], scenario));
+                    .for_each(|index| self.adopt(TRANSFERS[index], scenario));
             }
         }
         if !scenario.has(Flaw::IgnoreOthersDrops) {

@@ -85,7 +85,7 @@ impl World {
             .flat_map(|(batch, (_, run))| {
                 &run[..run
                     .iter()
-                    .rposition(|it| self.has_receipt(batch, *it, scenario))
+                    .rposition(|transfer| self.has_receipt(batch, *transfer, scenario))
                     .map_or(0, |at| at + 1)]
             });
         prefixes.fold(0, |set, transfer| set | transfer.bit())
@@ -157,10 +157,10 @@ impl World {
         let (account, node) = (scenario.read?, &mut self.nodes[validator]);
         (self.read.is_some() && node.phase == Phase::Voting && node.round == Round::Unasked)
             .then_some(())?;
-        let counts = |it: &Transfer| match scenario.flaw {
+        let counts = |transfer: &Transfer| match scenario.flaw {
             Some(Flaw::MarkAtOnce) => false,
-            Some(Flaw::MarkSendersOnly) => it.sender() == account,
-            _ => it.touches(account),
+            Some(Flaw::MarkSendersOnly) => transfer.sender() == account,
+            _ => transfer.touches(account),
         };
         let locks = Transfer::all_in(node.store.locked()).filter(counts);
         node.round = Round::Finishing(locks.fold(0, |set, transfer| set | transfer.bit()));

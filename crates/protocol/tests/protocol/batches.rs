@@ -63,31 +63,43 @@ fn malformed_runs_make_no_batch() {
             in_order(&[run(ALICE, MAX_RUN), run(BOB, MAX_RUN), run(CAROL, 1)]),
             Size,
         ),
-        ("a gap", spoilt(&good, |it| _ = it.remove(1)), Order),
-        ("a repeat", spoilt(&good, |it| it.insert(0, it[0])), Order),
+        ("a gap", spoilt(&good, |copy| _ = copy.remove(1)), Order),
+        (
+            "a repeat",
+            spoilt(&good, |copy| copy.insert(0, copy[0])),
+            Order,
+        ),
         (
             "two for one slot",
-            spoilt(&good, |it| it.insert(0, Transfer { amount: 2, ..it[0] })),
+            spoilt(&good, |copy| {
+                copy.insert(
+                    0,
+                    Transfer {
+                        amount: 2,
+                        ..copy[0]
+                    },
+                )
+            }),
             Order,
         ),
         (
             "falling sequences",
-            spoilt(&good, |it| it.swap(0, 1)),
+            spoilt(&good, |copy| copy.swap(0, 1)),
             Order,
         ),
         (
             "falling senders",
-            spoilt(&good, |it| it.rotate_left(3)),
+            spoilt(&good, |copy| copy.rotate_left(3)),
             Order,
         ),
         (
             "two runs of one sender",
-            spoilt(&good, |it| it[2..].rotate_left(1)),
+            spoilt(&good, |copy| copy[2..].rotate_left(1)),
             Order,
         ),
         (
             "a zero amount",
-            spoilt(&good, |it| it[4].amount = 0),
+            spoilt(&good, |copy| copy[4].amount = 0),
             ZeroAmount,
         ),
         (
@@ -106,7 +118,7 @@ fn malformed_runs_make_no_batch() {
 fn only_the_time_and_the_seal_can_change_without_breaking_the_root() {
     let bytes = encode(&batch().batch);
     for at in 0..bytes.len() {
-        let decoded = decode::<Batch>(&spoilt(&bytes, |it| it[at] ^= 1));
+        let decoded = decode::<Batch>(&spoilt(&bytes, |copy| copy[at] ^= 1));
         assert_eq!(
             decoded.is_ok(),
             (0..8).contains(&at) || (44..76).contains(&at),
@@ -130,12 +142,12 @@ fn one_bad_signature_spoils_the_batch() {
     assert_refused(vec![
         (
             "one is wrong",
-            sealed(with(|it| it[4].0[40] ^= 1)),
+            sealed(with(|copy| copy[4].0[40] ^= 1)),
             Invalid::Signature,
         ),
         (
             "two are swapped",
-            sealed(with(|it| it.swap(0, 1))),
+            sealed(with(|copy| copy.swap(0, 1))),
             Invalid::Signature,
         ),
         (
@@ -146,7 +158,7 @@ fn one_bad_signature_spoils_the_batch() {
             },
             Invalid::Root,
         ),
-        ("one is missing", with(|it| it.truncate(4)), Size),
-        ("one is extra", with(|it| it.push(it[0])), Size),
+        ("one is missing", with(|copy| copy.truncate(4)), Size),
+        ("one is extra", with(|copy| copy.push(copy[0])), Size),
     ]);
 }

@@ -97,27 +97,27 @@ fn a_checkpoint_takes_a_quorum_on_one_claim() {
     assert_refused(vec![
         (
             "too few signers",
-            spoilt(&good, |it| it.signatures.truncate(2)),
+            spoilt(&good, |copy| copy.signatures.truncate(2)),
             Quorum,
         ),
         (
             "a repeated signer",
-            spoilt(&good, |it| it.signatures[2] = it.signatures[1]),
+            spoilt(&good, |copy| copy.signatures[2] = copy.signatures[1]),
             Order,
         ),
         (
             "a signer beyond the committee",
-            spoilt(&good, |it| it.signatures[2].0 = 4),
+            spoilt(&good, |copy| copy.signatures[2].0 = 4),
             Signer,
         ),
         (
             "another time",
-            spoilt(&good, |it| it.claim.time += 1),
+            spoilt(&good, |copy| copy.claim.time += 1),
             Invalid::Signature,
         ),
         (
             "another state",
-            spoilt(&good, |it| it.claim.state.transfers += 1),
+            spoilt(&good, |copy| copy.claim.state.transfers += 1),
             Invalid::Signature,
         ),
         (

@@ -71,7 +71,9 @@ pub fn good() -> Vec<(&'static str, ReadProof, Counters)> {
         ),
         (
             "four witnesses",
-            (1..=4).map(|it| counters(it, 9, it.into())).collect(),
+            (1..=4)
+                .map(|number| counters(number, 9, number.into()))
+                .collect(),
             counters(3, 9, 3),
         ),
         (
@@ -97,32 +99,32 @@ pub fn bad() -> Vec<Bad<ReadProof>> {
     vec![
         (
             "too few witnesses",
-            spoilt(&good, |it| it.witnesses.truncate(2)),
+            spoilt(&good, |copy| copy.witnesses.truncate(2)),
             Quorum,
         ),
         (
             "a repeated witness",
-            spoilt(&good, |it| it.witnesses[2] = it.witnesses[1].clone()),
+            spoilt(&good, |copy| copy.witnesses[2] = copy.witnesses[1].clone()),
             Order,
         ),
         (
             "a witness beyond the committee",
-            spoilt(&good, |it| it.witnesses[2].signer = 4),
+            spoilt(&good, |copy| copy.witnesses[2].signer = 4),
             Signer,
         ),
         (
             "a counter was changed",
-            spoilt(&good, |it| it.witnesses[0].counters.credited += 1),
+            spoilt(&good, |copy| copy.witnesses[0].counters.credited += 1),
             Invalid::Signature,
         ),
         (
             "the size was changed",
-            spoilt(&good, |it| it.leaves = 4),
+            spoilt(&good, |copy| copy.leaves = 4),
             Invalid::Signature,
         ),
         (
             "the leaf is beyond the tree",
-            spoilt(&good, |it| it.leaf = 3),
+            spoilt(&good, |copy| copy.leaf = 3),
             Root,
         ),
         (
@@ -132,7 +134,7 @@ pub fn bad() -> Vec<Bad<ReadProof>> {
         ),
         (
             "next is 2^53",
-            proof(&network(), &spoilt(&said, |it| it[0].next = 1 << 53)),
+            proof(&network(), &spoilt(&said, |copy| copy[0].next = 1 << 53)),
             Sequence,
         ),
     ]
@@ -221,12 +223,20 @@ fn liars_cannot_move_a_counter_outside_the_honest_range() {
                 .unwrap()
                 .counters;
             for counter in [
-                |it: &Counters| it.next.into(),
-                |it: &Counters| it.credited,
-                |it: &Counters| it.debited,
+                |result: &Counters| result.next.into(),
+                |result: &Counters| result.credited,
+                |result: &Counters| result.debited,
             ] {
-                assert!(honest.iter().any(|it| counter(it) <= counter(&read)));
-                assert!(honest.iter().any(|it| counter(it) >= counter(&read)));
+                assert!(
+                    honest
+                        .iter()
+                        .any(|result| counter(result) <= counter(&read))
+                );
+                assert!(
+                    honest
+                        .iter()
+                        .any(|result| counter(result) >= counter(&read))
+                );
             }
         }
     }
@@ -244,7 +254,7 @@ fn a_transfer_is_undecided_only_at_or_behind_its_senders_contested_slot() {
         ("another sender", undecided(signed(ALICE, 6, 1)), NoConflict),
         (
             "a forgery",
-            undecided(spoilt(&signed(BOB, 6, 1), |it| it.transfer.amount = 2)),
+            undecided(spoilt(&signed(BOB, 6, 1), |copy| copy.transfer.amount = 2)),
             Invalid::Signature,
         ),
     ]);

@@ -27,8 +27,8 @@ pub fn uneven() -> Certificate {
 }
 
 pub fn good() -> Vec<Receipt> {
-    let bare_quorum = spoilt(&unanimous(&network(), batch().batch.header()), |it| {
-        _ = it.votes.remove(2)
+    let bare_quorum = spoilt(&unanimous(&network(), batch().batch.header()), |copy| {
+        _ = copy.votes.remove(2)
     });
     let whole = (0..5).map(|leaf| receipt(leaf, bare_quorum.clone()));
     whole
@@ -41,9 +41,9 @@ pub fn bad() -> Vec<Bad<Receipt>> {
     let network = network();
     let good = good().swap_remove(3);
     let header = good.certificate.header;
-    let last_vote = |vote| spoilt(&good, |it| it.certificate.votes[2] = vote);
+    let last_vote = |vote| spoilt(&good, |copy| copy.certificate.votes[2] = vote);
     let outsider = |voter| Vote::new(&network, voter, &key(CAROL), &header, vec![]);
-    let inclusion = |spoil: fn(&mut Inclusion)| spoilt(&good, |it| spoil(&mut it.inclusion));
+    let inclusion = |spoil: fn(&mut Inclusion)| spoilt(&good, |copy| spoil(&mut copy.inclusion));
     let earlier = |spoil: fn(&mut Vec<Predecessor>)| {
         let list = spoilt(&good.inclusion.earlier.to_vec(), spoil);
         spoilt(&good, |receipt| {
@@ -51,7 +51,7 @@ pub fn bad() -> Vec<Bad<Receipt>> {
         })
     };
 
-    let erased = spoilt(&uneven(), |it| it.votes[1].shortfalls = [].into());
+    let erased = spoilt(&uneven(), |copy| copy.votes[1].shortfalls = [].into());
     let reissued = Header {
         issued: ISSUED + 1,
         ..header
@@ -60,7 +60,7 @@ pub fn bad() -> Vec<Bad<Receipt>> {
     vec![
         (
             "too few signers",
-            spoilt(&good, |it| it.certificate.votes.truncate(2)),
+            spoilt(&good, |copy| copy.certificate.votes.truncate(2)),
             Quorum,
         ),
         (
@@ -70,7 +70,7 @@ pub fn bad() -> Vec<Bad<Receipt>> {
         ),
         (
             "signers out of order",
-            spoilt(&good, |it| it.certificate.votes.swap(0, 1)),
+            spoilt(&good, |copy| copy.certificate.votes.swap(0, 1)),
             Order,
         ),
         (
@@ -85,7 +85,7 @@ pub fn bad() -> Vec<Bad<Receipt>> {
         ),
         (
             "a bad vote beside a good quorum",
-            spoilt(&good, |it| it.certificate.votes.insert(2, outsider(2))),
+            spoilt(&good, |copy| copy.certificate.votes.insert(2, outsider(2))),
             forged,
         ),
         (
@@ -100,7 +100,7 @@ pub fn bad() -> Vec<Bad<Receipt>> {
         ),
         (
             "the time was changed",
-            spoilt(&good, |it| it.certificate.header = reissued),
+            spoilt(&good, |copy| copy.certificate.header = reissued),
             forged,
         ),
         ("a shortfall was erased", receipt(1, erased), forged),
@@ -118,20 +118,20 @@ pub fn bad() -> Vec<Bad<Receipt>> {
         ),
         (
             "the amount was changed",
-            inclusion(|it| it.transfer.amount += 1),
+            inclusion(|copy| copy.transfer.amount += 1),
             Root,
         ),
         (
             "the recipient was changed",
-            inclusion(|it| it.transfer.recipient = address(BOB)),
+            inclusion(|copy| copy.transfer.recipient = address(BOB)),
             Root,
         ),
         (
             "the reference was changed",
-            inclusion(|it| it.transfer.reference.0[0] ^= 1),
+            inclusion(|copy| copy.transfer.reference.0[0] ^= 1),
             Root,
         ),
-        ("the run was changed", inclusion(|it| it.run = 0), Root),
+        ("the run was changed", inclusion(|copy| copy.run = 0), Root),
         (
             "a predecessor is missing",
             earlier(|list| list.clear()),
@@ -149,32 +149,32 @@ pub fn bad() -> Vec<Bad<Receipt>> {
         ),
         (
             "the run would start before sequence zero",
-            inclusion(|it| it.transfer.sequence = 0),
+            inclusion(|copy| copy.transfer.sequence = 0),
             Root,
         ),
         (
             "the first transfer's path is missing",
-            inclusion(|it| it.first_path = [].into()),
+            inclusion(|copy| copy.first_path = [].into()),
             Root,
         ),
         (
             "the first transfer's path is another's",
-            inclusion(|it| it.first_path = it.path.clone().into()),
+            inclusion(|copy| copy.first_path = copy.path.clone().into()),
             Root,
         ),
         (
             "the leaf is beyond the tree",
-            inclusion(|it| it.leaf = 5),
+            inclusion(|copy| copy.leaf = 5),
             Root,
         ),
         (
             "the path is too short",
-            inclusion(|it| _ = it.path.pop()),
+            inclusion(|copy| _ = copy.path.pop()),
             Root,
         ),
         (
             "the path is too long",
-            inclusion(|it| it.path.push(Digest::default())),
+            inclusion(|copy| copy.path.push(Digest::default())),
             Root,
         ),
     ]
@@ -194,18 +194,18 @@ fn bad_receipts_are_refused_in_every_wrapping() {
     assert_refused(
         bad()
             .into_iter()
-            .map(|(name, it, why)| (name, Entry::from(it), why))
+            .map(|(name, receipt, why)| (name, Entry::from(receipt), why))
             .collect(),
     );
 
-    let bundle = |it: Receipt| Bundle {
-        inclusions: vec![it.inclusion],
-        certificate: it.certificate,
+    let bundle = |receipt: Receipt| Bundle {
+        inclusions: vec![receipt.inclusion],
+        certificate: receipt.certificate,
     };
     assert_refused(
         bad()
             .into_iter()
-            .map(|(name, it, why)| (name, bundle(it), why))
+            .map(|(name, receipt, why)| (name, bundle(receipt), why))
             .collect(),
     );
 }
@@ -215,9 +215,9 @@ fn no_byte_of_a_receipt_can_be_changed() {
     let network = network();
     let bytes = encode(&receipt(3, uneven()));
     for at in 0..bytes.len() {
-        let forged = decode::<Receipt>(&spoilt(&bytes, |it| it[at] ^= 1));
+        let forged = decode::<Receipt>(&spoilt(&bytes, |copy| copy[at] ^= 1));
         assert!(
-            forged.and_then(|it| it.verify(&network)).is_err(),
+            forged.and_then(|receipt| receipt.verify(&network)).is_err(),
             "byte {at}"
         );
     }
@@ -266,7 +266,7 @@ fn coverage_matches_a_count_of_the_votes() {
                 let refusals = said
                     .iter()
                     .flatten()
-                    .filter(|&&(it, accepted)| it == run && accepted <= offset);
+                    .filter(|&&(short_run, accepted)| short_run == run && accepted <= offset);
                 let expected = voters - refusals.count() >= network.quorum();
                 assert_eq!(
                     builder
@@ -338,6 +338,9 @@ fn a_receipt_certifies_its_own_predecessors_and_no_others() {
 fn an_entry_is_named_by_what_it_covers_not_by_who_signed() {
     let id = |certificate| Entry::Batch(batch().batch, certificate).id(&network());
     let all = unanimous(&network(), batch().batch.header());
-    assert_eq!(id(all.clone()), id(spoilt(&all, |it| it.votes.truncate(3))));
+    assert_eq!(
+        id(all.clone()),
+        id(spoilt(&all, |copy| copy.votes.truncate(3)))
+    );
     assert_ne!(id(all), id(uneven()));
 }

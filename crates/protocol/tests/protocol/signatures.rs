@@ -311,8 +311,9 @@ fn a_signature_holds_under_its_own_domain_alone() {
 
 #[test]
 fn a_key_is_weak_exactly_when_it_has_small_order() {
-    let flips =
-        |point: Point| (0..256).map(move |bit| spoilt(&point, |it| it[bit / 8] ^= 1 << (bit % 8)));
+    let flips = |point: Point| {
+        (0..256).map(move |bit| spoilt(&point, |copy| copy[bit / 8] ^= 1 << (bit % 8)))
+    };
     let nearby = small_order().into_iter().flat_map(flips);
     for encoding in small_order()
         .into_iter()

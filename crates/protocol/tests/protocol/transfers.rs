@@ -23,12 +23,12 @@ pub fn bad() -> Vec<Bad<SignedTransfer>> {
         ),
         (
             "the amount was changed",
-            spoilt(&good, |it| it.transfer.amount += 1),
+            spoilt(&good, |copy| copy.transfer.amount += 1),
             Invalid::Signature,
         ),
         (
             "replayed in the next slot",
-            spoilt(&good, |it| it.transfer.sequence += 1),
+            spoilt(&good, |copy| copy.transfer.sequence += 1),
             Invalid::Signature,
         ),
         ("the amount is zero", signed(ALICE, 0, 0), ZeroAmount),
@@ -96,7 +96,7 @@ fn no_bit_can_be_changed_added_or_dropped() {
     let bytes = encode(&signed(ALICE, 0, 1250));
     for bit in 0..8 * bytes.len() {
         let forged: SignedTransfer =
-            decode(&spoilt(&bytes, |it| it[bit / 8] ^= 1 << (bit % 8))).unwrap();
+            decode(&spoilt(&bytes, |copy| copy[bit / 8] ^= 1 << (bit % 8))).unwrap();
         assert!(forged.verify(&network).is_err(), "bit {bit}");
     }
     assert_eq!(decode::<SignedTransfer>(&bytes[1..]), Err(Encoding));
@@ -120,7 +120,7 @@ fn malformed_json_is_refused() {
         ("memo", json!("not signed")),
     ];
     for (field, value) in fields {
-        let text = spoilt(&json!(transfer(ALICE, 0, 1)), |it| it[field] = value);
+        let text = spoilt(&json!(transfer(ALICE, 0, 1)), |copy| copy[field] = value);
         assert!(
             serde_json::from_value::<Transfer>(text.clone()).is_err(),
             "{text}"
@@ -147,7 +147,7 @@ fn nobody_can_be_framed_for_equivocating() {
         ("two senders", with(signed(ALICE, 5, 20)), NoConflict),
         (
             "a forgery",
-            with(spoilt(&good.second, |it| it.transfer.amount += 1)),
+            with(spoilt(&good.second, |copy| copy.transfer.amount += 1)),
             Invalid::Signature,
         ),
         (
@@ -162,21 +162,23 @@ fn nobody_can_be_framed_for_equivocating() {
 fn a_bad_genesis_makes_no_network() {
     let good = genesis(4);
     let cases = [
-        (spoilt(&good, |it| it.version = 2), Version),
+        (spoilt(&good, |copy| copy.version = 2), Version),
         (genesis(3), Size),
         (
-            spoilt(&good, |it| it.validators[1].key = it.validators[0].key),
+            spoilt(&good, |copy| {
+                copy.validators[1].key = copy.validators[0].key
+            }),
             Order,
         ),
         (
-            spoilt(&good, |it| it.validators[1].key = Address::default()),
+            spoilt(&good, |copy| copy.validators[1].key = Address::default()),
             WeakKey,
         ),
-        (spoilt(&good, |it| it.decimals = 19), Parameter),
-        (spoilt(&good, |it| it.asset = "US D".into()), Parameter),
-        (spoilt(&good, |it| it.parameters.skew_ms = 0), Parameter),
+        (spoilt(&good, |copy| copy.decimals = 19), Parameter),
+        (spoilt(&good, |copy| copy.asset = "US D".into()), Parameter),
+        (spoilt(&good, |copy| copy.parameters.skew_ms = 0), Parameter),
         (
-            spoilt(&good, |it| it.parameters.chunk_accounts = 0),
+            spoilt(&good, |copy| copy.parameters.chunk_accounts = 0),
             Parameter,
         ),
     ];
@@ -190,7 +192,7 @@ fn a_bad_genesis_makes_no_network() {
 fn any_two_quorums_share_an_honest_validator() {
     let all = genesis(130);
     for size in 4..=130 {
-        let network = Network::new(spoilt(&all, |it| it.validators.truncate(size))).unwrap();
+        let network = Network::new(spoilt(&all, |copy| copy.validators.truncate(size))).unwrap();
         assert!(2 * network.quorum() - size > network.faults());
         assert!(
             network.quorum() <= size - network.faults(),

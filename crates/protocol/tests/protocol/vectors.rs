@@ -37,7 +37,7 @@ fn keys() -> Value {
 }
 
 fn good_transfers() -> Value {
-    let case = |it: SignedTransfer| json!({ "json": it, "bytes": bytes(&it.transfer), "id": it.transfer.id() });
+    let case = |value: SignedTransfer| json!({ "json": value, "bytes": bytes(&value.transfer), "id": value.transfer.id() });
     [signed(ALICE, 0, 1250), signed(BOB, (1 << 53) - 1, u64::MAX)]
         .into_iter()
         .map(case)
@@ -50,7 +50,7 @@ fn good_reads() -> Value {
 }
 
 fn zip215() -> Value {
-    let case = |it: signatures::Case| json!({ "name": it.name, "key": bytes(&it.key), "signature": it.signature, "valid": it.valid });
+    let case = |value: signatures::Case| json!({ "name": value.name, "key": bytes(&value.key), "signature": value.signature, "valid": value.valid });
     signatures::cases().into_iter().map(case).collect()
 }
 
@@ -86,11 +86,11 @@ fn vectors() -> Value {
     let blobs = write_state(&opening_accounts(), network.parameters().chunk_accounts).1;
     json!({
         "keys": keys(),
-        "bad_addresses": Value::from_iter(addresses::bad().iter().map(|(name, it)| json!({ "name": name, "text": it }))),
+        "bad_addresses": Value::from_iter(addresses::bad().iter().map(|(name, value)| json!({ "name": name, "text": value }))),
         "weak_keys": Value::from_iter(signatures::small_order().iter().map(hex::encode)),
         "genesis": both(network.genesis()),
         "network_id": network.id(),
-        "blobs": Value::from_iter(blobs.iter().map(|(name, it)| json!({ "name": name, "bytes": hex::encode(it) }))),
+        "blobs": Value::from_iter(blobs.iter().map(|(name, value)| json!({ "name": name, "bytes": hex::encode(value) }))),
         "transfers": good_transfers(),
         "bad_transfers": refused(transfers::bad()),
         "equivocation": transfers::equivocation(),
@@ -144,7 +144,7 @@ fn the_worked_example_is_taken_from_the_vectors() {
     let page = include_str!("../../../../docs/protocol.md");
     let hashes: Vec<_> = page
         .split(|c: char| !c.is_ascii_hexdigit())
-        .filter(|it| it.len() >= 64)
+        .filter(|text| text.len() >= 64)
         .collect();
     assert!(hashes.len() >= 10);
     for hash in hashes {

@@ -38,7 +38,7 @@ fn the_liars_cannot_vouch_for_a_forgery() {
         batch: batch().batch,
         signatures: forged().signatures,
     };
-    let stolen_name = spoilt(&votes(&[0, 0], &forged()), |it| it[1].voter = 1);
+    let stolen_name = spoilt(&votes(&[0, 0], &forged()), |copy| copy[1].voter = 1);
     let cases = [
         (
             "by themselves",

@@ -49,7 +49,7 @@ fn oversized_and_forged_requests_are_refused() {
     };
 
     let forged = ask(Request::Deliver(
-        spoilt(&receipts::good()[0], |it| it.inclusion.leaf = 1).into(),
+        spoilt(&receipts::good()[0], |copy| copy.inclusion.leaf = 1).into(),
     ));
     let nested = RelayPayload::Request(ask(relayed(&RelayPayload::Request(ask(Request::Status)))));
     assert_eq!(read(MAX_QUERIES).verify(&network()), Ok(()));
@@ -63,8 +63,8 @@ fn oversized_and_forged_requests_are_refused() {
         ),
         (
             "too few votes",
-            ask(Request::Certify(spoilt(&receipts::uneven(), |it| {
-                it.votes.clear()
+            ask(Request::Certify(spoilt(&receipts::uneven(), |copy| {
+                copy.votes.clear()
             }))),
             Quorum,
         ),

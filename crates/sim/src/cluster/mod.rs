@@ -126,7 +126,9 @@ impl Cluster {
             .validators()
             .for_each(|validator| cluster.start(validator));
         assert!(
-            cluster.run_until(5_000, |it| it.validators().all(|id| it.is_voting(id))),
+            cluster.run_until(5_000, |cluster| cluster
+                .validators()
+                .all(|id| cluster.is_voting(id))),
             "all join"
         );
         cluster

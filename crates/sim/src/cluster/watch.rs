@@ -52,7 +52,7 @@ impl Watch {
 fn contains(greater: &Frontier, lesser: &Frontier) -> bool {
     lesser
         .iter()
-        .all(|(address, next)| greater.get(address).is_some_and(|it| it >= next))
+        .all(|(address, next)| greater.get(address).is_some_and(|later| later >= next))
 }
 
 impl Cluster {
@@ -152,7 +152,7 @@ impl Cluster {
             .voted
             .entry(from)
             .or_default()
-            .extend(covered.map(|it| (it.slot(), it)));
+            .extend(covered.map(|transfer| (transfer.slot(), transfer)));
     }
 
     /// All of the validator's log is durable. It must hold no fewer transfers than the last time.

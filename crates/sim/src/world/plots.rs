@@ -79,7 +79,7 @@ impl Plot {
                 if let Some((_, votes)) = self
                     .flights
                     .iter_mut()
-                    .find(|it| it.0.batch.header() == header)
+                    .find(|sent| sent.0.batch.header() == header)
                 {
                     votes.insert(from, vote);
                 }
@@ -147,7 +147,7 @@ impl Plot {
                 let is_paid = |&wallet: &usize| {
                     self.pocket
                         .iter()
-                        .any(|it| it.transfer().recipient == founding.address(wallet))
+                        .any(|receipt| receipt.transfer().recipient == founding.address(wallet))
                 };
                 scene
                     .to_read
@@ -174,7 +174,7 @@ impl Plot {
                 .validator(keeper)
                 .look(&last.sender)
                 .account
-                .is_some_and(|it| it.next > last.sequence);
+                .is_some_and(|account| account.next > last.sequence);
         if !is_settled
             && votes
                 .get(&keeper)

@@ -141,11 +141,11 @@ impl Readers {
         };
         scene.cluster.narrate(format_args!(
             "read of wallet {wallet}: {:?}",
-            proved.as_ref().map(|it| it.1)
+            proved.as_ref().map(|result| result.1)
         ));
         scene.record(&Event::ReadEnded {
             query: bytes(&query),
-            proof: proved.as_ref().map(|it| encode(&it.0)),
+            proof: proved.as_ref().map(|result| encode(&result.0)),
         });
         let Some((proof, balance)) = proved else {
             return;
@@ -156,7 +156,7 @@ impl Readers {
             .iter()
             .filter(|witness| scene.plan.honest.contains(&witness.signer));
         let sides: Vec<_> = honest
-            .map(|it| it.counters.debited.cmp(&balance.counters.debited))
+            .map(|earlier| earlier.counters.debited.cmp(&balance.counters.debited))
             .collect();
         if sides.iter().all(|side| side.is_lt()) || sides.iter().all(|side| side.is_gt()) {
             scene.violate(format!(

@@ -137,7 +137,7 @@ impl Storm {
             .faulty
             .iter()
             .filter(|(_, role)| **role == Role::OldDisk)
-            .map(|it| *it.0);
+            .map(|pair| *pair.0);
         for victim in undeclared
             .chain(scene.plan.forgetful.iter().copied())
             .collect::<Vec<_>>()

@@ -28,7 +28,7 @@ fn a_backlog_that_builds_for_two_seconds_is_not_overdue() {
     }
     assert_eq!(cluster.count(0, Event::Overdue), 0);
     assert!(
-        cluster.run_until(4_000, |it| it.count(0, Event::Overdue) > 0),
+        cluster.run_until(4_000, |cluster| cluster.count(0, Event::Overdue) > 0),
         "but it is in the end"
     );
 }
@@ -37,7 +37,7 @@ fn a_backlog_that_builds_for_two_seconds_is_not_overdue() {
 fn many_transfers_that_are_stuck_at_once_are_overdue_as_soon_as_one_would_be() {
     let mut cluster = Cluster::new(Founding::new(4, &[100; 4_000], Parameters::default()));
     abandon(&mut cluster, 0..4_000);
-    assert!(cluster.run_until(1_100, |it| it.count(0, Event::Overdue) > 0));
+    assert!(cluster.run_until(1_100, |cluster| cluster.count(0, Event::Overdue) > 0));
 }
 
 /// Validator 2 missed a payment, holds a lock on another, and says that its queue is `behind`. Returns how long it
@@ -57,7 +57,7 @@ fn fetches_and_finishes_after(behind: Millis) -> [Millis; 2] {
         )
         .unwrap();
     let times = [Event::Fetched, Event::Overdue].map(|event| {
-        assert!(cluster.run_until(10_000, |it| it.count(2, event) > 0));
+        assert!(cluster.run_until(10_000, |cluster| cluster.count(2, event) > 0));
         cluster.now() - start
     });
     settles(&mut cluster, HONEST, SHOP, 20);
@@ -90,7 +90,7 @@ fn a_validator_that_does_not_vote_yet_does_not_wait_for_its_own_queue() {
         cluster.start(3);
         cluster.fall_behind(3, behind);
         let start = cluster.now();
-        assert!(cluster.run_until(10_000, |it| it.is_voting(3)));
+        assert!(cluster.run_until(10_000, |cluster| cluster.is_voting(3)));
         assert_eq!(cluster.account(3, SHOP).balance, 10);
         cluster.now() - start
     });
@@ -208,5 +208,7 @@ fn a_laggard_with_no_room_to_park_stops_voting_before_its_locks_pile_up() {
         Some(RequestError::Busy)
     );
     cluster.heal();
-    assert!(cluster.run_until(10_000, |it| it.validator(0).rejects_batches().is_none()));
+    assert!(cluster.run_until(10_000, |cluster| {
+        cluster.validator(0).rejects_batches().is_none()
+    }));
 }

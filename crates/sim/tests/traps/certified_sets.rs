@@ -13,7 +13,7 @@ fn unfinishable(cluster: &mut Cluster, wallets: &[usize], sequences: Range<u64>)
     let [batch, rivals] = [SHOP, RIVAL].map(|to| {
         let slots = wallets
             .iter()
-            .flat_map(|&wallet| sequences.clone().map(move |it| (wallet, it)));
+            .flat_map(|&wallet| sequences.clone().map(move |sequence| (wallet, sequence)));
         let runs =
             slots.map(|(wallet, sequence)| cluster.founding.transfer(wallet, sequence, to, 1));
         cluster.batch(&runs.collect::<Vec<_>>())
@@ -69,7 +69,7 @@ fn a_certified_set_is_judged_again_once_another_of_its_batch_has_come() {
     cluster.pause(FOLLOWER, 400);
     cluster.run(1_000);
     assert_eq!(
-        [Event::Fetched, Event::Unfetched].map(|it| cluster.count(FOLLOWER, it)),
+        [Event::Fetched, Event::Unfetched].map(|event| cluster.count(FOLLOWER, event)),
         [1, 1]
     );
 }
@@ -85,7 +85,7 @@ fn parts_of_a_batch_that_a_stalling_peer_has_claimed_hold_up_no_other_batch() {
     cluster.run(300);
     (1..=100).for_each(|step| certify(&mut cluster, 0, &by_degrees, &[step]));
     certify(&mut cluster, 0, &behind, &[]);
-    assert!(cluster.run_until(10_000, |it| it.account(FOLLOWER, BOB).next == 1));
+    assert!(cluster.run_until(10_000, |cluster| cluster.account(FOLLOWER, BOB).next == 1));
     assert_eq!(
         cluster.account(FOLLOWER, ALICE).next,
         0,

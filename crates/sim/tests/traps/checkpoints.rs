@@ -66,7 +66,7 @@ fn a_lock_and_a_withheld_receipt_outlive_pruning_and_installing() {
     prune(&mut cluster, &[1, 2, 3], 3);
     assert!(cluster.disk(1).first() > 0);
     cluster.heal();
-    assert!(cluster.run_until(60_000, |it| it.count(0, Event::Installed) > 0));
+    assert!(cluster.run_until(60_000, |cluster| cluster.count(0, Event::Installed) > 0));
     cluster.run(100);
     joins(&mut cluster, 0);
     for voter in [0, 1] {
@@ -95,7 +95,7 @@ fn installing_keeps_what_only_the_installer_had_settled() {
     prune(&mut cluster, &[1, 2, 3], 3);
     assert_eq!(cluster.account(1, SHOP).balance, 0);
     cluster.heal();
-    assert!(cluster.run_until(60_000, |it| it.count(0, Event::Installed) > 0));
+    assert!(cluster.run_until(60_000, |cluster| cluster.count(0, Event::Installed) > 0));
     cluster.run(100);
     settles(&mut cluster, ALL, SHOP, 10);
 }
@@ -107,13 +107,19 @@ fn a_restart_keeps_the_receipts_that_are_still_in_the_log() {
     prune(&mut cluster, ALL, 2);
     let kept = |cluster: &mut Cluster| {
         let slots: Vec<_> = (0..cluster.account(0, BOB).next)
-            .map(|it| cluster.founding.transfer(BOB, it, BOB, 1).transfer.slot())
+            .map(|sequence| {
+                cluster
+                    .founding
+                    .transfer(BOB, sequence, BOB, 1)
+                    .transfer
+                    .slot()
+            })
             .collect();
         slots
             .into_iter()
-            .filter(|&it| {
+            .filter(|&id| {
                 matches!(
-                    cluster.ask(0, Request::Receipt(it)),
+                    cluster.ask(0, Request::Receipt(id)),
                     Some(Reply::Receipt(_))
                 )
             })

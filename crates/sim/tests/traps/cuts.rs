@@ -53,7 +53,7 @@ fn certified(cluster: &mut Cluster, batch: &SignedBatch, voters: &[ValidatorId])
 fn large_batch(cluster: &mut Cluster) -> Certificate {
     let batch = cluster.batch(
         &RICH
-            .map(|it| run_of(cluster, it, 0..MAX_RUN as u64))
+            .map(|wallet| run_of(cluster, wallet, 0..MAX_RUN as u64))
             .concat(),
     );
     cluster.collect(&batch, HONEST, &[])
@@ -83,10 +83,10 @@ fn cut_short<const RUNS: usize>(
 
 #[track_caller]
 fn the_turn_succeeds(cluster: &mut Cluster) {
-    let is_made = |it: &Cluster| {
+    let is_made = |cluster: &Cluster| {
         HONEST
             .iter()
-            .all(|&id| it.count(id, Event::Checkpointed) > 0)
+            .all(|&id| cluster.count(id, Event::Checkpointed) > 0)
     };
     assert!(!is_made(cluster));
     assert!(
@@ -121,7 +121,7 @@ fn flood(is_proposer: bool) {
     for &validator in HONEST {
         [&second, &first]
             .into_iter()
-            .for_each(|it| _ = cluster.deliver(validator, it.clone()));
+            .for_each(|receipt| _ = cluster.deliver(validator, receipt.clone()));
     }
     for variant in 0..600 {
         let certificate = cut_short(&cluster, &whole, [variant / 30, variant % 30]);
@@ -225,14 +225,14 @@ fn runs_that_wake_together_spoil_no_cut() {
     let voters: Vec<_> = HONEST
         .iter()
         .copied()
-        .filter(|it| *it != proposer)
+        .filter(|id| *id != proposer)
         .collect();
     run_up_to(&mut cluster, 2_000);
     // The proposer gets them last first, so all but one are parked.
     let mut entries = Vec::new();
     cluster.isolate(proposer);
-    for start in (0..9).map(|it| it * MAX_RUN as u64) {
-        let runs = RICH.map(|it| run_of(&cluster, it, start..start + MAX_RUN as u64));
+    for start in (0..9).map(|run| run * MAX_RUN as u64) {
+        let runs = RICH.map(|wallet| run_of(&cluster, wallet, start..start + MAX_RUN as u64));
         let batch = cluster.batch(&runs.concat());
         let entry = certified(&mut cluster, &batch, &voters);
         voters
@@ -265,13 +265,19 @@ fn a_cramped_validator_installs_the_checkpoint_that_it_was_left_out_of() {
     }
     run_up_to(&mut cluster, 50);
     cluster.cut_one_way(proposer, left_out);
-    assert!(cluster.run_until(TURN, |it| it.count(proposer, Event::Checkpointed) > 0));
+    assert!(
+        cluster.run_until(TURN, |cluster| cluster.count(proposer, Event::Checkpointed)
+            > 0)
+    );
     cluster.heal();
     cluster.pay(cluster.founding.transfer(ALICE, 0, SHOP, 1), ALL);
     // The liar falls silent. With one vote too few the others' logs cannot grow, so they never sign again.
     cluster.crash(LIAR);
     cluster.cramp(left_out, DiskPressure::High);
-    assert!(cluster.run_until(600_000, |it| it.validator(left_out).status().checkpoint > 0));
+    assert!(cluster.run_until(
+        600_000,
+        |cluster| cluster.validator(left_out).status().checkpoint > 0
+    ));
 }
 
 /// Certifies a large batch in so many `steps`. The liar's vote falls short on `RUNS` runs, of which two exist.
@@ -360,7 +366,7 @@ fn a_cut_may_name_an_entry_that_its_signers_never_fetched() {
     assert!(
         HONEST
             .iter()
-            .all(|&it| it == proposer || cluster.count(it, Event::Unfetched) > 0)
+            .all(|&id| id == proposer || cluster.count(id, Event::Unfetched) > 0)
     );
 }
 
@@ -383,15 +389,16 @@ fn read_after_padding(large: u64, others: &[ValidatorId]) -> Millis {
         cluster.crash(liar);
     }
     let padding = [4, 5]
-        .map(|it| run_of(&cluster, it, 1..MAX_RUN as u64))
+        .map(|wallet| run_of(&cluster, wallet, 1..MAX_RUN as u64))
         .concat();
     let sources = others
         .iter()
-        .map(|&it| (it, &padding[..1]))
+        .map(|&id| (id, &padding[..1]))
         .chain((0..large).map(|_| (0, &padding[..])));
     for ((source, padding), sequence) in sources.zip(0..) {
         let payment = [cluster.founding.transfer(ALICE, sequence, SHOP, 1)];
-        let [padded, plain] = [padding, &[]].map(|it| cluster.batch(&[it, &payment].concat()));
+        let [padded, plain] =
+            [padding, &[]].map(|extra| cluster.batch(&[extra, &payment].concat()));
         let [padded, plain] = [
             cluster.collect(&padded, &honest[..4], &liars),
             cluster.collect(&plain, &honest, &[]),

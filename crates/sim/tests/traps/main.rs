@@ -73,10 +73,10 @@ fn pocket(cluster: &mut Cluster, run: &[SignedTransfer], voters: &[ValidatorId])
 /// Waits until `wallet` holds `balance` at each of `validators`.
 #[track_caller]
 fn settles(cluster: &mut Cluster, validators: &[ValidatorId], wallet: usize, balance: u64) {
-    let is_done = |it: &Cluster| {
+    let is_done = |cluster: &Cluster| {
         validators
             .iter()
-            .all(|&id| it.account(id, wallet).balance == balance)
+            .all(|&id| cluster.account(id, wallet).balance == balance)
     };
     assert!(
         cluster.run_until(60_000, is_done),
@@ -88,7 +88,7 @@ fn settles(cluster: &mut Cluster, validators: &[ValidatorId], wallet: usize, bal
 #[track_caller]
 fn joins(cluster: &mut Cluster, validator: ValidatorId) {
     assert!(
-        cluster.run_until(60_000, |it| it.is_voting(validator)),
+        cluster.run_until(60_000, |cluster| cluster.is_voting(validator)),
         "validator {validator} joins"
     );
 }

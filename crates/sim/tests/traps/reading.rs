@@ -59,7 +59,7 @@ fn an_equivocators_pocketed_certificate_is_listed_as_undecided_until_it_is_deliv
         page.statement
             .transfers
             .iter()
-            .map(|it| it.transfer)
+            .map(|undecided| undecided.transfer)
             .collect::<Vec<_>>(),
         [paid]
     );
@@ -93,7 +93,7 @@ fn frozen_dust_is_paged() {
             .statement
             .transfers
             .last()
-            .map(|it| it.transfer.transfer.slot());
+            .map(|undecided| undecided.transfer.transfer.slot());
         if !page.statement.more {
             break;
         }
@@ -124,7 +124,7 @@ fn a_voter_that_has_not_heard_of_the_contest_gives_no_list_without_the_transfer(
         page.statement
             .transfers
             .iter()
-            .map(|it| it.transfer)
+            .map(|undecided| undecided.transfer)
             .collect::<Vec<_>>(),
         [paid]
     );

@@ -108,7 +108,7 @@ fn an_ordinary_restart_rejoins_with_f_dark_and_keeps_its_own_vote() {
     cluster.collect(&cluster.batch(&[other]), &[1, 2], &[]);
     cluster.crash(0);
     cluster.start(0);
-    assert!(cluster.run_until(1_000, |it| it.is_voting(0)));
+    assert!(cluster.run_until(1_000, |cluster| cluster.is_voting(0)));
     assert_eq!(
         cluster
             .vote(0, &cluster.batch(&[own]))

@@ -46,7 +46,7 @@ fn bob_is_finished(every: Millis, is_reissued: bool) {
             let abandoned = cluster.batch(&[cluster.founding.transfer(BOB, 0, SHOP, 10)]);
             cluster.tell(cluster.client(), [0, 1], Request::Vote(abandoned));
         }
-        if cluster.run_until(every, |it| it.account(0, SHOP).balance == 110) {
+        if cluster.run_until(every, |cluster| cluster.account(0, SHOP).balance == 110) {
             return;
         }
     }

@@ -80,10 +80,10 @@ fn a_checkpoint_whose_blobs_nobody_serves_does_not_stop_the_next() {
         checkpoint,
         end: None,
     };
-    answer_as_liar(&mut cluster, 2, |it| {
-        matches!(it, Request::Follow { .. }).then(|| Reply::Page(page.clone().into()))
+    answer_as_liar(&mut cluster, 2, |request| {
+        matches!(request, Request::Follow { .. }).then(|| Reply::Page(page.clone().into()))
     });
-    assert!(cluster.run_until(60_000, |it| it.count(2, Event::Installing) > 0));
+    assert!(cluster.run_until(60_000, |cluster| cluster.count(2, Event::Installing) > 0));
     prune(&mut cluster, HONEST, 2);
 }
 
@@ -106,7 +106,7 @@ fn repeating_an_old_certificate_delays_no_finishing() {
             &cluster.batch(&[cluster.founding.transfer(ALICE, 0, SHOP, 7)]),
         )
         .unwrap();
-    assert!(cluster.run_until(2_000, |it| it.account(0, SHOP).balance == 7));
+    assert!(cluster.run_until(2_000, |cluster| cluster.account(0, SHOP).balance == 7));
 }
 
 #[test]
@@ -362,7 +362,7 @@ fn one_lock_in_many_batches_delays_no_finishing() {
             &cluster.batch(&[cluster.founding.transfer(ALICE, 0, SHOP, 7)]),
         )
         .unwrap();
-    assert!(cluster.run_until(2_000, |it| it.account(0, SHOP).balance == 7));
+    assert!(cluster.run_until(2_000, |cluster| cluster.account(0, SHOP).balance == 7));
 }
 
 #[test]

@@ -141,7 +141,7 @@ fn read_in_a_backlog(behind: Millis) -> Option<Millis> {
     let mut cluster = Cluster::new(Founding::new(4, &[100; 500], Parameters::default()));
     let client = cluster.client();
     let mut gateway = Gateway::new(cluster.founding.network.clone(), Settings::default(), 1);
-    ALL.iter().for_each(|&it| cluster.fall_behind(it, behind));
+    ALL.iter().for_each(|&id| cluster.fall_behind(id, behind));
     let query = Query {
         nonce: Nonce([1; 16]),
         account: cluster.founding.address(0),
@@ -187,7 +187,7 @@ fn a_read_ends_though_validators_stay_three_seconds_behind_each_other() {
     assert!(
         times
             .iter()
-            .all(|(_, time)| time.is_some_and(|it| it < 6_000)),
+            .all(|(_, time)| time.is_some_and(|took| took < 6_000)),
         "{times:?}"
     );
 }
@@ -232,7 +232,7 @@ fn a_list_shows_or_waits_for_a_transfer_whose_sender_thawed_meanwhile() {
                 .statement
                 .transfers
                 .iter()
-                .map(|it| it.transfer)
+                .map(|undecided| undecided.transfer)
                 .collect();
             assert!(listed == [paid], "refreezes: {refreezes}");
         } else {

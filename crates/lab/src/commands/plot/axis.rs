@@ -42,8 +42,13 @@ impl Ranged for Axis {
     type ValueType = f64;
 
     fn map(&self, value: &f64, (first, last): (i32, i32)) -> i32 {
-        let [value, start, end] = [*value, self.range.start, self.range.end]
-            .map(|it| if self.is_logarithmic { it.ln() } else { it });
+        let [value, start, end] = [*value, self.range.start, self.range.end].map(|bound| {
+            if self.is_logarithmic {
+                bound.ln()
+            } else {
+                bound
+            }
+        });
         first + (f64::from(last - first) * (value - start) / (end - start)).round() as i32
     }
 
@@ -65,7 +70,7 @@ impl Ranged for Axis {
 pub fn number(value: &f64) -> String {
     let (unit, suffix) = [(1e6, "M"), (1e3, "k")]
         .into_iter()
-        .find(|it| *value >= it.0)
+        .find(|unit| *value >= unit.0)
         .unwrap_or((1.0, ""));
     format!("{}{suffix}", (value / unit * 1e3).round() / 1e3)
 }

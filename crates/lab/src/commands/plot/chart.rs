@@ -167,12 +167,12 @@ impl Chart {
             finite
                 .iter()
                 .filter(|_| self.dots)
-                .map(|it| Circle::new(place(it), 4, colour.filled())),
+                .map(|point| Circle::new(place(point), 4, colour.filled())),
         )?;
         canvas.draw_series(
             infinite
                 .iter()
-                .map(|it| Cross::new(place(it), 5, colour.stroke_width(2))),
+                .map(|point| Cross::new(place(point), 5, colour.stroke_width(2))),
         )?;
         Ok(())
     }

@@ -132,7 +132,7 @@ impl Senders for Outboxes {
         let outbox = self
             .outboxes
             .get_mut(&slot.sender)
-            .filter(|it| it.gateway == Some(gateway))?;
+            .filter(|outbox| outbox.gateway == Some(gateway))?;
         let transfer = outbox.pending[outbox.find(slot.sequence)?].signed.transfer;
         outbox.sent = outbox.sent.min(slot.sequence);
         if !outbox.held {
@@ -158,7 +158,7 @@ impl Senders for Outboxes {
             for (&sender, outbox) in self
                 .outboxes
                 .iter_mut()
-                .filter(|(_, it)| it.gateway == Some(gateway))
+                .filter(|(_, outbox)| outbox.gateway == Some(gateway))
             {
                 outbox.sent = 0;
                 outbox.hold(sender, now, &mut self.timers);
@@ -174,7 +174,7 @@ impl Senders for Outboxes {
             let Some(outbox) = self
                 .outboxes
                 .get_mut(&sender)
-                .filter(|it| it.timer == timer)
+                .filter(|outbox| outbox.timer == timer)
             else {
                 continue;
             };
