@@ -235,17 +235,21 @@ impl Round {
     /// Whether the runs that still wait have waited long enough.
     pub fn is_overdue(&self, context: &Context, stragglers_are_few: bool) -> bool {
         let delay_bound = Duration(context.network.parameters().delay_ms);
-        let timeout = match self.quorum_at.map(|time| time - self.asked_at) {
+        let end = self.issued + tuning::LIFETIME;
+        let took = self.quorum_at.map(|time| time - self.asked_at);
+        let after = |timeout: Duration| {
+            self.asked_at + (timeout + tuning::STRAGGLER_GRACE).min(delay_bound)
+        };
+        let deadline = match took {
             // Honest validators have yet to reply, and would come to this batch before any other.
-            None => tuning::LIFETIME,
-            Some(took) if stragglers_are_few => {
-                (took + took / 2 + tuning::STRAGGLER_GRACE).min(delay_bound)
-            }
-            Some(_) => delay_bound,
+            None => end,
+            Some(took) if stragglers_are_few => after(took + took / 2),
+            // A batch that is older than the delay bound may have been fenced off by an honest validator. Then only a
+            // new batch will do, so it waits just for the votes that are close behind.
+            Some(took) => after(took * 2).max(self.issued + delay_bound),
         };
 
-        let deadline = (self.asked_at + timeout).min(self.issued + tuning::LIFETIME);
-        self.waiting > 0 && !self.has_new_replies && context.now >= deadline
+        self.waiting > 0 && !self.has_new_replies && context.now >= deadline.min(end)
     }
 
     /// Sends back the waiting runs that can no longer be covered, or `all` of them.

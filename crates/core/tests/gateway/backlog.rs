@@ -243,3 +243,23 @@ fn what_was_out_for_votes_during_an_outage_is_not_batched_again_beside_a_liar() 
     world.run(1_000);
     assert_eq!((world.confirmed.len(), batched(&world)), (1_000, 1_000));
 }
+
+/// The silent validator could make up for the one that turned the old batch down, but it is Byzantine, and never will.
+#[test]
+fn what_an_honest_validator_turns_down_after_an_outage_is_soon_batched_again() {
+    let mut world = World::new(4, 100);
+    world.run(1_000);
+
+    world.cast(0..2, Role::Dark);
+    world.submit(0, 1, pay(&world, 0..1_000, 1));
+    world.run(4_000);
+    set_links(&mut world, 0..1, 1..2, false);
+    world.run(2_000);
+
+    world.cast(1..2, Role::WrongBatch);
+    set_links(&mut world, 0..1, 1..2, true);
+    world.run(150);
+    world.cast(1..2, Role::Honest);
+    world.run(500);
+    assert_eq!(world.confirmed.len(), 1_000);
+}
