@@ -313,7 +313,9 @@ impl Driver {
             Message::Reply(from, answer, _share) => self.input(Input::Reply(from, answer)),
             Message::Link(validator, up) => {
                 self.input(Input::Link { validator, up });
-                self.padding.set_link(validator, up);
+                // A backlog teaches TCP as much as padding would, and would only wait behind it.
+                self.padding
+                    .set_link(validator, up && !self.gateway.has_backlog());
             }
             Message::Sibling(from, message, _grant) => self.input(Input::Sibling(from, message)),
             Message::SiblingLink(sibling, up) => {
