@@ -47,8 +47,8 @@ struct Quota {
     earned: usize,
     waste: RateLimit<{ tuning::WASTE_PER_MILLI }>,
     calls: RateLimit<{ tuning::CALL_COST_PER_MILLI }>,
-    /// How many senders it has taken over in this second.
-    taken_over: usize,
+    /// The senders that it has taken over, each charged as the microseconds that its rate allows for one.
+    takeovers: RateLimit<1_000>,
 }
 
 #[derive(Default)]
@@ -162,10 +162,14 @@ impl Clients {
     }
 
     /// Whether the owner may move one more sender to its own line. If so, that is counted.
-    pub fn may_take_over(&mut self, owner: Owner) -> bool {
-        let quota = self.quotas.entry(owner.client).or_default();
-        quota.taken_over += 1;
-        quota.taken_over <= tuning::TAKEOVERS_PER_SECOND * owner.weight()
+    pub fn may_take_over(&mut self, now: Instant, owner: Owner) -> bool {
+        let takeovers = &mut self.quotas.entry(owner.client).or_default().takeovers;
+        let is_allowed = takeovers.allows(now, tuning::TAKEOVER_BURST);
+        if is_allowed {
+            let per_second = (tuning::TAKEOVERS_PER_SECOND * owner.weight()) as u64;
+            takeovers.charge(now, 1_000_000u64.div_ceil(per_second));
+        }
+        is_allowed
     }
 
     /// Charges the client the `cost` of a call, unless that would exceed its rate.
@@ -183,9 +187,9 @@ impl Clients {
     pub fn forget_idle(&mut self, now: Instant) {
         self.quotas.retain(|_, quota| {
             quota.earned -= quota.earned.div_ceil(8);
-            quota.taken_over = 0;
 
-            let owes = quota.waste.debt(now) + quota.calls.debt(now) > 0;
+            let owes =
+                quota.waste.debt(now) + quota.calls.debt(now) + quota.takeovers.debt(now) > 0;
             owes || quota.held + quota.stalled + quota.earned > 0
         });
     }

@@ -6,6 +6,7 @@
 //! queueing): a short receipt from a quiet client goes next, however many long ones wait.
 
 use super::{Client, context::RequestId, tuning::deliveries as tuning};
+use crate::limits::RateLimit;
 use lantern_safety::Instant;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -20,8 +21,8 @@ pub struct Deliveries {
     latest: BTreeMap<Client, Turn>,
     /// The turn that went last.
     current: Turn,
-    /// The time, in bytes of one link's rate, by which all that has gone will have been paid for.
-    spent_until: u64,
+    /// The bytes that have gone, on all links together.
+    sent: RateLimit<{ tuning::ALL_BYTES_PER_MILLI }>,
 }
 
 impl Deliveries {
@@ -33,15 +34,17 @@ impl Deliveries {
 
     /// The next delivery, if it may go `now` to a committee of this size.
     pub fn pop(&mut self, now: Instant, validators: usize) -> Option<RequestId> {
-        let rate =
-            tuning::LINK_BYTES_PER_MILLI.min(tuning::ALL_BYTES_PER_MILLI / validators as u64);
-        if self.spent_until > (now + tuning::BURST).0 * rate {
+        if !self.sent.allows(now, tuning::BURST) {
             return None;
         }
 
         let (turn, id, bytes) = self.waiting.pop_first()?;
         self.current = turn;
-        self.spent_until = self.spent_until.max(now.0 * rate) + bytes;
+
+        // A small committee is charged for more links than it has, which keeps each within its own rate.
+        let fewest_links = tuning::ALL_BYTES_PER_MILLI / tuning::LINK_BYTES_PER_MILLI;
+        self.sent
+            .charge(now, bytes * fewest_links.max(validators as u64));
         Some(id)
     }
 

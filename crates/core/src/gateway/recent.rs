@@ -4,23 +4,29 @@
 //! the pool, so validators would vote on it again, just when they have least to spare. It gets the same receipt instead.
 
 use super::{Effect, Ticket, context::Context, tuning::recent as tuning};
-use hashbrown::HashMap;
-use lantern_protocol::{Bundle, Inclusion, Slot, Transfer};
+use crate::limits::BoundedMap;
+use lantern_protocol::{Bundle, Slot, Transfer};
 use lantern_safety::Instant;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
-/// Counts the bundles that were ever kept.
-type BundleNumber = u64;
+/// Receipts that share a certificate.
+struct Kept {
+    /// Counts the bundles that were ever kept.
+    number: u64,
+    made: Instant,
+    bundle: Bundle,
+}
 
 pub struct Recent {
-    /// Oldest first, each with the time at which it was made.
-    bundles: VecDeque<(Instant, Bundle)>,
-    oldest: BundleNumber,
-    receipts: usize,
     /// The bundle that holds each slot's receipt, and where.
-    by_slot: HashMap<Slot, (BundleNumber, usize), ahash::RandomState>,
+    receipts: BoundedMap<Slot, (Arc<Kept>, usize)>,
+    bundles: u64,
     /// Which receipts of each bundle each ticket waits for.
-    owed: BTreeMap<(BundleNumber, Ticket), BTreeSet<usize>>,
+    owed: BTreeMap<(u64, Ticket), (Arc<Kept>, BTreeSet<usize>)>,
+    /// How many that is in all.
     copies: usize,
     next_answer: Instant,
 }
@@ -28,10 +34,8 @@ pub struct Recent {
 impl Recent {
     pub fn new(context: &Context) -> Self {
         Self {
-            bundles: VecDeque::new(),
-            oldest: 0,
-            receipts: 0,
-            by_slot: HashMap::with_hasher(context.hasher()),
+            receipts: BoundedMap::new(context.hasher(), tuning::MAX_RECEIPTS),
+            bundles: 0,
             owed: BTreeMap::new(),
             copies: 0,
             next_answer: Instant::ZERO,
@@ -39,84 +43,68 @@ impl Recent {
     }
 
     pub fn is_busy(&self) -> bool {
-        !self.bundles.is_empty()
+        self.copies > 0
     }
 
     pub fn keep(&mut self, now: Instant, bundle: Bundle) {
-        let number = self.oldest + self.bundles.len() as BundleNumber;
-        for (index, inclusion) in bundle.inclusions.iter().enumerate() {
-            self.by_slot
-                .insert(inclusion.transfer.slot(), (number, index));
+        self.bundles += 1;
+        let kept = Arc::new(Kept {
+            number: self.bundles,
+            made: now,
+            bundle,
+        });
+        for (index, inclusion) in kept.bundle.inclusions.iter().enumerate() {
+            self.receipts
+                .get_or_insert_with(inclusion.transfer.slot(), 1, || (kept.clone(), index));
         }
-        self.receipts += bundle.inclusions.len();
-        self.bundles.push_back((now, bundle));
     }
 
     /// If it has the receipt of `transfer`, sees that `ticket` gets it, and returns true.
     pub fn answer(&mut self, ticket: Ticket, transfer: &Transfer) -> bool {
-        let Some(&(number, index)) = self.by_slot.get(&transfer.slot()) else {
+        let Some((kept, index)) = self.receipts.get(&transfer.slot()) else {
             return false;
         };
         if self.copies >= tuning::MAX_RECEIPTS
-            || self.bundle(number).inclusions[index].transfer != *transfer
+            || kept.bundle.inclusions[*index].transfer != *transfer
         {
             return false;
         }
 
         self.copies += 1;
-        self.owed.entry((number, ticket)).or_default().insert(index);
+        let (_, indexes) = self
+            .owed
+            .entry((kept.number, ticket))
+            .or_insert_with(|| (kept.clone(), BTreeSet::new()));
+        indexes.insert(*index);
         true
     }
 
-    /// Sends what is owed, if that is due, and only then forgets what is old.
+    /// Forgets what is old, and sends what is owed if that is due.
     pub fn tick(&mut self, context: &mut Context) {
         let now = context.now;
+        while self
+            .receipts
+            .pop_oldest_if(|(kept, _)| now >= kept.made + tuning::KEEP_FOR)
+            .is_some()
+        {}
+
         if now < self.next_answer {
             return;
         }
         self.next_answer = now + tuning::ANSWER_INTERVAL;
 
         self.copies = 0;
-        for ((number, ticket), indexes) in std::mem::take(&mut self.owed) {
-            let kept = self.bundle(number);
+        for ((_, ticket), (kept, indexes)) in std::mem::take(&mut self.owed) {
             let inclusions = indexes
                 .into_iter()
-                .map(|index| kept.inclusions[index].clone())
-                .collect();
+                .map(|index| kept.bundle.inclusions[index].clone());
             let bundle = Bundle {
-                inclusions,
-                certificate: kept.certificate.clone(),
+                inclusions: inclusions.collect(),
+                certificate: kept.bundle.certificate.clone(),
             };
             context
                 .effects
                 .push_back(Effect::Confirmed { ticket, bundle });
-        }
-
-        while let Some((_, bundle)) = self.bundles.pop_front_if(|(made, _)| {
-            now >= *made + tuning::KEEP_FOR || self.receipts > tuning::MAX_RECEIPTS
-        }) {
-            bundle
-                .inclusions
-                .iter()
-                .for_each(|inclusion| self.forget(inclusion));
-            self.receipts -= bundle.inclusions.len();
-            self.oldest += 1;
-        }
-    }
-
-    fn bundle(&self, number: BundleNumber) -> &Bundle {
-        &self.bundles[(number - self.oldest) as usize].1
-    }
-
-    /// Forgets a receipt of the oldest bundle, unless a later one has it too.
-    fn forget(&mut self, inclusion: &Inclusion) {
-        let slot = inclusion.transfer.slot();
-        if self
-            .by_slot
-            .get(&slot)
-            .is_some_and(|(number, _)| *number == self.oldest)
-        {
-            self.by_slot.remove(&slot);
         }
     }
 }

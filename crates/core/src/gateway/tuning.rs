@@ -159,6 +159,9 @@ pub mod clients {
     /// How many senders a second each share of a client may take over from other clients. A wallet needs one. With no
     /// limit, whoever sent copies of a whole backlog on a new connection would have them served ahead of older transfers.
     pub const TAKEOVERS_PER_SECOND: usize = 16;
+
+    /// How far ahead of that rate it may get, so that a wallet can take over all of its accounts at once.
+    pub const TAKEOVER_BURST: Duration = Duration(1_000);
 }
 
 /// What each call costs its client, roughly in proportion to the work that it gives the committee.

@@ -430,7 +430,7 @@ impl Schedule {
         };
         let is_lighter = by.owner != sender.owner
             && burden(by.owner) < burden(sender.owner) / 2
-            && context.clients.may_take_over(by.owner);
+            && context.clients.may_take_over(context.now, by.owner);
         let is_away = matches!(sender.state, State::Away { .. });
         let is_from_sibling = context.siblings.owner_of(by.ticket).is_some();
         if !is_lighter && by.since >= sender.turn && !(is_away && is_from_sibling) {
