@@ -134,13 +134,26 @@ impl Args {
         Ok(bench?.args)
     }
 
-    /// The receipts a second that the same set-up gives, with no faults, when it is offered more than it can carry.
+    /// The receipts a second that the same set-up gives, with no faults, when it is offered more than it can carry. If
+    /// a fast machine carries nearly all of the scenario's overload, it is offered half as much again.
     async fn measure_capacity(
         &self,
         scenario: &Scenario,
-        overload: Overload,
+        mut overload: Overload,
         out: &Path,
     ) -> Result<f64> {
+        loop {
+            let carried = self.carried(scenario, overload, out).await?;
+            if carried < 0.95 * f64::from(overload.rate) {
+                eprintln!("the capacity is {carried} a second");
+                return Ok(carried);
+            }
+            overload.rate += overload.rate.div_ceil(2);
+        }
+    }
+
+    /// The receipts a second that the same set-up gives, with no faults, when it is offered `overload`.
+    async fn carried(&self, scenario: &Scenario, overload: Overload, out: &Path) -> Result<f64> {
         /// It takes a moment for the queues to fill.
         const WARM_UP: u64 = 3 * SECOND;
 
@@ -159,18 +172,7 @@ impl Args {
             "measuring the capacity broke promises: {:?}",
             report.violations()
         );
-        let capacity = round(
-            report
-                .receipts_per_second(WARM_UP)
-                .context("capacity.seconds is too short")?,
-        );
-        let was_overloaded = capacity < 0.95 * f64::from(overload.rate);
-        ensure!(
-            was_overloaded,
-            "the set-up carried all {} a second: raise capacity.rate",
-            overload.rate
-        );
-        eprintln!("the capacity is {capacity} a second");
-        Ok(capacity)
+        let carried = report.receipts_per_second(WARM_UP);
+        Ok(round(carried.context("capacity.seconds is too short")?))
     }
 }
