@@ -114,6 +114,9 @@ pub struct Intake {
     lines: HashMap<Client, VecDeque<Submission>>,
     turns: VecDeque<Client>,
     queued: usize,
+    /// When the batch was to leave that those are meant for. In a backlog, full batches leave early, and each puts the
+    /// next off. If checks followed that time, a light client's transfer would wait until a group was full.
+    batch_at: Option<Instant>,
     /// How many transfers each client has here, and their sum.
     held: (HashMap<Client, usize>, usize),
     suspects: HashMap<Client, Instant>,
@@ -136,6 +139,7 @@ impl Intake {
             lines: HashMap::new(),
             turns: VecDeque::new(),
             queued: 0,
+            batch_at: None,
             held: Default::default(),
             suspects: HashMap::new(),
             lane: VecDeque::new(),
@@ -231,11 +235,13 @@ impl Intake {
 
     /// Starts the checks that are due. Returns when to call again, if no message will prompt that.
     pub fn dispatch(&mut self, now: Instant, batch_at: Instant) -> Option<Instant> {
+        let batch_at = self.batch_at.map_or(batch_at, |first| first.min(batch_at));
         while self.next_check(now, batch_at).is_some_and(|due| due <= now) {
             let group = self.next_group();
             self.running += 1;
             self.spawn(|network, findings| check_together(network, group, findings));
         }
+        self.batch_at = (self.queued > 0).then_some(batch_at);
 
         if self.lane_free.is_some_and(|free| now >= free)
             && let Some(mut submission) = self.lane.pop_front()
@@ -391,4 +397,37 @@ fn check_alone(network: &Network, submission: &Submission, findings: &mut Findin
 
     findings.checked.push(checked);
     findings.is_from_lane = true;
+}
+
+#[cfg(test)]
+#[tokio::test]
+async fn a_lone_transfer_is_checked_although_the_next_batch_keeps_being_put_off() {
+    use lantern_protocol::{Reference, SecretKey, Transfer};
+    let network = super::test_network();
+    let key = SecretKey::from_seed(&[9; 32]);
+    let transfer = Transfer {
+        sender: key.address(),
+        sequence: 0,
+        recipient: SecretKey::from_seed(&[8; 32]).address(),
+        amount: 1,
+        reference: Reference::default(),
+    };
+    let submission = Submission {
+        client: 1,
+        ticket: 1,
+        since: 0,
+        transfers: vec![transfer.sign(&network, &key)],
+    };
+
+    let (inbox, _findings) = std::sync::mpsc::channel();
+    let mut intake = Intake::new(network, inbox);
+    let start = Instant::now();
+    let at = |millis| start + Duration::from_millis(millis);
+    intake.push(start, submission);
+
+    let running = [0, 20, 40, 60].map(|now| {
+        intake.dispatch(at(now), at(now + 50));
+        intake.running
+    });
+    assert_eq!(running, [0, 0, 0, 1]);
 }

@@ -228,28 +228,7 @@ impl Checker {
 #[cfg(test)]
 #[tokio::test]
 async fn a_link_that_has_used_its_share_waits_its_turn_and_holds_up_no_other() {
-    use lantern_protocol::{Digest, Genesis, Member, State};
-    let member = |id: u8| Member {
-        name: id.to_string(),
-        key: SecretKey::from_seed(&[id; 32]).address(),
-    };
-    let genesis = Genesis {
-        version: Genesis::VERSION,
-        name: "test".into(),
-        test: true,
-        decimals: 0,
-        asset: String::new(),
-        epoch: 0,
-        validators: (0..4).map(member).collect(),
-        parameters: <_>::default(),
-        supply: 1,
-        state: State {
-            transfers: 0,
-            accounts: 1,
-            manifest: Digest::default(),
-        },
-    };
-    let network = Arc::new(Network::new(genesis).unwrap());
+    let network = super::test_network();
     let overtime = Arc::new(Semaphore::new(1));
     let checker = || Checker {
         network: network.clone(),

@@ -469,3 +469,29 @@ impl Drop for Outcomes {
         self.engine.send(Message::Close(self.ticket));
     }
 }
+
+#[cfg(test)]
+fn test_network() -> Arc<Network> {
+    use lantern_protocol::{Digest, Genesis, Member, SecretKey, State};
+    let member = |id: u8| Member {
+        name: id.to_string(),
+        key: SecretKey::from_seed(&[id; 32]).address(),
+    };
+    let genesis = Genesis {
+        version: Genesis::VERSION,
+        name: "test".into(),
+        test: true,
+        decimals: 0,
+        asset: String::new(),
+        epoch: 0,
+        validators: (0..4).map(member).collect(),
+        parameters: <_>::default(),
+        supply: 1,
+        state: State {
+            transfers: 0,
+            accounts: 1,
+            manifest: Digest::default(),
+        },
+    };
+    Arc::new(Network::new(genesis).unwrap())
+}
