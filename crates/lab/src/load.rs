@@ -12,7 +12,7 @@ mod retry;
 pub mod stream;
 
 pub use record::Record;
-pub use retry::{Retry, Setback};
+pub use retry::{BySender, Retry, Setback};
 
 use crate::{
     line::{Line, lock},

@@ -6,6 +6,8 @@ mod impatient;
 mod shipped;
 mod tables;
 
+pub use tables::BySender;
+
 use crate::{measure::Micros, traffic::Due};
 use lantern_protocol::{SignedTransfer, Slot, Transfer, api::Code};
 

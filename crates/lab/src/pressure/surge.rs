@@ -7,7 +7,7 @@
 use super::Scene;
 use crate::{
     load::{
-        Setback,
+        BySender, Setback,
         stream::{self, News},
     },
     measure::{Latencies, Micros, SECOND, Timeline},
@@ -22,13 +22,7 @@ use lantern_protocol::{
     api::{Code, StreamRequest},
 };
 use serde_json::{Value, json};
-use std::{
-    collections::{HashMap, VecDeque},
-    ops::Range,
-    str::FromStr,
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::VecDeque, ops::Range, str::FromStr, sync::Arc, time::Duration};
 use tokio::sync::mpsc;
 
 /// Gateways share their room out among clients, so a surge on one connection would be easy to contain.
@@ -72,7 +66,7 @@ impl FromStr for Surge {
 /// A surge that is signed ahead.
 pub struct Surging {
     unsent: VecDeque<Due>,
-    waiting: HashMap<Address, Waiting>,
+    waiting: BySender<Waiting>,
     /// When each payer will send again, soonest first.
     timers: VecDeque<(Micros, Address)>,
     tally: Tally,
@@ -144,9 +138,10 @@ impl Surge {
             timeline,
         };
         Ok(Surging {
+            // With room for all, since the loop that times receipts must never stop to copy it.
+            timers: VecDeque::with_capacity(unsent.len()),
             unsent,
-            waiting: HashMap::new(),
-            timers: VecDeque::new(),
+            waiting: BySender::new(),
             tally,
         })
     }
@@ -180,8 +175,8 @@ impl Surging {
             scene.clock.reach(now + TICK).await;
         }
         self.waiting
-            .values()
-            .for_each(|waiting| note(scene, &waiting.due.signed));
+            .iter_mut()
+            .for_each(|(_, waiting)| note(scene, &waiting.due.signed));
         Ok(self.tally)
     }
 
@@ -195,13 +190,11 @@ impl Surging {
         }
         while let Some(due) = self.unsent.pop_front_if(|due| due.row.at_us <= now) {
             submit.push(due.signed);
-            self.waiting.insert(
-                due.signed.transfer.sender,
-                Waiting {
+            self.waiting
+                .get_or_insert_with(due.signed.transfer.sender, || Waiting {
                     due,
                     is_resent: false,
-                },
-            );
+                });
         }
         self.timers.extend(
             submit
@@ -240,7 +233,7 @@ impl Surging {
                     if let Some(Waiting {
                         due,
                         is_resent: false,
-                    }) = self.waiting.get(&slot.sender)
+                    }) = self.waiting.get_mut(&slot.sender)
                     {
                         tally.refused.due += 1;
                         tally.refused.finish(now - due.row.at_us);
@@ -283,6 +276,7 @@ impl Tally {
             "confirm_ms": self.confirmed.spread(),
             "refusal_ms": self.refused.spread(),
             "goodput_per_s": round(receipts.clone().sum::<u64>() as f64 / (until - from) as f64),
+            "goodput_by_second": Vec::from_iter(receipts.clone()),
             "peak_goodput_per_s": receipts.max(),
             "recovery_s": recovery_s(honest, from, until),
         })

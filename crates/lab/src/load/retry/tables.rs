@@ -40,8 +40,8 @@ impl<T> BySender<T> {
         self.part(&sender).entry(sender).or_insert_with(new)
     }
 
-    pub fn remove(&mut self, sender: &Address) {
-        self.part(sender).remove(sender);
+    pub fn remove(&mut self, sender: &Address) -> Option<T> {
+        self.part(sender).remove(sender)
     }
 
     pub fn iter_mut(&mut self) -> impl Iterator<Item = (&Address, &mut T)> {
