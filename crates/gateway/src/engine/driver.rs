@@ -291,25 +291,7 @@ impl Driver {
                 self.sinks.remove(&ticket);
                 self.input(Input::Unsubscribe(ticket));
             }
-            Message::Checked(findings) => {
-                for Checked {
-                    client,
-                    ticket,
-                    since,
-                    valid,
-                    forged,
-                    refused,
-                    ..
-                } in self.intake.finish(self.now.0, findings)
-                {
-                    for transfers in valid {
-                        self.gateway
-                            .submit(self.now.1, client, ticket, since, &transfers);
-                    }
-                    self.unconfirmed(ticket, forged, Code::Invalid.into());
-                    self.unconfirmed(ticket, refused, Code::Overloaded.into());
-                }
-            }
+            Message::Checked(findings) => self.submit_checked(findings),
             Message::Reply(from, answer, _share) => self.input(Input::Reply(from, answer)),
             Message::Link(validator, up) => {
                 self.input(Input::Link { validator, up });
@@ -327,6 +309,27 @@ impl Driver {
             }
             Message::Caught(proof) => self.watch.catch(*proof),
             Message::Stop => {}
+        }
+    }
+
+    /// Gives the rules the transfers whose signatures are good, and refuses the rest.
+    fn submit_checked(&mut self, findings: Findings) {
+        for Checked {
+            client,
+            ticket,
+            since,
+            valid,
+            forged,
+            refused,
+            ..
+        } in self.intake.finish(self.now.0, findings)
+        {
+            for transfers in valid {
+                self.gateway
+                    .submit(self.now.1, client, ticket, since, &transfers);
+            }
+            self.unconfirmed(ticket, forged, Code::Invalid.into());
+            self.unconfirmed(ticket, refused, Code::Overloaded.into());
         }
     }
 
