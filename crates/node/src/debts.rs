@@ -98,7 +98,7 @@ impl Debts {
         let books = Books {
             debts: vec![Debt::default(); validators],
             repaid_at: now,
-            wait: Duration::ZERO,
+            wait: SHORTEST_WAIT,
         };
         Self {
             faults: faults.max(1) as u32,
@@ -123,11 +123,6 @@ impl Debts {
 
         drop(deposit);
         self.books.lock().debts[peer].time += RECEIVING_PER_BYTE * length as u32;
-    }
-
-    /// The longest that gateways' messages have lately had to wait.
-    pub fn recent_wait(&self) -> Duration {
-        self.books.lock().wait
     }
 
     /// Adds the work that `stopwatch` timed to its peer's debt. If that is too much, the peer is held in `queue`.
@@ -156,8 +151,8 @@ impl Debts {
         let faded = books
             .wait
             .mul_f64(0.5_f64.powf(elapsed.div_duration_f64(HALF_LIFE)));
-        books.wait = wait.max(faded).min(LONGEST_WAIT);
-        let cores = CORES_IN_CALM * SHORTEST_WAIT.div_duration_f64(books.wait.max(SHORTEST_WAIT));
+        books.wait = wait.max(faded).clamp(SHORTEST_WAIT, LONGEST_WAIT);
+        let cores = CORES_IN_CALM * SHORTEST_WAIT.div_duration_f64(books.wait);
         let half = elapsed.mul_f64(cores / 2.0);
 
         for debt in &mut books.debts {

@@ -31,9 +31,6 @@ use std::{
 /// A listed gateway that has sent a batch this lately is taken to have work.
 const BUSY_FOR: Duration = Duration::from_secs(1);
 
-/// Gateways' messages wait no longer than this while the processor has time to spare.
-const CALM_WAIT: Duration = Duration::from_millis(25);
-
 /// Something for the thread that runs the rules.
 pub(crate) enum Work {
     /// A request or a reply. One from a listed gateway also counts towards the limit on verifying
@@ -112,14 +109,8 @@ impl Hub {
                 .is_some_and(|sent| sent.elapsed() < BUSY_FOR)
         };
         if lane.class == Class::Stranger && gateways_have_work() {
-            queue.rest_strangers(self.strangers_rest(time));
+            queue.rest_strangers(time);
         }
-    }
-
-    /// The rest that would be `in_calm`. Once gateways' messages wait, there is no time to spare, so it grows with that wait.
-    pub fn strangers_rest(&self, in_calm: Duration) -> Duration {
-        let wait = self.debts.recent_wait().max(CALM_WAIT);
-        in_calm.mul_f64(wait.div_duration_f64(CALM_WAIT))
     }
 
     pub fn status(&self) -> Option<Status> {

@@ -528,7 +528,7 @@ fn conclude(
     hub.ration(&hub.unverified, lane, STRANGERS_SHARE * unforeseen);
     if lane.class == Class::Stranger {
         hub.unverified
-            .shorten_rest(hub.strangers_rest(STRANGERS_SHARE * estimate.saturating_sub(took)));
+            .shorten_rest(STRANGERS_SHARE * estimate.saturating_sub(took));
     }
     hub.metrics.worked("verify", lane.class, took);
 
